@@ -1,0 +1,3 @@
+//! The reweave command.
+
+fn main() {}

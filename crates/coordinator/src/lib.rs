@@ -1,0 +1,1 @@
+//! Runs the scheduler against real workers, a job log and clients.

@@ -1,0 +1,1 @@
+//! SQL functions that are exact and repeatable.

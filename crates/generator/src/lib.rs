@@ -1,0 +1,1 @@
+//! Makes the parcel and scan data of the nightly job.

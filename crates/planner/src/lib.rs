@@ -1,0 +1,1 @@
+//! Cuts a plan into stages, and stages into even tasks, from measured sizes.

@@ -1,0 +1,69 @@
+//! The conversation between a worker and its coordinator: one ordered stream each way.
+
+use bytes::Bytes;
+use reweave_scheduler::{AttemptId, Inventory, JobId, News, Order, StageId, WorkerId};
+use serde::{Deserialize, Serialize};
+
+/// A worker asks for this path on the coordinator's port, and upgrades the connection to frames.
+pub const PATH: &str = "/worker";
+/// `PUT {ROWS_PATH}/{job}/{name}` stores a part of a query's result.
+pub const ROWS_PATH: &str = "/worker/rows";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    /// First, so that it can be read whatever else a version changes.
+    pub version: String,
+    pub name: String,
+    /// Random, and new each time the process starts.
+    pub incarnation: u64,
+    /// Where peers fetch from it.
+    pub address: String,
+    pub slots: u32,
+    /// What the operators of one task may use.
+    pub slot_memory: u64,
+    /// Which job log its inventory belongs to, and the newest coordinator of that log that it has obeyed.
+    pub term: Option<Term>,
+    pub inventory: Inventory,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Term {
+    /// Random, and chosen when the job log was created. Job ids mean nothing in another log.
+    pub log: u64,
+    pub epoch: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromWorker {
+    Hello(Hello),
+    News(News),
+    /// Comes just before the attempt's `News::Finished`. It is an encoded `reweave_operators::Report`.
+    ///
+    /// The worker keeps both until they are `Logged`, and repeats them after each `Welcome`. Until then the attempt
+    /// counts as running in its inventory.
+    Report { attempt: AttemptId, report: Bytes },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToWorker {
+    /// Answers `Hello`. Worker ids, and so the location tables, start afresh with each connection.
+    Welcome { term: Term, id: WorkerId, live_jobs: Vec<JobId> },
+    /// Answers `Hello`. The worker must not try again.
+    Refused(String),
+    /// The addresses behind worker ids, each sent before the first order that uses it.
+    Peers(Vec<Peer>),
+    /// An encoded `reweave_operators::StagePlan`, sent once a connection, before the stage's first launch.
+    Stage { job: JobId, stage: StageId, plan: Bytes },
+    /// An encoded `reweave_operators::Task`, sent just before its `Order::Launch`.
+    Task { attempt: AttemptId, task: Bytes },
+    Order(Order),
+    Logged(AttemptId),
+    Heartbeat,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Peer {
+    pub id: WorkerId,
+    pub incarnation: u64,
+    pub address: String,
+}

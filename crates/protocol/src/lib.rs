@@ -1,0 +1,3 @@
+//! What coordinators, workers and clients say to each other.
+
+pub mod control;

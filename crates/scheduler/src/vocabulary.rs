@@ -1,0 +1,137 @@
+//! Everything that goes into the scheduler or comes out of it.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// Milliseconds on a clock that never runs backwards.
+pub type Millis = u64;
+/// Names a job for ever, across coordinators.
+pub type JobId = u64;
+/// Counts a job's stages from 0, in the order they were planned.
+pub type StageId = u32;
+/// Names one run of one worker process. A restarted worker gets a new id.
+pub type WorkerId = u32;
+/// Tells two versions of a task's output apart.
+pub type Digest = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskId {
+    pub job: JobId,
+    pub stage: StageId,
+    pub index: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId {
+    pub task: TaskId,
+    /// Counts from 1, and is never reused for this task, even by another coordinator.
+    pub number: u32,
+}
+
+/// The tasks of an earlier stage whose outputs a task reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dependency {
+    pub stage: StageId,
+    pub producers: Range<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskShape {
+    pub dependencies: Vec<Dependency>,
+    /// About how much it reads. Large tasks start first, and slowness is judged against it.
+    pub input_bytes: u64,
+}
+
+/// All that the scheduler knows of a stage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageShape {
+    pub tasks: Vec<TaskShape>,
+    /// Whether the results outlive the workers, in storage or in the job log. If not, they are on workers' disks.
+    pub durable: bool,
+}
+
+/// What an attempt made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Product {
+    pub digest: Digest,
+    /// The wrapping sum of [`input_term`] over every producer of every dependency, as the attempt received them.
+    pub input_digest: Digest,
+    /// Its size on the worker's disk.
+    pub bytes: u64,
+    pub compute_ms: Millis,
+}
+
+/// One producer's share of [`Product::input_digest`]. The sum proves that a reader had the right version of every
+/// producer, exactly once.
+pub fn input_term(stage: StageId, producer: u32, digest: Digest) -> Digest {
+    let mixed = (digest ^ (u64::from(stage) << 32 | u64::from(producer))).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    (mixed ^ mixed >> 29).wrapping_add(1)
+}
+
+/// Why an attempt failed, sorted by remedy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    /// The same SQL would fail the same way anywhere, so the job fails.
+    Query(String),
+    /// Storage or a local disk erred. It spends a retry.
+    Transient(String),
+    /// Not the task's fault. The worker leaves the rotation until it has room again.
+    DiskFull,
+}
+
+/// What a probe of a worker's host found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Probe {
+    /// The host's kernel answers, whether or not the process does.
+    HostAnswers,
+    /// Nothing answers.
+    Silent,
+    /// The host refuses connections, or a newer process has the worker's name or address: the process is gone.
+    Gone,
+}
+
+/// What a worker tells the scheduler. Each is also a sign of life.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum News {
+    Heartbeat { disk_full: bool },
+    /// The attempt has all its input, and took a slot.
+    Computing(AttemptId),
+    Finished(AttemptId, Product),
+    Failed(AttemptId, Failure),
+    /// Sent once when fetches from `source` start to fail or hang, however many tasks wait for it.
+    SourceUnreachable { source: WorkerId, retries: u32 },
+    /// A source that was reported has answered again.
+    SourceReachable { source: WorkerId },
+    /// `holder` answered, but this output is corrupt or is not there.
+    OutputBad { task: TaskId, holder: WorkerId },
+    Copied { task: TaskId, digest: Digest },
+    CopyFailed { task: TaskId },
+    /// It has had notice of its reclaim.
+    Draining,
+}
+
+/// What a worker has, told each time it connects. It replaces whatever was believed of that worker.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    pub running: Vec<AttemptId>,
+    pub outputs: Vec<(TaskId, Digest)>,
+    pub draining: bool,
+}
+
+/// What the scheduler tells a worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// Of the attempts that have their input, the lowest `rank` takes the next free slot.
+    Launch { attempt: AttemptId, rank: u64 },
+    Abort(AttemptId),
+    /// Changes to the worker's table of where a stage's outputs are: (producer, holder). `None` is "wait".
+    /// The first one for a stage, on each connection, lists every producer.
+    Locations { job: JobId, stage: StageId, changes: std::sync::Arc<[(u32, Option<WorkerId>)]> },
+    Copy { task: TaskId, from: WorkerId },
+    Drop(TaskId),
+    /// Abort the job's attempts and delete its outputs.
+    ForgetJob(JobId),
+    /// A draining worker has nothing left that is needed.
+    Leave,
+}

@@ -1,0 +1,1 @@
+//! The format of the data that passes between stages.

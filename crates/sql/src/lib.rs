@@ -1,0 +1,1 @@
+//! Turns a script into an optimized logical plan over pinned tables.

@@ -1,0 +1,1 @@
+//! Durable storage: folders and S3.

@@ -1,0 +1,1 @@
+//! Reads input tables and writes Delta tables.

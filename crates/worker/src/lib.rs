@@ -1,0 +1,1 @@
+//! Fetches input, runs tasks and serves their output.
