@@ -41,21 +41,35 @@ pub enum FromWorker {
     ///
     /// The worker keeps both until they are `Logged`, and repeats them after each `Welcome`. Until then the attempt
     /// counts as running in its inventory.
-    Report { attempt: AttemptId, report: Bytes },
+    Report {
+        attempt: AttemptId,
+        report: Bytes,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToWorker {
     /// Answers `Hello`. Worker ids, and so the location tables, start afresh with each connection.
-    Welcome { term: Term, id: WorkerId, live_jobs: Vec<JobId> },
+    Welcome {
+        term: Term,
+        id: WorkerId,
+        live_jobs: Vec<JobId>,
+    },
     /// Answers `Hello`. The worker must not try again.
     Refused(String),
     /// The addresses behind worker ids, each sent before the first order that uses it.
     Peers(Vec<Peer>),
     /// An encoded `reweave_operators::StagePlan`, sent once a connection, before the stage's first launch.
-    Stage { job: JobId, stage: StageId, plan: Bytes },
+    Stage {
+        job: JobId,
+        stage: StageId,
+        plan: Bytes,
+    },
     /// An encoded `reweave_operators::Task`, sent just before its `Order::Launch`.
-    Task { attempt: AttemptId, task: Bytes },
+    Task {
+        attempt: AttemptId,
+        task: Bytes,
+    },
     Order(Order),
     Logged(AttemptId),
     Heartbeat,

@@ -94,19 +94,34 @@ pub enum Probe {
 /// What a worker tells the scheduler. Each is also a sign of life.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum News {
-    Heartbeat { disk_full: bool },
+    Heartbeat {
+        disk_full: bool,
+    },
     /// The attempt has all its input, and took a slot.
     Computing(AttemptId),
     Finished(AttemptId, Product),
     Failed(AttemptId, Failure),
     /// Sent once when fetches from `source` start to fail or hang, however many tasks wait for it.
-    SourceUnreachable { source: WorkerId, retries: u32 },
+    SourceUnreachable {
+        source: WorkerId,
+        retries: u32,
+    },
     /// A source that was reported has answered again.
-    SourceReachable { source: WorkerId },
+    SourceReachable {
+        source: WorkerId,
+    },
     /// `holder` answered, but this output is corrupt or is not there.
-    OutputBad { task: TaskId, holder: WorkerId },
-    Copied { task: TaskId, digest: Digest },
-    CopyFailed { task: TaskId },
+    OutputBad {
+        task: TaskId,
+        holder: WorkerId,
+    },
+    Copied {
+        task: TaskId,
+        digest: Digest,
+    },
+    CopyFailed {
+        task: TaskId,
+    },
     /// It has had notice of its reclaim.
     Draining,
 }
@@ -123,12 +138,22 @@ pub struct Inventory {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
     /// Of the attempts that have their input, the lowest `rank` takes the next free slot.
-    Launch { attempt: AttemptId, rank: u64 },
+    Launch {
+        attempt: AttemptId,
+        rank: u64,
+    },
     Abort(AttemptId),
     /// Changes to the worker's table of where a stage's outputs are: (producer, holder). `None` is "wait".
     /// The first one for a stage, on each connection, lists every producer.
-    Locations { job: JobId, stage: StageId, changes: std::sync::Arc<[(u32, Option<WorkerId>)]> },
-    Copy { task: TaskId, from: WorkerId },
+    Locations {
+        job: JobId,
+        stage: StageId,
+        changes: std::sync::Arc<[(u32, Option<WorkerId>)]>,
+    },
+    Copy {
+        task: TaskId,
+        from: WorkerId,
+    },
     Drop(TaskId),
     /// Abort the job's attempts and delete its outputs.
     ForgetJob(JobId),

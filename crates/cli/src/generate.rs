@@ -1,0 +1,45 @@
+//! `reweave generate`: makes the nightly job's input.
+
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use reweave_generator::{Options, Shard};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The folder to write scans/ and parcels/ in
+    dir: PathBuf,
+    /// How many scans to make; each is about 200 bytes before compression and 31 after
+    #[arg(long, value_name = "N")]
+    scans: u64,
+    /// The same seed and size give the same files
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Make the twin without skew: equal hubs, no parcel 0 and no tied delays
+    #[arg(long)]
+    uniform: bool,
+    /// The hub that has 30% of the scans
+    #[arg(long, value_name = "HUB", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=400))]
+    hot_hub: u32,
+    /// Add this many malformed lines for each good one, such as 0.001
+    #[arg(long, value_name = "RATE", default_value_t = 0.0, value_parser = parse_rate)]
+    malformed: f64,
+    /// Write only every Nth file, starting at number I (from 0), so that N machines can share the work
+    #[arg(long, value_name = "I/N", default_value = "0/1")]
+    shard: Shard,
+}
+
+fn parse_rate(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|rate| (0.0..=1.0).contains(rate)).ok_or("expected a number from 0 to 1")
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { dir, scans, seed, uniform, hot_hub, malformed, shard } = arguments;
+    let start = Instant::now();
+    let written = reweave_generator::generate(&dir, &Options { scans, seed, uniform, hot_hub, malformed, shard })?;
+    let size = ByteSize(written.bytes).display().si();
+    eprintln!("wrote {} files ({size}) to {} in {:.1?}", written.files, dir.display(), start.elapsed());
+    Ok(())
+}
