@@ -1,4 +1,4 @@
-//! Everything that goes into the scheduler or comes out of it.
+//! The names of things, and what the scheduler and the workers tell each other.
 
 use std::ops::Range;
 
@@ -106,7 +106,8 @@ pub enum News {
         source: WorkerId,
         retries: u32,
     },
-    /// A source that was reported has answered again.
+    /// Takes a report back: the source has answered again, or nothing waits for it any more. A new connection takes
+    /// all reports back, so those that still hold are sent again.
     SourceReachable {
         source: WorkerId,
     },
