@@ -1,1 +1,116 @@
-//! Durable storage: folders and S3.
+//! Durable storage: folders and S3, behind one door.
+//!
+//! Every location that a script names is opened by [`Stores::open`], so that is where the operator's allowed
+//! prefixes are enforced. Whatever a store has confirmed as written survives a loss of power.
+
+mod braces;
+mod create;
+mod folder;
+mod location;
+mod options;
+mod s3;
+
+use std::sync::Arc;
+
+use object_store::ObjectStore;
+use object_store::path::Path;
+use tokio::runtime::Handle;
+use url::Url;
+
+pub use braces::expand_braces;
+pub use create::{Slots, create_if_absent};
+pub use location::{absolute_location, parse_location, show_location, url_of};
+pub use options::StorageOptions;
+
+use folder::Folders;
+use location::Allowed;
+use s3::Buckets;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A location or an option that makes no sense.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0} is outside the locations that this cluster is allowed to {1}")]
+    Forbidden(String, &'static str),
+    #[error(transparent)]
+    Store(#[from] object_store::Error),
+}
+
+impl Error {
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Error::Store(error) if is_transient(error))
+    }
+}
+
+/// Whether the same request may succeed later: the store was unreachable, overloaded or failing.
+pub fn is_transient(error: &object_store::Error) -> bool {
+    match error {
+        // The client keeps the status to itself, so its message is the only evidence.
+        object_store::Error::Generic { store: "S3", source } => {
+            let message = source.to_string();
+            let has_status = |status: &str| message.contains(&format!("status code: {status}"));
+            !has_status("4") || has_status("408") || has_status("429") || message.contains("RequestTimeout")
+        }
+        object_store::Error::JoinError { .. } => true,
+        _ => false,
+    }
+}
+
+/// On whose behalf a location is opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// A script's input.
+    Read,
+    /// A script's output, which may be read as well.
+    Write,
+    /// The engine's own state, which the operator chose and no prefix restricts.
+    Internal,
+}
+
+/// All the stores that a process can reach. They share one pool of connections.
+pub struct Stores {
+    readable: Arc<Allowed>,
+    writable: Arc<Allowed>,
+    buckets: Buckets,
+    runtime: Handle,
+}
+
+impl Stores {
+    /// Call this on the runtime that is to do the network I/O. The stores work from any runtime afterwards.
+    pub fn new(options: &StorageOptions) -> Result<Arc<Stores>> {
+        let runtime = Handle::current();
+        let (readable, writable) = options.allowed()?;
+        let buckets = Buckets::new(options.endpoints()?, runtime.clone());
+        Ok(Arc::new(Stores { readable: Arc::new(readable), writable: Arc::new(writable), buckets, runtime }))
+    }
+
+    /// The store that holds `url`, and the path within it. Only that path and those below it may be used.
+    pub fn open(&self, url: &Url, access: Access) -> Result<(Arc<dyn ObjectStore>, Path)> {
+        let path = location::path_of(url)?;
+        let allowed = match access {
+            Access::Read => self.readable.clone(),
+            Access::Write => self.writable.clone(),
+            Access::Internal => Arc::new(Allowed::Everything),
+        };
+        allowed.check(url.host_str(), &path)?;
+        let store = match url.host_str() {
+            Some(bucket) => self.buckets.open(bucket)?,
+            None => Arc::new(Folders::new(allowed)),
+        };
+        Ok((store, path))
+    }
+
+    /// The I/O runtime. A request spawned on it makes progress while its caller computes.
+    pub fn runtime(&self) -> &Handle {
+        &self.runtime
+    }
+}
+
+impl std::fmt::Debug for Stores {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Stores")
+    }
+}

@@ -1,1 +1,19 @@
-//! Reads input tables and writes Delta tables.
+//! Tables in durable storage: JSON lines, CSV, Parquet and Delta in, Delta out.
+//!
+//! ```text
+//! coordinator   Definition --pin--> Table --divide--> FileParts         Destination --commit_at--> a version
+//!                                                         |                              ^
+//! worker                                                read --> rows ... rows --> write: WrittenFiles
+//! ```
+//!
+//! A table is pinned once, so reading the same parts gives the same batches on any worker at any time, or fails.
+
+mod error;
+mod output;
+mod scan;
+mod table;
+
+pub use error::{Error, Result, is_transient};
+pub use output::{Commit, Destination, WrittenFile, write};
+pub use scan::{Scan, read};
+pub use table::{Definition, File, FilePart, Format, Layout, Table};

@@ -1,0 +1,90 @@
+//! Create-if-absent, the one atomic step that folders and S3 share. The job log and the Delta commit rest on it.
+//!
+//! A write that failed may still have happened, and a retry then collides with itself. So a taken name is
+//! read back, and is ours if it holds our bytes. Writers that must be told apart must write different bytes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
+
+use crate::{Result, is_transient};
+
+const TRIES: u32 = 6;
+
+/// Whether `path` now holds `bytes`. After an error the outcome is unknown, and the same call may be repeated.
+pub async fn create_if_absent(store: &dyn ObjectStore, path: &Path, bytes: Bytes) -> Result<bool> {
+    let mut tries = 0;
+    loop {
+        let error = match store.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
+            Ok(_) => return Ok(true),
+            Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => match get(store, path).await {
+                Ok(Some(held)) => return Ok(held == bytes),
+                // S3 also reports a conflict while another write is under way, and that one may yet fail.
+                Ok(None) => Error::Generic { store: "S3", source: format!("{path} is still being written").into() },
+                Err(error) => error,
+            },
+            Err(error) => error,
+        };
+        tries += 1;
+        if tries == TRIES || !is_transient(&error) {
+            return Err(error.into());
+        }
+        tokio::time::sleep(Duration::from_millis(rand::random_range(10..20) << tries)).await;
+    }
+}
+
+async fn get(store: &dyn ObjectStore, path: &Path) -> object_store::Result<Option<Bytes>> {
+    match store.get(path).await {
+        Ok(found) => Ok(Some(found.bytes().await?)),
+        Err(Error::NotFound { .. }) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// A numbered sequence of objects, each written once, by whoever comes first.
+#[derive(Clone, Debug)]
+pub struct Slots {
+    store: Arc<dyn ObjectStore>,
+    folder: Path,
+}
+
+impl Slots {
+    pub fn new(store: Arc<dyn ObjectStore>, folder: Path) -> Slots {
+        Slots { store, folder }
+    }
+
+    /// Whether the slot is ours. See [`create_if_absent`].
+    pub async fn create(&self, number: u64, bytes: Bytes) -> Result<bool> {
+        create_if_absent(&self.store, &self.path(number), bytes).await
+    }
+
+    /// What the slot holds, unless it is free.
+    pub async fn get(&self, number: u64) -> Result<Option<Bytes>> {
+        Ok(get(&self.store, &self.path(number)).await?)
+    }
+
+    /// The numbers of the taken slots, ascending.
+    pub async fn list(&self) -> Result<Vec<u64>> {
+        let files: Vec<_> = self.store.list(Some(&self.folder)).try_collect().await?;
+        let number_of = |path: &Path| path.filename()?.parse().ok().filter(|&number| self.path(number) == *path);
+        let mut numbers: Vec<u64> = files.iter().filter_map(|file| number_of(&file.location)).collect();
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    /// Frees the slot, if it is taken.
+    pub async fn delete(&self, number: u64) -> Result<()> {
+        match self.store.delete(&self.path(number)).await {
+            Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn path(&self, number: u64) -> Path {
+        self.folder.clone().join(format!("{number:020}"))
+    }
+}

@@ -1,0 +1,125 @@
+//! The local disk as an object store: the library's, with two things that it lacks.
+//!
+//! A put is on disk, name and all, before it returns, and nobody sees a file before it is whole. And every
+//! path is checked against the allowed prefixes, since a link anywhere below a location can lead out of them.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::stream::{self, BoxStream, StreamExt};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMode,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+
+use crate::location::{Allowed, on_disk};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Folders {
+    disk: LocalFileSystem,
+    allowed: Arc<Allowed>,
+}
+
+impl Folders {
+    pub fn new(allowed: Arc<Allowed>) -> Folders {
+        Folders { disk: LocalFileSystem::new(), allowed }
+    }
+
+    fn check(&self, path: &Path) -> Result<()> {
+        self.allowed.check(None, path).map_err(|error| Error::Generic { store: "Storage", source: error.into() })
+    }
+
+    fn unsupported<T>(&self, operation: &str) -> Result<T> {
+        Err(Error::NotImplemented { operation: operation.into(), implementer: self.to_string() })
+    }
+}
+
+impl std::fmt::Display for Folders {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the local disk")
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Folders {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        self.check(path)?;
+        let overwrite = match options.mode {
+            PutMode::Overwrite => true,
+            PutMode::Create => false,
+            PutMode::Update(_) => return self.unsupported("a conditional update"),
+        };
+        let target = on_disk(path);
+        match tokio::task::spawn_blocking(move || put_durably(&target, &payload, overwrite)).await? {
+            Ok(true) => Ok(PutResult { e_tag: None, version: None }),
+            Ok(false) => Err(Error::AlreadyExists { path: format!("/{path}"), source: "it exists".into() }),
+            Err(error) => Err(Error::Generic { store: "Storage", source: format!("/{path}: {error}").into() }),
+        }
+    }
+
+    async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        self.unsupported("an upload in parts")
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.check(path)?;
+        self.disk.get_opts(path, options).await
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        let this = self.clone();
+        self.disk.delete_stream(paths.map(move |path| path.and_then(|path| this.check(&path).map(|()| path))).boxed())
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        if let Err(error) = self.check(prefix.unwrap_or(&Path::default())) {
+            return stream::iter([Err(error)]).boxed();
+        }
+        let this = self.clone();
+        self.disk.list(prefix).map(move |file| file.and_then(|file| this.check(&file.location).map(|()| file))).boxed()
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.check(prefix.unwrap_or(&Path::default()))?;
+        self.disk.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        self.unsupported("a copy")
+    }
+}
+
+/// Returns false if the name was taken. The draft's name holds the target's, so that whoever cleans up after
+/// a killed writer can tell whose it is.
+fn put_durably(target: &std::path::Path, payload: &PutPayload, overwrite: bool) -> io::Result<bool> {
+    let (folder, name) = target.parent().zip(target.file_name()).ok_or(io::ErrorKind::IsADirectory)?;
+    create_folder_durably(folder)?;
+    let draft = folder.join(format!(".{}.{:016x}.tmp", name.display(), rand::random::<u64>()));
+    let mut file = File::create_new(&draft)?;
+    let named = payload
+        .iter()
+        .try_for_each(|bytes| file.write_all(bytes))
+        .and_then(|()| file.sync_all())
+        .and_then(|()| if overwrite { fs::rename(&draft, target) } else { fs::hard_link(&draft, target) });
+    let _ = fs::remove_file(&draft);
+    let is_ours = match named {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => false,
+        named => named.map(|()| true)?,
+    };
+    // Also when the name was taken: the caller acts on that, and the other writer may have died before this step.
+    File::open(folder)?.sync_all()?;
+    Ok(is_ours)
+}
+
+fn create_folder_durably(folder: &std::path::Path) -> io::Result<()> {
+    let Some(parent) = folder.parent().filter(|_| !folder.exists()) else { return Ok(()) };
+    create_folder_durably(parent)?;
+    match fs::create_dir(folder) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+        _ => File::open(parent)?.sync_all(),
+    }
+}

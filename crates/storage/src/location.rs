@@ -1,0 +1,113 @@
+//! Locations, and the prefixes that confine them.
+//!
+//! A location is a `file:` or an `s3:` URL and nothing else, so a script cannot make the cluster call a server
+//! that the operator did not name. `..` is resolved when the text is parsed, and links when a prefix is checked.
+
+use std::path::PathBuf;
+
+use object_store::path::Path;
+use url::Url;
+
+use crate::{Error, Result};
+
+/// Parses a path or a URL. A relative path is made absolute against the current folder.
+pub fn parse_location(text: &str) -> Result<Url> {
+    let (root, path) = match text.split_once("://") {
+        None if text.is_empty() => return Err(Error::Invalid("the location is empty".into())),
+        None => {
+            let path = std::path::absolute(text).map_err(|error| Error::Invalid(format!("{text}: {error}")))?;
+            ("file:///".to_owned(), path.to_string_lossy().into_owned())
+        }
+        Some(("file", _)) => {
+            let path = Url::parse(text).ok().and_then(|url| url.to_file_path().ok()).ok_or_else(unsupported)?;
+            ("file:///".to_owned(), path.to_string_lossy().into_owned())
+        }
+        Some(("s3" | "s3a", rest)) => {
+            let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
+            check_bucket(bucket)?;
+            (format!("s3://{bucket}/"), key.to_owned())
+        }
+        Some(_) => return Err(unsupported()),
+    };
+    let mut names = Vec::new();
+    for name in path.split('/') {
+        match name {
+            "" | "." => {}
+            ".." => drop(names.pop()),
+            name => names.push(name),
+        }
+    }
+    let path = Path::parse(names.join("/")).map_err(|error| Error::Invalid(error.to_string()))?;
+    Ok(url_of(&Url::parse(&root).map_err(|_| unsupported())?, &path))
+}
+
+/// Puts `folder` before a relative path, and leaves braces for later.
+pub fn absolute_location(text: &str, folder: &std::path::Path) -> String {
+    if text.is_empty() || text.contains("://") { text.to_owned() } else { folder.join(text).display().to_string() }
+}
+
+/// The URL of `path` in the same store as `neighbour`.
+pub fn url_of(neighbour: &Url, path: &Path) -> Url {
+    let mut url = neighbour.clone();
+    url.path_segments_mut().expect("locations have paths").clear().extend(path.parts());
+    url
+}
+
+/// A location as a person would write it.
+pub fn show_location(url: &Url) -> String {
+    path_of(url).map_or_else(|_| "an invalid location".to_owned(), |path| show(url.host_str(), &path))
+}
+
+fn show(bucket: Option<&str>, path: &Path) -> String {
+    bucket.map_or_else(|| format!("/{path}"), |bucket| format!("s3://{bucket}/{path}"))
+}
+
+/// The text is not repeated, since it may hold a password or a signature.
+fn unsupported() -> Error {
+    Error::Invalid("a location must be a path or s3://bucket/path, without a host, port or password".into())
+}
+
+/// A bucket's name may become part of a host name, so it must not be able to end one.
+fn check_bucket(name: &str) -> Result<()> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte));
+    (is_plain && name.starts_with(char::is_alphanumeric)).then_some(()).ok_or_else(unsupported)
+}
+
+pub(crate) fn path_of(url: &Url) -> Result<Path> {
+    match (url.scheme(), url.host_str()) {
+        ("file", None) => {}
+        ("s3", Some(bucket)) if url.authority() == bucket => check_bucket(bucket)?,
+        _ => return Err(unsupported()),
+    }
+    Path::from_url_path(url.path()).map_err(|error| Error::Invalid(error.to_string()))
+}
+
+pub(crate) fn on_disk(path: &Path) -> PathBuf {
+    format!("/{path}").into()
+}
+
+#[derive(Debug)]
+pub(crate) enum Allowed {
+    Everything,
+    Under { prefixes: Vec<Url>, verb: &'static str },
+}
+
+impl Allowed {
+    pub fn check(&self, bucket: Option<&str>, path: &Path) -> Result<()> {
+        let Allowed::Under { prefixes, verb } = self else { return Ok(()) };
+        let mut prefixes = prefixes.iter().filter(|url| url.host_str() == bucket).filter_map(|url| path_of(url).ok());
+        let is_allowed = match bucket {
+            Some(_) => prefixes.any(|prefix| path.prefix_matches(&prefix)),
+            None => resolve_links(&on_disk(path)).is_some_and(|real| {
+                prefixes.any(|prefix| resolve_links(&on_disk(&prefix)).is_some_and(|prefix| real.starts_with(prefix)))
+            }),
+        };
+        is_allowed.then_some(()).ok_or_else(|| Error::Forbidden(show(bucket, path), verb))
+    }
+}
+
+/// Where a path really is, or would be if it were created. A broken link leads nowhere that can be checked.
+fn resolve_links(path: &std::path::Path) -> Option<PathBuf> {
+    let existing = path.ancestors().find(|ancestor| ancestor.symlink_metadata().is_ok())?;
+    Some(existing.canonicalize().ok()?.join(path.strip_prefix(existing).ok()?))
+}

@@ -1,0 +1,108 @@
+//! S3 buckets, each perhaps on a server of its own, all reached through one HTTP client.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    SpawnedReqwestConnector,
+};
+use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use crate::Result;
+use crate::options::ANY_BUCKET;
+
+/// Reads are small ranges, so a silent server is given up on soon. An upload may be a whole Parquet file.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
+const UPLOAD_BYTES: usize = 1 << 20;
+
+pub(crate) struct Buckets {
+    endpoints: HashMap<String, String>,
+    client: SharedClient,
+    opened: Mutex<HashMap<String, Arc<dyn ObjectStore>>>,
+}
+
+impl Buckets {
+    pub fn new(endpoints: HashMap<String, String>, runtime: Handle) -> Buckets {
+        Buckets { endpoints, client: SharedClient { runtime, clients: Arc::default() }, opened: Mutex::default() }
+    }
+
+    pub fn open(&self, bucket: &str) -> Result<Arc<dyn ObjectStore>> {
+        let mut opened = self.opened.lock();
+        if let Some(store) = opened.get(bucket) {
+            return Ok(store.clone());
+        }
+        // About half a minute of jittered retries, after which the caller has its own remedy.
+        let backoff = BackoffConfig { max_backoff: Duration::from_secs(5), base: 3.0, ..BackoffConfig::default() };
+        let mut builder = AmazonS3Builder::from_env()
+            .with_bucket_name(bucket)
+            .with_allow_http(true)
+            .with_retry(RetryConfig { backoff, max_retries: 12, retry_timeout: Duration::from_secs(90) })
+            .with_http_connector(self.client.clone());
+        if let Some(endpoint) = self.endpoints.get(bucket).or_else(|| self.endpoints.get(ANY_BUCKET)) {
+            builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
+        }
+        if is_anonymous(&builder) {
+            builder = builder.with_skip_signature(true);
+        }
+        let store: Arc<dyn ObjectStore> = Arc::new(builder.build()?);
+        opened.insert(bucket.to_owned(), store.clone());
+        Ok(store)
+    }
+}
+
+/// Without credentials the client asks the cloud's metadata service for some, which a private server has no use for.
+fn is_anonymous(builder: &AmazonS3Builder) -> bool {
+    use AmazonS3ConfigKey::*;
+    let has = |key: &AmazonS3ConfigKey| builder.get_config_value(key);
+    let credentials = [AccessKeyId, WebIdentityTokenFile, ContainerCredentialsRelativeUri, ContainerCredentialsFullUri];
+    let endpoint = has(&S3Endpoint).or_else(|| has(&Endpoint));
+    endpoint.is_some_and(|url| !url.contains(".amazonaws.com")) && credentials.iter().all(|key| has(key).is_none())
+}
+
+/// Making a client loads the system's certificates, which is too slow to do for each of many buckets.
+#[derive(Clone, Debug)]
+struct SharedClient {
+    runtime: Handle,
+    /// For ordinary requests, and for uploads.
+    clients: Arc<[OnceLock<Result<HttpClient, String>>; 2]>,
+}
+
+impl HttpConnector for SharedClient {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait]
+impl HttpService for SharedClient {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_upload = request.body().content_length() > UPLOAD_BYTES;
+        let client = self.clients[usize::from(is_upload)].get_or_init(|| {
+            let options = ClientOptions::new()
+                .with_allow_http(true)
+                .with_timeout(if is_upload { UPLOAD_TIMEOUT } else { REQUEST_TIMEOUT })
+                .with_pool_max_idle_per_host(4)
+                .with_pool_idle_timeout(Duration::from_secs(15));
+            SpawnedReqwestConnector::new(self.runtime.clone()).connect(&options).map_err(|error| error.to_string())
+        });
+        let client =
+            client.clone().map_err(|why| HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(why)))?;
+        let response = client.execute(request).await?;
+        if !response.status().is_client_error() {
+            return Ok(response);
+        }
+        // A refusal quotes the request, with its key and session token, and errors quote the refusal.
+        let (head, body) = response.into_parts();
+        let body = body.bytes().await?;
+        let body = String::from_utf8_lossy(&body);
+        let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<')).map_or("", |(code, _)| code);
+        Ok(HttpResponse::from_parts(head, code.to_owned().into()))
+    }
+}

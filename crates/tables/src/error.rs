@@ -1,0 +1,71 @@
+//! Errors, sorted by what the caller does next. Each names the file or location that it is about.
+
+use std::fmt::Display;
+
+use datafusion::error::DataFusionError;
+use reweave_storage::show_location;
+use url::Url;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The script is wrong whatever the storage holds: an unknown option, say.
+    #[error("{0}")]
+    Script(String),
+    /// What the storage holds is missing, changed, malformed or out of bounds. Trying again would not help.
+    #[error("{0}")]
+    Data(String),
+    /// The storage did not answer, or not well. It may later.
+    #[error("{0}")]
+    Transient(String),
+}
+
+impl Error {
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Error::Transient(_))
+    }
+
+    pub fn is_bad_script(&self) -> bool {
+        matches!(self, Error::Script(_))
+    }
+
+    pub(crate) fn about(url: &Url, problem: impl Display) -> Error {
+        Error::Data(format!("{}: {problem}", show_location(url)))
+    }
+
+    /// Wraps a library's error, and keeps the kind of whatever caused it.
+    pub(crate) fn caused(url: &Url, error: &(dyn std::error::Error + 'static)) -> Error {
+        let message = format!("{}: {error}", show_location(url));
+        if has_transient_cause(error) { Error::Transient(message) } else { Error::Data(message) }
+    }
+}
+
+impl From<reweave_storage::Error> for Error {
+    fn from(error: reweave_storage::Error) -> Error {
+        match error {
+            reweave_storage::Error::Invalid(message) => Error::Script(message),
+            error if error.is_transient() => Error::Transient(error.to_string()),
+            error => Error::Data(error.to_string()),
+        }
+    }
+}
+
+impl From<Error> for DataFusionError {
+    fn from(error: Error) -> DataFusionError {
+        DataFusionError::External(Box::new(error))
+    }
+}
+
+/// Whether a task failed only because storage was unavailable, however DataFusion has wrapped that.
+pub fn is_transient(error: &DataFusionError) -> bool {
+    has_transient_cause(error)
+}
+
+fn has_transient_cause(error: &(dyn std::error::Error + 'static)) -> bool {
+    std::iter::successors(Some(error), |error| error.source()).any(|cause| {
+        cause.downcast_ref().is_some_and(Error::is_transient)
+            || cause.downcast_ref().is_some_and(reweave_storage::Error::is_transient)
+            || cause.downcast_ref().is_some_and(reweave_storage::is_transient)
+    })
+}

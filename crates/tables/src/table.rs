@@ -1,0 +1,152 @@
+//! A pinned table, and its division into tasks.
+//!
+//! Dividing needs no I/O: a part is "piece 3 of 8" of a file, and its reader works out which rows that means.
+//! The pieces of a file hold each of its rows exactly once. Sizes are estimates, which affect only balance.
+
+use std::collections::BTreeMap;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use datafusion::physical_expr::PhysicalExpr;
+use reweave_storage::Stores;
+use serde::{Deserialize, Serialize};
+use url::Url;
+
+use crate::{Error, Result};
+
+/// Opening a file costs a round trip however small it is.
+const MOST_FILES_IN_A_TASK: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Format {
+    Json,
+    Csv,
+    Parquet,
+    Delta,
+}
+
+impl FromStr for Format {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Format> {
+        match name.to_ascii_uppercase().as_str() {
+            "JSON" | "NDJSON" | "JSONL" => Ok(Format::Json),
+            "CSV" => Ok(Format::Csv),
+            "PARQUET" => Ok(Format::Parquet),
+            "DELTA" | "DELTATABLE" => Ok(Format::Delta),
+            _ => Err(Error::Script(format!("a table is stored as JSON, CSV, PARQUET or DELTA, not as {name}"))),
+        }
+    }
+}
+
+/// What `CREATE EXTERNAL TABLE` says.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Definition {
+    /// Files or folders, with braces not yet expanded. See [`reweave_storage::absolute_location`].
+    pub locations: Vec<String>,
+    pub format: Format,
+    /// Inferred from the files if absent. It may or may not hold the partition columns.
+    pub schema: Option<SchemaRef>,
+    /// Columns whose values are in folder names, as in `day=2027-01-04/`.
+    pub partition_columns: Vec<String>,
+    /// DataFusion's, with or without the `format.` before their names.
+    pub options: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub schema: SchemaRef,
+    pub layout: Layout,
+    pub files: Vec<File>,
+    /// Estimated Arrow bytes of each column, for each byte scanned.
+    pub(crate) column_shares: Vec<f64>,
+}
+
+/// All that a reader must know of a table, apart from its files.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    pub format: Format,
+    pub schema: SchemaRef,
+    /// Indexes into `schema` of the columns that are not in the files.
+    pub partition_columns: Vec<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct File {
+    pub url: Url,
+    pub size: u64,
+    /// The ETag when the table was pinned. A Delta log gives none, but its files never change.
+    pub(crate) version: Option<String>,
+    /// As text, one for each partition column.
+    pub(crate) partition_values: Vec<Option<String>>,
+    pub(crate) scan_bytes: u64,
+    pub(crate) is_splittable: bool,
+}
+
+/// One of the equal pieces of a file.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FilePart {
+    pub file: File,
+    pub piece: u64,
+    pub pieces: u64,
+}
+
+impl FilePart {
+    /// Estimated uncompressed bytes.
+    pub fn bytes(&self) -> u64 {
+        self.file.scan_bytes.div_ceil(self.pieces)
+    }
+
+    /// Where this piece starts and ends, if the whole is `length` long.
+    pub(crate) fn share_of(&self, length: u64) -> std::ops::Range<u64> {
+        let at = |piece: u64| (u128::from(length) * u128::from(piece) / u128::from(self.pieces)) as u64;
+        at(self.piece)..at(self.piece + 1)
+    }
+}
+
+impl Table {
+    /// Lists the files and notes their versions, and samples a few for the schema and for sizes.
+    pub async fn pin(definition: &Definition, stores: &Stores) -> Result<Table> {
+        let _ = (definition, stores);
+        Err(Error::Script("tables cannot be read yet".into()))
+    }
+
+    /// The files whose partition values may satisfy `predicate`, which is over `schema`.
+    pub fn files_matching(&self, predicate: Option<&Arc<dyn PhysicalExpr>>) -> Vec<&File> {
+        let _ = predicate;
+        self.files.iter().collect()
+    }
+
+    /// Estimated uncompressed bytes: the cost of reading.
+    pub fn scan_bytes(&self, files: &[&File]) -> u64 {
+        files.iter().map(|file| file.scan_bytes).sum()
+    }
+
+    /// Estimated Arrow bytes of those columns.
+    pub fn decoded_bytes(&self, files: &[&File], projection: &[usize]) -> u64 {
+        let share: f64 = projection.iter().map(|&column| self.column_shares[column]).sum();
+        (self.scan_bytes(files) as f64 * share).ceil() as u64
+    }
+
+    /// Tasks of at most `task_bytes`, in the order of the files. Only a file that cannot be split makes a larger
+    /// one. No files make no tasks.
+    pub fn divide(&self, files: &[&File], task_bytes: u64) -> Vec<Vec<FilePart>> {
+        let mut tasks: Vec<Vec<FilePart>> = Vec::new();
+        let mut filled = 0;
+        for &file in files {
+            let pieces = if file.is_splittable { file.scan_bytes.div_ceil(task_bytes.max(1)).max(1) } else { 1 };
+            for part in (0..pieces).map(|piece| FilePart { file: file.clone(), piece, pieces }) {
+                filled += part.bytes();
+                match tasks.last_mut() {
+                    Some(task) if filled <= task_bytes && task.len() < MOST_FILES_IN_A_TASK => task.push(part),
+                    _ => {
+                        filled = part.bytes();
+                        tasks.push(vec![part]);
+                    }
+                }
+            }
+        }
+        tasks
+    }
+}
