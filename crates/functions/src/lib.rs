@@ -1,1 +1,61 @@
-//! SQL functions that are exact and repeatable.
+//! DataFusion's SQL functions, with ours over those that would wrap a number or fail to repeat.
+//!
+//! Plans name their functions, and both the coordinator and the workers resolve those names in [`session_state`]. So
+//! a function that is replaced here is replaced everywhere.
+
+mod arithmetic;
+mod canonical_float;
+mod epoch_ms;
+mod random;
+mod ranks;
+mod sum;
+#[cfg(test)]
+mod tests;
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::error::Result;
+use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
+use datafusion::prelude::SessionConfig;
+
+pub use canonical_float::canonical_float;
+pub use random::seed_this_thread;
+
+/// The functions and options that every process plans and runs with. Built once; each call is a cheap copy.
+pub fn session_state() -> SessionState {
+    static STATE: LazyLock<SessionState> = LazyLock::new(|| build().expect("the built-in functions register"));
+    STATE.clone()
+}
+
+fn build() -> Result<SessionState> {
+    let mut state = SessionStateBuilder::new_with_default_features()
+        .with_config(config()?)
+        .with_analyzer_rule(Arc::new(arithmetic::CheckIntegerArithmetic))
+        .build();
+    let scalars = arithmetic::functions().chain(random::functions());
+    for function in scalars.chain([epoch_ms::function(), canonical_float::function()]) {
+        state.register_udf(function)?;
+    }
+    for function in ranks::functions() {
+        state.register_udwf(function)?;
+    }
+    state.register_udaf(sum::function())?;
+    Ok(state)
+}
+
+fn config() -> Result<SessionConfig> {
+    let mut config = SessionConfig::new();
+    for (option, value) in [
+        // Parallelism comes from tasks. Inside one, rows take a single path, in a fixed order.
+        ("execution.target_partitions", "1"),
+        ("optimizer.enable_round_robin_repartition", "false"),
+        // A dynamic filter is filled through shared memory, which another process would wait on for ever.
+        ("optimizer.enable_dynamic_filter_pushdown", "false"),
+        // A slice of a view array drags all of its buffers through a shuffle.
+        ("sql_parser.map_string_types_to_utf8view", "false"),
+        ("execution.parquet.schema_force_view_types", "false"),
+    ] {
+        config.options_mut().set(&format!("datafusion.{option}"), value)?;
+    }
+    Ok(config)
+}
