@@ -106,12 +106,8 @@ pub enum News {
         source: WorkerId,
         retries: u32,
     },
-<<<<<<< HEAD
     /// Takes a report back: the source has answered again, or nothing waits for it any more. A new connection takes
     /// all reports back, so those that still hold are sent again.
-=======
-    /// A source that was reported has answered again.
->>>>>>> 71f3d8e (Add exact, repeatable SQL functions)
     SourceReachable {
         source: WorkerId,
     },
