@@ -1,0 +1,98 @@
+//! The two requests that a worker makes of the coordinator's HTTP port: to open the control connection, and to store
+//! rows. Both bear the worker token. A standby answers 503, and the worker tries its next address.
+
+use std::io;
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::header::{AUTHORIZATION, CONNECTION, HOST, UPGRADE};
+use hyper::http::request::Builder;
+use hyper::upgrade::{OnUpgrade, Upgraded};
+use hyper::{HeaderMap, Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use reweave_scheduler::JobId;
+
+use crate::Gate;
+use crate::control::{FromWorker, PATH, ROWS_PATH, ToWorker};
+use crate::frames::{Frames, frames};
+
+/// The value of the `Upgrade` header.
+const PROTOCOL: &str = "reweave";
+/// Inventories and plans are the largest messages, at a few MiB.
+const FRAME_LIMIT: usize = 256 << 20;
+
+/// The worker's end of the control connection.
+pub type WorkerEnd = Frames<TokioIo<Upgraded>, ToWorker, FromWorker>;
+/// The coordinator's end of the control connection.
+pub type CoordinatorEnd = Frames<TokioIo<Upgraded>, FromWorker, ToWorker>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("it is a standby")]
+    Standby,
+    #[error("it does not accept this worker token: give the coordinator's --worker-token")]
+    Unauthorized,
+    #[error("it answered {0}")]
+    Status(StatusCode),
+    #[error(transparent)]
+    Http(#[from] hyper::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Opens a control connection. The caller sets the deadline.
+pub async fn open_control(gate: &Gate, address: &str) -> Result<WorkerEnd, Error> {
+    let request = Request::get(PATH).header(CONNECTION, "upgrade").header(UPGRADE, PROTOCOL);
+    let response = send(gate, address, request, Bytes::new()).await?;
+    if response.status() != StatusCode::SWITCHING_PROTOCOLS {
+        return Err(Error::Status(response.status()));
+    }
+    Ok(frames(TokioIo::new(hyper::upgrade::on(response).await?), FRAME_LIMIT))
+}
+
+/// The coordinator's half of [`open_control`], once it has checked the token: the response to send, and a future that
+/// yields the connection after that. The server must serve with upgrades.
+pub fn accept_control<In, Out: Default>(
+    request: &mut Request<In>,
+) -> (Response<Out>, impl Future<Output = hyper::Result<CoordinatorEnd>> + Send + use<In, Out>) {
+    let upgrade: OnUpgrade = hyper::upgrade::on(request);
+    let response = Response::builder()
+        .status(StatusCode::SWITCHING_PROTOCOLS)
+        .header(CONNECTION, "upgrade")
+        .header(UPGRADE, PROTOCOL)
+        .body(Out::default())
+        .expect("the headers are constants");
+    (response, async { Ok(frames(TokioIo::new(upgrade.await?), FRAME_LIMIT)) })
+}
+
+/// Stores a part of a query's result. It is durable once this returns. The caller sets the deadline.
+pub async fn put_rows(gate: &Gate, address: &str, job: JobId, name: &str, rows: Bytes) -> Result<(), Error> {
+    let status = send(gate, address, Request::put(format!("{ROWS_PATH}/{job}/{name}")), rows).await?.status();
+    if status.is_success() { Ok(()) } else { Err(Error::Status(status)) }
+}
+
+/// The token in `Authorization: Bearer`.
+pub fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
+async fn send(gate: &Gate, address: &str, mut request: Builder, body: Bytes) -> Result<Response<Incoming>, Error> {
+    if let Some(token) = gate.worker_token() {
+        request = request.header(AUTHORIZATION, format!("Bearer {token}"));
+    }
+    let request = request.header(HOST, address).body(Full::new(body)).map_err(io::Error::other)?;
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(gate.connect(address).await?)).await?;
+    // The connection is driven here, not in a task of its own, so that giving up on the request closes it.
+    let mut response = std::pin::pin!(sender.send_request(request));
+    let response = tokio::select! {
+        response = &mut response => response?,
+        _ = connection.with_upgrades() => response.await?,
+    };
+    match response.status() {
+        StatusCode::SERVICE_UNAVAILABLE => Err(Error::Standby),
+        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Err(Error::Unauthorized),
+        _ => Ok(response),
+    }
+}

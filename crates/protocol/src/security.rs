@@ -1,0 +1,237 @@
+//! Who may connect, and whether connections are encrypted.
+//!
+//! Workers share one token, which they show to the coordinator and to each other. Each user has a token of their own.
+//! Secrets never appear in `Debug` output, in errors, or on a child's command line.
+
+use std::fmt;
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use clap::builder::FalseyValueParser;
+use subtle::ConstantTimeEq;
+use tokio::net::TcpStream;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_util::either::Either;
+
+/// A connection, in the clear or under TLS.
+pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+#[derive(Clone, Default, clap::Args)]
+#[command(next_help_heading = "Security")]
+pub struct Security {
+    /// The secret that workers show to the coordinator and to each other
+    #[arg(long, env = "REWEAVE_WORKER_TOKEN", hide_env_values = true, value_name = "SECRET")]
+    pub worker_token: Option<String>,
+    /// Who may use the cluster: one `name token` or `name token admin` a line
+    #[arg(long, env = "REWEAVE_USERS", value_name = "FILE")]
+    pub users: Option<PathBuf>,
+    /// Serve TLS with this PEM certificate chain
+    #[arg(long, env = "REWEAVE_TLS_CERT", value_name = "FILE", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+    /// The PEM private key of --tls-cert
+    #[arg(long, env = "REWEAVE_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
+    /// Connect with TLS, and trust these PEM certificates [default: --tls-cert]
+    #[arg(long, env = "REWEAVE_TLS_CA", value_name = "FILE")]
+    pub tls_ca: Option<PathBuf>,
+    /// Expect this name in certificates, so that one serves a whole cluster [default: the host connected to]
+    #[arg(long, env = "REWEAVE_TLS_NAME", value_name = "NAME")]
+    pub tls_name: Option<String>,
+    /// Listen beyond loopback even without credentials
+    #[arg(long, env = "REWEAVE_INSECURE", value_parser = FalseyValueParser::new())]
+    pub insecure: bool,
+}
+
+impl Security {
+    /// The environment that gives a child process these settings. Other users of the machine could read arguments.
+    pub fn to_env(&self) -> Vec<(&'static str, String)> {
+        let text = |path: &Option<PathBuf>| path.as_ref().map(|path| path.display().to_string());
+        let settings = [
+            ("REWEAVE_WORKER_TOKEN", self.worker_token.clone()),
+            ("REWEAVE_USERS", text(&self.users)),
+            ("REWEAVE_TLS_CERT", text(&self.tls_cert)),
+            ("REWEAVE_TLS_KEY", text(&self.tls_key)),
+            ("REWEAVE_TLS_CA", text(&self.tls_ca)),
+            ("REWEAVE_TLS_NAME", self.tls_name.clone()),
+            ("REWEAVE_INSECURE", self.insecure.then(|| "true".to_owned())),
+        ];
+        settings.into_iter().filter_map(|(name, value)| Some((name, value?))).collect()
+    }
+
+    /// Reads the files that the settings name.
+    pub fn load(&self) -> anyhow::Result<Gate> {
+        ensure!(self.worker_token.as_deref().is_none_or(is_token), "the worker token must be printable ASCII, unspaced");
+        let acceptor = match (&self.tls_cert, &self.tls_key) {
+            (Some(certificate), Some(key)) => Some(acceptor(certificate, key)?),
+            (None, None) => None,
+            _ => bail!("--tls-cert and --tls-key go together"),
+        };
+        let connector = self.tls_ca.as_deref().or(self.tls_cert.as_deref()).map(connector).transpose()?;
+        let users = self.users.as_deref().map(read_users).transpose()?;
+        Ok(Gate { settings: Arc::new(self.clone()), users: users.map(Arc::from), acceptor, connector })
+    }
+}
+
+impl fmt::Debug for Security {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let hidden = Security { worker_token: self.worker_token.as_ref().map(|_| "(hidden)".into()), ..self.clone() };
+        formatter.debug_map().entries(hidden.to_env()).finish()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct User {
+    pub name: String,
+    /// May see and cancel other users' jobs.
+    pub admin: bool,
+}
+
+/// Loaded [`Security`] settings. Cheap to clone. The default lets everyone in, in the clear.
+#[derive(Clone, Default)]
+pub struct Gate {
+    settings: Arc<Security>,
+    users: Option<Arc<[(User, String)]>>,
+    acceptor: Option<TlsAcceptor>,
+    connector: Option<TlsConnector>,
+}
+
+impl Gate {
+    /// Refuses a worker's listener that strangers could use.
+    pub fn check_worker_listener(&self, address: SocketAddr) -> anyhow::Result<()> {
+        self.check_listener(address, self.worker_token().is_some(), "--worker-token")
+    }
+
+    /// Refuses a coordinator's listener that strangers could use, as workers or as clients.
+    pub fn check_coordinator_listener(&self, address: SocketAddr) -> anyhow::Result<()> {
+        let guarded = self.worker_token().is_some() && self.users.is_some();
+        self.check_listener(address, guarded, "--worker-token and --users")
+    }
+
+    fn check_listener(&self, address: SocketAddr, guarded: bool, credentials: &str) -> anyhow::Result<()> {
+        ensure!(
+            guarded || self.settings.insecure || address.ip().is_loopback(),
+            "anyone who can reach {address} could use it: give {credentials}, or --insecure if you trust the network"
+        );
+        ensure!(self.acceptor.is_some() || self.connector.is_none(), "to listen with TLS, give --tls-cert and --tls-key");
+        Ok(())
+    }
+
+    pub fn worker_token(&self) -> Option<&str> {
+        self.settings.worker_token.as_deref()
+    }
+
+    /// Whether the bearer of `token` is a worker. Without a worker token, anyone is.
+    pub fn admits_worker(&self, token: Option<&str>) -> bool {
+        self.worker_token().is_none_or(|expected| is_same(expected, token))
+    }
+
+    /// The user who bears `token`. Without a users file, everyone is one anonymous admin.
+    pub fn identify(&self, token: Option<&str>) -> Option<User> {
+        let Some(users) = &self.users else { return Some(User { name: "anonymous".into(), admin: true }) };
+        // Every token is compared, so that the time does not tell which one matched.
+        users.iter().fold(None, |found, (user, expected)| if is_same(expected, token) { Some(user) } else { found }).cloned()
+    }
+
+    pub fn uses_tls(&self) -> bool {
+        self.connector.is_some()
+    }
+
+    /// Connects to `host:port`. The caller sets the deadline.
+    pub async fn connect(&self, address: &str) -> io::Result<Stream> {
+        self.secure(TcpStream::connect(address).await?, address).await
+    }
+
+    /// The second half of [`Gate::connect`], for callers that set socket options.
+    pub async fn secure(&self, tcp: TcpStream, address: &str) -> io::Result<Stream> {
+        tcp.set_nodelay(true)?;
+        let Some(connector) = &self.connector else { return Ok(Either::Left(tcp)) };
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+        let name = self.settings.tls_name.as_deref().unwrap_or(host).to_owned();
+        let name = ServerName::try_from(name).map_err(io::Error::other)?;
+        Ok(Either::Right(Box::new(connector.connect(name, tcp).await?.into())))
+    }
+
+    /// Waits for the peer's TLS handshake, if there is to be one. The caller sets the deadline.
+    pub async fn accept(&self, tcp: TcpStream) -> io::Result<Stream> {
+        tcp.set_nodelay(true)?;
+        let Some(acceptor) = &self.acceptor else { return Ok(Either::Left(tcp)) };
+        Ok(Either::Right(Box::new(acceptor.accept(tcp).await?.into())))
+    }
+}
+
+impl fmt::Debug for Gate {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.settings.fmt(formatter)
+    }
+}
+
+/// Takes the same time wherever two tokens of one length differ.
+fn is_same(expected: &str, token: Option<&str>) -> bool {
+    token.is_some_and(|token| expected.as_bytes().ct_eq(token.as_bytes()).into())
+}
+
+/// A token has to fit in an HTTP header.
+fn is_token(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic())
+}
+
+fn read_users(path: &Path) -> anyhow::Result<Vec<(User, String)>> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut users: Vec<(User, String)> = Vec::new();
+    for (line, number) in text.lines().map(str::trim).zip(1..) {
+        if line.is_empty() || line.starts_with('#') {
+            continue;
+        }
+        let (name, token, admin) = match line.split_whitespace().collect::<Vec<_>>()[..] {
+            [name, token] if is_token(token) => (name, token, false),
+            [name, token, "admin"] if is_token(token) => (name, token, true),
+            _ => bail!("{}:{number}: expected `name token` or `name token admin`", path.display()),
+        };
+        ensure!(users.iter().all(|(_, taken)| taken != token), "{}:{number}: two users share a token", path.display());
+        users.push((User { name: name.to_owned(), admin }, token.to_owned()));
+    }
+    Ok(users)
+}
+
+fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read certificates from {}", path.display()))?;
+    ensure!(!certificates.is_empty(), "{} holds no PEM certificate", path.display());
+    Ok(certificates)
+}
+
+/// Our dependencies link two providers, so rustls has no default.
+fn provider() -> Arc<crypto::CryptoProvider> {
+    Arc::new(crypto::aws_lc_rs::default_provider())
+}
+
+fn acceptor(certificate: &Path, key: &Path) -> anyhow::Result<TlsAcceptor> {
+    let key = PrivateKeyDer::from_pem_file(key).with_context(|| format!("cannot read a key from {}", key.display()))?;
+    let mut config = ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(read_certificates(certificate)?, key)
+        .context("--tls-key does not fit --tls-cert")?;
+    // Flight SQL and browsers ask for HTTP/2. Our own connections ask for nothing.
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    Ok(Arc::new(config).into())
+}
+
+fn connector(authorities: &Path) -> anyhow::Result<TlsConnector> {
+    let mut roots = RootCertStore::empty();
+    for certificate in read_certificates(authorities)? {
+        roots.add(certificate).with_context(|| format!("{} holds a bad certificate", authorities.display()))?;
+    }
+    let config = ClientConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    Ok(Arc::new(config).into())
+}

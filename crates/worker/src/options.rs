@@ -1,0 +1,37 @@
+//! The settings of `reweave worker`.
+
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use reweave_protocol::Security;
+use reweave_storage::StorageOptions;
+
+#[derive(Clone, clap::Args)]
+#[group(id = "worker")]
+pub struct Options {
+    /// The coordinator and its standbys
+    #[arg(long, env = "REWEAVE_COORDINATOR", value_name = "ADDR[,ADDR]", value_delimiter = ',', required = true)]
+    pub coordinator: Vec<String>,
+    /// Where to serve shuffle data. Port 0 takes any free port
+    #[arg(long, env = "REWEAVE_LISTEN", value_name = "ADDR", default_value = "127.0.0.1:0")]
+    pub listen: String,
+    /// Where to keep shuffle data. The worker makes a folder of its own in it, and touches nothing else
+    #[arg(long, env = "REWEAVE_DIR")]
+    pub dir: PathBuf,
+    /// Its name in events and on the web page [default: its address]
+    #[arg(long, env = "REWEAVE_NAME")]
+    pub name: Option<String>,
+    /// Where others reach it [default: --listen, or for 0.0.0.0 the address that faces the coordinator]
+    #[arg(long, env = "REWEAVE_ADVERTISE", value_name = "ADDR")]
+    pub advertise: Option<String>,
+    /// How many tasks compute at once [default: one for each core, as far as --memory allows]
+    #[arg(long, env = "REWEAVE_SLOTS", value_parser = clap::value_parser!(u32).range(1..=1024))]
+    pub slots: Option<u32>,
+    /// The most memory that the process may use
+    #[arg(long, env = "REWEAVE_MEMORY", value_name = "SIZE", default_value = "4GiB")]
+    pub memory: ByteSize,
+    #[command(flatten)]
+    pub storage: StorageOptions,
+    #[command(flatten)]
+    pub security: Security,
+}
