@@ -1,0 +1,34 @@
+"""An S3 server for one test. A bucket is a folder under `root`, so a test can fill and inspect it as files."""
+
+from pathlib import Path
+
+from .processes import PROGRAMS, Process, accepts_connections, free_address
+
+
+class S3:
+    def __init__(self, root, host="127.0.0.1", arguments=()):
+        self.root = Path(root)
+        self.address = free_address(host)
+        self.endpoint = f"http://{self.address}"
+        self.env = {
+            "AWS_ENDPOINT_URL": self.endpoint,
+            "AWS_ACCESS_KEY_ID": "test",
+            "AWS_SECRET_ACCESS_KEY": "test",
+            "AWS_REGION": "us-east-1",
+            "AWS_ALLOW_HTTP": "true",
+        }
+        self._command = [PROGRAMS / "test-s3", "--listen", self.address, "--root", self.root, *arguments]
+
+    def __enter__(self):
+        self.root.mkdir(parents=True, exist_ok=True)
+        self.process = Process(self._command, self.root.with_name(f"{self.root.name}.log"))
+        self.process.wait_until(lambda: accepts_connections(self.address), "the S3 server to listen")
+        return self
+
+    def __exit__(self, *_):
+        self.process.kill()
+
+    def bucket(self, name):
+        """Makes the bucket if need be, and returns its folder."""
+        (self.root / name).mkdir(exist_ok=True)
+        return self.root / name
