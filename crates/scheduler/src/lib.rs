@@ -3,6 +3,10 @@
 //! The scheduler is a state machine: [`Event`]s go in and [`Command`]s come out. It reads no clock and opens no
 //! socket, so the same code runs in the coordinator and in the simulator.
 //!
+//! Read `need` first: it holds the one rule of recovery. `graph` and `ledger` keep the facts that the rule works on,
+//! `health` and `partitions` say which workers count, and `dispatch` hands out what the rule queued. `attempts`,
+//! `outputs` and `locations` deal with what comes of it.
+//!
 //! # What the coordinator around it must do
 //!
 //! - Append each [`Record`] to the job log, and hold back all other commands until the records before and beside
@@ -17,50 +21,200 @@
 //!   send [`Event::JobEnded`], with no other event in between.
 
 mod api;
+mod attempts;
 mod config;
+mod dispatch;
+mod graph;
+mod health;
+mod ledger;
+mod locations;
+mod need;
+mod outputs;
+mod partitions;
+mod sums;
 mod vocabulary;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 pub use api::*;
 pub use config::*;
 pub use vocabulary::*;
 
-pub struct Scheduler {}
+/// The most that passes between two events on the scheduler's own clock.
+const LONGEST_GAP_MS: Millis = 5 * TICK_MS;
 
-#[allow(unused_variables)]
+#[derive(Default)]
+pub struct Scheduler {
+    config: Config,
+    /// The scheduler's own clock. It stops while the coordinator is paused, so nobody is blamed for that time.
+    now: Millis,
+    last_event: Millis,
+
+    jobs: BTreeMap<JobId, graph::Job>,
+    workers: BTreeMap<WorkerId, health::Worker>,
+    market: dispatch::Market,
+    launches: u64,
+    retries: BTreeSet<(Millis, TaskId)>,
+    copies: BTreeMap<TaskId, outputs::Transfer>,
+    last_receiver: WorkerId,
+    /// Each (reader, source) that the reader cannot reach, and since when.
+    cuts: BTreeMap<(WorkerId, WorkerId), Millis>,
+    self_doubt: health::SelfDoubt,
+
+    // What the current step has still to do, and has done.
+    stale_tasks: BTreeSet<TaskId>,
+    stale_workers: BTreeSet<WorkerId>,
+    output_went_missing: bool,
+    doomed: BTreeMap<JobId, String>,
+    commands: Vec<Command>,
+}
+
 impl Scheduler {
     pub fn new(config: Config, now: Millis) -> Self {
-        Self::restore(config, now, [])
+        Scheduler { config, last_event: now, ..Scheduler::default() }
     }
 
     /// Carries on from a predecessor's records, in their order. Those of ended jobs may be left out, and so may
     /// everything before the oldest live job. The workers that hold something are awaited as if they had just
     /// disconnected. `StageFinished` is not repeated: ask [`Scheduler::is_finished`].
     pub fn restore(config: Config, now: Millis, records: impl IntoIterator<Item = Record>) -> Self {
-        Scheduler {}
+        let mut scheduler = Self::new(config, now);
+        for record in records {
+            let is_submission = matches!(record, Record::JobSubmitted { .. });
+            if is_submission || record.job().is_none_or(|job| scheduler.jobs.contains_key(&job)) {
+                scheduler.apply(&record);
+            }
+        }
+        scheduler.workers.retain(|_, worker| !(worker.attempts.is_empty() && worker.outputs.is_empty()));
+        scheduler.settle();
+        scheduler
     }
 
     /// Applies one event. Events about unknown jobs, attempts and workers are ignored.
     pub fn step(&mut self, now: Millis, event: Event) -> Vec<Command> {
-        Vec::new()
+        self.now += now.saturating_sub(self.last_event).min(LONGEST_GAP_MS);
+        self.last_event = self.last_event.max(now);
+        match event {
+            Event::JobSubmitted { job, user, priority } if !self.jobs.contains_key(&job) => {
+                self.record(Record::JobSubmitted { job, user, priority });
+                self.survey();
+            }
+            Event::StagePlanned { job, stage, shape } => self.plan(job, stage, shape),
+            Event::JobEnded(job) => self.end_job(job),
+            Event::Connected { worker, slots, inventory } => self.connect(worker, slots, inventory),
+            Event::Disconnected(worker) if self.is_connected(worker) => self.disconnect(worker),
+            Event::News(worker, news) if self.is_connected(worker) => self.hear(worker, news),
+            Event::Probe(worker, probe) if self.workers.contains_key(&worker) => self.probed(worker, probe),
+            Event::Tick => self.tick(),
+            Event::JobSubmitted { .. } | Event::Disconnected(_) | Event::News(..) | Event::Probe(..) => {}
+        }
+        while let Some((job, error)) = self.doomed.pop_first() {
+            self.end_job(job);
+            self.commands.push(Command::JobFailed { job, error });
+        }
+        // Recovery needs no path of its own: a lost output is a missing output.
+        self.dispatch();
+        std::mem::take(&mut self.commands)
+    }
+
+    fn hear(&mut self, worker: WorkerId, news: News) {
+        self.heard_from(worker);
+        match news {
+            News::Heartbeat { disk_full } => {
+                self.note_disk(worker, disk_full);
+                self.look_for_slow_attempts(worker);
+            }
+            News::Computing(attempt) => _ = self.start(worker, attempt),
+            News::Finished(attempt, product) => {
+                self.finish(worker, attempt, product);
+                self.drain(worker);
+            }
+            News::Failed(attempt, failure) => self.fail(worker, attempt, failure),
+            News::SourceUnreachable { source, retries } => self.note_cut(worker, source, retries),
+            News::SourceReachable { source } => _ = self.cuts.remove(&(worker, source)),
+            News::OutputBad { task, holder } => self.drop_copy(task, holder),
+            News::Copied { task, digest } => self.copy_ended(worker, task, Some(digest)),
+            News::CopyFailed { task } => self.copy_ended(worker, task, None),
+            News::Draining => self.begin_drain(worker),
+        }
+    }
+
+    fn tick(&mut self) {
+        self.check_health();
+        self.check_partitions();
+        self.check_disks();
+        self.wake_retries();
+        let draining = self.workers.iter().filter(|(_, worker)| worker.draining);
+        for worker in draining.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.drain(worker);
+        }
+        self.settle();
+        self.survey();
+        self.publish_all();
+    }
+
+    fn plan(&mut self, job: JobId, stage: StageId, shape: Arc<StageShape>) {
+        let Some(known) = self.jobs.get(&job).filter(|known| known.stages.len() <= stage as usize) else { return };
+        if known.stages.len() < stage as usize || !known.admits(&shape) {
+            return self.doom(job, format!("stage {stage} is out of order, or reads outputs that were never planned"));
+        }
+        let is_empty = shape.tasks.is_empty();
+        self.record(Record::StagePlanned { job, stage, shape });
+        if is_empty {
+            self.commands.push(Command::StageFinished { job, stage });
+        }
+    }
+
+    /// Fails the job at the end of this step, so that it does not vanish under the code that is working on it.
+    fn doom(&mut self, job: JobId, error: String) {
+        self.doomed.entry(job).or_insert(error);
+    }
+
+    fn end_job(&mut self, job: JobId) {
+        let Some(workers) = self.jobs.get(&job).map(|job| job.workers.clone()) else { return };
+        self.record(Record::JobEnded { job });
+        for worker in workers {
+            self.order(worker, Order::ForgetJob(job));
+        }
+    }
+
+    fn is_connected(&self, worker: WorkerId) -> bool {
+        self.workers.get(&worker).is_some_and(|worker| worker.connected)
+    }
+
+    /// A worker that is not connected misses the order, and is set right from its next inventory.
+    fn order(&mut self, worker: WorkerId, order: Order) {
+        if self.is_connected(worker) {
+            self.commands.push(Command::Order(worker, order));
+        }
     }
 
     /// Whether every task of the stage has a result that stems from the current version of its inputs.
     pub fn is_finished(&self, job: JobId, stage: StageId) -> bool {
-        false
+        self.jobs.get(&job).and_then(|job| job.stages.get(stage as usize)).is_some_and(graph::Stage::is_finished)
     }
 
     /// The job's stages, in order. Empty if the job is not live.
     pub fn progress(&self, job: JobId) -> Vec<StageProgress> {
-        Vec::new()
+        self.jobs.get(&job).into_iter().flat_map(|job| &job.stages).map(|stage| stage.progress.clone()).collect()
     }
 
     /// Every worker that is not lost, by id.
     pub fn workers(&self) -> Vec<WorkerStatus> {
-        Vec::new()
+        let status = |(&id, worker): (&WorkerId, &health::Worker)| WorkerStatus {
+            id,
+            state: worker.state(),
+            slots: worker.slots,
+            computing: worker.computing,
+            waiting: worker.attempts.len() as u32 - worker.computing,
+            outputs: worker.outputs.len() as u32,
+        };
+        self.workers.iter().map(status).collect()
     }
 
     /// Whether no worker can take work.
     pub fn is_waiting_for_workers(&self) -> bool {
-        true
+        self.rotation().next().is_none()
     }
 }

@@ -1,0 +1,181 @@
+//! How an attempt starts and ends.
+//!
+//! Only attempts on the books count. A result is accepted only with proof that it stems from the current version of
+//! every input. When a rerun yields another version, all that stems from the old one is void.
+
+use std::collections::BTreeMap;
+
+use crate::graph::Attempt;
+use crate::health::Reach;
+use crate::*;
+
+/// An attempt is slow when it takes this many times what its input size leads one to expect.
+const SLOW_FACTOR: Millis = 3;
+const FIRST_BACKOFF_MS: Millis = 400;
+/// A worker rests after this many failures in a row, lest one bad disk spend every task's retries.
+const FAILURES_BEFORE_REST: u32 = 3;
+
+impl Scheduler {
+    fn attempt_on(&self, worker: WorkerId, id: AttemptId) -> Option<Attempt> {
+        self.find_attempt(id).filter(|attempt| attempt.worker == worker)
+    }
+
+    pub(crate) fn unstarted(&self, worker: WorkerId) -> impl Iterator<Item = (AttemptId, Attempt)> {
+        let attempts = self.workers[&worker].attempts.iter().filter_map(|&id| Some((id, self.find_attempt(id)?)));
+        attempts.filter(|(_, attempt)| attempt.run.is_none())
+    }
+
+    /// Returns the attempt's run, if it is on the books.
+    pub(crate) fn start(&mut self, worker: WorkerId, id: AttemptId) -> Option<u32> {
+        if let Some(run) = self.attempt_on(worker, id)?.run {
+            return Some(run);
+        }
+        let task = self.task(id.task);
+        let mut rivals = task.attempts.iter().filter(|other| other.run.is_some()).peekable();
+        let reason = if task.runs == 0 {
+            Reason::First
+        } else if rivals.peek().is_none() {
+            task.cause.unwrap_or(Reason::Interrupted)
+        } else if rivals.all(|rival| self.reach(rival.worker) == Reach::Doubtful) {
+            Reason::Interrupted
+        } else {
+            Reason::Speculative
+        };
+        let run = task.runs + 1;
+        self.record(Record::TaskStarted { attempt: id, run, worker, reason });
+        Some(run)
+    }
+
+    pub(crate) fn finish(&mut self, worker: WorkerId, attempt: AttemptId, product: Product) {
+        let id = attempt.task;
+        let Some(run) = self.start(worker, attempt) else { return self.discard(worker, id) };
+        if product.input_digest != self.jobs[&id.job].input_digest(id) {
+            self.end(attempt, Ending::InputChanged);
+            return self.discard(worker, id);
+        }
+        if self.task(id).product.is_some_and(|old| old.digest != product.digest) {
+            self.drop_all_copies(id);
+            self.void_descendants(id);
+        }
+        let was_finished = self.stage(id).is_finished();
+        self.record(Record::TaskFinished { attempt, run, worker, product });
+        self.worker_mut(worker).failures = 0;
+        if !was_finished && self.stage(id).is_finished() {
+            self.commands.push(Command::StageFinished { job: id.job, stage: id.stage });
+        }
+        self.consider_copy(id, worker, product);
+    }
+
+    /// Voids even results that nobody needs, since some that are needed may stem from them.
+    fn void_descendants(&mut self, origin: TaskId) {
+        let job = origin.job;
+        let mut void = BTreeMap::from([(origin.stage, vec![origin.index])]);
+        for stage in origin.stage + 1..self.jobs[&job].stages.len() as StageId {
+            let shape = self.jobs[&job].stages[stage as usize].shape.clone();
+            for (index, task) in (0..).zip(&shape.tasks) {
+                let reads_void = task.dependencies.iter().any(|input| {
+                    let indexes = void.get(&input.stage).map_or(&[][..], Vec::as_slice);
+                    let first = indexes.partition_point(|&index| index < input.producers.start);
+                    indexes.get(first).is_some_and(|&index| index < input.producers.end)
+                });
+                if reads_void && self.void(TaskId { job, stage, index }) {
+                    void.entry(stage).or_default().push(index);
+                }
+            }
+        }
+    }
+
+    /// Says whether there was a result that others could have read.
+    fn void(&mut self, task: TaskId) -> bool {
+        for attempt in self.task(task).attempts.clone() {
+            self.withdraw(AttemptId { task, number: attempt.number });
+        }
+        let had_result = self.task(task).product.is_some();
+        self.drop_all_copies(task);
+        if self.task(task).runs > 0 && (had_result || self.task(task).cause != Some(Reason::InputChanged)) {
+            self.record(Record::InputChanged { task });
+        }
+        had_result
+    }
+
+    pub(crate) fn fail(&mut self, worker: WorkerId, id: AttemptId, failure: Failure) {
+        if self.attempt_on(worker, id).is_none() {
+            return;
+        }
+        self.end(id, Ending::Failed(failure.clone()));
+        match failure {
+            Failure::Query(error) => self.doom(id.task.job, error),
+            Failure::DiskFull => self.note_disk(worker, true),
+            Failure::Transient(_) => {
+                // The jitter keeps tasks that one outage failed together from coming back together.
+                let backoff = FIRST_BACKOFF_MS << (self.task(id.task).setbacks.failures - 1).min(6);
+                let retry_at = self.now + backoff + input_term(id.number, id.task.index, 0) % (backoff / 2);
+                self.task_mut(id.task).retry_at = retry_at;
+                self.retries.insert((retry_at, id.task));
+
+                let now = self.now;
+                let worker = self.worker_mut(worker);
+                worker.failures += 1;
+                if let Some(excess) = worker.failures.checked_sub(FAILURES_BEFORE_REST) {
+                    worker.rests_until = Some(now + (1_000 << excess.min(5)));
+                }
+            }
+        }
+    }
+
+    /// Takes the attempt off the books, and fails the job if the task has had too many such endings.
+    pub(crate) fn end(&mut self, id: AttemptId, ending: Ending) {
+        let Attempt { worker, run, .. } = *self.attempt_mut(id);
+        self.record(Record::AttemptEnded { attempt: id, run, worker, ending: ending.clone() });
+        let setbacks = &self.task(id.task).setbacks;
+        let excused_too_often = setbacks.excused >= 3 * self.config.max_failures;
+        let complaint = match ending {
+            Ending::Died if setbacks.deaths >= self.config.max_deaths => {
+                format!("keeps killing its workers: {} died while it ran", setbacks.deaths)
+            }
+            Ending::Failed(Failure::Transient(error)) if setbacks.failures >= self.config.max_failures => {
+                format!("failed {} times, last with: {error}", setbacks.failures)
+            }
+            Ending::Failed(Failure::DiskFull) if excused_too_often => "fills every disk that it is given".into(),
+            Ending::InputChanged if excused_too_often => "keeps reading input that does not match its digest".into(),
+            _ => return,
+        };
+        self.doom(id.task.job, format!("task {} of stage {} {complaint}", id.task.index, id.task.stage));
+    }
+
+    pub(crate) fn withdraw(&mut self, id: AttemptId) {
+        let worker = self.attempt_mut(id).worker;
+        self.end(id, Ending::Withdrawn);
+        self.order(worker, Order::Abort(id));
+    }
+
+    pub(crate) fn withdraw_unstarted(&mut self, worker: WorkerId) {
+        for id in self.unstarted(worker).map(|(id, _)| id).collect::<Vec<_>>() {
+            self.withdraw(id);
+        }
+    }
+
+    /// Called on a heartbeat and not on a tick, so that time which a worker spends stalled is never held against it.
+    pub(crate) fn look_for_slow_attempts(&mut self, worker: WorkerId) {
+        let steady_since = self.workers[&worker].steady_since;
+        for id in self.workers[&worker].attempts.clone() {
+            let attempt = *self.attempt_mut(id);
+            let stage = self.stage(id.task);
+            let has_yardstick = stage.pace.attempts * 4 >= u64::from(stage.progress.tasks);
+            let expected = stage.pace.expected_ms(stage.shape.tasks[id.task.index as usize].input_bytes);
+            let limit = self.config.speculation_floor_ms.max(expected.saturating_mul(SLOW_FACTOR));
+            let elapsed = self.now - attempt.started_at.max(steady_since);
+            if attempt.run.is_some() && !attempt.slow && has_yardstick && elapsed > limit {
+                self.attempt_mut(id).slow = true;
+                self.stale_tasks.insert(id.task);
+            }
+        }
+    }
+
+    pub(crate) fn wake_retries(&mut self) {
+        while let Some(&(_, task)) = self.retries.first().filter(|(due, _)| *due <= self.now) {
+            self.retries.pop_first();
+            self.stale_tasks.insert(task);
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! Matches queued tasks with room on workers.
+//!
+//! A worker has room for its slots, and for as many tasks again, which fetch while the others compute. The least
+//! loaded worker gets the most urgent task of the job that is furthest below its share.
+//!
+//! Queueing ahead has two costs, each with a remedy. A task may sit behind a long one while another worker idles, so
+//! an idle worker takes it over. And a worker that always has its next task never has a free slot for a newcomer, so
+//! while jobs share the cluster a part of it is an *express lane*, where nothing is queued ahead.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::graph::{Job, Ticket, Urgency};
+use crate::*;
+
+/// The `level` of a worker that has a task for each slot.
+const FULL: u32 = 1 << 10;
+/// One worker in this many is in the express lane.
+const EXPRESS_ONE_IN: usize = 4;
+/// Queries come in bursts, so the lane stays open for this long after the last.
+const EXPRESS_LINGER_MS: Millis = 10_000;
+/// After this many deaths a task is kept from other such tasks, so that an innocent one does not share the blame.
+const SUSPECT_DEATHS: u32 = 2;
+
+#[derive(Default)]
+pub(crate) struct Market {
+    offers: BTreeSet<Offer>,
+    crowded: BTreeSet<Crowded>,
+    /// The slots of the workers in rotation, at the last survey.
+    slots: usize,
+    shared_until: Millis,
+}
+
+/// Room on a worker. Equally loaded workers take turns, so that a retry lands somewhere else.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Offer {
+    level: u32,
+    last_launch: u64,
+    worker: WorkerId,
+}
+
+/// A worker whose slots are all taken while more tasks wait. The latest start means the longest wait.
+pub(crate) type Crowded = (Reverse<Millis>, WorkerId);
+
+impl Scheduler {
+    pub(crate) fn dispatch(&mut self) {
+        let mut passed_over = Vec::new();
+        loop {
+            self.settle();
+            let Some(best) = self.market.offers.first() else { return };
+            let slot_is_free = best.level < FULL;
+            let Some(ticket) = self.next_ticket(slot_is_free, &passed_over) else {
+                if !(slot_is_free && self.take_back_a_waiting_task()) {
+                    return;
+                }
+                passed_over.clear();
+                continue;
+            };
+            if self.jobs[&ticket.task.job].blocker(ticket.task).is_some() {
+                self.stale_tasks.insert(ticket.task);
+            } else if let Some(worker) = self.place(ticket) {
+                self.launch(ticket, worker);
+            } else {
+                passed_over.push(ticket.task.job);
+            }
+        }
+    }
+
+    fn next_ticket(&self, slot_is_free: bool, passed_over: &[JobId]) -> Option<Ticket> {
+        let candidates: Vec<(&Job, Ticket)> = (self.jobs.values())
+            .filter_map(|job| Some((job, *job.queue.first()?)))
+            .filter(|(_, ticket)| !passed_over.contains(&ticket.task.job))
+            .filter(|&(_, ticket)| slot_is_free || self.may_queue_ahead(ticket))
+            .collect();
+        if candidates.len() <= 1 {
+            return candidates.first().map(|&(_, ticket)| ticket);
+        }
+        let mut by_priority = BTreeMap::<i32, u32>::new();
+        let mut by_user = BTreeMap::<(i32, &str), u32>::new();
+        for job in self.jobs.values() {
+            *by_priority.entry(job.priority).or_default() += job.active;
+            *by_user.entry((job.priority, &job.user)).or_default() += job.active;
+        }
+        let share = |job: &Job| {
+            let weight = self.config.priority_weight.powi(job.priority.clamp(-8, 8));
+            // Floats that are not negative sort as their bits do.
+            let of_priority = (f64::from(by_priority[&job.priority]) / weight).to_bits();
+            (of_priority, by_user[&(job.priority, job.user.as_str())], job.active, job.last_launch)
+        };
+        candidates.into_iter().min_by_key(|(job, _)| share(job)).map(|(_, ticket)| ticket)
+    }
+
+    /// On a shared cluster, a job with little left does better to wait for whichever slot is free first.
+    fn may_queue_ahead(&self, ticket: Ticket) -> bool {
+        let has_plenty = self.jobs[&ticket.task.job].queue.len() > self.market.slots;
+        ticket.urgency != Urgency::Spare && !self.is_suspect(ticket.task) && (has_plenty || !self.is_shared())
+    }
+
+    fn place(&self, ticket: Ticket) -> Option<WorkerId> {
+        let limit = if self.may_queue_ahead(ticket) { u32::MAX } else { FULL };
+        let is_suspect = self.is_suspect(ticket.task);
+        let clashes = |other: &AttemptId| other.task == ticket.task || (is_suspect && self.is_suspect(other.task));
+        let offers = self.market.offers.iter().take_while(|offer| offer.level < limit);
+        offers.map(|offer| offer.worker).find(|worker| !self.workers[worker].attempts.iter().any(clashes))
+    }
+
+    fn is_suspect(&self, task: TaskId) -> bool {
+        self.task(task).setbacks.deaths >= SUSPECT_DEATHS
+    }
+
+    fn launch(&mut self, Ticket { urgency, task, .. }: Ticket, worker: WorkerId) {
+        self.launches += 1;
+        self.job_mut(task.job).last_launch = self.launches;
+        self.worker_mut(worker).last_launch = self.launches;
+        let attempt = AttemptId { task, number: self.task(task).launches + 1 };
+        self.record(Record::TaskLaunched { attempt, worker });
+        self.subscribe(worker, task);
+        let rank = u64::from(urgency != Urgency::Blocking) << 63 | self.launches;
+        self.order(worker, Order::Launch { attempt, rank });
+    }
+
+    fn take_back_a_waiting_task(&mut self) -> bool {
+        let Some(&(_, worker)) = self.market.crowded.first() else { return false };
+        let waiting = self.unstarted(worker).find(|(_, attempt)| !attempt.blocked);
+        let (attempt, _) = waiting.expect("a crowded worker has a task that waits");
+        self.withdraw(attempt);
+        true
+    }
+
+    fn is_shared(&self) -> bool {
+        self.now < self.market.shared_until
+    }
+
+    /// Counts the slots and lays out the express lane.
+    pub(crate) fn survey(&mut self) {
+        let was_shared = self.is_shared();
+        if self.jobs.len() > 1 {
+            self.market.shared_until = self.now + EXPRESS_LINGER_MS;
+        }
+        let rotation: Vec<WorkerId> = self.rotation().collect();
+        self.market.slots = rotation.iter().map(|worker| self.workers[worker].slots as usize).sum();
+        for (position, worker) in rotation.into_iter().enumerate() {
+            let express = self.is_shared() && position % EXPRESS_ONE_IN == 0;
+            if self.workers[&worker].express != express {
+                self.worker_mut(worker).express = express;
+            }
+            if express && !was_shared && self.workers[&worker].crowded.is_some() {
+                self.withdraw_unstarted(worker);
+            }
+        }
+    }
+
+    pub(crate) fn update_offer(&mut self, id: WorkerId) {
+        self.retract_offer(id);
+        let Some(worker) = self.workers.get_mut(&id).filter(|worker| worker.is_in_rotation()) else { return };
+        let level = worker.load * FULL / worker.slots;
+        if level < if worker.express { FULL } else { 2 * FULL } {
+            worker.offer = Some(Offer { level, last_launch: worker.last_launch, worker: id });
+        }
+        if worker.computing >= worker.slots && worker.load > worker.computing {
+            worker.crowded = Some((Reverse(worker.last_start), id));
+        }
+        self.market.offers.extend(worker.offer);
+        self.market.crowded.extend(worker.crowded);
+    }
+
+    pub(crate) fn retract_offer(&mut self, id: WorkerId) {
+        let Some(worker) = self.workers.get_mut(&id) else { return };
+        if let Some(offer) = worker.offer.take() {
+            self.market.offers.remove(&offer);
+        }
+        if let Some(crowded) = worker.crowded.take() {
+            self.market.crowded.remove(&crowded);
+        }
+    }
+}

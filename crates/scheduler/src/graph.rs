@@ -1,0 +1,228 @@
+//! Jobs, stages, tasks and attempts.
+//!
+//! Each has *facts*, which only `ledger` changes and a successor therefore shares, and *conclusions*, which `need`
+//! draws from the facts and from the workers' health.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use crate::locations::Table;
+use crate::sums::{Demand, Sums};
+use crate::*;
+
+#[derive(Default)]
+pub(crate) struct Job {
+    pub user: String,
+    pub priority: i32,
+    pub stages: Vec<Stage>,
+    pub shuffle_bytes: u64,
+    pub copied_bytes: u64,
+    /// Those that may hold anything of this job.
+    pub workers: BTreeSet<WorkerId>,
+
+    /// The tasks that should be launched, most urgent first.
+    pub queue: BTreeSet<Ticket>,
+    /// Its share of the cluster: the attempts that are not blocked.
+    pub active: u32,
+    pub last_launch: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticket {
+    pub urgency: Urgency,
+    pub size: Reverse<u64>,
+    pub task: TaskId,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    /// Readers wait for it.
+    Blocking,
+    Ordinary,
+    /// A slow or silent worker may yet supply it, so it gets only a slot that the job has no other use for.
+    Spare,
+}
+
+pub(crate) struct Stage {
+    pub shape: Arc<StageShape>,
+    pub tasks: Vec<Task>,
+    pub progress: StageProgress,
+    pub has_readers: bool,
+    /// Each finished task's [`input_term`].
+    pub terms: Sums,
+    pub pace: Pace,
+    /// How long a chain of reruns, one in each earlier stage, takes to restore this stage's input.
+    pub lineage_ms: Millis,
+
+    pub demand: Demand,
+    /// The outputs that cannot be read now.
+    pub missing: BTreeSet<u32>,
+    /// For some of those, the readers to look at again when it can.
+    pub waiters: BTreeMap<u32, BTreeSet<TaskId>>,
+    pub table: Table,
+}
+
+/// Totals over a stage's finished attempts.
+#[derive(Default)]
+pub(crate) struct Pace {
+    pub attempts: u64,
+    pub input_bytes: u64,
+    pub compute_ms: Millis,
+}
+
+#[derive(Default)]
+pub(crate) struct Task {
+    /// The current version. It outlives its copies, so that a rerun can be compared with it.
+    pub product: Option<Product>,
+    pub holders: Vec<WorkerId>,
+    pub attempts: Vec<Attempt>,
+    pub launches: u32,
+    pub runs: u32,
+    /// Why it would start again, once it has started.
+    pub cause: Option<Reason>,
+    pub setbacks: Setbacks,
+
+    /// Whether it counts in the demand on its inputs.
+    pub hungry: bool,
+    pub queued: Option<Urgency>,
+    /// The holder that readers are sent to.
+    pub location: Option<WorkerId>,
+    pub retry_at: Millis,
+}
+
+/// What has gone wrong since a task last finished.
+#[derive(Default)]
+pub(crate) struct Setbacks {
+    pub failures: u32,
+    pub deaths: u32,
+    /// Full disks and stale inputs. They are not the task's fault, but must not go on for ever.
+    pub excused: u32,
+    pub failed_copies: u32,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Attempt {
+    pub number: u32,
+    pub worker: WorkerId,
+    /// `None` while it fetches or waits for a slot.
+    pub run: Option<u32>,
+
+    pub started_at: Millis,
+    /// It waits for an output that cannot be read now, so it does not count against its worker or its job.
+    pub blocked: bool,
+    pub slow: bool,
+}
+
+impl Job {
+    /// A missing output that the task reads. It takes the last, because reruns tend to finish in order.
+    pub fn blocker(&self, id: TaskId) -> Option<(StageId, u32)> {
+        self.stages[id.stage as usize].shape.tasks[id.index as usize].dependencies.iter().find_map(|input| {
+            let missing = &self.stages[input.stage as usize].missing;
+            missing.range(input.producers.clone()).next_back().map(|&producer| (input.stage, producer))
+        })
+    }
+
+    /// What [`Product::input_digest`] is for an attempt that read the current version of everything.
+    pub fn input_digest(&self, id: TaskId) -> Digest {
+        let inputs = &self.stages[id.stage as usize].shape.tasks[id.index as usize].dependencies;
+        let sums = inputs.iter().map(|input| self.stages[input.stage as usize].terms.over(&input.producers));
+        sums.fold(0, u64::wrapping_add)
+    }
+
+    /// Whether a stage of this shape reads only outputs that the job has.
+    pub fn admits(&self, shape: &StageShape) -> bool {
+        shape.tasks.iter().flat_map(|task| &task.dependencies).all(|Dependency { stage, producers }| {
+            self.stages.get(*stage as usize).is_some_and(|stage| {
+                !stage.shape.durable && producers.start <= producers.end && producers.end <= stage.progress.tasks
+            })
+        })
+    }
+}
+
+impl Stage {
+    pub fn new(shape: Arc<StageShape>, lineage_ms: Millis) -> Self {
+        let len = shape.tasks.len();
+        Stage {
+            shape,
+            tasks: (0..len).map(|_| Task::default()).collect(),
+            progress: StageProgress { tasks: len as u32, ..StageProgress::default() },
+            has_readers: false,
+            terms: Sums::new(len),
+            pace: Pace::default(),
+            lineage_ms,
+            demand: Demand::new(len),
+            missing: BTreeSet::new(),
+            waiters: BTreeMap::new(),
+            table: Table::default(),
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.progress.finished == self.progress.tasks
+    }
+
+    /// The one rule. Until a stage has readers, the planner may want any of it.
+    pub fn needs(&self, index: u32) -> bool {
+        !self.has_readers || self.demand.covers(index)
+    }
+
+    pub fn set_product(&mut self, id: TaskId, product: Option<Product>) {
+        if let Some(old) = std::mem::replace(&mut self.tasks[id.index as usize].product, product) {
+            self.terms.add(id.index, input_term(id.stage, id.index, old.digest).wrapping_neg());
+            self.progress.finished -= 1;
+        }
+        if let Some(new) = product {
+            self.terms.add(id.index, input_term(id.stage, id.index, new.digest));
+            self.progress.finished += 1;
+        }
+    }
+}
+
+impl Pace {
+    pub fn mean_ms(&self) -> Millis {
+        self.compute_ms / self.attempts.max(1)
+    }
+
+    /// Never below the mean, since a small task has fixed costs too.
+    pub fn expected_ms(&self, input_bytes: u64) -> Millis {
+        let by_size = self.compute_ms as f64 * input_bytes as f64 / self.input_bytes.max(1) as f64;
+        self.mean_ms().max(by_size as Millis)
+    }
+}
+
+/// Look-ups for ids that are known to be live. Those from outside go through [`Scheduler::find_task`] first.
+impl Scheduler {
+    pub(crate) fn find_task(&self, id: TaskId) -> Option<&Task> {
+        self.jobs.get(&id.job)?.stages.get(id.stage as usize)?.tasks.get(id.index as usize)
+    }
+
+    pub(crate) fn find_attempt(&self, id: AttemptId) -> Option<Attempt> {
+        self.find_task(id.task)?.attempts.iter().find(|attempt| attempt.number == id.number).copied()
+    }
+
+    pub(crate) fn job_mut(&mut self, id: JobId) -> &mut Job {
+        self.jobs.get_mut(&id).expect("the job is live")
+    }
+
+    pub(crate) fn stage(&self, id: TaskId) -> &Stage {
+        &self.jobs[&id.job].stages[id.stage as usize]
+    }
+
+    pub(crate) fn stage_mut(&mut self, id: TaskId) -> &mut Stage {
+        &mut self.job_mut(id.job).stages[id.stage as usize]
+    }
+
+    pub(crate) fn task(&self, id: TaskId) -> &Task {
+        &self.stage(id).tasks[id.index as usize]
+    }
+
+    pub(crate) fn task_mut(&mut self, id: TaskId) -> &mut Task {
+        &mut self.stage_mut(id).tasks[id.index as usize]
+    }
+
+    pub(crate) fn attempt_mut(&mut self, id: AttemptId) -> &mut Attempt {
+        let attempts = &mut self.task_mut(id.task).attempts;
+        attempts.iter_mut().find(|attempt| attempt.number == id.number).expect("the attempt is live")
+    }
+}

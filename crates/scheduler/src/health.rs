@@ -1,0 +1,256 @@
+//! Weighs the evidence about each worker.
+//!
+//! | Evidence                          | Its outputs and attempts are             | Lost            |
+//! |-----------------------------------|------------------------------------------|-----------------|
+//! | It talks                          | readable                                 |                 |
+//! | It is quiet, but its host answers | expected: the job waits                  | after the grace |
+//! | It is quiet, and so is its host   | doubtful: redone if they hold the job up | after the grace |
+//! | Its host refuses connections      | gone                                     | at once         |
+//!
+//! Suspicion changes no fact, so all that a worker has counts again the moment it returns.
+
+use std::collections::BTreeSet;
+
+use crate::dispatch::{Crowded, Offer};
+use crate::graph::Attempt;
+use crate::partitions::Exile;
+use crate::*;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reach {
+    Readable,
+    #[default]
+    Expected,
+    Doubtful,
+}
+
+#[derive(Default)]
+pub(crate) struct Worker {
+    pub attempts: BTreeSet<AttemptId>,
+    pub outputs: BTreeSet<TaskId>,
+    /// The attempts that are not blocked, and those among them that have started.
+    pub load: u32,
+    pub computing: u32,
+    /// What the log last said of it.
+    pub announced: Option<Evidence>,
+
+    pub slots: u32,
+    pub connected: bool,
+    pub last_heard: Millis,
+    /// When it last connected or came back from suspicion.
+    pub steady_since: Millis,
+    pub host_answers: bool,
+    pub suspicion: Option<Evidence>,
+    pub reach: Reach,
+
+    pub draining: bool,
+    pub told_to_leave: bool,
+    pub full_since: Option<Millis>,
+    /// In a row.
+    pub failures: u32,
+    pub rests_until: Option<Millis>,
+    pub exile: Option<Exile>,
+    pub exiles: u32,
+
+    pub express: bool,
+    pub last_launch: u64,
+    pub last_start: Millis,
+    pub offer: Option<Offer>,
+    pub crowded: Option<Crowded>,
+}
+
+impl Worker {
+    pub fn awaited(now: Millis) -> Self {
+        Worker { last_heard: now, suspicion: Some(Evidence::Disconnected), ..Worker::default() }
+    }
+
+    pub fn state(&self) -> WorkerState {
+        match self.suspicion {
+            Some(Evidence::Silent) => WorkerState::Silent,
+            Some(Evidence::Stalled) => WorkerState::Stalled,
+            Some(_) => WorkerState::Disconnected,
+            None if self.draining => WorkerState::Draining,
+            None if self.exile.is_some() => WorkerState::Partitioned,
+            None if self.full_since.is_some() => WorkerState::DiskFull,
+            None if self.rests_until.is_some() => WorkerState::Resting,
+            None => WorkerState::Healthy,
+        }
+    }
+
+    pub fn is_in_rotation(&self) -> bool {
+        self.state() == WorkerState::Healthy
+    }
+
+    pub fn release(&mut self, task: TaskId, attempt: Attempt) {
+        self.attempts.remove(&AttemptId { task, number: attempt.number });
+        self.load -= u32::from(!attempt.blocked);
+        self.computing -= u32::from(attempt.run.is_some());
+    }
+}
+
+/// When most workers fall quiet together, the likelier fault is the coordinator's own network.
+#[derive(Default)]
+pub(crate) struct SelfDoubt {
+    until: Millis,
+    most_were_quiet: bool,
+}
+
+impl Scheduler {
+    /// Any change may alter what the worker can take.
+    pub(crate) fn worker_mut(&mut self, id: WorkerId) -> &mut Worker {
+        self.stale_workers.insert(id);
+        self.workers.get_mut(&id).expect("the worker is known")
+    }
+
+    pub(crate) fn reach(&self, worker: WorkerId) -> Reach {
+        self.workers[&worker].reach
+    }
+
+    pub(crate) fn rotation(&self) -> impl Iterator<Item = WorkerId> {
+        self.workers.iter().filter(|(_, worker)| worker.is_in_rotation()).map(|(&id, _)| id)
+    }
+
+    pub(crate) fn connect(&mut self, id: WorkerId, slots: u32, inventory: Inventory) {
+        let now = self.now;
+        self.workers.entry(id).or_insert_with(|| Worker { host_answers: true, ..Worker::awaited(now) });
+        self.forget_connection(id);
+        let worker = self.worker_mut(id);
+        (worker.connected, worker.slots, worker.told_to_leave) = (true, slots.max(1), false);
+        (worker.last_heard, worker.steady_since) = (now, now);
+        self.judge(id);
+
+        for attempt in self.workers[&id].attempts.clone() {
+            if !inventory.running.contains(&attempt) {
+                self.end(attempt, Ending::Interrupted);
+            }
+        }
+        for attempt in inventory.running {
+            if self.workers[&id].attempts.contains(&attempt) {
+                self.subscribe(id, attempt.task);
+            } else {
+                self.order(id, Order::Abort(attempt));
+            }
+        }
+        self.reconcile_outputs(id, &inventory.outputs);
+        if inventory.draining {
+            self.begin_drain(id);
+        }
+    }
+
+    pub(crate) fn disconnect(&mut self, id: WorkerId) {
+        if self.workers[&id].told_to_leave {
+            return self.lose(id, Evidence::Drained);
+        }
+        self.worker_mut(id).connected = false;
+        self.forget_connection(id);
+        self.judge(id);
+    }
+
+    /// Forgets what was said on the worker's last connection, and will be said again if it still holds.
+    fn forget_connection(&mut self, id: WorkerId) {
+        self.unsubscribe(id);
+        self.cuts.retain(|&(reader, _), _| reader != id);
+        self.copies.retain(|_, copy| copy.to != id);
+    }
+
+    pub(crate) fn probed(&mut self, id: WorkerId, probe: Probe) {
+        match probe {
+            Probe::Gone if self.workers[&id].draining => self.lose(id, Evidence::Drained),
+            Probe::Gone => self.lose(id, Evidence::Gone),
+            Probe::HostAnswers | Probe::Silent => {
+                self.worker_mut(id).host_answers = probe == Probe::HostAnswers;
+                self.judge(id);
+            }
+        }
+    }
+
+    pub(crate) fn heard_from(&mut self, id: WorkerId) {
+        let worker = self.workers.get_mut(&id).expect("the worker is known");
+        worker.last_heard = self.now;
+        if worker.suspicion.is_some() {
+            self.judge(id);
+        }
+    }
+
+    pub(crate) fn check_health(&mut self) {
+        let (now, quiet_ms) = (self.now, self.config.quiet_ms);
+        // Half the limit, so that the last of a crowd is counted before the first is judged.
+        let quiet = self.workers.values().filter(|worker| now - worker.last_heard > quiet_ms / 2).count();
+        let most_are_quiet = quiet * 2 > self.workers.len();
+        let doubt = &mut self.self_doubt;
+        if most_are_quiet && !doubt.most_were_quiet {
+            doubt.until = now + self.config.self_doubt_ms;
+        } else if most_are_quiet && quiet == self.workers.len() {
+            // Waiting costs nothing now, and the first to return must not be set to redo the others' work.
+            doubt.until = doubt.until.max(now + quiet_ms);
+        } else if !most_are_quiet {
+            doubt.until = doubt.until.min(now + quiet_ms);
+        }
+        doubt.most_were_quiet = most_are_quiet;
+
+        let is_due = |worker: &Worker| now - worker.last_heard >= quiet_ms || worker.rests_until.is_some();
+        let due: Vec<WorkerId> = self.workers.iter().filter(|(_, worker)| is_due(worker)).map(|(&id, _)| id).collect();
+        for id in due {
+            self.worker_mut(id).rests_until.take_if(|until| *until <= now);
+            self.judge(id);
+        }
+    }
+
+    pub(crate) fn judge(&mut self, id: WorkerId) {
+        let worker = &self.workers[&id];
+        let quiet_ms = self.now - worker.last_heard;
+        let trusts_silence = self.now >= self.self_doubt.until || worker.suspicion == Some(Evidence::Silent);
+        let suspicion = if quiet_ms < self.config.quiet_ms {
+            (!worker.connected).then_some(Evidence::Disconnected)
+        } else if !worker.host_answers && trusts_silence {
+            Some(Evidence::Silent)
+        } else {
+            Some(if worker.connected { Evidence::Stalled } else { Evidence::Disconnected })
+        };
+        if let Some(evidence) = suspicion.filter(|_| quiet_ms >= self.config.grace_ms) {
+            return self.lose(id, evidence);
+        }
+        let reach = match suspicion {
+            _ if worker.exile.is_some_and(|exile| exile.unreachable) => Reach::Doubtful,
+            Some(Evidence::Silent) if !self.config.wait_out_silence => Reach::Doubtful,
+            Some(_) => Reach::Expected,
+            None => Reach::Readable,
+        };
+        let evidence = suspicion.or(worker.exile.map(|_| Evidence::Partitioned));
+        // That a worker has not yet found a new coordinator is no news.
+        let is_awaited = worker.slots == 0 && evidence == Some(Evidence::Disconnected);
+        if evidence != worker.announced && !is_awaited {
+            self.record(match evidence {
+                Some(evidence) => Record::WorkerSuspected { worker: id, evidence },
+                None => Record::WorkerReturned { worker: id },
+            });
+        }
+
+        let now = self.now;
+        let worker = self.worker_mut(id);
+        if std::mem::replace(&mut worker.suspicion, suspicion).is_some() && suspicion.is_none() {
+            worker.steady_since = now;
+        }
+        if std::mem::replace(&mut worker.reach, reach) != reach {
+            self.copies.retain(|_, copy| copy.to != id || reach != Reach::Doubtful);
+            self.review_all_on(id);
+        }
+    }
+
+    pub(crate) fn review_all_on(&mut self, id: WorkerId) {
+        let worker = &self.workers[&id];
+        self.stale_tasks.extend(&worker.outputs);
+        self.stale_tasks.extend(worker.attempts.iter().map(|attempt| attempt.task));
+    }
+
+    fn lose(&mut self, id: WorkerId, evidence: Evidence) {
+        for attempt in self.workers[&id].attempts.clone() {
+            let may_be_the_cause = evidence == Evidence::Gone && self.attempt_mut(attempt).run.is_some();
+            self.end(attempt, if may_be_the_cause { Ending::Died } else { Ending::Interrupted });
+        }
+        self.forget_connection(id);
+        self.cuts.retain(|&(_, source), _| source != id);
+        self.retract_offer(id);
+        self.record(Record::WorkerLost { worker: id, evidence });
+    }
+}

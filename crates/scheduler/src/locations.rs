@@ -1,0 +1,70 @@
+//! Tells readers where outputs are.
+//!
+//! A worker gets a stage's whole table before its first reader of that stage, and after that only changes. Changes
+//! gather until the next tick, unless they are what readers wait for. Each list is built once and shared.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use crate::*;
+
+type Entry = (u32, Option<WorkerId>);
+
+#[derive(Default)]
+pub(crate) struct Table {
+    pub subscribers: BTreeSet<WorkerId>,
+    changed: BTreeSet<u32>,
+    whole: Option<Arc<[Entry]>>,
+}
+
+impl Scheduler {
+    pub(crate) fn set_location(&mut self, id: TaskId, location: Option<WorkerId>) {
+        if std::mem::replace(&mut self.task_mut(id).location, location) != location {
+            let table = &mut self.stage_mut(id).table;
+            table.whole = None;
+            if !table.subscribers.is_empty() {
+                table.changed.insert(id.index);
+            }
+        }
+    }
+
+    /// Brings the worker's tables up to date for every stage that `reader` reads.
+    pub(crate) fn subscribe(&mut self, worker: WorkerId, reader: TaskId) {
+        let (job, shape) = (reader.job, self.stage(reader).shape.clone());
+        for &Dependency { stage, .. } in &shape.tasks[reader.index as usize].dependencies {
+            self.publish(job, stage);
+            let input = &mut self.job_mut(job).stages[stage as usize];
+            if input.table.subscribers.insert(worker) {
+                let list = || (0..).zip(input.tasks.iter().map(|task| task.location)).collect();
+                let changes = input.table.whole.get_or_insert_with(list).clone();
+                self.order(worker, Order::Locations { job, stage, changes });
+            }
+        }
+    }
+
+    pub(crate) fn unsubscribe(&mut self, worker: WorkerId) {
+        for stage in self.jobs.values_mut().flat_map(|job| &mut job.stages) {
+            stage.table.subscribers.remove(&worker);
+        }
+    }
+
+    pub(crate) fn publish(&mut self, job: JobId, stage: StageId) {
+        let source = &mut self.job_mut(job).stages[stage as usize];
+        if source.table.changed.is_empty() {
+            return;
+        }
+        let changed = std::mem::take(&mut source.table.changed);
+        let changes: Arc<[_]> =
+            changed.into_iter().map(|index| (index, source.tasks[index as usize].location)).collect();
+        for worker in source.table.subscribers.clone() {
+            self.order(worker, Order::Locations { job, stage, changes: changes.clone() });
+        }
+    }
+
+    pub(crate) fn publish_all(&mut self) {
+        let jobs: Vec<(JobId, usize)> = self.jobs.iter().map(|(&id, job)| (id, job.stages.len())).collect();
+        for (job, stages) in jobs {
+            (0..stages as StageId).for_each(|stage| self.publish(job, stage));
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! The one rule of recovery.
+//!
+//! An output is *needed* while a task that must run has still to fetch it. A task must run when its output is needed
+//! and no copy is within reach. First runs and reruns are the same thing: nothing here knows that a worker was lost,
+//! only that an output has no holder.
+//!
+//! Whatever changes a fact marks the task as stale, and [`Scheduler::settle`] reviews stale tasks until none is left.
+//! A review may make others stale: need flows up the graph, and readiness down.
+
+use std::cmp::Reverse;
+
+use crate::graph::{Attempt, Ticket, Urgency};
+use crate::health::Reach;
+use crate::*;
+
+impl Scheduler {
+    pub(crate) fn settle(&mut self) {
+        loop {
+            // Later stages go first, so that a producer is judged after its readers have made up their minds.
+            while let Some(task) = self.stale_tasks.pop_last() {
+                self.review(task);
+            }
+            if !std::mem::take(&mut self.output_went_missing) {
+                break;
+            }
+            // Queued tasks find out when their turn comes. These are on workers already.
+            let attempts = self.workers.values().flat_map(|worker| &worker.attempts);
+            self.stale_tasks.extend(attempts.map(|attempt| attempt.task));
+        }
+        while let Some(worker) = self.stale_workers.pop_first() {
+            self.update_offer(worker);
+        }
+    }
+
+    fn review(&mut self, id: TaskId) {
+        let must_run = if self.stage(id).shape.durable {
+            self.task(id).product.is_none()
+        } else {
+            self.review_output(id) == Reach::Doubtful && self.stage(id).needs(id.index)
+        };
+        let attempts = self.task(id).attempts.clone();
+        let counts = |attempt: &&Attempt| self.reach(attempt.worker) != Reach::Doubtful;
+        let hopeful: Vec<Attempt> = attempts.iter().filter(counts).copied().collect();
+        let computing = hopeful.iter().any(|attempt| attempt.run.is_some());
+        self.set_hungry(id, must_run && !computing);
+
+        let blocker = if must_run { self.jobs[&id.job].blocker(id) } else { None };
+        // A twin for a slow attempt is a luxury, for which no input is recomputed.
+        let deserves_twin = blocker.is_none() && hopeful.iter().any(|attempt| attempt.slow);
+        for attempt in &attempts {
+            let attempt_id = AttemptId { task: id, number: attempt.number };
+            if !must_run || (attempt.run.is_none() && computing && !deserves_twin) {
+                self.withdraw(attempt_id);
+            } else if attempt.run.is_none() {
+                self.set_blocked(attempt_id, blocker.is_some());
+            }
+        }
+
+        let urgency = if let Some((stage, producer)) = blocker {
+            self.job_mut(id.job).stages[stage as usize].waiters.entry(producer).or_default().insert(id);
+            None
+        } else if !must_run || self.now < self.task(id).retry_at {
+            None
+        } else if !hopeful.is_empty() {
+            (deserves_twin && attempts.len() == 1).then_some(Urgency::Spare)
+        } else if self.stage(id).has_readers {
+            Some(Urgency::Blocking)
+        } else if attempts.is_empty() && self.task(id).holders.is_empty() {
+            Some(Urgency::Ordinary)
+        } else {
+            Some(Urgency::Spare)
+        };
+        self.set_queued(id, urgency);
+    }
+
+    /// Works out where readers should fetch the output, and returns how well it can be reached there.
+    fn review_output(&mut self, id: TaskId) -> Reach {
+        let task = self.task(id);
+        let merit = |&holder: &WorkerId| (self.reach(holder), self.workers[&holder].draining);
+        let location =
+            task.holders.iter().copied().min_by_key(|holder| (merit(holder), Some(*holder) != task.location));
+        let reach = location.map_or(Reach::Doubtful, |holder| self.reach(holder));
+        self.set_location(id, location);
+
+        let stage = self.stage_mut(id);
+        if reach != Reach::Readable {
+            self.output_went_missing |= stage.missing.insert(id.index) && stage.has_readers;
+        } else if stage.missing.remove(&id.index) {
+            let waiters = stage.waiters.remove(&id.index).unwrap_or_default();
+            let is_whole = stage.missing.is_empty();
+            self.stale_tasks.extend(waiters);
+            if is_whole {
+                self.publish(id.job, id.stage);
+            }
+        }
+        reach
+    }
+
+    fn set_hungry(&mut self, id: TaskId, hungry: bool) {
+        if std::mem::replace(&mut self.task_mut(id).hungry, hungry) == hungry {
+            return;
+        }
+        let shape = self.stage(id).shape.clone();
+        let job = self.jobs.get_mut(&id.job).expect("the job is live");
+        for Dependency { stage, producers } in &shape.tasks[id.index as usize].dependencies {
+            let input = &mut job.stages[*stage as usize];
+            if input.demand.change(producers, hungry) {
+                let affected = input.missing.range(producers.clone());
+                self.stale_tasks.extend(affected.map(|&index| TaskId { job: id.job, stage: *stage, index }));
+            }
+        }
+    }
+
+    pub(crate) fn set_blocked(&mut self, id: AttemptId, blocked: bool) {
+        let attempt = self.attempt_mut(id);
+        let worker = attempt.worker;
+        if std::mem::replace(&mut attempt.blocked, blocked) != blocked {
+            let adjust = |count: &mut u32| *count = if blocked { *count - 1 } else { *count + 1 };
+            adjust(&mut self.job_mut(id.task.job).active);
+            adjust(&mut self.worker_mut(worker).load);
+        }
+    }
+
+    fn set_queued(&mut self, task: TaskId, urgency: Option<Urgency>) {
+        let old = std::mem::replace(&mut self.task_mut(task).queued, urgency);
+        let size = Reverse(self.stage(task).shape.tasks[task.index as usize].input_bytes);
+        let queue = &mut self.job_mut(task.job).queue;
+        if let Some(urgency) = old {
+            queue.remove(&Ticket { urgency, size, task });
+        }
+        if let Some(urgency) = urgency {
+            queue.insert(Ticket { urgency, size, task });
+        }
+    }
+}
