@@ -83,7 +83,8 @@ async fn send(gate: &Gate, address: &str, mut request: Builder, body: Bytes) -> 
         request = request.header(AUTHORIZATION, format!("Bearer {token}"));
     }
     let request = request.header(HOST, address).body(Full::new(body)).map_err(io::Error::other)?;
-    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(gate.connect(address).await?)).await?;
+    let (mut sender, connection) =
+        hyper::client::conn::http1::handshake(TokioIo::new(gate.connect(address).await?)).await?;
     // The connection is driven here, not in a task of its own, so that giving up on the request closes it.
     let mut response = std::pin::pin!(sender.send_request(request));
     let response = tokio::select! {

@@ -66,7 +66,10 @@ impl Security {
 
     /// Reads the files that the settings name.
     pub fn load(&self) -> anyhow::Result<Gate> {
-        ensure!(self.worker_token.as_deref().is_none_or(is_token), "the worker token must be printable ASCII, unspaced");
+        ensure!(
+            self.worker_token.as_deref().is_none_or(is_token),
+            "the worker token must be printable ASCII, unspaced"
+        );
         let acceptor = match (&self.tls_cert, &self.tls_key) {
             (Some(certificate), Some(key)) => Some(acceptor(certificate, key)?),
             (None, None) => None,
@@ -118,7 +121,10 @@ impl Gate {
             guarded || self.settings.insecure || address.ip().is_loopback(),
             "anyone who can reach {address} could use it: give {credentials}, or --insecure if you trust the network"
         );
-        ensure!(self.acceptor.is_some() || self.connector.is_none(), "to listen with TLS, give --tls-cert and --tls-key");
+        ensure!(
+            self.acceptor.is_some() || self.connector.is_none(),
+            "to listen with TLS, give --tls-cert and --tls-key"
+        );
         Ok(())
     }
 
@@ -135,7 +141,10 @@ impl Gate {
     pub fn identify(&self, token: Option<&str>) -> Option<User> {
         let Some(users) = &self.users else { return Some(User { name: "anonymous".into(), admin: true }) };
         // Every token is compared, so that the time does not tell which one matched.
-        users.iter().fold(None, |found, (user, expected)| if is_same(expected, token) { Some(user) } else { found }).cloned()
+        users
+            .iter()
+            .fold(None, |found, (user, expected)| if is_same(expected, token) { Some(user) } else { found })
+            .cloned()
     }
 
     pub fn uses_tls(&self) -> bool {

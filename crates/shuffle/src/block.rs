@@ -1,0 +1,60 @@
+//! A block's frame: `length: u32, checksum: u32`, then the number of rows and the columns.
+
+use arrow::error::ArrowError;
+use twox_hash::XxHash3_64;
+
+use crate::column::{Column, Scratch};
+use crate::integers::put_varint;
+
+const HEADER_BYTES: usize = 8;
+pub const MAX_ROWS: usize = 8192;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a shuffle block is corrupt")]
+pub struct Corrupt;
+
+impl From<Corrupt> for ArrowError {
+    fn from(corrupt: Corrupt) -> Self {
+        ArrowError::IoError(corrupt.to_string(), std::io::Error::new(std::io::ErrorKind::InvalidData, corrupt))
+    }
+}
+
+/// Appends the given rows as one block, and returns its hash.
+pub fn encode(columns: &[Column], rows: &[u32], scratch: &mut Scratch, out: &mut Vec<u8>) -> u64 {
+    let start = out.len();
+    out.extend([0; HEADER_BYTES]);
+    put_varint(out, rows.len() as u64);
+    columns.iter().for_each(|column| column.encode(rows, scratch, out));
+    let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
+    let hash = XxHash3_64::oneshot(body);
+    header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
+    header[4..].copy_from_slice(&(hash as u32).to_le_bytes());
+    hash
+}
+
+/// Takes the first block off `bytes`, if it is all there, as its checksum and its body.
+pub fn split_first<'a>(bytes: &mut &'a [u8]) -> Option<(u32, &'a [u8])> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    *bytes = rest;
+    Some((u32::from_le_bytes(*checksum), body))
+}
+
+/// Checks that `blocks` is whole, undamaged blocks from end to end.
+pub fn verify(mut blocks: &[u8]) -> Result<(), Corrupt> {
+    while !blocks.is_empty() {
+        let (checksum, body) = split_first(&mut blocks).ok_or(Corrupt)?;
+        if XxHash3_64::oneshot(body) as u32 != checksum {
+            return Err(Corrupt);
+        }
+    }
+    Ok(())
+}
+
+/// The length of the longest prefix that is whole blocks.
+pub fn whole_blocks(bytes: &[u8]) -> usize {
+    let mut rest = bytes;
+    while split_first(&mut rest).is_some() {}
+    bytes.len() - rest.len()
+}

@@ -1,0 +1,90 @@
+//! A finished output file, and the index that ends it: `index, its length: u64, its hash: u64`.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use crate::Corrupt;
+
+const TRAILER_BYTES: u64 = 16;
+
+/// Where one run's buckets are. Empty buckets are left out.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub start: u64,
+    pub buckets: Vec<u16>,
+    /// Counted from `start`.
+    pub ends: Vec<u32>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Index {
+    pub runs: Vec<Run>,
+    /// Folds in every block's hash, so that the hash of the index stands for the whole file.
+    pub blocks_hash: u64,
+}
+
+impl Index {
+    /// Ends the file, and returns the digest and the number of bytes written.
+    pub fn append_to(&self, file: &mut impl Write) -> io::Result<(u64, u64)> {
+        let mut bytes = postcard::to_stdvec(self).map_err(io::Error::other)?;
+        let digest = XxHash3_64::oneshot(&bytes);
+        bytes.extend((bytes.len() as u64).to_le_bytes());
+        bytes.extend(digest.to_le_bytes());
+        file.write_all(&bytes)?;
+        Ok((digest, bytes.len() as u64))
+    }
+}
+
+/// The index of an output file. It holds no descriptor.
+#[derive(Debug)]
+pub struct Output {
+    index: Index,
+    digest: u64,
+    bytes: u64,
+}
+
+impl Output {
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        let corrupt = || io::Error::new(io::ErrorKind::InvalidData, Corrupt);
+        let file = File::open(path)?;
+        let bytes = file.metadata()?.len();
+        let index_end = bytes.checked_sub(TRAILER_BYTES).ok_or_else(corrupt)?;
+        let mut trailer = [[0; 8]; 2];
+        file.read_exact_at(trailer.as_flattened_mut(), index_end)?;
+        let [length, digest] = trailer.map(u64::from_le_bytes);
+
+        let index_start = index_end.checked_sub(length).ok_or_else(corrupt)?;
+        let mut encoded = vec![0; length as usize];
+        file.read_exact_at(&mut encoded, index_start)?;
+        if XxHash3_64::oneshot(&encoded) != digest {
+            return Err(corrupt());
+        }
+        Ok(Self { index: postcard::from_bytes(&encoded).map_err(|_| corrupt())?, digest, bytes })
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    /// The size of the file.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// The byte ranges that hold these buckets: whole blocks, at most one range a run, and none empty.
+    pub fn spans(&self, buckets: Range<u32>) -> impl Iterator<Item = Range<u64>> + '_ {
+        self.index.runs.iter().filter_map(move |run| {
+            let offset_of = |bucket: u32| match run.buckets.partition_point(|&earlier| u32::from(earlier) < bucket) {
+                0 => run.start,
+                position => run.start + u64::from(run.ends[position - 1]),
+            };
+            Some(offset_of(buckets.start)..offset_of(buckets.end)).filter(|span| !span.is_empty())
+        })
+    }
+}

@@ -1,0 +1,193 @@
+//! Which bucket a row belongs in.
+//!
+//! Every row has a [`Point`]: the hash of its key, then its order columns. A bucket is a range of points. That one
+//! idea covers hash shuffles (no order), global sorts (no key), and windows, where a [`Cut`] can fall inside a key.
+//! A third coordinate, drawn from the row's position, lets a cut fall even among equal points.
+//!
+//! The hash is our own and must never change within a version: see the golden test.
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::{SortOptions, cast};
+use arrow::datatypes::{DataType, Float64Type};
+use arrow::error::ArrowError;
+use arrow::row::{RowConverter, Rows, SortField};
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use crate::column::{Column, Values};
+
+/// A bucket's number must fit the index's 16 bits.
+pub const MAX_BUCKETS: u32 = 1 << 16;
+const NULL_HASH: u64 = 0x6E75_6C6C_6E75_6C6C;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SortKey {
+    pub column: usize,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+impl SortKey {
+    pub fn ascending(column: usize) -> Self {
+        Self { column, descending: false, nulls_first: true }
+    }
+
+    pub fn options(&self) -> SortOptions {
+        SortOptions { descending: self.descending, nulls_first: self.nulls_first }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Point {
+    pub hash: u32,
+    /// In Arrow's row encoding, which compares as bytes.
+    pub order: Box<[u8]>,
+}
+
+/// The start of a bucket.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cut {
+    pub point: Point,
+    /// The share of the rows at exactly this point that go before the cut, out of 2^32.
+    pub tie: u32,
+}
+
+impl Cut {
+    pub fn before_key(hash: u32) -> Self {
+        Self { point: Point { hash, order: Box::default() }, tie: 0 }
+    }
+
+    pub fn is_inside_key(&self) -> bool {
+        !self.point.order.is_empty() || self.tie > 0
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Spread {
+    /// This many equal ranges of hashes.
+    Even(u32),
+    /// One more bucket than cuts, which are in order.
+    Cuts(Vec<Cut>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Routing {
+    pub keys: Vec<usize>,
+    pub order: Vec<SortKey>,
+    pub spread: Spread,
+}
+
+impl Routing {
+    pub fn buckets(&self) -> u32 {
+        match &self.spread {
+            Spread::Even(buckets) => *buckets,
+            Spread::Cuts(cuts) => cuts.len() as u32 + 1,
+        }
+    }
+
+    /// Each row's bucket. `first_row` is a number for the first row that no other row of the stage has.
+    pub(crate) fn route(&self, batch: &RecordBatch, first_row: u64) -> Result<Vec<u16>, ArrowError> {
+        if self.buckets() == 1 {
+            return Ok(vec![0; batch.num_rows()]);
+        }
+        let hashes = self.hashes(batch)?;
+        let cuts = match &self.spread {
+            Spread::Even(buckets) => {
+                return Ok(hashes.map(|hash| ((u64::from(hash) * u64::from(*buckets)) >> 32) as u16).collect());
+            }
+            Spread::Cuts(cuts) => cuts,
+        };
+        let orders = self.orders(batch)?;
+        let prefixes: Vec<u128> = cuts.iter().map(|cut| prefix(cut.point.hash, &cut.point.order)).collect();
+        let bucket = |(row, hash): (usize, u32)| {
+            let order = orders.as_ref().map_or(&[][..], |orders| orders.row(row).data());
+            let own = prefix(hash, order);
+            let before = prefixes.partition_point(|&cut| cut < own);
+            if prefixes.get(before) != Some(&own) {
+                return before as u16;
+            }
+            let place = (hash, order, (mix(first_row.wrapping_add(row as u64)) >> 32) as u32);
+            (before + cuts[before..].partition_point(|cut| (cut.point.hash, &*cut.point.order, cut.tie) <= place))
+                as u16
+        };
+        Ok(hashes.enumerate().map(bucket).collect())
+    }
+
+    pub(crate) fn points(&self, batch: &RecordBatch) -> Result<Vec<Point>, ArrowError> {
+        let orders = self.orders(batch)?;
+        let order = |row| orders.as_ref().map(|orders| orders.row(row).data().into()).unwrap_or_default();
+        Ok(self.hashes(batch)?.enumerate().map(|(row, hash)| Point { hash, order: order(row) }).collect())
+    }
+
+    fn hashes(&self, batch: &RecordBatch) -> Result<impl Iterator<Item = u32> + use<>, ArrowError> {
+        let mut hashes = vec![0; batch.num_rows()];
+        for &key in &self.keys {
+            let column = Column::new(&canonical(batch.column(key))?)?;
+            match &column.values {
+                Values::Int8(values) => absorb(&mut hashes, &column, |row| values[row] as u64),
+                Values::Int16(values) => absorb(&mut hashes, &column, |row| values[row] as u64),
+                Values::Int32(values) => absorb(&mut hashes, &column, |row| values[row] as u64),
+                Values::Int64(values) => absorb(&mut hashes, &column, |row| values[row] as u64),
+                Values::Int128(values) => {
+                    absorb(&mut hashes, &column, |row| values[row] as u64 ^ mix((values[row] >> 64) as u64))
+                }
+                Values::Strings(values) => absorb(&mut hashes, &column, |row| XxHash3_64::oneshot(values.value(row))),
+            }
+        }
+        Ok(hashes.into_iter().map(|hash| (hash >> 32) as u32))
+    }
+
+    fn orders(&self, batch: &RecordBatch) -> Result<Option<Rows>, ArrowError> {
+        if self.order.is_empty() {
+            return Ok(None);
+        }
+        let columns: Vec<ArrayRef> = self.order.iter().map(|key| batch.column(key.column).clone()).collect();
+        let fields = self.order.iter().zip(&columns);
+        let fields = fields.map(|(key, column)| SortField::new_with_options(column.data_type().clone(), key.options()));
+        RowConverter::new(fields.collect())?.convert_columns(&columns).map(Some)
+    }
+}
+
+/// Gives floats that SQL holds equal the same bits: one zero, and one NaN.
+fn canonical(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    use arrow::array::AsArray;
+    if !array.data_type().is_floating() {
+        return Ok(array.clone());
+    }
+    let floats = cast(array, &DataType::Float64)?;
+    let floats = floats.as_primitive::<Float64Type>();
+    Ok(std::sync::Arc::new(floats.unary::<_, Float64Type>(|x| if x.is_nan() { f64::NAN } else { x + 0.0 })))
+}
+
+fn absorb(hashes: &mut [u64], column: &Column, value: impl Fn(usize) -> u64) {
+    let rows = hashes.iter_mut().enumerate();
+    match &column.nulls {
+        None => rows.for_each(|(row, hash)| *hash = mix(*hash ^ value(row))),
+        Some(nulls) => {
+            rows.for_each(|(row, hash)| *hash = mix(*hash ^ if nulls.is_valid(row) { value(row) } else { NULL_HASH }))
+        }
+    }
+}
+
+/// SplitMix64's step.
+pub(crate) fn mix(value: u64) -> u64 {
+    let value = value.wrapping_add(0x9E37_79B9_7F4A_7C15);
+    let value = (value ^ value >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+    let value = (value ^ value >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
+    value ^ value >> 31
+}
+
+/// The first 16 bytes of a point, which settle nearly every comparison.
+#[inline]
+fn prefix(hash: u32, order: &[u8]) -> u128 {
+    let big_endian = |bytes: &[u8], width: usize| {
+        let bytes = &bytes[..bytes.len().min(width)];
+        let value = bytes.iter().fold(0u64, |value, &byte| value << 8 | u64::from(byte));
+        value.unbounded_shl(8 * (width - bytes.len()) as u32)
+    };
+    let (head, tail) = match order.split_first_chunk() {
+        Some((head, tail)) => (u64::from_be_bytes(*head), big_endian(tail, 4)),
+        None => (big_endian(order, 8), 0),
+    };
+    u128::from(hash) << 96 | u128::from(head) << 32 | u128::from(tail)
+}
