@@ -1,1 +1,115 @@
-//! Turns a script into an optimized logical plan over pinned tables.
+//! From the text of a script to an optimized logical plan.
+//!
+//! ```text
+//! text --fill ${names}--> Source --parse--> Script --pin its tables--> Prepared --plan, rewrite--> LogicalPlan
+//! ```
+//!
+//! [`prepare`] does all the I/O and reads the clock, once. What it returns goes into the job log, and gives the same
+//! plan to whichever coordinator reads it, however the files have changed since.
+
+mod catalog;
+mod error;
+mod information_schema;
+mod path_table;
+mod placeholders;
+mod rewrite;
+mod scan;
+mod scope;
+mod script;
+mod source;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use chrono::{DateTime, Utc};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::LogicalPlan;
+use reweave_storage::{Stores, parse_location};
+use reweave_tables::Destination;
+use serde::{Deserialize, Serialize};
+
+pub use catalog::{Catalog, Listing};
+pub use error::{Error, Result};
+pub use placeholders::{Description, bind, describe};
+pub use scan::ScanExec;
+use scope::{Pinned, Scope};
+use script::Script;
+use source::Source;
+
+/// A script with everything that could change fixed: its parameters, its tables' files, and the time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prepared {
+    catalog: Source,
+    script: Source,
+    tables: Pinned,
+    now: DateTime<Utc>,
+    destination: Option<Destination>,
+    /// Preparing has to plan, to find errors. Only a successor needs to plan again.
+    #[serde(skip)]
+    plan: Option<LogicalPlan>,
+}
+
+/// Checks a script, and pins the tables that its query uses. Relative paths start from `folder`, the client's.
+pub async fn prepare(
+    script: &str,
+    parameters: &BTreeMap<String, String>,
+    folder: Option<&Path>,
+    catalog: &Catalog,
+    stores: &Arc<Stores>,
+) -> Result<Prepared> {
+    let script = Script::parse(Source::fill(script, parameters)?)?;
+    let now = Utc::now();
+    let state = state_at(now);
+    let scope = Scope::new(&catalog.script, &script, &state);
+    let tables = scope.pin(folder, stores).await?;
+    let plan = optimized_plan(&scope, &tables)?;
+    let destination = match &script.query()?.output {
+        None => None,
+        Some(output) => {
+            let location = parse_location(&scope::locate(&output.location, folder))?;
+            Some(Destination::prepare(&location, plan.schema().as_arrow(), &output.partition_by, stores).await?)
+        }
+    };
+    let catalog = catalog.script.source.clone();
+    Ok(Prepared { catalog, script: script.source, tables, now, destination, plan: Some(plan) })
+}
+
+impl Prepared {
+    /// The script, with its `${names}` filled.
+    pub fn text(&self) -> &str {
+        &self.script.text
+    }
+
+    /// Where a COPY writes. A SELECT has none.
+    pub fn destination(&self) -> Option<&Destination> {
+        self.destination.as_ref()
+    }
+
+    /// The optimized query, without its COPY. Does no I/O, and gives the same plan every time.
+    pub async fn plan(&self) -> Result<(SessionState, LogicalPlan)> {
+        let state = state_at(self.now);
+        let plan = match &self.plan {
+            Some(plan) => plan.clone(),
+            None => {
+                let (catalog, script) = (Script::parse(self.catalog.clone())?, Script::parse(self.script.clone())?);
+                optimized_plan(&Scope::new(&catalog, &script, &state), &self.tables)?
+            }
+        };
+        Ok((state, plan))
+    }
+}
+
+fn optimized_plan(scope: &Scope, tables: &Pinned) -> Result<LogicalPlan> {
+    rewrite::optimize(scope.plan_query(tables)?, scope.state).map_err(|error| scope.explain(&error))
+}
+
+fn state_at(now: DateTime<Utc>) -> SessionState {
+    let mut state = reweave_functions::session_state();
+    // This also gives the copy its own counter of aliases, without which no two plans would be alike.
+    state.mark_start_execution();
+    state.execution_props_mut().query_execution_start_time = Some(now);
+    state
+}

@@ -1,0 +1,55 @@
+//! The tables and views that a coordinator declares for everyone.
+//!
+//! A catalog holds only statements. Each query pins the tables that it uses afresh, and so sees their newest state.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::ResolvedTableReference;
+use reweave_functions::session_state;
+use reweave_storage::Stores;
+
+use crate::Result;
+use crate::scope::{Pinned, Scope};
+use crate::script::Script;
+use crate::source::Source;
+
+#[derive(Clone, Debug, Default)]
+pub struct Catalog {
+    pub(crate) script: Arc<Script>,
+}
+
+/// A table or a view, for a client that browses.
+#[derive(Clone, Debug)]
+pub struct Listing {
+    /// Its catalog is `reweave` and its schema `public`, unless it was declared with others.
+    pub name: ResolvedTableReference,
+    pub is_view: bool,
+    /// Absent if it was not asked for, or if the table cannot be read just now.
+    pub schema: Option<SchemaRef>,
+}
+
+impl Catalog {
+    /// Reads CREATE EXTERNAL TABLE and CREATE VIEW statements. Their locations need not exist yet.
+    pub fn parse(text: &str) -> Result<Catalog> {
+        let script = Script::parse(Source::fill(text, &BTreeMap::new())?)?;
+        if let Some(query) = &script.query {
+            return Err(script.source.error_at(query.place, "a catalog only declares tables and views"));
+        }
+        Scope::new(&script, &Script::default(), &session_state()).check_tables()?;
+        Ok(Catalog { script: Arc::new(script) })
+    }
+
+    /// In order of name, without touching the storage.
+    pub fn list(&self) -> Vec<Listing> {
+        Scope::new(&self.script, &Script::default(), &session_state()).list(&Pinned::new())
+    }
+
+    /// In order of name.
+    pub async fn list_with_schemas(&self, stores: &Stores) -> Vec<Listing> {
+        let (no_script, state) = (Script::default(), session_state());
+        let scope = Scope::new(&self.script, &no_script, &state);
+        scope.list(&scope.pin_readable(None, stores).await)
+    }
+}

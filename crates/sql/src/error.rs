@@ -1,0 +1,93 @@
+//! Errors, sorted by the exit code that they lead to. Each is a finished message for a person.
+
+use std::error::Error as _;
+
+use datafusion::common::utils::datafusion_strsim::levenshtein;
+use datafusion::common::{DataFusionError, SchemaError};
+use datafusion::sql::sqlparser::parser::ParserError;
+
+use crate::source::{Place, Source};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The script is wrong whatever the storage holds.
+    #[error("{0}")]
+    BadScript(String),
+    /// An input or the output is missing, unreadable or not allowed.
+    #[error(transparent)]
+    Storage(reweave_tables::Error),
+}
+
+impl Error {
+    pub fn is_bad_script(&self) -> bool {
+        matches!(self, Error::BadScript(_))
+    }
+
+    /// Whether the storage only failed to answer, so that the same script may succeed later.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Error::Storage(error) if error.is_transient())
+    }
+}
+
+impl From<reweave_tables::Error> for Error {
+    fn from(error: reweave_tables::Error) -> Error {
+        if error.is_bad_script() { Error::BadScript(error.to_string()) } else { Error::Storage(error) }
+    }
+}
+
+impl From<reweave_storage::Error> for Error {
+    fn from(error: reweave_storage::Error) -> Error {
+        reweave_tables::Error::from(error).into()
+    }
+}
+
+/// Shows DataFusion's complaint about the statement that starts at `statement`, at the best place that is known.
+pub(crate) fn explain(error: &DataFusionError, source: &Source, statement: Place) -> Error {
+    let error = error.iter().next().unwrap_or(error);
+    let (message, place) = match error.find_root() {
+        DataFusionError::SQL(syntax, _) => split_place(syntax),
+        DataFusionError::SchemaError(schema, _) => match &**schema {
+            SchemaError::FieldNotFound { field, valid_fields } => {
+                let hint = suggest(&field.name, valid_fields.iter().map(|column| column.name.as_str()));
+                (format!("there is no column named {field}{hint}"), source.find_word(&field.name, statement))
+            }
+            SchemaError::AmbiguousReference { field } => (schema.to_string(), source.find_word(&field.name, statement)),
+            other => (other.to_string(), None),
+        },
+        other => (other.message().into_owned(), None),
+    };
+    source.error_at(innermost_place(error).or(place).unwrap_or(statement), message)
+}
+
+/// An error in a view is wrapped in one about the view's use.
+fn innermost_place(error: &DataFusionError) -> Option<Place> {
+    let causes = std::iter::successors(Some(error), |error| error.source()?.downcast_ref());
+    let span = causes.filter_map(|cause| cause.diagnostic()?.span).filter(|span| span.start.line > 0).last()?;
+    let width = if span.end.line == span.start.line { span.end.column.saturating_sub(span.start.column) } else { 1 };
+    Some(Place { line: span.start.line as usize, column: span.start.column as usize, width: width as usize })
+}
+
+/// The parser gives its place only as the end of its message.
+fn split_place(error: &ParserError) -> (String, Option<Place>) {
+    let (ParserError::TokenizerError(text) | ParserError::ParserError(text)) = error else {
+        return ("the query is nested too deeply".into(), None);
+    };
+    let split = text.rsplit_once(" at Line: ").and_then(|(message, place)| {
+        let (line, column) = place.split_once(", Column: ")?;
+        Some((message.to_owned(), Some(Place { line: line.parse().ok()?, column: column.parse().ok()?, width: 1 })))
+    });
+    split.unwrap_or((text.clone(), None))
+}
+
+/// The end of a message about an unknown `name`: the nearest known one.
+pub(crate) fn suggest<'a>(name: &str, known: impl IntoIterator<Item = &'a str>) -> String {
+    let distance = |other: &&str| levenshtein(&name.to_lowercase(), &other.to_lowercase());
+    match known.into_iter().min_by_key(distance) {
+        // Only quotes keep a name's capitals.
+        Some(nearest) if nearest != nearest.to_lowercase() => format!("; did you mean \"{nearest}\"?"),
+        Some(nearest) => format!("; did you mean {nearest}?"),
+        None => String::new(),
+    }
+}

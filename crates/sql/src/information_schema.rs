@@ -1,0 +1,68 @@
+//! Questions about tables, answered while planning: each answer is a VALUES list, which runs like any other query.
+
+use datafusion::arrow::datatypes::Schema;
+use datafusion::common::{Result, plan_err};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
+use itertools::Itertools;
+
+use crate::Listing;
+
+/// Where a table is, if its name does not say.
+pub const CATALOG: &str = "reweave";
+pub const SCHEMA: &str = "public";
+
+/// The one table that needs every other table's files to be looked at.
+pub const COLUMNS: &str = "columns";
+
+pub fn table(name: &str, listings: &[Listing]) -> Result<LogicalPlan> {
+    let text = || lit("");
+    let name_columns = || [("table_catalog", text()), ("table_schema", text()), ("table_name", text())];
+    let name_of = |Listing { name, .. }: &Listing| [lit(&*name.catalog), lit(&*name.schema), lit(&*name.table)];
+    match name {
+        "schemata" => {
+            let declared = listings.iter().map(|listing| (&*listing.name.catalog, &*listing.name.schema));
+            let schemas = declared.chain([(CATALOG, SCHEMA)]).sorted().dedup();
+            values(&[("catalog_name", text()), ("schema_name", text())], schemas.map(|(a, b)| vec![lit(a), lit(b)]))
+        }
+        "tables" => {
+            let kind = |listing: &Listing| lit(if listing.is_view { "VIEW" } else { "BASE TABLE" });
+            let rows = listings.iter().map(|listing| [&name_of(listing)[..], &[kind(listing)]].concat());
+            values(&[&name_columns()[..], &[("table_type", text())]].concat(), rows)
+        }
+        "views" => values(&name_columns(), listings.iter().filter(|view| view.is_view).map(|view| name_of(view).into())),
+        COLUMNS => {
+            let rows = listings.iter().flat_map(|listing| {
+                let columns = listing.schema.iter().flat_map(|schema| column_rows(schema)).zip(1i64..);
+                columns.map(|(column, position)| [&name_of(listing)[..], &column, &[lit(position)]].concat())
+            });
+            values(&[&name_columns()[..], &column_heading(), &[("ordinal_position", lit(0i64))]].concat(), rows)
+        }
+        _ => plan_err!("information_schema has schemata, tables, views and columns, but not {name}"),
+    }
+}
+
+pub fn describe(schema: &Schema) -> Result<LogicalPlan> {
+    values(&column_heading(), column_rows(schema))
+}
+
+fn column_heading() -> [(&'static str, Expr); 3] {
+    ["column_name", "data_type", "is_nullable"].map(|name| (name, lit("")))
+}
+
+fn column_rows(schema: &Schema) -> impl Iterator<Item = Vec<Expr>> {
+    schema.fields().iter().map(|field| {
+        vec![lit(field.name()), lit(field.data_type().to_string()), lit(if field.is_nullable() { "YES" } else { "NO" })]
+    })
+}
+
+/// `heading` has each column's name and an example of its values, which gives it a type even if there are no rows.
+fn values(heading: &[(&str, Expr)], rows: impl Iterator<Item = Vec<Expr>>) -> Result<LogicalPlan> {
+    let rows: Vec<_> = rows.collect();
+    let values = match rows.is_empty() {
+        true => LogicalPlanBuilder::values(vec![heading.iter().map(|(_, example)| example.clone()).collect()])?
+            .filter(lit(false))?,
+        false => LogicalPlanBuilder::values(rows)?,
+    };
+    let columns = values.schema().columns().into_iter().zip(heading);
+    values.project(columns.map(|(column, (name, _))| Expr::Column(column).alias(*name)))?.build()
+}

@@ -1,0 +1,81 @@
+//! Prepared statements: `?` and `$1`. Binding writes the values into the text, so a job is always a plain script.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::arrow::util::display::array_value_to_string;
+use datafusion::common::{Result as DataFusionResult, ScalarValue};
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use reweave_storage::Stores;
+
+use crate::scope::Scope;
+use crate::script::Script;
+use crate::source::{Place, Source};
+use crate::{Catalog, Result};
+
+/// What a statement takes and gives. A parameter whose type the statement does not imply has the type Null.
+#[derive(Clone, Debug)]
+pub struct Description {
+    pub parameters: SchemaRef,
+    pub rows: SchemaRef,
+}
+
+/// Describes a script that may have placeholders, without running it.
+pub async fn describe(script: &str, catalog: &Catalog, stores: &Stores) -> Result<Description> {
+    let script = Script::parse(Source::fill(script, &BTreeMap::new())?)?;
+    let state = reweave_functions::session_state();
+    let scope = Scope::new(&catalog.script, &script, &state);
+    let plan = scope.plan_query(&scope.pin(None, stores).await?)?;
+    describe_plan(plan, &scope).map_err(|error| scope.explain(&error))
+}
+
+fn describe_plan(plan: LogicalPlan, scope: &Scope) -> DataFusionResult<Description> {
+    let types = plan.get_parameter_types()?;
+    let names = (1..=types.len()).map(|number| format!("${number}"));
+    let fields: Vec<_> =
+        names.map(|name| Field::new(&name, types.get(&name).cloned().flatten().unwrap_or(DataType::Null), true)).collect();
+    let nulls = fields.iter().map(|field| ScalarValue::try_from(field.data_type())).collect::<DataFusionResult<Vec<_>>>()?;
+    let rows = scope.schema_of(plan.with_param_values(nulls)?)?;
+    Ok(Description { parameters: Arc::new(Schema::new(fields)), rows })
+}
+
+/// The script with a literal in place of each placeholder.
+pub fn bind(script: &str, values: &[ScalarValue]) -> Result<String> {
+    let source = Source::new(script.to_owned());
+    let mut tokens = source.tokens()?;
+    number(&mut tokens);
+    let mut lines: Vec<Vec<char>> = script.split('\n').map(|line| line.chars().collect()).collect();
+    // From the end, so that the places of the rest stay right.
+    for token in tokens.iter().rev() {
+        let Token::Placeholder(name) = &token.token else { continue };
+        let place = Place::from(token.span);
+        let value = name[1..].parse::<usize>().ok().and_then(|number| values.get(number.checked_sub(1)?));
+        let value = value.ok_or_else(|| source.error_at(place, format!("no value was given for {name}")))?;
+        let literal = literal(value).map_err(|error| source.error_at(place, error.message()))?;
+        let start = place.column - 1;
+        lines[place.line - 1].splice(start..start + place.width, format!("({literal})").chars());
+    }
+    Ok(lines.into_iter().map(String::from_iter).collect::<Vec<_>>().join("\n"))
+}
+
+/// Turns each `?` into `$1`, `$2` and so on.
+pub fn number(tokens: &mut [TokenWithSpan]) {
+    let unnumbered = tokens.iter_mut().filter(|token| matches!(&token.token, Token::Placeholder(name) if name == "?"));
+    for (token, number) in unnumbered.zip(1..) {
+        token.token = Token::Placeholder(format!("${number}"));
+    }
+}
+
+fn literal(value: &ScalarValue) -> DataFusionResult<String> {
+    let quoted = |text: &str| format!("'{}'", text.replace('\'', "''"));
+    let text = array_value_to_string(&value.to_array()?, 0)?;
+    Ok(match value.data_type() {
+        _ if value.is_null() => "NULL".into(),
+        DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => quoted(&text),
+        DataType::Binary | DataType::LargeBinary | DataType::BinaryView => format!("X{}", quoted(&text)),
+        DataType::Int64 => text,
+        other => format!("arrow_cast({}, {})", quoted(&text), quoted(&other.to_string())),
+    })
+}

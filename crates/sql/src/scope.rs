@@ -1,0 +1,316 @@
+//! What a table's name means, and the planning of statements in that light.
+//!
+//! The catalog's declarations come first and the script's after them. A statement sees those before it, and the
+//! latest of a name hides the rest, so a script cannot change what a catalog's view means, and views cannot loop.
+//! Nothing is pinned or planned unless the query reaches it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::catalog::{TableFunctionArgs, cte_worktable::CteWorkTable, view::ViewTable};
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::{DFSchema, DataFusionError, Result as DataFusionResult, TableReference, plan_err};
+use datafusion::datasource::provider_as_source;
+use datafusion::execution::SessionState;
+use datafusion::execution::context::SQLOptions;
+use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner};
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::{
+    AggregateUDF, DdlStatement, Expr, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, WindowUDF,
+};
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use datafusion::sql::parser::Statement;
+use datafusion::sql::planner::{ParserOptions, SqlToRel};
+use datafusion::sql::resolve::resolve_table_references;
+use futures::future::join_all;
+use reweave_storage::{Stores, absolute_location};
+use reweave_tables::{Definition, Table};
+
+use crate::error::{explain, suggest};
+use crate::scan::PinnedTable;
+use crate::script::{Asks, Declaration, Script, column_name};
+use crate::source::Place;
+use crate::{Error, Listing, Result, information_schema, path_table};
+
+/// The tables that a query reaches, by [`Meaning::key`].
+pub type Pinned = BTreeMap<String, Arc<Table>>;
+
+pub struct Scope<'a> {
+    pub state: &'a SessionState,
+    catalog: &'a Script,
+    script: &'a Script,
+    declarations: Vec<&'a Declaration>,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Meaning {
+    /// An index into the scope's declarations.
+    Table(usize),
+    View(usize),
+    /// A file or folder, named by its location.
+    Path(String),
+    InformationSchema(String),
+}
+
+impl Meaning {
+    fn key(&self) -> String {
+        match self {
+            Meaning::Table(index) | Meaning::View(index) => index.to_string(),
+            Meaning::Path(name) | Meaning::InformationSchema(name) => name.clone(),
+        }
+    }
+}
+
+pub fn locate(location: &str, folder: Option<&Path>) -> String {
+    folder.map_or_else(|| location.to_owned(), |folder| absolute_location(location, folder))
+}
+
+impl<'a> Scope<'a> {
+    pub fn new(catalog: &'a Script, script: &'a Script, state: &'a SessionState) -> Self {
+        let declarations = catalog.declarations.iter().chain(&script.declarations).collect();
+        Scope { state, catalog, script, declarations }
+    }
+
+    /// Pins what the script's query reaches.
+    pub async fn pin(&self, folder: Option<&Path>, stores: &Stores) -> Result<Pinned> {
+        let (Asks::Rows(query) | Asks::Columns(query)) = &self.script.query()?.asks;
+        let mut reached = BTreeSet::new();
+        self.reach(query, self.declarations.len(), &mut reached);
+        let lists_columns = reached.contains(&Meaning::InformationSchema(information_schema::COLUMNS.into()));
+        let mut pinned = if lists_columns { self.pin_readable(folder, stores).await } else { Pinned::new() };
+        let pins = join_all(reached.iter().map(|meaning| self.pin_one(meaning, folder, stores))).await;
+        for (meaning, table) in reached.iter().zip(pins) {
+            pinned.extend(table?.map(|table| (meaning.key(), table)));
+        }
+        Ok(pinned)
+    }
+
+    /// For listings, which one broken table must not spoil.
+    pub async fn pin_readable(&self, folder: Option<&Path>, stores: &Stores) -> Pinned {
+        let pins = (0..self.declarations.len()).map(|index| async move {
+            let meaning = self.declared(index);
+            Some((meaning.key(), self.pin_one(&meaning, folder, stores).await.ok()??))
+        });
+        join_all(pins).await.into_iter().flatten().collect()
+    }
+
+    async fn pin_one(&self, meaning: &Meaning, folder: Option<&Path>, stores: &Stores) -> Result<Option<Arc<Table>>> {
+        let definition = match meaning {
+            Meaning::Table(index) => self.definition(*index, folder)?,
+            Meaning::Path(location) => path_table::define(locate(location, folder), stores).await?,
+            Meaning::View(_) | Meaning::InformationSchema(_) => return Ok(None),
+        };
+        Ok(Some(Arc::new(Table::pin(&definition, stores).await?)))
+    }
+
+    /// Adds what `statement` refers to, directly or through views. Unknown names are left for planning to report.
+    fn reach(&self, statement: &Statement, visible: usize, reached: &mut BTreeSet<Meaning>) {
+        let (names, _) = resolve_table_references(statement, true).unwrap_or_default();
+        for meaning in names.iter().filter_map(|name| self.meaning(name, visible)) {
+            if reached.insert(meaning.clone())
+                && let Meaning::View(index) = meaning
+            {
+                self.reach(&self.declarations[index].statement, index, reached);
+            }
+        }
+    }
+
+    fn meaning(&self, name: &TableReference, visible: usize) -> Option<Meaning> {
+        let in_full = |name: &TableReference| name.clone().resolve(information_schema::CATALOG, information_schema::SCHEMA);
+        let wanted = in_full(name);
+        match self.declarations[..visible].iter().rposition(|declaration| in_full(&declaration.name) == wanted) {
+            Some(index) => Some(self.declared(index)),
+            None if name.schema() == Some("information_schema") => Some(Meaning::InformationSchema(name.table().into())),
+            None if name.table().contains(['/', '.']) => Some(Meaning::Path(name.table().into())),
+            None => None,
+        }
+    }
+
+    fn declared(&self, index: usize) -> Meaning {
+        match self.declarations[index].statement {
+            Statement::CreateExternalTable(_) => Meaning::Table(index),
+            _ => Meaning::View(index),
+        }
+    }
+
+    fn is_in_catalog(&self, index: usize) -> bool {
+        index < self.catalog.declarations.len()
+    }
+
+    /// Finds the mistakes in declarations of tables that need no I/O to find.
+    pub fn check_tables(&self) -> Result<()> {
+        let mut tables = (0..self.declarations.len()).filter(|&index| self.declared(index) == Meaning::Table(index));
+        tables.try_for_each(|index| self.definition(index, None).map(drop))
+    }
+
+    fn definition(&self, index: usize, folder: Option<&Path>) -> Result<Definition> {
+        let Declaration { statement, place, .. } = self.declarations[index];
+        let (script, folder) = if self.is_in_catalog(index) { (self.catalog, None) } else { (self.script, folder) };
+        let plan = self.view_from(index, &Pinned::new()).plan(statement);
+        let LogicalPlan::Ddl(DdlStatement::CreateExternalTable(table)) =
+            plan.map_err(|error| explain(&error, &script.source, *place))?
+        else {
+            unreachable!("only tables have definitions");
+        };
+        Ok(Definition {
+            locations: table.locations.iter().map(|location| locate(location, folder)).collect(),
+            format: table.file_type.parse().map_err(|error| script.source.error_at(*place, error))?,
+            schema: (!table.schema.fields().is_empty()).then(|| table.schema.inner().clone()),
+            partition_columns: table.table_partition_cols.iter().map(|name| column_name(name)).collect(),
+            options: table.options.into_iter().collect(),
+        })
+    }
+
+    /// The script's query, not yet optimized.
+    pub fn plan_query(&self, tables: &Pinned) -> Result<LogicalPlan> {
+        let view = self.view_from(self.declarations.len(), tables);
+        let plan = match &self.script.query()?.asks {
+            Asks::Rows(query) => view.plan(query),
+            Asks::Columns(query) => view.plan(query).and_then(|plan| information_schema::describe(&self.schema_of(plan)?)),
+        };
+        // SELECT INTO and its like are queries to the parser.
+        let only_reads = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+        plan.and_then(|plan| only_reads.verify_plan(&plan).map(|()| plan)).map_err(|error| self.explain(&error))
+    }
+
+    /// A plan's types are final only once they have been coerced.
+    pub fn schema_of(&self, plan: LogicalPlan) -> DataFusionResult<SchemaRef> {
+        let plan = self.state.analyzer().execute_and_check(plan, self.state.config_options(), |_, _| {})?;
+        Ok(plan.schema().inner().clone())
+    }
+
+    pub fn explain(&self, error: &DataFusionError) -> Error {
+        explain(error, &self.script.source, self.script.query.as_ref().map_or(Place::START, |query| query.place))
+    }
+
+    /// The tables and views that a query would see, by name.
+    pub fn list(&self, tables: &Pinned) -> Vec<Listing> {
+        self.view_from(self.declarations.len(), tables).list()
+    }
+
+    fn view_from(&'a self, visible: usize, tables: &'a Pinned) -> Viewpoint<'a> {
+        Viewpoint { scope: self, visible, tables }
+    }
+}
+
+/// The scope as one statement sees it.
+struct Viewpoint<'a> {
+    scope: &'a Scope<'a>,
+    visible: usize,
+    tables: &'a Pinned,
+}
+
+impl Viewpoint<'_> {
+    fn plan(&self, statement: &Statement) -> DataFusionResult<LogicalPlan> {
+        let options = ParserOptions::from(&self.options().sql_parser).with_collect_spans(true);
+        SqlToRel::new_with_options(self, options).statement_to_plan(statement.clone())
+    }
+
+    fn plan_view(&self, index: usize) -> DataFusionResult<LogicalPlan> {
+        let Declaration { name, statement, .. } = self.scope.declarations[index];
+        match self.scope.view_from(index, self.tables).plan(statement) {
+            Ok(LogicalPlan::Ddl(DdlStatement::CreateView(view))) => Ok(Arc::unwrap_or_clone(view.input)),
+            Ok(_) => unreachable!("only views are planned as views"),
+            // Its places are in the catalog's file, which the script's author does not have.
+            Err(error) if self.scope.is_in_catalog(index) => {
+                plan_err!("the catalog's view {name} is broken: {}", error.find_root().message())
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn list(&self) -> Vec<Listing> {
+        let mut listings = BTreeMap::new();
+        for (index, declaration) in self.scope.declarations[..self.visible].iter().enumerate() {
+            let meaning = self.scope.declared(index);
+            let is_view = meaning == Meaning::View(index);
+            let schema = match is_view {
+                true => self.plan_view(index).and_then(|plan| self.scope.schema_of(plan)).ok(),
+                false => self.tables.get(&meaning.key()).map(|table| table.schema.clone()),
+            };
+            let name = declaration.name.clone().resolve(information_schema::CATALOG, information_schema::SCHEMA);
+            listings.insert(name.clone(), Listing { name, is_view, schema });
+        }
+        listings.into_values().collect()
+    }
+}
+
+impl ContextProvider for Viewpoint<'_> {
+    fn get_table_source(&self, name: TableReference) -> DataFusionResult<Arc<dyn TableSource>> {
+        let meaning = self.scope.meaning(&name, self.visible);
+        let plan = match &meaning {
+            Some(Meaning::View(index)) => self.plan_view(*index)?,
+            Some(Meaning::InformationSchema(table)) => information_schema::table(table, &self.list())?,
+            _ => match meaning.and_then(|meaning| self.tables.get(&meaning.key())) {
+                Some(table) => return Ok(provider_as_source(Arc::new(PinnedTable(table.clone())))),
+                None => {
+                    let known = self.scope.declarations[..self.visible].iter().map(|known| known.name.table());
+                    return plan_err!("there is no table named {name}{}", suggest(name.table(), known));
+                }
+            },
+        };
+        Ok(provider_as_source(Arc::new(ViewTable::new(plan, None))))
+    }
+
+    fn get_table_function_source(&self, name: &str, arguments: Vec<Expr>) -> DataFusionResult<Arc<dyn TableSource>> {
+        let state = self.scope.state;
+        let Some(function) = state.table_functions().get(name) else {
+            return plan_err!("there is no table function named {name}; to read a file, write FROM 'its/path'");
+        };
+        let now = state.execution_props().query_execution_start_time;
+        let simplifier = ExprSimplifier::new(SimplifyContext::builder().with_query_execution_start_time(now).build());
+        let fold = |argument| simplifier.simplify(simplifier.coerce(argument, &DFSchema::empty())?);
+        let arguments = arguments.into_iter().map(fold).collect::<DataFusionResult<Vec<_>>>()?;
+        Ok(provider_as_source(function.create_table_provider_with_args(TableFunctionArgs::new(&arguments, state))?))
+    }
+
+    fn create_cte_work_table(&self, name: &str, schema: SchemaRef) -> DataFusionResult<Arc<dyn TableSource>> {
+        Ok(provider_as_source(Arc::new(CteWorkTable::new(name, schema))))
+    }
+
+    fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
+        self.scope.state.expr_planners()
+    }
+
+    fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        self.scope.state.scalar_functions().get(name).cloned()
+    }
+
+    fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {
+        self.scope.state.higher_order_functions().get(name).cloned()
+    }
+
+    fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
+        self.scope.state.aggregate_functions().get(name).cloned()
+    }
+
+    fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
+        self.scope.state.window_functions().get(name).cloned()
+    }
+
+    fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
+        None
+    }
+
+    fn options(&self) -> &ConfigOptions {
+        self.scope.state.config_options()
+    }
+
+    fn udf_names(&self) -> Vec<String> {
+        self.scope.state.scalar_functions().keys().cloned().collect()
+    }
+
+    fn higher_order_function_names(&self) -> Vec<String> {
+        self.scope.state.higher_order_functions().keys().cloned().collect()
+    }
+
+    fn udaf_names(&self) -> Vec<String> {
+        self.scope.state.aggregate_functions().keys().cloned().collect()
+    }
+
+    fn udwf_names(&self) -> Vec<String> {
+        self.scope.state.window_functions().keys().cloned().collect()
+    }
+}

@@ -1,0 +1,154 @@
+//! The shape of a script: declarations of tables and views, then one query.
+//!
+//! This is the allow-list. A statement that is not named here, such as SET, INSERT or DROP, never reaches DataFusion.
+
+use datafusion::common::{Result as DataFusionResult, TableReference, plan_err};
+use datafusion::sql::parser::{CopyToSource, CopyToStatement, DFParserBuilder, Statement};
+use datafusion::sql::planner::{IdentNormalizer, object_name_to_table_reference};
+use datafusion::sql::sqlparser::ast::{ObjectName, Statement as Sql};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use crate::error::explain;
+use crate::source::{Place, Source};
+use crate::{Result, placeholders};
+
+#[derive(Debug, Default)]
+pub struct Script {
+    pub source: Source,
+    pub declarations: Vec<Declaration>,
+    pub query: Option<Query>,
+}
+
+/// A CREATE EXTERNAL TABLE or a CREATE VIEW.
+#[derive(Debug)]
+pub struct Declaration {
+    pub name: TableReference,
+    pub statement: Statement,
+    pub place: Place,
+}
+
+#[derive(Debug)]
+pub struct Query {
+    pub asks: Asks,
+    pub output: Option<Output>,
+    pub place: Place,
+}
+
+#[derive(Debug)]
+pub enum Asks {
+    Rows(Statement),
+    /// DESCRIBE: the columns that this query would give.
+    Columns(Statement),
+}
+
+#[derive(Debug)]
+pub struct Output {
+    pub location: String,
+    pub partition_by: Vec<String>,
+}
+
+impl Script {
+    pub fn parse(source: Source) -> Result<Script> {
+        let mut tokens = source.tokens()?;
+        placeholders::number(&mut tokens);
+        let mut script = Script { source, ..Script::default() };
+        for tokens in tokens.split_inclusive(|token| token.token == Token::SemiColon) {
+            let mut words = tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_)));
+            let Some(first) = words.next().filter(|first| first.token != Token::SemiColon) else { continue };
+            let place = first.span.into();
+            let last = words.next_back().unwrap_or(first).span.into();
+            // The parser names no place when it runs out of tokens.
+            let statement = parse_one(tokens).map_err(|error| explain(&error, &script.source, last))?;
+            script.add(statement, place).map_err(|error| explain(&error, &script.source, place))?;
+        }
+        Ok(script)
+    }
+
+    pub fn query(&self) -> Result<&Query> {
+        let missing = || self.source.error_at(self.source.end(), "a script must end with a SELECT or a COPY");
+        self.query.as_ref().ok_or_else(missing)
+    }
+
+    fn add(&mut self, statement: Statement, place: Place) -> DataFusionResult<()> {
+        if self.query.is_some() {
+            return plan_err!("a script has one SELECT or COPY, and nothing may follow it");
+        }
+        let (asks, output) = match &statement {
+            Statement::CreateExternalTable(table) if table.if_not_exists && self.declares(&table.name)? => return Ok(()),
+            Statement::CreateExternalTable(table) => {
+                return self.declare(table.name.clone(), table.or_replace, statement, place);
+            }
+            Statement::CopyTo(copy) => (Asks::Rows(copied_rows(copy)?), Some(output_of(copy)?)),
+            Statement::Statement(sql) => match &**sql {
+                Sql::CreateView(view) => return self.declare(view.name.clone(), view.or_replace, statement, place),
+                Sql::Query(_) => (Asks::Rows(statement), None),
+                Sql::ShowTables { show_options, .. } if show_options.to_string().is_empty() => {
+                    (Asks::Rows(select_all("information_schema.tables")?), None)
+                }
+                Sql::ExplainTable { table_name, .. } => (Asks::Columns(select_all(table_name)?), None),
+                Sql::Explain { describe_alias, statement, .. }
+                    if describe_alias.to_string() != "EXPLAIN" && matches!(**statement, Sql::Query(_)) =>
+                {
+                    (Asks::Columns(Statement::Statement(statement.clone())), None)
+                }
+                _ => return refuse(),
+            },
+            Statement::Explain(_) => return plan_err!("use `reweave explain` to see how a script would run"),
+            Statement::Reset(_) => return refuse(),
+        };
+        self.query = Some(Query { asks, output, place });
+        Ok(())
+    }
+
+    fn declares(&self, name: &ObjectName) -> DataFusionResult<bool> {
+        let name = object_name_to_table_reference(name.clone(), true)?;
+        Ok(self.declarations.iter().any(|declaration| declaration.name == name))
+    }
+
+    fn declare(&mut self, name: ObjectName, replaces: bool, statement: Statement, place: Place) -> DataFusionResult<()> {
+        if !replaces && self.declares(&name)? {
+            return plan_err!("{name} already exists; say CREATE OR REPLACE to hide the earlier one");
+        }
+        self.declarations.push(Declaration { name: object_name_to_table_reference(name, true)?, statement, place });
+        Ok(())
+    }
+}
+
+fn refuse<T>() -> DataFusionResult<T> {
+    plan_err!("this statement is not allowed: a script is CREATE EXTERNAL TABLE and CREATE VIEW, then a SELECT or a COPY")
+}
+
+fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
+    DFParserBuilder::new(tokens.to_vec()).build()?.parse_statements()?.pop_front().map_or_else(refuse, Ok)
+}
+
+/// Without places, since it is not in the script.
+fn select_all(table: impl std::fmt::Display) -> DataFusionResult<Statement> {
+    let tokens = Source::new(format!("SELECT * FROM {table}")).tokens().unwrap_or_default();
+    parse_one(&tokens.into_iter().map(|token| TokenWithSpan::wrap(token.token)).collect::<Vec<_>>())
+}
+
+fn copied_rows(copy: &CopyToStatement) -> DataFusionResult<Statement> {
+    match &copy.source {
+        CopyToSource::Relation(table) => select_all(table),
+        CopyToSource::Query(query) => Ok(Statement::Statement(Box::new(Sql::Query(query.clone())))),
+    }
+}
+
+fn output_of(copy: &CopyToStatement) -> DataFusionResult<Output> {
+    if !copy.stored_as.as_ref().is_some_and(|format| format.eq_ignore_ascii_case("DELTA")) {
+        return plan_err!("COPY writes a Delta table: end it with STORED AS DELTA");
+    }
+    if let Some((option, _)) = copy.options.first() {
+        return plan_err!("COPY takes no options, and was given {option}");
+    }
+    Ok(Output { location: copy.target.clone(), partition_by: copy.partitioned_by.iter().map(|name| column_name(name)).collect() })
+}
+
+/// DataFusion's parser leaves the names after PARTITIONED BY as they were written, quotes and all.
+pub fn column_name(written: &str) -> String {
+    match Source::new(written.to_owned()).tokens().unwrap_or_default().as_slice() {
+        [TokenWithSpan { token: Token::Word(word), span }] => IdentNormalizer::new(true).normalize(word.to_ident(*span)),
+        _ => written.trim_matches('\'').to_owned(),
+    }
+}

@@ -1,0 +1,131 @@
+//! A script's text after `${name}` filling, and messages that point into it.
+//!
+//! Messages show the filled line, under the number that it has in the author's file.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer};
+use serde::{Deserialize, Serialize};
+
+use crate::error::suggest;
+use crate::{Error, Result};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Source {
+    pub text: String,
+    /// The lines that start inside a parameter's value, which the author's file does not have.
+    added_lines: Vec<usize>,
+}
+
+/// Counted in characters of the filled text, from 1.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub struct Place {
+    pub line: usize,
+    pub column: usize,
+    pub width: usize,
+}
+
+impl Place {
+    pub const START: Place = Place { line: 1, column: 1, width: 1 };
+
+    /// The `width` characters that follow `text`.
+    fn after(text: &str, width: usize) -> Place {
+        let last_line = text.rsplit('\n').next().unwrap_or(text);
+        Place { line: text.matches('\n').count() + 1, column: last_line.chars().count() + 1, width }
+    }
+}
+
+impl From<Span> for Place {
+    fn from(Span { start, end }: Span) -> Place {
+        let width = if start.line == end.line { end.column.saturating_sub(start.column) } else { 1 };
+        Place { line: start.line as usize, column: start.column as usize, width: width as usize }
+    }
+}
+
+impl Source {
+    pub fn new(text: String) -> Source {
+        Source { text, added_lines: Vec::new() }
+    }
+
+    /// Fills each `${name}` outside comments. A value cannot end the quotes that it is put in.
+    pub fn fill(script: &str, parameters: &BTreeMap<String, String>) -> Result<Source> {
+        let mut source = Source::default();
+        let mut quote = None;
+        let mut rest = script.trim_start_matches('\u{feff}');
+        while let Some(next) = rest.chars().next() {
+            if let Some((name, after)) = split_parameter(rest) {
+                let Some(value) = parameters.get(name) else {
+                    let place = Place::after(&source.text, name.len() + "${}".len());
+                    let hint = suggest(name, parameters.keys().map(String::as_str).filter(|set| !script.contains(&format!("${{{set}}}"))));
+                    source.text.push_str(rest);
+                    return Err(source.error_at(place, format!("${{{name}}} is not set (use --set {name}=VALUE){hint}")));
+                };
+                source.push_value(value, quote);
+                rest = after;
+                continue;
+            }
+            let through = |end: &str| rest[2..].find(end).map_or(rest.len(), |at| 2 + at + end.len());
+            let length = match quote {
+                None if rest.starts_with("--") => through("\n"),
+                None if rest.starts_with("/*") => through("*/"),
+                _ => next.len_utf8(),
+            };
+            quote = match (quote, next) {
+                (None, '\'' | '"') => Some(next),
+                _ => quote.filter(|&open| open != next),
+            };
+            source.text.push_str(&rest[..length]);
+            rest = &rest[length..];
+        }
+        Ok(source)
+    }
+
+    fn push_value(&mut self, value: &str, quote: Option<char>) {
+        let line = Place::after(&self.text, 0).line;
+        self.added_lines.extend((1..=value.matches('\n').count()).map(|added| line + added));
+        match quote {
+            Some(quote) => self.text.push_str(&value.replace(quote, &format!("{quote}{quote}"))),
+            None => self.text.push_str(value),
+        }
+    }
+
+    pub fn tokens(&self) -> Result<Vec<TokenWithSpan>> {
+        Tokenizer::new(&GenericDialect, &self.text)
+            .tokenize_with_location()
+            .map_err(|error| self.error_at(Span::new(error.location, error.location).into(), error.message))
+    }
+
+    /// Where `word` first stands at or after `start`, or else anywhere.
+    pub fn find_word(&self, word: &str, start: Place) -> Option<Place> {
+        let is_word = |token: &Token| matches!(token, Token::Word(found) if found.value.eq_ignore_ascii_case(word));
+        let tokens = self.tokens().ok()?;
+        let mut places = tokens.iter().filter(|token| is_word(&token.token)).map(|token| Place::from(token.span));
+        places.clone().find(|place| *place >= start).or_else(|| places.next())
+    }
+
+    pub fn end(&self) -> Place {
+        Place::after(self.text.trim_end(), 1)
+    }
+
+    /// The message, the line, and a caret.
+    pub fn error_at(&self, place: Place, message: impl Display) -> Error {
+        let line = self.text.lines().nth(place.line.saturating_sub(1)).unwrap_or_default();
+        let number = (place.line - self.added_lines.partition_point(|&added| added <= place.line)).to_string();
+        let margin = " ".repeat(number.len());
+        let before = line.chars().take(place.column.saturating_sub(1));
+        let indent: String = before.map(|character| if character == '\t' { '\t' } else { ' ' }).collect();
+        let caret = "^".repeat(place.width.max(1));
+        let column = place.column;
+        Error::BadScript(format!(
+            "{message}\n{margin}--> line {number}, column {column}\n{number} | {line}\n{margin} | {indent}{caret}"
+        ))
+    }
+}
+
+fn split_parameter(text: &str) -> Option<(&str, &str)> {
+    let text = text.strip_prefix("${")?;
+    let length = text.find(|character: char| !character.is_alphanumeric() && !"_-.".contains(character))?;
+    Some((&text[..length], text[length..].strip_prefix('}')?)).filter(|_| length > 0)
+}
