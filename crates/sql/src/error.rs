@@ -63,7 +63,7 @@ pub(crate) fn explain(error: &DataFusionError, source: &Source, statement: Place
 
 /// An error in a view is wrapped in one about the view's use.
 fn innermost_place(error: &DataFusionError) -> Option<Place> {
-    let causes = std::iter::successors(Some(error), |error| error.source()?.downcast_ref());
+    let causes = std::iter::successors(Some(error), |&error| error.source()?.downcast_ref());
     let span = causes.filter_map(|cause| cause.diagnostic()?.span).filter(|span| span.start.line > 0).last()?;
     let width = if span.end.line == span.start.line { span.end.column.saturating_sub(span.start.column) } else { 1 };
     Some(Place { line: span.start.line as usize, column: span.start.column as usize, width: width as usize })

@@ -29,7 +29,9 @@ pub fn table(name: &str, listings: &[Listing]) -> Result<LogicalPlan> {
             let rows = listings.iter().map(|listing| [&name_of(listing)[..], &[kind(listing)]].concat());
             values(&[&name_columns()[..], &[("table_type", text())]].concat(), rows)
         }
-        "views" => values(&name_columns(), listings.iter().filter(|view| view.is_view).map(|view| name_of(view).into())),
+        "views" => {
+            values(&name_columns(), listings.iter().filter(|view| view.is_view).map(|view| name_of(view).into()))
+        }
         COLUMNS => {
             let rows = listings.iter().flat_map(|listing| {
                 let columns = listing.schema.iter().flat_map(|schema| column_rows(schema)).zip(1i64..);

@@ -33,7 +33,8 @@ async fn inspect_folder(location: &str, stores: &Stores) -> Result<(Format, Vec<
     if store.list(Some(&folder.clone().join("_delta_log"))).try_next().await.map_err(unreadable)?.is_some() {
         return Ok((Format::Delta, Vec::new()));
     }
-    let files: Vec<_> = store.list(Some(&folder)).map_ok(|file| file.location).try_collect().await.map_err(unreadable)?;
+    let files: Vec<_> =
+        store.list(Some(&folder)).map_ok(|file| file.location).try_collect().await.map_err(unreadable)?;
     let found = files.iter().sorted().find_map(|file| {
         let names: Vec<String> = file.prefix_match(&folder)?.map(|name| name.as_ref().to_owned()).collect();
         let (name, folders) = names.split_last().filter(|_| !names.iter().any(|name| name.starts_with(['_', '.'])))?;

@@ -34,9 +34,11 @@ pub async fn describe(script: &str, catalog: &Catalog, stores: &Stores) -> Resul
 fn describe_plan(plan: LogicalPlan, scope: &Scope) -> DataFusionResult<Description> {
     let types = plan.get_parameter_types()?;
     let names = (1..=types.len()).map(|number| format!("${number}"));
-    let fields: Vec<_> =
-        names.map(|name| Field::new(&name, types.get(&name).cloned().flatten().unwrap_or(DataType::Null), true)).collect();
-    let nulls = fields.iter().map(|field| ScalarValue::try_from(field.data_type())).collect::<DataFusionResult<Vec<_>>>()?;
+    let fields: Vec<_> = names
+        .map(|name| Field::new(&name, types.get(&name).cloned().flatten().unwrap_or(DataType::Null), true))
+        .collect();
+    let nulls =
+        fields.iter().map(|field| ScalarValue::try_from(field.data_type())).collect::<DataFusionResult<Vec<_>>>()?;
     let rows = scope.schema_of(plan.with_param_values(nulls)?)?;
     Ok(Description { parameters: Arc::new(Schema::new(fields)), rows })
 }

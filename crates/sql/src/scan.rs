@@ -47,9 +47,11 @@ impl TableProvider for PinnedTable {
         let projection = projection.cloned().unwrap_or_else(|| (0..schema.fields().len()).collect());
         let columns = EquivalenceProperties::new(Arc::new(schema.project(&projection)?));
         let one_stream = Partitioning::UnknownPartitioning(1);
-        let properties = Arc::new(PlanProperties::new(columns, one_stream, EmissionType::Incremental, Boundedness::Bounded));
+        let properties =
+            Arc::new(PlanProperties::new(columns, one_stream, EmissionType::Incremental, Boundedness::Bounded));
         let schema = DFSchema::try_from(schema)?;
-        let predicate = conjunction(filters.to_vec()).map(|all| state.create_physical_expr(all, &schema)).transpose()?;
+        let predicate =
+            conjunction(filters.to_vec()).map(|all| state.create_physical_expr(all, &schema)).transpose()?;
         Ok(Arc::new(ScanExec { table: self.0.clone(), projection, predicate, properties }))
     }
 }

@@ -118,11 +118,14 @@ impl<'a> Scope<'a> {
     }
 
     fn meaning(&self, name: &TableReference, visible: usize) -> Option<Meaning> {
-        let in_full = |name: &TableReference| name.clone().resolve(information_schema::CATALOG, information_schema::SCHEMA);
+        let in_full =
+            |name: &TableReference| name.clone().resolve(information_schema::CATALOG, information_schema::SCHEMA);
         let wanted = in_full(name);
         match self.declarations[..visible].iter().rposition(|declaration| in_full(&declaration.name) == wanted) {
             Some(index) => Some(self.declared(index)),
-            None if name.schema() == Some("information_schema") => Some(Meaning::InformationSchema(name.table().into())),
+            None if name.schema() == Some("information_schema") => {
+                Some(Meaning::InformationSchema(name.table().into()))
+            }
             None if name.table().contains(['/', '.']) => Some(Meaning::Path(name.table().into())),
             None => None,
         }
@@ -168,7 +171,9 @@ impl<'a> Scope<'a> {
         let view = self.view_from(self.declarations.len(), tables);
         let plan = match &self.script.query()?.asks {
             Asks::Rows(query) => view.plan(query),
-            Asks::Columns(query) => view.plan(query).and_then(|plan| information_schema::describe(&self.schema_of(plan)?)),
+            Asks::Columns(query) => {
+                view.plan(query).and_then(|plan| information_schema::describe(&*self.schema_of(plan)?))
+            }
         };
         // SELECT INTO and its like are queries to the parser.
         let only_reads = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);

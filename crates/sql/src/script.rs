@@ -74,7 +74,9 @@ impl Script {
             return plan_err!("a script has one SELECT or COPY, and nothing may follow it");
         }
         let (asks, output) = match &statement {
-            Statement::CreateExternalTable(table) if table.if_not_exists && self.declares(&table.name)? => return Ok(()),
+            Statement::CreateExternalTable(table) if table.if_not_exists && self.declares(&table.name)? => {
+                return Ok(());
+            }
             Statement::CreateExternalTable(table) => {
                 return self.declare(table.name.clone(), table.or_replace, statement, place);
             }
@@ -105,7 +107,13 @@ impl Script {
         Ok(self.declarations.iter().any(|declaration| declaration.name == name))
     }
 
-    fn declare(&mut self, name: ObjectName, replaces: bool, statement: Statement, place: Place) -> DataFusionResult<()> {
+    fn declare(
+        &mut self,
+        name: ObjectName,
+        replaces: bool,
+        statement: Statement,
+        place: Place,
+    ) -> DataFusionResult<()> {
         if !replaces && self.declares(&name)? {
             return plan_err!("{name} already exists; say CREATE OR REPLACE to hide the earlier one");
         }
@@ -115,7 +123,9 @@ impl Script {
 }
 
 fn refuse<T>() -> DataFusionResult<T> {
-    plan_err!("this statement is not allowed: a script is CREATE EXTERNAL TABLE and CREATE VIEW, then a SELECT or a COPY")
+    plan_err!(
+        "this statement is not allowed: a script is CREATE EXTERNAL TABLE and CREATE VIEW, then a SELECT or a COPY"
+    )
 }
 
 fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
@@ -142,13 +152,18 @@ fn output_of(copy: &CopyToStatement) -> DataFusionResult<Output> {
     if let Some((option, _)) = copy.options.first() {
         return plan_err!("COPY takes no options, and was given {option}");
     }
-    Ok(Output { location: copy.target.clone(), partition_by: copy.partitioned_by.iter().map(|name| column_name(name)).collect() })
+    Ok(Output {
+        location: copy.target.clone(),
+        partition_by: copy.partitioned_by.iter().map(|name| column_name(name)).collect(),
+    })
 }
 
 /// DataFusion's parser leaves the names after PARTITIONED BY as they were written, quotes and all.
 pub fn column_name(written: &str) -> String {
     match Source::new(written.to_owned()).tokens().unwrap_or_default().as_slice() {
-        [TokenWithSpan { token: Token::Word(word), span }] => IdentNormalizer::new(true).normalize(word.to_ident(*span)),
+        [TokenWithSpan { token: Token::Word(word), span }] => {
+            IdentNormalizer::new(true).normalize(word.to_ident(*span))
+        }
         _ => written.trim_matches('\'').to_owned(),
     }
 }

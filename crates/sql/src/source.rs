@@ -58,9 +58,14 @@ impl Source {
             if let Some((name, after)) = split_parameter(rest) {
                 let Some(value) = parameters.get(name) else {
                     let place = Place::after(&source.text, name.len() + "${}".len());
-                    let hint = suggest(name, parameters.keys().map(String::as_str).filter(|set| !script.contains(&format!("${{{set}}}"))));
+                    let hint = suggest(
+                        name,
+                        parameters.keys().map(String::as_str).filter(|set| !script.contains(&format!("${{{set}}}"))),
+                    );
                     source.text.push_str(rest);
-                    return Err(source.error_at(place, format!("${{{name}}} is not set (use --set {name}=VALUE){hint}")));
+                    return Err(
+                        source.error_at(place, format!("${{{name}}} is not set (use --set {name}=VALUE){hint}"))
+                    );
                 };
                 source.push_value(value, quote);
                 rest = after;
