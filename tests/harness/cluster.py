@@ -29,6 +29,10 @@ class Node:
         self.arguments = []
         self.process = None
 
+    @property
+    def running(self):
+        return self.process is not None and self.process.running
+
     def start(self, env=None):
         cluster = self.cluster
         command = [*self.prefix, REWEAVE, *self.arguments, "--listen", self.address, *cluster.network.server_arguments]
@@ -106,11 +110,11 @@ class Cluster:
 
     def wait_for_workers(self):
         """Waits until every worker whose process runs has joined."""
-        expected = [node for node in self.workers.values() if node.process and node.process.running]
+        expected = [node for node in self.workers.values() if node.running]
 
         def joined():
             for node in (self.coordinator, *expected):
-                assert node.process.running, f"{node} exited:\n{node.process.output()[-3000:]}"
+                assert node.running, f"{node} exited:\n{node.process.output()[-3000:]}"
             listed = self.command("workers", "--json", check=False)
             ready = {worker["name"] for worker in Events.parse(listed.stdout) if worker["state"] == "ready"}
             return listed.returncode == 0 and ready >= {node.name for node in expected}
@@ -138,10 +142,10 @@ class Cluster:
 
     query = run
 
-    def get(self, path, patience_s=10):
+    def get(self, path, patience_s=10, nodes=None):
         """The body that a coordinator answers with, or `None` if none of them can."""
-        for node in self.coordinators:
-            if not (node.process and node.process.running):
+        for node in nodes or self.coordinators:
+            if not node.running or node.process.paused:
                 continue
             connection = http.client.HTTPConnection(node.address, timeout=patience_s)
             try:

@@ -88,6 +88,7 @@ class Process:
                 stderr=output,
             )
         self.pid = self._child.pid
+        self.paused = False
 
     def __enter__(self):
         return self
@@ -126,9 +127,11 @@ class Process:
 
     def pause(self):
         self.signal(signal.SIGSTOP)
+        self.paused = True
 
     def resume(self):
         self.signal(signal.SIGCONT)
+        self.paused = False
 
     def kill(self):
         self._child.kill()

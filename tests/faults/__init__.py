@@ -1,0 +1,17 @@
+"""Does harm to a cluster of real processes, and checks the promises from the job's events and its table alone.
+
+- `trial.py` runs one job, stops it at chosen moments, and judges the outcome.
+- `catalog.py` has the faults. Each says what must show that it really struck.
+- `lineage.py` works out which reruns were allowed, without trusting the `reason` in the events.
+- `network.py` gives each node a network namespace, so that it can vanish without a word.
+- `reader.py` reads the output table all the while.
+
+    PYTHONPATH=tests .venv/bin/python -m faults --seeds 100..200
+"""
+
+from . import catalog
+from .lineage import Lineage
+from .network import Network
+from .trial import Trial
+
+__all__ = ["Lineage", "Network", "Trial", "catalog"]

@@ -1,0 +1,146 @@
+"""The promises while the coordinator dies or the store misbehaves. See test_worker_faults.py for what every trial checks."""
+
+import deltalake
+import pyarrow as pa
+import pytest
+from faults import Network, Trial, catalog
+from faults.reader import Reader
+from harness import Cluster, assert_same_rows, wait_for
+
+namespaces = pytest.mark.skipif(bool(Network.why_unavailable()), reason=str(Network.why_unavailable()))
+stores = pytest.mark.parametrize("s3", [False, True], ids=["folder", "s3"])
+
+
+def crash_at(step):
+    return {"REWEAVE_CRASH_AT": step}
+
+
+@stores
+@pytest.mark.parametrize("share", [0.2, 0.7])
+def test_a_restarted_coordinator_keeps_all_finished_work(tmp_path, data, share, s3):
+    with Trial(tmp_path, data, s3=s3) as trial:
+        trial.start(share)
+        catalog.restart_coordinator(trial)
+        assert not trial.finish().events.reruns()
+
+
+@stores
+def test_a_standby_keeps_all_finished_work(tmp_path, data, s3):
+    with Trial(tmp_path, data, coordinators=2, s3=s3) as trial:
+        trial.start(0.5)
+        catalog.kill_coordinator(trial)
+        assert not trial.finish().events.reruns()
+
+
+def test_a_worker_dies_while_there_is_no_coordinator(tmp_path, data):
+    with Trial(tmp_path, data) as trial:
+        trial.start(0.2)
+        victim, _ = trial.pick_victim()
+        catalog.restart_coordinator(trial)
+        catalog.end(trial, victim)
+        assert trial.finish().events.reruns()
+
+
+def test_a_coordinator_that_was_paused_blames_nobody(tmp_path, data):
+    with Trial(tmp_path, data) as trial:
+        trial.start(0.4)
+        catalog.stall_coordinator(trial, for_s=50)
+        assert not trial.finish().events.reruns()
+
+
+@stores
+def test_a_coordinator_that_wakes_after_it_was_replaced_changes_nothing(tmp_path, data, s3):
+    with Trial(tmp_path, data, coordinators=2, s3=s3) as trial:
+        trial.start(0.4)
+        old = catalog.stall_coordinator(trial, for_s=3600)
+        trial.run_until(lambda: trial.cluster.events(trial.job).of("job_resumed"), "the standby to take over")
+        trial.release(old)
+        events = trial.finish().events
+        assert len(events.of("job_resumed")) == 1 and not events.reruns()
+        wait_for(lambda: not trial.cluster.get("/api/jobs", nodes=[old]), "the old coordinator to stand down")
+        trial.check_table(commits=1)
+
+
+def test_a_cancelled_job_is_not_committed_by_a_coordinator_that_wakes(tmp_path, data):
+    with Trial(tmp_path, data, coordinators=2) as trial:
+        trial.start(0.8)
+        old = catalog.stall_coordinator(trial, for_s=3600)
+        wait_for(lambda: trial.cluster.events(trial.job).of("job_resumed"), "the standby to take over")
+        trial.cluster.command("cancel", trial.job.id, "--patience", "60s")
+        trial.release(old)
+        trial.finish(code=1)
+
+        # Nor by one that resumes from the log later.
+        trial.cluster.coordinators[1].process.kill()
+        if not old.running:
+            old.start()
+        trial.cluster.run(trial.script, parameters=trial.parameters, id=trial.job.id, code=1)
+        trial.check_table(commits=0)
+
+
+@namespaces
+def test_a_coordinator_that_is_cut_off_blames_nobody(tmp_path, data):
+    with Trial(tmp_path, data, namespaces=True) as trial:
+        trial.start(0.4)
+        catalog.isolate_coordinator(trial)
+        trial.finish()
+
+
+@namespaces
+def test_a_standby_takes_over_from_a_coordinator_that_vanished(tmp_path, data):
+    with Trial(tmp_path, data, coordinators=2, namespaces=True, s3=True) as trial:
+        trial.start(0.4)
+        catalog.isolate_coordinator(trial)
+        assert trial.finish().events.of("job_resumed")
+
+
+@stores
+@pytest.mark.parametrize("step", catalog.COMMIT_STEPS)
+def test_a_coordinator_dies_at_each_step_of_the_commit(tmp_path, data, step, s3):
+    with Trial(tmp_path, data, s3=s3, coordinator_env=crash_at(step)) as trial:
+        trial.start()
+        coordinator = trial.cluster.coordinator
+        trial.run_until(lambda: not coordinator.running, "the coordinator to die")
+        assert coordinator.process.wait() < 0
+        assert deltalake.DeltaTable(trial.output).version() == (step in ("after_commit", "after_log"))
+        coordinator.start()
+        assert not trial.finish().events.reruns()
+
+
+@pytest.mark.parametrize("step", ["after_intent", "after_commit"])
+def test_another_writer_commits_while_the_coordinator_is_dead(tmp_path, step):
+    output = tmp_path / "out"
+    deltalake.write_deltalake(output, pa.table({"who": ["first"]}))
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at(step)) as cluster:
+        job = cluster.submit(f"COPY (SELECT 'job' AS who) TO '{output}' STORED AS DELTA")
+        cluster.coordinator.process.wait()
+        deltalake.write_deltalake(output, pa.table({"who": ["other"]}), mode="overwrite")
+        cluster.coordinator.start()
+        (commit,) = job.wait().events.of("job_committed")
+
+    versions = range(deltalake.DeltaTable(output).version() + 1)
+    history = [deltalake.DeltaTable(output, version=v).to_pyarrow_table()["who"].to_pylist() for v in versions]
+    assert history == ([["first"], ["other"], ["job"]] if step == "after_intent" else [["first"], ["job"], ["other"]])
+    assert history[commit["version"]] == ["job"]
+
+
+@pytest.mark.parametrize("clusters", [1, 2])
+def test_jobs_that_write_one_table_commit_one_after_another(tmp_path, data, clusters):
+    output = tmp_path / "out"
+    deltalake.write_deltalake(output, pa.table({"job": [-1]}))
+    script = f"""
+        CREATE EXTERNAL TABLE parcels STORED AS PARQUET LOCATION '{data.folder}/parcels/';
+        COPY (SELECT ${{job}} AS job, parcel_id FROM parcels) TO '{output}' STORED AS DELTA"""
+    with Cluster(tmp_path / "a", 0) as a, Cluster(tmp_path / "b", 0) as b, Reader(output) as reader:
+        homes = [[a, b][number % clusters] for number in range(8)]
+        jobs = [home.submit(script, parameters={"job": n}, options={"task_bytes": 10_000}) for n, home in enumerate(homes)]
+        # All have seen the same version of the table before any can finish.
+        wait_for(lambda: all(home.events(job) for home, job in zip(homes, jobs)), "every job to be accepted")
+        for cluster in (a, b, a, b):
+            cluster.add_worker()
+        job_of_version = {job.wait().events.of("job_committed")[0]["version"]: n for n, job in enumerate(jobs)}
+
+    assert sorted(job_of_version) == list(range(1, 9)) and not reader.errors
+    every_version = [(v, deltalake.DeltaTable(output, version=v).to_pyarrow_table()) for v in job_of_version]
+    for version, table in reader.seen[1:] + every_version:
+        assert_same_rows(data.connect().sql(f"SELECT {job_of_version[version]}, parcel_id FROM parcels"), table)

@@ -1,0 +1,96 @@
+"""The three jobs in jobs/ commit exactly DuckDB's answer, however they are cut into tasks and wherever the files are."""
+
+import shutil
+
+import pytest
+from harness import JOBS, S3, Cluster, Dataset, assert_same_rows, job_files, read_delta, run_local
+
+OPTIONS = {
+    "default": {},
+    "shuffled": {"broadcast_limit": 0},
+    "split": {"broadcast_limit": 0, "task_bytes": 200_000},
+    "many-partitions": {"broadcast_limit": 0, "task_bytes": 1_000_000, "partitions": 200},
+}
+
+
+def check(data, job, result, output):
+    table = read_delta(output)
+    assert table.column_names == data.answer(job).column_names
+    assert_same_rows(data.answer(job), table)
+    assert [event["version"] for event in result.events.of("job_committed")] == [0]
+    assert not [event for event in result.events.reruns() if event["reason"] != "speculative"]
+
+
+@pytest.mark.parametrize("options", OPTIONS)
+@pytest.mark.parametrize("job", JOBS)
+def test_from_a_folder(cluster, data, tmp_path, job, options):
+    parameters = {"input": data.folder, "output": tmp_path / "out"}
+    result = cluster.run(job_files(job), parameters=parameters, options=OPTIONS[options])
+    check(data, job, result, tmp_path / "out")
+    assert len({event["worker"] for event in result.events.of("task_finished")}) > 1
+
+    if options == "split" and job != "plain":
+        assert result.events.of("partition_split")
+        assert "hub_id = 1 held" in result.stderr
+    if options == "many-partitions":
+        assert max(len(stage["tasks"]) for stage in result.events.stages().values() if stage["tasks"][0]["reads"]) >= 200
+
+
+@pytest.mark.parametrize("job", JOBS)
+def test_from_s3_with_the_job_log_there_too(s3, data, tmp_path, job):
+    shutil.copytree(data.folder, s3.bucket("input") / "night")
+    output, state = s3.bucket("output"), s3.bucket("state")
+    with Cluster(tmp_path, state="s3://state/log", env=s3.env) as cluster:
+        parameters = {"input": "s3://input/night", "output": "s3://output/report"}
+        result = cluster.run(job_files(job), parameters=parameters, options=OPTIONS["shuffled"])
+    check(data, job, result, output / "report")
+    assert_same_rows(data.answer(job), read_delta("s3://output/report", storage_options=s3.env))
+    assert any((state / "log").iterdir())
+
+
+def test_from_shards_in_buckets_on_different_servers(data, tmp_path):
+    with S3(tmp_path / "first") as first, S3(tmp_path / "second") as second:
+        for shard, server in enumerate([first, second]):
+            Dataset.generate(server.bucket(f"in{shard}"), 300_000, "--shard", f"{shard}/2")
+        output = first.bucket("out")
+        result = run_local(
+            tmp_path,
+            job_files("nightly"),
+            parameters={"input": "s3://in{0..1}", "output": "s3://out/report"},
+            arguments=["--s3-endpoint", f"in1={second.endpoint}"],
+            env=first.env,
+        )
+    check(data, "nightly", result, output / "report")
+
+
+@pytest.mark.parametrize("flags", [["--uniform"], ["--hot-hub", 217, "--seed", 5]], ids=["uniform", "moved-hot-hub"])
+def test_on_other_data(cluster, tmp_path, flags):
+    data = Dataset.generate(tmp_path / "data", 200_000, *flags)
+    parameters = {"input": data.folder, "output": tmp_path / "out"}
+    result = cluster.run(job_files("nightly"), parameters=parameters, options=OPTIONS["split"])
+    check(data, "nightly", result, tmp_path / "out")
+
+
+@pytest.mark.parametrize("job", JOBS)
+def test_on_a_local_cluster_with_little_memory(tmp_path, job):
+    data = Dataset.generate(tmp_path / "data", 3_000_000)
+    result = run_local(
+        tmp_path,
+        job_files(job),
+        parameters={"input": data.folder, "output": tmp_path / "out"},
+        options=OPTIONS["shuffled"],
+        arguments=["--memory", "256MiB"],
+    )
+    check(data, job, result, tmp_path / "out")
+
+
+def test_jobs_side_by_side_do_not_mix(cluster, data, tmp_path):
+    jobs = {
+        (job, options): cluster.submit(
+            job_files(job), parameters={"input": data.folder, "output": tmp_path / job / options}, options=OPTIONS[options]
+        )
+        for job in JOBS
+        for options in ["default", "split"]
+    }
+    for (job, options), running in jobs.items():
+        check(data, job, running.wait(), tmp_path / job / options)

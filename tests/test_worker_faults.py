@@ -1,0 +1,297 @@
+"""The promises while workers die, stall and are cut off.
+
+`Trial.finish` checks in every test that the table is exact (1), that a reader saw only whole tables (2), that the
+lineage called for each rerun (3), that no living worker was declared lost (5), and that the job ended (7). The
+assertions here are what each fault adds to that.
+"""
+
+import signal
+from collections import Counter
+
+import pytest
+from faults import Network, Trial, catalog
+from harness import JOBS, Dataset, assert_same_rows, job_files, wait_for
+
+namespaces = pytest.mark.skipif(bool(Network.why_unavailable()), reason=str(Network.why_unavailable()))
+
+
+def keys(events):
+    return {(event["stage"], event["task"]) for event in events}
+
+
+def cases(*faults):
+    marks = {fault: [namespaces] * (fault in catalog.IN_NAMESPACES) for fault in faults}
+    return [pytest.param(fault, marks=marks[fault], id=fault.__name__) for fault in faults]
+
+
+def trial_for(fault, *arguments, **how):
+    return Trial(*arguments, namespaces=fault in catalog.IN_NAMESPACES, **how)
+
+
+def hashes(count, output="${output}"):
+    """A job of one task, as long as wanted."""
+    query = f"SELECT max(md5(CAST(value AS VARCHAR))) AS greatest FROM generate_series(1, {count})"
+    return f"COPY ({query}) TO '{output}' STORED AS DELTA"
+
+
+@pytest.mark.parametrize("share", [0.15, 0.4, 0.7])
+@pytest.mark.parametrize("job", JOBS)
+@pytest.mark.parametrize("fault", cases(catalog.kill, catalog.silent_loss))
+def test_a_loss_redoes_what_was_lost(tmp_path, data, fault, job, share):
+    with trial_for(fault, tmp_path, data, job=job) as trial:
+        trial.start(share)
+        fault(trial)
+        trial.finish()
+
+
+@pytest.mark.parametrize(
+    "fault",
+    cases(
+        catalog.kill,
+        catalog.silent_loss,
+        catalog.restart_with_old_disk,
+        catalog.restart_with_empty_disk,
+        catalog.corrupt_shuffle_files,
+        catalog.missing_shuffle_files,
+        catalog.cut_from_some_peers,
+        catalog.peers_cannot_call_it,
+    ),
+)
+def test_output_that_nobody_has_read_is_made_again(tmp_path, data, fault):
+    with trial_for(fault, tmp_path, data) as trial:
+        trial.start(0.2)
+        _, outputs = fault(trial)
+        events = trial.finish().events
+    if fault in (catalog.cut_from_some_peers, catalog.peers_cannot_call_it):
+        assert events.of("source_reported")
+    else:
+        assert outputs & keys(events.reruns())
+
+
+def test_losing_a_worker_that_holds_nothing_reruns_nothing(tmp_path, data):
+    with Trial(tmp_path, data) as trial:
+        trial.start(0.3)
+        # It dies before anybody else can run, so all that it could have is a first attempt at a scan.
+        idle = trial.add_worker()
+        wait_for(lambda: idle.name in trial.cluster.get("/api/workers"), "the worker to join")
+        idle.process.kill()
+        trial.victims.add(idle.name)
+        trial.mortal.add(idle.name)
+        events = trial.finish().events
+    assert events.of("worker_lost", worker=idle.name)
+    assert keys(events.reruns()) <= keys(events.of("task_started", worker=idle.name))
+
+
+def test_reruns_repeat_under_memory_pressure(tmp_path):
+    data = Dataset.generate(tmp_path / "data", 3_000_000)
+    with Trial(tmp_path, data, options={"task_bytes": 30_000_000}, memory="256MiB") as trial:
+        trial.start(0.3)
+        catalog.kill(trial)
+        trial.advance_to(0.6)
+        catalog.kill(trial)
+        assert trial.finish().events.reruns()
+
+
+UNREPEATABLE = {
+    "random": (
+        "SELECT scan_id, lot, count(*) OVER (PARTITION BY lot) AS n FROM (SELECT scan_id, floor(random() * 99) AS lot FROM scans)",
+        "SELECT scan_id, true FROM scans",
+        "SELECT scan_id, n = count(*) OVER (PARTITION BY lot) FROM answer",
+    ),
+    "tied row_number": (
+        "SELECT scan_id, n, count(*) OVER (PARTITION BY n) AS same FROM (SELECT scan_id, row_number() OVER (ORDER BY leg) AS n FROM scans)",
+        "SELECT scan_id, 1, 1 FROM scans",
+        "SELECT scan_id, same, (n = row_number() OVER (ORDER BY n))::INT FROM answer",
+    ),
+    "unordered LIMIT": (
+        "SELECT scan_id, leg, count(*) OVER (PARTITION BY leg) AS n FROM (SELECT DISTINCT scan_id, leg FROM scans LIMIT 200000)",
+        "SELECT 200000, 200000, true",
+        "SELECT count(*), count(DISTINCT scan_id), bool_and(n = counted)"
+        " FROM (SELECT *, count(*) OVER (PARTITION BY leg) AS counted FROM answer SEMI JOIN scans USING (scan_id, leg))",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", UNREPEATABLE)
+def test_a_query_with_many_right_answers_gets_one_of_them(tmp_path, data, case):
+    query, expected, actual = UNREPEATABLE[case]
+
+    def check(table):
+        db = data.connect()
+        db.register("answer", table)
+        assert_same_rows(db.sql(expected), db.sql(actual))
+
+    script = f"{job_files('nightly')[0].read_text()} COPY ({query}) TO '${{output}}' STORED AS DELTA"
+    with Trial(tmp_path, data, script=script, check=check, options={"task_bytes": 200_000}) as trial:
+        trial.start()
+        # Some readers have used the first version of the scans, and others will use the second.
+        trial.advance_until(lambda: trial.events.of("task_finished", stage=1), "a reader to finish")
+        catalog.kill(trial)
+        assert trial.finish().events.reruns()
+
+
+def test_a_skipped_line_counts_once_however_often_it_is_read(tmp_path, data):
+    dirty = Dataset.generate(tmp_path / "dirty", 300_000, "--malformed", 0.01)
+    check = lambda table: assert_same_rows(data.answer("nightly"), table)  # noqa: E731
+    with Trial(tmp_path, dirty, check=check, options={"on_malformed": "skip"}) as trial:
+        trial.start(0.2)
+        catalog.kill(trial)
+        assert trial.finish().events.reruns()
+        faulted, calm = trial.cluster.records("jobs")
+    assert faulted["skipped_lines"] == calm["skipped_lines"] > 0
+
+
+@pytest.mark.parametrize("share", [0.2, 0.6])
+def test_sigterm_hands_the_outputs_over(tmp_path, data, share):
+    with Trial(tmp_path, data) as trial:
+        trial.start(share)
+        victim, outputs = catalog.sigterm(trial, notice_s=120)
+        events = trial.finish().events
+    assert victim.process.wait() == 0
+    assert not outputs & keys(events.reruns()) and not events.of("task_started", reason="output_lost")
+
+
+@pytest.mark.parametrize("share", [0.2, 0.6])
+def test_a_stall_of_20_seconds_reruns_nothing(tmp_path, data, share):
+    with Trial(tmp_path, data) as trial:
+        trial.start(share)
+        victim, _ = catalog.stall(trial)
+        events = trial.finish().events
+    assert events.of("worker_returned", worker=victim.name) and not events.reruns()
+
+
+def test_a_worker_that_wakes_after_it_was_given_up_does_no_harm(tmp_path, data):
+    with Trial(tmp_path, data) as trial:
+        trial.start(0.3)
+        victim, outputs = catalog.stall(trial, for_s=3600)
+        trial.mortal.add(victim.name)
+        trial.advance_until(lambda: outputs & keys(trial.events.reruns()), "its work to be redone")
+        trial.release(victim)
+        assert trial.finish().events.of("worker_lost", worker=victim.name)
+        trial.cluster.wait_for_workers()
+
+
+@pytest.mark.parametrize("share", [0.2, 0.6])
+@pytest.mark.parametrize(
+    "fault", cases(catalog.cut_off, catalog.hears_nobody, catalog.nobody_hears_it, catalog.cut_from_coordinator)
+)
+def test_a_worker_cut_off_for_20_seconds_is_not_lost_and_comes_back(tmp_path, data, fault, share):
+    with trial_for(fault, tmp_path, data) as trial:
+        trial.start(share)
+        victim, _ = fault(trial)
+        events = trial.finish().events
+        trial.run_until(lambda: not trial.timers, "the cut to heal")
+        trial.cluster.wait_for_workers()
+    assert events.of("worker_suspected", worker=victim.name)
+
+
+@namespaces
+def test_a_host_that_vanishes_under_2000_reducers_causes_no_storm(tmp_path, data):
+    def reducers_have_begun():
+        wide = [number for number, stage in trial.events.stages().items() if len(stage["tasks"]) >= 2000]
+        return wide and trial.events.of("task_finished", stage=wide[0])
+
+    with Trial(tmp_path, data, workers=8, namespaces=True, options={"partitions": 2000}) as trial:
+        trial.start()
+        trial.advance_until(reducers_have_begun, "the reducers to begin")
+        victim, outputs = catalog.silent_loss(trial)
+        events = trial.finish().events
+
+    assert outputs & keys(events.reruns())
+    assert max(Counter((event["stage"], event["task"]) for event in events.reruns()).values()) == 1
+    assert keys(events.reruns()) <= keys(events.of("task_started", worker=victim.name))
+    reports = events.of("source_reported", source=victim.name)
+    assert len(reports) == len({report["worker"] for report in reports})
+    assert all(report["retries"] <= 10 for report in reports)
+
+
+@namespaces
+def test_a_full_disk_takes_a_worker_out_of_rotation(tmp_path, data):
+    with Trial(tmp_path, data, namespaces=True) as trial:
+        trial.start(0.1)
+        victim, _ = catalog.full_disk(trial)
+        trial.attempts_may_fail = True
+        events = trial.finish().events
+    assert 0 < len(events.of("task_stopped", worker=victim.name)) <= 10
+
+
+def test_a_worker_ten_times_slower(tmp_path, data):
+    with Trial(tmp_path, data) as trial:
+        trial.start(0.1)
+        catalog.slow_worker(trial)
+        trial.finish()
+
+
+def test_a_crawling_attempt_is_overtaken(tmp_path, data):
+    slow = "max(" + "md5(" * 100 + "scanner" + ")" * 101
+    query = f"SELECT leg, {slow} AS hash FROM scans GROUP BY leg"
+    script = f"{job_files('nightly')[0].read_text()} COPY ({query}) TO '${{output}}' STORED AS DELTA"
+    check = lambda table: assert_same_rows(data.connect().sql(query), table)  # noqa: E731
+    with Trial(tmp_path, data, script=script, check=check, options={"task_bytes": 4_000_000}) as trial:
+        trial.start()
+        victim = trial.cluster.workers["w1"]
+        trial.advance_until(lambda: trial.lineage.computing(victim.name), "the victim to compute")
+        catalog.slow_down(trial, victim, slowness=100, turn_s=0.005)
+        events = trial.finish().events
+    assert keys(events.of("task_started", reason="speculative")) & keys(events.of("task_started", worker=victim.name))
+
+
+def test_losses_spend_no_retries(tmp_path, data):
+    """More workers are reclaimed under one task than it has retries."""
+    with Trial(tmp_path, data, script=hashes(10**12), workers=1) as trial:
+        trial.start()
+        for loss in range(12):
+            trial.advance_until(lambda: len(trial.events.of("task_started")) > loss, "the task to start again")
+            (victim,) = trial.healthy_workers()
+            catalog.end(trial, victim, signal.SIGTERM)
+            trial.advance_until(lambda: '"draining"' in trial.cluster.get("/api/workers"), "the notice to arrive")
+            victim.process.kill()
+            trial.advance_until(lambda: trial.events.of("worker_lost", worker=victim.name), "the loss")
+            trial.add_worker()
+        trial.advance_until(lambda: len(trial.events.of("task_started")) > 12, "the task to start again")
+        trial.cluster.command("cancel", trial.job.id)
+        assert "cancelled" in trial.finish(code=1).stderr
+
+
+def test_a_task_that_keeps_killing_its_workers_fails_the_job_and_is_named(tmp_path, data):
+    with Trial(tmp_path, data, script=hashes(10**12), workers=8) as trial:
+        trial.start()
+
+        def kill_whoever_computes():
+            for event in trial.cluster.events(trial.job).of("task_started"):
+                if event["worker"] not in trial.mortal:
+                    catalog.end(trial, trial.cluster.workers[event["worker"]])
+            return not trial.job.client.running
+
+        trial.run_until(kill_whoever_computes, "the job to fail")
+        (failure,) = trial.finish(code=1).events.of("job_failed")
+        assert "task 0" in failure["error"] and "stage 0" in failure["error"]
+        assert trial.healthy_workers() and trial.cluster.query("SELECT 1").rows
+
+
+def test_without_workers_a_job_waits_says_so_and_goes_on(tmp_path, data):
+    with Trial(tmp_path, data) as trial:
+        trial.start(0.5)
+        for node in trial.healthy_workers():
+            catalog.end(trial, node)
+        trial.run_until(lambda: "waiting for" in trial.job.client.output(), "the client to say that it waits")
+        assert "worker" in trial.cluster.records("status", trial.job.id)[0]["waiting_for"]
+        trial.add_worker()
+        trial.add_worker()
+        trial.finish()
+
+
+def test_a_worker_that_joins_gets_work_at_once(tmp_path, data):
+    with Trial(tmp_path, data, workers=1) as trial:
+        trial.start(0.05)
+        newcomer = trial.add_worker()
+        # The other worker is paused all the while, so no finished task can be what hands out the work.
+        wait_for(lambda: trial.cluster.events(trial.job).of("task_finished", worker=newcomer.name), "it to get work")
+        assert not trial.finish().events.reruns()
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_three_faults_from_a_seed(tmp_path, data, seed):
+    with Trial(tmp_path, data, seed, job=JOBS[seed % 3], workers=6, namespaces=not Network.why_unavailable()) as trial:
+        catalog.strike_at_random(trial)
+        trial.finish()
