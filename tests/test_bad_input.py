@@ -73,7 +73,9 @@ def test_an_unknown_name_is_named(refused, good, query, named):
     assert named in refused(query, BAD_SCRIPT, good)
 
 
-@pytest.mark.parametrize("script", ["", "SELECT 1; SELECT 2", "DROP TABLE t", "SET datafusion.execution.batch_size = 1"])
+@pytest.mark.parametrize(
+    "script", ["", "SELECT 1; SELECT 2", "DROP TABLE t", "SET datafusion.execution.batch_size = 1"]
+)
 def test_a_script_has_exactly_one_query(cluster, script):
     assert "error" in cluster.run(script, code=BAD_SCRIPT).stderr
 

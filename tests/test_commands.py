@@ -86,7 +86,10 @@ def test_jobs_status_events_and_workers(cluster, data, tmp_path):
 
 
 def test_events_have_the_fields_that_checkers_rely_on(cluster, data, tmp_path):
-    parameters, options = {"input": data.folder, "output": tmp_path / "out"}, {"broadcast_limit": 0, "task_bytes": 200_000}
+    parameters, options = (
+        {"input": data.folder, "output": tmp_path / "out"},
+        {"broadcast_limit": 0, "task_bytes": 200_000},
+    )
     events = cluster.run(job_files("nightly"), parameters=parameters, options=options).events
     for kind, fields in {
         "job_submitted": "job",

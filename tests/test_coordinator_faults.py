@@ -1,4 +1,7 @@
-"""The promises while the coordinator dies or the store misbehaves. See test_worker_faults.py for what every trial checks."""
+"""The promises while the coordinator dies or the store misbehaves.
+
+Every trial also makes the checks of `Trial.finish`.
+"""
 
 import deltalake
 import pyarrow as pa
@@ -133,7 +136,9 @@ def test_jobs_that_write_one_table_commit_one_after_another(tmp_path, data, clus
         COPY (SELECT ${{job}} AS job, parcel_id FROM parcels) TO '{output}' STORED AS DELTA"""
     with Cluster(tmp_path / "a", 0) as a, Cluster(tmp_path / "b", 0) as b, Reader(output) as reader:
         homes = [[a, b][number % clusters] for number in range(8)]
-        jobs = [home.submit(script, parameters={"job": n}, options={"task_bytes": 10_000}) for n, home in enumerate(homes)]
+        jobs = [
+            home.submit(script, parameters={"job": n}, options={"task_bytes": 10_000}) for n, home in enumerate(homes)
+        ]
         # All have seen the same version of the table before any can finish.
         wait_for(lambda: all(home.events(job) for home, job in zip(homes, jobs)), "every job to be accepted")
         for cluster in (a, b, a, b):

@@ -79,7 +79,11 @@ def test_parcels(tmp_path):
     assert one(db, "SELECT route_id, shipped_at FROM parcels WHERE parcel_id = 0") == (0, None)
 
     db.execute("CREATE TABLE real AS FROM parcels WHERE parcel_id > 0")
-    assert one(db, "SELECT count(*), count(DISTINCT parcel_id), count(DISTINCT real) FROM real") == (20002, 20000, 20000)
+    assert one(db, "SELECT count(*), count(DISTINCT parcel_id), count(DISTINCT real) FROM real") == (
+        20002,
+        20000,
+        20000,
+    )
     assert one(db, "SELECT epoch(max(shipped_at) - min(shipped_at)) / 86400 FROM real") == pytest.approx(3, abs=0.01)
     assert one(db, "SELECT max(epoch_us(shipped_at) % 1000) FROM real") == 0
     assert one(db, "SELECT min(leg_seconds), max(leg_seconds) FROM real") == pytest.approx((3600, 43200), rel=0.01)

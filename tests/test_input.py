@@ -40,7 +40,9 @@ def write(rows, file, tmp_path):
     file.parent.mkdir(parents=True, exist_ok=True)
     if file.suffix == ".parquet":
         return pa.parquet.write_table(rows, file, row_group_size=1000)
-    compress = {".gz": gzip.compress, ".zst": lambda data: pa.compress(data, "zstd", asbytes=True)}.get(file.suffix, bytes)
+    compress = {".gz": gzip.compress, ".zst": lambda data: pa.compress(data, "zstd", asbytes=True)}.get(
+        file.suffix, bytes
+    )
     file.write_bytes(compress(text(rows, "csv" if ".csv" in file.name else "json", tmp_path)))
 
 
@@ -68,7 +70,9 @@ def test_formats(cluster, s3, tmp_path, ending, store):
     for part in range(4):
         write(ROWS.slice(part * 5000, 5000), folder / f"part-{part}.{ending}", tmp_path)
     if store == "s3":
-        result = run_local(tmp_path, select("s3://input/t/", format_of(ending)), env=s3.env, options={"task_bytes": 100_000})
+        result = run_local(
+            tmp_path, select("s3://input/t/", format_of(ending)), env=s3.env, options={"task_bytes": 100_000}
+        )
     else:
         result = cluster.query(select(folder, format_of(ending)))
     assert_same_rows(ROWS, result.rows)
@@ -134,7 +138,9 @@ def test_csv_with_another_delimiter_and_no_header(cluster, tmp_path):
 def test_csv_with_line_ends_in_values_is_not_cut_inside_one(cluster, tmp_path):
     rows = pa.table({"a": range(5000), "b": [f"first\n{i},second" for i in range(5000)]})
     write(rows, tmp_path / "t.csv", tmp_path)
-    script = select(tmp_path / "t.csv", "CSV", "(a INT, b VARCHAR)", clauses="OPTIONS ('format.newlines_in_values' 'true')")
+    script = select(
+        tmp_path / "t.csv", "CSV", "(a INT, b VARCHAR)", clauses="OPTIONS ('format.newlines_in_values' 'true')"
+    )
     assert_same_rows(rows, cluster.query(script, options={"task_bytes": 5000}).rows)
 
 
@@ -152,7 +158,9 @@ def test_a_relative_location_starts_at_the_clients_folder(cluster, tmp_path):
 
 def test_hive_partitions_are_columns_and_are_pruned(cluster, tmp_path):
     rows = ROWS.select(["id", "kind", "name"])
-    pa.dataset.write_dataset(rows, tmp_path / "t", format="parquet", partitioning=["kind", "name"], partitioning_flavor="hive")
+    pa.dataset.write_dataset(
+        rows, tmp_path / "t", format="parquet", partitioning=["kind", "name"], partitioning_flavor="hive"
+    )
 
     def query(where):
         query = f"SELECT id, CAST(kind AS INT), name FROM t WHERE {where}"

@@ -1,4 +1,4 @@
-"""The three jobs in jobs/ commit exactly DuckDB's answer, however they are cut into tasks and wherever the files are."""
+"""The three jobs in jobs/ commit exactly DuckDB's answer, however they are cut and wherever the files are."""
 
 import shutil
 
@@ -33,7 +33,9 @@ def test_from_a_folder(cluster, data, tmp_path, job, options):
         assert result.events.of("partition_split")
         assert "hub_id = 1 held" in result.stderr
     if options == "many-partitions":
-        assert max(len(stage["tasks"]) for stage in result.events.stages().values() if stage["tasks"][0]["reads"]) >= 200
+        assert (
+            max(len(stage["tasks"]) for stage in result.events.stages().values() if stage["tasks"][0]["reads"]) >= 200
+        )
 
 
 @pytest.mark.parametrize("job", JOBS)
@@ -87,7 +89,9 @@ def test_on_a_local_cluster_with_little_memory(tmp_path, job):
 def test_jobs_side_by_side_do_not_mix(cluster, data, tmp_path):
     jobs = {
         (job, options): cluster.submit(
-            job_files(job), parameters={"input": data.folder, "output": tmp_path / job / options}, options=OPTIONS[options]
+            job_files(job),
+            parameters={"input": data.folder, "output": tmp_path / job / options},
+            options=OPTIONS[options],
         )
         for job in JOBS
         for options in ["default", "split"]

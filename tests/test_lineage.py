@@ -28,7 +28,13 @@ def violations(story):
         else:
             stage, task = map(int, words[0].split("/"))
             attempts[stage, task] = attempts.get((stage, task), 0) + (verb != "copy")
-            fields = {"stage": stage, "task": task, "attempt": attempts[stage, task], "worker": words[1], "time_ms": time_ms}
+            fields = {
+                "stage": stage,
+                "task": task,
+                "attempt": attempts[stage, task],
+                "worker": words[1],
+                "time_ms": time_ms,
+            }
             kinds = {"run": ["task_started", "task_finished"], "start": ["task_started"], "copy": ["output_copied"]}
             events.extend({"event": kind, **fields} for kind in kinds[verb])
     return Lineage(events).violations()

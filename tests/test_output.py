@@ -109,7 +109,9 @@ def test_it_replaces_another_programs_table_which_can_then_go_on(cluster, tmp_pa
 def test_a_job_may_replace_the_table_that_it_reads(cluster, tmp_path):
     output = tmp_path / "out"
     cluster.run(copy(numbers(1, 3), output))
-    cluster.run(f"CREATE EXTERNAL TABLE t STORED AS DELTA LOCATION '{output}';" + copy("SELECT n * 2 AS n FROM t", output))
+    cluster.run(
+        f"CREATE EXTERNAL TABLE t STORED AS DELTA LOCATION '{output}';" + copy("SELECT n * 2 AS n FROM t", output)
+    )
     check_readers(pa.table({"n": [2, 4, 6]}), output)
 
 
@@ -132,7 +134,9 @@ def test_a_job_leaves_no_shuffle_files_and_no_stray_output(tmp_path, fails):
 
         wait_for(lambda: files_of_workers() == before, "the shuffle files to go")
         versions = range(deltalake.DeltaTable(output).version() + 1)
-        listed = {Path(unquote(uri)).name for v in versions for uri in deltalake.DeltaTable(output, version=v).file_uris()}
+        listed = {
+            Path(unquote(uri)).name for v in versions for uri in deltalake.DeltaTable(output, version=v).file_uris()
+        }
         wait_for(lambda: {file.name for file in output.iterdir()} == listed | {"_delta_log"}, "stray output to go")
     expected = "FROM range(1, 4)" if fails else "SELECT *, 1 FROM range(100000)"
     assert_same_rows(connect().sql(expected), read_delta(output))

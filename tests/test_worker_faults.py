@@ -94,20 +94,24 @@ def test_reruns_repeat_under_memory_pressure(tmp_path):
 
 UNREPEATABLE = {
     "random": (
-        "SELECT scan_id, lot, count(*) OVER (PARTITION BY lot) AS n FROM (SELECT scan_id, floor(random() * 99) AS lot FROM scans)",
+        "SELECT scan_id, lot, count(*) OVER (PARTITION BY lot) AS n"
+        " FROM (SELECT scan_id, floor(random() * 99) AS lot FROM scans)",
         "SELECT scan_id, true FROM scans",
         "SELECT scan_id, n = count(*) OVER (PARTITION BY lot) FROM answer",
     ),
     "tied row_number": (
-        "SELECT scan_id, n, count(*) OVER (PARTITION BY n) AS same FROM (SELECT scan_id, row_number() OVER (ORDER BY leg) AS n FROM scans)",
+        "SELECT scan_id, n, count(*) OVER (PARTITION BY n) AS same"
+        " FROM (SELECT scan_id, row_number() OVER (ORDER BY leg) AS n FROM scans)",
         "SELECT scan_id, 1, 1 FROM scans",
         "SELECT scan_id, same, (n = row_number() OVER (ORDER BY n))::INT FROM answer",
     ),
     "unordered LIMIT": (
-        "SELECT scan_id, leg, count(*) OVER (PARTITION BY leg) AS n FROM (SELECT DISTINCT scan_id, leg FROM scans LIMIT 200000)",
+        "SELECT scan_id, leg, count(*) OVER (PARTITION BY leg) AS n"
+        " FROM (SELECT DISTINCT scan_id, leg FROM scans LIMIT 200000)",
         "SELECT 200000, 200000, true",
         "SELECT count(*), count(DISTINCT scan_id), bool_and(n = counted)"
-        " FROM (SELECT *, count(*) OVER (PARTITION BY leg) AS counted FROM answer SEMI JOIN scans USING (scan_id, leg))",
+        " FROM (SELECT *, count(*) OVER (PARTITION BY leg) AS counted"
+        " FROM answer SEMI JOIN scans USING (scan_id, leg))",
     ),
 }
 

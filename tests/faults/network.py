@@ -33,6 +33,10 @@ class Network:
     own_host = "10.0.0.1"
     server_arguments = ("--insecure",)
 
+    def __init__(self, has_host=lambda name: True):
+        """Workers that need no host of their own share ours. A kernel's tables fit only so many hosts."""
+        self._has_host = has_host
+
     @staticmethod
     @functools.cache
     def why_unavailable():
@@ -65,6 +69,8 @@ class Network:
 
     def place(self, name):
         """Makes a host, and returns the node's address and what to put before its command."""
+        if not self._has_host(name):
+            return f"{self.own_host}:0", []
         number = len(self._hosts)
         host = self._hosts[name] = f"10.0.{1 + number // 250}.{1 + number % 250}"
         command = ["unshare", "--net", "sh", "-c", "echo ready; exec cat"]

@@ -1,9 +1,9 @@
 """Runs the real program, through its public interface only, and compares its answers with DuckDB's.
 
-    with Cluster(tmp_path, workers=3) as cluster:
-        result = cluster.query("SELECT 1 AS one", options={"task_bytes": 1000})
-        assert_same_rows(duckdb.sql("SELECT 1"), result.rows)
-        assert result.events.of("task_started")
+with Cluster(tmp_path, workers=3) as cluster:
+    result = cluster.query("SELECT 1 AS one", options={"task_bytes": 1000})
+    assert_same_rows(duckdb.sql("SELECT 1"), result.rows)
+    assert result.events.of("task_started")
 """
 
 from .cluster import Cluster

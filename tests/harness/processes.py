@@ -109,7 +109,9 @@ class Process:
             return self._child.wait(patience_s)
         except subprocess.TimeoutExpired:
             self.kill()
-            raise TimeoutError(f"still running after {patience_s} s; {self.log} ends:\n{self.output()[-3000:]}") from None
+            raise TimeoutError(
+                f"still running after {patience_s} s; {self.log} ends:\n{self.output()[-3000:]}"
+            ) from None
 
     def wait_until(self, condition, what):
         """Like `wait_for`, but fails at once if the program exits."""

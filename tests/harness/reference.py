@@ -75,6 +75,6 @@ def assert_same_rows(expected, actual):
     extra = db.sql("FROM actual EXCEPT ALL FROM expected").to_arrow_table()
     if len(missing) or len(extra):
         raise AssertionError(
-            f"of {len(expected)} rows of {expected.column_names}, {len(missing)} are missing and {len(extra)} are extra\n"
+            f"of {len(expected)} rows of {expected.column_names}, {len(missing)} are missing, {len(extra)} extra\n"
             f"missing:\n{db.from_arrow(missing).order('ALL').limit(5)}extra:\n{db.from_arrow(extra).order('ALL').limit(5)}"
         )

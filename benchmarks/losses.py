@@ -1,0 +1,264 @@
+"""The nightly job while nodes are lost, with the shipped timeouts.
+
+Unlike the fault tests, nothing is paused here: victims and times come from a seed, the times evenly over a calm
+run's duration. A replacement joins 10 s after each loss. CPU is the kernel's count for the workers, victims included.
+"""
+
+import contextlib
+import heapq
+import itertools
+import random
+import signal
+import sys
+import time
+
+import psutil
+from faults import Lineage, Network
+from faults.catalog import REPLACEMENT_S
+from harness import Cluster, assert_same_rows, job_files, read_delta
+
+from .bench import NO_BROADCAST, Runs, peak_mib, print_table
+
+NOTICE_S = 3
+
+
+class Run:
+    """A cluster, and the faults that are due to strike it. Only the named victims can be lost silently."""
+
+    def __init__(self, bench, workers, victims=(), **cluster):
+        self.bench, self.data = bench, bench.dataset()
+        self.expected = bench.answer(self.data, "nightly")
+        self.struck = 0
+        self._setting = workers, set(victims), cluster
+        self._due, self._numbers, self._cpu_s = [], itertools.count(), {}
+
+    def __enter__(self):
+        workers, victims, settings = self._setting
+        with contextlib.ExitStack() as stack:
+            self.scratch = stack.enter_context(self.bench.scratch())
+            self.network = None
+            if not Network.why_unavailable():
+                self.network = stack.enter_context(Network(lambda name: name.startswith("c") or name in victims))
+            start = time.monotonic()
+            self.cluster = stack.enter_context(Cluster(self.scratch, workers, network=self.network, **settings))
+            self.join_s = time.monotonic() - start
+            self._stack = stack.pop_all()
+        return self
+
+    def __exit__(self, *_):
+        self._stack.close()
+
+    def after(self, seconds, action, *arguments):
+        heapq.heappush(self._due, (time.monotonic() + seconds, next(self._numbers), action, arguments))
+
+    def job(self, **options):
+        """Runs the job while the faults come due, checks it, and returns its figures."""
+        workers_before, coordinators_before = (
+            self._cpu_of(self.cluster.workers.values()),
+            self._cpu_of(self.cluster.coordinators),
+        )
+        parameters = {"input": self.data.folder, "output": self.scratch / "out"}
+        start = time.monotonic()
+        job = self.cluster.submit(job_files("nightly"), parameters=parameters, options=NO_BROADCAST | options)
+        while job.client.running:
+            while self._due and self._due[0][0] <= time.monotonic():
+                *_, action, arguments = heapq.heappop(self._due)
+                action(*arguments)
+            time.sleep(0.005)
+        figures = {
+            "wall": time.monotonic() - start,
+            "cpu": self._cpu_of(self.cluster.workers.values()) - workers_before,
+            "coordinator_cpu": self._cpu_of(self.cluster.coordinators) - coordinators_before,
+            "struck": self.struck,
+        }
+
+        events = job.wait().events
+        assert_same_rows(self.expected, read_delta(self.scratch / "out"))
+        assert not (violations := Lineage(events).violations()), violations[:3]
+        figures["tasks"] = sum(len(stage["tasks"]) for stage in events.stages().values())
+        figures["reruns"] = len(events.reruns())
+        figures["output_lost"] = len(events.of("task_started", reason="output_lost"))
+        print(figures, file=sys.stderr)
+        return figures
+
+    def _cpu_of(self, nodes):
+        """It counts their earlier processes too. The kernel knows a dead one's time until we wait for it."""
+        for node in nodes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                self._cpu_s.setdefault(node, {})[node.process] = sum(psutil.Process(node.process.pid).cpu_times()[:2])
+        return sum(sum(self._cpu_s[node].values()) for node in nodes)
+
+    def _end(self, node):
+        self._cpu_of([node])
+        node.process.kill()
+
+    def kill(self, name):
+        self.struck += 1
+        self._end(self.cluster.workers[name])
+        self.after(REPLACEMENT_S, self.cluster.add_worker)
+
+    def lose(self, name):
+        """Silently, if there are namespaces."""
+        if self.network:
+            self.network.isolate(self.cluster.workers[name])
+        self.kill(name)
+
+    def give_notice(self, name):
+        self.struck += 1
+        self.cluster.workers[name].process.signal(signal.SIGTERM)
+        self.after(NOTICE_S, self._end, self.cluster.workers[name])
+        self.after(NOTICE_S + REPLACEMENT_S, self.cluster.add_worker)
+
+    def kill_coordinator(self, _):
+        self.struck += 1
+        self._end(self.cluster.coordinator)
+
+    def restart_coordinator(self, _):
+        self.kill_coordinator(_)
+        self.after(1, self.cluster.coordinator.start)
+
+
+def draw(seed, workers, losses, duration_s):
+    """Each victim's name and time."""
+    generator = random.Random(seed)
+    return {
+        f"w{number}": generator.uniform(0, duration_s) for number in generator.sample(range(1, workers + 1), losses)
+    }
+
+
+def say_how_workers_are_lost():
+    if reason := Network.why_unavailable():
+        print(f"Workers are killed here, not lost silently: {reason}.\n")
+
+
+# For each fault: what strikes, and the limits on wall time (factor, seconds) and on CPU.
+FAULTS = {
+    "Silent loss": (Run.lose, (1.25, 12), 1.2),
+    "Process killed": (Run.kill, (1.25, 3), 1.2),
+    "SIGTERM, gone 3 s later": (Run.give_notice, (1.25, 3), 1.1),
+    "Coordinator killed, back 1 s later": (Run.restart_coordinator, (1, 10), 1.15),
+    "Coordinator gone, standby waiting": (Run.kill_coordinator, (1, 20), 1.15),
+}
+
+
+def faults(bench):
+    """The nightly job with 3 of 16 workers lost, or the coordinator. The worst seed is held against the calm median."""
+    names = bench.chosen(FAULTS)
+    if Network.why_unavailable() and "Silent loss" in names:
+        print(f"No silent loss: {Network.why_unavailable()}.\n")
+        names.remove("Silent loss")
+
+    def run(name, seed=0, duration_s=0):
+        losses = 0 if name == "None" else 1 if "Coordinator" in name else max(bench.cores * 3 // 16, 1)
+        victims = draw(seed, bench.cores, losses, duration_s)
+        with Run(bench, bench.cores, victims, coordinators=1 + ("standby" in name), memory="4GiB") as run:
+            for victim, seconds in victims.items():
+                run.after(seconds, FAULTS[name][0], run, victim)
+            return run.job()
+
+    runs = {name: Runs() for name in ["None", *names]}
+    for seed in range(bench.seeds):
+        runs["None"].append(run("None"))
+        for name in names:
+            runs[name].append(run(name, seed, runs["None"].median("wall")))
+
+    calm_s, calm_cpu_s = runs["None"].median("wall"), runs["None"].median("cpu")
+    rows = []
+    for name, own in runs.items():
+        row = {"Fault": name, "Faults that struck": own.every("struck", 0), "Wall s": own.every("wall")}
+        row |= {
+            "CPU s": own.every("cpu", 1),
+            "Reruns": own.every("reruns", 0),
+            "Of lost output": own.every("output_lost", 0),
+        }
+        row |= {"Worst wall s (limit)": "", "Worst CPU / calm (limit)": "", "Met": ""}
+        if name in FAULTS:
+            strike, (factor, extra_s), most_cpu = FAULTS[name]
+            most_s, cpu = factor * calm_s + extra_s, own.worst("cpu") / calm_cpu_s
+            met = (
+                own.worst("wall") <= most_s
+                and cpu <= most_cpu
+                and not (strike is Run.give_notice and own.worst("output_lost"))
+            )
+            row["Worst wall s (limit)"] = f"{own.worst('wall'):.2f} ({most_s:.2f})"
+            row["Worst CPU / calm (limit)"] = f"{cpu:.2f} ({most_cpu})"
+            row["Met"] = "yes" if met else "**no**"
+        rows.append(row)
+    print_table(rows)
+
+
+def many_workers(bench, workers, victims, **options):
+    """One row of a table. These workers outnumber the cores, so they may use all of them, and little memory."""
+    bench.pin(everywhere=True)
+    with Run(bench, workers, victims, memory="512MiB") as run:
+        for victim, seconds in victims.items():
+            run.after(seconds, run.lose, victim)
+        watched = [node for node in run.cluster.workers.values() if node.name not in victims][:10]
+        open_files = []
+
+        def watch():
+            open_files.extend(psutil.Process(node.process.pid).num_fds() for node in watched)
+            run.after(0.2, watch)
+
+        watch()
+        figures = run.job(**options)
+        return {
+            "Workers": workers,
+            "Lost": figures["struck"],
+            "Start and join, s": run.join_s,
+            "Wall s": figures["wall"],
+            "Workers' CPU s": figures["cpu"],
+            "Tasks": figures["tasks"],
+            "Reruns": figures["reruns"],
+            "Coordinator's cores": figures["coordinator_cpu"] / figures["wall"],
+            "Coordinator's peak MiB": round(peak_mib(run.cluster.coordinator.process)),
+            "Most open files of 10 workers": max(open_files),
+        }
+
+
+def stress(bench):
+    """A fifth of the workers lost during the nightly job, half of them at once."""
+    say_how_workers_are_lost()
+    rows = []
+    for seed in range(bench.repeats):
+        rows.append(many_workers(bench, bench.stress, {}))
+        victims = draw(seed, bench.stress, bench.stress // 5, rows[-1]["Wall s"])
+        together = list(victims)[: len(victims) // 2]
+        rows.append(many_workers(bench, bench.stress, victims | {name: victims[together[0]] for name in together}))
+    print_table(rows)
+
+
+def crowd(bench):
+    """The nightly job on hundreds of worker processes with `partitions=2000`, calm and with 30 lost."""
+    say_how_workers_are_lost()
+    rows = []
+    for seed, workers in itertools.product(range(bench.repeats), bench.crowd):
+        rows.append(many_workers(bench, workers, {}, partitions=2000))
+        victims = draw(seed, workers, min(30, workers // 5), rows[-1]["Wall s"])
+        rows.append(many_workers(bench, workers, victims, partitions=2000))
+    print_table(rows)
+
+
+def soak(bench):
+    """Nightly jobs back to back on one cluster that loses 5% of its workers an hour."""
+    say_how_workers_are_lost()
+    bench.pin(everywhere=True)
+    duration_s = bench.soak_minutes * 60
+    victims = draw(0, bench.stress, max(round(bench.stress * 0.05 * duration_s / 3600), 1), duration_s)
+    with Run(bench, bench.stress, victims, memory="512MiB") as run:
+        for victim, seconds in victims.items():
+            run.after(seconds, run.lose, victim)
+        rows, end = [], time.monotonic() + duration_s
+        while time.monotonic() < end:
+            figures = run.job()
+            rows.append(
+                {
+                    "Job": len(rows) + 1,
+                    "Lost so far": figures["struck"],
+                    "Wall s": figures["wall"],
+                    "Workers' CPU s": figures["cpu"],
+                    "Reruns": figures["reruns"],
+                    "Coordinator's peak MiB": round(peak_mib(run.cluster.coordinator.process)),
+                }
+            )
+    print_table(rows)

@@ -1,0 +1,138 @@
+"""One query for each kind of operator, on a table in which one key has 30% of the rows, and on its uniform twin.
+
+Each query is folded into a checksum that depends on every row's result, so that the answer is small but exact.
+"""
+
+from functools import partial
+
+import deltalake
+from harness import assert_same_rows, connect
+
+from .bench import NO_BROADCAST, print_table
+
+KEYS = 10_000
+
+
+def make_tables(folder, rows, hot_share, threads):
+    """`facts` has the hot key 0. `keys` has two rows for most keys, none for some, and some that no fact has."""
+    db = connect(threads)
+    key = f"CASE WHEN hash(i, 1) % 100 < {hot_share * 100} THEN 0 ELSE hash(i, 2) % {KEYS} END::BIGINT"
+    (folder / "facts").mkdir()
+    for part in range(32):
+        db.execute(f"""
+            COPY (SELECT i AS id, {key} AS key, (hash(i, 3) % 1000000)::BIGINT AS time,
+                         (hash(i, 4) % 1000)::BIGINT AS amount
+                  FROM range({rows * part // 32}, {rows * (part + 1) // 32}) AS numbers(i))
+            TO '{folder}/facts/{part}.parquet'""")
+    (folder / "keys").mkdir()
+    db.execute(f"""
+        COPY (SELECT i // 2 AS key, i % 997 AS weight FROM range({KEYS * 2 + 2000}) AS numbers(i)
+              WHERE i // 2 % 10 <> 9)
+        TO '{folder}/keys/0.parquet'""")
+
+
+def checksum(value, source, id="id"):
+    term = f"(coalesce({id}, 0) % 1009 + 1) * (coalesce(CAST({value} AS BIGINT), -1) % 1000003)"
+    return f"SELECT count(*) AS n, sum({term}) AS total FROM {source}"
+
+
+def join(clause):
+    return checksum("weight", clause)
+
+
+def grouped(aggregates, by="key"):
+    return checksum("x", f"(SELECT key, {aggregates} AS x FROM facts GROUP BY {by})", "key")
+
+
+def window(expression, where="true"):
+    return checksum("x", f"(SELECT id, {expression} AS x FROM facts) WHERE {where}")
+
+
+BY_TIME, IN_ORDER = "PARTITION BY key ORDER BY time", "PARTITION BY key ORDER BY time, id"
+QUERIES = {
+    "inner join": join("facts JOIN keys USING (key)"),
+    "left join": join("facts LEFT JOIN keys USING (key)"),
+    "right join": join("facts RIGHT JOIN keys USING (key)"),
+    "full join": join("facts FULL JOIN keys USING (key)"),
+    "join with a condition": join("facts f LEFT JOIN keys k ON f.key = k.key AND (amount + weight) % 3 = 0"),
+    "null-safe join": join("facts f JOIN keys k ON nullif(f.key, 0) IS NOT DISTINCT FROM nullif(k.key, 0)"),
+    "semi join": checksum("amount", "facts WHERE key IN (SELECT key FROM keys)"),
+    "anti join": checksum("amount", "facts f WHERE NOT EXISTS (SELECT 1 FROM keys k WHERE k.key = f.key)"),
+    "mark join": checksum("amount", "facts f WHERE amount < 100 OR EXISTS (SELECT 1 FROM keys k WHERE k.key = f.key)"),
+    "NOT IN": checksum("amount", "facts WHERE key NOT IN (SELECT key FROM keys)"),
+    "algebraic aggregates": grouped("sum(amount) + max(time) + count(*)"),
+    "two count(DISTINCT)": grouped("count(DISTINCT time) * 7 + count(DISTINCT id - id % 3)"),
+    "median": grouped("2 * median(CAST(time AS DOUBLE))"),
+    "DISTINCT": checksum("time", "(SELECT DISTINCT key, time FROM facts)", "key"),
+    "grouping sets": grouped("sum(time)", "GROUPING SETS ((key), (key, amount), ())"),
+    "row_number": window(f"row_number() OVER ({IN_ORDER})"),
+    "rank, dense_rank": window(f"rank() OVER ({BY_TIME}) + 7 * dense_rank() OVER ({BY_TIME})"),
+    "percent_rank, cume_dist": window(
+        f"floor(997 * percent_rank() OVER ({BY_TIME})) + floor(991 * cume_dist() OVER ({BY_TIME}))"
+    ),
+    "ntile": window(f"ntile(100) OVER ({IN_ORDER})"),
+    "lag, lead": window(f"lag(amount) OVER ({IN_ORDER}) + 7 * lead(amount, 2) OVER ({IN_ORDER})"),
+    "first_value, last_value": window(f"first_value(id) OVER ({IN_ORDER}) + last_value(time) OVER ({BY_TIME})"),
+    "whole-partition aggregate": window("sum(amount) OVER (PARTITION BY key)"),
+    "running aggregate": window(f"sum(amount) OVER ({BY_TIME})"),
+    "sliding ROWS frame": window(f"sum(amount) OVER ({IN_ORDER} ROWS BETWEEN 5 PRECEDING AND 2 FOLLOWING)"),
+    "sliding RANGE frame": window(f"sum(amount) OVER ({BY_TIME} RANGE BETWEEN 3 PRECEDING AND CURRENT ROW)"),
+    "top-N for each key": window(f"row_number() OVER ({IN_ORDER})", "x <= 10"),
+    "two windows": window(f"rank() OVER ({BY_TIME}) + 7 * rank() OVER (PARTITION BY key ORDER BY amount)"),
+    "window without PARTITION BY": window("rank() OVER (ORDER BY key)"),
+    "sort with OFFSET": "SELECT * FROM facts ORDER BY key, time, id LIMIT 1000 OFFSET {half}",
+    "sort with LIMIT": "SELECT * FROM facts ORDER BY key, time, id LIMIT 1000",
+    "partitioned write": "SELECT id, amount, key % 100 AS part FROM facts",
+}
+
+
+def operators(bench):
+    """Each kind of operator with a 30% key, against its uniform twin. The limits are 1.5 x, and 5% of the rows."""
+    folders = {
+        twin: bench.kept(
+            f"operators-{twin}-{bench.scans}",
+            partial(make_tables, rows=bench.scans, hot_share=share, threads=bench.cores),
+        )
+        for twin, share in (("uniform", 0), ("skewed", 0.3))
+    }
+    rows = []
+    for name in bench.chosen(QUERIES):
+        query = QUERIES[name].format(half=bench.scans // 2)
+        runs = bench.take_turns(
+            {twin: runner(bench, folder, query, "write" in name) for twin, folder in folders.items()}
+        )
+        ratio, share = runs["skewed"].median("wall") / runs["uniform"].median("wall"), runs["skewed"].worst("share")
+        rows.append(
+            {
+                "Query": name,
+                "Uniform s, each run": runs["uniform"].every("wall"),
+                "Skewed s, each run": runs["skewed"].every("wall"),
+                "Skewed / uniform": ratio,
+                "Largest task after a shuffle": f"{share:.1%}",
+                "Met": "yes" if ratio <= 1.5 and share <= 0.05 else "**no**",
+            }
+        )
+    print_table(rows)
+
+
+def runner(bench, folder, query, writes):
+    db, tables = connect(bench.cores), ""
+    for table in ("facts", "keys"):
+        db.execute(f"CREATE VIEW {table} AS FROM '{folder}/{table}/*.parquet'")
+        tables += f"CREATE EXTERNAL TABLE {table} STORED AS PARQUET LOCATION '{folder}/{table}/';"
+    written = partial(checksum, "amount + 1000 * part")
+    expected = db.sql(written(f"({query})") if writes else query).to_arrow_table()
+
+    def run():
+        with bench.scratch() as scratch:
+            statement = f"COPY ({query}) TO '{scratch}/out' STORED AS DELTA PARTITIONED BY (part)" if writes else query
+            figures, result = bench.run_local(scratch, tables + statement, options=NO_BROADCAST)
+            if writes:
+                db.register("written", deltalake.DeltaTable(scratch / "out").to_pyarrow_dataset())
+            assert_same_rows(expected, db.sql(written("written")) if writes else result.rows)
+        stages = result.events.stages()
+        finished = result.events.of("task_finished")
+        sizes = [event["rows_in"] for event in finished if stages[event["stage"]]["tasks"][event["task"]]["reads"]]
+        return figures | {"share": max(sizes, default=0) / bench.scans}
+
+    return run
