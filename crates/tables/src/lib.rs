@@ -8,10 +8,18 @@
 //!
 //! A table is pinned once, so reading the same parts gives the same batches on any worker at any time, or fails.
 
+mod columnar;
+mod delta;
 mod error;
+mod fetch;
+mod listing;
 mod output;
+mod partitions;
+mod pin;
 mod scan;
 mod table;
+mod text;
+mod types;
 
 pub use error::{Error, Result, is_transient};
 pub use output::{Commit, Destination, WrittenFile, write};

@@ -13,7 +13,8 @@ use reweave_storage::Stores;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use crate::{Error, Result};
+use crate::text::TextOptions;
+use crate::{Error, Result, partitions, pin};
 
 /// Opening a file costs a round trip however small it is.
 const MOST_FILES_IN_A_TASK: usize = 256;
@@ -70,6 +71,7 @@ pub struct Layout {
     pub schema: SchemaRef,
     /// Indexes into `schema` of the columns that are not in the files.
     pub partition_columns: Vec<usize>,
+    pub(crate) options: TextOptions,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -92,7 +94,24 @@ pub struct FilePart {
     pub pieces: u64,
 }
 
+impl Layout {
+    /// The indexes of the columns that are in the files.
+    pub(crate) fn stored_columns(&self) -> impl Iterator<Item = usize> {
+        (0..self.schema.fields().len()).filter(|column| !self.partition_columns.contains(column))
+    }
+}
+
+impl File {
+    pub(crate) fn new(url: Url, size: u64, version: Option<String>) -> File {
+        File { url, size, version, partition_values: Vec::new(), scan_bytes: size, is_splittable: true }
+    }
+}
+
 impl FilePart {
+    pub(crate) fn whole(file: &File) -> FilePart {
+        FilePart { file: file.clone(), piece: 0, pieces: 1 }
+    }
+
     /// Estimated uncompressed bytes.
     pub fn bytes(&self) -> u64 {
         self.file.scan_bytes.div_ceil(self.pieces)
@@ -108,14 +127,14 @@ impl FilePart {
 impl Table {
     /// Lists the files and notes their versions, and samples a few for the schema and for sizes.
     pub async fn pin(definition: &Definition, stores: &Stores) -> Result<Table> {
-        let _ = (definition, stores);
-        Err(Error::Script("tables cannot be read yet".into()))
+        pin::pin(definition, stores).await
     }
 
     /// The files whose partition values may satisfy `predicate`, which is over `schema`.
     pub fn files_matching(&self, predicate: Option<&Arc<dyn PhysicalExpr>>) -> Vec<&File> {
-        let _ = predicate;
-        self.files.iter().collect()
+        let verdicts = predicate.and_then(|predicate| partitions::may_match(self, predicate));
+        let may_match = |index: usize| verdicts.as_ref().is_none_or(|verdicts| verdicts[index]);
+        self.files.iter().enumerate().filter(|(index, _)| may_match(*index)).map(|(_, file)| file).collect()
     }
 
     /// Estimated uncompressed bytes: the cost of reading.

@@ -1,0 +1,195 @@
+//! The log of a Delta table. The library replays it, and we read the Parquet files ourselves.
+//!
+//! So a feature that changes what those files mean is refused unless it is known to be unused.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::Field;
+use arrow::json::writer::{JsonArray, WriterBuilder};
+use deltalake_core::DeltaTable;
+use deltalake_core::kernel::Snapshot;
+use deltalake_core::logstore::{LogStoreRef, StorageConfig, default_logstore};
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectMeta, ObjectStore};
+use reweave_storage::{Access, Stores, parse_location, url_of};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use url::Url;
+
+use crate::pin::Found;
+use crate::types::plain;
+use crate::{Error, File, Result};
+
+pub(crate) const LOG_FOLDER: &str = "_delta_log";
+
+/// Features that a reader can ignore, or whose use [`pin`] checks for.
+const READABLE: [&str; 7] = [
+    "columnMapping",
+    "deletionVectors",
+    "timestampNtz",
+    "typeWidening",
+    "v2Checkpoint",
+    "vacuumProtocolCheck",
+    "variantType",
+];
+
+pub(crate) struct Log {
+    pub location: Url,
+    pub store: Arc<dyn ObjectStore>,
+    /// The table's folder.
+    pub root: Path,
+}
+
+/// One version of a table.
+pub(crate) struct Version {
+    pub snapshot: Snapshot,
+    pub protocol: Protocol,
+    /// The `metaData` action, whole, so that a commit can carry over what it does not understand.
+    pub metadata: Value,
+    pub files: Vec<LiveFile>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct Protocol {
+    pub min_reader_version: u32,
+    pub min_writer_version: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reader_features: Option<Vec<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub writer_features: Option<Vec<String>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct LiveFile {
+    /// A URI, exactly as the log spells it: a `remove` with another spelling would remove nothing.
+    pub path: String,
+    pub size: u64,
+    pub deletion_vector: Option<Value>,
+    pub file_constant_values: Constants,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct Constants {
+    pub partition_values: Option<BTreeMap<String, Option<String>>>,
+}
+
+impl Log {
+    pub fn open(location: &Url, access: Access, stores: &Stores) -> Result<Log> {
+        let (store, root) = stores.open(location, access)?;
+        Ok(Log { location: location.clone(), store, root })
+    }
+
+    pub fn explain(&self, error: impl std::error::Error + 'static) -> Error {
+        Error::caused(&self.location, &error)
+    }
+
+    pub fn commit_path(&self, version: u64) -> Path {
+        self.root.clone().join(LOG_FOLDER).join(format!("{version:020}.json"))
+    }
+
+    /// The commits that are still there, with their versions.
+    pub async fn commits(&self) -> Result<Vec<(u64, ObjectMeta)>> {
+        let listing = self.store.list(Some(&self.root.clone().join(LOG_FOLDER)));
+        let files: Vec<ObjectMeta> = listing.try_collect().await.map_err(|error| self.explain(error))?;
+        let version_of = |path: &Path| {
+            path.filename()?.strip_suffix(".json")?.parse().ok().filter(|&version| self.commit_path(version) == *path)
+        };
+        Ok(files.into_iter().filter_map(|file| Some((version_of(&file.location)?, file))).collect())
+    }
+
+    pub async fn newest(&self) -> Result<Option<u64>> {
+        Ok(self.commits().await?.into_iter().map(|(version, _)| version).max())
+    }
+
+    pub async fn load(&self, version: u64) -> Result<Version> {
+        let log_store = self.log_store();
+        let snapshot = Snapshot::try_new(&*log_store, Some(version)).await.map_err(|error| self.explain(error))?;
+        let batches: Vec<_> =
+            snapshot.files(&*log_store, None).try_collect().await.map_err(|error| self.explain(error))?;
+        let describe = || -> Result<_, Box<dyn std::error::Error>> {
+            let files = batches.iter().map(live_files).collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect();
+            let protocol = serde_json::from_value(serde_json::to_value(snapshot.protocol())?)?;
+            Ok((protocol, serde_json::to_value(snapshot.metadata())?, files))
+        };
+        let (protocol, metadata, files) = describe().map_err(|error| Error::about(&self.location, error))?;
+        Ok(Version { snapshot, protocol, metadata, files })
+    }
+
+    /// Spares later readers the replay of all commits up to this one.
+    pub async fn write_checkpoint(&self) -> deltalake_core::DeltaResult<()> {
+        let mut table = DeltaTable::new(self.log_store());
+        table.load().await?;
+        deltalake_core::checkpoints::create_checkpoint(&table, None).await
+    }
+
+    /// Where a path in the log points. It is relative, or a URL of its own.
+    pub fn resolve(&self, uri: &str) -> Result<Url> {
+        let path = percent_encoding::percent_decode_str(uri).decode_utf8_lossy();
+        if uri.contains("://") {
+            return Ok(parse_location(if uri.starts_with("file:") { uri } else { &path })?);
+        }
+        let path = if path.starts_with('/') { path.into_owned() } else { format!("{}/{path}", self.root) };
+        Ok(url_of(&self.location, &Path::parse(path).map_err(|error| self.explain(error))?))
+    }
+
+    fn log_store(&self) -> LogStoreRef {
+        let within = Arc::new(PrefixStore::new(self.store.clone(), self.root.clone()));
+        default_logstore(within, self.store.clone(), &self.location, &StorageConfig::default())
+    }
+}
+
+/// The library hands the files over as Arrow rows, and JSON is the shortest way from there to a struct.
+fn live_files(batch: &RecordBatch) -> Result<Vec<LiveFile>, Box<dyn std::error::Error>> {
+    let wanted = ["path", "size", "deletionVector", "fileConstantValues"].map(|name| batch.schema().index_of(name));
+    let mut writer = WriterBuilder::new().with_explicit_nulls(true).build::<_, JsonArray>(Vec::new());
+    writer.write(&batch.project(&wanted.into_iter().collect::<Result<Vec<_>, _>>()?)?)?;
+    writer.finish()?;
+    Ok(serde_json::from_slice(&writer.into_inner())?)
+}
+
+impl Version {
+    pub fn property(&self, name: &str) -> Option<&str> {
+        self.metadata["configuration"][name].as_str()
+    }
+
+    pub fn maps_columns(&self) -> bool {
+        self.property("delta.columnMapping.mode").is_some_and(|mode| mode != "none")
+    }
+}
+
+/// The files and partition columns of the newest version. Its schema goes into `fields`, unless they are declared.
+pub(crate) async fn pin(location: &Url, fields: &mut Vec<Field>, stores: &Stores) -> Result<(Vec<Found>, Vec<String>)> {
+    let log = Log::open(location, Access::Read, stores)?;
+    let newest = log.newest().await?.ok_or_else(|| Error::about(location, "there is no Delta table here"))?;
+    let mut version = log.load(newest).await?;
+
+    let mut features = version.protocol.reader_features.iter().flatten().map(String::as_str);
+    let unreadable = (features.find(|feature| !READABLE.contains(feature)))
+        .or(version.maps_columns().then_some("column mapping"))
+        .or(version.files.iter().any(|file| file.deletion_vector.is_some()).then_some("deletion vectors"));
+    if let Some(feature) = unreadable {
+        return Err(Error::about(location, format!("this Delta table uses {feature}, which Reweave cannot read")));
+    }
+
+    if fields.is_empty() {
+        let schema = version.snapshot.arrow_schema();
+        fields.extend(schema.fields().iter().map(|field| Field::new(field.name(), plain(field.data_type()), true)));
+    }
+    let partition_columns = version.snapshot.metadata().partition_columns();
+    version.files.sort_unstable_by(|a, b| a.path.cmp(&b.path));
+    let found = version.files.into_iter().map(|file| {
+        let mut values = file.file_constant_values.partition_values.unwrap_or_default();
+        let mut label = |name: &String| (name.clone(), values.remove(name).flatten().filter(|value| !value.is_empty()));
+        let labels = partition_columns.iter().map(&mut label).collect();
+        Ok(Found { file: File::new(log.resolve(&file.path)?, file.size, None), labels })
+    });
+    let is_partition = |name: &&String| partition_columns.iter().any(|column| column.eq_ignore_ascii_case(name));
+    Ok((found.collect::<Result<_>>()?, fields.iter().map(Field::name).filter(is_partition).cloned().collect()))
+}

@@ -1,0 +1,200 @@
+//! Writes one task's rows as Parquet files.
+//!
+//! Rows are held until they fill their share of memory, and then become one file for each partition among them.
+//! Only one file is encoded at a time, so memory does not grow with the number of partitions. A file is put in one
+//! request: it is durable when that returns, and a worker that dies leaves no half-done upload.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{Array, RecordBatch};
+use arrow::compute::{cast_with_options, interleave_record_batch};
+use arrow::datatypes::{DataType, SchemaRef};
+use arrow::row::{RowConverter, SortField};
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use datafusion::error::Result;
+use datafusion::execution::SendableRecordBatchStream;
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use parquet::arrow::arrow_writer::{ArrowWriter, ArrowWriterOptions};
+use parquet::basic::Compression;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use reweave_storage::{Access, Stores, url_of};
+use tokio::task::JoinSet;
+
+use super::{Destination, WrittenFile, file_name};
+use crate::scan::BATCH_ROWS;
+use crate::types::{bytes_of, strictly};
+use crate::{Error, partitions};
+
+/// The most Arrow bytes in one file, however much memory there is.
+const LARGEST_FILE_BYTES: usize = 256 << 20;
+const UPLOADS_AT_ONCE: usize = 16;
+/// What it costs to note a row's place among the held batches.
+const PLACE_BYTES: usize = size_of::<(usize, usize)>();
+
+/// Returns once the files are durable. No rows make no files.
+pub async fn write(
+    to: &Destination,
+    job_tag: &str,
+    attempt_tag: &str,
+    mut rows: SendableRecordBatchStream,
+    stores: &Stores,
+    memory: usize,
+) -> Result<Vec<WrittenFile>> {
+    let keys = to.partition_by.iter().map(|name| to.schema.index_of(name)).collect::<Result<Vec<_>, _>>()?;
+    let stored: Vec<usize> = (0..to.schema.fields().len()).filter(|column| !keys.contains(column)).collect();
+    let schema = Arc::new(to.schema.project(&stored)?);
+    let mut writer =
+        Writer { to, job_tag, attempt_tag, stores, keys, stored, schema, uploads: JoinSet::new(), files: Vec::new() };
+
+    // The rest is for the rows once encoded, and for the encoder.
+    let room = (memory / 3).min(LARGEST_FILE_BYTES);
+    let (mut held, mut held_bytes) = (Vec::new(), 0);
+    while let Some(batch) = rows.try_next().await? {
+        if batch.num_rows() > 0 {
+            let batch = cast(&batch, &to.schema)?;
+            held_bytes += batch.columns().iter().map(|column| bytes_of(column)).sum::<usize>();
+            held_bytes += batch.num_rows() * PLACE_BYTES;
+            held.push(batch);
+        }
+        if held_bytes > room {
+            writer.flush(std::mem::take(&mut held)).await?;
+            held_bytes = 0;
+        }
+    }
+    writer.flush(held).await?;
+    Ok(writer.files)
+}
+
+fn cast(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
+        cast_with_options(column, field.data_type(), &strictly())
+            .map_err(|error| Error::Data(format!("{} does not fit in a Delta table: {error}", field.name())))
+    });
+    Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)
+}
+
+struct Writer<'a> {
+    to: &'a Destination,
+    job_tag: &'a str,
+    attempt_tag: &'a str,
+    stores: &'a Stores,
+    /// The columns that name folders, and those that go into files, with their schema.
+    keys: Vec<usize>,
+    stored: Vec<usize>,
+    schema: SchemaRef,
+    uploads: JoinSet<crate::Result<()>>,
+    files: Vec<WrittenFile>,
+}
+
+impl Writer<'_> {
+    async fn flush(&mut self, batches: Vec<RecordBatch>) -> Result<()> {
+        let stored = batches.iter().map(|batch| batch.project(&self.stored)).collect::<Result<Vec<_>, _>>()?;
+        if self.keys.is_empty() && !stored.is_empty() {
+            self.put(Vec::new(), stored.into_iter().map(Ok))?;
+        } else {
+            let stored: Vec<&RecordBatch> = stored.iter().collect();
+            for places in self.group(&batches)? {
+                let (batch, row) = places[0];
+                let values =
+                    self.keys.iter().map(|&key| partition_value(&batches[batch], key, row)).collect::<Result<_>>()?;
+                self.put(
+                    values,
+                    places.chunks(BATCH_ROWS).map(|places| Ok(interleave_record_batch(&stored, places)?)),
+                )?;
+                self.await_uploads(UPLOADS_AT_ONCE - 1).await?;
+            }
+        }
+        self.await_uploads(0).await
+    }
+
+    /// The places of each partition's rows, in the order in which they came.
+    fn group(&self, batches: &[RecordBatch]) -> Result<Vec<Vec<(usize, usize)>>> {
+        let fields = self.keys.iter().map(|&key| SortField::new(self.to.schema.field(key).data_type().clone()));
+        let converter = RowConverter::new(fields.collect())?;
+        let (mut groups, mut numbers) = (Vec::new(), HashMap::<Box<[u8]>, usize>::new());
+        for (index, batch) in batches.iter().enumerate() {
+            for (row, key) in converter.convert_columns(batch.project(&self.keys)?.columns())?.iter().enumerate() {
+                match numbers.get(key.data()) {
+                    Some(&number) => Vec::push(&mut groups[number], (index, row)),
+                    None => {
+                        numbers.insert(key.data().into(), groups.len());
+                        groups.push(vec![(index, row)]);
+                    }
+                }
+            }
+        }
+        Ok(groups)
+    }
+
+    /// Encodes one file and starts its upload.
+    fn put(
+        &mut self,
+        partition_values: Vec<Option<String>>,
+        batches: impl Iterator<Item = Result<RecordBatch>>,
+    ) -> Result<()> {
+        let options = ArrowWriterOptions::new().with_properties(self.properties()).with_skip_arrow_metadata(true);
+        let mut encoder = ArrowWriter::try_new_with_options(Vec::new(), self.schema.clone(), options)?;
+        let mut rows = 0;
+        for batch in batches {
+            let batch = batch?;
+            rows += batch.num_rows() as u64;
+            encoder.write(&batch)?;
+        }
+        let bytes = encoder.into_inner()?;
+
+        let columns = self.to.partition_by.iter().zip(&partition_values);
+        let folders: String =
+            columns.map(|(name, value)| partitions::to_folder(name, value.as_deref()) + "/").collect();
+        let path = folders + &file_name(self.job_tag, self.attempt_tag, self.files.len());
+        let (store, root) = self.stores.open(&self.to.location, Access::Write).map_err(Error::from)?;
+        let target = Path::parse(format!("{root}/{path}")).map_err(|error| Error::about(&self.to.location, error))?;
+        let url = url_of(&self.to.location, &target);
+        self.files.push(WrittenFile { path, bytes: bytes.len() as u64, rows, partition_values });
+        let upload = async move {
+            store.put(&target, bytes.into()).await.map(drop).map_err(|error| Error::caused(&url, &error))
+        };
+        self.uploads.spawn_on(upload, self.stores.runtime());
+        Ok(())
+    }
+
+    /// Snappy, and dictionaries only for text: for numbers they mostly fill up and are abandoned.
+    fn properties(&self) -> WriterProperties {
+        let properties = WriterProperties::builder()
+            .set_compression(Compression::SNAPPY)
+            .set_statistics_enabled(EnabledStatistics::Chunk)
+            .set_coerce_types(true)
+            .set_dictionary_enabled(false);
+        let texts = self.schema.fields().iter().filter(|field| *field.data_type() == DataType::Utf8);
+        texts.fold(properties, |all, text| all.set_column_dictionary_enabled(text.name().as_str().into(), true)).build()
+    }
+
+    async fn await_uploads(&mut self, until: usize) -> Result<()> {
+        while self.uploads.len() > until {
+            let ended = self.uploads.join_next().await.expect("there are uploads");
+            ended.map_err(|error| Error::Transient(error.to_string()))??;
+        }
+        Ok(())
+    }
+}
+
+/// A value as the Delta protocol spells it.
+fn partition_value(batch: &RecordBatch, column: usize, row: usize) -> Result<Option<String>> {
+    const TIMESTAMP: Option<&str> = Some("%Y-%m-%d %H:%M:%S%.6f");
+    let values = batch.column(column);
+    if values.is_null(row) {
+        return Ok(None);
+    }
+    let options = FormatOptions::new().with_timestamp_format(TIMESTAMP).with_timestamp_tz_format(TIMESTAMP);
+    let text = ArrayFormatter::try_new(values, &options)?.value(row).try_to_string()?;
+    if text.is_empty() {
+        let name = batch.schema_ref().field(column).name();
+        let problem = format!(
+            "the partition column {name} holds '', which Delta would read back as NULL: use nullif({name}, '')"
+        );
+        return Err(Error::Data(problem).into());
+    }
+    Ok(Some(text))
+}

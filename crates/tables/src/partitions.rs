@@ -1,0 +1,67 @@
+//! Columns whose values are in folder names, as Hive writes them: `day=2027-01-04/hub=7/part-0.parquet`.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, NullArray, RecordBatch, StringArray};
+use arrow::compute::cast_with_options;
+use arrow::datatypes::DataType;
+use arrow::error::ArrowError;
+use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_expr::{PhysicalExpr, split_conjunction};
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+
+use crate::Table;
+use crate::types::strictly;
+
+const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
+/// File systems allow 255 bytes. Readers of a Delta table take values from its log, so a name may be cut.
+const LONGEST_HALF_NAME: usize = 120;
+
+/// The column and value that a folder's name gives, if any.
+pub(crate) fn from_folder(name: &str) -> Option<(String, Option<String>)> {
+    let (column, value) = name.split_once('=').filter(|(column, _)| !column.is_empty())?;
+    let decode = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    Some((decode(column), (value != NULL && !value.is_empty()).then(|| decode(value))))
+}
+
+pub(crate) fn to_folder(column: &str, value: Option<&str>) -> String {
+    let encode = |text| {
+        let characters = str::split_inclusive(text, |_| true).map(|one| utf8_percent_encode(one, ESCAPED).to_string());
+        characters
+            .fold(String::new(), |name, next| if name.len() > LONGEST_HALF_NAME - 12 { name } else { name + &next })
+    };
+    format!("{}={}", encode(column), encode(value.unwrap_or(NULL)))
+}
+
+pub(crate) fn parse<'a>(
+    values: impl IntoIterator<Item = &'a Option<String>>,
+    data_type: &DataType,
+) -> Result<ArrayRef, ArrowError> {
+    cast_with_options(&values.into_iter().map(Option::as_deref).collect::<StringArray>(), data_type, &strictly())
+}
+
+/// For each file, whether it passes the conditions that are about partition columns alone. If one of them
+/// fails to evaluate, nothing is pruned: the query will meet that error itself, or have a guard against it.
+pub(crate) fn may_match(table: &Table, predicate: &Arc<dyn PhysicalExpr>) -> Option<Vec<bool>> {
+    let partition_columns = Some(&table.layout.partition_columns).filter(|columns| !columns.is_empty())?;
+    let mut columns: Vec<ArrayRef> = vec![Arc::new(NullArray::new(table.files.len())); table.schema.fields().len()];
+    for (position, &column) in partition_columns.iter().enumerate() {
+        let values = table.files.iter().map(|file| &file.partition_values[position]);
+        columns[column] = parse(values, table.schema.field(column).data_type()).ok()?;
+    }
+    let batch = RecordBatch::try_from_iter(table.schema.fields().iter().map(|field| field.name()).zip(columns)).ok()?;
+
+    let mut verdicts = vec![true; table.files.len()];
+    for condition in split_conjunction(predicate) {
+        let is_known = collect_columns(condition).iter().all(|column| partition_columns.contains(&column.index()));
+        if is_known && !is_volatile(condition) {
+            let passed = condition.evaluate(&batch).ok()?.into_array(batch.num_rows()).ok()?;
+            for (verdict, passed) in verdicts.iter_mut().zip(passed.as_boolean_opt()?) {
+                *verdict &= passed == Some(true);
+            }
+        }
+    }
+    Some(verdicts)
+}

@@ -1,0 +1,148 @@
+//! Turns a definition into a table: which files, at which versions, with which columns, and about how large.
+//!
+//! Apart from the listing, the work does not grow with the table: schemas and sizes come from a sample of files.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use reweave_storage::Stores;
+use url::Url;
+
+use crate::listing::{self, Listed};
+use crate::text::{Guess, TextOptions};
+use crate::types::plain;
+use crate::{Definition, Error, File, Format, Layout, Result, Table, columnar, delta, partitions, text};
+
+/// What a sample says of the stored columns.
+pub(crate) struct Survey {
+    pub fields: Vec<Field>,
+    /// For each field, Arrow bytes for each byte scanned.
+    pub shares: Vec<f64>,
+}
+
+/// A file, and what its folders or its log say about its rows.
+pub(crate) struct Found {
+    pub file: File,
+    pub labels: Vec<(String, Option<String>)>,
+}
+
+impl Found {
+    fn label(&self, column: &str) -> Option<&Option<String>> {
+        self.labels.iter().rev().find(|(name, _)| name.eq_ignore_ascii_case(column)).map(|(_, value)| value)
+    }
+}
+
+pub(crate) async fn pin(definition: &Definition, stores: &Stores) -> Result<Table> {
+    let format = definition.format;
+    let mut options = TextOptions::parse(format, &definition.options)?;
+    let locations = listing::expand(&definition.locations)?;
+    let location = locations.first().ok_or_else(|| Error::Script("a table needs a location".into()))?;
+    let declared = definition.schema.iter().flat_map(|schema| schema.fields().iter());
+    let mut fields: Vec<Field> =
+        declared.map(|field| Field::new(field.name(), plain(field.data_type()), field.is_nullable())).collect();
+
+    let (found, mut partition_names) = match format {
+        Format::Delta if locations.len() > 1 => return Err(Error::Script("a Delta table has one location".into())),
+        Format::Delta => delta::pin(location, &mut fields, stores).await?,
+        _ => list(definition, &locations, &fields, stores).await?,
+    };
+    let is_stored = |field: &Field| !partition_names.contains(field.name());
+    let stored: Vec<Field> = fields.iter().filter(|field| is_stored(field)).cloned().collect();
+    let is_inferred = stored.is_empty();
+
+    let mut files: Vec<File> = found.iter().map(|found| found.file.clone()).collect();
+    let survey = match format {
+        Format::Json | Format::Csv => text::survey(format, &mut options, stored, &mut files, stores).await?,
+        Format::Parquet | Format::Delta => columnar::survey(stored, &mut files, stores).await?,
+    };
+    if survey.fields.is_empty() {
+        return Err(Error::about(location, "there are no rows to learn the table's columns from: declare them"));
+    }
+    if is_inferred {
+        // A column that is in the files as well as in the folders' names is there once.
+        fields = survey
+            .fields
+            .iter()
+            .filter(|field| !fields.iter().any(|other| other.name() == field.name()))
+            .cloned()
+            .chain(fields.clone())
+            .collect();
+        partition_names.retain(|name| !survey.fields.iter().any(|field| field.name() == name));
+    }
+
+    let partition_columns = partition_names
+        .iter()
+        .map(|name| add_partition_column(name, &mut fields, &found, &mut files))
+        .collect::<Result<_>>()?;
+    let share_of = |field: &Field| match survey.fields.iter().position(|stored| stored.name() == field.name()) {
+        Some(stored) => survey.shares[stored],
+        None => survey.shares.iter().sum::<f64>() / survey.shares.len() as f64,
+    };
+    let column_shares = fields.iter().map(share_of).collect();
+    let schema = Arc::new(Schema::new(fields));
+    Ok(Table {
+        layout: Layout { format, schema: schema.clone(), partition_columns, options },
+        schema,
+        files,
+        column_shares,
+    })
+}
+
+/// The files and the names of the partition columns. Unless those are given, they are the columns that the
+/// folders of every file name, below the location.
+async fn list(
+    definition: &Definition,
+    locations: &[Url],
+    declared: &[Field],
+    stores: &Stores,
+) -> Result<(Vec<Found>, Vec<String>)> {
+    let is_given = !definition.partition_columns.is_empty();
+    let label = |Listed { file, path, location_depth }| {
+        let folders = path.as_ref().rsplit_once('/').map_or("", |(folders, _)| folders).split('/');
+        let labels = folders.skip(if is_given { 0 } else { location_depth }).filter_map(partitions::from_folder);
+        Found { labels: labels.collect(), file }
+    };
+    let found: Vec<Found> = listing::list(locations, stores).await?.into_iter().map(label).collect();
+    // The declared columns of a CSV file are its fields, by position.
+    if is_given || definition.format == Format::Csv && !declared.is_empty() {
+        return Ok((found, definition.partition_columns.clone()));
+    }
+    let mut names = Vec::new();
+    for (name, _) in found.first().iter().flat_map(|first| &first.labels) {
+        let column = declared.iter().map(Field::name).find(|column| column.eq_ignore_ascii_case(name));
+        let column = if declared.is_empty() { Some(name) } else { column };
+        if found.iter().all(|file| file.label(name).is_some()) {
+            names.extend(column.filter(|column| !names.contains(*column)).cloned());
+        }
+    }
+    Ok((found, names))
+}
+
+/// Gives each file its value, and returns the column's index.
+fn add_partition_column(name: &str, fields: &mut Vec<Field>, found: &[Found], files: &mut [File]) -> Result<usize> {
+    for (found, file) in found.iter().zip(&mut *files) {
+        let missing = || Error::about(&file.url, format!("none of its folders is named {name}=..."));
+        file.partition_values.push(found.label(name).ok_or_else(missing)?.clone());
+    }
+    let values = || files.iter().filter_map(|file| file.partition_values.last());
+    let column = fields.iter().position(|field| field.name() == name).unwrap_or_else(|| {
+        let guess = values().flatten().fold(Guess::Unknown, |guess, value| guess.or(Guess::of_text(value)));
+        let data_type = Some(guess.data_type()).filter(|guess| matches!(guess, DataType::Int64 | DataType::Date32));
+        fields.push(Field::new(name, data_type.unwrap_or(DataType::Utf8), true));
+        fields.len() - 1
+    });
+    match partitions::parse(values(), fields[column].data_type()) {
+        Ok(_) => Ok(column),
+        Err(error) => Err(Error::Data(format!("a folder has a bad value for the partition column {name}: {error}"))),
+    }
+}
+
+/// Up to `count` files that have bytes, spread evenly from the first to the last.
+pub(crate) fn sample(files: &[File], count: usize) -> Vec<&File> {
+    let files: Vec<&File> = files.iter().filter(|file| file.size > 0).collect();
+    if files.len() <= count {
+        files
+    } else {
+        (0..count).map(|at| files[at * (files.len() - 1) / (count - 1)]).collect()
+    }
+}

@@ -1,0 +1,249 @@
+//! Columns under construction, for JSON and CSV alike.
+//!
+//! Every value takes one 64-bit word: the value itself, or where its bytes or its items end. So taking back the
+//! values of a line that turns out to be malformed is a truncation, whatever their types.
+
+use std::sync::Arc;
+
+use arrow::array::timezone::Tz;
+use arrow::array::{
+    ArrayRef, Decimal128Array, Float64Array, Int64Array, ListArray, MapArray, NullBufferBuilder, StringArray,
+    StructArray, UInt64Array,
+};
+use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
+use arrow::compute::cast_with_options;
+use arrow::compute::kernels::cast_utils::{Parser, parse_decimal, string_to_datetime, string_to_time_nanoseconds};
+use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Field, TimeUnit};
+use arrow::error::ArrowError;
+
+use crate::types::strictly;
+use crate::{Error, Result};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Kind {
+    Integer {
+        least: i64,
+        most: i64,
+    },
+    Unsigned64,
+    Float,
+    Boolean,
+    Text,
+    Decimal {
+        precision: u8,
+        scale: i8,
+    },
+    Date,
+    Time(TimeUnit),
+    /// Whether a time with no offset is in UTC.
+    Timestamp {
+        unit: TimeUnit,
+        is_utc: bool,
+    },
+    List,
+    Map,
+    Struct,
+}
+
+pub(super) struct Column {
+    pub field: Field,
+    pub kind: Kind,
+    /// The values of other columns are checked all the same, and thrown away.
+    pub is_wanted: bool,
+    pub words: Vec<i64>,
+    pub bytes: Vec<u8>,
+    pub children: Vec<Column>,
+    null_rows: Vec<usize>,
+    zone: Tz,
+}
+
+impl Column {
+    pub fn new(field: &Field, is_wanted: bool) -> Result<Column> {
+        let unsupported =
+            || Error::Script(format!("{} cannot be read from text as {}", field.name(), field.data_type()));
+        let integer = |least: i64, most: i64| Kind::Integer { least, most };
+        let (mut children, mut zone) = (Vec::new(), "+00:00");
+        let kind = match field.data_type() {
+            DataType::Int8 => integer(i8::MIN.into(), i8::MAX.into()),
+            DataType::Int16 => integer(i16::MIN.into(), i16::MAX.into()),
+            DataType::Int32 => integer(i32::MIN.into(), i32::MAX.into()),
+            DataType::Int64 => integer(i64::MIN, i64::MAX),
+            DataType::UInt8 => integer(0, u8::MAX.into()),
+            DataType::UInt16 => integer(0, u16::MAX.into()),
+            DataType::UInt32 => integer(0, u32::MAX.into()),
+            DataType::UInt64 => Kind::Unsigned64,
+            DataType::Float32 | DataType::Float64 => Kind::Float,
+            DataType::Boolean => Kind::Boolean,
+            DataType::Utf8 | DataType::Binary => Kind::Text,
+            &DataType::Decimal128(precision, scale) if scale >= 0 => Kind::Decimal { precision, scale },
+            DataType::Date32 => Kind::Date,
+            DataType::Time64(unit) => Kind::Time(*unit),
+            DataType::Timestamp(unit, name) => {
+                zone = name.as_deref().unwrap_or(zone);
+                Kind::Timestamp { unit: *unit, is_utc: matches!(zone, "+00:00" | "UTC") }
+            }
+            DataType::List(item) => {
+                children.push(item);
+                Kind::List
+            }
+            DataType::Map(entries, _) => {
+                let DataType::Struct(pair) = entries.data_type() else { return Err(unsupported()) };
+                children.extend(pair);
+                Kind::Map
+            }
+            DataType::Struct(fields) => {
+                children.extend(fields);
+                Kind::Struct
+            }
+            _ => return Err(unsupported()),
+        };
+        Ok(Column {
+            field: field.clone(),
+            kind,
+            is_wanted,
+            words: Vec::new(),
+            bytes: Vec::new(),
+            children: children.into_iter().map(|child| Column::new(child, true)).collect::<Result<_>>()?,
+            null_rows: Vec::new(),
+            zone: zone.parse().map_err(|_| unsupported())?,
+        })
+    }
+
+    pub fn push_null(&mut self) {
+        self.null_rows.push(self.words.len());
+        match self.kind {
+            Kind::Text | Kind::List | Kind::Map => self.words.push(self.words.last().copied().unwrap_or(0)),
+            Kind::Decimal { .. } => self.push_bytes(&0_i128.to_le_bytes()),
+            _ => {
+                self.children.iter_mut().for_each(Column::push_null);
+                self.words.push(0);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn push_bytes(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+        self.words.push(self.bytes.len() as i64);
+    }
+
+    /// `None` if the text is not a value of this column's type.
+    pub fn push_text(&mut self, text: &str) -> Option<()> {
+        let trimmed = text.trim_ascii();
+        let word = match self.kind {
+            Kind::Text => return Some(self.push_bytes(text.as_bytes())),
+            Kind::Decimal { precision, scale } => {
+                return Some(self.push_bytes(&decimal(trimmed, precision, scale)?.to_le_bytes()));
+            }
+            Kind::Integer { least, most } => integer(trimmed).filter(|value| (least..=most).contains(value))?,
+            Kind::Unsigned64 => trimmed.parse::<u64>().ok().or_else(|| integer(trimmed)?.try_into().ok())? as i64,
+            Kind::Float => trimmed.parse::<f64>().ok()?.to_bits() as i64,
+            Kind::Boolean => match trimmed {
+                "true" | "True" | "TRUE" | "t" | "1" => 1,
+                "false" | "False" | "FALSE" | "f" | "0" => 0,
+                _ => return None,
+            },
+            Kind::Date => Date32Type::parse(trimmed)?.into(),
+            Kind::Time(unit) => in_unit(0, string_to_time_nanoseconds(trimmed).ok()?, unit)?,
+            Kind::Timestamp { unit, .. } => {
+                let time = string_to_datetime(&self.zone, trimmed).ok()?;
+                in_unit(time.timestamp(), time.timestamp_subsec_nanos().into(), unit)?
+            }
+            Kind::List | Kind::Map | Kind::Struct => return None,
+        };
+        self.words.push(word);
+        Some(())
+    }
+
+    /// Says that `found` is not a value of this column.
+    pub fn complain(&self, found: &str) -> String {
+        let (name, data_type) = (self.field.name(), self.field.data_type());
+        let shown = &found[..found.floor_char_boundary(40)];
+        format!("{name} should be {data_type}, but is {shown}{}", if shown.len() < found.len() { "..." } else { "" })
+    }
+
+    pub fn truncate(&mut self, rows: usize) {
+        self.words.truncate(rows);
+        while self.null_rows.pop_if(|row| *row >= rows).is_some() {}
+        let end = self.words.last().map_or(0, |&end| end as usize);
+        match self.kind {
+            Kind::Text | Kind::Decimal { .. } => self.bytes.truncate(end),
+            Kind::List | Kind::Map => self.children.iter_mut().for_each(|child| child.truncate(end)),
+            _ => self.children.iter_mut().for_each(|child| child.truncate(rows)),
+        }
+    }
+
+    /// Hands over the values so far, and starts again.
+    pub fn finish(&mut self) -> Result<ArrayRef, ArrowError> {
+        let nulls = self.take_nulls();
+        let (words, bytes) = (take_leaving_room(&mut self.words), take_leaving_room(&mut self.bytes));
+        let rows = words.len();
+        let offsets = || OffsetBuffer::new(std::iter::once(0).chain(words.iter().map(|&end| end as i32)).collect());
+        let mut children = self.children.iter_mut().map(Column::finish).collect::<Result<Vec<_>, _>>()?;
+        let array: ArrayRef = match self.field.data_type() {
+            DataType::Utf8 | DataType::Binary => Arc::new(StringArray::try_new(offsets(), bytes.into(), nulls)?),
+            DataType::Float32 | DataType::Float64 => Arc::new(Float64Array::new(reinterpret(words), nulls)),
+            DataType::UInt64 => Arc::new(UInt64Array::new(reinterpret(words), nulls)),
+            decimal @ DataType::Decimal128(..) => {
+                let values = bytes.as_chunks().0.iter().map(|bytes| i128::from_le_bytes(*bytes)).collect();
+                Arc::new(Decimal128Array::new(values, nulls).with_data_type(decimal.clone()))
+            }
+            DataType::List(item) => Arc::new(ListArray::try_new(item.clone(), offsets(), children.remove(0), nulls)?),
+            DataType::Struct(fields) => {
+                Arc::new(StructArray::try_new_with_length(fields.clone(), children, nulls, rows)?)
+            }
+            DataType::Map(entries, _) => {
+                let fields = self.children.iter().map(|child| child.field.clone()).collect();
+                let pairs = StructArray::try_new(fields, children, None)?;
+                Arc::new(MapArray::try_new(entries.clone(), offsets(), pairs, nulls, false)?)
+            }
+            _ => Arc::new(Int64Array::new(words.into(), nulls)),
+        };
+        cast_with_options(&array, self.field.data_type(), &strictly())
+    }
+
+    fn take_nulls(&mut self) -> Option<NullBuffer> {
+        let mut nulls = NullBufferBuilder::new(self.words.len());
+        for row in self.null_rows.drain(..) {
+            nulls.append_n_non_nulls(row - nulls.len());
+            nulls.append_null();
+        }
+        nulls.append_n_non_nulls(self.words.len() - nulls.len());
+        nulls.finish()
+    }
+}
+
+/// The next batch will be about as large as this one.
+fn take_leaving_room<T>(values: &mut Vec<T>) -> Vec<T> {
+    std::mem::replace(values, Vec::with_capacity(values.len() + values.len() / 8))
+}
+
+fn reinterpret<T: arrow::datatypes::ArrowNativeType>(words: Vec<i64>) -> ScalarBuffer<T> {
+    Buffer::from_vec(words).into()
+}
+
+/// `None` if the time is beyond what the unit can count.
+#[inline]
+pub(super) fn in_unit(seconds: i64, nanoseconds: i64, unit: TimeUnit) -> Option<i64> {
+    match unit {
+        TimeUnit::Nanosecond => seconds.checked_mul(1_000_000_000)?.checked_add(nanoseconds),
+        TimeUnit::Microsecond => seconds.checked_mul(1_000_000)?.checked_add(nanoseconds / 1_000),
+        TimeUnit::Millisecond => seconds.checked_mul(1_000)?.checked_add(nanoseconds / 1_000_000),
+        TimeUnit::Second => Some(seconds),
+    }
+}
+
+/// Also `3.0` and `1e6`, as long as a float holds them exactly.
+fn integer(text: &str) -> Option<i64> {
+    let is_whole = |float: &f64| float.fract() == 0.0 && float.abs() < (1_u64 << 50) as f64;
+    text.parse().ok().or_else(|| text.parse().ok().filter(is_whole).map(|float| float as i64))
+}
+
+/// Rounds half away from zero, as a cast does. Arrow's parser truncates, so it is asked for one more digit.
+fn decimal(text: &str, precision: u8, scale: i8) -> Option<i128> {
+    let value = match parse_decimal::<Decimal128Type>(text, (precision + 1).min(38), (scale + 1).min(38)) {
+        Ok(tenths) if scale < 38 => (tenths + 5 * tenths.signum()) / 10,
+        _ => parse_decimal::<Decimal128Type>(text, precision, scale).ok()?,
+    };
+    (value.unsigned_abs() < 10_u128.pow(precision.into())).then_some(value)
+}

@@ -1,0 +1,156 @@
+//! CSV, as RFC 4180 has it, with fields matched to columns by position. An empty field is null; `""` is empty text.
+//!
+//! Unless `newlines_in_values` is set, a record is a line, so a quote that is not closed spoils that line alone
+//! and a file reads the same however it is split.
+
+use std::ops::Range;
+
+use memchr::{memchr, memchr2};
+use regex::Regex;
+
+use super::column::{Column, Kind};
+use super::{Record, TextOptions};
+
+pub(super) struct Csv {
+    options: TextOptions,
+    null: Option<Regex>,
+    awaits_header: bool,
+    /// The fields of the latest record, without their quotes, end to end.
+    unquoted: Vec<u8>,
+    fields: Vec<(Range<usize>, bool)>,
+}
+
+impl Csv {
+    pub fn new(options: &TextOptions, awaits_header: bool) -> Csv {
+        let null = options.null_regex.as_ref().and_then(|pattern| Regex::new(pattern).ok());
+        Csv { options: options.clone(), null, awaits_header, unquoted: Vec::new(), fields: Vec::new() }
+    }
+
+    pub fn parse(&mut self, text: &[u8], is_last: bool, columns: &mut [Column]) -> Record {
+        let length = match self.split(text, is_last) {
+            Record::Row(length) => length,
+            Record::Malformed(_, problem) if self.awaits_header => return Record::BadHeader(problem),
+            other => return other,
+        };
+        if std::mem::take(&mut self.awaits_header) {
+            let expected = || columns.iter().map(|column| column.field.name().as_str());
+            if self.options.checks_header && !self.column_names().iter().eq(expected()) {
+                let expected = expected().collect::<Vec<_>>().join(", ");
+                return Record::BadHeader(format!("the header differs from the table's, which is {expected}"));
+            }
+            return Record::Ignored(length);
+        }
+        if self.is_blank() && columns.len() > 1 {
+            return Record::Ignored(length);
+        }
+        match self.push(columns) {
+            Ok(()) => Record::Row(length),
+            Err(problem) => Record::Malformed(length, problem),
+        }
+    }
+
+    fn push(&self, columns: &mut [Column]) -> Result<(), String> {
+        let (found, wanted) = (self.fields.len(), columns.len());
+        // Some programs end every line with a delimiter.
+        let ends_in_delimiter = found == wanted + 1 && self.fields[wanted].0.is_empty() && !self.fields[wanted].1;
+        if found > wanted && !ends_in_delimiter || found < wanted && !self.options.truncated_rows {
+            return Err(format!("there are {found} fields, but the table has {wanted} columns"));
+        }
+        for (column, value) in columns.iter_mut().zip(self.values().chain(std::iter::repeat(None))) {
+            match value.filter(|value| !value.is_empty() || column.kind == Kind::Text) {
+                Some(value) => column.push_text(value).ok_or_else(|| column.complain(&format!("\"{value}\"")))?,
+                None if column.field.is_nullable() => column.push_null(),
+                None => return Err(column.complain("null")),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.fields == [(0..0, false)]
+    }
+
+    /// The fields of the latest record.
+    pub fn values(&self) -> impl Iterator<Item = Option<&str>> {
+        self.texts().zip(&self.fields).map(|(text, (_, is_quoted))| {
+            let is_null = text.is_empty() && !is_quoted || self.null.as_ref().is_some_and(|null| null.is_match(text));
+            (!is_null).then_some(text)
+        })
+    }
+
+    /// The latest record as a header: every column gets a name of its own.
+    pub fn column_names(&self) -> Vec<String> {
+        let mut names: Vec<String> = Vec::new();
+        for (index, text) in self.texts().map(str::trim).enumerate() {
+            let mut name = if text.is_empty() { format!("column_{}", index + 1) } else { text.to_owned() };
+            while names.contains(&name) {
+                name = format!("{name}_{}", index + 1);
+            }
+            names.push(name);
+        }
+        names
+    }
+
+    fn texts(&self) -> impl Iterator<Item = &str> {
+        let text = std::str::from_utf8(&self.unquoted).expect("it is a valid record with ASCII taken out");
+        self.fields.iter().map(move |(range, _)| &text[range.clone()])
+    }
+
+    /// Finds the fields of the first record of `text`.
+    pub fn split(&mut self, text: &[u8], is_last: bool) -> Record {
+        let TextOptions { delimiter, quote, comment, newlines_in_values, .. } = self.options;
+        let line_length = memchr(b'\n', text).expect("a block is whole lines") + 1;
+        if Some(text[0]) == comment {
+            return Record::Ignored(line_length);
+        }
+        let text = if newlines_in_values { text } else { &text[..line_length] };
+        let malformed = |problem: &str| Record::Malformed(line_length, problem.to_owned());
+        self.unquoted.clear();
+        self.fields.clear();
+        let mut at = 0;
+        loop {
+            let (start, is_quoted) = (self.unquoted.len(), text[at] == quote);
+            if is_quoted {
+                match self.unquote(&text[at + 1..]) {
+                    Some(length) => at += 1 + length,
+                    None if !newlines_in_values => {
+                        return malformed(
+                            "a quote is not closed; if a value may span lines, set 'format.newlines_in_values' 'true'",
+                        );
+                    }
+                    None if is_last => return malformed("a quote is not closed"),
+                    None => return Record::Incomplete,
+                }
+            }
+            let end = at + memchr2(delimiter, b'\n', &text[at..]).expect("a block is whole lines");
+            let rest = &text[at..end];
+            let rest = if text[end] == b'\n' { rest.strip_suffix(b"\r").unwrap_or(rest) } else { rest };
+            if is_quoted && !rest.is_empty() {
+                return malformed("there is text after a closing quote");
+            }
+            self.unquoted.extend_from_slice(rest);
+            self.fields.push((start..self.unquoted.len(), is_quoted));
+            at = end + 1;
+            if text[end] == b'\n' {
+                let is_utf8 = std::str::from_utf8(&text[..at]).is_ok();
+                return if is_utf8 { Record::Row(at) } else { Record::Malformed(at, "not valid UTF-8".into()) };
+            }
+        }
+    }
+
+    /// Takes a value up to its closing quote, and returns how many bytes that was.
+    fn unquote(&mut self, text: &[u8]) -> Option<usize> {
+        let quote = self.options.quote;
+        let mut at = 0;
+        loop {
+            let special = at + memchr2(quote, self.options.escape.unwrap_or(quote), &text[at..])?;
+            self.unquoted.extend_from_slice(&text[at..special]);
+            let next = *text.get(special + 1)?;
+            if text[special] == quote && next != quote {
+                return Some(special + 1);
+            }
+            self.unquoted.push(next);
+            at = special + 2;
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! One piece of a text file, as blocks of whole lines that are small enough to stay in the processor's cache.
+//!
+//! A piece owns the lines that start in its share of the bytes. A compressed file cannot be entered in the middle,
+//! so if one was split, because its name gave no hint, its first piece owns every line.
+
+use bytes::{Buf, Bytes};
+use memchr::{memchr, memchr_iter, memrchr};
+
+use super::decompress::{Compression, Decompressor};
+use crate::fetch::{Chunks, Fetch, Source};
+use crate::{Error, File, FilePart, Result};
+
+const BLOCK_BYTES: usize = 128 << 10;
+const LONGEST_RECORD_BYTES: usize = 64 << 20;
+/// How far past its share a piece fetches ahead, to finish its last line.
+const OVERHANG_BYTES: u64 = 16 << 10;
+const MAGIC_BYTES: u64 = 8;
+const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+
+/// What the option or the file's ending says.
+pub(super) fn expected_compression(file: &File, option: Option<Compression>) -> Option<Compression> {
+    option.or_else(|| Compression::named(file.url.path().rsplit_once('.')?.1))
+}
+
+pub(super) struct Lines {
+    source: Source,
+    expected: Option<Compression>,
+    chunks: Chunks,
+    /// The start of the file, for a piece whose chunks begin later.
+    magic: Option<Fetch>,
+    input: Bytes,
+    /// Made when the first bytes are known.
+    decompressor: Option<Decompressor>,
+    buffer: Vec<u8>,
+    /// `buffer[start..end]` is the text not yet consumed, and `offset` is its place in the file's text.
+    start: usize,
+    end: usize,
+    offset: u64,
+    /// Lines that start here or later are the next piece's.
+    limit: u64,
+    /// The text begins inside a line of the previous piece.
+    is_inside_line: bool,
+    is_exhausted: bool,
+    pub compression: Compression,
+    pub stored_bytes_read: u64,
+}
+
+pub(super) struct Block<'a> {
+    /// Every line ends in a newline, the file's last included.
+    pub text: &'a [u8],
+    pub offset: u64,
+    pub is_last: bool,
+}
+
+impl Lines {
+    pub fn new(source: Source, part: &FilePart, option: Option<Compression>) -> Lines {
+        let share = part.share_of(part.file.size);
+        // The byte before the share says whether a line starts with it.
+        let offset = share.start.saturating_sub(1);
+        Lines {
+            expected: expected_compression(&part.file, option),
+            chunks: Chunks::new(source.clone(), offset..share.end + OVERHANG_BYTES),
+            magic: (share.start > 0).then(|| source.fetch(0..MAGIC_BYTES.min(part.file.size))),
+            source,
+            input: Bytes::new(),
+            decompressor: None,
+            buffer: Vec::new(),
+            start: 0,
+            end: 0,
+            offset,
+            limit: share.end.max(1),
+            is_inside_line: share.start > 0,
+            is_exhausted: share.is_empty(),
+            compression: Compression::Plain,
+            stored_bytes_read: 0,
+        }
+    }
+
+    /// For a reader that will stop soon.
+    pub fn without_read_ahead(mut self) -> Lines {
+        self.chunks.want_no_more();
+        self
+    }
+
+    /// What was not consumed of the last block, and more.
+    pub async fn next(&mut self) -> Result<Block<'_>> {
+        self.fill().await?;
+        let mut text = &self.buffer[self.start..self.end];
+        let last_start = (self.limit - 1).saturating_sub(self.offset).min(text.len() as u64) as usize;
+        let piece_end = memchr(b'\n', &text[last_start..]).map(|newline| last_start + newline + 1);
+        text = &text[..piece_end.or_else(|| Some(memrchr(b'\n', text)? + 1)).unwrap_or(0)];
+
+        let foreign = match memchr(b'\n', text) {
+            Some(newline) if std::mem::take(&mut self.is_inside_line) => newline + 1,
+            _ if self.offset == 0 && text.starts_with(BYTE_ORDER_MARK) => BYTE_ORDER_MARK.len(),
+            _ => 0,
+        };
+        self.start += foreign;
+        self.offset += foreign as u64;
+        Ok(Block { text: &text[foreign..], offset: self.offset, is_last: piece_end.is_some() || self.is_exhausted })
+    }
+
+    pub fn consume(&mut self, bytes: usize) {
+        self.start += bytes;
+        self.offset += bytes as u64;
+    }
+
+    /// The bytes of text that those read from storage have turned into.
+    pub fn text_bytes_made(&self) -> u64 {
+        self.offset + (self.end - self.start) as u64
+    }
+
+    /// The number of the line that starts at `offset`. Only an error needs it, and a piece cannot know how many
+    /// lines came before, so the file is read again.
+    pub async fn number_of_line_at(&mut self, offset: u64) -> Result<usize> {
+        let mut again = Lines::new(self.source.clone(), &FilePart::whole(&self.source.file), Some(self.compression));
+        let mut number = 1;
+        loop {
+            let block = again.next().await?;
+            let before = (offset.saturating_sub(block.offset) as usize).min(block.text.len());
+            number += memchr_iter(b'\n', &block.text[..before]).count();
+            if before < block.text.len() || block.is_last {
+                return Ok(number);
+            }
+            again.consume(before);
+        }
+    }
+
+    async fn fill(&mut self) -> Result<()> {
+        if self.decompressor.is_none() && !self.is_exhausted {
+            self.begin().await?;
+        }
+        self.buffer.copy_within(self.start..self.end, 0);
+        (self.start, self.end) = (0, self.end - self.start);
+        if self.end > LONGEST_RECORD_BYTES {
+            return Err(Error::about(&self.source.file.url, "a line is longer than 64 MiB, or a quote is not closed"));
+        }
+        // A long line doubles the room, so that it is searched only a few times.
+        let full = self.end + self.end.max(BLOCK_BYTES);
+        self.buffer.resize(self.buffer.len().max(full + 1), 0);
+        while let Some(decompressor) = self.decompressor.as_mut().filter(|_| !self.is_exhausted && self.end < full) {
+            let corrupt = |error| Error::about(&self.source.file.url, format!("the file is corrupt: {error}"));
+            let (read, written) = decompressor.run(&self.input, &mut self.buffer[self.end..full]).map_err(corrupt)?;
+            self.input.advance(read);
+            self.stored_bytes_read += read as u64;
+            self.end += written;
+            if read + written > 0 {
+                continue;
+            }
+            // Enough of a piece has come if its last line has.
+            let last_start = (self.limit - 1).saturating_sub(self.offset).min(self.end as u64) as usize;
+            if memchr(b'\n', &self.buffer[last_start..self.end]).is_some() {
+                break;
+            }
+            match self.chunks.next().await? {
+                Some(chunk) if self.input.is_empty() => self.input = chunk,
+                None if !decompressor.is_inside_frame() => self.is_exhausted = true,
+                _ => return Err(Error::about(&self.source.file.url, "the file is truncated")),
+            }
+        }
+        if self.is_exhausted && self.buffer[..self.end].last().is_some_and(|&byte| byte != b'\n') {
+            self.buffer[self.end] = b'\n';
+            self.end += 1;
+        }
+        Ok(())
+    }
+
+    async fn begin(&mut self) -> Result<()> {
+        self.input = self.chunks.next().await?.unwrap_or_default();
+        let magic = match self.magic.take() {
+            Some(fetch) => fetch.await?,
+            None => self.input.clone(),
+        };
+        let url = &self.source.file.url;
+        let announced = Compression::announced_by(&magic).map_err(|problem| Error::about(url, problem))?;
+        self.compression = announced.or(self.expected).unwrap_or(Compression::Plain);
+        if self.compression != Compression::Plain {
+            self.is_exhausted = self.is_inside_line;
+        }
+        if self.compression != Compression::Plain || self.limit == self.source.file.size {
+            self.limit = u64::MAX;
+        }
+        self.decompressor = Some(Decompressor::new(self.compression).map_err(|error| Error::about(url, error))?);
+        Ok(())
+    }
+}

@@ -1,0 +1,161 @@
+//! JSON lines and CSV: bytes become [`lines`], and a parser turns each record into a row of [`column`]s.
+//!
+//! A record is taken whole or not at all. A malformed one is skipped and counted, or ends the read with its file
+//! and line number.
+
+mod column;
+mod csv;
+mod decompress;
+mod json;
+mod lines;
+mod options;
+mod survey;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arrow::array::ArrayRef;
+use arrow::error::ArrowError;
+use futures::StreamExt;
+
+pub(crate) use options::TextOptions;
+pub(crate) use survey::{Guess, survey};
+
+use crate::fetch::Source;
+use crate::scan::{BATCH_BYTES, BATCH_ROWS, Decoded, DecodedStream};
+use crate::{Error, File, FilePart, Format, Result, Scan};
+use column::Column;
+use lines::Lines;
+
+/// What a parser found at the start of some text, and how many bytes it takes up.
+enum Record {
+    Row(usize),
+    /// A header, a comment or a blank line.
+    Ignored(usize),
+    Malformed(usize, String),
+    /// Skipping this would spoil every row after it.
+    BadHeader(String),
+    /// A quoted value goes on in the next block.
+    Incomplete,
+}
+
+enum Syntax {
+    Json(json::Json),
+    Csv(csv::Csv),
+}
+
+struct Rows {
+    syntax: Syntax,
+    columns: Vec<Column>,
+    count: usize,
+    skip_malformed: bool,
+    skipped: u64,
+}
+
+impl Rows {
+    fn new(
+        format: Format,
+        options: &TextOptions,
+        columns: Vec<Column>,
+        is_file_start: bool,
+        skip_malformed: bool,
+    ) -> Rows {
+        let syntax = match format {
+            Format::Csv => Syntax::Csv(csv::Csv::new(options, is_file_start && options.has_header)),
+            _ => Syntax::Json(json::Json::default()),
+        };
+        Rows { syntax, columns, count: 0, skip_malformed, skipped: 0 }
+    }
+
+    /// Returns how many bytes were whole records, or where a malformed one starts and what is wrong with it.
+    fn parse(&mut self, text: &[u8], is_last: bool) -> Result<usize, (usize, String)> {
+        let mut at = 0;
+        while at < text.len() {
+            let record = match &mut self.syntax {
+                Syntax::Json(json) => json.parse(&text[at..], &mut self.columns, self.count),
+                Syntax::Csv(csv) => csv.parse(&text[at..], is_last, &mut self.columns),
+            };
+            match record {
+                Record::Row(length) => (at, self.count) = (at + length, self.count + 1),
+                Record::Ignored(length) => at += length,
+                Record::Malformed(length, _) if self.skip_malformed => {
+                    take_back(&mut self.columns, self.count);
+                    (at, self.skipped) = (at + length, self.skipped + 1);
+                }
+                Record::Malformed(_, problem) | Record::BadHeader(problem) => return Err((at, problem)),
+                Record::Incomplete => break,
+            }
+        }
+        take_back(&mut self.columns, self.count);
+        Ok(at)
+    }
+
+    /// The wanted columns.
+    fn finish(&mut self) -> Result<Vec<Option<ArrayRef>>, ArrowError> {
+        self.count = 0;
+        self.columns.iter_mut().map(|column| column.is_wanted.then(|| column.finish()).transpose()).collect()
+    }
+}
+
+/// Leaves `rows` values in the wanted columns, and none in the others.
+fn take_back(columns: &mut [Column], rows: usize) {
+    for column in columns {
+        column.truncate(if column.is_wanted { rows } else { 0 });
+    }
+}
+
+struct Reader {
+    file: Arc<File>,
+    lines: Lines,
+    rows: Rows,
+    /// For each column of the table, its place among the stored ones.
+    places: Vec<Option<usize>>,
+    skipped: Arc<AtomicU64>,
+    is_done: bool,
+}
+
+pub(crate) fn read(scan: &Scan, source: Source, part: &FilePart, skipped: Arc<AtomicU64>) -> Result<DecodedStream> {
+    let layout = &scan.layout;
+    let (mut columns, mut places) = (Vec::new(), vec![None; layout.schema.fields().len()]);
+    for column in layout.stored_columns() {
+        places[column] = Some(columns.len());
+        columns.push(Column::new(layout.schema.field(column), scan.projection.contains(&column))?);
+    }
+    let is_file_start = part.share_of(part.file.size).start == 0;
+    let reader = Reader {
+        file: source.file.clone(),
+        lines: Lines::new(source, part, layout.options.compression),
+        rows: Rows::new(layout.format, &layout.options, columns, is_file_start, scan.skip_malformed),
+        places,
+        skipped,
+        is_done: false,
+    };
+    let step = |mut reader: Reader| async move { Ok(reader.next_batch().await?.map(|batch| (batch, reader))) };
+    Ok(futures::stream::try_unfold(reader, step).boxed())
+}
+
+impl Reader {
+    async fn next_batch(&mut self) -> Result<Option<Decoded>> {
+        let mut bytes = 0;
+        while !self.is_done && (self.rows.count == 0 || self.rows.count < BATCH_ROWS && bytes < BATCH_BYTES) {
+            let block = self.lines.next().await?;
+            self.is_done = block.is_last;
+            let consumed = match self.rows.parse(block.text, block.is_last) {
+                Ok(consumed) => consumed,
+                Err((at, problem)) => {
+                    let offset = block.offset + at as u64;
+                    let line = self.lines.number_of_line_at(offset).await?;
+                    let file = reweave_storage::show_location(&self.file.url);
+                    return Err(Error::Data(format!("{file}, line {line}: {problem}")));
+                }
+            };
+            self.lines.consume(consumed);
+            bytes += consumed;
+        }
+        self.skipped.fetch_add(std::mem::take(&mut self.rows.skipped), Ordering::Relaxed);
+        let rows = self.rows.count;
+        let stored = self.rows.finish().map_err(|error| Error::about(&self.file.url, error))?;
+        let columns = self.places.iter().map(|place| stored[(*place)?].clone()).collect();
+        Ok((rows > 0).then_some(Decoded { rows, columns }))
+    }
+}

@@ -1,0 +1,279 @@
+//! Learns from the starts of a few text files: the columns, unless they are declared, and how large the data is.
+//!
+//! A wrong guess cannot give a wrong value. What does not fit its column is a malformed line when it is read.
+
+use arrow::compute::kernels::cast_utils::{Parser, string_to_datetime};
+use arrow::datatypes::{DataType, Date32Type, Field, TimeUnit};
+use futures::future::join_all;
+use reweave_storage::Stores;
+use serde_json::Value;
+
+use super::column::Column;
+use super::csv::Csv;
+use super::decompress::Compression;
+use super::lines::{Lines, expected_compression};
+use super::{Record, Rows, TextOptions};
+use crate::fetch::Source;
+use crate::pin::{Survey, sample};
+use crate::types::bytes_of;
+use crate::{Error, File, FilePart, Format, Result};
+
+/// How many files are sampled, and how much of each.
+const FOR_SCHEMA: (usize, usize) = (16, 1 << 20);
+const FOR_SIZES: (usize, usize) = (4, 64 << 10);
+const USUAL_EXPANSION: f64 = 5.0;
+/// An object with more keys than this is data in its keys, and stays text.
+const MOST_NESTED_FIELDS: usize = 256;
+
+struct Head {
+    text: Vec<u8>,
+    is_whole: bool,
+    /// Stored bytes and bytes of text, if it is compressed.
+    expansion: Option<(u64, u64)>,
+    is_compressed_without_hint: bool,
+}
+
+async fn head(file: &File, bytes: usize, option: Option<Compression>, stores: &Stores) -> Result<Head> {
+    let mut lines = Lines::new(Source::open(file, stores)?, &FilePart::whole(file), option).without_read_ahead();
+    let (mut text, mut is_whole) = (Vec::new(), false);
+    while !is_whole && text.len() < bytes {
+        let block = lines.next().await?;
+        let length = block.text.len();
+        text.extend_from_slice(block.text);
+        is_whole = block.is_last;
+        lines.consume(length);
+    }
+    let is_compressed = lines.compression != Compression::Plain;
+    Ok(Head {
+        text,
+        is_whole,
+        expansion: is_compressed.then(|| (lines.stored_bytes_read, lines.text_bytes_made())),
+        is_compressed_without_hint: is_compressed && !looks_compressed(file, option),
+    })
+}
+
+fn looks_compressed(file: &File, option: Option<Compression>) -> bool {
+    expected_compression(file, option).is_some_and(|compression| compression != Compression::Plain)
+}
+
+pub(crate) async fn survey(
+    format: Format,
+    options: &mut TextOptions,
+    mut fields: Vec<Field>,
+    files: &mut [File],
+    stores: &Stores,
+) -> Result<Survey> {
+    let (count, bytes) = if fields.is_empty() { FOR_SCHEMA } else { FOR_SIZES };
+    let heads: Vec<_> =
+        sample(files, count).into_iter().map(|file| head(file, bytes, options.compression, stores)).collect();
+    // A bad file is the business of the queries that read it, unless the columns depend on it.
+    let matters = |head: &Result<Head>| fields.is_empty() || !matches!(head, Err(Error::Data(_)));
+    let heads: Vec<Head> = join_all(heads).await.into_iter().filter(matters).collect::<Result<_>>()?;
+
+    if format == Format::Csv {
+        options.newlines_in_values |= heads.iter().any(|head| has_values_that_span_lines(head, options));
+    }
+    if fields.is_empty() {
+        options.checks_header = true;
+        let guesses = if format == Format::Csv { infer_csv(&heads, options) } else { infer_json(&heads, options) };
+        fields = Guess::fields(&guesses);
+    }
+
+    let (stored, text) = heads.iter().filter_map(|head| head.expansion).fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
+    let expansion = if text == 0 { USUAL_EXPANSION } else { text as f64 / stored as f64 };
+    let distrusts_names = heads.iter().any(|head| head.is_compressed_without_hint);
+    for file in files {
+        let is_compressed = distrusts_names || looks_compressed(file, options.compression);
+        file.is_splittable = !is_compressed && options.has_independent_lines();
+        file.scan_bytes = (file.size as f64 * if is_compressed { expansion } else { 1.0 }).ceil() as u64;
+    }
+    Ok(Survey { shares: shares(format, options, &fields, &heads)?, fields })
+}
+
+fn shares(format: Format, options: &TextOptions, fields: &[Field], heads: &[Head]) -> Result<Vec<f64>> {
+    let new_columns = || fields.iter().map(|field| Column::new(field, true)).collect::<Result<Vec<_>>>();
+    let (mut arrow_bytes, mut text_bytes) = (vec![0; new_columns()?.len()], 0);
+    for head in heads {
+        let mut rows = Rows::new(format, options, new_columns()?, true, true);
+        if let (Ok(parsed), true, Ok(columns)) = (rows.parse(&head.text, head.is_whole), rows.count > 0, rows.finish())
+        {
+            text_bytes += parsed;
+            arrow_bytes.iter_mut().zip(columns.iter().flatten()).for_each(|(sum, column)| *sum += bytes_of(column));
+        }
+    }
+    let share = |bytes| if text_bytes == 0 { 1.0 / fields.len() as f64 } else { bytes as f64 / text_bytes as f64 };
+    Ok(arrow_bytes.into_iter().map(share).collect())
+}
+
+/// Calls `visit` for each record that is not blank, with its text if it is well formed.
+fn each_csv_record(head: &Head, options: &TextOptions, mut visit: impl FnMut(&Csv, Option<&[u8]>)) {
+    let (mut csv, mut text) = (Csv::new(options, false), &head.text[..]);
+    while !text.is_empty() {
+        let length = match csv.split(text, head.is_whole) {
+            Record::Row(length) if !csv.is_blank() => {
+                visit(&csv, Some(&text[..length]));
+                length
+            }
+            Record::Malformed(length, _) => {
+                visit(&csv, None);
+                length
+            }
+            Record::Row(length) | Record::Ignored(length) => length,
+            Record::Incomplete | Record::BadHeader(_) => return,
+        };
+        text = &text[length..];
+    }
+}
+
+/// Whether some value spans lines, and the text is flawless if that is allowed.
+fn has_values_that_span_lines(head: &Head, options: &TextOptions) -> bool {
+    let (mut width, mut is_flawless, mut spans_lines) = (None, true, false);
+    each_csv_record(head, &TextOptions { newlines_in_values: true, ..options.clone() }, |csv, record| match record {
+        Some(record) => {
+            let fields = csv.values().count();
+            is_flawless &= *width.get_or_insert(fields) == fields;
+            spans_lines |= record[..record.len() - 1].contains(&b'\n');
+        }
+        None => is_flawless = false,
+    });
+    is_flawless && spans_lines
+}
+
+fn infer_csv(heads: &[Head], options: &TextOptions) -> Vec<(String, Guess)> {
+    let mut columns: Vec<(String, Guess)> = Vec::new();
+    for head in heads {
+        let mut records = 0;
+        each_csv_record(head, options, |csv, record| {
+            let Some(width) = record.map(|_| csv.values().count()) else { return };
+            if columns.is_empty() {
+                let numbered = || (1..=width).map(|number| format!("column_{number}")).collect();
+                let names = if options.has_header { csv.column_names() } else { numbered() };
+                columns = names.into_iter().map(|name| (name, Guess::Unknown)).collect();
+            }
+            records += 1;
+            let is_whole = width == columns.len() || options.truncated_rows;
+            if is_whole && (records > 1 || !options.has_header) && records <= options.inference_records {
+                for ((_, guess), value) in columns.iter_mut().zip(csv.values()) {
+                    let value = value.filter(|value| !value.is_empty());
+                    *guess = std::mem::take(guess).or(value.map_or(Guess::Unknown, Guess::of_text));
+                }
+            }
+        });
+    }
+    columns
+}
+
+fn infer_json(heads: &[Head], options: &TextOptions) -> Vec<(String, Guess)> {
+    let lines = heads.iter().flat_map(|head| head.text.split(|&byte| byte == b'\n').take(options.inference_records));
+    let objects = lines.filter_map(|line| serde_json::from_slice(line).ok()).filter(Value::is_object);
+    match objects.map(Guess::of_json).fold(Guess::Unknown, Guess::or) {
+        Guess::Object(fields) => fields,
+        _ => Vec::new(),
+    }
+}
+
+/// The narrowest type that holds the values seen so far.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) enum Guess {
+    #[default]
+    Unknown,
+    Boolean,
+    Integer,
+    HugeInteger,
+    Float,
+    Date,
+    Timestamp,
+    Text,
+    List(Box<Guess>),
+    Object(Vec<(String, Guess)>),
+}
+
+impl Guess {
+    pub fn of_text(text: &str) -> Guess {
+        let text = text.trim_ascii();
+        let unsigned = text.strip_prefix('-').unwrap_or(text);
+        match unsigned.as_bytes() {
+            // A leading zero makes a code, such as a postcode, that would not survive being a number.
+            [b'0', b'0'..=b'9', ..] => Guess::Text,
+            _ if !text.starts_with('+') && text.parse::<i64>().is_ok() => Guess::Integer,
+            digits if !digits.is_empty() && digits.iter().all(u8::is_ascii_digit) => {
+                if digits.len() <= 38 {
+                    Guess::HugeInteger
+                } else {
+                    Guess::Text
+                }
+            }
+            [b'0'..=b'9' | b'.', ..] | b"NaN" | b"nan" | b"inf" if text.parse::<f64>().is_ok() => Guess::Float,
+            _ if matches!(text, "true" | "True" | "TRUE" | "false" | "False" | "FALSE") => Guess::Boolean,
+            _ => Guess::of_string(text),
+        }
+    }
+
+    fn of_string(text: &str) -> Guess {
+        match text.as_bytes() {
+            [_, _, _, _, b'-', _, _, b'-', _, _] if Date32Type::parse(text).is_some() => Guess::Date,
+            _ if string_to_datetime(&chrono::Utc, text).is_ok() => Guess::Timestamp,
+            _ => Guess::Text,
+        }
+    }
+
+    fn of_json(value: Value) -> Guess {
+        match value {
+            Value::Null => Guess::Unknown,
+            Value::Bool(_) => Guess::Boolean,
+            Value::Number(number) if number.is_i64() => Guess::Integer,
+            Value::Number(number) if number.is_u64() => Guess::HugeInteger,
+            Value::Number(_) => Guess::Float,
+            Value::String(text) => Guess::of_string(&text),
+            Value::Array(items) => {
+                Guess::List(Box::new(items.into_iter().map(Guess::of_json).fold(Guess::Unknown, Guess::or)))
+            }
+            Value::Object(fields) => {
+                Guess::Object(fields.into_iter().map(|(name, value)| (name, Guess::of_json(value))).collect())
+            }
+        }
+    }
+
+    pub fn or(self, other: Guess) -> Guess {
+        use Guess::*;
+        match (self, other) {
+            (Unknown, guess) | (guess, Unknown) => guess,
+            (List(a), List(b)) => List(Box::new(a.or(*b))),
+            (Object(mut fields), Object(more)) => {
+                for (name, guess) in more {
+                    match fields.iter_mut().find(|(known, _)| *known == name) {
+                        Some((_, known)) => *known = std::mem::take(known).or(guess),
+                        None => fields.push((name, guess)),
+                    }
+                }
+                Object(fields)
+            }
+            (a, b) if a == b => a,
+            (Integer | HugeInteger, Integer | HugeInteger) => HugeInteger,
+            (Integer | HugeInteger | Float, Integer | HugeInteger | Float) => Float,
+            (Date | Timestamp, Date | Timestamp) => Timestamp,
+            _ => Text,
+        }
+    }
+
+    pub fn data_type(&self) -> DataType {
+        match self {
+            Guess::Boolean => DataType::Boolean,
+            Guess::Integer => DataType::Int64,
+            Guess::HugeInteger => DataType::Decimal128(38, 0),
+            Guess::Float => DataType::Float64,
+            Guess::Date => DataType::Date32,
+            // Nanoseconds end in 2262, and files are fond of the year 9999.
+            Guess::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
+            Guess::List(item) => DataType::new_list(item.data_type(), true),
+            Guess::Object(fields) if (1..=MOST_NESTED_FIELDS).contains(&fields.len()) => {
+                DataType::Struct(Guess::fields(fields).into())
+            }
+            Guess::Unknown | Guess::Text | Guess::Object(_) => DataType::Utf8,
+        }
+    }
+
+    fn fields(guesses: &[(String, Guess)]) -> Vec<Field> {
+        guesses.iter().map(|(name, guess)| Field::new(name, guess.data_type(), true)).collect()
+    }
+}
