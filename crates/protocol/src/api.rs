@@ -1,0 +1,232 @@
+//! What clients and a coordinator say to each other: JSON over HTTP.
+//!
+//! | Request | Answer |
+//! |---|---|
+//! | `POST /api/jobs` with a [`Submission`] | [`JobStatus`] |
+//! | `GET /api/jobs` | [`JobStatus`] of each recent job, newest first, without stages |
+//! | `GET /api/jobs/ID?wait_ms=N` | [`JobStatus`], once the job has ended or the wait is over |
+//! | `POST /api/jobs/ID/cancel` | [`JobStatus`] |
+//! | `GET /api/jobs/ID/events` | One JSON object a line |
+//! | `GET /api/jobs/ID/rows/PART` | An Arrow IPC stream |
+//! | `GET /api/workers` | [`WorkerStatus`] of each worker |
+//! | `POST /api/explain` with a [`Submission`] | [`StageOutline`] of each stage |
+//!
+//! Any of them may answer with a [`Problem`] instead. Every request may be repeated without harm.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Submission {
+    /// The same id again attaches to that job. If it is empty, the coordinator makes one up.
+    pub id: String,
+    pub script: String,
+    /// The values of `${name}`.
+    pub parameters: BTreeMap<String, String>,
+    pub options: BTreeMap<String, String>,
+    /// What relative paths in the script are relative to.
+    pub folder: Option<PathBuf>,
+}
+
+/// A job id that nobody has used.
+pub fn new_job_id() -> String {
+    format!("{:012x}", rand::random::<u64>() >> 16)
+}
+
+/// Checks that an id is fit for file names and addresses.
+pub fn check_job_id(id: &str) -> Result<(), Problem> {
+    let plain = id.chars().all(|c| c.is_ascii_alphanumeric() || "._-:+=@".contains(c));
+    if plain && (1..=128).contains(&id.len()) && !id.starts_with('.') {
+        return Ok(());
+    }
+    let rule = "a job id has 1 to 128 letters, digits or any of . _ - : + = @, and does not start with a dot";
+    Err(Problem::new(ProblemKind::BadRequest, rule))
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    /// Its script is being checked and its files listed. It is not in the job log yet, so a change of coordinator
+    /// forgets it, and the client must submit it again.
+    #[default]
+    Preparing,
+    Queued,
+    Running,
+    /// Past the point of no return: it can no longer fail or be cancelled.
+    Committing,
+    Succeeded,
+    Failed,
+    Cancelled,
+}
+
+impl JobState {
+    pub fn has_ended(self) -> bool {
+        matches!(self, Self::Succeeded | Self::Failed | Self::Cancelled)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Preparing => "preparing",
+            Self::Queued => "queued",
+            Self::Running => "running",
+            Self::Committing => "committing",
+            Self::Succeeded => "succeeded",
+            Self::Failed => "failed",
+            Self::Cancelled => "cancelled",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct JobStatus {
+    pub id: String,
+    pub user: String,
+    pub state: JobState,
+    pub priority: i32,
+    /// Empty if the script was rejected, since it may have been rejected for holding a secret.
+    pub script: String,
+    pub submitted_ms: u64,
+    pub started_ms: Option<u64>,
+    pub ended_ms: Option<u64>,
+    /// Why a live job is not moving, in words.
+    pub waiting_for: Option<String>,
+    pub error: Option<String>,
+    /// Whether the error is in the script, rather than in the data or the cluster.
+    pub bad_script: bool,
+    /// What a `COPY` committed.
+    pub commit: Option<Commit>,
+    /// How many parts the rows of a finished `SELECT` come in. The first has the schema, even if there are no rows.
+    pub row_parts: u32,
+    /// Malformed lines that were skipped, each counted once.
+    pub skipped_lines: u64,
+    /// How often a new coordinator took it over.
+    pub resumed: u32,
+    /// The workers that were lost, or fell silent and never came back, while it ran.
+    pub lost_workers: Vec<String>,
+    pub stages: Vec<StageStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub location: String,
+    pub version: u64,
+    pub files: u64,
+    pub rows: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct StageStatus {
+    pub stage: u32,
+    pub title: String,
+    /// The stages that it reads.
+    pub inputs: Vec<u32>,
+    pub tasks: u32,
+    /// Tasks that have finished at least once. The rows and bytes count each of them once.
+    pub finished: u32,
+    /// Tasks that were started more than once.
+    pub rerun: u32,
+    pub input_bytes: u64,
+    pub finished_input_bytes: u64,
+    pub rows_in: u64,
+    pub rows_out: u64,
+    pub bytes_out: u64,
+    /// Of every attempt that finished.
+    pub cpu_ms: u64,
+    pub planned_ms: u64,
+    pub finished_ms: Option<u64>,
+    /// Each hot partition that was split, in words.
+    pub splits: Vec<String>,
+}
+
+impl StageStatus {
+    /// How much longer it will take at its pace so far, once it has one.
+    pub fn remaining_ms(&self, now_ms: u64) -> Option<u64> {
+        let done = match self.input_bytes {
+            0 => f64::from(self.finished) / f64::from(self.tasks),
+            all => self.finished_input_bytes as f64 / all as f64,
+        };
+        let elapsed_ms = now_ms.saturating_sub(self.planned_ms) as f64;
+        (self.finished_ms.is_none() && done > 0.0).then(|| (elapsed_ms * (1.0 - done) / done) as u64)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    pub name: String,
+    pub address: String,
+    /// `ready`, `draining`, `disk_full`, `resting`, `disconnected`, `stalled`, `silent` or `partitioned`.
+    pub state: String,
+    pub slots: u32,
+    pub slot_memory: u64,
+    /// Attempts that it is fetching for or computing.
+    pub running: u32,
+    /// Shuffle outputs that it holds.
+    pub outputs: u32,
+    pub joined_ms: u64,
+}
+
+/// A stage as `explain` foresees it. The real one is planned from measured sizes, and may differ.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StageOutline {
+    pub stage: u32,
+    pub title: String,
+    pub tasks: u64,
+    pub inputs: Vec<u32>,
+    pub operators: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    pub kind: ProblemKind,
+    pub message: String,
+}
+
+impl Problem {
+    pub fn new(kind: ProblemKind, message: impl ToString) -> Self {
+        Self { kind, message: message.to_string() }
+    }
+}
+
+/// Sorted by what the client does next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemKind {
+    /// Mend the script or the request.
+    BadRequest,
+    /// Bring credentials.
+    Unauthenticated,
+    /// Bring somebody else's credentials.
+    Forbidden,
+    NotFound,
+    /// Give up: the request was sound, but cannot be met.
+    Failed,
+    /// The queue is full. Try again later.
+    Busy,
+    /// This coordinator is a standby, or cannot reach its storage. Try the next.
+    Unavailable,
+}
+
+impl ProblemKind {
+    pub fn http_status(self) -> u16 {
+        match self {
+            Self::BadRequest => 400,
+            Self::Unauthenticated => 401,
+            Self::Forbidden => 403,
+            Self::NotFound => 404,
+            Self::Failed => 409,
+            Self::Busy => 429,
+            Self::Unavailable => 503,
+        }
+    }
+}
+
+/// Unix time, which statuses and events are given in.
+pub fn unix_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}

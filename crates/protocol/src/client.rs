@@ -1,0 +1,145 @@
+//! Speaks [`crate::api`] to whichever coordinator is active.
+//!
+//! Every request is safe to repeat, so a coordinator that fails, hangs or stands by is answered in one way: ask the
+//! next.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
+use hyper::{Method, Request, StatusCode};
+use hyper_util::rt::TokioIo;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Gate;
+use crate::api::{JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus};
+
+/// A coordinator that sends nothing for this long, beyond what it was asked to wait, is taken for stalled.
+const SILENCE: Duration = Duration::from_secs(6);
+const CONNECT_TIME: Duration = Duration::from_secs(3);
+/// Explaining lists every input file first.
+const EXPLAIN_TIME: Duration = Duration::from_secs(600);
+
+pub struct Client {
+    gate: Gate,
+    token: Option<String>,
+    addresses: Vec<String>,
+    /// Which address answered last.
+    active: AtomicUsize,
+    patience: Duration,
+}
+
+impl Client {
+    /// A request fails as [`ProblemKind::Unavailable`] once no coordinator has answered it for `patience`.
+    pub fn new(addresses: Vec<String>, gate: Gate, token: Option<String>, patience: Duration) -> Self {
+        Self { gate, token, addresses, active: AtomicUsize::new(0), patience }
+    }
+
+    pub async fn submit(&self, submission: &Submission) -> Result<JobStatus, Problem> {
+        parse(self.request(Method::POST, "jobs", Duration::ZERO, json(submission)?).await?)
+    }
+
+    /// Answers once the job has ended, or after `wait`.
+    pub async fn status(&self, job: &str, wait: Duration) -> Result<JobStatus, Problem> {
+        let path = format!("jobs/{job}?wait_ms={}", wait.as_millis());
+        parse(self.request(Method::GET, &path, wait, Bytes::new()).await?)
+    }
+
+    pub async fn cancel(&self, job: &str) -> Result<JobStatus, Problem> {
+        parse(self.request(Method::POST, &format!("jobs/{job}/cancel"), Duration::ZERO, Bytes::new()).await?)
+    }
+
+    pub async fn jobs(&self) -> Result<Vec<JobStatus>, Problem> {
+        parse(self.get("jobs").await?)
+    }
+
+    pub async fn workers(&self) -> Result<Vec<WorkerStatus>, Problem> {
+        parse(self.get("workers").await?)
+    }
+
+    /// One JSON object a line.
+    pub async fn events(&self, job: &str) -> Result<Vec<u8>, Problem> {
+        self.get(&format!("jobs/{job}/events")).await
+    }
+
+    /// One of a finished query's [`JobStatus::row_parts`], as an Arrow IPC stream.
+    pub async fn rows(&self, job: &str, part: u32) -> Result<Vec<u8>, Problem> {
+        self.get(&format!("jobs/{job}/rows/{part}")).await
+    }
+
+    pub async fn explain(&self, submission: &Submission) -> Result<Vec<StageOutline>, Problem> {
+        parse(self.request(Method::POST, "explain", EXPLAIN_TIME, json(submission)?).await?)
+    }
+
+    async fn get(&self, path: &str) -> Result<Vec<u8>, Problem> {
+        self.request(Method::GET, path, Duration::ZERO, Bytes::new()).await
+    }
+
+    async fn request(&self, method: Method, path: &str, wait: Duration, body: Bytes) -> Result<Vec<u8>, Problem> {
+        let began = Instant::now();
+        loop {
+            let mut complaints = Vec::new();
+            for index in (self.active.load(Relaxed)..).take(self.addresses.len()).map(|i| i % self.addresses.len()) {
+                let address = &self.addresses[index];
+                let mut request = Request::builder().method(&method).uri(format!("/api/{path}")).header(HOST, address);
+                if let Some(token) = &self.token {
+                    request = request.header(AUTHORIZATION, format!("Bearer {token}"));
+                }
+                let request = request.header(CONTENT_TYPE, "application/json").body(Full::new(body.clone()));
+                let request = request.map_err(|error| Problem::new(ProblemKind::BadRequest, error))?;
+                match self.exchange(address, request, wait).await {
+                    Err(Problem { kind: ProblemKind::Unavailable, message }) => {
+                        complaints.push(format!("{address}: {message}"))
+                    }
+                    answer => {
+                        self.active.store(index, Relaxed);
+                        return answer;
+                    }
+                }
+            }
+            if began.elapsed() >= self.patience {
+                let message = format!("no coordinator answers ({})", complaints.join("; "));
+                return Err(Problem::new(ProblemKind::Unavailable, message));
+            }
+            let pause = (began.elapsed() / 4).clamp(Duration::from_millis(5), Duration::from_millis(300));
+            sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+        }
+    }
+
+    async fn exchange(&self, address: &str, request: Request<Full<Bytes>>, wait: Duration) -> Result<Vec<u8>, Problem> {
+        let stream = TokioIo::new(within(CONNECT_TIME, self.gate.connect(address)).await?);
+        let (mut sender, connection) = within(SILENCE, hyper::client::conn::http1::handshake(stream)).await?;
+        let _connection = AbortOnDropHandle::new(tokio::spawn(connection));
+        let mut response = within(wait + SILENCE, sender.send_request(request)).await?;
+        let mut body = Vec::new();
+        while let Some(frame) = within(SILENCE, async { response.frame().await.transpose() }).await? {
+            body.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
+        }
+        match response.status() {
+            StatusCode::OK => Ok(body),
+            status => Err(serde_json::from_slice(&body).unwrap_or_else(|_| {
+                // It comes from a proxy, or from something that is not a coordinator.
+                let kind = if status.is_client_error() { ProblemKind::BadRequest } else { ProblemKind::Unavailable };
+                Problem::new(kind, format!("{address} answered {status}"))
+            })),
+        }
+    }
+}
+
+async fn within<T>(limit: Duration, step: impl Future<Output = Result<T, impl ToString>>) -> Result<T, Problem> {
+    let outcome = timeout(limit, step).await.map_err(|_| Problem::new(ProblemKind::Unavailable, "timed out"))?;
+    outcome.map_err(|error| Problem::new(ProblemKind::Unavailable, error))
+}
+
+fn json(submission: &Submission) -> Result<Bytes, Problem> {
+    serde_json::to_vec(submission).map(Bytes::from).map_err(|error| Problem::new(ProblemKind::BadRequest, error))
+}
+
+fn parse<T: DeserializeOwned>(body: Vec<u8>) -> Result<T, Problem> {
+    let unreadable = |error| Problem::new(ProblemKind::Unavailable, format!("unreadable answer: {error}"));
+    serde_json::from_slice(&body).map_err(unreadable)
+}
