@@ -1,0 +1,38 @@
+//! EXCEPT ALL and INTERSECT ALL, which DataFusion plans as plain anti and semi joins that ignore how often a row occurs.
+//!
+//! Number the copies of each row on both sides, and join on that number too: the third copy on the left then has a
+//! match exactly if the right has three or more.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{NullEquality, Result};
+use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, Join, JoinType, LogicalPlan, LogicalPlanBuilder};
+use datafusion::optimizer::OptimizerConfig;
+
+use super::{columns_of, fresh_column, project_as, window_function};
+
+pub fn count_copies(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let join = match node {
+        LogicalPlan::Join(join) if is_multiset_operation(&join) => join,
+        other => return Ok(Transformed::no(other)),
+    };
+    let numbered = |side: Arc<LogicalPlan>, row: Vec<Expr>| -> Result<_> {
+        let copy = fresh_column("copy", config);
+        let number = window_function("row_number")?.partition_by(row).build()?.alias(&copy.name);
+        Ok((Arc::new(LogicalPlanBuilder::from(side).window([number])?.build()?), Expr::Column(copy)))
+    };
+    let (left_row, right_row) = join.on.iter().cloned().unzip();
+    let (left, left_copy) = numbered(join.left, left_row)?;
+    let (right, right_copy) = numbered(join.right, right_row)?;
+    let on = [join.on, vec![(left_copy, right_copy)]].concat();
+    let counted = Join::try_new(left, right, on, None, join.join_type, join.join_constraint, join.null_equality, false)?;
+    project_as(LogicalPlan::Join(counted).into(), columns_of(&join.schema).collect(), &join.schema)
+}
+
+/// Before optimizing, only set operations make null-safe joins, and those without ALL have a distinct left side.
+fn is_multiset_operation(join: &Join) -> bool {
+    matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti)
+        && join.null_equality == NullEquality::NullEqualsNull
+        && !matches!(*join.left, LogicalPlan::Distinct(Distinct::All(_)))
+}

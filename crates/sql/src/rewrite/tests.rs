@@ -1,0 +1,121 @@
+//! Each rewrite, run in one process. The expected rows are DuckDB's.
+
+use crate::tests::{error_of, plan_of, rows_of};
+
+const TABLES: &str = "
+    CREATE VIEW t (k, x) AS VALUES (1, 1), (1, 2), (1, NULL), (2, 1), (2, 5), (3, 7), (3, NULL), (NULL, 1);
+    CREATE VIEW u (k, y) AS VALUES (1, 1), (1, 3), (2, 1), (2, NULL), (NULL, 7);
+    CREATE VIEW f (v) AS SELECT CAST(column1 AS DOUBLE) FROM (VALUES ('0'), ('-0'), ('NaN'), ('-NaN'), ('1'));";
+
+/// Rows are separated by `;`, in sorted order.
+#[track_caller]
+fn check(query: &str, expected: &str) {
+    let mut rows = rows_of(&format!("{TABLES} {query}"));
+    rows.sort();
+    assert_eq!(rows.join("; "), expected, "{query}");
+}
+
+fn plan(query: &str) -> String {
+    plan_of(&format!("{TABLES} {query}")).display_indent().to_string()
+}
+
+#[test]
+fn set_operations_with_all_count_copies() {
+    check("VALUES (1), (1), (1), (2) EXCEPT ALL VALUES (1)", "1; 1; 2");
+    check("SELECT x FROM t EXCEPT ALL SELECT y FROM u", "1; 2; 5; NULL");
+    check("SELECT x FROM t INTERSECT ALL SELECT CAST(y AS INT) FROM u", "1; 1; 7; NULL");
+    check("SELECT k, x FROM t INTERSECT ALL SELECT k, x FROM t WHERE k = 3", "3 7; 3 NULL");
+    check("SELECT x FROM t EXCEPT SELECT y FROM u", "2; 5");
+}
+
+#[test]
+fn not_in_knows_nulls_without_a_null_aware_join() {
+    check("SELECT x FROM t WHERE x NOT IN (SELECT y FROM u)", "");
+    check("SELECT x FROM t WHERE x NOT IN (SELECT y FROM u WHERE k = 1)", "2; 5; 7");
+    check("SELECT count(*) FROM t WHERE x NOT IN (SELECT y FROM u WHERE k = 9)", "8");
+    check("SELECT x FROM t WHERE NOT (x IN (SELECT y FROM u WHERE k = 1))", "2; 5; 7");
+    check("SELECT x FROM t WHERE x <> ALL (SELECT y FROM u WHERE k = 1)", "2; 5; 7");
+    check("SELECT k, x FROM t WHERE k = 3 OR x NOT IN (SELECT y FROM u)", "3 7; 3 NULL");
+    let plan = plan("SELECT x FROM t WHERE x NOT IN (SELECT y FROM u)");
+    assert!(plan.contains("LeftAnti Join") && !plan.contains("null_aware"), "{plan}");
+}
+
+#[test]
+fn correlated_not_in_looks_only_at_its_own_rows() {
+    check("SELECT k, x FROM t WHERE x NOT IN (SELECT y FROM u WHERE u.k = t.k)", "1 2; 3 7; 3 NULL; NULL 1");
+    check("SELECT k, x FROM t WHERE x NOT IN (SELECT y FROM u WHERE u.k < t.k)", "1 1; 1 2; 1 NULL; 2 5; NULL 1");
+}
+
+#[test]
+fn subqueries_outside_filters_have_three_values() {
+    check(
+        "SELECT k, x, x IN (SELECT y FROM u WHERE u.k = t.k) FROM t",
+        "1 1 true; 1 2 false; 1 NULL NULL; 2 1 true; 2 5 NULL; 3 7 false; 3 NULL false; NULL 1 false",
+    );
+    check("SELECT x NOT IN (SELECT y FROM u) AS b, count(*) FROM t GROUP BY b", "NULL 4; false 4");
+    check("SELECT count(*) FILTER (WHERE EXISTS (SELECT 1 FROM u WHERE u.k = t.k)) FROM t", "5");
+    check("SELECT EXISTS (SELECT 1 FROM u), NOT EXISTS (SELECT 1 FROM u WHERE y > 9)", "true true");
+    check("SELECT count(*) FROM t WHERE (x IN (SELECT y FROM u)) IS NULL", "4");
+}
+
+#[test]
+fn an_aggregate_over_no_rows_is_still_a_row() {
+    check("SELECT count(*) FROM t WHERE EXISTS (SELECT max(y) FROM u WHERE u.k = t.k)", "8");
+    check("SELECT count(*) FROM t WHERE 0 IN (SELECT count(*) FROM u WHERE u.k = t.k)", "3");
+}
+
+#[test]
+fn a_subquery_that_would_run_for_each_row_is_refused() {
+    let query = "SELECT * FROM t WHERE x IN (SELECT y FROM u WHERE u.k = t.k ORDER BY y LIMIT 1)";
+    assert!(error_of(&format!("{TABLES} {query}")).contains("cannot be turned into a join"));
+}
+
+#[test]
+fn a_filter_protects_its_aggregate() {
+    check("SELECT sum(12 / (x - 1)) FILTER (WHERE x > 1), max(12 / (x - 1)) FILTER (WHERE x > 2) FROM t", "17 3");
+    check("SELECT DISTINCT sum(12 / (x - 1)) FILTER (WHERE x > 1) OVER () FROM t", "17");
+}
+
+#[test]
+fn null_safe_and_plain_joins_keep_their_own_rules() {
+    check("SELECT count(*) FROM t JOIN u ON t.k IS NOT DISTINCT FROM u.k JOIN u w ON w.y = t.x", "10");
+    check("SELECT count(*) FROM t JOIN u ON t.k = u.k JOIN u w ON w.y IS NOT DISTINCT FROM t.x", "10");
+    let plan = plan("SELECT * FROM t JOIN u ON t.k IS NOT DISTINCT FROM u.k");
+    assert!(plan.contains("Inner Join: t.k = u.k"), "{plan}");
+}
+
+#[test]
+fn percentiles_come_from_positions() {
+    let query = "SELECT k, median(x), count(*), percentile_cont(0.25) WITHIN GROUP (ORDER BY x DESC) FROM t GROUP BY k";
+    check(query, "1 1.5 3 1.75; 2 3.0 2 4.0; 3 7.0 2 7.0; NULL 1.0 1 1.0");
+    assert!(!plan(query).contains("aggr=[[median"));
+    assert_eq!(plan(query).matches("row_number").count(), 1);
+    check("SELECT median(x), median(DISTINCT x), median(x) FILTER (WHERE k > 1), quantile_cont(x, 0.9) FROM t", "1.5 3.5 5.0 6.0");
+    check("SELECT median(x), count(*) FROM t WHERE x > 9", "NULL 0");
+    check("SELECT median(CAST(column1 AS DECIMAL(5, 2))) FROM (VALUES (-0.01), (-0.02))", "-0.01");
+    check("SELECT k, grouping(k), median(x) FROM t GROUP BY ROLLUP (k)", "1 0 1.5; 2 0 3.0; 3 0 7.0; NULL 0 1.0; NULL 1 1.5");
+}
+
+#[test]
+fn holistic_windows_over_whole_partitions_become_joins() {
+    let query = "SELECT DISTINCT k, count(DISTINCT x) OVER w, median(x) OVER w, sum(x) OVER w, count(DISTINCT x) OVER ()
+                 FROM t WINDOW w AS (PARTITION BY k)";
+    check(query, "1 2 1.5 3 4; 2 2 3.0 6 4; 3 1 7.0 7 4; NULL 1 1.0 1 4");
+    assert_eq!(plan(query).matches("Join").count(), 2, "{}", plan(query));
+    check("SELECT x, count(DISTINCT x) OVER (ORDER BY x) FROM t WHERE k < 3", "1 1; 1 1; 2 2; 5 3; NULL 3");
+}
+
+#[test]
+fn zeros_are_equal_and_so_are_nans() {
+    check("SELECT v, count(*) FROM f GROUP BY v", "0.0 2; 1.0 1; NaN 2");
+    check("SELECT v, count(*) FROM f GROUP BY ROLLUP (v)", "0.0 2; 1.0 1; NULL 5; NaN 2");
+    check("SELECT count(DISTINCT v), max(v), min(v), count(*) FILTER (WHERE v > 0) FROM f", "3 NaN 0.0 3");
+    check("SELECT count(*) FROM f a JOIN f b ON a.v = b.v", "9");
+    check("SELECT rank() OVER (ORDER BY v), count(*) OVER (PARTITION BY v) FROM f", "1 2; 1 2; 3 1; 4 2; 4 2");
+}
+
+#[test]
+fn joins_find_their_keys_under_or_and_in_any_order() {
+    let plan = plan("SELECT 1 FROM t, t s, u WHERE (t.k = u.k AND t.x = 1 OR t.k = u.k AND y = 3) AND s.x = u.y");
+    assert!(!plan.contains("Cross Join"), "{plan}");
+}
