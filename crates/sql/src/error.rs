@@ -5,6 +5,7 @@ use std::error::Error as _;
 use datafusion::common::utils::datafusion_strsim::levenshtein;
 use datafusion::common::{DataFusionError, SchemaError};
 use datafusion::sql::sqlparser::parser::ParserError;
+use datafusion::sql::sqlparser::tokenizer::{Location, Span};
 
 use crate::source::{Place, Source};
 
@@ -65,8 +66,8 @@ pub(crate) fn explain(error: &DataFusionError, source: &Source, statement: Place
 fn innermost_place(error: &DataFusionError) -> Option<Place> {
     let causes = std::iter::successors(Some(error), |&error| error.source()?.downcast_ref());
     let span = causes.filter_map(|cause| cause.diagnostic()?.span).filter(|span| span.start.line > 0).last()?;
-    let width = if span.end.line == span.start.line { span.end.column.saturating_sub(span.start.column) } else { 1 };
-    Some(Place { line: span.start.line as usize, column: span.start.column as usize, width: width as usize })
+    let [start, end] = [span.start, span.end].map(|at| Location::new(at.line, at.column));
+    Some(Span::new(start, end).into())
 }
 
 /// The parser gives its place only as the end of its message.

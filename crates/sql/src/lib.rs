@@ -103,7 +103,8 @@ impl Prepared {
 }
 
 fn optimized_plan(scope: &Scope, tables: &Pinned) -> Result<LogicalPlan> {
-    rewrite::optimize(scope.plan_query(tables)?, scope.state).map_err(|error| scope.explain(&error))
+    let plan = placeholders::refuse_unbound(scope.plan_query(tables)?);
+    plan.and_then(|plan| rewrite::optimize(plan, scope.state)).map_err(|error| scope.explain(&error))
 }
 
 fn state_at(now: DateTime<Utc>) -> SessionState {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::arrow::util::display::array_value_to_string;
-use datafusion::common::{Result as DataFusionResult, ScalarValue};
+use datafusion::common::{Result as DataFusionResult, ScalarValue, plan_err};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use reweave_storage::Stores;
@@ -60,6 +60,10 @@ pub fn bind(script: &str, values: &[ScalarValue]) -> Result<String> {
         lines[place.line - 1].splice(start..start + place.width, format!("({literal})").chars());
     }
     Ok(lines.into_iter().map(String::from_iter).collect::<Vec<_>>().join("\n"))
+}
+
+pub fn refuse_unbound(plan: LogicalPlan) -> DataFusionResult<LogicalPlan> {
+    plan.get_parameter_names()?.into_iter().min().map_or(Ok(plan), |name| plan_err!("no value was given for {name}"))
 }
 
 /// Turns each `?` into `$1`, `$2` and so on.

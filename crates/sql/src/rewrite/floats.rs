@@ -12,9 +12,9 @@ use datafusion::logical_expr::{Aggregate, BinaryExpr, Expr, ExprSchemable, Group
 use datafusion::optimizer::OptimizerConfig;
 use reweave_functions::canonical_float;
 
-use super::{columns_of, project_as, rewrite_expressions};
+use super::{columns_of, fresh_column, project_as, rewrite_expressions};
 
-pub fn make_canonical(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     if node.inputs().is_empty() {
         return Ok(Transformed::no(node));
     }
@@ -25,7 +25,14 @@ pub fn make_canonical(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Tran
     })?
     .data;
     match &mut node {
-        LogicalPlan::Join(join) => join.on.iter_mut().try_for_each(|(a, b)| wrap(a, &schema).and(wrap(b, &schema)))?,
+        LogicalPlan::Join(join) => {
+            for key in join.on.iter_mut().flat_map(|(left, right)| [left, right]) {
+                if key.get_type(&schema)?.is_floating() {
+                    // The key is computed beside the column that it comes from, so it needs a name of its own.
+                    *key = canonical_float(std::mem::take(key)).alias(fresh_column("key", config).name);
+                }
+            }
+        }
         LogicalPlan::Sort(sort) => sort.expr.iter_mut().try_for_each(|order| wrap(&mut order.expr, &schema))?,
         LogicalPlan::Aggregate(aggregate) => wrap_groups(aggregate, &schema)?,
         _ => {}

@@ -15,11 +15,11 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
-use datafusion::functions_aggregate::expr_fn::bool_or;
+use datafusion::functions_aggregate::expr_fn::{bool_or, count};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, lit,
+    BinaryExpr, Expr, ExprSchemable, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, lit, try_cast,
 };
 use datafusion::optimizer::decorrelate_predicate_subquery::DecorrelatePredicateSubquery;
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
@@ -57,6 +57,11 @@ fn rewrite_test(test: Expr, schema: &DFSchema, null: Null) -> Result<Transformed
             let exists = exists(&subquery, Arc::clone(&subquery.subquery).into())?;
             return Ok(Transformed::yes(if negated { !exists } else { exists }));
         }
+        // DataFusion forgets that a subquery without rows is NULL, but knows that a TRY_CAST can be.
+        Expr::ScalarSubquery(ref subquery) if !test.nullable(schema)? && !has_one_row(&subquery.subquery) => {
+            let same_type = test.get_type(schema)?;
+            return Ok(Transformed::yes(try_cast(test, same_type)));
+        }
         Expr::InSubquery(InSubquery { expr, subquery, negated }) => (expr, subquery, negated),
         Expr::SetComparison(SetComparison { expr, subquery, op: Operator::Eq, quantifier: SetQuantifier::Any }) => {
             (expr, subquery, false)
@@ -68,7 +73,7 @@ fn rewrite_test(test: Expr, schema: &DFSchema, null: Null) -> Result<Transformed
     };
     if has_one_row(&subquery.subquery) {
         let only = Expr::ScalarSubquery(subquery);
-        return Ok(Transformed::yes(if negated { value.not_eq(only) } else { value.eq(only) }));
+        return Ok(Transformed::yes(if negated { value.not_eq(only) } else { (*value).eq(only) }));
     }
     let mut result = Expr::InSubquery(InSubquery::new(value.clone(), subquery.clone(), false));
     let meets_null = value.nullable(schema)? || subquery.subquery.schema().field(0).is_nullable();
@@ -97,7 +102,8 @@ fn exists(subquery: &Subquery, rows: LogicalPlanBuilder) -> Result<Expr> {
         Expr::Exists(Exists::new(like(subquery, rows)?, false))
     } else {
         // As a join, this would pair every row with every row.
-        Expr::ScalarSubquery(like(subquery, rows.project([lit(true)])?.limit(0, Some(1))?)?).is_not_null()
+        let counted = rows.limit(0, Some(1))?.aggregate(Vec::<Expr>::new(), [count(lit(1))])?;
+        Expr::ScalarSubquery(like(subquery, counted)?).gt(lit(0i64))
     })
 }
 

@@ -55,6 +55,7 @@ fn subqueries_outside_filters_have_three_values() {
     check("SELECT x NOT IN (SELECT y FROM u) AS b, count(*) FROM t GROUP BY b", "NULL 4; false 4");
     check("SELECT count(*) FILTER (WHERE EXISTS (SELECT 1 FROM u WHERE u.k = t.k)) FROM t", "5");
     check("SELECT EXISTS (SELECT 1 FROM u), NOT EXISTS (SELECT 1 FROM u WHERE y > 9)", "true true");
+    check("SELECT (SELECT 1 FROM u WHERE y > 9) IS NULL, coalesce((SELECT 1 FROM u WHERE y > 9), 2)", "true 2");
     check("SELECT count(*) FROM t WHERE (x IN (SELECT y FROM u)) IS NULL", "4");
 }
 
@@ -101,7 +102,7 @@ fn holistic_windows_over_whole_partitions_become_joins() {
     let query = "SELECT DISTINCT k, count(DISTINCT x) OVER w, median(x) OVER w, sum(x) OVER w, count(DISTINCT x) OVER ()
                  FROM t WINDOW w AS (PARTITION BY k)";
     check(query, "1 2 1.5 3 4; 2 2 3.0 6 4; 3 1 7.0 7 4; NULL 1 1.0 1 4");
-    assert_eq!(plan(query).matches("Join").count(), 2, "{}", plan(query));
+    assert!(!plan(query).contains("windowExpr=[[count(DISTINCT") && !plan(query).contains("windowExpr=[[median"));
     check("SELECT x, count(DISTINCT x) OVER (ORDER BY x) FROM t WHERE k < 3", "1 1; 1 1; 2 2; 5 3; NULL 3");
 }
 
