@@ -15,11 +15,12 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::functions::core::expr_fn::nullif;
 use datafusion::functions_aggregate::expr_fn::{bool_or, count};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, lit, try_cast,
+    BinaryExpr, Expr, ExprSchemable, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, lit,
 };
 use datafusion::optimizer::decorrelate_predicate_subquery::DecorrelatePredicateSubquery;
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
@@ -57,10 +58,10 @@ fn rewrite_test(test: Expr, schema: &DFSchema, null: Null) -> Result<Transformed
             let exists = exists(&subquery, Arc::clone(&subquery.subquery).into())?;
             return Ok(Transformed::yes(if negated { !exists } else { exists }));
         }
-        // DataFusion forgets that a subquery without rows is NULL, but knows that a TRY_CAST can be.
+        // DataFusion forgets that a subquery without rows is NULL, but knows that NULLIF can be.
         Expr::ScalarSubquery(ref subquery) if !test.nullable(schema)? && !has_one_row(&subquery.subquery) => {
-            let same_type = test.get_type(schema)?;
-            return Ok(Transformed::yes(try_cast(test, same_type)));
+            let null = lit(ScalarValue::try_from(test.get_type(schema)?)?);
+            return Ok(Transformed::yes(nullif(test, null)));
         }
         Expr::InSubquery(InSubquery { expr, subquery, negated }) => (expr, subquery, negated),
         Expr::SetComparison(SetComparison { expr, subquery, op: Operator::Eq, quantifier: SetQuantifier::Any }) => {
