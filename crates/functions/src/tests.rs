@@ -18,7 +18,8 @@ async fn column(query: &str, x: impl Into<Int64Array>) -> Result<Vec<String>> {
     context.sql("CREATE SCHEMA public").await?;
     context.register_table("t", table.into_view())?;
     let batches = context.sql(query).await?.collect().await?;
-    let cells = batches.iter().flat_map(|batch| (0..batch.num_rows()).map(|row| array_value_to_string(batch.column(0), row)));
+    let cells =
+        batches.iter().flat_map(|batch| (0..batch.num_rows()).map(|row| array_value_to_string(batch.column(0), row)));
     Ok(cells.collect::<Result<_, _>>()?)
 }
 
@@ -60,14 +61,19 @@ async fn division_by_a_constant_is_exact() {
         let values: Vec<_> = multiples.iter().flat_map(|x| [x.saturating_sub(1), *x, x.saturating_add(1)]).collect();
         for (operator, operate) in [("/", i64::wrapping_div as fn(i64, i64) -> i64), ("%", i64::wrapping_rem)] {
             let expected: Vec<_> = values.iter().map(|&x| operate(x, divisor).to_string()).collect();
-            assert_eq!(column(&format!("SELECT x {operator} {divisor} FROM t"), values.clone()).await.unwrap(), expected);
+            assert_eq!(
+                column(&format!("SELECT x {operator} {divisor} FROM t"), values.clone()).await.unwrap(),
+                expected
+            );
         }
     }
 }
 
 #[tokio::test]
 async fn only_the_final_sum_has_to_fit() {
-    for query in ["SELECT sum(x) FROM t", "SELECT sum(x) FROM t GROUP BY x IS NULL OR x <> 0", "SELECT sum(DISTINCT x) FROM t"] {
+    for query in
+        ["SELECT sum(x) FROM t", "SELECT sum(x) FROM t GROUP BY x IS NULL OR x <> 0", "SELECT sum(DISTINCT x) FROM t"]
+    {
         assert_eq!(column(query, vec![MAX, 1, -1]).await.unwrap(), [MAX.to_string()]);
         assert!(column(query, vec![MAX, 1]).await.unwrap_err().to_string().contains("overflow"));
         assert_eq!(column(query, vec![None]).await.unwrap(), [""]);

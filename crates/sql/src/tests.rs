@@ -35,7 +35,8 @@ fn run(prepared: &Prepared) -> Vec<String> {
     let options = FormatOptions::new().with_null("NULL");
     let mut rows = Vec::new();
     for batch in &batches {
-        let columns = batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &options).unwrap()).collect_vec();
+        let columns =
+            batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &options).unwrap()).collect_vec();
         rows.extend((0..batch.num_rows()).map(|row| columns.iter().map(|column| column.value(row)).join(" ")));
     }
     rows
@@ -131,7 +132,8 @@ fn a_successor_makes_the_same_plan_without_the_files() {
     let first = prepare_in(Some(folder.path()), &Catalog::default(), script).unwrap();
     folder.close().unwrap();
     let second: Prepared = postcard::from_bytes(&postcard::to_stdvec(&first).unwrap()).unwrap();
-    let [first, second] = [first, second].map(|prepared| block_on(|_| prepared.plan()).unwrap().1.display_indent().to_string());
+    let [first, second] =
+        [first, second].map(|prepared| block_on(|_| prepared.plan()).unwrap().1.display_indent().to_string());
     assert_eq!(first, second);
 }
 

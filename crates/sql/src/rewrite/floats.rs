@@ -43,7 +43,11 @@ pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result
 fn compared_parts(expr: &mut Expr) -> Vec<&mut Expr> {
     use Operator::*;
     match expr {
-        Expr::BinaryExpr(BinaryExpr { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom, right }) => {
+        Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom,
+            right,
+        }) => {
             vec![left, right]
         }
         Expr::InList(test) => std::iter::once(&mut *test.expr).chain(&mut test.list).collect(),
@@ -73,8 +77,12 @@ fn wrap(value: &mut Expr, schema: &DFSchema) -> Result<()> {
     match value {
         Expr::Alias(alias) => wrap(&mut alias.expr, schema)?,
         // Functions look for constants among their arguments, so one stays a constant.
-        Expr::Literal(ScalarValue::Float64(Some(float)), _) => *float = if float.is_nan() { f64::NAN } else { *float + 0.0 },
-        Expr::Literal(ScalarValue::Float32(Some(float)), _) => *float = if float.is_nan() { f32::NAN } else { *float + 0.0 },
+        Expr::Literal(ScalarValue::Float64(Some(float)), _) => {
+            *float = if float.is_nan() { f64::NAN } else { *float + 0.0 }
+        }
+        Expr::Literal(ScalarValue::Float32(Some(float)), _) => {
+            *float = if float.is_nan() { f32::NAN } else { *float + 0.0 }
+        }
         _ => *value = canonical_float(std::mem::take(value)),
     }
     Ok(())
@@ -90,7 +98,9 @@ fn wrap_groups(aggregate: &mut Aggregate, schema: &DFSchema) -> Result<()> {
     });
     for key in keys {
         match key {
-            Expr::Column(_) => columns.iter_mut().filter(|column| *column == key).try_for_each(|column| wrap(column, schema))?,
+            Expr::Column(_) => {
+                columns.iter_mut().filter(|column| *column == key).try_for_each(|column| wrap(column, schema))?
+            }
             _ => wrap(key, schema)?,
         }
     }

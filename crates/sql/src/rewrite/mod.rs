@@ -41,7 +41,8 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
     for rewrite in [whole_partitions::aggregate_and_join, percentiles::by_position] {
         plan = everywhere(plan, rewrite)?;
     }
-    let tidy = Optimizer::with_rules(vec![Arc::new(ExtractEquijoinPredicate::new()), Arc::new(OptimizeProjections::new())]);
+    let tidy =
+        Optimizer::with_rules(vec![Arc::new(ExtractEquijoinPredicate::new()), Arc::new(OptimizeProjections::new())]);
     everywhere(tidy.optimize(plan, state, |_, _| {})?, floats::make_canonical)
 }
 

@@ -26,7 +26,8 @@ pub fn count_copies(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<T
     let (left, left_copy) = numbered(join.left, left_row)?;
     let (right, right_copy) = numbered(join.right, right_row)?;
     let on = [join.on, vec![(left_copy, right_copy)]].concat();
-    let counted = Join::try_new(left, right, on, None, join.join_type, join.join_constraint, join.null_equality, false)?;
+    let counted =
+        Join::try_new(left, right, on, None, join.join_type, join.join_constraint, join.null_equality, false)?;
     project_as(LogicalPlan::Join(counted).into(), columns_of(&join.schema).collect(), &join.schema)
 }
 

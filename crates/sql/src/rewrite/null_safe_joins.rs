@@ -11,7 +11,9 @@ use datafusion::optimizer::OptimizerConfig;
 
 pub fn keys_into_condition(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     match node {
-        LogicalPlan::Join(join @ Join { join_type: JoinType::Inner, null_equality: NullEquality::NullEqualsNull, .. }) => {
+        LogicalPlan::Join(
+            join @ Join { join_type: JoinType::Inner, null_equality: NullEquality::NullEqualsNull, .. },
+        ) => {
             let keys = join.on.into_iter().map(|(left, right)| binary_expr(left, Operator::IsNotDistinctFrom, right));
             let filter = conjunction(keys.chain(join.filter));
             let null_equality = NullEquality::NullEqualsNothing;

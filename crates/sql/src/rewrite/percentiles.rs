@@ -33,7 +33,8 @@ pub fn by_position(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Tr
     if percentiles.iter().all(Option::is_none) || node.expressions().iter().any(Expr::is_volatile) {
         return Ok(Transformed::no(node));
     }
-    let mut rewrite = Rewrite { input: aggregate.input.clone().into(), rankings: Vec::new(), calls: Vec::new(), config };
+    let mut rewrite =
+        Rewrite { input: aggregate.input.clone().into(), rankings: Vec::new(), calls: Vec::new(), config };
     let mut values: Vec<_> = columns_of(&aggregate.schema).collect();
     let results = values.iter_mut().skip(aggregate.group_expr_len()?);
     for ((call, percentile), result) in aggregate.aggr_expr.iter().zip(percentiles).zip(results) {
@@ -150,9 +151,12 @@ impl Rewrite<'_> {
 
     fn in_groups(&mut self, percentile: &Percentile, keys: Vec<Expr>) -> Result<Expr> {
         let value = percentile.value.clone();
-        let Ranking { position, size } = self.rank(Ranked { keys, value: value.clone(), distinct: percentile.distinct })?;
+        let Ranking { position, size } =
+            self.rank(Ranked { keys, value: value.clone(), distinct: percentile.distinct })?;
         let wanted = |size: Expr| lit(percentile.fraction) * cast(size - lit(1i64), DataType::Float64);
-        let value_at = |index: Expr| max(value.clone()).filter(position.clone().eq(cast(index, DataType::Int64) + lit(1i64))).build();
+        let value_at = |index: Expr| {
+            max(value.clone()).filter(position.clone().eq(cast(index, DataType::Int64) + lit(1i64))).build()
+        };
         let low = self.call("low", value_at(floor(wanted(size.clone())))?);
         let high = self.call("high", value_at(ceil(wanted(size.clone())))?);
         let index = wanted(self.call("size", max(size)));
@@ -171,7 +175,8 @@ impl Rewrite<'_> {
             true => WindowFunction::new(max_udaf(), vec![when(value.is_not_null(), position.clone()).end()?]),
             false => WindowFunction::new(count_udaf(), vec![value]),
         };
-        let size = self.window("size", Expr::from(size).partition_by(keys).window_frame(WindowFrame::new(None)).build()?)?;
+        let size =
+            self.window("size", Expr::from(size).partition_by(keys).window_frame(WindowFrame::new(None)).build()?)?;
         let ranking = Ranking { position, size };
         self.rankings.push((ranked, ranking.clone()));
         Ok(ranking)

@@ -127,7 +127,9 @@ fn has_one_row(plan: &LogicalPlan) -> bool {
 
 pub fn forget_null_awareness(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     Ok(match node {
-        LogicalPlan::Join(join) if join.null_aware => Transformed::yes(LogicalPlan::Join(Join { null_aware: false, ..join })),
+        LogicalPlan::Join(join) if join.null_aware => {
+            Transformed::yes(LogicalPlan::Join(Join { null_aware: false, ..join }))
+        }
         other => Transformed::no(other),
     })
 }
@@ -168,8 +170,10 @@ fn join_for_mark(input: &mut LogicalPlan, test: Expr, config: &dyn OptimizerConf
 /// Nothing can run a subquery once for each row.
 pub fn refuse_leftovers(plan: &LogicalPlan) -> Result<()> {
     let runs_for_each_row = |part: &Expr| is_test(part) || matches!(part, Expr::OuterReferenceColumn(..));
-    plan.apply_with_subqueries(|node| if has_part(node, runs_for_each_row)? { refuse() } else { Ok(TreeNodeRecursion::Continue) })
-        .map(drop)
+    plan.apply_with_subqueries(|node| {
+        if has_part(node, runs_for_each_row)? { refuse() } else { Ok(TreeNodeRecursion::Continue) }
+    })
+    .map(drop)
 }
 
 fn refuse<T>() -> Result<T> {

@@ -91,15 +91,22 @@ fn percentiles_come_from_positions() {
     check(query, "1 1.5 3 1.75; 2 3.0 2 4.0; 3 7.0 2 7.0; NULL 1.0 1 1.0");
     assert!(!plan(query).contains("aggr=[[median"));
     assert_eq!(plan(query).matches("row_number").count(), 1);
-    check("SELECT median(x), median(DISTINCT x), median(x) FILTER (WHERE k > 1), quantile_cont(x, 0.9) FROM t", "1.5 3.5 5.0 6.0");
+    check(
+        "SELECT median(x), median(DISTINCT x), median(x) FILTER (WHERE k > 1), quantile_cont(x, 0.9) FROM t",
+        "1.5 3.5 5.0 6.0",
+    );
     check("SELECT median(x), count(*) FROM t WHERE x > 9", "NULL 0");
     check("SELECT median(CAST(column1 AS DECIMAL(5, 2))) FROM (VALUES (-0.01), (-0.02))", "-0.01");
-    check("SELECT k, grouping(k), median(x) FROM t GROUP BY ROLLUP (k)", "1 0 1.5; 2 0 3.0; 3 0 7.0; NULL 0 1.0; NULL 1 1.5");
+    check(
+        "SELECT k, grouping(k), median(x) FROM t GROUP BY ROLLUP (k)",
+        "1 0 1.5; 2 0 3.0; 3 0 7.0; NULL 0 1.0; NULL 1 1.5",
+    );
 }
 
 #[test]
 fn holistic_windows_over_whole_partitions_become_joins() {
-    let query = "SELECT DISTINCT k, count(DISTINCT x) OVER w, median(x) OVER w, sum(x) OVER w, count(DISTINCT x) OVER ()
+    let query =
+        "SELECT DISTINCT k, count(DISTINCT x) OVER w, median(x) OVER w, sum(x) OVER w, count(DISTINCT x) OVER ()
                  FROM t WINDOW w AS (PARTITION BY k)";
     check(query, "1 2 1.5 3 4; 2 2 3.0 6 4; 3 1 7.0 7 4; NULL 1 1.0 1 4");
     assert!(!plan(query).contains("windowExpr=[[count(DISTINCT") && !plan(query).contains("windowExpr=[[median"));

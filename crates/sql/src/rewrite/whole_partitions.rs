@@ -7,7 +7,8 @@ use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Column, NullEquality, Result};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::{
-    Expr, Join, JoinConstraint, JoinType, LogicalPlan, LogicalPlanBuilder, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
+    Expr, Join, JoinConstraint, JoinType, LogicalPlan, LogicalPlanBuilder, WindowFrameBound, WindowFrameUnits,
+    WindowFunctionDefinition,
 };
 use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
@@ -60,8 +61,14 @@ fn as_aggregate(expr: &Expr) -> Option<(Vec<Expr>, Expr)> {
     };
     let holds_every_value = params.distinct || percentiles::is_percentile(&function);
     (holds_every_value && reaches(&frame.start_bound) && reaches(&frame.end_bound)).then(|| {
-        let call =
-            AggregateFunction::new_udf(function, params.args, params.distinct, params.filter, Vec::new(), params.null_treatment);
+        let call = AggregateFunction::new_udf(
+            function,
+            params.args,
+            params.distinct,
+            params.filter,
+            Vec::new(),
+            params.null_treatment,
+        );
         (params.partition_by, Expr::AggregateFunction(call))
     })
 }
