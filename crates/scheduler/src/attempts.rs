@@ -130,7 +130,7 @@ impl Scheduler {
         let setbacks = &self.task(id.task).setbacks;
         let excused_too_often = setbacks.excused >= 3 * self.config.max_failures;
         let complaint = match ending {
-            Ending::Died if setbacks.deaths >= self.config.max_deaths => {
+            Ending::Died if setbacks.deaths - setbacks.shared_deaths.div_ceil(2) >= self.config.max_deaths => {
                 format!("keeps killing its workers: {} died while it ran", setbacks.deaths)
             }
             Ending::Failed(Failure::Transient(error)) if setbacks.failures >= self.config.max_failures => {

@@ -19,7 +19,7 @@ pub struct Config {
     pub self_doubt_ms: Millis,
     /// A task fails its job when it has failed this many times. The retries span about a minute.
     pub max_failures: u32,
-    /// A task fails its job when this many worker processes have died under it.
+    /// A task fails its job when this many worker processes have died under it. A death in company counts half.
     pub max_deaths: u32,
     /// No attempt is called slow before it has computed for this long.
     pub speculation_floor_ms: Millis,

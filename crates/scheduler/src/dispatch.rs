@@ -19,7 +19,7 @@ const FULL: u32 = 1 << 10;
 const EXPRESS_ONE_IN: usize = 4;
 /// Queries come in bursts, so the lane stays open for this long after the last.
 const EXPRESS_LINGER_MS: Millis = 10_000;
-/// After this many deaths a task is kept from other such tasks, so that an innocent one does not share the blame.
+/// After this many deaths a task gets no new company, so that an innocent one does not share the blame.
 const SUSPECT_DEATHS: u32 = 2;
 
 #[derive(Default)]
@@ -98,8 +98,7 @@ impl Scheduler {
 
     fn place(&self, ticket: Ticket) -> Option<WorkerId> {
         let limit = if self.may_queue_ahead(ticket) { u32::MAX } else { FULL };
-        let is_suspect = self.is_suspect(ticket.task);
-        let clashes = |other: &AttemptId| other.task == ticket.task || (is_suspect && self.is_suspect(other.task));
+        let clashes = |other: &AttemptId| other.task == ticket.task;
         let offers = self.market.offers.iter().take_while(|offer| offer.level < limit);
         offers.map(|offer| offer.worker).find(|worker| !self.workers[worker].attempts.iter().any(clashes))
     }
@@ -152,9 +151,13 @@ impl Scheduler {
 
     pub(crate) fn update_offer(&mut self, id: WorkerId) {
         self.retract_offer(id);
-        let Some(worker) = self.workers.get_mut(&id).filter(|worker| worker.is_in_rotation()) else { return };
+        let Some(worker) = self.workers.get(&id).filter(|worker| worker.is_in_rotation()) else { return };
+        let is_on_trial =
+            |id: &AttemptId| self.is_suspect(id.task) && self.find_attempt(*id).is_some_and(|it| !it.blocked);
+        let has_suspect = worker.attempts.iter().any(is_on_trial);
+        let worker = self.workers.get_mut(&id).expect("the worker is known");
         let level = worker.load * FULL / worker.slots;
-        if level < if worker.express { FULL } else { 2 * FULL } {
+        if !has_suspect && level < if worker.express { FULL } else { 2 * FULL } {
             worker.offer = Some(Offer { level, last_launch: worker.last_launch, worker: id });
         }
         if worker.computing >= worker.slots && worker.load > worker.computing {

@@ -96,6 +96,8 @@ pub(crate) struct Task {
 pub(crate) struct Setbacks {
     pub failures: u32,
     pub deaths: u32,
+    /// Those of the deaths that another task may have caused.
+    pub shared_deaths: u32,
     /// Full disks and stale inputs. They are not the task's fault, but must not go on for ever.
     pub excused: u32,
     pub failed_copies: u32,

@@ -31,6 +31,8 @@ pub(crate) struct Worker {
     /// The attempts that are not blocked, and those among them that have started.
     pub load: u32,
     pub computing: u32,
+    /// Whether it died under several attempts.
+    pub died_in_company: bool,
     /// What the log last said of it.
     pub announced: Option<Evidence>,
 
@@ -199,10 +201,9 @@ impl Scheduler {
     pub(crate) fn judge(&mut self, id: WorkerId) {
         let worker = &self.workers[&id];
         let quiet_ms = self.now - worker.last_heard;
-        let trusts_silence = self.now >= self.self_doubt.until || worker.suspicion == Some(Evidence::Silent);
         let suspicion = if quiet_ms < self.config.quiet_ms {
             (!worker.connected).then_some(Evidence::Disconnected)
-        } else if !worker.host_answers && trusts_silence {
+        } else if !worker.host_answers {
             Some(Evidence::Silent)
         } else {
             Some(if worker.connected { Evidence::Stalled } else { Evidence::Disconnected })
@@ -210,9 +211,10 @@ impl Scheduler {
         if let Some(evidence) = suspicion.filter(|_| quiet_ms >= self.config.grace_ms) {
             return self.lose(id, evidence);
         }
+        let trusts_silence = self.now >= self.self_doubt.until || worker.reach == Reach::Doubtful;
         let reach = match suspicion {
             _ if worker.exile.is_some_and(|exile| exile.unreachable) => Reach::Doubtful,
-            Some(Evidence::Silent) if !self.config.wait_out_silence => Reach::Doubtful,
+            Some(Evidence::Silent) if trusts_silence && !self.config.wait_out_silence => Reach::Doubtful,
             Some(_) => Reach::Expected,
             None => Reach::Readable,
         };

@@ -40,7 +40,12 @@ impl Scheduler {
                 self.remove_attempt(attempt);
                 self.add_product(attempt.task, worker, product);
             }
-            Record::AttemptEnded { attempt, run, ref ending, .. } => {
+            Record::AttemptEnded { attempt, run, worker, ref ending } => {
+                if *ending == Ending::Died {
+                    let worker = self.worker_mut(worker);
+                    worker.died_in_company |= worker.computing > 1;
+                    self.task_mut(attempt.task).setbacks.shared_deaths += u32::from(worker.died_in_company);
+                }
                 self.remove_attempt(attempt);
                 self.note_ending(attempt.task, run.is_some(), ending);
             }

@@ -66,6 +66,7 @@ pub struct Scheduler {
     stale_tasks: BTreeSet<TaskId>,
     stale_workers: BTreeSet<WorkerId>,
     output_went_missing: bool,
+    last_pass: Option<Millis>,
     doomed: BTreeMap<JobId, String>,
     commands: Vec<Command>,
 }

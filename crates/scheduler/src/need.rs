@@ -20,10 +20,12 @@ impl Scheduler {
             while let Some(task) = self.stale_tasks.pop_last() {
                 self.review(task);
             }
-            if !std::mem::take(&mut self.output_went_missing) {
+            // Queued tasks find out about a missing input when their turn comes, but those on workers must be told.
+            // A burst of bad outputs costs one such pass, and another on a later event.
+            if !self.output_went_missing || self.last_pass == Some(self.now) {
                 break;
             }
-            // Queued tasks find out when their turn comes. These are on workers already.
+            (self.output_went_missing, self.last_pass) = (false, Some(self.now));
             let attempts = self.workers.values().flat_map(|worker| &worker.attempts);
             self.stale_tasks.extend(attempts.map(|attempt| attempt.task));
         }

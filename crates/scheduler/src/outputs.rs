@@ -181,8 +181,12 @@ impl Scheduler {
 
     /// When every disk stays full, only ending a job can make room. It is the one that has written the most.
     pub(crate) fn check_disks(&mut self) {
-        let is_stuck = |since: Millis| self.now - since >= self.config.grace_ms;
-        if self.workers.is_empty() || !self.workers.values().all(|worker| worker.full_since.is_some_and(is_stuck)) {
+        // What a worker said before an absence may no longer hold.
+        let is_stuck = |worker: &health::Worker| {
+            let since = worker.full_since.map(|since| since.max(worker.steady_since));
+            since.is_some_and(|since| worker.last_heard >= since + self.config.grace_ms)
+        };
+        if self.workers.is_empty() || !self.workers.values().all(is_stuck) {
             return;
         }
         if let Some((&job, _)) = self.jobs.iter().max_by_key(|(_, job)| job.shuffle_bytes) {

@@ -1,0 +1,104 @@
+//! Drives the production scheduler through seeded faults, and checks its promises.
+//!
+//! A [`Setup`] says what is run and what goes wrong, and [`run`] plays it on a clock of its own. The `coordinator` and
+//! the `worker`s are models that keep to the real ones' protocol. Outputs are digests made from the digests that a
+//! task really fetched, so a wrong read shows in the result. The `oracle` sees each record and order as it becomes
+//! durable, and shares no logic with the scheduler.
+//!
+//! Left out: what the scheduler has no part in, which is the fencing of the job log, the Delta commit, and memory.
+
+mod coordinator;
+mod faults;
+mod fetch;
+mod oracle;
+pub mod seeds;
+mod worker;
+pub mod workload;
+mod world;
+
+#[cfg(test)]
+mod scenarios;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+pub use faults::Fault;
+use reweave_scheduler::{Config, JobId, Millis, Reason};
+pub use workload::Job;
+
+#[derive(Clone)]
+pub struct Setup {
+    pub seed: u64,
+    pub config: Config,
+    pub workers: u32,
+    pub slots: u32,
+    /// A job's id is its position.
+    pub jobs: Vec<Job>,
+    pub faults: Vec<(Millis, Fault)>,
+    /// What one worker can fetch.
+    pub bytes_per_ms: u64,
+    /// How long a batch takes to reach the job log.
+    pub log_ms: Millis,
+    /// Whether messages are now and then very late, or doubled.
+    pub rough_network: bool,
+    /// For comparison: when an output must be redone, throw away its whole stage.
+    pub whole_stage_reruns: bool,
+    /// A job that has not ended by then never will.
+    pub deadline_ms: Millis,
+    /// Prints every event and command.
+    pub trace: bool,
+}
+
+impl Setup {
+    pub fn calm(workers: u32, jobs: Vec<Job>) -> Self {
+        Setup {
+            seed: 0,
+            config: Config::default(),
+            workers,
+            slots: 1,
+            jobs,
+            faults: Vec::new(),
+            bytes_per_ms: 100_000,
+            log_ms: 5,
+            rough_network: false,
+            whole_stage_reruns: false,
+            deadline_ms: 3_600_000,
+            trace: false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Outcome {
+    /// From submission to commit, for the jobs that committed.
+    pub wall_ms: BTreeMap<JobId, Millis>,
+    pub cpu_ms: Millis,
+    pub starts: BTreeMap<Reason, u64>,
+    /// Attempts that were taken back while they waited for a worker in trouble or for a slot.
+    pub moves: u64,
+    pub shuffle_bytes: u64,
+    pub copied_bytes: u64,
+    pub source_reports: u64,
+    pub events: u64,
+    pub orders: u64,
+}
+
+#[derive(Debug)]
+pub enum Violation {
+    NeverEnded,
+    Broke(String),
+}
+
+impl std::fmt::Display for Violation {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Violation::NeverEnded => write!(out, "it ends: a job never did"),
+            Violation::Broke(promise) => write!(out, "{promise}"),
+        }
+    }
+}
+
+pub fn run(setup: &Setup) -> Result<Outcome, Violation> {
+    world::World::new(setup).run()
+}

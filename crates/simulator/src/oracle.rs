@@ -1,0 +1,319 @@
+//! Checks the promises, from the job log and from what really happened.
+//!
+//! It keeps its own books and works everything out the slow and obvious way. It never takes the scheduler's word for a
+//! fault: redoing a worker's work needs an *excuse*, and only a fault that really struck that worker gives one. A
+//! stall, a broken connection, and a crash or pause of the coordinator give none.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reweave_scheduler::*;
+
+use crate::workload::Flaw;
+use crate::{Outcome, Setup};
+
+/// What reconnecting and late messages may add to an absence.
+const SLACK_MS: Millis = 3_000;
+
+pub struct Oracle<'a> {
+    setup: &'a Setup,
+    /// The first promise that was broken.
+    pub broken: Option<String>,
+
+    /// By job, then by stage, as far as they are planned.
+    tasks: Vec<Vec<Vec<Task>>>,
+    ended: BTreeSet<JobId>,
+    /// The workers that the log calls silent or partitioned.
+    doubted: BTreeSet<WorkerId>,
+    holdings: BTreeMap<WorkerId, BTreeSet<TaskId>>,
+
+    rerunnable: BTreeSet<WorkerId>,
+    slow: BTreeSet<WorkerId>,
+    absence_ms: BTreeMap<WorkerId, Millis>,
+    coordinator_absence_ms: Millis,
+    failed: BTreeSet<TaskId>,
+}
+
+#[derive(Clone, Default)]
+struct Task {
+    result: Option<Product>,
+    holders: Vec<WorkerId>,
+    /// Where the current result was first kept.
+    maker: WorkerId,
+    /// Each live attempt's worker, and whether it has started.
+    attempts: BTreeMap<u32, (WorkerId, bool)>,
+    last_attempt: u32,
+}
+
+impl<'a> Oracle<'a> {
+    pub fn new(setup: &'a Setup) -> Self {
+        Oracle {
+            setup,
+            broken: None,
+            tasks: vec![Vec::new(); setup.jobs.len()],
+            ended: BTreeSet::new(),
+            doubted: BTreeSet::new(),
+            holdings: BTreeMap::new(),
+            rerunnable: BTreeSet::new(),
+            slow: BTreeSet::new(),
+            absence_ms: BTreeMap::new(),
+            coordinator_absence_ms: 0,
+            failed: BTreeSet::new(),
+        }
+    }
+
+    pub fn excuse_reruns(&mut self, worker: WorkerId) {
+        self.rerunnable.insert(worker);
+    }
+
+    pub fn excuse_loss(&mut self, worker: WorkerId) {
+        self.note_absence(worker, self.setup.config.grace_ms);
+    }
+
+    pub fn excuse_slowness(&mut self, worker: WorkerId) {
+        self.slow.insert(worker);
+    }
+
+    pub fn excuse_failure(&mut self, task: TaskId) {
+        self.failed.insert(task);
+    }
+
+    pub fn excuse_everyone(&mut self, absence_ms: Millis) {
+        self.coordinator_absence_ms += absence_ms + SLACK_MS;
+    }
+
+    pub fn note_absence(&mut self, worker: WorkerId, ms: Millis) {
+        *self.absence_ms.entry(worker).or_default() += ms + SLACK_MS;
+    }
+
+    fn may_be_lost(&self, worker: WorkerId) -> bool {
+        self.absence_ms.get(&worker).unwrap_or(&0) + self.coordinator_absence_ms >= self.setup.config.grace_ms
+    }
+
+    fn is_excused(&self, worker: WorkerId) -> bool {
+        // A worker that stalls while the coordinator is cut off cannot be told from one that is gone.
+        let was_unseen = self.coordinator_absence_ms > 0 && self.absence_ms.contains_key(&worker);
+        self.rerunnable.contains(&worker) || self.may_be_lost(worker) || was_unseen
+    }
+
+    fn nothing_is_excused(&self) -> bool {
+        self.slow.is_empty()
+            && !self.may_be_lost(0)
+            && !self.rerunnable.iter().chain(self.absence_ms.keys()).any(|&worker| self.is_excused(worker))
+    }
+
+    pub fn has_ended(&self, job: JobId) -> bool {
+        self.ended.contains(&job)
+    }
+
+    pub fn all_jobs_ended(&self) -> bool {
+        self.ended.len() == self.tasks.len()
+    }
+
+    pub fn has_result(&self, id: TaskId) -> bool {
+        self.task(id).result.is_some()
+    }
+
+    pub fn results_of_stage(&self, of: TaskId) -> Vec<(TaskId, Vec<WorkerId>)> {
+        let tasks = (0..).zip(&self.tasks[of.job as usize][of.stage as usize]).filter(|(_, it)| it.result.is_some());
+        tasks.map(|(index, task)| (TaskId { index, ..of }, task.holders.clone())).collect()
+    }
+
+    fn task(&self, id: TaskId) -> &Task {
+        &self.tasks[id.job as usize][id.stage as usize][id.index as usize]
+    }
+
+    fn task_mut(&mut self, id: TaskId) -> &mut Task {
+        &mut self.tasks[id.job as usize][id.stage as usize][id.index as usize]
+    }
+
+    fn require(&mut self, holds: bool, promise: &str, subject: impl std::fmt::Debug) {
+        if !holds && self.broken.is_none() {
+            self.broken = Some(format!("{promise}: {subject:?}"));
+        }
+    }
+
+    pub fn observe(&mut self, command: &Command, outcome: &mut Outcome) {
+        match command {
+            Command::Record(record) => self.observe_record(record, outcome),
+            Command::Order(worker, order) => {
+                outcome.orders += 1;
+                if *order == Order::Leave {
+                    self.check_leave(*worker);
+                }
+            }
+            Command::JobFailed { job, error } => self.check_failure(*job, error),
+            Command::StageFinished { .. } => {}
+        }
+    }
+
+    fn observe_record(&mut self, record: &Record, outcome: &mut Outcome) {
+        let is_live = record.job().is_none_or(|job| !self.has_ended(job));
+        self.require(is_live, "an ended job stays ended", record);
+        match *record {
+            Record::JobSubmitted { .. } => {}
+            Record::StagePlanned { job, ref shape, .. } => {
+                self.tasks[job as usize].push(vec![Task::default(); shape.tasks.len()]);
+            }
+            Record::JobEnded { job } => _ = self.ended.insert(job),
+            Record::TaskLaunched { attempt, worker } => {
+                self.check_launch(attempt);
+                let task = self.task_mut(attempt.task);
+                task.attempts.insert(attempt.number, (worker, false));
+                task.last_attempt = attempt.number;
+            }
+            Record::TaskStarted { attempt, run, worker, reason } => {
+                *outcome.starts.entry(reason).or_default() += 1;
+                self.task_mut(attempt.task).attempts.insert(attempt.number, (worker, true));
+                self.require((run == 1) == (reason == Reason::First), "only a first run is called so", record);
+                let has_excuse = run == 1 || self.failed.contains(&attempt.task) || !self.nothing_is_excused();
+                self.require(has_excuse, "no false deaths: a task ran twice", record);
+                let job = &self.setup.jobs[attempt.task.job as usize];
+                self.require(
+                    reason != Reason::InputChanged || job.has(Flaw::DoesNotRepeat),
+                    "precise: no input changed",
+                    record,
+                );
+            }
+            Record::TaskFinished { attempt, worker, product, .. } => {
+                let task = self.task_mut(attempt.task);
+                task.attempts.remove(&attempt.number);
+                task.maker = worker;
+                let old = task.result.replace(product);
+                if !self.setup.stage(attempt.task).shape.durable {
+                    outcome.shuffle_bytes += if old.is_none() { product.bytes } else { 0 };
+                    self.add_holder(attempt.task, worker);
+                }
+            }
+            Record::AttemptEnded { attempt, run, ref ending, .. } => {
+                outcome.moves += u64::from(run.is_none() && *ending == Ending::Withdrawn);
+                self.task_mut(attempt.task).attempts.remove(&attempt.number);
+            }
+            Record::InputChanged { task } => self.task_mut(task).result = None,
+            Record::OutputCopied { task, worker, bytes } => {
+                outcome.copied_bytes += bytes;
+                self.add_holder(task, worker);
+            }
+            Record::OutputDropped { task, worker, .. } => self.task_mut(task).holders.retain(|&it| it != worker),
+            Record::SourceReported { .. } => outcome.source_reports += 1,
+            Record::WorkerSuspected { evidence: Evidence::Silent, .. } if self.setup.config.wait_out_silence => {}
+            Record::WorkerSuspected { worker, evidence: Evidence::Silent | Evidence::Partitioned } => {
+                self.doubted.insert(worker);
+            }
+            Record::WorkerSuspected { .. } => {}
+            Record::WorkerReturned { worker } => _ = self.doubted.remove(&worker),
+            Record::WorkerLost { worker, .. } => {
+                self.require(self.may_be_lost(worker), "no false deaths: a worker was given up", record);
+                self.doubted.remove(&worker);
+                for task in self.holdings.remove(&worker).unwrap_or_default() {
+                    self.task_mut(task).holders.retain(|&holder| holder != worker);
+                }
+            }
+        }
+    }
+
+    fn add_holder(&mut self, task: TaskId, worker: WorkerId) {
+        self.task_mut(task).holders.push(worker);
+        self.holdings.entry(worker).or_default().insert(task);
+    }
+
+    fn check_launch(&mut self, attempt: AttemptId) {
+        let (id, task) = (attempt.task, self.task(attempt.task).clone());
+        self.require(attempt.number > task.last_attempt, "attempt numbers are never reused", attempt);
+        if self.setup.whole_stage_reruns {
+            return;
+        }
+        if task.result.is_some() {
+            self.require(self.is_needed(id, &self.doubted), "precise: reran what nobody needs", attempt);
+            self.require(!self.is_at_hand(id, &self.doubted), "precise: reran what has a copy", attempt);
+            let has_excuse = task.holders.iter().chain([&task.maker]).all(|&worker| self.is_excused(worker));
+            self.require(has_excuse, "precise: reran the output of a sound worker", attempt);
+        }
+        for (worker, started) in task.attempts.into_values() {
+            let has_excuse = self.is_excused(worker) || (started && self.slow.contains(&worker));
+            self.require(has_excuse, "precise: doubled the attempt of a sound worker", attempt);
+        }
+    }
+
+    fn is_at_hand(&self, id: TaskId, doubted: &BTreeSet<WorkerId>) -> bool {
+        let task = self.task(id);
+        let is_kept = self.setup.stage(id).shape.durable || task.holders.iter().any(|it| !doubted.contains(it));
+        task.result.is_some() && is_kept
+    }
+
+    /// The rule as the design states it.
+    fn is_needed(&self, id: TaskId, doubted: &BTreeSet<WorkerId>) -> bool {
+        let mut has_readers = false;
+        for stage in id.stage + 1..self.tasks[id.job as usize].len() as StageId {
+            for (index, shape) in (0..).zip(&self.setup.stage(TaskId { stage, ..id }).shape.tasks) {
+                for input in shape.dependencies.iter().filter(|input| input.stage == id.stage) {
+                    has_readers = true;
+                    let reader = TaskId { job: id.job, stage, index };
+                    let has_its_input = |&(worker, started): &(WorkerId, bool)| started && !doubted.contains(&worker);
+                    if input.producers.contains(&id.index)
+                        && !self.is_at_hand(reader, doubted)
+                        && !self.task(reader).attempts.values().any(has_its_input)
+                        && self.is_needed(reader, doubted)
+                    {
+                        return true;
+                    }
+                }
+            }
+        }
+        !has_readers
+    }
+
+    fn check_leave(&mut self, worker: WorkerId) {
+        for id in self.holdings.get(&worker).cloned().unwrap_or_default() {
+            let is_only_copy = !self.has_ended(id.job) && self.task(id).holders == [worker];
+            self.require(
+                !(is_only_copy && self.is_needed(id, &BTreeSet::new())),
+                "drain: left with a needed output",
+                id,
+            );
+        }
+    }
+
+    fn check_failure(&mut self, job: JobId, error: &str) {
+        let mut work = (0..).zip(&self.setup.jobs[job as usize].stages).flat_map(|(stage, spec)| {
+            (0..)
+                .zip(&spec.work)
+                .map(move |(index, work)| (format!("task {index} of stage {stage} keeps killing"), work))
+        });
+        let is_explained = work.any(|(name, work)| match work.flaw {
+            Some(Flaw::KillsItsWorker) => error.starts_with(&name),
+            Some(Flaw::BadQuery) => error == "division by zero",
+            _ => false,
+        });
+        self.require(is_explained, "only a job's own fault fails it", error);
+    }
+
+    /// The result must be one that a run without faults could give: taking one version of each task, every task
+    /// behind the result was made from exactly those versions of its producers.
+    pub fn check_commit(&mut self, job: JobId) {
+        self.require(!self.has_ended(job), "a job commits once, and not after it failed", job);
+        let (stages, specs) = (&self.tasks[job as usize], &self.setup.jobs[job as usize].stages);
+        let mut sums = BTreeMap::new();
+        let mut ranges = BTreeSet::from([(stages.len() - 1, 0, stages[stages.len() - 1].len() as u32)]);
+        let mut wrong = None;
+        while let Some((stage, start, end)) = ranges.pop_last() {
+            for index in start as usize..end as usize {
+                let mut expected = 0u64;
+                for input in &specs[stage].shape.tasks[index].dependencies {
+                    let range = (input.stage as usize, input.producers.start, input.producers.end);
+                    let term = |producer: u32| {
+                        let result = stages[range.0][producer as usize].result;
+                        input_term(input.stage, producer, result.map_or(0, |result| result.digest))
+                    };
+                    expected = expected.wrapping_add(*sums.entry(range).or_insert_with(|| {
+                        ranges.insert(range);
+                        input.producers.clone().map(term).fold(0, u64::wrapping_add)
+                    }));
+                }
+                if stages[stage][index].result.is_none_or(|result| result.input_digest != expected) {
+                    wrong = Some(TaskId { job, stage: stage as StageId, index: index as u32 });
+                }
+            }
+        }
+        self.require(wrong.is_none(), "exact: the result mixes versions, or lacks a part", wrong);
+    }
+}

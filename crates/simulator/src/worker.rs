@@ -1,0 +1,275 @@
+//! A model of a worker: it obeys orders, fetches, then computes.
+//!
+//! Everything that is due happens in [`World::wake`], so a stalled worker is simply one that is not woken.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::Rng;
+use reweave_scheduler::*;
+
+use crate::fetch::{TableId, Want};
+use crate::workload::Flaw;
+use crate::world::{Alarm, COORDINATOR, Down, Link, PULSE_MS, Up, World};
+
+/// A worker gives up a connection on which it has heard nothing for this long.
+const PATIENCE_MS: Millis = 10_000;
+/// What one end of a copy moves for a millisecond of its core.
+const BYTES_PER_CPU_MS: u64 = 200_000;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Death {
+    /// The host refuses connections.
+    Process,
+    /// The address goes dark.
+    Host,
+}
+
+#[derive(Default)]
+pub struct Worker {
+    pub death: Option<Death>,
+    pub stalled_until: Millis,
+    pub full_until: Millis,
+    pub slowdown: Millis,
+    pub draining: bool,
+    pub link: Option<Link>,
+    pub host_answered_at: Millis,
+    heard_at: Millis,
+
+    pub attempts: BTreeMap<AttemptId, Attempt>,
+    /// Results that are repeated on each connection until they are logged.
+    unlogged: BTreeMap<AttemptId, Product>,
+    pub disk: BTreeMap<TaskId, Output>,
+    /// Counts the changes to the disk that can make a read fail.
+    pub deletions: u64,
+    pub tables: BTreeMap<(JobId, StageId), TableId>,
+    /// The sources that fail, and since when.
+    pub failing: BTreeMap<WorkerId, Millis>,
+    pub reported: BTreeSet<WorkerId>,
+    copies: Vec<(Millis, TaskId, WorkerId)>,
+    network_free_at: Millis,
+    /// CPU that copies took, by which the next task is late.
+    debt_ms: Millis,
+}
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub product: Product,
+    pub corrupt: bool,
+}
+
+pub struct Attempt {
+    rank: u64,
+    /// When its transfer ends or, once it computes, when it is done.
+    pub due: Millis,
+    pub wants: Vec<Want>,
+    pub input_digest: Digest,
+    pub started_at: Option<Millis>,
+}
+
+impl World<'_> {
+    pub fn join(&mut self) {
+        let id = self.workers.len() as WorkerId;
+        self.workers.push(Worker { slowdown: 1, host_answered_at: self.now, ..Worker::default() });
+        self.connect(id);
+        let phase = self.random.random_range(1..=PULSE_MS);
+        self.at(self.now + phase, Alarm::Pulse(id));
+    }
+
+    pub fn is_awake(&self, id: WorkerId) -> bool {
+        let worker = &self.workers[id as usize];
+        worker.death.is_none() && self.now >= worker.stalled_until
+    }
+
+    pub fn say(&mut self, id: WorkerId, news: News) {
+        self.send_up(id, Up::News(news));
+    }
+
+    pub fn pulse(&mut self, id: WorkerId) {
+        if !self.is_awake(id) {
+            return;
+        }
+        let now = self.now;
+        if self.coordinator_runs() && self.passes(COORDINATOR, id) {
+            self.worker(id).heard_at = now;
+            if self.worker(id).link.is_none() && self.passes(id, COORDINATOR) {
+                self.connect(id);
+            }
+        } else if now - self.worker(id).heard_at > PATIENCE_MS {
+            self.break_link(id);
+        }
+        let disk_full = now < self.worker(id).full_until;
+        self.say(id, News::Heartbeat { disk_full });
+        self.wake(id);
+    }
+
+    fn connect(&mut self, id: WorkerId) {
+        self.serial += 1;
+        let link = Link { number: self.serial, ..Link::default() };
+        let worker = self.worker(id);
+        worker.link = Some(link);
+        worker.tables.clear();
+        worker.reported.clear();
+        let inventory = Inventory {
+            running: worker.attempts.keys().chain(worker.unlogged.keys()).copied().collect(),
+            outputs: worker.disk.iter().map(|(&task, output)| (task, output.product.digest)).collect(),
+            draining: worker.draining,
+        };
+        let computing = worker.attempts.iter().filter(|(_, attempt)| attempt.started_at.is_some());
+        let finished = worker.unlogged.iter().map(|(&attempt, &product)| News::Finished(attempt, product));
+        let repeats: Vec<News> = computing.map(|(&attempt, _)| News::Computing(attempt)).chain(finished).collect();
+        self.send_up(id, Up::Hello(inventory));
+        repeats.into_iter().for_each(|news| self.say(id, news));
+    }
+
+    pub fn wake(&mut self, id: WorkerId) {
+        let now = self.now;
+        if !self.is_awake(id) {
+            return;
+        }
+        while self.passes(COORDINATOR, id)
+            && let Some(link) = &mut self.worker(id).link
+            && let Some((_, message)) = link.down.pop_front_if(|(arrival, _)| *arrival <= now)
+        {
+            match message {
+                Down::Welcome { live_jobs } => self.forget(id, |job| !live_jobs.contains(&job)),
+                Down::Logged(attempt) => _ = self.worker(id).unlogged.remove(&attempt),
+                Down::Order(order) => self.obey(id, order),
+            }
+        }
+        let is_done = |(_, attempt): &(&AttemptId, &Attempt)| attempt.started_at.is_some() && attempt.due <= now;
+        while let Some((&attempt, _)) = self.worker(id).attempts.iter().find(is_done) {
+            self.complete(id, attempt);
+        }
+        for (_, task, from) in self.worker(id).copies.extract_if(.., |copy| copy.0 <= now).collect::<Vec<_>>() {
+            self.complete_copy(id, task, from);
+        }
+        self.fetch(id);
+        self.fill_slots(id);
+    }
+
+    fn obey(&mut self, id: WorkerId, order: Order) {
+        match order {
+            Order::Launch { attempt, rank } => {
+                let shape = self.setup.shape(attempt.task);
+                let due = self.transfer(id, if shape.dependencies.is_empty() { 0 } else { shape.input_bytes });
+                let wants = self.wants(id, attempt.task);
+                self.worker(id)
+                    .attempts
+                    .insert(attempt, Attempt { rank, due, wants, input_digest: 0, started_at: None });
+            }
+            Order::Abort(attempt) => _ = self.stop(id, attempt),
+            Order::Locations { job, stage, changes } => self.relocate(id, job, stage, changes),
+            Order::Copy { task, from } => {
+                let due = self.transfer(id, self.setup.work(task).output_bytes);
+                self.worker(id).copies.push((due, task, from));
+            }
+            Order::Drop(task) => {
+                let worker = self.worker(id);
+                worker.deletions += u64::from(worker.disk.remove(&task).is_some());
+            }
+            Order::ForgetJob(ended) => self.forget(id, |job| job == ended),
+            Order::Leave => self.die(id, Death::Process),
+        }
+    }
+
+    /// Transfers take turns. Returns when this one ends.
+    fn transfer(&mut self, id: WorkerId, bytes: u64) -> Millis {
+        if bytes == 0 {
+            return self.now;
+        }
+        let due = self.now.max(self.worker(id).network_free_at) + bytes / self.setup.bytes_per_ms;
+        self.worker(id).network_free_at = due;
+        self.at(due, Alarm::Wake(id));
+        due
+    }
+
+    fn fill_slots(&mut self, id: WorkerId) {
+        let now = self.now;
+        loop {
+            let attempts = &self.workers[id as usize].attempts;
+            let computing = attempts.values().filter(|attempt| attempt.started_at.is_some()).count();
+            let ready =
+                attempts.iter().filter(|(_, it)| it.started_at.is_none() && it.due <= now && it.wants.is_empty());
+            let next = ready.min_by_key(|(_, attempt)| attempt.rank).filter(|_| computing < self.setup.slots as usize);
+            let Some((&next, _)) = next else { return };
+            let compute_ms = self.setup.work(next.task).compute_ms;
+            let worker = self.worker(id);
+            let due = now + compute_ms * worker.slowdown + std::mem::take(&mut worker.debt_ms);
+            worker.attempts.entry(next).and_modify(|attempt| (attempt.started_at, attempt.due) = (Some(now), due));
+            self.say(id, News::Computing(next));
+            self.at(due, Alarm::Wake(id));
+        }
+    }
+
+    fn complete(&mut self, id: WorkerId, attempt: AttemptId) {
+        let Attempt { input_digest, started_at, .. } = self.stop(id, attempt).expect("it is running");
+        let (task, now) = (attempt.task, self.now);
+        let (stage, work) = (self.setup.stage(task), self.setup.work(task));
+        if work.flaw == Some(Flaw::KillsItsWorker) {
+            self.die(id, Death::Process);
+            return self.at(now + 1_000, Alarm::Fault(crate::Fault::Join));
+        } else if work.flaw == Some(Flaw::BadQuery) {
+            return self.fail(id, attempt, Failure::Query("division by zero".into()));
+        } else if now < self.storage_errs_until && self.random.random_bool(0.5) {
+            return self.fail(id, attempt, Failure::Transient("slow down".into()));
+        } else if now < self.worker(id).full_until && !stage.shape.durable {
+            return self.fail(id, attempt, Failure::DiskFull);
+        }
+        let chance = if work.flaw == Some(Flaw::DoesNotRepeat) { self.random.random() } else { 0 };
+        let digest = input_term(task.stage, task.index, input_digest ^ chance);
+        let compute_ms = now - started_at.expect("it has started");
+        let mut product = Product { digest, input_digest, bytes: work.output_bytes, compute_ms };
+        let worker = self.worker(id);
+        if !stage.shape.durable {
+            // A worker never overwrites an output, but answers for the one that it holds.
+            product = worker.disk.entry(task).or_insert(Output { product, corrupt: false }).product;
+        }
+        worker.unlogged.insert(attempt, product);
+        self.say(id, News::Finished(attempt, product));
+    }
+
+    fn fail(&mut self, id: WorkerId, attempt: AttemptId, failure: Failure) {
+        self.oracle.excuse_failure(attempt.task);
+        self.say(id, News::Failed(attempt, failure));
+    }
+
+    fn complete_copy(&mut self, id: WorkerId, task: TaskId, from: WorkerId) {
+        let works = self.reaches(id, from) && self.now >= self.worker(id).full_until;
+        let Some(&output) = self.worker(from).disk.get(&task).filter(|output| works && !output.corrupt) else {
+            return self.say(id, News::CopyFailed { task });
+        };
+        for end in [id, from] {
+            self.worker(end).debt_ms += output.product.bytes / BYTES_PER_CPU_MS;
+        }
+        let digest = self.worker(id).disk.entry(task).or_insert(output).product.digest;
+        self.say(id, News::Copied { task, digest });
+    }
+
+    fn stop(&mut self, id: WorkerId, attempt: AttemptId) -> Option<Attempt> {
+        let attempt = self.worker(id).attempts.remove(&attempt)?;
+        self.outcome.cpu_ms += attempt.started_at.map_or(0, |start| self.now.saturating_sub(start));
+        Some(attempt)
+    }
+
+    fn forget(&mut self, id: WorkerId, has_ended: impl Fn(JobId) -> bool) {
+        let attempts = self.worker(id).attempts.keys().filter(|attempt| has_ended(attempt.task.job));
+        for attempt in attempts.copied().collect::<Vec<_>>() {
+            self.stop(id, attempt);
+        }
+        let worker = self.worker(id);
+        worker.disk.retain(|task, _| !has_ended(task.job));
+        worker.copies.retain(|(_, task, _)| !has_ended(task.job));
+        worker.deletions += 1;
+    }
+
+    pub fn die(&mut self, id: WorkerId, death: Death) {
+        self.oracle.excuse_loss(id);
+        self.forget(id, |_| true);
+        self.worker(id).death = Some(death);
+        if death == Death::Process {
+            self.break_link(id);
+            self.probe(id);
+        }
+        self.worker(id).link = None;
+    }
+}

@@ -1,0 +1,187 @@
+//! The clock and the network.
+//!
+//! A control connection is two queues, as with TCP: messages keep their order, wait while the way is cut, and are lost
+//! when the connection breaks. A rough network also doubles them, which TCP would not.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use reweave_scheduler::*;
+
+use crate::coordinator::Coordinator;
+use crate::fetch::Tables;
+use crate::oracle::Oracle;
+use crate::worker::Worker;
+use crate::{Fault, Outcome, Setup, Violation};
+
+/// Stands for the coordinator at either end of a cut.
+pub const COORDINATOR: WorkerId = WorkerId::MAX;
+pub const PULSE_MS: Millis = 500;
+
+pub enum Alarm {
+    Tick,
+    /// The coordinator's batch has reached the log.
+    Durable {
+        epoch: u32,
+    },
+    Plan(JobId),
+    TakeOver,
+    /// Something from this worker may have reached the coordinator.
+    Receive(WorkerId),
+    /// Something may be due on this worker.
+    Wake(WorkerId),
+    /// Heartbeats, reconnection and probes.
+    Pulse(WorkerId),
+    Fault(Fault),
+}
+
+#[derive(Clone)]
+pub enum Up {
+    Hello(Inventory),
+    News(News),
+}
+
+pub enum Down {
+    Welcome { live_jobs: Vec<JobId> },
+    Order(Order),
+    Logged(AttemptId),
+}
+
+#[derive(Default)]
+pub struct Link {
+    pub number: u64,
+    pub up: VecDeque<(Millis, Up)>,
+    pub down: VecDeque<(Millis, Down)>,
+}
+
+pub struct World<'a> {
+    pub setup: &'a Setup,
+    pub now: Millis,
+    pub random: StdRng,
+    alarms: BTreeMap<(Millis, u64), Alarm>,
+    pub serial: u64,
+    /// Until when nothing passes from the first to the second. `None` is everyone.
+    pub cuts: BTreeMap<(Option<WorkerId>, Option<WorkerId>), Millis>,
+    pub storage_errs_until: Millis,
+    pub coordinator: Coordinator,
+    /// Every process that ever ran, by id.
+    pub workers: Vec<Worker>,
+    pub tables: Tables,
+    pub oracle: Oracle<'a>,
+    pub outcome: Outcome,
+}
+
+impl<'a> World<'a> {
+    pub fn new(setup: &'a Setup) -> Self {
+        World {
+            setup,
+            now: 0,
+            random: StdRng::seed_from_u64(setup.seed),
+            alarms: BTreeMap::new(),
+            serial: 0,
+            cuts: BTreeMap::new(),
+            storage_errs_until: 0,
+            coordinator: Coordinator::default(),
+            workers: Vec::new(),
+            tables: Tables::default(),
+            oracle: Oracle::new(setup),
+            outcome: Outcome::default(),
+        }
+    }
+
+    pub fn run(mut self) -> Result<Outcome, Violation> {
+        self.at(0, Alarm::TakeOver);
+        self.at(0, Alarm::Tick);
+        for _ in 0..self.setup.workers {
+            self.join();
+        }
+        for (time, fault) in &self.setup.faults {
+            self.at(*time, Alarm::Fault(fault.clone()));
+        }
+        while !(self.oracle.all_jobs_ended() && self.is_tidy()) {
+            let ((time, _), alarm) = self.alarms.pop_first().expect("ticks never stop");
+            self.now = time;
+            self.ring(alarm);
+            if let Some(promise) = self.oracle.broken.take() {
+                return Err(Violation::Broke(format!("{promise} (at {time} ms)")));
+            } else if time > self.setup.deadline_ms && self.oracle.all_jobs_ended() {
+                return Err(Violation::Broke("tidy: something of an ended job is never cleared away".into()));
+            } else if time > self.setup.deadline_ms {
+                return Err(Violation::NeverEnded);
+            }
+        }
+        Ok(self.outcome)
+    }
+
+    fn is_tidy(&self) -> bool {
+        let holds_nothing = |worker: &WorkerStatus| worker.outputs + worker.computing + worker.waiting == 0;
+        self.workers.iter().all(|worker| worker.death.is_some() || worker.disk.is_empty() && worker.attempts.is_empty())
+            && self.coordinator.scheduler.as_ref().is_some_and(|it| it.workers().iter().all(holds_nothing))
+    }
+
+    fn ring(&mut self, alarm: Alarm) {
+        match alarm {
+            Alarm::Tick => {
+                self.tell(Event::Tick);
+                self.at(self.now + TICK_MS, Alarm::Tick);
+            }
+            Alarm::Durable { epoch } => self.batch_is_durable(epoch),
+            Alarm::Plan(job) => self.plan(job),
+            Alarm::TakeOver => self.take_over(),
+            Alarm::Receive(worker) => self.receive(worker),
+            Alarm::Wake(worker) => self.wake(worker),
+            Alarm::Pulse(worker) => {
+                self.pulse(worker);
+                self.receive(worker);
+                self.probe(worker);
+                self.at(self.now + PULSE_MS, Alarm::Pulse(worker));
+            }
+            Alarm::Fault(fault) => self.inject(fault),
+        }
+    }
+
+    pub fn at(&mut self, time: Millis, alarm: Alarm) {
+        self.serial += 1;
+        self.alarms.insert((time, self.serial), alarm);
+    }
+
+    pub fn worker(&mut self, id: WorkerId) -> &mut Worker {
+        &mut self.workers[id as usize]
+    }
+
+    pub fn passes(&self, from: WorkerId, to: WorkerId) -> bool {
+        let is_cut = |cut| self.cuts.get(&cut).is_some_and(|&until| self.now < until);
+        from == to || ![(Some(from), Some(to)), (Some(from), None), (None, Some(to))].into_iter().any(is_cut)
+    }
+
+    fn arrival(&mut self) -> Millis {
+        let is_late = self.setup.rough_network && self.random.random_bool(0.02);
+        self.now + if is_late { self.random.random_range(1..700) } else { 1 }
+    }
+
+    pub fn send_up(&mut self, id: WorkerId, message: Up) {
+        let arrival = self.arrival();
+        let is_doubled = self.setup.rough_network && matches!(message, Up::News(_)) && self.random.random_bool(0.05);
+        let Some(link) = &mut self.worker(id).link else { return };
+        let arrival = link.up.back().map_or(arrival, |(last, _)| arrival.max(*last));
+        link.up.extend(std::iter::repeat_n((arrival, message), 1 + usize::from(is_doubled)));
+        self.at(arrival, Alarm::Receive(id));
+    }
+
+    pub fn send_down(&mut self, id: WorkerId, link_number: u64, message: Down) {
+        let arrival = self.arrival();
+        let Some(link) = self.worker(id).link.as_mut().filter(|link| link.number == link_number) else { return };
+        let last = link.down.back().map(|(last, _)| *last);
+        link.down.push_back((arrival.max(last.unwrap_or(0)), message));
+        if last < Some(arrival) {
+            self.at(arrival, Alarm::Wake(id));
+        }
+    }
+
+    pub fn break_link(&mut self, id: WorkerId) {
+        if self.worker(id).link.take().is_some() && self.passes(id, COORDINATOR) {
+            self.tell(Event::Disconnected(id));
+        }
+    }
+}
