@@ -1,0 +1,224 @@
+//! Objects as plain files. `s3s-fs` does the rarer operations; the common ones are here, because its conditional
+//! write is not atomic, and it hashes a whole file to answer for any part of it.
+
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use s3s::dto::*;
+use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+use tokio::task::{block_in_place, spawn_blocking};
+
+const CHUNK_BYTES: u64 = 256 << 10;
+
+type Reply<T> = S3Result<S3Response<T>>;
+
+pub struct Objects {
+    root: PathBuf,
+    library: s3s_fs::FileSystem,
+}
+
+impl Objects {
+    pub fn new(root: &Path) -> io::Result<Objects> {
+        fs::create_dir_all(root)?;
+        let library = s3s_fs::FileSystem::new(root).map_err(|error| io::Error::other(format!("{error:?}")))?;
+        Ok(Objects { root: root.to_owned(), library })
+    }
+
+    fn path(&self, bucket: &str, key: &str) -> S3Result<PathBuf> {
+        if !self.root.join(bucket).is_dir() {
+            return Err(s3_error!(NoSuchBucket));
+        }
+        if key.starts_with('/') || key.split('/').any(|name| name == "..") {
+            return Err(s3_error!(InvalidArgument, "the key leaves the bucket"));
+        }
+        Ok(self.root.join(bucket).join(key))
+    }
+
+    fn open(&self, bucket: &str, key: &str, if_match: Option<&ETagCondition>) -> S3Result<(File, Metadata)> {
+        let file = File::open(self.path(bucket, key)?).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::NotADirectory => s3_error!(NoSuchKey),
+            _ => internal(error),
+        })?;
+        let metadata = file.metadata().map_err(internal)?;
+        match if_match {
+            _ if !metadata.is_file() => Err(s3_error!(NoSuchKey)),
+            Some(ETagCondition::ETag(wanted)) if !e_tag(&metadata).strong_cmp(wanted) => {
+                Err(s3_error!(PreconditionFailed))
+            }
+            _ => Ok((file, metadata)),
+        }
+    }
+}
+
+fn e_tag(file: &Metadata) -> ETag {
+    ETag::Strong(format!("{:x}-{:x}-{:x}", file.len(), file.mtime(), file.mtime_nsec()))
+}
+
+fn modified(file: &Metadata) -> Option<Timestamp> {
+    file.modified().ok().map(Timestamp::from)
+}
+
+fn internal(error: io::Error) -> S3Error {
+    S3Error::internal_error(error)
+}
+
+#[async_trait]
+impl S3 for Objects {
+    async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
+        let GetObjectInput { bucket, key, if_match, range, .. } = request.input;
+        let (file, metadata) = self.open(&bucket, &key, if_match.as_ref())?;
+        let size = metadata.len();
+        let wanted = range.map_or(Ok(0..size), |range| range.check(size))?;
+        let (file, end) = (Arc::new(file), wanted.end);
+        let chunks = stream::iter(wanted.clone().step_by(CHUNK_BYTES as usize)).then(move |start| {
+            let (file, mut chunk) = (file.clone(), vec![0; CHUNK_BYTES.min(end - start) as usize]);
+            let read = spawn_blocking(move || file.read_exact_at(&mut chunk, start).map(|()| Bytes::from(chunk)));
+            async { read.await? }
+        });
+        Ok(S3Response::new(GetObjectOutput {
+            body: Some(StreamingBlob::wrap(chunks)),
+            content_length: Some((end - wanted.start) as i64),
+            content_range: range.map(|_| format!("bytes {}-{}/{size}", wanted.start, end.saturating_sub(1))),
+            e_tag: Some(e_tag(&metadata)),
+            last_modified: modified(&metadata),
+            ..Default::default()
+        }))
+    }
+
+    async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Reply<HeadObjectOutput> {
+        let (_, metadata) = self.open(&request.input.bucket, &request.input.key, request.input.if_match.as_ref())?;
+        Ok(S3Response::new(HeadObjectOutput {
+            content_length: Some(metadata.len() as i64),
+            e_tag: Some(e_tag(&metadata)),
+            last_modified: modified(&metadata),
+            ..Default::default()
+        }))
+    }
+
+    /// The object is written aside and then named, by a link if it must not exist, which is atomic.
+    async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
+        let PutObjectInput { bucket, key, body, if_none_match, if_match, .. } = request.input;
+        if if_match.is_some() {
+            return Err(s3_error!(NotImplemented));
+        }
+        let target = self.path(&bucket, &key)?;
+        let chunks: Vec<Bytes> =
+            stream::iter(body).flatten().try_collect().await.map_err(|_| s3_error!(IncompleteBody))?;
+        let draft = self.root.join(format!(".draft-{:x}", fastrand::u128(..)));
+        let written = block_in_place(|| {
+            fs::create_dir_all(target.parent().expect("it is in a bucket"))?;
+            fs::write(&draft, chunks.concat())?;
+            let metadata = fs::metadata(&draft)?;
+            let named =
+                if if_none_match.is_some() { fs::hard_link(&draft, &target) } else { fs::rename(&draft, &target) };
+            let _ = fs::remove_file(&draft);
+            named.map(|()| metadata)
+        });
+        match written {
+            Ok(file) => Ok(S3Response::new(PutObjectOutput { e_tag: Some(e_tag(&file)), ..Default::default() })),
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Err(s3_error!(PreconditionFailed)),
+            Err(error) => Err(internal(error)),
+        }
+    }
+
+    async fn list_objects_v2(&self, request: S3Request<ListObjectsV2Input>) -> Reply<ListObjectsV2Output> {
+        let input = request.input;
+        let prefix = input.prefix.as_deref().unwrap_or_default();
+        let bucket = self.path(&input.bucket, "")?;
+        let folder = self.path(&input.bucket, prefix.rsplit_once('/').map_or("", |(folder, _)| folder))?;
+        let after = input.continuation_token.as_ref().max(input.start_after.as_ref());
+
+        // Each key, or the common prefix that it falls under.
+        let entry = |file: walkdir::DirEntry| {
+            let key = file.path().strip_prefix(&bucket).ok()?.to_str()?;
+            let rest = key.strip_prefix(prefix).filter(|_| file.file_type().is_file())?;
+            match input.delimiter.as_deref().and_then(|delimiter| Some(rest.find(delimiter)? + delimiter.len())) {
+                Some(length) => Some((key[..prefix.len() + length].to_owned(), None)),
+                None => Some((key.to_owned(), Some(file))),
+            }
+        };
+        let files = walkdir::WalkDir::new(folder).follow_links(true).into_iter().flatten();
+        let mut entries: Vec<_> =
+            block_in_place(|| files.filter_map(entry).filter(|(key, _)| Some(key) > after).collect());
+        entries.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        entries.dedup_by(|a, b| a.0 == b.0);
+        let page = input.max_keys.unwrap_or(1000).clamp(1, 1000) as usize;
+        let next_continuation_token = (entries.len() > page).then(|| entries[page - 1].0.clone());
+
+        let (mut contents, mut prefixes) = (Vec::new(), Vec::new());
+        for (key, file) in entries.into_iter().take(page) {
+            match file.map(|file| file.metadata()) {
+                None => prefixes.push(CommonPrefix { prefix: Some(key) }),
+                Some(Err(_deleted_meanwhile)) => {}
+                Some(Ok(file)) => contents.push(Object {
+                    key: Some(key),
+                    size: Some(file.len() as i64),
+                    e_tag: Some(e_tag(&file)),
+                    last_modified: modified(&file),
+                    ..Default::default()
+                }),
+            }
+        }
+        Ok(S3Response::new(ListObjectsV2Output {
+            key_count: Some((contents.len() + prefixes.len()) as i32),
+            contents: Some(contents),
+            common_prefixes: Some(prefixes),
+            is_truncated: Some(next_continuation_token.is_some()),
+            next_continuation_token,
+            name: Some(input.bucket),
+            prefix: input.prefix,
+            ..Default::default()
+        }))
+    }
+
+    async fn create_bucket(&self, request: S3Request<CreateBucketInput>) -> Reply<CreateBucketOutput> {
+        self.library.create_bucket(request).await
+    }
+
+    async fn head_bucket(&self, request: S3Request<HeadBucketInput>) -> Reply<HeadBucketOutput> {
+        self.library.head_bucket(request).await
+    }
+
+    async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Reply<CopyObjectOutput> {
+        self.library.copy_object(request).await
+    }
+
+    async fn delete_object(&self, request: S3Request<DeleteObjectInput>) -> Reply<DeleteObjectOutput> {
+        self.library.delete_object(request).await
+    }
+
+    async fn delete_objects(&self, request: S3Request<DeleteObjectsInput>) -> Reply<DeleteObjectsOutput> {
+        self.library.delete_objects(request).await
+    }
+
+    async fn create_multipart_upload(
+        &self,
+        request: S3Request<CreateMultipartUploadInput>,
+    ) -> Reply<CreateMultipartUploadOutput> {
+        self.library.create_multipart_upload(request).await
+    }
+
+    async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
+        self.library.upload_part(request).await
+    }
+
+    async fn complete_multipart_upload(
+        &self,
+        request: S3Request<CompleteMultipartUploadInput>,
+    ) -> Reply<CompleteMultipartUploadOutput> {
+        self.library.complete_multipart_upload(request).await
+    }
+
+    async fn abort_multipart_upload(
+        &self,
+        request: S3Request<AbortMultipartUploadInput>,
+    ) -> Reply<AbortMultipartUploadOutput> {
+        self.library.abort_multipart_upload(request).await
+    }
+}
