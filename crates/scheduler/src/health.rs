@@ -234,7 +234,7 @@ impl Scheduler {
             worker.steady_since = now;
         }
         if std::mem::replace(&mut worker.reach, reach) != reach {
-            self.copies.retain(|_, copy| copy.to != id || reach != Reach::Doubtful);
+            self.copies.retain(|_, copy| copy.to != id);
             self.review_all_on(id);
         }
     }

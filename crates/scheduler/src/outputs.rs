@@ -126,6 +126,7 @@ impl Scheduler {
 
     pub(crate) fn begin_drain(&mut self, worker: WorkerId) {
         self.worker_mut(worker).draining = true;
+        self.copies.retain(|_, copy| copy.to != worker);
         self.withdraw_unstarted(worker);
         self.review_all_on(worker);
         self.drain(worker);

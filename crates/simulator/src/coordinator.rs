@@ -125,6 +125,8 @@ impl World<'_> {
         for (task, holders) in self.oracle.results_of_stage(lost) {
             self.coordinator.condemned.insert(task);
             for holder in holders {
+                self.worker(holder).disk.remove(&task);
+                self.worker(holder).deletions += 1;
                 self.tell(Event::News(reporter as WorkerId, News::OutputBad { task, holder }));
             }
         }

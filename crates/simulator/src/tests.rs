@@ -1,1 +1,91 @@
+use reweave_scheduler::{Millis, Reason};
 
+use crate::workload::{local, nightly, real_size};
+use crate::*;
+
+fn starts(outcome: &Outcome, reason: Reason) -> u64 {
+    outcome.starts.get(&reason).copied().unwrap_or(0)
+}
+
+#[test]
+fn ten_thousand_seeds_keep_the_promises() {
+    let broken = seeds::check(0..10_000);
+    assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
+}
+
+#[test]
+fn the_seeds_reach_every_kind_of_rerun() {
+    let outcomes: Vec<Outcome> = (0..500).map(|seed| run(&seeds::setup(seed)).unwrap()).collect();
+    for reason in [Reason::Interrupted, Reason::OutputLost, Reason::InputChanged, Reason::Failed, Reason::Speculative] {
+        assert!(outcomes.iter().any(|outcome| starts(outcome, reason) > 0), "no seed has {reason:?}");
+    }
+}
+
+#[test]
+fn a_seed_always_plays_the_same() {
+    for seed in 0..200 {
+        assert_eq!(run(&seeds::setup(seed)).unwrap(), run(&seeds::setup(seed)).unwrap());
+    }
+}
+
+/// 600 workers, over 400,000 tasks, and a silent loss every two minutes. The times are the simulator's, not this
+/// machine's.
+#[test]
+fn thirty_losses_an_hour_add_at_most_a_tenth_at_the_real_size() {
+    let mut setup = real_size(400_000);
+    let calm = run(&setup).unwrap();
+    let losses = (60_000..calm.wall_ms[&0]).step_by(120_000);
+    setup.faults = losses.clone().flat_map(|time| [(time, Fault::Vanish), (time + 10_000, Fault::Join)]).collect();
+    let (losses, stormy) = (losses.count() as u64, run(&setup).unwrap());
+
+    assert!(stormy.wall_ms[&0] * 10 <= calm.wall_ms[&0] * 11, "{calm:?}\n{stormy:?}");
+    assert!(stormy.cpu_ms * 10 <= calm.cpu_ms * 11, "{calm:?}\n{stormy:?}");
+    assert!(stormy.copied_bytes * 10 <= stormy.shuffle_bytes);
+    // No storms: each worker reports a loss once, and no reader fails or starts over.
+    assert!(starts(&stormy, Reason::OutputLost) > 0);
+    assert!((1..=losses * 600).contains(&stormy.source_reports), "{stormy:?}");
+    assert!(starts(&stormy, Reason::Interrupted) <= losses, "{stormy:?}");
+    assert_eq!(starts(&stormy, Reason::Failed) + starts(&stormy, Reason::InputChanged), 0);
+}
+
+#[test]
+fn killing_a_fifth_of_the_workers_at_once_fails_no_job() {
+    for seed in 0..10 {
+        let mut setup = Setup { seed, ..Setup::calm(100, vec![nightly(1_000_000_000, 1_000, 300)]) };
+        setup.faults = vec![(1_000 * (seed + 1), Fault::Kill); 20];
+        assert!(run(&setup).unwrap().wall_ms.contains_key(&0));
+    }
+}
+
+#[test]
+fn notice_spares_every_output() {
+    for seed in 0..50 {
+        let outcome = run(&local().with_losses(seed, 3, 0..6_000, Fault::Drain(3_000))).unwrap();
+        assert_eq!(starts(&outcome, Reason::OutputLost), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_slow_worker_does_not_hold_up_the_job() {
+    let mut setup = Setup::calm(16, vec![nightly(2_000_000_000, 320, 160)]);
+    let calm = run(&setup).unwrap();
+    setup.faults.push((0, Fault::Slow));
+    let helped = run(&setup).unwrap();
+    setup.config.speculation_floor_ms = Millis::MAX;
+    let unhelped = run(&setup).unwrap();
+    assert_eq!(starts(&calm, Reason::Speculative), 0);
+    assert!(helped.wall_ms[&0] < unhelped.wall_ms[&0], "{helped:?}\n{unhelped:?}");
+}
+
+#[test]
+fn the_nightly_job_goes_first_without_starving_forty_analysts() {
+    let nightly_job = Job { priority: 1, ..nightly(300_000_000, 288, 144) };
+    let alone = run(&Setup::calm(16, vec![nightly_job.clone()])).unwrap().wall_ms[&0];
+    let query =
+        |number| Job { user: format!("analyst {}", number % 40), submit_at: number * 50, ..nightly(50_000, 1, 1) };
+    let jobs = std::iter::once(nightly_job).chain((0..alone / 50).map(query)).collect();
+    let mut wall_ms = run(&Setup::calm(16, jobs)).unwrap().wall_ms;
+
+    assert!(wall_ms.remove(&0).unwrap() * 4 <= alone * 5);
+    assert!(wall_ms.values().all(|&ms| ms < 2_000), "{wall_ms:?}");
+}

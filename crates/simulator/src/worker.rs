@@ -193,6 +193,9 @@ impl World<'_> {
             let next = ready.min_by_key(|(_, attempt)| attempt.rank).filter(|_| computing < self.setup.slots as usize);
             let Some((&next, _)) = next else { return };
             let compute_ms = self.setup.work(next.task).compute_ms;
+            if self.worker(id).debt_ms > compute_ms {
+                self.oracle.excuse_slowness(id);
+            }
             let worker = self.worker(id);
             let due = now + compute_ms * worker.slowdown + std::mem::take(&mut worker.debt_ms);
             worker.attempts.entry(next).and_modify(|attempt| (attempt.started_at, attempt.due) = (Some(now), due));

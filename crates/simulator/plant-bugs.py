@@ -1,0 +1,63 @@
+#!/usr/bin/env python3
+"""Plants bugs in a copy of the scheduler, one at a time, and fails unless the simulator's seeds catch each."""
+
+import collections
+import pathlib
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+
+ROOT = pathlib.Path(__file__).resolve().parents[2]
+SEEDS = "10000"
+
+# What goes wrong, the file, the right code, and the wrong code.
+BUGS = [
+    ("readers of a replaced version are kept", "attempts.rs", "self.void_descendants(id);", ""),
+    ("only direct readers of a replaced version are redone", "attempts.rs", "void.entry(stage).or_default().push(index);", ""),
+    ("a reader's proof of its input is not checked", "attempts.rs", "product.input_digest != self.jobs[&id.job].input_digest(id)", "false"),
+    ("every lost output is redone", "graph.rs", "!self.has_readers || self.demand.covers(index)", "true"),
+    ("a stalled worker is treated as a silent one", "health.rs", "Some(_) => Reach::Expected", "Some(_) => Reach::Doubtful"),
+    ("the coordinator blames workers for its own pause", "lib.rs", ".min(LONGEST_GAP_MS)", ""),
+    ("waiting readers keep their worker's room", "need.rs", "self.set_blocked(attempt_id, blocker.is_some());", ""),
+    ("partial partitions are ignored", "lib.rs", "self.check_partitions();", ""),
+    ("a draining worker leaves too early", "outputs.rs", "in_flight == 0 && !holds_needed && ", ""),
+    ("a reconnected worker is not sent locations again", "health.rs", "self.unsubscribe(id);", ""),
+    ("a successor does not wait for workers", "health.rs", "Worker { last_heard: now, suspicion", "Worker { reach: Reach::Doubtful, last_heard: now, suspicion"),
+    ("speculation ignores input size", "graph.rs", "self.mean_ms().max(by_size as Millis)", "self.mean_ms()"),
+]
+
+
+def check(folder):
+    """Returns how many seeds broke each promise."""
+    subprocess.run(["cargo", "build", "--release", "--quiet", "--bin", "simulate"], cwd=folder, check=True, capture_output=True)
+    report = subprocess.run([folder / "target/release/simulate", "seeds", "0", SEEDS], capture_output=True, text=True).stdout
+    assert f"of {SEEDS} seeds" in report, "the simulator did not finish"
+    return collections.Counter(re.findall(r"^seed \d+: ([^:(\n]+)", report, re.MULTILINE))
+
+
+def main():
+    with tempfile.TemporaryDirectory() as name:
+        folder = pathlib.Path(name)
+        for file in ["Cargo.toml", "Cargo.lock"]:
+            shutil.copy(ROOT / file, folder)
+        for crate in ["scheduler", "simulator"]:
+            shutil.copytree(ROOT / "crates" / crate, folder / "crates" / crate)
+        assert not check(folder), "the scheduler breaks a promise as it is"
+
+        print(f"| Bug | Seeds of {SEEDS} that catch it |\n|---|---|")
+        missed = 0
+        for bug, file, right, wrong in BUGS:
+            path = folder / "crates/scheduler/src" / file
+            source = path.read_text()
+            assert source.count(right) == 1, f"{file} has changed, so there is no place for: {bug}"
+            path.write_text(source.replace(right, wrong))
+            caught = check(folder)
+            path.write_text(source)
+            missed += not caught
+            print(f"| {bug} | {', '.join(f'{count} ({promise})' for promise, count in caught.most_common()) or 'NONE'} |", flush=True)
+    sys.exit(1 if missed else 0)
+
+
+main()
