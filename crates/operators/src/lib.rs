@@ -1,1 +1,27 @@
 //! What a task computes.
+//!
+//! The planner sends a [`StagePlan`] once a stage and a [`Task`] once a task. The worker stages the task's reads and
+//! calls [`run`], which pulls batches through a tree of [`Node`]s into a [`Sink`] on the calling thread.
+//!
+//! Expressions, accumulators and joins are DataFusion's. Sorting, grouping and windows are ours, because they must
+//! work on a *piece* of a key, and must not depend on how much memory happens to be free.
+//!
+//! Invariant: a task's output is a function of its plan and its input, byte for byte and row order included. Nothing
+//! here spills: the planner sizes each task to fit, and an operator that is handed too much says so and stops.
+
+mod aggregate;
+mod expression;
+mod join;
+mod pipeline;
+mod plan;
+mod sink;
+mod sort;
+mod task;
+mod window;
+
+pub use aggregate::{Aggregate, Call, Emit, Feed};
+pub use expression::{Argument, Expression, Function, schema_of};
+pub use join::{Condition, Join, JoinKind};
+pub use plan::{Branch, Node, Operator, Report, Rows, Sink, StagePlan, Task};
+pub use task::{Context, Error, run};
+pub use window::{Bound, Frame, Units, Window, WindowCall, WindowFunction};

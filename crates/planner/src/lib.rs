@@ -1,1 +1,92 @@
 //! Cuts a plan into stages, and stages into even tasks, from measured sizes.
+//!
+//! The planner is an ordinary recursive function that happens to wait. It walks the logical plan from the leaves,
+//! growing a [`Fragment`](fragment::Fragment): tasks that have not run yet. Where an operator needs rows moved, it
+//! runs the fragment as a stage, waits for the census of the output, and decides the next tasks from that.
+//!
+//! | Module | Decides |
+//! |---|---|
+//! | `lower` | Which of the modules below handles each logical operator |
+//! | `exchange` | How a stage's output is *sliced* by producer |
+//! | `pieces` | How it is cut by key and order: pilot, recut, merge |
+//! | `join`, `aggregate`, `window`, `limit` | What each operator does with a key that is too large for one task |
+//!
+//! Two invariants carry recovery:
+//! - **Estimates affect balance, never answers.** Every plan is right for any data, including a rerun's.
+//! - **The same reports give the same stages**, and stages are named by their content. So resuming a job is running
+//!   the planner again, and a subplan that is used twice runs once.
+
+mod aggregate;
+mod columns;
+mod exchange;
+mod explain;
+mod fragment;
+mod join;
+mod limit;
+mod lower;
+mod pieces;
+mod settings;
+mod stage;
+mod subquery;
+mod window;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::DataFusionError;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::LogicalPlan;
+pub use explain::{ExplainedStage, explain};
+use reweave_operators::Sink;
+use reweave_sql::Prepared;
+pub use settings::{Options, Settings};
+pub use stage::{Finished, Runner, Split, Stage};
+
+/// The job's last stage, whose reports hold the files to commit or the rows to return.
+pub struct Outcome {
+    pub stage: u32,
+    pub schema: SchemaRef,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Script(#[from] reweave_sql::Error),
+    #[error("{}", .0.find_root().message())]
+    Plan(#[from] DataFusionError),
+}
+
+#[derive(Clone)]
+struct Planner<'a> {
+    state: &'a SessionState,
+    settings: &'a Settings,
+    runner: &'a dyn Runner,
+    repeated: &'a HashSet<LogicalPlan>,
+    /// Inside a recursive query: its name, and the rows of the last round.
+    work_tables: Vec<(String, fragment::Fragment)>,
+}
+
+/// Runs a job's stages through `runner`, and returns once the last has finished.
+pub async fn drive(prepared: &Prepared, settings: &Settings, runner: &dyn Runner) -> Result<Outcome, Error> {
+    let (state, plan) = prepared.plan().await?;
+    let repeated = subquery::repeated_subplans(&plan)?;
+    let planner = Planner { state: &state, settings, runner, repeated: &repeated, work_tables: Vec::new() };
+    let mut rows = planner.lower(&plan).await?;
+
+    // DataFusion sometimes promises that a column has no NULLs when it can.
+    let nullable = plan.schema().fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
+    let schema = Arc::new(datafusion::arrow::datatypes::Schema::new(nullable.collect::<Vec<_>>()));
+    let (verb, sink) = match prepared.destination() {
+        None => ("return", Sink::Rows { schema: schema.clone() }),
+        Some(destination) => {
+            if !destination.partition_by.is_empty() && !rows.ordered {
+                rows = planner.gather_partitions(rows, &schema, &destination.partition_by).await?;
+            }
+            let (destination, job_tag) = (destination.clone(), settings.job_tag.clone());
+            ("write", Sink::Table { schema: schema.clone(), destination, job_tag })
+        }
+    };
+    let finished = planner.run(rows, verb, |_| sink.clone()).await?;
+    Ok(Outcome { stage: finished.stage, schema })
+}

@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 pub use catalog::{Catalog, Listing};
 pub use error::{Error, Result};
 pub use placeholders::{Description, bind, describe};
-pub use scan::ScanExec;
+pub use scan::{ScanExec, scans_text};
 use scope::{Pinned, Scope};
 use script::Script;
 use source::Source;

@@ -100,3 +100,10 @@ impl ExecutionPlan for ScanExec {
         internal_err!("a scan runs only as the tasks of a stage")
     }
 }
+
+/// Whether the scan parses text, which costs far more than reading its columns back from a shuffle.
+pub fn scans_text(scan: &datafusion::logical_expr::TableScan) -> bool {
+    let provider = datafusion::datasource::source_as_provider(&scan.source).ok();
+    let format = provider.as_ref().and_then(|provider| Some(provider.downcast_ref::<PinnedTable>()?.0.layout.format));
+    matches!(format, Some(reweave_tables::Format::Json | reweave_tables::Format::Csv))
+}

@@ -1,0 +1,124 @@
+//! Expressions and functions in a form that can travel. Both ends resolve names in `reweave_functions`.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use bytes::Bytes;
+use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
+use datafusion::execution::{FunctionRegistry, TaskContext};
+use datafusion::logical_expr::{GroupsAccumulator, WindowFunctionDefinition};
+use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
+use datafusion::physical_expr::expressions::{Column, Literal};
+use datafusion::physical_expr::{GroupsAccumulatorAdapter, PhysicalExpr, PhysicalSortExpr};
+use datafusion_proto::physical_plan::from_proto::parse_physical_expr;
+use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
+use datafusion_proto::physical_plan::DefaultPhysicalExtensionCodec;
+use datafusion_proto::protobuf::PhysicalExprNode;
+use prost::Message;
+use reweave_shuffle::SortKey;
+use serde::{Deserialize, Serialize};
+
+pub(crate) static DATAFUSION: LazyLock<Arc<TaskContext>> =
+    LazyLock::new(|| reweave_functions::session_state().task_ctx());
+
+/// Every column may hold NULLs, and is named for its position.
+pub fn schema_of<'a>(types: impl IntoIterator<Item = &'a DataType>) -> SchemaRef {
+    let field = |(index, data_type): (usize, &DataType)| Field::new(format!("c{index}"), data_type.clone(), true);
+    Arc::new(Schema::new(types.into_iter().enumerate().map(field).collect::<Vec<_>>()))
+}
+
+pub(crate) fn column(index: usize) -> Arc<dyn PhysicalExpr> {
+    Arc::new(Column::new(&format!("c{index}"), index))
+}
+
+pub(crate) fn evaluate(expression: &Arc<dyn PhysicalExpr>, batch: &RecordBatch) -> Result<ArrayRef> {
+    expression.evaluate(batch)?.into_array_of_size(batch.num_rows())
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Expression(Bytes);
+
+impl Expression {
+    pub fn new(expression: &Arc<dyn PhysicalExpr>) -> Result<Self> {
+        Ok(Self(serialize_physical_expr(expression, &DefaultPhysicalExtensionCodec {})?.encode_to_vec().into()))
+    }
+
+    pub fn constant(value: ScalarValue) -> Result<Self> {
+        Self::new(&(Arc::new(Literal::new(value)) as _))
+    }
+
+    pub(crate) fn bind(&self, input: &Schema) -> Result<Arc<dyn PhysicalExpr>> {
+        let node = PhysicalExprNode::decode(&*self.0).map_err(|error| internal_datafusion_err!("{error}"))?;
+        parse_physical_expr(&node, &DATAFUSION, input, &DefaultPhysicalExtensionCodec {})
+    }
+
+    pub(crate) fn value(&self) -> Result<ScalarValue> {
+        let literal = self.bind(&Schema::empty())?.downcast_ref::<Literal>().map(|literal| literal.value().clone());
+        literal.ok_or_else(|| internal_datafusion_err!("expected a constant"))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Argument {
+    pub data_type: DataType,
+    /// Some functions read a setting, such as a percentile, from the expression and not from the rows.
+    pub constant: Option<Expression>,
+}
+
+/// An aggregate or window function.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Function {
+    pub name: String,
+    /// Its own arguments, then the columns of `order`.
+    pub arguments: Vec<Argument>,
+    pub order: Vec<SortKey>,
+    pub distinct: bool,
+    pub ignore_nulls: bool,
+}
+
+impl Function {
+    pub fn result_type(&self) -> Result<DataType> {
+        Ok(self.aggregate()?.field().data_type().clone())
+    }
+
+    pub fn state_types(&self) -> Result<Vec<DataType>> {
+        Ok(self.aggregate()?.state_fields()?.iter().map(|field| field.data_type().clone()).collect())
+    }
+
+    /// Returns a maker of accumulators.
+    pub(crate) fn accumulators(&self) -> Result<impl Fn() -> Result<Box<dyn GroupsAccumulator>> + use<>> {
+        let aggregate = Arc::new(self.aggregate()?);
+        Ok(move || {
+            if aggregate.groups_accumulator_supported() {
+                return aggregate.create_groups_accumulator();
+            }
+            let aggregate = aggregate.clone();
+            Ok(Box::new(GroupsAccumulatorAdapter::new(move || aggregate.create_accumulator())) as _)
+        })
+    }
+
+    pub(crate) fn window_definition(&self) -> Result<WindowFunctionDefinition> {
+        DATAFUSION.udwf(&self.name).map(Into::into).or_else(|_| DATAFUSION.udaf(&self.name).map(Into::into))
+    }
+
+    pub(crate) fn expressions(&self) -> Result<Vec<Arc<dyn PhysicalExpr>>> {
+        let own = &self.arguments[..self.arguments.len() - self.order.len()];
+        let expression = |(index, argument): (usize, &Argument)| match &argument.constant {
+            Some(constant) => constant.bind(&Schema::empty()),
+            None => Ok(column(index)),
+        };
+        own.iter().enumerate().map(expression).collect()
+    }
+
+    fn aggregate(&self) -> Result<AggregateFunctionExpr> {
+        let order = self.order.iter().map(|key| PhysicalSortExpr::new(column(key.column), key.options()));
+        AggregateExprBuilder::new(DATAFUSION.udaf(&self.name)?, self.expressions()?)
+            .schema(schema_of(self.arguments.iter().map(|argument| &argument.data_type)))
+            .alias(&self.name)
+            .order_by(order.collect())
+            .with_distinct(self.distinct)
+            .with_ignore_nulls(self.ignore_nulls)
+            .build()
+    }
+}

@@ -1,0 +1,157 @@
+//! What the planner asks of a task, and what the task answers. Columns have positions and types, but no names, so
+//! that two uses of one subquery make equal plans.
+
+use std::fmt;
+
+use arrow::datatypes::{DataType, SchemaRef};
+use bytes::Bytes;
+use itertools::Itertools;
+use reweave_shuffle::{Census, Read, Routing, SortKey};
+use reweave_tables::{Destination, FilePart, Layout, WrittenFile};
+use serde::{Deserialize, Serialize};
+
+use crate::{Aggregate, Expression, Join, Window};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StagePlan {
+    /// Each task runs one. There are several for a union, or where split keys need other handling than whole ones.
+    pub branches: Vec<Branch>,
+    /// Seeds `random()` and sampling, together with the task's index.
+    pub seed: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Branch {
+    pub node: Node,
+    pub sink: Sink,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    pub operator: Operator,
+    pub inputs: Vec<Node>,
+    /// Which of the operator's columns come out. Operators do not build the others.
+    pub columns: Vec<usize>,
+    /// The types of those columns.
+    pub types: Vec<DataType>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Operator {
+    /// Reads the task's files.
+    Scan { layout: Layout, predicate: Option<Expression>, skip_malformed: bool },
+    /// Takes the task's next read. Reads are listed in the order that a depth-first walk meets these.
+    Read { stored: Vec<DataType> },
+    /// An encoded DataFusion plan, whose empty leaf stands for the input if there is one.
+    DataFusion(Bytes),
+    /// Projects each batch once for each list.
+    Project(Vec<Vec<Expression>>),
+    Filter(Expression),
+    /// Appends each row's position.
+    Number,
+    Limit { skip: u64, fetch: Option<u64> },
+    Sort { keys: Vec<SortKey>, fetch: Option<u64> },
+    Join(Join),
+    Aggregate(Aggregate),
+    /// Appends a column for each call. For a piece of a key, two more inputs give the summaries before and after it.
+    Window(Window),
+    /// What other pieces of a key need to know of this one.
+    Summarize(Window),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Sink {
+    Shuffle { routing: Routing, run_bytes: u64, sample_bytes: u64 },
+    /// Takes a census and keeps no rows.
+    Pilot { routing: Routing, sample_bytes: u64 },
+    /// Rows for the planner, which always travel in the report.
+    Value,
+    /// Rows for the client.
+    Rows { schema: SchemaRef },
+    Table { schema: SchemaRef, destination: Destination, job_tag: String },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Task {
+    pub branch: u32,
+    pub files: Vec<FilePart>,
+    pub reads: Vec<Read>,
+    /// About how much it reads, uncompressed.
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub rows_in: u64,
+    pub rows_out: u64,
+    pub bytes_out: u64,
+    pub skipped_lines: u64,
+    pub cpu_ms: u64,
+    pub digest: u64,
+    pub census: Census,
+    pub files: Vec<WrittenFile>,
+    pub rows: Vec<Rows>,
+}
+
+/// A whole Arrow IPC stream, or the name under which the coordinator keeps one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Rows {
+    Inline(Bytes),
+    Stored(String),
+}
+
+impl StagePlan {
+    pub fn is_durable(&self) -> bool {
+        !self.branches.iter().any(|branch| matches!(branch.sink, Sink::Shuffle { .. }))
+    }
+}
+
+impl Task {
+    pub fn reads(&self) -> impl Iterator<Item = &Read> {
+        self.reads.iter()
+    }
+
+    pub fn input_bytes(&self) -> u64 {
+        self.bytes
+    }
+}
+
+macro_rules! travels_as_bytes {
+    ($($name:ty),*) => {$(
+        impl $name {
+            pub fn encode(&self) -> Bytes {
+                postcard::to_stdvec(self).expect("plain data always encodes").into()
+            }
+
+            pub fn decode(bytes: &[u8]) -> Result<Self, postcard::Error> {
+                postcard::from_bytes(bytes)
+            }
+        }
+    )*};
+}
+travels_as_bytes!(StagePlan, Task, Report);
+
+/// The operators in the order that rows pass them, leaving out those that only reshape.
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let name = match &self.operator {
+            Operator::Scan { .. } => "scan",
+            Operator::Read { .. } => "read",
+            Operator::DataFusion(_) if self.inputs.is_empty() => "values",
+            Operator::DataFusion(_) => "unnest",
+            Operator::Project(_) | Operator::Number => return self.inputs[0].fmt(f),
+            Operator::Filter(_) => "filter",
+            Operator::Limit { .. } => "limit",
+            Operator::Sort { .. } => "sort",
+            Operator::Join(_) => "join",
+            Operator::Aggregate(_) => "aggregate",
+            Operator::Window(_) => "window",
+            Operator::Summarize(_) => "summarize",
+        };
+        match &self.inputs[..] {
+            [] => f.write_str(name),
+            [input] => write!(f, "{input} > {name}"),
+            inputs => write!(f, "({}) > {name}", inputs.iter().format(", ")),
+        }
+    }
+}

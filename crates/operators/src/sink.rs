@@ -1,0 +1,76 @@
+//! Where a task's rows end up.
+
+use std::fs::File;
+use std::io::{self, Write};
+
+use arrow::datatypes::{DataType, SchemaRef};
+use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
+use datafusion::common::Result;
+use reweave_shuffle::Writer;
+
+use crate::expression::schema_of;
+use crate::pipeline::{Batches, Selection, as_stream};
+use crate::{Context, Report, Rows, Sink};
+
+/// Rows up to this size go in the report, and so in the job log.
+const INLINE_BYTES: usize = 64 << 10;
+const PART_BYTES: usize = 4 << 20;
+const PILOT_RUN_BYTES: u64 = 4 << 20;
+
+impl Sink {
+    pub(crate) fn consume(&self, batches: Batches, types: &[DataType], seed: u64, context: &Context) -> Result<Report> {
+        match self {
+            Sink::Shuffle { routing, run_bytes, sample_bytes } => {
+                shuffle(batches, Writer::new(File::create(&context.output)?, routing, *run_bytes, *sample_bytes, seed))
+            }
+            Sink::Pilot { routing, sample_bytes } => {
+                let report = shuffle(batches, Writer::new(io::sink(), routing, PILOT_RUN_BYTES, *sample_bytes, seed))?;
+                Ok(Report { bytes_out: 0, ..report })
+            }
+            Sink::Value => rows(batches, &schema_of(types), usize::MAX, context),
+            Sink::Rows { schema } => rows(batches, schema, INLINE_BYTES, context),
+            Sink::Table { schema, destination, job_tag } => {
+                let rows = as_stream(schema.clone(), Selection::all(schema.clone()).of_each(batches));
+                let (tag, memory) = (&context.attempt_tag, context.memory as usize / 4);
+                let files = pollster::block_on(reweave_tables::write(destination, job_tag, tag, rows, &context.stores, memory))?;
+                let (rows_out, bytes_out) = (files.iter().map(|file| file.rows).sum(), files.iter().map(|file| file.bytes).sum());
+                Ok(Report { rows_out, bytes_out, files, ..Report::default() })
+            }
+        }
+    }
+}
+
+fn shuffle(batches: Batches, mut writer: Writer<impl Write>) -> Result<Report> {
+    for batch in batches {
+        writer.write(batch?)?;
+    }
+    let (census, digest, bytes_out) = writer.finish()?;
+    Ok(Report { rows_out: census.rows, bytes_out, digest, census, ..Report::default() })
+}
+
+fn rows(batches: Batches, schema: &SchemaRef, inline_bytes: usize, context: &Context) -> Result<Report> {
+    let mut report = Report::default();
+    let mut batches = Selection::all(schema.clone()).of_each(batches).fuse().peekable();
+    while batches.peek().is_some() {
+        let mut part = StreamWriter::try_new(Vec::new(), schema)?;
+        while part.get_ref().len() < PART_BYTES
+            && let Some(batch) = batches.next().transpose()?
+        {
+            report.rows_out += batch.num_rows() as u64;
+            if batch.num_rows() > 0 {
+                part.write(&batch)?;
+            }
+        }
+        let part = Bytes::from(part.into_inner()?);
+        report.bytes_out += part.len() as u64;
+        if part.len() <= inline_bytes {
+            report.rows.push(Rows::Inline(part));
+        } else {
+            let name = format!("{}-{}", context.attempt_tag, report.rows.len());
+            pollster::block_on((context.store_rows)(name.clone(), part))?;
+            report.rows.push(Rows::Stored(name));
+        }
+    }
+    Ok(report)
+}

@@ -1,0 +1,124 @@
+//! Runs one attempt at a task, from its staged input to its report.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+use std::{io, iter};
+
+use arrow::error::ArrowError;
+use bytes::Bytes;
+use datafusion::common::{DataFusionError, internal_datafusion_err};
+use futures::future::BoxFuture;
+use reweave_shuffle::Staged;
+use reweave_storage::Stores;
+use tokio::runtime::{Builder, Runtime};
+use tokio_util::sync::CancellationToken;
+
+use crate::pipeline::{self, Memory, Sources};
+use crate::{Report, StagePlan, Task};
+
+/// Operators never yield, but storage clients expect timers and a pool for blocking calls.
+static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_multi_thread().worker_threads(1).thread_name("storage").enable_all().build().expect("a thread starts")
+});
+
+/// What the worker provides for an attempt.
+pub struct Context {
+    /// One for each of the task's reads.
+    pub staged: Vec<Staged>,
+    pub index: u32,
+    /// Unique to the attempt, and safe in file names.
+    pub attempt_tag: String,
+    /// Where a shuffle output is written.
+    pub output: PathBuf,
+    pub scratch: PathBuf,
+    pub memory: u64,
+    pub stores: Arc<Stores>,
+    pub cancel: CancellationToken,
+    /// Hands a part of a query's result to the coordinator, under a name.
+    pub store_rows: Box<dyn Fn(String, Bytes) -> BoxFuture<'static, io::Result<()>> + Send + Sync>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The same SQL would fail the same way anywhere.
+    #[error("{0}")]
+    Query(String),
+    #[error("{0}")]
+    Transient(String),
+    #[error("the disk is full")]
+    DiskFull,
+    #[error("cancelled")]
+    Cancelled,
+}
+
+/// Blocks until the attempt ends. A panic in an operator fails the query and nothing else.
+pub fn run(plan: &StagePlan, task: &Task, mut context: Context) -> Result<Report, Error> {
+    let _background = BACKGROUND.enter();
+    let started = thread_cpu_time();
+    let outcome = catch_unwind(AssertUnwindSafe(|| compute(plan, task, &mut context)));
+    match outcome {
+        _ if context.cancel.is_cancelled() => Err(Error::Cancelled),
+        Ok(Ok(report)) => Ok(Report { cpu_ms: (thread_cpu_time() - started).as_millis() as u64, ..report }),
+        Ok(Err(error)) => Err(by_remedy(&error)),
+        Err(panic) => {
+            let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+            Err(Error::Query(format!("an operator panicked: {}", message.unwrap_or("no message"))))
+        }
+    }
+}
+
+fn compute(plan: &StagePlan, task: &Task, context: &mut Context) -> Result<Report, DataFusionError> {
+    let branch = plan.branches.get(task.branch as usize).ok_or_else(|| internal_datafusion_err!("no such branch"))?;
+    let seed = twox_hash::XxHash3_64::oneshot_with_seed(plan.seed, &context.index.to_le_bytes());
+    reweave_functions::seed_this_thread(seed);
+
+    let reads: Vec<_> = task.reads.iter().cloned().zip(std::mem::take(&mut context.staged)).collect();
+    let mut sources = Sources {
+        files: task.files.clone(),
+        reads: reads.into_iter(),
+        stores: context.stores.clone(),
+        memory: Memory(context.memory),
+        cancel: context.cancel.clone(),
+        rows_in: Arc::new(AtomicU64::new(0)),
+        skipped_lines: Arc::new(AtomicU64::new(0)),
+    };
+    let batches = pipeline::open(&branch.node, &mut sources)?;
+    let report = branch.sink.consume(batches, &branch.node.types, seed, context)?;
+    let (rows_in, skipped_lines) = (sources.rows_in.load(Ordering::Relaxed), sources.skipped_lines.load(Ordering::Relaxed));
+    Ok(Report { rows_in, skipped_lines, ..report })
+}
+
+/// Looks through every wrapper, since an operator may have wrapped what storage said.
+fn by_remedy(error: &DataFusionError) -> Error {
+    let root = error.find_root();
+    let local_io = match root {
+        DataFusionError::IoError(io) => Some(io),
+        DataFusionError::ArrowError(arrow, _) => match &**arrow {
+            ArrowError::IoError(_, io) => Some(io),
+            _ => None,
+        },
+        _ => None,
+    };
+    let causes = iter::successors(Some(root as &dyn std::error::Error), |error| error.source());
+    let message = match root {
+        DataFusionError::ArrowError(arrow, _) => arrow.to_string(),
+        DataFusionError::External(_) => causes.take(2).last().map_or_else(String::new, ToString::to_string),
+        _ => root.message().into_owned(),
+    };
+    match local_io.map(io::Error::kind) {
+        Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Error::DiskFull,
+        Some(_) => Error::Transient(message),
+        None if reweave_tables::is_transient(error) => Error::Transient(message),
+        None => Error::Query(message),
+    }
+}
+
+fn thread_cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call only writes to `time`, which outlives it.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}

@@ -1,0 +1,110 @@
+//! Which rows are in each row's frame.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, UInt32Array, make_comparator};
+use arrow::compute::kernels::numeric::{add, sub};
+use arrow::compute::{cast, take};
+use arrow::datatypes::DataType;
+use datafusion::common::{Result, ScalarValue};
+
+use super::sorted::{Peers, Sorted};
+use super::{Bound, Units, WindowCall};
+use crate::Expression;
+
+/// A frame that the next `rows` rows share.
+pub struct Shared {
+    pub rows: u32,
+    pub frame: Range<u32>,
+}
+
+/// The frames of all rows, in order. The rows of summaries need no results, so theirs are empty.
+pub fn frames(call: &WindowCall, sorted: &Sorted) -> Result<Vec<Shared>> {
+    let frame = &call.frame;
+    let mut frames = Vec::new();
+    let mut push = |rows: Range<usize>, start: usize, end: usize| {
+        let wanted = start < end && rows.clone().any(|row| sorted.is_own(row));
+        frames.push(Shared { rows: rows.len() as u32, frame: if wanted { start as u32..end as u32 } else { 0..0 } });
+    };
+    if frame.start == Bound::Unbounded && frame.end == Bound::Unbounded {
+        sorted.for_each_group(false, |key| push(key.rows.clone(), key.rows.start, key.rows.end));
+        return Ok(frames);
+    }
+    let start = Edge::new(&frame.start, frame.units, false, sorted)?;
+    let end = Edge::new(&frame.end, frame.units, true, sorted)?;
+    if frame.units == Units::Rows {
+        sorted.for_each_group(false, |key| {
+            key.rows.clone().for_each(|row| push(row..row + 1, start.from(row, &key.rows), end.from(row, &key.rows)));
+        });
+    } else {
+        let starts = sorted.group_starts(call.ordered);
+        sorted.for_each_group(call.ordered, |peers| {
+            let row = |edge: &Edge| starts[edge.from(peers.group, &peers.key_groups)] as usize;
+            push(peers.rows.clone(), row(&start), row(&end));
+        });
+    }
+    Ok(frames)
+}
+
+/// One end of a frame, counted in rows for a ROWS frame, and otherwise in groups of peers.
+pub enum Edge {
+    Steps(i64),
+    /// For each group, where an offset in values leads.
+    Found(Vec<u32>),
+}
+
+impl Edge {
+    pub fn new(bound: &Bound, units: Units, is_end: bool, sorted: &Sorted) -> Result<Self> {
+        let (offset, forwards) = match bound {
+            Bound::Unbounded => return Ok(Self::Steps(if is_end { i64::MAX } else { i64::MIN })),
+            Bound::Current => return Ok(Self::Steps(is_end.into())),
+            Bound::Preceding(offset) => (offset, false),
+            Bound::Following(offset) => (offset, true),
+        };
+        if units == Units::Range {
+            return search(offset, forwards, is_end, sorted).map(Self::Found);
+        }
+        let steps = u64::try_from(offset.value()?.cast_to(&DataType::UInt64)?)?.min(u32::MAX.into()) as i64;
+        Ok(Self::Steps(if forwards { steps } else { -steps } + i64::from(is_end)))
+    }
+
+    pub fn from(&self, here: usize, key: &Range<usize>) -> usize {
+        match self {
+            Self::Steps(steps) => (here as i64).saturating_add(*steps).clamp(key.start as i64, key.end as i64) as usize,
+            Self::Found(groups) => groups[here] as usize,
+        }
+    }
+}
+
+fn search(offset: &Expression, forwards: bool, is_end: bool, sorted: &Sorted) -> Result<Vec<u32>> {
+    let (column, options) = &sorted.order[0];
+    let starts = sorted.group_starts(true);
+    let values = take(column, &UInt32Array::from(starts[..starts.len() - 1].to_vec()), None)?;
+    let (values, offset) = with_room_to_overflow(values, offset.value()?)?;
+    let targets = if forwards != options.descending { add } else { sub }(&values, &offset.to_scalar()?)?;
+    let compare = make_comparator(&cast(&values, targets.data_type())?, &targets, *options)?;
+    let last_before = if is_end { Ordering::Equal } else { Ordering::Less };
+
+    let (mut found, mut at) = (Vec::with_capacity(values.len()), 0);
+    sorted.for_each_group(true, |Peers { group, key_groups, .. }| {
+        at = at.clamp(key_groups.start, key_groups.end);
+        // Adding months can go backwards: January 31 at 01:00 leads to an earlier time than January 30 at 23:00.
+        while at > key_groups.start && compare(at - 1, *group) > last_before {
+            at -= 1;
+        }
+        while at < key_groups.end && compare(at, *group) <= last_before {
+            at += 1;
+        }
+        found.push(at as u32);
+    });
+    Ok(found)
+}
+
+fn with_room_to_overflow(values: ArrayRef, offset: ScalarValue) -> Result<(ArrayRef, ScalarValue)> {
+    if !values.data_type().is_integer() {
+        return Ok((values, offset));
+    }
+    let wide = DataType::Decimal128(20, 0);
+    Ok((cast(&values, &wide)?, offset.cast_to(&wide)?))
+}

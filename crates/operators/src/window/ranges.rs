@@ -1,0 +1,128 @@
+//! Aggregates any set of row ranges, with whole-array calls to DataFusion's accumulators.
+//!
+//! The ranges' ends divide the rows into *units*, each with one state. Above the units is a segment tree, built and
+//! used a level at a time. Whole-partition frames are one unit each and never reach the tree. Nothing is retracted,
+//! so `min` works as `sum` does, floats do not drift, and a summary's row is just one more state.
+
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::compute::{take, take_arrays};
+use datafusion::common::Result;
+use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
+
+use super::WindowCall;
+use super::frames::Shared;
+use super::sorted::Sorted;
+use crate::Function;
+use crate::aggregate::true_rows;
+use crate::pipeline::BATCH_ROWS;
+
+/// The states of the summaries before and after.
+pub type Carries<'a> = Option<[&'a [ArrayRef]; 2]>;
+
+/// The aggregate of each row's frame.
+pub fn aggregate(
+    function: &Function,
+    call: &WindowCall,
+    frames: Vec<Shared>,
+    sorted: &Sorted,
+    own: &RecordBatch,
+    carries: Carries,
+) -> Result<ArrayRef> {
+    if sorted.len() == 0 {
+        return Ok(arrow::array::new_empty_array(&function.result_type()?));
+    }
+    let mut starts_unit = vec![false; sorted.len() + 1];
+    for shared in &frames {
+        starts_unit[shared.frame.start as usize] = true;
+        starts_unit[shared.frame.end as usize] = true;
+    }
+    starts_unit[sorted.len()] = true;
+    let unit_of_row = number_units(&starts_unit);
+    let unit_count = unit_of_row[sorted.len()] as usize;
+
+    let accumulator = function.accumulators()?;
+    let mut units = accumulator()?;
+    fill_units(&mut *units, call, &unit_of_row, sorted, own, carries)?;
+    let mut spans: Vec<Range<u32>> = frames
+        .iter()
+        .map(|shared| unit_of_row[shared.frame.start as usize]..unit_of_row[shared.frame.end as usize])
+        .collect();
+    drop(unit_of_row);
+
+    let mut results = accumulator()?;
+    let (mut level, mut width) = (units.state(EmitTo::All)?, unit_count);
+    loop {
+        for chunk in (0..spans.len()).step_by(BATCH_ROWS) {
+            let (mut nodes, mut owners) = (Vec::new(), Vec::new());
+            for (owner, span) in spans.iter_mut().enumerate().skip(chunk).take(BATCH_ROWS) {
+                // A node with no sibling in the span is taken at this level; the rest is left to the next.
+                if span.start < span.end && (span.start % 2 == 1 || span.len() == 1) {
+                    nodes.push(span.start);
+                    owners.push(owner);
+                    span.start += 1;
+                }
+                if span.start < span.end && span.end % 2 == 1 {
+                    span.end -= 1;
+                    nodes.push(span.end);
+                    owners.push(owner);
+                }
+                *span = span.start / 2..span.end / 2;
+            }
+            results.merge_batch(&take_arrays(&level, &UInt32Array::from(nodes), None)?, &owners, spans.len())?;
+        }
+        if spans.iter().all(Range::is_empty) {
+            break;
+        }
+        let mut parents = accumulator()?;
+        parents.merge_batch(&level, &(0..width).map(|node| node / 2).collect::<Vec<_>>(), width.div_ceil(2))?;
+        (level, width) = (parents.state(EmitTo::All)?, width.div_ceil(2));
+    }
+
+    let mut frame_of_row = Vec::with_capacity(sorted.len());
+    for (index, shared) in frames.iter().enumerate() {
+        frame_of_row.resize(frame_of_row.len() + shared.rows as usize, index as u32);
+    }
+    Ok(take(&results.evaluate(EmitTo::All)?, &UInt32Array::from(frame_of_row), None)?)
+}
+
+/// Each row's unit, and then the number of units. Row 0 starts a unit, whatever its flag says.
+pub fn number_units(starts_unit: &[bool]) -> Vec<u32> {
+    let mut unit = 0;
+    let later_rows = starts_unit[1..].iter().map(|&starts| {
+        unit += u32::from(starts);
+        unit
+    });
+    std::iter::once(0).chain(later_rows).collect()
+}
+
+/// Gives `units` a group for each unit. The arguments are read as they arrived, which saves putting them in order.
+pub fn fill_units(
+    units: &mut dyn GroupsAccumulator,
+    call: &WindowCall,
+    unit_of_row: &[u32],
+    sorted: &Sorted,
+    own: &RecordBatch,
+    carries: Carries,
+) -> Result<()> {
+    let count = unit_of_row[sorted.len()] as usize;
+    let mut unit_of_source = vec![0u32; sorted.len()];
+    if count > 1 {
+        (0..sorted.len()).for_each(|row| unit_of_source[sorted.source(row)] = unit_of_row[row]);
+    }
+    let units_of = |sources: Range<usize>| unit_of_source[sources].iter().map(|&unit| unit as usize).collect::<Vec<_>>();
+
+    let Range { start: first, end } = sorted.own_sources;
+    for start in (0..own.num_rows()).step_by(BATCH_ROWS) {
+        let rows = own.slice(start, BATCH_ROWS.min(own.num_rows() - start));
+        let values: Vec<ArrayRef> = call.arguments.iter().map(|&column| rows.column(column).clone()).collect();
+        let filter = call.filter.map(|column| true_rows(rows.column(column)));
+        units.update_batch(&values, &units_of(first + start..first + start + rows.num_rows()), filter.as_ref(), count)?;
+    }
+    if let Some([before, after]) = carries {
+        units.merge_batch(before, &units_of(0..first), count)?;
+        units.merge_batch(after, &units_of(end..sorted.len()), count)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,177 @@
+//! A window's rows in order, with the summaries of other pieces among them.
+//!
+//! A *source* is a position in [summaries before, own rows, summaries after], as they arrived. A *row* is a position
+//! in sorted order. The sort is stable, so peers stay in the order of their pieces.
+
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::{SortOptions, filter, partition, take};
+use arrow::datatypes::Int64Type;
+use datafusion::common::Result;
+
+use super::Window;
+use crate::pipeline::joined;
+use crate::sort::sorted_order;
+
+pub struct Sorted {
+    pub source_of_row: UInt32Array,
+    pub own_sources: Range<usize>,
+    /// The order columns, in sorted order.
+    pub order: Vec<(ArrayRef, SortOptions)>,
+    /// The first row of each key, then the number of rows.
+    key_starts: Vec<u32>,
+    /// The same for each group of peers.
+    peer_starts: Vec<u32>,
+    /// For each row of a summary, in order.
+    weights: Vec<Weight>,
+}
+
+/// Running totals, up to and including the summary's row at `row`, of what such rows stand for beyond themselves.
+#[derive(Clone, Copy, Default)]
+struct Weight {
+    row: usize,
+    rows: u64,
+    groups: u64,
+}
+
+/// A group of peers, and the key that it is in.
+pub struct Peers {
+    pub rows: Range<usize>,
+    pub key_rows: Range<usize>,
+    /// Its number among all groups, and the numbers of its key's groups.
+    pub group: usize,
+    pub key_groups: Range<usize>,
+}
+
+impl Sorted {
+    pub fn new(window: &Window, own: &RecordBatch, summaries: Option<&[RecordBatch; 2]>) -> Result<Self> {
+        let [before, after] = summaries.map_or([0, 0], |both| both.each_ref().map(RecordBatch::num_rows));
+        let own_sources = before..before + own.num_rows();
+        let rows = own_sources.end + after;
+
+        let mut columns = Vec::new();
+        for (index, key) in window.sort_keys().enumerate() {
+            let carried = summaries.map(|both| both.each_ref().map(|summary| summary.column(index)));
+            columns.push((by_source(own.column(key.column), carried)?, key.options()));
+        }
+        let source_of_row = UInt32Array::from(sorted_order(&columns, rows)?);
+        for (column, _) in &mut columns {
+            *column = take(column, &source_of_row, None)?;
+        }
+        let key_starts = starts(&columns[..window.keys.len()], rows)?;
+        let peer_starts = starts(&columns, rows)?;
+
+        let mut sorted = Self {
+            source_of_row,
+            own_sources,
+            order: columns.split_off(window.keys.len()),
+            key_starts,
+            peer_starts,
+            weights: Vec::new(),
+        };
+        if let Some(summaries) = summaries {
+            sorted.weigh(summaries);
+        }
+        Ok(sorted)
+    }
+
+    fn weigh(&mut self, [before, after]: &[RecordBatch; 2]) {
+        let mut total = Weight::default();
+        for row in 0..self.len() {
+            let source = self.source(row);
+            let (summary, index) = match source {
+                _ if source < self.own_sources.start => (before, source),
+                _ if source >= self.own_sources.end => (after, source - self.own_sources.end),
+                _ => continue,
+            };
+            let from_end = |column| summary.column(summary.num_columns() - column).as_primitive::<Int64Type>().value(index);
+            total = Weight { row, rows: total.rows + from_end(2) as u64 - 1, groups: total.groups + from_end(1) as u64 };
+            self.weights.push(total);
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.source_of_row.len()
+    }
+
+    pub fn source(&self, row: usize) -> usize {
+        self.source_of_row.values()[row] as usize
+    }
+
+    pub fn is_own(&self, row: usize) -> bool {
+        self.weights.is_empty() || self.own_sources.contains(&self.source(row))
+    }
+
+    /// Returns a function from a row to how many real rows come before it, and how many groups of peers are hidden
+    /// in those. It is fastest when asked in order.
+    pub fn counter(&self) -> impl FnMut(usize) -> (u64, u64) {
+        let mut passed = 0;
+        move |row| {
+            let settled = self.weights.get(passed).is_none_or(|next| next.row >= row)
+                && (passed == 0 || self.weights[passed - 1].row < row);
+            if !settled {
+                passed = self.weights.partition_point(|weight| weight.row < row);
+            }
+            let hidden = passed.checked_sub(1).map_or(Weight::default(), |last| self.weights[last]);
+            (row as u64 + hidden.rows, hidden.groups)
+        }
+    }
+
+    /// The first row of each group of peers, then the number of rows.
+    pub fn group_starts(&self, ordered: bool) -> &[u32] {
+        if ordered { &self.peer_starts } else { &self.key_starts }
+    }
+
+    pub fn for_each_group(&self, ordered: bool, mut visit: impl FnMut(&Peers)) {
+        let starts = self.group_starts(ordered);
+        let mut first = 0;
+        for key in self.key_starts.windows(2) {
+            let end = first + starts[first..].iter().take_while(|&&start| start < key[1]).count();
+            for group in first..end {
+                let rows = starts[group] as usize..starts[group + 1] as usize;
+                visit(&Peers { rows, key_rows: key[0] as usize..key[1] as usize, group, key_groups: first..end });
+            }
+            first = end;
+        }
+    }
+
+    /// Drops the results for the rows of summaries.
+    pub fn own_only(&self, results: ArrayRef) -> Result<ArrayRef> {
+        let (first, count) = (self.own_sources.start, self.own_sources.len());
+        if self.weights.iter().all(|weight| !(first..first + count).contains(&weight.row)) {
+            return Ok(results.slice(first, count));
+        }
+        let own = BooleanBuffer::collect_bool(self.len(), |row| self.is_own(row));
+        Ok(filter(&results, &BooleanArray::new(own, None))?)
+    }
+
+    /// The positions of the piece's own rows, in sorted order.
+    pub fn into_own_order(self) -> Vec<u32> {
+        let own = self.own_sources.start as u32..self.own_sources.end as u32;
+        let mut order = Vec::from(self.source_of_row.into_parts().1);
+        order.retain(|source| own.contains(source));
+        order.iter_mut().for_each(|source| *source -= own.start);
+        order
+    }
+}
+
+/// One column for all sources.
+pub fn by_source(own: &ArrayRef, carried: Option<[&ArrayRef; 2]>) -> Result<ArrayRef> {
+    match carried {
+        Some([before, after]) => joined(&[before.clone(), own.clone(), after.clone()], own.data_type()),
+        None => Ok(own.clone()),
+    }
+}
+
+fn starts(columns: &[(ArrayRef, SortOptions)], rows: usize) -> Result<Vec<u32>> {
+    let columns: Vec<ArrayRef> = columns.iter().map(|(column, _)| column.clone()).collect();
+    let mut starts = vec![0];
+    match (rows, columns.len()) {
+        (0, _) => {}
+        (_, 0) => starts.push(rows as u32),
+        _ => starts.extend(partition(&columns)?.ranges().iter().map(|range| range.end as u32)),
+    }
+    Ok(starts)
+}

@@ -1,0 +1,276 @@
+//! Aggregates.
+//!
+//! Each task first reduces its own rows to states, so a hot key reaches the shuffle as a row or so from each task.
+//! DISTINCT becomes a grouping of its own, by the keys *and* the value, which spreads a hot key's values evenly.
+//! Grouping sets, and several DISTINCTs, copy each row once for each set and blank what that set must not see.
+
+use std::ops::Range;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Result, ScalarValue, internal_err, not_impl_err};
+use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment};
+use datafusion::logical_expr::utils::grouping_set_to_exprlist;
+use datafusion::logical_expr::{self, AggregateUDF, Expr, GroupingSet, lit};
+use datafusion::physical_expr::PhysicalExprRef;
+use itertools::Itertools;
+use reweave_operators::{Aggregate, Call, Emit, Feed, Function, Node, Operator};
+use reweave_shuffle::SortKey;
+
+use crate::Planner;
+use crate::columns::{Columns, column, literal, name_of, null};
+use crate::exchange::{by_hash, task_of};
+use crate::fragment::{Fragment, Strand, extend, first_bucket, node, project, reader};
+use crate::pieces::{Division, Pieces};
+
+/// A guess at how much a partial aggregate shrinks its input.
+const SHRINKAGE: u64 = 8;
+
+/// Whether a group's state stays small, and can be put together from parts in any order.
+pub fn is_algebraic(function: &AggregateUDF) -> bool {
+    !matches!(function.name(), "array_agg" | "string_agg" | "median" | "percentile_cont" | "nth_value")
+}
+
+/// A call whose columns have been computed.
+struct Term {
+    function: Function,
+    columns: Vec<usize>,
+    filter: Option<usize>,
+}
+
+impl Term {
+    fn call(&self) -> Call {
+        Call { function: self.function.clone(), feed: Feed::Values { columns: self.columns.clone(), filter: self.filter } }
+    }
+
+    fn inputs(&self) -> Vec<usize> {
+        self.columns.iter().copied().chain(self.filter).collect()
+    }
+
+    /// Reads its columns and its filter from `first` onwards instead.
+    fn move_to(&mut self, first: usize) {
+        self.columns.iter_mut().chain(&mut self.filter).zip(first..).for_each(|(column, moved)| *column = moved);
+    }
+}
+
+impl Planner<'_> {
+    pub(crate) async fn lower_aggregate(&self, plan: &logical_expr::Aggregate) -> Result<Fragment> {
+        let rows = self.lower(&plan.input).await?;
+        let calls: Vec<&AggregateFunction> = plan.aggr_expr.iter().map(aggregate_in).try_collect()?;
+        let key_expressions = grouping_set_to_exprlist(&plan.group_expr)?;
+        let sets = grouping_sets(&plan.group_expr, &key_expressions);
+        let mut names = key_expressions.iter().map(|key| name_of(key)).collect_vec();
+
+        // A blanked row must count for no call, so then every call gets a filter.
+        let distincts = calls.iter().filter(|call| call.params.distinct).map(|call| (&call.params.args, &call.params.filter));
+        let blanks_rows = sets.is_some() || distincts.unique().count() > 1;
+        let mut columns = Columns::none(self, plan.input.schema(), rows.types());
+        let mut keys = columns.add_all(key_expressions.iter().copied())?;
+        let mut terms: Vec<Term> = calls.iter().map(|call| term(call, &mut columns, blanks_rows)).try_collect()?;
+        let mut rows = Fragment { ordered: false, ..rows.project(columns.expressions)? };
+        if let Some(sets) = sets {
+            let (id_type, first) = (plan.schema.field(keys.len()).data_type(), rows.types().len());
+            rows = self.expand_sets(rows, &keys, &sets, id_type).await?;
+            keys = (first..rows.types().len()).collect();
+            names.push("grouping".to_owned());
+        }
+
+        if let Some(call) = calls.iter().find(|call| !is_algebraic(&call.func)) {
+            let division = Division { keys, key_names: names, order: Vec::new(), whole_keys_for: Some(call.func.name().to_owned()) };
+            return self.aggregate_whole_keys(rows, &division, &calls, &terms).await;
+        }
+        let calls = match terms.iter().any(|term| term.function.distinct) {
+            true => {
+                let calls;
+                (rows, calls) = self.deduplicate(rows, &keys, terms, &names).await?;
+                keys = (0..keys.len()).collect();
+                calls
+            }
+            false => terms.iter().map(Term::call).collect(),
+        };
+        self.reduce(rows, Aggregate { keys, calls, emit: Emit::Values }, &names).await
+    }
+
+    /// Appends, for each set, the keys with NULL for those that are not in it, and the set's id.
+    async fn expand_sets(&self, rows: Fragment, keys: &[usize], sets: &[Vec<bool>], id_type: &DataType) -> Result<Fragment> {
+        let types = rows.types().to_vec();
+        let (mut lists, mut seeds) = (Vec::new(), Vec::new());
+        for (index, set) in sets.iter().enumerate() {
+            // DataFusion's numbering, which `grouping()` decodes: a bit for each absent key, below the set's repeat.
+            let repeat = sets[..index].iter().filter(|earlier| *earlier == set).count() as u64;
+            let id = set.iter().fold(repeat, |id, &present| id << 1 | u64::from(!present));
+            let id = literal(ScalarValue::from(id).cast_to(id_type)?);
+            let shown = keys.iter().zip(set).map(|(&key, &present)| if present { Ok(column(key)) } else { null(&types[key]) });
+            let added: Vec<_> = shown.chain([Ok(id)]).try_collect()?;
+            if !set.contains(&true) {
+                // The grand total has a row even if the input has none.
+                seeds.push(types.iter().map(null).chain(added.iter().cloned().map(Ok)).try_collect()?);
+            }
+            lists.push((0..types.len()).map(column).chain(added).collect());
+        }
+        let expanded = rows.try_map(|rows| project(rows, &lists))?;
+        if seeds.is_empty() {
+            return Ok(expanded);
+        }
+        expanded.union(self.one_row().await?.try_map(|row| project(row, &seeds))?)
+    }
+
+    /// Groups by the keys and the DISTINCT values. Returns those groups, and the calls that finish the job on them.
+    async fn deduplicate(&self, rows: Fragment, keys: &[usize], mut terms: Vec<Term>, names: &[String]) -> Result<(Fragment, Vec<Call>)> {
+        let types = rows.types().to_vec();
+        let value_sets = terms.iter().filter(|term| term.function.distinct).map(Term::inputs).unique().collect_vec();
+        // The new layout: the keys, each set of values, and each plain call's inputs. Each belongs to one copy.
+        let mut layout: Vec<(usize, Option<usize>)> = keys.iter().map(|&key| (key, None)).collect();
+        let mut starts = Vec::new();
+        for (copy, values) in value_sets.iter().enumerate() {
+            starts.push(layout.len());
+            layout.extend(values.iter().map(|&value| (value, Some(copy))));
+        }
+        let grouped = layout.len();
+        for term in &mut terms {
+            let inputs = term.inputs();
+            match value_sets.iter().position(|values| *values == inputs).filter(|_| term.function.distinct) {
+                Some(copy) => term.move_to(starts[copy]),
+                None => {
+                    term.move_to(layout.len());
+                    layout.extend(inputs.into_iter().map(|input| (input, Some(0))));
+                }
+            }
+        }
+        let list = |copy: usize| -> Result<Vec<PhysicalExprRef>> {
+            let shown = |&(source, owner): &(usize, Option<usize>)| match owner.is_none_or(|owner| owner == copy) {
+                true => Ok(column(source)),
+                false => null(&types[source]),
+            };
+            layout.iter().map(shown).collect()
+        };
+        let lists: Vec<_> = (0..value_sets.len()).map(list).try_collect()?;
+
+        let plain = terms.iter().filter(|term| !term.function.distinct).map(Term::call).collect();
+        let by_value = Aggregate { keys: (0..grouped).collect(), calls: plain, emit: Emit::States };
+        let mut merges = merging(&by_value, Emit::States)?.calls.into_iter();
+        let finish = |mut term: Term| match std::mem::take(&mut term.function.distinct) {
+            true => Some(term.call()),
+            false => merges.next(),
+        };
+        let calls = terms.into_iter().filter_map(finish).collect();
+        let names = names.iter().cloned().pad_using(grouped, |_| "value".to_owned()).collect_vec();
+        Ok((self.reduce(rows.try_map(|rows| project(rows, &lists))?, by_value, &names).await?, calls))
+    }
+
+    /// Runs an aggregate of algebraic calls over all the rows.
+    pub(crate) async fn reduce(&self, rows: Fragment, aggregate: Aggregate, names: &[String]) -> Result<Fragment> {
+        let partial = Aggregate { emit: Emit::Partial { flush_bytes: self.settings.flush_bytes() }, ..aggregate.clone() };
+        let bytes = if aggregate.keys.is_empty() { 0 } else { rows.bytes / SHRINKAGE };
+        let states = Fragment { bytes, ..rows.try_map(|rows| aggregate_node(rows, &partial))?.step("aggregate") };
+        let finish = merging(&aggregate, aggregate.emit)?;
+        let pieces = self.shuffle_states(states, &finish, names, None).await?;
+
+        // Even one row from each task can be too much, if the tasks are many or the states large.
+        let (whole, hot): (Vec<_>, Vec<_>) = pieces.chains.iter().partition(|chain| chain.len() == 1);
+        let strand = |chains: Vec<&Vec<_>>, aggregate: &Aggregate| -> Result<Strand> {
+            let tasks = chains.into_iter().flatten().map(|piece| task_of([piece])).collect();
+            // A recut may have cut inside a key that was then merged back, and half a key is not a true subset.
+            let slim = if pieces.was_recut { crate::fragment::whole } else { first_bucket };
+            Ok(Strand::new(aggregate_node(reader(&pieces.exchange.types), aggregate)?, tasks, slim))
+        };
+        let finished = strand(whole, &finish)?;
+        if hot.is_empty() {
+            return Ok(pieces.fragment(vec![finished]).step("merge"));
+        }
+        let merged = pieces.fragment(vec![strand(hot, &merging(&aggregate, Emit::States)?)?]).step("merge");
+        let last = self.shuffle_states(merged, &finish, names, Some("an aggregate".to_owned())).await?;
+        let mut rows = Fragment { splits: Vec::new(), ..last.read().try_map(|states| aggregate_node(states, &finish))? };
+        rows.strands.extend(Some(finished).filter(|strand| !strand.tasks.is_empty()));
+        Ok(Fragment { bytes: pieces.exchange.bytes, ..rows.step("merge") })
+    }
+
+    async fn shuffle_states(&self, states: Fragment, finish: &Aggregate, names: &[String], whole_keys_for: Option<String>) -> Result<Pieces> {
+        let (total, keys) = (states.bytes, finish.keys.clone());
+        let routing = by_hash(keys.clone(), self.bucket_count(total, states.peak_bytes));
+        let division = Division { keys, key_names: names.to_vec(), order: Vec::new(), whole_keys_for };
+        self.pieces(self.exchange(states, routing, total).await?, &division).await
+    }
+
+    async fn aggregate_whole_keys(&self, rows: Fragment, division: &Division, calls: &[&AggregateFunction], terms: &[Term]) -> Result<Fragment> {
+        let presorted = calls.iter().zip(terms).filter(|(call, _)| call.func.order_sensitivity().hard_requires());
+        let order_of = |term: &Term| term.function.order.iter().map(|key| SortKey { column: term.columns[key.column], ..*key }).collect_vec();
+        let orders = presorted.map(|(_, term)| order_of(term)).filter(|order| !order.is_empty()).dedup().collect_vec();
+        let mut rows = self.divide(rows, division).await?.read();
+        match &orders[..] {
+            [] => {}
+            [keys] => rows = rows.map(|rows| extend(rows, Operator::Sort { keys: keys.clone(), fetch: None }, &[])),
+            _ => return not_impl_err!("these aggregates need their rows in different orders; compute them in separate queries"),
+        }
+        let aggregate = Aggregate { keys: division.keys.clone(), calls: terms.iter().map(Term::call).collect(), emit: Emit::Values };
+        Ok(rows.try_map(|rows| aggregate_node(rows, &aggregate))?.step("aggregate"))
+    }
+}
+
+fn aggregate_in(expression: &Expr) -> Result<&AggregateFunction> {
+    match expression {
+        Expr::Alias(alias) => aggregate_in(&alias.expr),
+        Expr::AggregateFunction(call) => Ok(call),
+        other => internal_err!("{other} is not an aggregate"),
+    }
+}
+
+fn term(call: &AggregateFunction, columns: &mut Columns, always_filter: bool) -> Result<Term> {
+    let params = &call.params;
+    let order_by = if call.func.order_sensitivity().is_insensitive() { &[][..] } else { &params.order_by };
+    let (mut positions, mut order) = (columns.add_all(&params.args)?, columns.add_order(order_by)?);
+    for key in &mut order {
+        positions.push(std::mem::replace(&mut key.column, positions.len()));
+    }
+    let filter = params.filter.as_deref().cloned().or_else(|| always_filter.then(|| lit(true)));
+    let function = Function {
+        name: call.func.name().to_owned(),
+        arguments: columns.arguments(&positions)?,
+        order,
+        distinct: params.distinct,
+        ignore_nulls: params.null_treatment == Some(NullTreatment::IgnoreNulls),
+    };
+    Ok(Term { function, columns: positions, filter: filter.map(|filter| columns.add(&filter)).transpose()? })
+}
+
+/// For each set, which of the keys are in it.
+fn grouping_sets(group_by: &[Expr], keys: &[&Expr]) -> Option<Vec<Vec<bool>>> {
+    let sets: Vec<Vec<&Expr>> = match group_by {
+        [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => sets.iter().map(|set| set.iter().collect()).collect(),
+        [Expr::GroupingSet(GroupingSet::Rollup(all))] => (0..=all.len()).map(|count| all[..count].iter().collect()).collect(),
+        [Expr::GroupingSet(GroupingSet::Cube(all))] => all.iter().powerset().collect(),
+        _ => return None,
+    };
+    Some(sets.iter().map(|set| keys.iter().map(|key| set.contains(key)).collect()).collect())
+}
+
+/// The aggregate that takes the states which `aggregate` gives.
+fn merging(aggregate: &Aggregate, emit: Emit) -> Result<Aggregate> {
+    let mut states: Range<usize> = 0..aggregate.keys.len();
+    let keys = states.clone().collect();
+    let merge = |call: &Call| {
+        states = states.end..states.end + call.function.state_types()?.len();
+        Ok(Call { function: call.function.clone(), feed: Feed::States(states.clone().collect()) })
+    };
+    Ok(Aggregate { keys, calls: aggregate.calls.iter().map(merge).collect::<Result<_>>()?, emit })
+}
+
+fn aggregate_node(input: Node, aggregate: &Aggregate) -> Result<Node> {
+    let mut types = aggregate.keys.iter().map(|&key| input.types[key].clone()).collect_vec();
+    for call in &aggregate.calls {
+        match aggregate.emit {
+            Emit::Values => types.push(call.function.result_type()?),
+            _ => types.extend(call.function.state_types()?),
+        }
+    }
+    Ok(node(Operator::Aggregate(aggregate.clone()), vec![input], types))
+}
+
+/// Drops repeated rows within a task: all of them, or those that it meets before a flush.
+pub fn distinct(input: Node, flush_bytes: Option<u64>) -> Node {
+    if input.types.is_empty() {
+        return extend(input, Operator::Limit { skip: 0, fetch: Some(1) }, &[]);
+    }
+    let emit = flush_bytes.map_or(Emit::Values, |flush_bytes| Emit::Partial { flush_bytes });
+    let aggregate = Aggregate { keys: (0..input.types.len()).collect(), calls: Vec::new(), emit };
+    extend(input, Operator::Aggregate(aggregate), &[])
+}

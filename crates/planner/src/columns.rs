@@ -1,0 +1,119 @@
+//! Turns logical expressions into positional ones, and gathers the columns that an operator needs computed.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::logical_expr::{Expr, SortExpr};
+use datafusion::physical_expr::expressions::{Column, Literal};
+use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_expr::{PhysicalExprRef, create_physical_expr};
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use itertools::Itertools;
+use reweave_operators::{Argument, Expression, schema_of};
+use reweave_shuffle::SortKey;
+
+use crate::Planner;
+
+pub fn column(index: usize) -> PhysicalExprRef {
+    Arc::new(Column::new(&format!("c{index}"), index))
+}
+
+pub fn literal(value: impl Into<ScalarValue>) -> PhysicalExprRef {
+    Arc::new(Literal::new(value.into()))
+}
+
+pub fn null(data_type: &DataType) -> Result<PhysicalExprRef> {
+    ScalarValue::try_new_null(data_type).map(literal)
+}
+
+pub fn position_of(expression: &PhysicalExprRef) -> Option<usize> {
+    expression.downcast_ref::<Column>().map(Column::index)
+}
+
+/// The columns that the expressions use, in order.
+pub fn columns_in<'a>(expressions: impl IntoIterator<Item = &'a PhysicalExprRef>) -> Vec<usize> {
+    expressions.into_iter().flat_map(collect_columns).map(|column| column.index()).sorted().dedup().collect()
+}
+
+/// The same expression over rows that have only the `kept` columns.
+pub fn narrowed(expression: &PhysicalExprRef, kept: &[usize]) -> Result<PhysicalExprRef> {
+    renumbered(expression, |index| kept.partition_point(|&other| other < index))
+}
+
+fn renumbered(expression: &PhysicalExprRef, position: impl Fn(usize) -> usize) -> Result<PhysicalExprRef> {
+    let rewritten = expression.clone().transform_up(|part| match position_of(&part) {
+        Some(index) => Ok(Transformed::yes(column(position(index)))),
+        None => Ok(Transformed::no(part)),
+    });
+    Ok(rewritten?.data)
+}
+
+/// How a column or an expression is called in messages.
+pub fn name_of(expression: &Expr) -> String {
+    match expression {
+        Expr::Column(column) => column.name.clone(),
+        Expr::Alias(alias) => name_of(&alias.expr),
+        Expr::Cast(cast) => name_of(&cast.expr),
+        other => other.human_display().to_string(),
+    }
+}
+
+impl Planner<'_> {
+    pub(crate) fn compile(&self, expression: &Expr, input: &DFSchema) -> Result<PhysicalExprRef> {
+        let context = PhysicalPlanningContext::default();
+        renumbered(&create_physical_expr(expression, input, self.state.execution_props(), &context)?, |index| index)
+    }
+}
+
+/// A projection in the making. Each distinct expression is computed once.
+pub struct Columns<'a> {
+    planner: &'a Planner<'a>,
+    schema: &'a DFSchema,
+    types: Vec<DataType>,
+    pub expressions: Vec<PhysicalExprRef>,
+}
+
+impl<'a> Columns<'a> {
+    pub fn none(planner: &'a Planner<'a>, schema: &'a DFSchema, types: &[DataType]) -> Self {
+        Self { planner, schema, types: types.to_vec(), expressions: Vec::new() }
+    }
+
+    /// Starts with the input's own columns.
+    pub fn all(planner: &'a Planner<'a>, schema: &'a DFSchema, types: &[DataType]) -> Self {
+        Self { expressions: (0..types.len()).map(column).collect(), ..Self::none(planner, schema, types) }
+    }
+
+    pub fn add(&mut self, expression: &Expr) -> Result<usize> {
+        let compiled = self.planner.compile(expression, self.schema)?;
+        let known = self.expressions.iter().position(|other| *other == compiled).filter(|_| !is_volatile(&compiled));
+        Ok(known.unwrap_or_else(|| {
+            self.expressions.push(compiled);
+            self.expressions.len() - 1
+        }))
+    }
+
+    pub fn add_all<'e>(&mut self, expressions: impl IntoIterator<Item = &'e Expr>) -> Result<Vec<usize>> {
+        expressions.into_iter().map(|expression| self.add(expression)).collect()
+    }
+
+    pub fn add_order(&mut self, order: &[SortExpr]) -> Result<Vec<SortKey>> {
+        let key = |by: &SortExpr| Ok(SortKey { column: self.add(&by.expr)?, descending: !by.asc, nulls_first: by.nulls_first });
+        order.iter().map(key).collect()
+    }
+
+    pub fn constant(&self, position: usize) -> Option<&ScalarValue> {
+        self.expressions[position].downcast_ref::<Literal>().map(Literal::value)
+    }
+
+    pub fn arguments(&self, positions: &[usize]) -> Result<Vec<Argument>> {
+        let schema = schema_of(&self.types);
+        let argument = |&position: &usize| {
+            let constant = self.constant(position).cloned().map(Expression::constant).transpose()?;
+            Ok(Argument { data_type: self.expressions[position].data_type(&schema)?, constant })
+        };
+        positions.iter().map(argument).collect()
+    }
+}

@@ -1,0 +1,232 @@
+//! The output of a stage that has run, as its census describes it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::Result;
+use itertools::Itertools;
+use reweave_operators::{Sink, Task};
+use reweave_shuffle::{Read, Routing, Sample, Spread};
+
+use crate::fragment::{Fragment, Strand, reader, whole};
+use crate::{Finished, Planner, Split};
+
+pub struct Exchange {
+    finished: Arc<Finished>,
+    producers: Range<u32>,
+    pub types: Vec<DataType>,
+    pub routing: Routing,
+    pub bytes: u64,
+    pub rows: u64,
+    pub peak_bytes: u64,
+    /// For each bucket, its samples as (producer, position in that producer's census), in producer order.
+    samples: Vec<Vec<(u32, u32)>>,
+}
+
+/// Some rows to read, and about how large they are.
+#[derive(Clone)]
+pub struct Portion {
+    pub read: Read,
+    pub bytes: u64,
+}
+
+pub fn task_of<'a>(portions: impl IntoIterator<Item = &'a Portion>) -> Task {
+    let (reads, bytes): (Vec<Read>, Vec<u64>) = portions.into_iter().map(|part| (part.read.clone(), part.bytes)).unzip();
+    Task { reads, bytes: bytes.iter().sum(), ..Task::default() }
+}
+
+/// The part of a bucket that one key accounts for.
+#[derive(Clone, Copy, Default)]
+pub struct KeySize {
+    pub samples: u32,
+    pub bytes: f64,
+    pub rows: f64,
+}
+
+impl Exchange {
+    pub fn new(finished: Arc<Finished>, producers: Range<u32>, types: Vec<DataType>, routing: Routing, peak: u64) -> Self {
+        let mut samples = vec![Vec::new(); routing.buckets() as usize];
+        let (mut bytes, mut rows) = (0, 0);
+        for producer in producers.clone() {
+            let census = &finished.reports[producer as usize].census;
+            bytes += census.bytes;
+            rows += census.rows;
+            for (position, sample) in census.samples.iter().enumerate() {
+                samples[usize::from(sample.bucket)].push((producer, position as u32));
+            }
+        }
+        Self { finished, producers, types, routing, bytes, rows, peak_bytes: peak.max(bytes), samples }
+    }
+
+    pub fn buckets(&self) -> Range<u32> {
+        0..self.routing.buckets()
+    }
+
+    /// Each with its producer.
+    pub fn samples(&self, buckets: Range<u32>) -> impl Iterator<Item = (u32, &Sample)> {
+        self.samples[buckets.start as usize..buckets.end as usize].iter().flatten().map(|&(producer, position)| {
+            (producer, &self.finished.reports[producer as usize].census.samples[position as usize])
+        })
+    }
+
+    pub fn portion(&self, buckets: Range<u32>) -> Portion {
+        let bytes = match buckets == self.buckets() {
+            true => self.bytes,
+            false => self.samples(buckets.clone()).map(|(_, sample)| sample.bytes as u64).sum(),
+        };
+        Portion { read: Read::new(self.finished.stage, self.producers.clone(), buckets), bytes }
+    }
+
+    pub fn everything(&self) -> Portion {
+        self.portion(self.buckets())
+    }
+
+    pub fn bucket_bytes(&self) -> Vec<u64> {
+        self.buckets().map(|bucket| self.portion(bucket..bucket + 1).bytes).collect()
+    }
+
+    /// Divides a bucket into about `count` even slices, in order, without rewriting it: by producer, and by row where
+    /// one producer's share is too large.
+    pub fn slices(&self, bucket: u32, count: u64) -> Vec<Portion> {
+        let all = self.portion(bucket..bucket + 1);
+        if count <= 1 {
+            return vec![all];
+        }
+        let even = all.bytes as f64 / count as f64;
+        let mut groups = vec![(self.producers.start, KeySize::default())];
+        for (producer, samples) in &self.samples(bucket..bucket + 1).chunk_by(|(producer, _)| *producer) {
+            let share = samples.fold(KeySize::default(), |size, (_, sample)| size.with(sample));
+            let filled = groups.last().map_or(0.0, |(_, size)| size.bytes);
+            if filled > 0.0 && filled + share.bytes / 2.0 > even {
+                groups.push((producer, KeySize::default()));
+            }
+            let (_, size) = groups.last_mut().expect("there is always a group");
+            size.bytes += share.bytes;
+            size.rows += share.rows;
+        }
+
+        let ends = groups.iter().skip(1).map(|(start, _)| *start).chain([self.producers.end]);
+        let mut slices = Vec::new();
+        for ((start, size), end) in groups.iter().zip(ends) {
+            let parts = (size.bytes / even).round().min(size.rows.round()).max(1.0) as u64;
+            let row = |part: u64| if part == parts { u64::MAX } else { (size.rows * part as f64 / parts as f64).round() as u64 };
+            slices.extend((0..parts).map(|part| Portion {
+                read: Read { producers: *start..end, rows: row(part)..row(part + 1), ..all.read.clone() },
+                bytes: size.bytes as u64 / parts,
+            }));
+        }
+        slices
+    }
+
+    /// By hash.
+    pub fn key_sizes(&self, buckets: Range<u32>) -> BTreeMap<u32, KeySize> {
+        let mut sizes = BTreeMap::<u32, KeySize>::new();
+        for (_, sample) in self.samples(buckets) {
+            let size = sizes.entry(sample.point.hash).or_default();
+            *size = size.with(sample);
+        }
+        sizes
+    }
+
+    /// The hash and the size of the largest key in these buckets.
+    pub fn largest_key(&self, buckets: Range<u32>) -> (u32, KeySize) {
+        self.key_sizes(buckets).into_iter().max_by(|a, b| a.1.bytes.total_cmp(&b.1.bytes)).unwrap_or_default()
+    }
+
+    /// Such as `hub_id = 1`, if some producer named that key.
+    pub fn key_name(&self, hash: u32, names: &[String]) -> Option<String> {
+        let mut named = self.finished.reports.iter().flat_map(|report| &report.census.key_names);
+        let (_, value) = named.find(|(other, _)| *other == hash)?;
+        match names {
+            [name] => Some(format!("{name} = {value}")),
+            _ => Some(format!("({}) = ({value})", names.join(", "))),
+        }
+    }
+
+    /// Describes the division of these buckets. They go by the name of their largest key if it is most of them.
+    pub fn split(&self, buckets: Range<u32>, pieces: usize, names: &[String]) -> Split {
+        let all = self.samples(buckets.clone()).fold(KeySize::default(), |size, (_, sample)| size.with(sample));
+        let (hash, largest) = self.largest_key(buckets);
+        let key = (largest.bytes >= all.bytes / 2.0).then(|| self.key_name(hash, names)).flatten();
+        let rows = if key.is_some() { largest.rows } else { all.rows };
+        self.split_of(key, rows, pieces)
+    }
+
+    pub fn split_of(&self, key: Option<String>, rows: f64, pieces: usize) -> Split {
+        let (source, share) = (self.finished.stage, (rows / self.rows.max(1) as f64).min(1.0));
+        Split { source, pieces: pieces as u32, rows: rows.round() as u64, share, key, joined_rows: None, unsplit_for: None }
+    }
+
+    /// Goes on from here with these tasks.
+    pub fn fragment(&self, strands: Vec<Strand>) -> Fragment {
+        Fragment { peak_bytes: self.peak_bytes, bucket_bytes: self.bucket_bytes(), ..Fragment::new(strands, self.bytes) }
+    }
+
+    pub fn read_by(&self, portions: &[Portion]) -> Fragment {
+        let tasks = portions.iter().map(|portion| task_of([portion])).collect();
+        self.fragment(vec![Strand::new(reader(&self.types), tasks, whole)])
+    }
+}
+
+impl KeySize {
+    fn with(self, sample: &Sample) -> Self {
+        Self { samples: self.samples + 1, bytes: self.bytes + f64::from(sample.bytes), rows: self.rows + f64::from(sample.rows) }
+    }
+}
+
+pub fn by_hash(keys: Vec<usize>, buckets: u32) -> Routing {
+    let buckets = if keys.is_empty() { 1 } else { buckets };
+    Routing { keys, order: Vec::new(), spread: Spread::Even(buckets) }
+}
+
+impl Planner<'_> {
+    /// `total` is what the readers of the output are expected to read in all, which sets how fine its census is.
+    pub(crate) fn shuffle_sink(&self, routing: &Routing, total: u64) -> Sink {
+        let (run_bytes, sample_bytes) = (self.settings.run_bytes(routing.buckets()), self.settings.sample_bytes(total));
+        Sink::Shuffle { routing: routing.clone(), run_bytes, sample_bytes }
+    }
+
+    pub(crate) async fn exchange(&self, fragment: Fragment, routing: Routing, total: u64) -> Result<Exchange> {
+        let (types, peak) = (fragment.types().to_vec(), fragment.peak_bytes);
+        let (producers, sink) = (0..fragment.task_count() as u32, self.shuffle_sink(&routing, total));
+        let finished = self.run(fragment, "shuffle", |_| sink.clone()).await?;
+        Ok(Exchange::new(finished, producers, types, routing, peak))
+    }
+
+    /// Runs the fragment and keeps its rows as they are, in one bucket.
+    pub(crate) async fn store(&self, fragment: Fragment) -> Result<Exchange> {
+        let total = fragment.bytes;
+        self.exchange(fragment, by_hash(Vec::new(), 1), total).await
+    }
+
+    /// What was stored, in even slices and in order.
+    pub(crate) fn even_slices(&self, stored: &Exchange) -> Vec<Portion> {
+        stored.slices(0, stored.bytes.div_ceil(self.settings.task_bytes(stored.bytes)))
+    }
+
+    /// How many hash buckets to write, for a shuffle that is expected to have `bytes`.
+    pub(crate) fn bucket_count(&self, bytes: u64, peak: u64) -> u32 {
+        self.settings.forced_buckets(bytes, peak).unwrap_or_else(|| self.settings.buckets(bytes))
+    }
+}
+
+/// Merges neighbours into even groups of at most about `target`, and returns the groups' positions.
+pub fn merge(sizes: &[u64], target: u64) -> Vec<Range<usize>> {
+    let total: u64 = sizes.iter().sum();
+    let even = total.div_ceil(total.div_ceil(target).max(1));
+    let (mut groups, mut start, mut filled, mut surplus) = (Vec::new(), 0, 0, 0);
+    for (index, &size) in sizes.iter().enumerate() {
+        // Each group makes up for the last one's error, so that no sliver is left at the end.
+        let full = (filled + size / 2) as i64 + surplus > even as i64 || filled + size > target + target / 4;
+        if full && filled > 0 && size > 0 {
+            groups.push(start..index);
+            surplus = (surplus + filled as i64 - even as i64).clamp(-(even as i64) / 4, even as i64 / 4);
+            (start, filled) = (index, 0);
+        }
+        filled += size;
+    }
+    groups.push(start..sizes.len());
+    groups
+}

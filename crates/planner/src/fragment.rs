@@ -1,0 +1,201 @@
+//! Tasks that have not run yet, to which operators can still be added.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::Result;
+use datafusion::physical_expr::PhysicalExprRef;
+use itertools::Itertools;
+use reweave_operators::{Expression, Node, Operator, Task, schema_of};
+use reweave_shuffle::typical_width;
+
+use crate::Split;
+use crate::columns::{column, columns_in, narrowed, position_of};
+
+/// A pilot runs a slimmed copy of one task in this many.
+const PILOT_STRIDE: usize = 8;
+const MOST_PILOT_TASKS: usize = 64;
+
+#[derive(Clone, Default)]
+pub struct Fragment {
+    /// At least one, each with at least one task. They all give the same types.
+    pub strands: Vec<Strand>,
+    /// A guess at the size of the output, on the high side.
+    pub bytes: u64,
+    /// The largest shuffle that led here.
+    pub peak_bytes: u64,
+    /// What each task already holds of broadcast tables.
+    pub held_bytes: u64,
+    /// Whether the query asked for the order that the rows have, task after task.
+    pub ordered: bool,
+    pub steps: Vec<&'static str>,
+    pub splits: Vec<Split>,
+    pub bucket_bytes: Vec<u64>,
+}
+
+/// Tasks that run the same operators.
+#[derive(Clone)]
+pub struct Strand {
+    pub node: Node,
+    pub tasks: Vec<Task>,
+    /// Cheap tasks that give a true subset of the rows, each with how many rows one of its own stands for.
+    pub pilots: Vec<(Task, f64)>,
+}
+
+impl Strand {
+    /// `slim` makes a task smaller, if it can, and says by what factor.
+    pub fn new(node: Node, tasks: Vec<Task>, slim: impl Fn(&mut Task) -> f64) -> Self {
+        let count = pilot_count(&tasks);
+        let pilots = evenly_spaced(&tasks, count).map(|task| {
+            let mut task = task.clone();
+            let factor = slim(&mut task);
+            task.bytes = (task.bytes as f64 / factor) as u64;
+            (task, factor * tasks.len() as f64 / count as f64)
+        });
+        Self { node, pilots: pilots.collect(), tasks }
+    }
+
+    /// `smaller` covers the same rows as `tasks`.
+    pub fn with_pilots_from(node: Node, tasks: Vec<Task>, smaller: &[Task]) -> Self {
+        let pilots = evenly_spaced(smaller, pilot_count(&tasks).min(smaller.len())).cloned().collect_vec();
+        let bytes = |tasks: &[Task]| tasks.iter().map(|task| task.bytes).sum::<u64>().max(1) as f64;
+        let scale = bytes(&tasks) / bytes(&pilots);
+        Self { node, tasks, pilots: pilots.into_iter().map(|task| (task, scale)).collect() }
+    }
+
+    pub fn all_tasks(&mut self) -> impl Iterator<Item = &mut Task> {
+        self.tasks.iter_mut().chain(self.pilots.iter_mut().map(|(task, _)| task))
+    }
+}
+
+fn pilot_count(tasks: &[Task]) -> usize {
+    tasks.len().div_ceil(PILOT_STRIDE).min(MOST_PILOT_TASKS)
+}
+
+fn evenly_spaced<T>(items: &[T], count: usize) -> impl Iterator<Item = &T> {
+    (0..count).map(move |index| &items[(2 * index + 1) * items.len() / (2 * count)])
+}
+
+/// For a task whose result depends on all that it reads.
+pub fn whole(_: &mut Task) -> f64 {
+    1.0
+}
+
+/// For a task that reads a range of hash buckets, any one of which can be computed alone.
+pub fn first_bucket(task: &mut Task) -> f64 {
+    let count = task.reads[0].buckets.len();
+    task.reads.iter_mut().for_each(|read| read.buckets.end = read.buckets.start + 1);
+    count as f64
+}
+
+pub fn node(operator: Operator, inputs: Vec<Node>, types: Vec<DataType>) -> Node {
+    Node { operator, inputs, columns: (0..types.len()).collect(), types }
+}
+
+pub fn reader(stored: &[DataType]) -> Node {
+    node(Operator::Read { stored: stored.to_vec() }, Vec::new(), stored.to_vec())
+}
+
+/// An operator that gives its input's columns, and then those `added`.
+pub fn extend(input: Node, operator: Operator, added: &[DataType]) -> Node {
+    let types = [&input.types, added].concat();
+    node(operator, vec![input], types)
+}
+
+pub fn select(input: Node, columns: &[usize]) -> Node {
+    let types = columns.iter().map(|&column| input.types[column].clone()).collect();
+    Node { columns: columns.iter().map(|&column| input.columns[column]).collect(), types, ..input }
+}
+
+/// Gives each list of expressions for each row. The lists must agree in their types.
+pub fn project(input: Node, lists: &[Vec<PhysicalExprRef>]) -> Result<Node> {
+    if let [list] = lists
+        && let Some(columns) = list.iter().map(position_of).collect::<Option<Vec<_>>>()
+    {
+        return Ok(select(input, &columns));
+    }
+    let schema = schema_of(&input.types);
+    let types = lists[0].iter().map(|expression| expression.data_type(&schema)).try_collect()?;
+    let used = columns_in(lists.iter().flatten());
+    let encode = |list: &Vec<_>| list.iter().map(|expression| Expression::new(&narrowed(expression, &used)?)).collect();
+    let lists = lists.iter().map(encode).collect::<Result<_>>()?;
+    Ok(node(Operator::Project(lists), vec![select(input, &used)], types))
+}
+
+pub fn width_of(types: &[DataType]) -> u64 {
+    types.iter().map(typical_width).sum::<u64>().max(1)
+}
+
+impl Fragment {
+    pub fn new(strands: Vec<Strand>, bytes: u64) -> Self {
+        Self { strands, bytes, peak_bytes: bytes, ..Self::default() }
+    }
+
+    pub fn types(&self) -> &[DataType] {
+        &self.strands[0].node.types
+    }
+
+    pub fn task_count(&self) -> u64 {
+        self.strands.iter().map(|strand| strand.tasks.len() as u64).sum()
+    }
+
+    /// Names what the stage does, for its title.
+    pub fn step(mut self, step: &'static str) -> Self {
+        if !self.steps.contains(&step) {
+            self.steps.push(step);
+        }
+        self
+    }
+
+    /// Adds an operator to every task. The size is guessed to change with the width of the rows.
+    pub fn try_map(mut self, add: impl Fn(Node) -> Result<Node>) -> Result<Self> {
+        let width = width_of(self.types());
+        let add = |strand: Strand| Ok(Strand { node: add(strand.node)?, ..strand });
+        self.strands = self.strands.into_iter().map(add).collect::<Result<_>>()?;
+        self.bytes = (self.bytes as f64 * width_of(self.types()) as f64 / width as f64) as u64;
+        Ok(self)
+    }
+
+    pub fn map(self, add: impl Fn(Node) -> Node) -> Self {
+        self.try_map(|input| Ok(add(input))).expect("nothing failed")
+    }
+
+    pub fn select(self, columns: &[usize]) -> Self {
+        self.map(|input| select(input, columns))
+    }
+
+    pub fn project(self, expressions: Vec<PhysicalExprRef>) -> Result<Self> {
+        let lists = [expressions];
+        self.try_map(|input| project(input, &lists))
+    }
+
+    /// Keeps the first `count` columns.
+    pub fn truncate(self, count: usize) -> Self {
+        self.select(&(0..count).collect_vec())
+    }
+
+    pub fn filter(self, predicate: &PhysicalExprRef) -> Result<Self> {
+        let predicate = Expression::new(predicate)?;
+        Ok(self.map(|input| extend(input, Operator::Filter(predicate.clone()), &[])))
+    }
+
+    pub fn union(mut self, mut other: Self) -> Result<Self> {
+        if other.types() != self.types() {
+            // They can differ in the names of nested fields. A projection casts to the types that it is given.
+            let columns = (0..self.types().len()).map(|index| Expression::new(&column(index))).collect::<Result<_>>()?;
+            let operator = Operator::Project(vec![columns]);
+            other = other.map(|input| node(operator.clone(), vec![input], self.types().to_vec()));
+        }
+        self.strands.append(&mut other.strands);
+        self.bytes = self.bytes.saturating_add(other.bytes);
+        self.ordered = false;
+        Ok(self.absorb(other))
+    }
+
+    /// Takes over the history of another fragment whose work is now a part of this one.
+    pub fn absorb(mut self, other: Self) -> Self {
+        self.peak_bytes = self.peak_bytes.max(other.peak_bytes);
+        self.held_bytes = self.held_bytes.max(other.held_bytes);
+        self.splits.extend(other.splits);
+        self.bucket_bytes.extend(other.bucket_bytes);
+        other.steps.into_iter().fold(self, Self::step)
+    }
+}

@@ -1,0 +1,74 @@
+//! Sorts and limits. A sorted result is tasks in order, each with its rows in order.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Result, not_impl_err};
+use datafusion::logical_expr::{self, FetchType, Operator as Comparison, SkipType};
+use datafusion::physical_expr::expressions::BinaryExpr;
+use reweave_operators::{Bound, Frame, Operator, Units, Window, WindowCall, WindowFunction};
+
+use crate::Planner;
+use crate::columns::{Columns, column, literal};
+use crate::fragment::{Fragment, extend, width_of};
+use crate::pieces::Division;
+
+impl Planner<'_> {
+    pub(crate) async fn lower_sort(&self, plan: &logical_expr::Sort) -> Result<Fragment> {
+        let rows = self.lower(&plan.input).await?;
+        let width = rows.types().len();
+        let mut columns = Columns::all(self, plan.input.schema(), rows.types());
+        let order = columns.add_order(&plan.expr)?;
+        let mut rows = rows.project(columns.expressions)?;
+
+        let fetch = plan.fetch.map(|fetch| fetch as u64);
+        let sort = |rows| extend(rows, Operator::Sort { keys: order.clone(), fetch }, &[]);
+        let first_bytes = fetch.map_or(u64::MAX, |fetch| fetch.saturating_mul(width_of(rows.types())));
+        if first_bytes <= self.settings.flush_bytes() / 4 {
+            let bytes = rows.bytes.min(first_bytes.saturating_mul(rows.task_count()));
+            rows = Fragment { bytes, ..rows.map(sort).step("top rows") };
+        }
+        let division = Division { keys: Vec::new(), key_names: Vec::new(), order: order.clone(), whole_keys_for: None };
+        let sorted = self.divide(rows, &division).await?.read().map(sort).step("sort").truncate(width);
+        self.limit(Fragment { ordered: true, ..sorted }, 0, fetch).await
+    }
+
+    pub(crate) async fn lower_limit(&self, plan: &logical_expr::Limit) -> Result<Fragment> {
+        let (SkipType::Literal(skip), FetchType::Literal(fetch)) = (plan.get_skip_type()?, plan.get_fetch_type()?) else {
+            return not_impl_err!("LIMIT and OFFSET must be constants");
+        };
+        self.limit(self.lower(&plan.input).await?, skip as u64, fetch.map(|fetch| fetch as u64)).await
+    }
+
+    /// Counts rows task after task, so it keeps any order that they have.
+    pub(crate) async fn limit(&self, mut rows: Fragment, skip: u64, fetch: Option<u64>) -> Result<Fragment> {
+        let limited = |rows: Fragment, skip, fetch| rows.map(|rows| extend(rows, Operator::Limit { skip, fetch }, &[]));
+        let end = fetch.map(|fetch| fetch.saturating_add(skip));
+        if skip == 0 && fetch.is_none() {
+            return Ok(rows);
+        }
+        let most_bytes = end.map_or(u64::MAX, |end| end.saturating_mul(width_of(rows.types())));
+        rows.bytes = rows.bytes.min(most_bytes.saturating_mul(rows.task_count()));
+        if rows.task_count() == 1 {
+            return Ok(limited(rows, skip, fetch));
+        }
+        let ordered = rows.ordered;
+        let stored = self.store(limited(rows, 0, end)).await?;
+        let slices = self.even_slices(&stored);
+        if slices.len() == 1 {
+            return Ok(Fragment { ordered, ..limited(stored.read_by(&slices), skip, fetch).step("limit") });
+        }
+
+        // Too many for one task, so number them as a window would.
+        let frame = Frame { units: Units::Rows, start: Bound::Unbounded, end: Bound::Current };
+        let call = WindowCall { function: WindowFunction::RowNumber, arguments: Vec::new(), filter: None, frame, ordered: false };
+        let window = Window { keys: Vec::new(), order: Vec::new(), calls: vec![call] };
+        let splits = vec![stored.split(0..1, slices.len(), &[])];
+        let mut strands = self.evaluate_window(&[slices], &stored.types, &window, &[DataType::Int64]).await?;
+        strands.retain(|strand| !strand.tasks.is_empty());
+        let mut rows = Fragment { ordered, splits, ..stored.fragment(strands).step("limit") };
+        for (comparison, bound) in [(Comparison::Gt, skip), (Comparison::LtEq, end.unwrap_or(u64::MAX))] {
+            let bound = literal(i64::try_from(bound).unwrap_or(i64::MAX));
+            rows = rows.filter(&(std::sync::Arc::new(BinaryExpr::new(column(stored.types.len()), comparison, bound)) as _))?;
+        }
+        Ok(rows.truncate(stored.types.len()))
+    }
+}

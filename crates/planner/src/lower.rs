@@ -1,0 +1,126 @@
+//! Walks the logical plan. Operators that work a row at a time join the tasks below them; the others have modules.
+
+use std::sync::Arc;
+
+use datafusion::catalog::cte_worktable::CteWorkTable;
+use datafusion::common::{DFSchema, Result, internal_datafusion_err, not_impl_err};
+use datafusion::datasource::source_as_provider;
+use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
+use datafusion::logical_expr::{EmptyRelation, LogicalPlan, TableScan, Unnest};
+use datafusion::physical_plan::ExecutionPlan;
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use itertools::Itertools;
+use reweave_operators::{Expression, Node, Operator, Task};
+use reweave_sql::ScanExec;
+use reweave_tables::FilePart;
+
+use crate::Planner;
+use crate::fragment::{Fragment, Strand, node, whole};
+
+/// How much smaller than a scan task its pilot is.
+const PILOT_SLIMNESS: u64 = 4;
+
+impl Planner<'_> {
+    pub(crate) fn lower<'a>(&'a self, plan: &'a LogicalPlan) -> BoxFuture<'a, Result<Fragment>> {
+        async move {
+            let rows = self.lower_operator(&self.with_subquery_values(plan).await?).await?;
+            Ok(if self.repeated.contains(plan) { self.share(rows).await?.0 } else { rows })
+        }
+        .boxed()
+    }
+
+    /// Each arm is boxed, so that a deep plan needs little stack.
+    fn lower_operator<'a>(&'a self, plan: &'a LogicalPlan) -> BoxFuture<'a, Result<Fragment>> {
+        match plan {
+            LogicalPlan::TableScan(scan) => self.lower_scan(scan).boxed(),
+            LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_) => self.lower_constant(plan).boxed(),
+            LogicalPlan::SubqueryAlias(alias) => self.lower(&alias.input),
+            LogicalPlan::Subquery(subquery) => self.lower(&subquery.subquery),
+            LogicalPlan::Repartition(repartition) => self.lower(&repartition.input),
+            LogicalPlan::Projection(projection) => Box::pin(async {
+                let expressions = projection.expr.iter().map(|expression| self.compile(expression, projection.input.schema()));
+                let expressions = expressions.try_collect()?;
+                self.lower(&projection.input).await?.project(expressions)
+            }),
+            LogicalPlan::Filter(filter) => Box::pin(async {
+                self.lower(&filter.input).await?.filter(&self.compile(&filter.predicate, filter.input.schema())?)
+            }),
+            LogicalPlan::Union(union) => Box::pin(async {
+                let mut inputs = try_join_all(union.inputs.iter().map(|input| self.lower(input))).await?.into_iter();
+                let first = inputs.next().ok_or_else(|| internal_datafusion_err!("a union of nothing"))?;
+                inputs.try_fold(first, Fragment::union)
+            }),
+            LogicalPlan::Unnest(unnest) => self.lower_unnest(unnest).boxed(),
+            LogicalPlan::Join(join) => self.lower_join(join).boxed(),
+            LogicalPlan::Aggregate(aggregate) => self.lower_aggregate(aggregate).boxed(),
+            LogicalPlan::Window(window) => self.lower_window(window).boxed(),
+            LogicalPlan::Sort(sort) => self.lower_sort(sort).boxed(),
+            LogicalPlan::Limit(limit) => self.lower_limit(limit).boxed(),
+            LogicalPlan::RecursiveQuery(query) => self.lower_recursion(query).boxed(),
+            other => Box::pin(async { not_impl_err!("a job cannot contain {}", other.display()) }),
+        }
+    }
+
+    async fn lower_scan(&self, scan: &TableScan) -> Result<Fragment> {
+        let provider = source_as_provider(&scan.source)?;
+        if let Some(table) = provider.downcast_ref::<CteWorkTable>() {
+            let found = self.work_tables.iter().rfind(|(name, _)| name == table.name());
+            let (_, rows) = found.ok_or_else(|| internal_datafusion_err!("{} is used outside its query", table.name()))?;
+            return Ok(scan.projection.iter().fold(rows.clone(), |rows, columns| rows.select(columns)));
+        }
+        let filters = unnormalize_cols(scan.filters.iter().cloned());
+        let leaf = provider.scan(self.state, scan.projection.as_ref(), &filters, scan.fetch).await?;
+        match leaf.downcast_ref::<ScanExec>() {
+            Some(files) => self.scan_files(files),
+            None => single_task(leaf),
+        }
+    }
+
+    fn scan_files(&self, ScanExec { table, projection, predicate, .. }: &ScanExec) -> Result<Fragment> {
+        let files = table.files_matching(predicate.as_ref());
+        let task_bytes = self.settings.scan_task_bytes(table.scan_bytes(&files));
+        let tasks_of = |bytes: u64| {
+            let task = |files: Vec<FilePart>| Task { bytes: files.iter().map(FilePart::bytes).sum(), files, ..Task::default() };
+            table.divide(&files, bytes.max(1)).into_iter().map(task).pad_using(1, |_| Task::default()).collect_vec()
+        };
+        let operator = Operator::Scan {
+            layout: table.layout.clone(),
+            predicate: predicate.as_ref().map(Expression::new).transpose()?,
+            skip_malformed: self.settings.options.skip_malformed,
+        };
+        let types = projection.iter().map(|&column| table.schema.field(column).data_type().clone()).collect();
+        let node = Node { operator, inputs: Vec::new(), columns: projection.clone(), types };
+        let strand = Strand::with_pilots_from(node, tasks_of(task_bytes), &tasks_of(task_bytes / PILOT_SLIMNESS));
+        Ok(Fragment::new(vec![strand], table.decoded_bytes(&files, projection)).step("scan"))
+    }
+
+    async fn physical(&self, plan: &LogicalPlan) -> Result<Arc<dyn ExecutionPlan>> {
+        self.state.query_planner().create_physical_plan(plan, self.state).await
+    }
+
+    async fn lower_constant(&self, plan: &LogicalPlan) -> Result<Fragment> {
+        single_task(self.physical(plan).await?)
+    }
+
+    pub(crate) async fn one_row(&self) -> Result<Fragment> {
+        let row = EmptyRelation { produce_one_row: true, schema: Arc::new(DFSchema::empty()) };
+        self.lower_constant(&LogicalPlan::EmptyRelation(row)).await
+    }
+
+    async fn lower_unnest(&self, unnest: &Unnest) -> Result<Fragment> {
+        let stand_in = LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema: unnest.input.schema().clone() });
+        let alone = LogicalPlan::Unnest(Unnest { input: Arc::new(stand_in), ..unnest.clone() });
+        let operator = datafusion_node(self.physical(&alone).await?)?;
+        Ok(self.lower(&unnest.input).await?.map(|rows| Node { inputs: vec![rows], ..operator.clone() }))
+    }
+}
+
+fn datafusion_node(plan: Arc<dyn ExecutionPlan>) -> Result<Node> {
+    let types = plan.schema().fields().iter().map(|field| field.data_type().clone()).collect();
+    Ok(node(Operator::DataFusion(datafusion_proto::bytes::physical_plan_to_bytes(plan)?), Vec::new(), types))
+}
+
+fn single_task(plan: Arc<dyn ExecutionPlan>) -> Result<Fragment> {
+    Ok(Fragment::new(vec![Strand::new(datafusion_node(plan)?, vec![Task::default()], whole)], 0))
+}

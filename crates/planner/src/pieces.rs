@@ -1,0 +1,294 @@
+//! Divides rows into even pieces along their (key, order), for sorts, windows, aggregates and partitioned writes.
+//!
+//! 1. **Pilot.** A few slimmed tasks sample the rows, and the stage then writes by cuts made from that sample.
+//! 2. **Recut.** A bucket that is still too large is shuffled again, alone, by cuts from its real census.
+//! 3. **Merge.** Neighbouring buckets become pieces.
+//!
+//! The result is a list of [`Chain`]s. No key is in two chains, and one with several pieces is a hot key.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytesize::ByteSize;
+use datafusion::arrow::datatypes::Schema;
+use datafusion::common::{Result, plan_err};
+use itertools::Itertools;
+use reweave_operators::Sink;
+use reweave_shuffle::{Cut, MAX_BUCKETS, Point, Routing, SortKey, Spread};
+
+use crate::exchange::{Exchange, Portion, merge, task_of};
+use crate::fragment::{Fragment, Strand, reader, whole};
+use crate::settings::BUCKETS_PER_TASK;
+use crate::{Planner, Split};
+
+/// How an operator wants its rows divided.
+pub struct Division {
+    pub keys: Vec<usize>,
+    pub key_names: Vec<String>,
+    pub order: Vec<SortKey>,
+    /// What needs all the rows of a key in one task, if anything does.
+    pub whole_keys_for: Option<String>,
+}
+
+pub type Chain = Vec<Portion>;
+
+pub struct Pieces {
+    pub exchange: Arc<Exchange>,
+    pub chains: Vec<Chain>,
+    pub was_recut: bool,
+    splits: Vec<Split>,
+}
+
+impl Pieces {
+    pub fn fragment(&self, strands: Vec<Strand>) -> Fragment {
+        let strands = strands.into_iter().filter(|strand| !strand.tasks.is_empty()).collect();
+        Fragment { splits: self.splits.clone(), ..self.exchange.fragment(strands) }
+    }
+
+    /// A task for each piece, in order.
+    pub fn read(&self) -> Fragment {
+        Fragment { splits: self.splits.clone(), ..self.exchange.read_by(&self.chains.concat()) }
+    }
+}
+
+/// Neighbouring buckets of one exchange.
+#[derive(Clone)]
+struct Stretch {
+    exchange: Arc<Exchange>,
+    buckets: Range<u32>,
+    bytes: u64,
+    /// Whether it starts inside a key.
+    continues: bool,
+}
+
+impl Planner<'_> {
+    /// Runs the fragment, after a pilot if it may be large.
+    pub(crate) async fn divide(&self, fragment: Fragment, division: &Division) -> Result<Pieces> {
+        let order = if division.whole_keys_for.is_none() { division.order.clone() } else { Vec::new() };
+        let mut routing = Routing { keys: division.keys.clone(), order, spread: Spread::Even(1) };
+        let mut total = fragment.bytes;
+        let indivisible = division.keys.is_empty() && division.whole_keys_for.is_some();
+        let forced = self.settings.forced_buckets(total, fragment.peak_bytes).is_some();
+        if forced || total > self.settings.task_bytes(total) && fragment.task_count() > 1 && !indivisible {
+            (routing.spread, total) = self.pilot(&fragment, &routing, division).await?;
+        }
+        self.pieces(self.exchange(fragment, routing, total).await?, division).await
+    }
+
+    /// Returns cuts, and a better guess at the fragment's size.
+    async fn pilot(&self, fragment: &Fragment, routing: &Routing, division: &Division) -> Result<(Spread, u64)> {
+        let mut pilot = Fragment { splits: Vec::new(), ..fragment.clone() };
+        let mut scales = Vec::new();
+        for strand in &mut pilot.strands {
+            strand.tasks = strand.pilots.drain(..).map(|(task, scale)| (scales.push(scale), task).1).collect();
+        }
+        let stride = |total| match self.settings.forced_buckets(total, fragment.peak_bytes) {
+            Some(buckets) => self.settings.sample_bytes(total).min(total / u64::from(buckets) / 16),
+            None => self.settings.sample_bytes(total),
+        };
+        let sink = |strand: usize| {
+            let scale = fragment.strands[strand].pilots[0].1;
+            Sink::Pilot { routing: routing.clone(), sample_bytes: (stride(fragment.bytes) as f64 / scale) as u64 }
+        };
+        let finished = self.run(pilot, "sample", sink).await?;
+
+        let samples = finished.reports.iter().zip(scales).flat_map(|(report, scale)| {
+            report.census.samples.iter().map(move |sample| (&sample.point, f64::from(sample.bytes) * scale))
+        });
+        let points = samples.collect_vec();
+        let total = points.iter().map(|(_, bytes)| bytes).sum::<f64>() as u64;
+        let (step, heavy) = match self.settings.forced_buckets(total, fragment.peak_bytes) {
+            Some(buckets) => (total / u64::from(buckets), total / u64::from(buckets)),
+            None => (total / u64::from(self.settings.buckets(total)), self.settings.task_bytes(total)),
+        };
+        Ok((Spread::Cuts(cuts(points, step, heavy, division)), total))
+    }
+
+    /// Divides an exchange that was routed by the division's keys.
+    pub(crate) async fn pieces(&self, exchange: Exchange, division: &Division) -> Result<Pieces> {
+        let exchange = Arc::new(exchange);
+        let target = self.settings.task_bytes(exchange.bytes);
+        let forced = self.settings.forced_buckets(exchange.bytes, exchange.peak_bytes).is_some();
+        let buckets = self.recut(&exchange, stretches(&exchange, false).collect(), target, division).await?;
+
+        // A key that was cut but fits one task after all counts as whole.
+        let (mut chains, mut splits, mut whole_keys) = (Vec::new(), Vec::new(), Vec::<Stretch>::new());
+        for key in buckets.chunk_by(|_, next| next.continues) {
+            let pieces = if forced { key.to_vec() } else { merged(key, target + target / 8) };
+            if let [whole] = &pieces[..] {
+                splits.extend(self.check_whole_key(whole, target, division)?);
+                whole_keys.push(whole.clone());
+                continue;
+            }
+            splits.push(describe(&exchange, key, pieces.len(), division));
+            let mut pieces = pieces;
+            // The gap between two hot keys is often empty, and not worth a task.
+            if let [gap] = &merged(&whole_keys, target)[..]
+                && !forced
+                && gap.bytes <= target / 64
+                && let Some(joined) = gap.join(&pieces[0])
+            {
+                pieces[0] = joined;
+                whole_keys.clear();
+            }
+            chains.extend(singles(std::mem::take(&mut whole_keys), target, forced));
+            chains.push(pieces.iter().map(Stretch::portion).collect());
+        }
+        chains.extend(singles(whole_keys, target, forced));
+        let was_recut = buckets.iter().any(|bucket| !Arc::ptr_eq(&bucket.exchange, &exchange));
+        Ok(Pieces { exchange, chains, was_recut, splits })
+    }
+
+    /// Replaces each oversized bucket by finer ones. One stage does them all, with a branch for each.
+    async fn recut(&self, exchange: &Exchange, buckets: Vec<Stretch>, target: u64, division: &Division) -> Result<Vec<Stretch>> {
+        let limit = (2 * target).min(self.settings.most_task_bytes() * 3 / 2);
+        let (mut positions, mut routings, mut strands) = (Vec::new(), Vec::new(), Vec::new());
+        for (position, bucket) in buckets.iter().enumerate().filter(|(_, bucket)| bucket.bytes > limit) {
+            let largest = exchange.largest_key(bucket.buckets.clone()).1.bytes as u64;
+            if division.whole_keys_for.is_some() && bucket.bytes < largest + target {
+                continue;
+            }
+            let points = exchange.samples(bucket.buckets.clone()).map(|(_, sample)| (&sample.point, sample.bytes.into()));
+            let mut cuts = cuts(points.collect(), target / BUCKETS_PER_TASK, target, division);
+            if bucket.continues || buckets.get(position + 1).is_some_and(|next| next.continues) {
+                // The bucket is a part of one key, and a cut between keys would break its chain.
+                cuts.retain(Cut::is_inside_key);
+            }
+            let slices = exchange.slices(bucket.buckets.start, bucket.bytes.div_ceil(target));
+            strands.push(Strand::new(reader(&exchange.types), slices.iter().map(|slice| task_of([slice])).collect(), whole));
+            routings.push(Routing { spread: Spread::Cuts(cuts), ..exchange.routing.clone() });
+            positions.push(position);
+        }
+        if strands.is_empty() {
+            return Ok(buckets);
+        }
+
+        let counts = strands.iter().map(|strand| strand.tasks.len() as u32).collect_vec();
+        let sink = |strand: usize| self.shuffle_sink(&routings[strand], exchange.bytes);
+        let finished = self.run(exchange.fragment(strands), "recut", sink).await?;
+        let (mut finer, mut first) = (positions.into_iter().zip(routings).zip(counts).peekable(), 0);
+        let mut all = Vec::new();
+        for (position, bucket) in buckets.into_iter().enumerate() {
+            let Some(((_, routing), count)) = finer.next_if(|((other, _), _)| *other == position) else {
+                all.push(bucket);
+                continue;
+            };
+            let recut = Exchange::new(finished.clone(), first..first + count, exchange.types.clone(), routing, 0);
+            all.extend(stretches(&Arc::new(recut), bucket.continues));
+            first += count;
+        }
+        Ok(all)
+    }
+
+    /// Names a key that is too large and cannot be split, and fails now if no task could hold it.
+    fn check_whole_key(&self, keys: &Stretch, target: u64, division: &Division) -> Result<Option<Split>> {
+        let limit = self.settings.most_held_bytes();
+        let Some(reason) = division.whole_keys_for.as_ref().filter(|_| keys.bytes > limit.min(2 * target)) else {
+            return Ok(None);
+        };
+        let split = keys.exchange.split(keys.buckets.clone(), 1, &division.key_names);
+        if keys.bytes > limit {
+            let (key, size, limit) = (split.key.as_deref().unwrap_or("the input"), ByteSize(keys.bytes), ByteSize(limit));
+            return plan_err!(
+                "{key} has {size} of rows, and {reason} needs them all in one task, which can hold {limit}; \
+                 filter those rows out, or give workers more --memory"
+            );
+        }
+        Ok(Some(Split { unsplit_for: Some(reason.clone()), ..split }))
+    }
+
+    /// Brings the rows of each output partition together, so that files are few and large.
+    pub(crate) async fn gather_partitions(&self, rows: Fragment, schema: &Schema, names: &[String]) -> Result<Fragment> {
+        let keys = names.iter().map(|name| schema.index_of(name)).try_collect()?;
+        let division = Division { keys, key_names: names.to_vec(), order: Vec::new(), whole_keys_for: None };
+        Ok(self.divide(rows, &division).await?.read())
+    }
+}
+
+fn stretches(exchange: &Arc<Exchange>, first_continues: bool) -> impl Iterator<Item = Stretch> {
+    exchange.buckets().zip(exchange.bucket_bytes()).map(move |(bucket, bytes)| {
+        let continues = match (&exchange.routing.spread, bucket.checked_sub(1)) {
+            (_, None) => first_continues,
+            (Spread::Cuts(cuts), Some(cut)) => cuts[cut as usize].is_inside_key(),
+            (Spread::Even(_), _) => false,
+        };
+        Stretch { exchange: exchange.clone(), buckets: bucket..bucket + 1, bytes, continues }
+    })
+}
+
+impl Stretch {
+    fn adjoins(&self, next: &Self) -> bool {
+        Arc::ptr_eq(&self.exchange, &next.exchange) && self.buckets.end == next.buckets.start
+    }
+
+    fn join(&self, next: &Self) -> Option<Self> {
+        let (buckets, bytes) = (self.buckets.start..next.buckets.end, self.bytes + next.bytes);
+        self.adjoins(next).then(|| Self { buckets, bytes, ..self.clone() })
+    }
+
+    fn portion(&self) -> Portion {
+        self.exchange.portion(self.buckets.clone())
+    }
+}
+
+fn merged(stretches: &[Stretch], target: u64) -> Vec<Stretch> {
+    let groups = stretches.chunk_by(Stretch::adjoins).flat_map(|neighbours| {
+        let sizes = neighbours.iter().map(|stretch| stretch.bytes).collect_vec();
+        merge(&sizes, target).into_iter().map(|group| &neighbours[group])
+    });
+    groups.filter_map(|group| group[1..].iter().try_fold(group[0].clone(), |all, next| all.join(next))).collect()
+}
+
+fn singles(whole_keys: Vec<Stretch>, target: u64, forced: bool) -> Vec<Chain> {
+    let pieces = if forced { whole_keys } else { merged(&whole_keys, target) };
+    pieces.iter().map(|piece| vec![piece.portion()]).collect()
+}
+
+/// Speaks of the first exchange, since a recut is only a means.
+fn describe(first: &Exchange, key: &[Stretch], pieces: usize, division: &Division) -> Split {
+    let samples = || key.iter().flat_map(|part| part.exchange.samples(part.buckets.clone())).map(|(_, sample)| sample);
+    let rows: f64 = samples().map(|sample| f64::from(sample.rows)).sum();
+    let name = samples().next().and_then(|sample| {
+        let mut exchanges = std::iter::once(first).chain(key.iter().map(|part| &*part.exchange).take(1));
+        exchanges.find_map(|exchange| exchange.key_name(sample.point.hash, &division.key_names))
+    });
+    first.split_of(name, rows, pieces)
+}
+
+/// Cuts about every `step` bytes. A key of over `heavy` bytes gets buckets of its own, and is cut inside if it may be.
+fn cuts(mut points: Vec<(&Point, f64)>, step: u64, heavy: u64, division: &Division) -> Vec<Cut> {
+    let weight = |points: &[(&Point, f64)]| points.iter().map(|(_, bytes)| bytes).sum::<f64>();
+    // A heavy key makes up to three more cuts than its bytes call for.
+    let step = (step as f64).max(weight(&points) / f64::from(MAX_BUCKETS / 5)).max(1.0);
+    let heavy = (heavy as f64).max(step);
+    points.sort_by_key(|(point, _)| *point);
+
+    let (mut cuts, mut filled) = (Vec::new(), 0.0);
+    for key in points.chunk_by(|a, b| a.0.hash == b.0.hash) {
+        let (hash, bytes) = (key[0].0.hash, weight(key));
+        if filled > 0.0 && filled + bytes > step || bytes > heavy {
+            cuts.push(Cut::before_key(hash));
+            filled = 0.0;
+        }
+        if bytes <= heavy {
+            filled += bytes;
+            continue;
+        }
+        let parts = if division.whole_keys_for.is_none() { (bytes / step).ceil() } else { 1.0 };
+        let mut marks = (1..parts as u32).map(|part| bytes * f64::from(part) / parts).peekable();
+        let mut passed = 0.0;
+        for tie in key.chunk_by(|a, b| a.0 == b.0) {
+            let tied = weight(tie);
+            while let Some(mark) = marks.next_if(|&mark| mark < passed + tied) {
+                let share = (mark - passed) / tied;
+                cuts.push(Cut { point: tie[0].0.clone(), tie: (share * f64::from(u32::MAX)) as u32 });
+            }
+            passed += tied;
+        }
+        cuts.extend(hash.checked_add(1).map(Cut::before_key));
+    }
+    // With no key, every row has the same hash.
+    cuts.retain(|cut| !division.keys.is_empty() || cut.is_inside_key());
+    cuts.dedup();
+    cuts
+}

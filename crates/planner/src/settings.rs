@@ -1,0 +1,127 @@
+//! What a job may be told, and the sizes that follow from it.
+
+use bytesize::ByteSize;
+use reweave_shuffle::MAX_BUCKETS;
+use serde::{Deserialize, Serialize};
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+/// Below this, starting a task costs more than spreading the work saves.
+const LEAST_TASK_BYTES: u64 = 4 * MIB;
+/// A task asks every worker for its share, so on a large cluster it must get at least this from each.
+const LEAST_BYTES_PER_SOURCE: u64 = 48 * KIB;
+/// About a second of work, which bounds what a loss interrupts and how long another user waits for a slot.
+const USUAL_TASK_BYTES: u64 = 64 * MIB;
+/// Past this many tasks they grow instead, as far as memory allows, since blocks shrink with the square of the count.
+const MANY_TASKS: u64 = 4096;
+/// Enough for the last round of a stage to be a small part of it.
+const TASKS_PER_SLOT: u64 = 4;
+/// Text takes about this much longer to get through than the columns that come out of it.
+const SCAN_BYTES_PER_TASK_BYTE: u64 = 4;
+const BROADCAST_LIMIT: u64 = 32 * MIB;
+
+/// Buckets are finer than tasks, so that a wrong estimate is mended by merging more or fewer of them.
+pub(crate) const BUCKETS_PER_TASK: u64 = 4;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Options {
+    pub broadcast_limit: Option<u64>,
+    pub task_bytes: Option<u64>,
+    pub partitions: Option<u32>,
+    pub skip_malformed: bool,
+}
+
+impl Options {
+    pub fn set(&mut self, name: &str, value: &str) -> Result<(), String> {
+        let expected = |what: &str| format!("option {name} must be {what}, not '{value}'");
+        let size = || value.parse::<ByteSize>().map(|size| size.0).map_err(|_| expected("a size, such as 64MiB"));
+        match (name, value) {
+            ("broadcast_limit", _) => self.broadcast_limit = Some(size()?),
+            ("task_bytes", _) => self.task_bytes = Some(size()?.max(1)),
+            ("partitions", _) => {
+                let count = value.parse().ok().filter(|count| (1..=MAX_BUCKETS / 2).contains(count));
+                self.partitions = Some(count.ok_or_else(|| expected(&format!("from 1 to {}", MAX_BUCKETS / 2)))?);
+            }
+            ("on_malformed", "error" | "skip") => self.skip_malformed = value == "skip",
+            ("on_malformed", _) => return Err(expected("'error' or 'skip'")),
+            _ => {
+                let known = "broadcast_limit, task_bytes, partitions, on_malformed and priority";
+                return Err(format!("there is no option '{name}'; the options are {known}"));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Fixed when the job starts, and logged, so that a successor plans the same stages.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settings {
+    pub options: Options,
+    pub slots: u32,
+    /// The least among the workers.
+    pub slot_memory: u64,
+    /// Unique to the job, and safe in file names.
+    pub job_tag: String,
+    pub seed: u64,
+}
+
+impl Settings {
+    /// The most that an operator can hold, beside its working space.
+    pub(crate) fn most_held_bytes(&self) -> u64 {
+        self.slot_memory / 3
+    }
+
+    /// The most that a task is planned to read. It leaves room for uneven buckets and for errors of sampling.
+    pub(crate) fn most_task_bytes(&self) -> u64 {
+        self.most_held_bytes() / 2
+    }
+
+    /// What each task should read of `total` shuffled bytes.
+    pub(crate) fn task_bytes(&self, total: u64) -> u64 {
+        let least = LEAST_TASK_BYTES.max(LEAST_BYTES_PER_SOURCE * u64::from(self.slots));
+        let chosen = || self.even_share(total, USUAL_TASK_BYTES.max(total / MANY_TASKS)).max(least);
+        self.options.task_bytes.unwrap_or_else(chosen).min(self.most_task_bytes()).max(1)
+    }
+
+    /// The same for files. A scan holds nothing, so memory is no limit.
+    pub(crate) fn scan_task_bytes(&self, total: u64) -> u64 {
+        let usual = USUAL_TASK_BYTES * SCAN_BYTES_PER_TASK_BYTE;
+        let most = (total / MANY_TASKS).clamp(usual, 4 * usual);
+        self.options.task_bytes.unwrap_or_else(|| self.even_share(total, most).max(LEAST_TASK_BYTES))
+    }
+
+    /// Divides `total` into whole rounds of tasks, none above `most`.
+    fn even_share(&self, total: u64, most: u64) -> u64 {
+        let slots = u64::from(self.slots.max(1));
+        total.div_ceil(slots * total.div_ceil(slots * most).max(TASKS_PER_SLOT))
+    }
+
+    /// The `partitions` option, if it applies to a shuffle of `bytes` in a job that has moved `peak` at once.
+    pub(crate) fn forced_buckets(&self, bytes: u64, peak: u64) -> Option<u32> {
+        self.options.partitions.filter(|_| bytes >= MIB && bytes >= peak / 4)
+    }
+
+    pub(crate) fn buckets(&self, bytes: u64) -> u32 {
+        (bytes * BUCKETS_PER_TASK).div_ceil(self.task_bytes(bytes)).clamp(1, u64::from(MAX_BUCKETS / 2)) as u32
+    }
+
+    /// The stride of a census: 256 samples a task size it within 6%. A huge shuffle makes do with fewer.
+    pub(crate) fn sample_bytes(&self, total: u64) -> u64 {
+        let task = self.task_bytes(total);
+        (total / 1_000_000).clamp(task / 256, task / 32).max(1)
+    }
+
+    /// How much a writer buffers: little enough to stay in the processor's cache, unless that makes blocks tiny.
+    pub(crate) fn run_bytes(&self, buckets: u32) -> u64 {
+        (u64::from(buckets) * 32 * KIB).max(8 * MIB).min(self.slot_memory / 16).min(512 * MIB)
+    }
+
+    pub(crate) fn flush_bytes(&self) -> u64 {
+        (self.slot_memory / 16).min(USUAL_TASK_BYTES)
+    }
+
+    pub(crate) fn broadcast_limit(&self) -> u64 {
+        self.options.broadcast_limit.unwrap_or(BROADCAST_LIMIT).min(self.most_task_bytes())
+    }
+}

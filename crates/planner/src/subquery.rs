@@ -1,0 +1,119 @@
+//! Plans inside plans: scalar subqueries, subplans that are used twice, and recursive queries.
+
+use std::collections::{HashMap, HashSet};
+
+use datafusion::arrow::ipc::reader::StreamReader;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue, exec_err, internal_err, not_impl_err};
+use datafusion::logical_expr::{Expr, LogicalPlan, RecursiveQuery, Subquery};
+use futures::future::try_join_all;
+use itertools::Itertools;
+use reweave_operators::{Aggregate, Emit, Join, JoinKind, Rows, Sink};
+
+use crate::Planner;
+use crate::fragment::Fragment;
+
+const MOST_ROUNDS: usize = 1000;
+
+/// The largest subplans that occur more than once and are dearer to compute than to store.
+pub fn repeated_subplans(plan: &LogicalPlan) -> Result<HashSet<LogicalPlan>> {
+    let (mut seen, mut repeated) = (HashSet::new(), HashSet::new());
+    plan.apply_with_subqueries(|part| {
+        if seen.insert(part.clone()) {
+            return Ok(TreeNodeRecursion::Continue);
+        }
+        if part.exists(|step| Ok(is_dear(step)))? {
+            repeated.insert(part.clone());
+        }
+        Ok(TreeNodeRecursion::Jump)
+    })?;
+    Ok(repeated)
+}
+
+fn is_dear(step: &LogicalPlan) -> bool {
+    match step {
+        LogicalPlan::TableScan(scan) => reweave_sql::scans_text(scan),
+        LogicalPlan::Aggregate(_) | LogicalPlan::Join(_) | LogicalPlan::Window(_) | LogicalPlan::Sort(_) => true,
+        other => other.expressions().iter().any(Expr::is_volatile),
+    }
+}
+
+impl Planner<'_> {
+    /// Stores the rows, so that every use of them reads the same stage.
+    pub(crate) async fn share(&self, rows: Fragment) -> Result<(Fragment, u64)> {
+        let ordered = rows.ordered;
+        let stored = self.store(rows).await?;
+        Ok((Fragment { ordered, ..stored.read_by(&self.even_slices(&stored)) }, stored.rows))
+    }
+
+    /// Runs the scalar subqueries of this one operator, and puts their values in their places.
+    pub(crate) async fn with_subquery_values(&self, plan: &LogicalPlan) -> Result<LogicalPlan> {
+        let mut subqueries = Vec::new();
+        plan.apply_expressions(|expression| {
+            expression.apply(|part| {
+                match part {
+                    Expr::ScalarSubquery(subquery) if subquery.outer_ref_columns.is_empty() => subqueries.push(subquery.clone()),
+                    Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_) => {
+                        return not_impl_err!("this subquery cannot be turned into a join; write it as one");
+                    }
+                    _ => {}
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })?;
+        if subqueries.is_empty() {
+            return Ok(plan.clone());
+        }
+        let values = try_join_all(subqueries.iter().map(|subquery| self.value_of(subquery))).await?;
+        let values: HashMap<Subquery, ScalarValue> = subqueries.into_iter().zip(values).collect();
+        let substitute = |part: Expr| match &part {
+            Expr::ScalarSubquery(subquery) => Ok(Transformed::yes(Expr::Literal(values[subquery].clone(), None))),
+            _ => Ok(Transformed::no(part)),
+        };
+        Ok(plan.clone().map_expressions(|expression| expression.transform_down(substitute))?.data)
+    }
+
+    async fn value_of(&self, subquery: &Subquery) -> Result<ScalarValue> {
+        let rows = self.limit(self.lower(&subquery.subquery).await?, 0, Some(2)).await?;
+        let finished = self.run(rows, "subquery", |_| Sink::Value).await?;
+        let mut values = Vec::new();
+        for part in finished.reports.iter().flat_map(|report| &report.rows) {
+            let Rows::Inline(bytes) = part else { return internal_err!("a subquery's value is not in its report") };
+            for batch in StreamReader::try_new(&bytes[..], None)? {
+                let column = batch?.column(0).clone();
+                values.extend((0..column.len()).map(|row| ScalarValue::try_from_array(&column, row)));
+            }
+        }
+        match values.into_iter().at_most_one() {
+            Ok(value) => value.unwrap_or(Ok(ScalarValue::Null))?.cast_to(subquery.subquery.schema().field(0).data_type()),
+            Err(_) => exec_err!("a scalar subquery returned more than one row"),
+        }
+    }
+
+    /// Each round is a stage or more, over the rows that the last round added.
+    pub(crate) async fn lower_recursion(&self, plan: &RecursiveQuery) -> Result<Fragment> {
+        let mut added = self.lower(&plan.static_term).await?;
+        let columns = (0..added.types().len()).collect_vec();
+        let mut all: Option<Fragment> = None;
+        for _ in 0..MOST_ROUNDS {
+            if plan.is_distinct {
+                added = self.reduce(added, Aggregate { keys: columns.clone(), calls: Vec::new(), emit: Emit::Values }, &[]).await?;
+                if let Some(all) = &all {
+                    let keys = [columns.clone(), columns.clone()];
+                    let join = Join { kind: JoinKind::Anti, keys, null_equals_null: true, condition: None, build: 1 };
+                    added = self.join([added, all.clone()], join, &[]).await?;
+                }
+            }
+            let (round, count) = self.share(added).await?;
+            let so_far = all.map_or(Ok(round.clone()), |all| all.union(round.clone()))?;
+            if count == 0 {
+                return Ok(so_far);
+            }
+            all = Some(so_far);
+            let mut inner = self.clone();
+            inner.work_tables.push((plan.name.clone(), round));
+            added = inner.lower(&plan.recursive_term).await?;
+        }
+        exec_err!("the recursive query {} has not ended after {MOST_ROUNDS} rounds", plan.name)
+    }
+}

@@ -1,0 +1,190 @@
+//! Windows. A hot key's pieces are read twice: once to summarize them, and once to evaluate each between the
+//! summaries of the others. `reweave_operators::Window` explains why that is enough.
+
+use datafusion::arrow::datatypes::{DataType, IntervalUnit};
+use datafusion::common::{DFSchema, Result, ScalarValue, internal_err};
+use datafusion::logical_expr::expr::{NullTreatment, WindowFunction as LogicalCall};
+use datafusion::logical_expr::{self, Expr, LogicalPlan, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition};
+use itertools::Itertools;
+use reweave_operators::{Bound, Expression, Frame, Function, Operator, Units, Window, WindowCall, WindowFunction};
+use reweave_shuffle::Read;
+
+use crate::Planner;
+use crate::aggregate::is_algebraic;
+use crate::columns::{Columns, name_of};
+use crate::exchange::{Portion, task_of};
+use crate::fragment::{Fragment, Strand, extend, node, reader, select, whole, width_of};
+use crate::pieces::{Chain, Division};
+
+impl Planner<'_> {
+    pub(crate) async fn lower_window(&self, plan: &logical_expr::Window) -> Result<Fragment> {
+        let (input, calls) = sharing_a_sort(plan)?;
+        let rows = self.lower(input).await?;
+        let width = rows.types().len();
+        let leader = &calls.iter().max_by_key(|call| call.params.order_by.len()).expect("a window has a call").params;
+
+        let mut columns = Columns::all(self, input.schema(), rows.types());
+        let (keys, order) = (columns.add_all(&leader.partition_by)?, columns.add_order(&leader.order_by)?);
+        let window = Window { keys, order, calls: calls.iter().map(|call| lower_call(call, &mut columns)).try_collect()? };
+        let results = plan.schema.fields()[width..].iter().map(|field| field.data_type().clone()).collect_vec();
+        let rows = rows.project(columns.expressions)?;
+        let computed = rows.types().len();
+
+        let whole_keys_for = window.calls.iter().find_map(|call| match &call.function {
+            WindowFunction::WholeKey(function) => Some(format!("this use of {} as a window function", function.name)),
+            _ => None,
+        });
+        let key_names = leader.partition_by.iter().map(name_of).collect();
+        let division = Division { keys: window.keys.clone(), key_names, order: window.order.clone(), whole_keys_for };
+        let pieces = self.divide(rows, &division).await?;
+        let strands = self.evaluate_window(&pieces.chains, &pieces.exchange.types, &window, &results).await?;
+        let mut rows = pieces.fragment(strands).step("window");
+        rows.bytes += pieces.exchange.rows * width_of(&results);
+        Ok(rows.select(&(0..width).chain(computed..computed + results.len()).collect_vec()))
+    }
+
+    /// Returns the tasks for whole keys, and those for pieces. Either list may be empty.
+    pub(crate) async fn evaluate_window(&self, chains: &[Chain], types: &[DataType], window: &Window, results: &[DataType]) -> Result<Vec<Strand>> {
+        let (whole_keys, hot): (Vec<&Chain>, Vec<&Chain>) = chains.iter().partition(|chain| chain.len() == 1);
+        let alone = extend(reader(types), Operator::Window(window.clone()), results);
+        let mut strands = vec![Strand::new(alone.clone(), whole_keys.into_iter().map(task_of).collect(), whole)];
+        if hot.is_empty() {
+            return Ok(strands);
+        }
+
+        let mut narrow = window.clone();
+        let used = narrow.columns_mut().map(|column| *column).sorted().dedup().collect_vec();
+        narrow.columns_mut().for_each(|column| *column = used.partition_point(|other| other < column));
+        let summary_types = window.summary_types(types)?;
+        let summarize = node(Operator::Summarize(narrow), vec![select(reader(types), &used)], summary_types.clone());
+        let tasks = hot.iter().copied().flatten().map(|piece| task_of([piece])).collect();
+        let summaries = Fragment::new(vec![Strand::new(summarize, tasks, whole)], 0).step("summarize pieces");
+        let summaries = self.store(summaries).await?.everything().read;
+
+        let (mut tasks, mut first) = (Vec::new(), 0);
+        for chain in hot {
+            let end = first + chain.len() as u32;
+            let of = |producers| Portion { read: Read { producers, ..summaries.clone() }, bytes: 0 };
+            tasks.extend(chain.iter().zip(first..).map(|(piece, own)| task_of([piece, &of(first..own), &of(own + 1..end)])));
+            first = end;
+        }
+        let mut between = alone;
+        between.inputs.extend([reader(&summary_types), reader(&summary_types)]);
+        strands.push(Strand::new(between, tasks, whole));
+        Ok(strands)
+    }
+}
+
+/// The window's calls, after those of the windows directly below it that the same sort can serve.
+fn sharing_a_sort(plan: &logical_expr::Window) -> Result<(&LogicalPlan, Vec<&LogicalCall>)> {
+    let mut calls: Vec<&LogicalCall> = plan.window_expr.iter().map(call_in).try_collect()?;
+    let mut input = &*plan.input;
+    while let LogicalPlan::Window(below) = input {
+        let all: Vec<&LogicalCall> = below.window_expr.iter().map(call_in).chain(calls.iter().copied().map(Ok)).try_collect()?;
+        let same_keys = all.iter().map(|call| &call.params.partition_by).all_equal();
+        let same_order = all.iter().map(|call| &call.params.order_by).filter(|order| !order.is_empty()).all_equal();
+        if !(same_keys && same_order && calls.iter().all(|call| needs_only(call, below.input.schema()))) {
+            break;
+        }
+        (input, calls) = (&below.input, all);
+    }
+    Ok((input, calls))
+}
+
+fn needs_only(call: &LogicalCall, schema: &DFSchema) -> bool {
+    Expr::from(call.clone()).column_refs().iter().all(|column| schema.has_column(column))
+}
+
+fn call_in(expression: &Expr) -> Result<&LogicalCall> {
+    match expression {
+        Expr::Alias(alias) => call_in(&alias.expr),
+        Expr::WindowFunction(call) => Ok(call),
+        other => internal_err!("{other} is not a window function"),
+    }
+}
+
+fn lower_call(call: &LogicalCall, columns: &mut Columns) -> Result<WindowCall> {
+    let params = &call.params;
+    let ignore_nulls = params.null_treatment == Some(NullTreatment::IgnoreNulls);
+    let frame = &params.window_frame;
+    let steps_by_months = [&frame.start_bound, &frame.end_bound].into_iter().filter_map(offset_of).any(|offset| match offset {
+        ScalarValue::IntervalMonthDayNano(Some(interval)) => interval.months != 0,
+        other => other.data_type() == DataType::Interval(IntervalUnit::YearMonth),
+    });
+
+    let own = match &call.fun {
+        WindowFunctionDefinition::WindowUDF(function) => own_function(function.name(), &params.args, ignore_nulls)?,
+        WindowFunctionDefinition::AggregateUDF(_) => None,
+    };
+    // Months are uneven, so a summary could not tell how far a frame reaches.
+    let (function, arguments) = match own.filter(|_| !steps_by_months) {
+        Some(function) => {
+            let takes_values = matches!(function, WindowFunction::Shift { .. } | WindowFunction::Edge { .. });
+            (function, columns.add_all(params.args.iter().take(takes_values.into()))?)
+        }
+        None => {
+            let positions = columns.add_all(&params.args)?;
+            let (name, arguments) = (call.fun.name().to_owned(), columns.arguments(&positions)?);
+            let function = Function { name, arguments, order: Vec::new(), distinct: params.distinct, ignore_nulls };
+            let algebraic = matches!(&call.fun, WindowFunctionDefinition::AggregateUDF(function) if is_algebraic(function));
+            match algebraic && !params.distinct && !steps_by_months {
+                true => (WindowFunction::Aggregate(function), positions),
+                false => (WindowFunction::WholeKey(function), positions),
+            }
+        }
+    };
+    let units = match frame.units {
+        WindowFrameUnits::Rows => Units::Rows,
+        WindowFrameUnits::Range => Units::Range,
+        WindowFrameUnits::Groups => Units::Groups,
+    };
+    Ok(WindowCall {
+        function,
+        arguments,
+        filter: params.filter.as_ref().map(|filter| columns.add(filter)).transpose()?,
+        frame: Frame { units, start: lower_bound(&frame.start_bound)?, end: lower_bound(&frame.end_bound)? },
+        ordered: !params.order_by.is_empty(),
+    })
+}
+
+/// `None` leaves it to DataFusion, which also words the errors for bad arguments.
+fn own_function(name: &str, arguments: &[Expr], ignore_nulls: bool) -> Result<Option<WindowFunction>> {
+    let constant = |position: usize, default: ScalarValue| match arguments.get(position) {
+        None => Some(default),
+        Some(argument) => argument.clone().unalias().as_literal().cloned(),
+    };
+    let integer = |position| constant(position, 1i64.into())?.cast_to(&DataType::Int64).and_then(i64::try_from).ok();
+    Ok(match name {
+        "row_number" => Some(WindowFunction::RowNumber),
+        "rank" => Some(WindowFunction::Rank),
+        "dense_rank" => Some(WindowFunction::DenseRank),
+        "percent_rank" => Some(WindowFunction::PercentRank),
+        "cume_dist" => Some(WindowFunction::CumeDist),
+        "ntile" => integer(0).filter(|&tiles| tiles > 0).map(|tiles| WindowFunction::Ntile(tiles as u64)),
+        "first_value" | "last_value" => Some(WindowFunction::Edge { last: name == "last_value", ignore_nulls }),
+        "lag" | "lead" => match integer(1).zip(constant(2, ScalarValue::Null)) {
+            Some((by, default)) => {
+                let by = if name == "lag" { by.saturating_neg() } else { by };
+                Some(WindowFunction::Shift { by, default: Expression::constant(default)?, ignore_nulls })
+            }
+            None => None,
+        },
+        _ => None,
+    })
+}
+
+fn offset_of(bound: &WindowFrameBound) -> Option<&ScalarValue> {
+    match bound {
+        WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) => Some(offset).filter(|offset| !offset.is_null()),
+        WindowFrameBound::CurrentRow => None,
+    }
+}
+
+fn lower_bound(bound: &WindowFrameBound) -> Result<Bound> {
+    Ok(match (bound, offset_of(bound).cloned().map(Expression::constant).transpose()?) {
+        (WindowFrameBound::CurrentRow, _) => Bound::Current,
+        (_, None) => Bound::Unbounded,
+        (WindowFrameBound::Preceding(_), Some(offset)) => Bound::Preceding(offset),
+        (WindowFrameBound::Following(_), Some(offset)) => Bound::Following(offset),
+    })
+}
