@@ -39,14 +39,22 @@ pub enum Feed {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Emit {
     /// States, whenever they reach this size. So a key may come out several times.
-    Partial { flush_bytes: u64 },
+    Partial {
+        flush_bytes: u64,
+    },
     /// States, once for each key.
     States,
     Values,
 }
 
 impl Aggregate {
-    pub(crate) fn open(self, mut input: Batches, schema: &SchemaRef, output: Selection, memory: Memory) -> Result<Batches> {
+    pub(crate) fn open(
+        self,
+        mut input: Batches,
+        schema: &SchemaRef,
+        output: Selection,
+        memory: Memory,
+    ) -> Result<Batches> {
         let schema = schema.clone();
         let mut exhausted = false;
         let mut next_flush = move || {
@@ -138,5 +146,9 @@ impl<'a> Groups<'a> {
 /// A filter with false in place of NULL, since not every accumulator looks for NULLs there.
 pub(crate) fn true_rows(filter: &ArrayRef) -> arrow::array::BooleanArray {
     let filter = filter.as_boolean();
-    if arrow::array::Array::null_count(filter) > 0 { arrow::compute::prep_null_mask_filter(filter) } else { filter.clone() }
+    if arrow::array::Array::null_count(filter) > 0 {
+        arrow::compute::prep_null_mask_filter(filter)
+    } else {
+        filter.clone()
+    }
 }

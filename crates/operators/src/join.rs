@@ -101,11 +101,13 @@ impl Join {
 
         let filter = self.condition.as_ref().map(|condition| self.filter(condition, schemas)).transpose()?;
         let (left, right) = (plans[build].clone(), plans[probe].clone());
-        let on: Vec<_> = self.keys[build].iter().zip(&self.keys[probe]).map(|(&l, &r)| (column(l), column(r))).collect();
+        let on: Vec<_> =
+            self.keys[build].iter().zip(&self.keys[probe]).map(|(&l, &r)| (column(l), column(r))).collect();
         let join: Arc<dyn ExecutionPlan> = if on.is_empty() {
             Arc::new(NestedLoopJoinExec::try_new(left, right, filter, &kind, projection)?)
         } else {
-            let nulls = if self.null_equals_null { NullEquality::NullEqualsNull } else { NullEquality::NullEqualsNothing };
+            let nulls =
+                if self.null_equals_null { NullEquality::NullEqualsNull } else { NullEquality::NullEqualsNothing };
             let mode = PartitionMode::CollectLeft;
             Arc::new(HashJoinExec::try_new(left, right, on, filter, &kind, projection, mode, nulls, false)?)
         };
@@ -125,7 +127,11 @@ impl Join {
     }
 
     fn filter(&self, condition: &Condition, schemas: &[SchemaRef]) -> Result<JoinFilter> {
-        let columns = || [condition.first, 1 - condition.first].into_iter().flat_map(|side| condition.columns[side].iter().map(move |&index| (side, index)));
+        let columns = || {
+            [condition.first, 1 - condition.first]
+                .into_iter()
+                .flat_map(|side| condition.columns[side].iter().map(move |&index| (side, index)))
+        };
         let schema = schema_of(columns().map(|(side, index)| schemas[side].field(index).data_type()));
         let indices = columns().map(|(side, index)| ColumnIndex {
             index,

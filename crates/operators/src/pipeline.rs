@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use bytesize::ByteSize;
 use datafusion::common::{Result, internal_datafusion_err, resources_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::execution_plan::{ExecutionPlan, replace_children_if_necessary};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use futures::StreamExt;
@@ -67,9 +67,9 @@ pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
         Operator::Filter(predicate) => filter(inputs.remove(0), &predicate, &input_schemas[0], output)?,
         Operator::Number => number(inputs.remove(0), output),
         Operator::Limit { skip, fetch } => output.of_each(limit(inputs.remove(0), skip, fetch)),
-        Operator::Sort { keys, fetch } => lazily(move || {
-            crate::sort::sort(inputs.remove(0), &input_schemas[0], &keys, fetch, output, memory)
-        }),
+        Operator::Sort { keys, fetch } => {
+            lazily(move || crate::sort::sort(inputs.remove(0), &input_schemas[0], &keys, fetch, output, memory))
+        }
         Operator::Join(join) => join.open(inputs, &input_schemas, output, memory)?,
         Operator::Aggregate(aggregate) => aggregate.open(inputs.remove(0), &input_schemas[0], output, memory)?,
         Operator::Window(window) => lazily(move || window.evaluate(inputs, &input_schemas, output, memory)),
@@ -163,7 +163,8 @@ pub(crate) fn collect(
         memory.must_hold(bytes, what)?;
         parts.iter_mut().zip(batch.columns()).for_each(|(parts, column)| parts.push(column.clone()));
     }
-    Selection::all(schema.clone()).build(rows, |index| joined(&std::mem::take(&mut parts[index]), schema.field(index).data_type()))
+    Selection::all(schema.clone())
+        .build(rows, |index| joined(&std::mem::take(&mut parts[index]), schema.field(index).data_type()))
 }
 
 pub(crate) fn joined(parts: &[ArrayRef], data_type: &DataType) -> Result<ArrayRef> {
@@ -182,7 +183,8 @@ fn lazily(compute: impl FnOnce() -> Result<RecordBatch> + Send + 'static) -> Bat
 }
 
 fn project(input: Batches, lists: &[Vec<Expression>], schema: &SchemaRef, output: Selection) -> Result<Batches> {
-    let bind = |list: &Vec<Expression>| list.iter().map(|expression| expression.bind(schema)).collect::<Result<Vec<_>>>();
+    let bind =
+        |list: &Vec<Expression>| list.iter().map(|expression| expression.bind(schema)).collect::<Result<Vec<_>>>();
     let lists = Arc::new(lists.iter().map(bind).collect::<Result<Vec<_>>>()?);
     let output = Arc::new(output);
     let projections = move |batch: RecordBatch| {
@@ -257,7 +259,7 @@ pub(crate) fn execute(plan: Arc<dyn ExecutionPlan>) -> Result<Batches> {
 
 fn with_leaf(plan: Arc<dyn ExecutionPlan>, input: Batches) -> Result<Arc<dyn ExecutionPlan>> {
     match plan.children().first().map(|&child| child.clone()) {
-        Some(child) => plan.with_new_children(vec![with_leaf(child, input)?]),
+        Some(child) => replace_children_if_necessary(plan, vec![with_leaf(child, input)?]),
         None => as_plan(plan.schema(), Selection::all(plan.schema()).of_each(input)),
     }
 }

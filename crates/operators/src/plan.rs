@@ -39,9 +39,15 @@ pub struct Node {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Operator {
     /// Reads the task's files.
-    Scan { layout: Layout, predicate: Option<Expression>, skip_malformed: bool },
+    Scan {
+        layout: Layout,
+        predicate: Option<Expression>,
+        skip_malformed: bool,
+    },
     /// Takes the task's next read. Reads are listed in the order that a depth-first walk meets these.
-    Read { stored: Vec<DataType> },
+    Read {
+        stored: Vec<DataType>,
+    },
     /// An encoded DataFusion plan, whose empty leaf stands for the input if there is one.
     DataFusion(Bytes),
     /// Projects each batch once for each list.
@@ -49,8 +55,14 @@ pub enum Operator {
     Filter(Expression),
     /// Appends each row's position.
     Number,
-    Limit { skip: u64, fetch: Option<u64> },
-    Sort { keys: Vec<SortKey>, fetch: Option<u64> },
+    Limit {
+        skip: u64,
+        fetch: Option<u64>,
+    },
+    Sort {
+        keys: Vec<SortKey>,
+        fetch: Option<u64>,
+    },
     Join(Join),
     Aggregate(Aggregate),
     /// Appends a column for each call. For a piece of a key, two more inputs give the summaries before and after it.
@@ -61,14 +73,27 @@ pub enum Operator {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Sink {
-    Shuffle { routing: Routing, run_bytes: u64, sample_bytes: u64 },
+    Shuffle {
+        routing: Routing,
+        run_bytes: u64,
+        sample_bytes: u64,
+    },
     /// Takes a census and keeps no rows.
-    Pilot { routing: Routing, sample_bytes: u64 },
+    Pilot {
+        routing: Routing,
+        sample_bytes: u64,
+    },
     /// Rows for the planner, which always travel in the report.
     Value,
     /// Rows for the client.
-    Rows { schema: SchemaRef },
-    Table { schema: SchemaRef, destination: Destination, job_tag: String },
+    Rows {
+        schema: SchemaRef,
+    },
+    Table {
+        schema: SchemaRef,
+        destination: Destination,
+        job_tag: String,
+    },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

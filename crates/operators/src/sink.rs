@@ -33,8 +33,16 @@ impl Sink {
             Sink::Table { schema, destination, job_tag } => {
                 let rows = as_stream(schema.clone(), Selection::all(schema.clone()).of_each(batches));
                 let (tag, memory) = (&context.attempt_tag, context.memory as usize / 4);
-                let files = pollster::block_on(reweave_tables::write(destination, job_tag, tag, rows, &context.stores, memory))?;
-                let (rows_out, bytes_out) = (files.iter().map(|file| file.rows).sum(), files.iter().map(|file| file.bytes).sum());
+                let files = pollster::block_on(reweave_tables::write(
+                    destination,
+                    job_tag,
+                    tag,
+                    rows,
+                    &context.stores,
+                    memory,
+                ))?;
+                let (rows_out, bytes_out) =
+                    (files.iter().map(|file| file.rows).sum(), files.iter().map(|file| file.bytes).sum());
                 Ok(Report { rows_out, bytes_out, files, ..Report::default() })
             }
         }

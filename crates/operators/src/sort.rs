@@ -120,7 +120,9 @@ impl Digit {
                 let bits = value.to_bits();
                 if value.is_sign_negative() { !bits } else { bits | 1 << 63 }
             }),
-            Decimal128(..) if array.as_primitive::<Decimal128Type>().iter().flatten().all(|x| i64::try_from(x).is_ok()) => {
+            Decimal128(..)
+                if array.as_primitive::<Decimal128Type>().iter().flatten().all(|x| i64::try_from(x).is_ok()) =>
+            {
                 map::<Decimal128Type>(array, |value| signed(value as i64))
             }
             _ => dense_ranks(array)?,

@@ -87,7 +87,8 @@ fn compute(plan: &StagePlan, task: &Task, context: &mut Context) -> Result<Repor
     };
     let batches = pipeline::open(&branch.node, &mut sources)?;
     let report = branch.sink.consume(batches, &branch.node.types, seed, context)?;
-    let (rows_in, skipped_lines) = (sources.rows_in.load(Ordering::Relaxed), sources.skipped_lines.load(Ordering::Relaxed));
+    let (rows_in, skipped_lines) =
+        (sources.rows_in.load(Ordering::Relaxed), sources.skipped_lines.load(Ordering::Relaxed));
     Ok(Report { rows_in, skipped_lines, ..report })
 }
 

@@ -39,7 +39,10 @@ struct Term {
 
 impl Term {
     fn call(&self) -> Call {
-        Call { function: self.function.clone(), feed: Feed::Values { columns: self.columns.clone(), filter: self.filter } }
+        Call {
+            function: self.function.clone(),
+            feed: Feed::Values { columns: self.columns.clone(), filter: self.filter },
+        }
     }
 
     fn inputs(&self) -> Vec<usize> {
@@ -61,11 +64,12 @@ impl Planner<'_> {
         let mut names = key_expressions.iter().map(|key| name_of(key)).collect_vec();
 
         // A blanked row must count for no call, so then every call gets a filter.
-        let distincts = calls.iter().filter(|call| call.params.distinct).map(|call| (&call.params.args, &call.params.filter));
+        let distincts =
+            calls.iter().filter(|call| call.params.distinct).map(|call| (&call.params.args, &call.params.filter));
         let blanks_rows = sets.is_some() || distincts.unique().count() > 1;
         let mut columns = Columns::none(self, plan.input.schema(), rows.types());
         let mut keys = columns.add_all(key_expressions.iter().copied())?;
-        let mut terms: Vec<Term> = calls.iter().map(|call| term(call, &mut columns, blanks_rows)).try_collect()?;
+        let terms: Vec<Term> = calls.iter().map(|call| term(call, &mut columns, blanks_rows)).try_collect()?;
         let mut rows = Fragment { ordered: false, ..rows.project(columns.expressions)? };
         if let Some(sets) = sets {
             let (id_type, first) = (plan.schema.field(keys.len()).data_type(), rows.types().len());
@@ -75,7 +79,12 @@ impl Planner<'_> {
         }
 
         if let Some(call) = calls.iter().find(|call| !is_algebraic(&call.func)) {
-            let division = Division { keys, key_names: names, order: Vec::new(), whole_keys_for: Some(call.func.name().to_owned()) };
+            let division = Division {
+                keys,
+                key_names: names,
+                order: Vec::new(),
+                whole_keys_for: Some(call.func.name().to_owned()),
+            };
             return self.aggregate_whole_keys(rows, &division, &calls, &terms).await;
         }
         let calls = match terms.iter().any(|term| term.function.distinct) {
@@ -91,7 +100,13 @@ impl Planner<'_> {
     }
 
     /// Appends, for each set, the keys with NULL for those that are not in it, and the set's id.
-    async fn expand_sets(&self, rows: Fragment, keys: &[usize], sets: &[Vec<bool>], id_type: &DataType) -> Result<Fragment> {
+    async fn expand_sets(
+        &self,
+        rows: Fragment,
+        keys: &[usize],
+        sets: &[Vec<bool>],
+        id_type: &DataType,
+    ) -> Result<Fragment> {
         let types = rows.types().to_vec();
         let (mut lists, mut seeds) = (Vec::new(), Vec::new());
         for (index, set) in sets.iter().enumerate() {
@@ -99,7 +114,8 @@ impl Planner<'_> {
             let repeat = sets[..index].iter().filter(|earlier| *earlier == set).count() as u64;
             let id = set.iter().fold(repeat, |id, &present| id << 1 | u64::from(!present));
             let id = literal(ScalarValue::from(id).cast_to(id_type)?);
-            let shown = keys.iter().zip(set).map(|(&key, &present)| if present { Ok(column(key)) } else { null(&types[key]) });
+            let shown =
+                keys.iter().zip(set).map(|(&key, &present)| if present { Ok(column(key)) } else { null(&types[key]) });
             let added: Vec<_> = shown.chain([Ok(id)]).try_collect()?;
             if !set.contains(&true) {
                 // The grand total has a row even if the input has none.
@@ -115,7 +131,13 @@ impl Planner<'_> {
     }
 
     /// Groups by the keys and the DISTINCT values. Returns those groups, and the calls that finish the job on them.
-    async fn deduplicate(&self, rows: Fragment, keys: &[usize], mut terms: Vec<Term>, names: &[String]) -> Result<(Fragment, Vec<Call>)> {
+    async fn deduplicate(
+        &self,
+        rows: Fragment,
+        keys: &[usize],
+        mut terms: Vec<Term>,
+        names: &[String],
+    ) -> Result<(Fragment, Vec<Call>)> {
         let types = rows.types().to_vec();
         let value_sets = terms.iter().filter(|term| term.function.distinct).map(Term::inputs).unique().collect_vec();
         // The new layout: the keys, each set of values, and each plain call's inputs. Each belongs to one copy.
@@ -159,7 +181,8 @@ impl Planner<'_> {
 
     /// Runs an aggregate of algebraic calls over all the rows.
     pub(crate) async fn reduce(&self, rows: Fragment, aggregate: Aggregate, names: &[String]) -> Result<Fragment> {
-        let partial = Aggregate { emit: Emit::Partial { flush_bytes: self.settings.flush_bytes() }, ..aggregate.clone() };
+        let partial =
+            Aggregate { emit: Emit::Partial { flush_bytes: self.settings.flush_bytes() }, ..aggregate.clone() };
         let bytes = if aggregate.keys.is_empty() { 0 } else { rows.bytes / SHRINKAGE };
         let states = Fragment { bytes, ..rows.try_map(|rows| aggregate_node(rows, &partial))?.step("aggregate") };
         let finish = merging(&aggregate, aggregate.emit)?;
@@ -179,29 +202,52 @@ impl Planner<'_> {
         }
         let merged = pieces.fragment(vec![strand(hot, &merging(&aggregate, Emit::States)?)?]).step("merge");
         let last = self.shuffle_states(merged, &finish, names, Some("an aggregate".to_owned())).await?;
-        let mut rows = Fragment { splits: Vec::new(), ..last.read().try_map(|states| aggregate_node(states, &finish))? };
+        let mut rows =
+            Fragment { splits: Vec::new(), ..last.read().try_map(|states| aggregate_node(states, &finish))? };
         rows.strands.extend(Some(finished).filter(|strand| !strand.tasks.is_empty()));
         Ok(Fragment { bytes: pieces.exchange.bytes, ..rows.step("merge") })
     }
 
-    async fn shuffle_states(&self, states: Fragment, finish: &Aggregate, names: &[String], whole_keys_for: Option<String>) -> Result<Pieces> {
+    async fn shuffle_states(
+        &self,
+        states: Fragment,
+        finish: &Aggregate,
+        names: &[String],
+        whole_keys_for: Option<String>,
+    ) -> Result<Pieces> {
         let (total, keys) = (states.bytes, finish.keys.clone());
         let routing = by_hash(keys.clone(), self.bucket_count(total, states.peak_bytes));
         let division = Division { keys, key_names: names.to_vec(), order: Vec::new(), whole_keys_for };
         self.pieces(self.exchange(states, routing, total).await?, &division).await
     }
 
-    async fn aggregate_whole_keys(&self, rows: Fragment, division: &Division, calls: &[&AggregateFunction], terms: &[Term]) -> Result<Fragment> {
+    async fn aggregate_whole_keys(
+        &self,
+        rows: Fragment,
+        division: &Division,
+        calls: &[&AggregateFunction],
+        terms: &[Term],
+    ) -> Result<Fragment> {
         let presorted = calls.iter().zip(terms).filter(|(call, _)| call.func.order_sensitivity().hard_requires());
-        let order_of = |term: &Term| term.function.order.iter().map(|key| SortKey { column: term.columns[key.column], ..*key }).collect_vec();
+        let order_of = |term: &Term| {
+            term.function.order.iter().map(|key| SortKey { column: term.columns[key.column], ..*key }).collect_vec()
+        };
         let orders = presorted.map(|(_, term)| order_of(term)).filter(|order| !order.is_empty()).dedup().collect_vec();
         let mut rows = self.divide(rows, division).await?.read();
         match &orders[..] {
             [] => {}
             [keys] => rows = rows.map(|rows| extend(rows, Operator::Sort { keys: keys.clone(), fetch: None }, &[])),
-            _ => return not_impl_err!("these aggregates need their rows in different orders; compute them in separate queries"),
+            _ => {
+                return not_impl_err!(
+                    "these aggregates need their rows in different orders; compute them in separate queries"
+                );
+            }
         }
-        let aggregate = Aggregate { keys: division.keys.clone(), calls: terms.iter().map(Term::call).collect(), emit: Emit::Values };
+        let aggregate = Aggregate {
+            keys: division.keys.clone(),
+            calls: terms.iter().map(Term::call).collect(),
+            emit: Emit::Values,
+        };
         Ok(rows.try_map(|rows| aggregate_node(rows, &aggregate))?.step("aggregate"))
     }
 }
@@ -236,7 +282,9 @@ fn term(call: &AggregateFunction, columns: &mut Columns, always_filter: bool) ->
 fn grouping_sets(group_by: &[Expr], keys: &[&Expr]) -> Option<Vec<Vec<bool>>> {
     let sets: Vec<Vec<&Expr>> = match group_by {
         [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => sets.iter().map(|set| set.iter().collect()).collect(),
-        [Expr::GroupingSet(GroupingSet::Rollup(all))] => (0..=all.len()).map(|count| all[..count].iter().collect()).collect(),
+        [Expr::GroupingSet(GroupingSet::Rollup(all))] => {
+            (0..=all.len()).map(|count| all[..count].iter().collect()).collect()
+        }
         [Expr::GroupingSet(GroupingSet::Cube(all))] => all.iter().powerset().collect(),
         _ => return None,
     };

@@ -88,7 +88,7 @@ impl<'a> Columns<'a> {
 
     pub fn add(&mut self, expression: &Expr) -> Result<usize> {
         let compiled = self.planner.compile(expression, self.schema)?;
-        let known = self.expressions.iter().position(|other| *other == compiled).filter(|_| !is_volatile(&compiled));
+        let known = self.expressions.iter().position(|other| other == &compiled).filter(|_| !is_volatile(&compiled));
         Ok(known.unwrap_or_else(|| {
             self.expressions.push(compiled);
             self.expressions.len() - 1
@@ -100,7 +100,9 @@ impl<'a> Columns<'a> {
     }
 
     pub fn add_order(&mut self, order: &[SortExpr]) -> Result<Vec<SortKey>> {
-        let key = |by: &SortExpr| Ok(SortKey { column: self.add(&by.expr)?, descending: !by.asc, nulls_first: by.nulls_first });
+        let key = |by: &SortExpr| {
+            Ok(SortKey { column: self.add(&by.expr)?, descending: !by.asc, nulls_first: by.nulls_first })
+        };
         order.iter().map(key).collect()
     }
 

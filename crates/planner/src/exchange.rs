@@ -33,7 +33,8 @@ pub struct Portion {
 }
 
 pub fn task_of<'a>(portions: impl IntoIterator<Item = &'a Portion>) -> Task {
-    let (reads, bytes): (Vec<Read>, Vec<u64>) = portions.into_iter().map(|part| (part.read.clone(), part.bytes)).unzip();
+    let (reads, bytes): (Vec<Read>, Vec<u64>) =
+        portions.into_iter().map(|part| (part.read.clone(), part.bytes)).unzip();
     Task { reads, bytes: bytes.iter().sum(), ..Task::default() }
 }
 
@@ -46,7 +47,13 @@ pub struct KeySize {
 }
 
 impl Exchange {
-    pub fn new(finished: Arc<Finished>, producers: Range<u32>, types: Vec<DataType>, routing: Routing, peak: u64) -> Self {
+    pub fn new(
+        finished: Arc<Finished>,
+        producers: Range<u32>,
+        types: Vec<DataType>,
+        routing: Routing,
+        peak: u64,
+    ) -> Self {
         let mut samples = vec![Vec::new(); routing.buckets() as usize];
         let (mut bytes, mut rows) = (0, 0);
         for producer in producers.clone() {
@@ -111,7 +118,9 @@ impl Exchange {
         let mut slices = Vec::new();
         for ((start, size), end) in groups.iter().zip(ends) {
             let parts = (size.bytes / even).round().min(size.rows.round()).max(1.0) as u64;
-            let row = |part: u64| if part == parts { u64::MAX } else { (size.rows * part as f64 / parts as f64).round() as u64 };
+            let row = |part: u64| {
+                if part == parts { u64::MAX } else { (size.rows * part as f64 / parts as f64).round() as u64 }
+            };
             slices.extend((0..parts).map(|part| Portion {
                 read: Read { producers: *start..end, rows: row(part)..row(part + 1), ..all.read.clone() },
                 bytes: size.bytes as u64 / parts,
@@ -156,12 +165,24 @@ impl Exchange {
 
     pub fn split_of(&self, key: Option<String>, rows: f64, pieces: usize) -> Split {
         let (source, share) = (self.finished.stage, (rows / self.rows.max(1) as f64).min(1.0));
-        Split { source, pieces: pieces as u32, rows: rows.round() as u64, share, key, joined_rows: None, unsplit_for: None }
+        Split {
+            source,
+            pieces: pieces as u32,
+            rows: rows.round() as u64,
+            share,
+            key,
+            joined_rows: None,
+            unsplit_for: None,
+        }
     }
 
     /// Goes on from here with these tasks.
     pub fn fragment(&self, strands: Vec<Strand>) -> Fragment {
-        Fragment { peak_bytes: self.peak_bytes, bucket_bytes: self.bucket_bytes(), ..Fragment::new(strands, self.bytes) }
+        Fragment {
+            peak_bytes: self.peak_bytes,
+            bucket_bytes: self.bucket_bytes(),
+            ..Fragment::new(strands, self.bytes)
+        }
     }
 
     pub fn read_by(&self, portions: &[Portion]) -> Fragment {
@@ -172,7 +193,11 @@ impl Exchange {
 
 impl KeySize {
     fn with(self, sample: &Sample) -> Self {
-        Self { samples: self.samples + 1, bytes: self.bytes + f64::from(sample.bytes), rows: self.rows + f64::from(sample.rows) }
+        Self {
+            samples: self.samples + 1,
+            bytes: self.bytes + f64::from(sample.bytes),
+            rows: self.rows + f64::from(sample.rows),
+        }
     }
 }
 

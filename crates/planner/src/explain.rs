@@ -41,7 +41,14 @@ impl Runner for Imagined {
                 stage: id as u32,
                 title: stage.title.clone(),
                 tasks: stage.tasks.len() as u32,
-                inputs: stage.tasks.iter().flat_map(|task| &task.reads).map(|read| read.stage).unique().sorted().collect(),
+                inputs: stage
+                    .tasks
+                    .iter()
+                    .flat_map(|task| &task.reads)
+                    .map(|read| read.stage)
+                    .unique()
+                    .sorted()
+                    .collect(),
                 operators: stage.plan.branches.iter().map(|branch| branch.node.to_string()).unique().join(" | "),
             };
             stages.push((fingerprint, explained));
@@ -67,7 +74,10 @@ impl Runner for Imagined {
                 }
                 _ => Vec::new(),
             };
-            Arc::new(Report { census: Census { bytes, rows: bytes / 32, samples, ..Census::default() }, ..Report::default() })
+            Arc::new(Report {
+                census: Census { bytes, rows: bytes / 32, samples, ..Census::default() },
+                ..Report::default()
+            })
         });
         Arc::new(Finished { stage: id as u32, reports: reports.collect() })
     }

@@ -180,7 +180,8 @@ impl Fragment {
     pub fn union(mut self, mut other: Self) -> Result<Self> {
         if other.types() != self.types() {
             // They can differ in the names of nested fields. A projection casts to the types that it is given.
-            let columns = (0..self.types().len()).map(|index| Expression::new(&column(index))).collect::<Result<_>>()?;
+            let columns =
+                (0..self.types().len()).map(|index| Expression::new(&column(index))).collect::<Result<_>>()?;
             let operator = Operator::Project(vec![columns]);
             other = other.map(|input| node(operator.clone(), vec![input], self.types().to_vec()));
         }

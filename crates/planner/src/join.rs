@@ -45,7 +45,8 @@ impl Planner<'_> {
             JoinType::LeftMark | JoinType::RightMark => (JoinKind::Mark, plan.join_type == JoinType::RightMark),
         };
         let inputs = if swapped { [&plan.right, &plan.left] } else { [&plan.left, &plan.right] };
-        let on = |side: usize| plan.on.iter().map(move |(left, right)| if (side == 0) != swapped { left } else { right });
+        let on =
+            |side: usize| plan.on.iter().map(move |(left, right)| if (side == 0) != swapped { left } else { right });
         let (left, right) = try_join!(self.lower(inputs[0]), self.lower(inputs[1]))?;
         let widths = [left.types().len(), right.types().len()];
 
@@ -55,7 +56,8 @@ impl Planner<'_> {
             let used = columns_in([&predicate]);
             let (left, right) = used.split_at(used.partition_point(|&index| index < widths[0]));
             let columns = [left.to_vec(), right.iter().map(|index| index - widths[0]).collect()];
-            condition = Some(Condition { predicate: Expression::new(&narrowed(&predicate, &used)?)?, columns, first: 0 });
+            condition =
+                Some(Condition { predicate: Expression::new(&narrowed(&predicate, &used)?)?, columns, first: 0 });
         }
         let keyed = |side: usize, rows: Fragment| {
             let mut columns = Columns::all(self, inputs[side].schema(), rows.types());
@@ -72,7 +74,12 @@ impl Planner<'_> {
         Ok(joined.select(&(0..widths[0]).chain(after_left..after_left + more).collect_vec()))
     }
 
-    pub(crate) async fn join(&self, [left, mut right]: [Fragment; 2], mut join: Join, names: &[String]) -> Result<Fragment> {
+    pub(crate) async fn join(
+        &self,
+        [left, mut right]: [Fragment; 2],
+        mut join: Join,
+        names: &[String],
+    ) -> Result<Fragment> {
         if !join.kind.gives_pairs() {
             // Only the existence of a match counts, so the right side needs no other columns, and no duplicates.
             let tested = join.condition.iter_mut().flat_map(|condition| &mut condition.columns[1]);
@@ -107,7 +114,8 @@ impl Planner<'_> {
         let fits = small.bytes <= self.settings.broadcast_limit()
             && small.bytes + large.held_bytes <= self.settings.most_task_bytes();
         // Every task builds the whole table, where a shuffle would write and read the large side once.
-        let cheaper = small.bytes * (large.task_count() - 1) <= large.bytes.saturating_mul(2).max(self.settings.broadcast_limit());
+        let cheaper = small.bytes * (large.task_count() - 1)
+            <= large.bytes.saturating_mul(2).max(self.settings.broadcast_limit());
         // Without keys every pair is tried, which may be work for more tasks than the large side has.
         let explodes = join.keys[0].is_empty() && small.rows > 1000;
         fits && cheaper && !explodes
@@ -118,7 +126,8 @@ impl Planner<'_> {
         let target = self.settings.task_bytes(total);
         let forced = self.settings.forced_buckets(total, sides[0].peak_bytes.max(sides[1].peak_bytes)).is_some();
         let sizes = sides.map(Exchange::bucket_bytes);
-        let grids: Vec<_> = sides[0].buckets().map(|bucket| self.grid(sides, bucket, join, target, names)).try_collect()?;
+        let grids: Vec<_> =
+            sides[0].buckets().map(|bucket| self.grid(sides, bucket, join, target, names)).try_collect()?;
 
         // Tasks by the join that they run: its kind, the side that it builds on, and whether it is a grid's cell.
         let mut tasks = BTreeMap::<(JoinKind, usize, bool), Vec<Task>>::new();
@@ -129,7 +138,8 @@ impl Planner<'_> {
         for (is_grid, buckets) in &(0..grids.len()).chunk_by(|&bucket| grids[bucket].is_some()) {
             let buckets = buckets.collect_vec();
             let bytes = buckets.iter().map(|&bucket| sizes[0][bucket] + sizes[1][bucket]).collect_vec();
-            let groups = if forced { (0..buckets.len()).map(|one| one..one + 1).collect() } else { merge(&bytes, target) };
+            let groups =
+                if forced { (0..buckets.len()).map(|one| one..one + 1).collect() } else { merge(&bytes, target) };
             for group in groups.into_iter().filter(|_| !is_grid) {
                 let range = buckets[group.start] as u32..buckets[group.end - 1] as u32 + 1;
                 add(join.kind, false, sides.map(|side| side.portion(range.clone())).each_ref());
@@ -153,14 +163,23 @@ impl Planner<'_> {
 
         let width = width_of(&strands[0].node.types);
         let joined_rows: f64 = splits.iter().filter_map(|split| split.joined_rows).sum();
-        let rows = if join.kind.gives_pairs() { sides[0].rows.max(sides[1].rows) + joined_rows as u64 } else { sides[0].rows };
+        let rows =
+            if join.kind.gives_pairs() { sides[0].rows.max(sides[1].rows) + joined_rows as u64 } else { sides[0].rows };
         let bucket_bytes = sizes[0].iter().zip(&sizes[1]).map(|(left, right)| left + right).collect();
         let peak_bytes = sides[0].peak_bytes.max(sides[1].peak_bytes);
-        Ok(Fragment { splits, bucket_bytes, peak_bytes, ..Fragment::new(strands, rows.saturating_mul(width)) }.step("join"))
+        Ok(Fragment { splits, bucket_bytes, peak_bytes, ..Fragment::new(strands, rows.saturating_mul(width)) }
+            .step("join"))
     }
 
     /// Slices the bucket if it is too much work for one task.
-    fn grid(&self, sides: [&Exchange; 2], bucket: u32, join: &Join, target: u64, names: &[String]) -> Result<Option<(Grid, Split)>> {
+    fn grid(
+        &self,
+        sides: [&Exchange; 2],
+        bucket: u32,
+        join: &Join,
+        target: u64,
+        names: &[String],
+    ) -> Result<Option<(Grid, Split)>> {
         let bytes = sides.map(|side| side.portion(bucket..bucket + 1).bytes);
         let pairs = likely_pairs(sides, bucket, join);
         let width = width_of(&sides[0].types) + width_of(&sides[1].types);
@@ -185,7 +204,10 @@ impl Planner<'_> {
         split.joined_rows = Some(pairs).filter(|&pairs| join.kind.gives_pairs() && pairs > 2.0 * split.rows as f64);
         if counts[0] * counts[1] > MOST_CELLS {
             let key = split.key.as_deref().unwrap_or("one key");
-            return plan_err!("{key} is so large on both sides of a join that it needs {} tasks", counts[0] * counts[1]);
+            return plan_err!(
+                "{key} is so large on both sides of a join that it needs {} tasks",
+                counts[0] * counts[1]
+            );
         }
         let grid = [0, 1].map(|side| sides[side].slices(bucket, counts[side]));
         split.pieces = (grid[0].len() * grid[1].len()) as u32;
@@ -193,7 +215,13 @@ impl Planner<'_> {
     }
 
     /// The tasks that judge the rows of `side` where no cell could.
-    async fn verdicts(&self, sides: [&Exchange; 2], grids: &[Grid], join: &Join, side: usize) -> Result<Option<Strand>> {
+    async fn verdicts(
+        &self,
+        sides: [&Exchange; 2],
+        grids: &[Grid],
+        join: &Join,
+        side: usize,
+    ) -> Result<Option<Strand>> {
         let other = 1 - side;
         let grids = grids.iter().filter(|grid| join.kind.judges(side) && grid[other].len() > 1).collect_vec();
         if grids.is_empty() {
@@ -202,26 +230,32 @@ impl Planner<'_> {
         let (types, width) = (&sides[side].types, sides[side].types.len());
         let numbered = extend(reader(types), Operator::Number, &[DataType::Int64]);
 
-        let matching = Join { kind: JoinKind::Semi, build: 1, ..if side == 0 { join.clone() } else { join.mirrored() } };
+        let matching =
+            Join { kind: JoinKind::Semi, build: 1, ..if side == 0 { join.clone() } else { join.mirrored() } };
         let matched = select(join_node([numbered.clone(), reader(&sides[other].types)], matching, true), &[width]);
         let cells = grids.iter().flat_map(|grid| grid[side].iter().cartesian_product(&grid[other]));
         let cells = Strand::new(matched, cells.map(|(judged, other)| task_of([judged, other])).collect(), whole);
-        let positions = self.store(Fragment::new(vec![cells], sides[side].bytes).step("match")).await?.everything().read;
+        let positions =
+            self.store(Fragment::new(vec![cells], sides[side].bytes).step("match")).await?.everything().read;
 
         let (mut tasks, mut first) = (Vec::new(), 0);
-        for (slice, cells) in grids.iter().flat_map(|grid| grid[side].iter().map(|slice| (slice, grid[other].len() as u32))) {
+        for (slice, cells) in
+            grids.iter().flat_map(|grid| grid[side].iter().map(|slice| (slice, grid[other].len() as u32)))
+        {
             let read = Read { producers: first..first + cells, ..positions.clone() };
             tasks.push(task_of([slice, &Portion { read, bytes: 0 }]));
             first += cells;
         }
         let kind = if join.kind.gives_pairs() { JoinKind::Anti } else { join.kind };
-        let by_position = Join { kind, keys: [vec![width], vec![0]], null_equals_null: false, condition: None, build: 1 };
+        let by_position =
+            Join { kind, keys: [vec![width], vec![0]], null_equals_null: false, condition: None, build: 1 };
         let judged = join_node([numbered, reader(&[DataType::Int64])], by_position, true);
 
         let own = (0..width).map(|index| Ok(column(index)));
         let mark = (kind == JoinKind::Mark).then(|| Ok(column(width + 1)));
         let padding = sides[other].types.iter().filter(|_| join.kind.gives_pairs()).map(null);
-        let row: Result<_> = if side == 0 { own.chain(mark).chain(padding).collect() } else { padding.chain(own).collect() };
+        let row: Result<_> =
+            if side == 0 { own.chain(mark).chain(padding).collect() } else { padding.chain(own).collect() };
         Ok(Some(Strand::new(project(judged, &[row?])?, tasks, whole)))
     }
 }

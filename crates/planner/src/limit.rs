@@ -32,7 +32,8 @@ impl Planner<'_> {
     }
 
     pub(crate) async fn lower_limit(&self, plan: &logical_expr::Limit) -> Result<Fragment> {
-        let (SkipType::Literal(skip), FetchType::Literal(fetch)) = (plan.get_skip_type()?, plan.get_fetch_type()?) else {
+        let (SkipType::Literal(skip), FetchType::Literal(fetch)) = (plan.get_skip_type()?, plan.get_fetch_type()?)
+        else {
             return not_impl_err!("LIMIT and OFFSET must be constants");
         };
         self.limit(self.lower(&plan.input).await?, skip as u64, fetch.map(|fetch| fetch as u64)).await
@@ -59,7 +60,13 @@ impl Planner<'_> {
 
         // Too many for one task, so number them as a window would.
         let frame = Frame { units: Units::Rows, start: Bound::Unbounded, end: Bound::Current };
-        let call = WindowCall { function: WindowFunction::RowNumber, arguments: Vec::new(), filter: None, frame, ordered: false };
+        let call = WindowCall {
+            function: WindowFunction::RowNumber,
+            arguments: Vec::new(),
+            filter: None,
+            frame,
+            ordered: false,
+        };
         let window = Window { keys: Vec::new(), order: Vec::new(), calls: vec![call] };
         let splits = vec![stored.split(0..1, slices.len(), &[])];
         let mut strands = self.evaluate_window(&[slices], &stored.types, &window, &[DataType::Int64]).await?;
@@ -67,7 +74,8 @@ impl Planner<'_> {
         let mut rows = Fragment { ordered, splits, ..stored.fragment(strands).step("limit") };
         for (comparison, bound) in [(Comparison::Gt, skip), (Comparison::LtEq, end.unwrap_or(u64::MAX))] {
             let bound = literal(i64::try_from(bound).unwrap_or(i64::MAX));
-            rows = rows.filter(&(std::sync::Arc::new(BinaryExpr::new(column(stored.types.len()), comparison, bound)) as _))?;
+            rows = rows
+                .filter(&(std::sync::Arc::new(BinaryExpr::new(column(stored.types.len()), comparison, bound)) as _))?;
         }
         Ok(rows.truncate(stored.types.len()))
     }

@@ -39,7 +39,8 @@ impl Planner<'_> {
             LogicalPlan::Subquery(subquery) => self.lower(&subquery.subquery),
             LogicalPlan::Repartition(repartition) => self.lower(&repartition.input),
             LogicalPlan::Projection(projection) => Box::pin(async {
-                let expressions = projection.expr.iter().map(|expression| self.compile(expression, projection.input.schema()));
+                let expressions =
+                    projection.expr.iter().map(|expression| self.compile(expression, projection.input.schema()));
                 let expressions = expressions.try_collect()?;
                 self.lower(&projection.input).await?.project(expressions)
             }),
@@ -66,7 +67,8 @@ impl Planner<'_> {
         let provider = source_as_provider(&scan.source)?;
         if let Some(table) = provider.downcast_ref::<CteWorkTable>() {
             let found = self.work_tables.iter().rfind(|(name, _)| name == table.name());
-            let (_, rows) = found.ok_or_else(|| internal_datafusion_err!("{} is used outside its query", table.name()))?;
+            let (_, rows) =
+                found.ok_or_else(|| internal_datafusion_err!("{} is used outside its query", table.name()))?;
             return Ok(scan.projection.iter().fold(rows.clone(), |rows, columns| rows.select(columns)));
         }
         let filters = unnormalize_cols(scan.filters.iter().cloned());
@@ -81,7 +83,11 @@ impl Planner<'_> {
         let files = table.files_matching(predicate.as_ref());
         let task_bytes = self.settings.scan_task_bytes(table.scan_bytes(&files));
         let tasks_of = |bytes: u64| {
-            let task = |files: Vec<FilePart>| Task { bytes: files.iter().map(FilePart::bytes).sum(), files, ..Task::default() };
+            let task = |files: Vec<FilePart>| Task {
+                bytes: files.iter().map(FilePart::bytes).sum(),
+                files,
+                ..Task::default()
+            };
             table.divide(&files, bytes.max(1)).into_iter().map(task).pad_using(1, |_| Task::default()).collect_vec()
         };
         let operator = Operator::Scan {
@@ -109,7 +115,8 @@ impl Planner<'_> {
     }
 
     async fn lower_unnest(&self, unnest: &Unnest) -> Result<Fragment> {
-        let stand_in = LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema: unnest.input.schema().clone() });
+        let stand_in =
+            LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema: unnest.input.schema().clone() });
         let alone = LogicalPlan::Unnest(Unnest { input: Arc::new(stand_in), ..unnest.clone() });
         let operator = datafusion_node(self.physical(&alone).await?)?;
         Ok(self.lower(&unnest.input).await?.map(|rows| Node { inputs: vec![rows], ..operator.clone() }))

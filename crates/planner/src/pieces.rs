@@ -140,7 +140,13 @@ impl Planner<'_> {
     }
 
     /// Replaces each oversized bucket by finer ones. One stage does them all, with a branch for each.
-    async fn recut(&self, exchange: &Exchange, buckets: Vec<Stretch>, target: u64, division: &Division) -> Result<Vec<Stretch>> {
+    async fn recut(
+        &self,
+        exchange: &Exchange,
+        buckets: Vec<Stretch>,
+        target: u64,
+        division: &Division,
+    ) -> Result<Vec<Stretch>> {
         let limit = (2 * target).min(self.settings.most_task_bytes() * 3 / 2);
         let (mut positions, mut routings, mut strands) = (Vec::new(), Vec::new(), Vec::new());
         for (position, bucket) in buckets.iter().enumerate().filter(|(_, bucket)| bucket.bytes > limit) {
@@ -148,14 +154,19 @@ impl Planner<'_> {
             if division.whole_keys_for.is_some() && bucket.bytes < largest + target {
                 continue;
             }
-            let points = exchange.samples(bucket.buckets.clone()).map(|(_, sample)| (&sample.point, sample.bytes.into()));
+            let points =
+                exchange.samples(bucket.buckets.clone()).map(|(_, sample)| (&sample.point, sample.bytes.into()));
             let mut cuts = cuts(points.collect(), target / BUCKETS_PER_TASK, target, division);
             if bucket.continues || buckets.get(position + 1).is_some_and(|next| next.continues) {
                 // The bucket is a part of one key, and a cut between keys would break its chain.
                 cuts.retain(Cut::is_inside_key);
             }
             let slices = exchange.slices(bucket.buckets.start, bucket.bytes.div_ceil(target));
-            strands.push(Strand::new(reader(&exchange.types), slices.iter().map(|slice| task_of([slice])).collect(), whole));
+            strands.push(Strand::new(
+                reader(&exchange.types),
+                slices.iter().map(|slice| task_of([slice])).collect(),
+                whole,
+            ));
             routings.push(Routing { spread: Spread::Cuts(cuts), ..exchange.routing.clone() });
             positions.push(position);
         }
@@ -188,7 +199,8 @@ impl Planner<'_> {
         };
         let split = keys.exchange.split(keys.buckets.clone(), 1, &division.key_names);
         if keys.bytes > limit {
-            let (key, size, limit) = (split.key.as_deref().unwrap_or("the input"), ByteSize(keys.bytes), ByteSize(limit));
+            let (key, size, limit) =
+                (split.key.as_deref().unwrap_or("the input"), ByteSize(keys.bytes), ByteSize(limit));
             return plan_err!(
                 "{key} has {size} of rows, and {reason} needs them all in one task, which can hold {limit}; \
                  filter those rows out, or give workers more --memory"
@@ -198,7 +210,12 @@ impl Planner<'_> {
     }
 
     /// Brings the rows of each output partition together, so that files are few and large.
-    pub(crate) async fn gather_partitions(&self, rows: Fragment, schema: &Schema, names: &[String]) -> Result<Fragment> {
+    pub(crate) async fn gather_partitions(
+        &self,
+        rows: Fragment,
+        schema: &Schema,
+        names: &[String],
+    ) -> Result<Fragment> {
         let keys = names.iter().map(|name| schema.index_of(name)).try_collect()?;
         let division = Division { keys, key_names: names.to_vec(), order: Vec::new(), whole_keys_for: None };
         Ok(self.divide(rows, &division).await?.read())

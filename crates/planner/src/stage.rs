@@ -62,7 +62,12 @@ impl fmt::Display for Split {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { source, pieces, share, .. } = self;
         let decimals = usize::from(*share < 0.01);
-        write!(f, "{} held {:.decimals$}% of stage {source}, ", self.key.as_deref().unwrap_or("one partition"), share * 100.0)?;
+        write!(
+            f,
+            "{} held {:.decimals$}% of stage {source}, ",
+            self.key.as_deref().unwrap_or("one partition"),
+            share * 100.0
+        )?;
         match &self.unsplit_for {
             Some(reason) => write!(f, "and ran as one task, since {reason} needs a whole key")?,
             None => write!(f, "split into {pieces} pieces")?,
@@ -73,7 +78,12 @@ impl fmt::Display for Split {
 
 impl Planner<'_> {
     /// Runs a fragment as a stage. Its tasks keep their order, and each branch has the sink that is given for it.
-    pub(crate) async fn run(&self, fragment: Fragment, verb: &str, sink: impl Fn(usize) -> Sink) -> Result<Arc<Finished>> {
+    pub(crate) async fn run(
+        &self,
+        fragment: Fragment,
+        verb: &str,
+        sink: impl Fn(usize) -> Sink,
+    ) -> Result<Arc<Finished>> {
         let title = match fragment.steps.is_empty() {
             true => verb.to_owned(),
             false => format!("{}, {verb}", fragment.steps.join(", ")),

@@ -52,7 +52,9 @@ impl Planner<'_> {
         plan.apply_expressions(|expression| {
             expression.apply(|part| {
                 match part {
-                    Expr::ScalarSubquery(subquery) if subquery.outer_ref_columns.is_empty() => subqueries.push(subquery.clone()),
+                    Expr::ScalarSubquery(subquery) if subquery.outer_ref_columns.is_empty() => {
+                        subqueries.push(subquery.clone())
+                    }
                     Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_) => {
                         return not_impl_err!("this subquery cannot be turned into a join; write it as one");
                     }
@@ -85,7 +87,9 @@ impl Planner<'_> {
             }
         }
         match values.into_iter().at_most_one() {
-            Ok(value) => value.unwrap_or(Ok(ScalarValue::Null))?.cast_to(subquery.subquery.schema().field(0).data_type()),
+            Ok(value) => {
+                value.unwrap_or(Ok(ScalarValue::Null))?.cast_to(subquery.subquery.schema().field(0).data_type())
+            }
             Err(_) => exec_err!("a scalar subquery returned more than one row"),
         }
     }
@@ -97,7 +101,9 @@ impl Planner<'_> {
         let mut all: Option<Fragment> = None;
         for _ in 0..MOST_ROUNDS {
             if plan.is_distinct {
-                added = self.reduce(added, Aggregate { keys: columns.clone(), calls: Vec::new(), emit: Emit::Values }, &[]).await?;
+                added = self
+                    .reduce(added, Aggregate { keys: columns.clone(), calls: Vec::new(), emit: Emit::Values }, &[])
+                    .await?;
                 if let Some(all) = &all {
                     let keys = [columns.clone(), columns.clone()];
                     let join = Join { kind: JoinKind::Anti, keys, null_equals_null: true, condition: None, build: 1 };

@@ -25,7 +25,8 @@ impl Planner<'_> {
 
         let mut columns = Columns::all(self, input.schema(), rows.types());
         let (keys, order) = (columns.add_all(&leader.partition_by)?, columns.add_order(&leader.order_by)?);
-        let window = Window { keys, order, calls: calls.iter().map(|call| lower_call(call, &mut columns)).try_collect()? };
+        let window =
+            Window { keys, order, calls: calls.iter().map(|call| lower_call(call, &mut columns)).try_collect()? };
         let results = plan.schema.fields()[width..].iter().map(|field| field.data_type().clone()).collect_vec();
         let rows = rows.project(columns.expressions)?;
         let computed = rows.types().len();
@@ -44,7 +45,13 @@ impl Planner<'_> {
     }
 
     /// Returns the tasks for whole keys, and those for pieces. Either list may be empty.
-    pub(crate) async fn evaluate_window(&self, chains: &[Chain], types: &[DataType], window: &Window, results: &[DataType]) -> Result<Vec<Strand>> {
+    pub(crate) async fn evaluate_window(
+        &self,
+        chains: &[Chain],
+        types: &[DataType],
+        window: &Window,
+        results: &[DataType],
+    ) -> Result<Vec<Strand>> {
         let (whole_keys, hot): (Vec<&Chain>, Vec<&Chain>) = chains.iter().partition(|chain| chain.len() == 1);
         let alone = extend(reader(types), Operator::Window(window.clone()), results);
         let mut strands = vec![Strand::new(alone.clone(), whole_keys.into_iter().map(task_of).collect(), whole)];
@@ -65,7 +72,9 @@ impl Planner<'_> {
         for chain in hot {
             let end = first + chain.len() as u32;
             let of = |producers| Portion { read: Read { producers, ..summaries.clone() }, bytes: 0 };
-            tasks.extend(chain.iter().zip(first..).map(|(piece, own)| task_of([piece, &of(first..own), &of(own + 1..end)])));
+            tasks.extend(
+                chain.iter().zip(first..).map(|(piece, own)| task_of([piece, &of(first..own), &of(own + 1..end)])),
+            );
             first = end;
         }
         let mut between = alone;
@@ -80,7 +89,8 @@ fn sharing_a_sort(plan: &logical_expr::Window) -> Result<(&LogicalPlan, Vec<&Log
     let mut calls: Vec<&LogicalCall> = plan.window_expr.iter().map(call_in).try_collect()?;
     let mut input = &*plan.input;
     while let LogicalPlan::Window(below) = input {
-        let all: Vec<&LogicalCall> = below.window_expr.iter().map(call_in).chain(calls.iter().copied().map(Ok)).try_collect()?;
+        let all: Vec<&LogicalCall> =
+            below.window_expr.iter().map(call_in).chain(calls.iter().copied().map(Ok)).try_collect()?;
         let same_keys = all.iter().map(|call| &call.params.partition_by).all_equal();
         let same_order = all.iter().map(|call| &call.params.order_by).filter(|order| !order.is_empty()).all_equal();
         if !(same_keys && same_order && calls.iter().all(|call| needs_only(call, below.input.schema()))) {
@@ -107,10 +117,11 @@ fn lower_call(call: &LogicalCall, columns: &mut Columns) -> Result<WindowCall> {
     let params = &call.params;
     let ignore_nulls = params.null_treatment == Some(NullTreatment::IgnoreNulls);
     let frame = &params.window_frame;
-    let steps_by_months = [&frame.start_bound, &frame.end_bound].into_iter().filter_map(offset_of).any(|offset| match offset {
-        ScalarValue::IntervalMonthDayNano(Some(interval)) => interval.months != 0,
-        other => other.data_type() == DataType::Interval(IntervalUnit::YearMonth),
-    });
+    let steps_by_months =
+        [&frame.start_bound, &frame.end_bound].into_iter().filter_map(offset_of).any(|offset| match offset {
+            ScalarValue::IntervalMonthDayNano(Some(interval)) => interval.months != 0,
+            other => other.data_type() == DataType::Interval(IntervalUnit::YearMonth),
+        });
 
     let own = match &call.fun {
         WindowFunctionDefinition::WindowUDF(function) => own_function(function.name(), &params.args, ignore_nulls)?,
@@ -126,7 +137,8 @@ fn lower_call(call: &LogicalCall, columns: &mut Columns) -> Result<WindowCall> {
             let positions = columns.add_all(&params.args)?;
             let (name, arguments) = (call.fun.name().to_owned(), columns.arguments(&positions)?);
             let function = Function { name, arguments, order: Vec::new(), distinct: params.distinct, ignore_nulls };
-            let algebraic = matches!(&call.fun, WindowFunctionDefinition::AggregateUDF(function) if is_algebraic(function));
+            let algebraic =
+                matches!(&call.fun, WindowFunctionDefinition::AggregateUDF(function) if is_algebraic(function));
             match algebraic && !params.distinct && !steps_by_months {
                 true => (WindowFunction::Aggregate(function), positions),
                 false => (WindowFunction::WholeKey(function), positions),
@@ -175,7 +187,9 @@ fn own_function(name: &str, arguments: &[Expr], ignore_nulls: bool) -> Result<Op
 
 fn offset_of(bound: &WindowFrameBound) -> Option<&ScalarValue> {
     match bound {
-        WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) => Some(offset).filter(|offset| !offset.is_null()),
+        WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) => {
+            Some(offset).filter(|offset| !offset.is_null())
+        }
         WindowFrameBound::CurrentRow => None,
     }
 }

@@ -38,7 +38,9 @@ impl WindowCall {
             WindowFunction::PercentRank => {
                 self.by_standing::<Float64Type>(sorted, |at| at.peers.start as f64 / (at.total - 1).max(1) as f64)
             }
-            WindowFunction::CumeDist => self.by_standing::<Float64Type>(sorted, |at| at.peers.end as f64 / at.total as f64),
+            WindowFunction::CumeDist => {
+                self.by_standing::<Float64Type>(sorted, |at| at.peers.end as f64 / at.total as f64)
+            }
             WindowFunction::Ntile(tiles) => self.by_standing::<Int64Type>(sorted, |at| tile(at, *tiles) as i64 + 1),
             WindowFunction::Shift { by, default, ignore_nulls } => {
                 let values = argument()?;
@@ -77,7 +79,8 @@ impl WindowCall {
             let (start, hidden) = before(peers.rows.start);
             let hidden = if self.ordered { hidden - hidden_at_start } else { 0 };
             let group = (peers.group - peers.key_groups.start) as u64 + hidden;
-            let mut at = Standing { row: 0, peers: start - key_start..before(peers.rows.end).0 - key_start, group, total };
+            let mut at =
+                Standing { row: 0, peers: start - key_start..before(peers.rows.end).0 - key_start, group, total };
             for row in peers.rows.clone() {
                 at.row = before(row).0 - key_start;
                 values.push(value(&at));
@@ -88,7 +91,8 @@ impl WindowCall {
 
     fn by_datafusion(&self, function: &Function, sorted: &Sorted, own: &RecordBatch) -> Result<ArrayRef> {
         let inputs = self.arguments.iter().chain(&self.filter);
-        let mut columns = inputs.map(|&input| take(own.column(input), &sorted.source_of_row, None)).collect::<Result<Vec<_>, _>>()?;
+        let mut columns =
+            inputs.map(|&input| take(own.column(input), &sorted.source_of_row, None)).collect::<Result<Vec<_>, _>>()?;
         let mut order = Vec::new();
         for (values, options) in sorted.order.iter().filter(|_| self.ordered) {
             order.push(PhysicalSortExpr::new(column(columns.len()), *options));

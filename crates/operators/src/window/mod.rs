@@ -58,9 +58,16 @@ pub enum WindowFunction {
     CumeDist,
     Ntile(u64),
     /// `lead`, or `lag` if `by` is negative.
-    Shift { by: i64, default: Expression, ignore_nulls: bool },
+    Shift {
+        by: i64,
+        default: Expression,
+        ignore_nulls: bool,
+    },
     /// `first_value` or `last_value`.
-    Edge { last: bool, ignore_nulls: bool },
+    Edge {
+        last: bool,
+        ignore_nulls: bool,
+    },
     /// One whose states are small, and merge in any order.
     Aggregate(Function),
     /// Anything else. DataFusion evaluates it, and needs the whole key.
@@ -129,7 +136,8 @@ impl Window {
         let mut results = Vec::new();
         for call in &self.calls {
             let width = call.carried_types(|column| rows.column(column).data_type().clone())?.len();
-            let carries = summaries.as_ref().map(|both| both.each_ref().map(|summary| &summary.columns()[carried..][..width]));
+            let carries =
+                summaries.as_ref().map(|both| both.each_ref().map(|summary| &summary.columns()[carried..][..width]));
             results.push(sorted.own_only(call.evaluate(&sorted, &rows, carries)?)?);
             carried += width;
         }

@@ -111,14 +111,20 @@ pub fn fill_units(
     if count > 1 {
         (0..sorted.len()).for_each(|row| unit_of_source[sorted.source(row)] = unit_of_row[row]);
     }
-    let units_of = |sources: Range<usize>| unit_of_source[sources].iter().map(|&unit| unit as usize).collect::<Vec<_>>();
+    let units_of =
+        |sources: Range<usize>| unit_of_source[sources].iter().map(|&unit| unit as usize).collect::<Vec<_>>();
 
     let Range { start: first, end } = sorted.own_sources;
     for start in (0..own.num_rows()).step_by(BATCH_ROWS) {
         let rows = own.slice(start, BATCH_ROWS.min(own.num_rows() - start));
         let values: Vec<ArrayRef> = call.arguments.iter().map(|&column| rows.column(column).clone()).collect();
         let filter = call.filter.map(|column| true_rows(rows.column(column)));
-        units.update_batch(&values, &units_of(first + start..first + start + rows.num_rows()), filter.as_ref(), count)?;
+        units.update_batch(
+            &values,
+            &units_of(first + start..first + start + rows.num_rows()),
+            filter.as_ref(),
+            count,
+        )?;
     }
     if let Some([before, after]) = carries {
         units.merge_batch(before, &units_of(0..first), count)?;

@@ -86,8 +86,10 @@ impl Sorted {
                 _ if source >= self.own_sources.end => (after, source - self.own_sources.end),
                 _ => continue,
             };
-            let from_end = |column| summary.column(summary.num_columns() - column).as_primitive::<Int64Type>().value(index);
-            total = Weight { row, rows: total.rows + from_end(2) as u64 - 1, groups: total.groups + from_end(1) as u64 };
+            let from_end =
+                |column| summary.column(summary.num_columns() - column).as_primitive::<Int64Type>().value(index);
+            total =
+                Weight { row, rows: total.rows + from_end(2) as u64 - 1, groups: total.groups + from_end(1) as u64 };
             self.weights.push(total);
         }
     }

@@ -17,7 +17,13 @@ use super::{Bound, Units, Window, WindowCall, WindowFunction};
 use crate::pipeline::{Batches, Memory, Selection, collect};
 
 impl Window {
-    pub(crate) fn summarize(&self, input: Batches, schema: &SchemaRef, output: Selection, memory: Memory) -> Result<RecordBatch> {
+    pub(crate) fn summarize(
+        &self,
+        input: Batches,
+        schema: &SchemaRef,
+        output: Selection,
+        memory: Memory,
+    ) -> Result<RecordBatch> {
         let rows = collect(input, schema, memory, "the input of a window")?;
         if rows.num_rows() == 0 {
             return Ok(RecordBatch::new_empty(output.schema));
@@ -47,7 +53,8 @@ impl Window {
                 _ => {}
             }
         }
-        let groups_up_to = |row: usize| sorted.group_starts(true).partition_point(|&start| start as usize <= row) as i64;
+        let groups_up_to =
+            |row: usize| sorted.group_starts(true).partition_point(|&start| start as usize <= row) as i64;
         let further_groups = segments.iter().map(|segment| groups_up_to(segment.end - 1) - groups_up_to(segment.start));
         columns.push(Arc::new(Int64Array::from_iter_values(segments.iter().map(|segment| segment.len() as i64))));
         columns.push(Arc::new(Int64Array::from_iter_values(further_groups)));
@@ -70,7 +77,9 @@ impl Window {
                     let candidates = Candidates::new(sorted, rows.column(call.arguments[0]), *ignore_nulls);
                     expose_to_shift(&mut starts, sorted, &candidates, *by);
                 }
-                WindowFunction::Edge { .. } | WindowFunction::Aggregate(_) => expose_to_frames(&mut starts, sorted, call)?,
+                WindowFunction::Edge { .. } | WindowFunction::Aggregate(_) => {
+                    expose_to_frames(&mut starts, sorted, call)?
+                }
                 _ => {}
             }
         }
