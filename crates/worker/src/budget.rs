@@ -1,0 +1,51 @@
+//! How a worker divides its `--memory`. Every limit here depends on that alone, and none on the size of the cluster.
+//!
+//! ```text
+//! | operators: a half | the program | staged input | chunks in flight, indexes of outputs, the allocator's slack |
+//! ```
+
+use anyhow::ensure;
+use bytesize::{ByteSize, MIB};
+
+/// What one answer to a fetch carries at most, unless a single block is larger.
+pub const CHUNK_BYTES: usize = 512 << 10;
+
+/// Code, stacks, and the buffers of storage clients.
+const PROGRAM_BYTES: u64 = 160 * MIB;
+const LEAST_SLOT_BYTES: u64 = 32 * MIB;
+const USUAL_SLOT_BYTES: u64 = 256 * MIB;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    pub slots: u32,
+    /// What the operators of one task may use.
+    pub slot_memory: u64,
+    /// What all attempts together may stage in memory. The rest goes to disk.
+    pub staging_bytes: usize,
+    /// How many fetches are in flight at once. Each holds a chunk.
+    pub fetches: usize,
+    /// How many requests are answered at once. Each holds a chunk.
+    pub answers: usize,
+}
+
+impl Budget {
+    pub fn new(memory: ByteSize, slots: Option<u32>) -> anyhow::Result<Self> {
+        let half = memory.as_u64() / 2;
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
+        let slots = slots.unwrap_or((half / USUAL_SLOT_BYTES).clamp(1, cores) as u32);
+        let slot_memory = half / u64::from(slots);
+        ensure!(
+            slot_memory >= LEAST_SLOT_BYTES,
+            "--memory {memory} is too little for {slots} slot(s): each needs {}",
+            ByteSize(2 * LEAST_SLOT_BYTES)
+        );
+        let chunks = (half / 16) as usize / CHUNK_BYTES;
+        Ok(Self {
+            slots,
+            slot_memory,
+            staging_bytes: (half.saturating_sub(PROGRAM_BYTES) / 2) as usize,
+            fetches: chunks.clamp(16, 64),
+            answers: chunks.clamp(16, 128),
+        })
+    }
+}

@@ -1,0 +1,223 @@
+//! Gets shares from one source, for as long as that takes. It never gives up: its caller drops it when they move.
+//!
+//! Connections out are bounded by three constants: fetches in flight, retries in flight, and the pool.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use bytes::{BufMut, BytesMut};
+use parking_lot::Mutex;
+use reweave_protocol::Stream;
+use reweave_protocol::fetch::{self, Answer, Piece, Request, Want};
+use reweave_scheduler::JobId;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+
+use crate::Worker;
+use crate::budget::CHUNK_BYTES;
+use crate::patient::{Patient, within};
+use crate::shelf::Chunk;
+use crate::source::{Source, backoff};
+use crate::turnstile::Turnstile;
+
+/// A source that sends no byte for this long has hung.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// Patience doubles with each hang, up to this many times, so that even a very bad link gets a share across.
+const DOUBLINGS: u32 = 3;
+const RETRIES_IN_FLIGHT: usize = 32;
+const POOLED: usize = 32;
+
+/// Takes in what a source sends.
+pub trait Recipient {
+    /// What it still lacks, up to [`fetch::MAX_SHARES`]. It forgets any share of which it has only a part.
+    fn wants(&mut self) -> Vec<Want>;
+    /// The next pieces of what it last wanted.
+    async fn take(&mut self, chunk: Chunk) -> io::Result<()>;
+}
+
+/// On whose behalf shares are fetched.
+#[derive(Clone, Copy)]
+pub struct Errand {
+    pub log: u64,
+    pub job: JobId,
+    pub rank: u64,
+}
+
+pub struct Client {
+    fetches: Turnstile,
+    /// Apart from `fetches`, so that dark hosts cannot keep healthy ones waiting.
+    retries: Turnstile,
+    /// Idle connections and the incarnations behind them, least recently used first.
+    pool: Mutex<VecDeque<(u64, Connection)>>,
+}
+
+/// Why a request was not answered in full.
+enum Setback {
+    Busy,
+    Source(io::Error),
+    /// The recipient could not store a chunk.
+    Ours(io::Error),
+}
+
+impl From<io::Error> for Setback {
+    fn from(error: io::Error) -> Self {
+        Self::Source(error)
+    }
+}
+
+impl Client {
+    pub fn new(fetches: usize) -> Self {
+        Self { fetches: Turnstile::new(fetches), retries: Turnstile::new(RETRIES_IN_FLIGHT), pool: Mutex::default() }
+    }
+
+    fn take_pooled(&self, source: &Source) -> Option<Connection> {
+        let mut pool = self.pool.lock();
+        let position = pool.iter().rposition(|(incarnation, _)| *incarnation == source.incarnation)?;
+        pool.remove(position).map(|(_, connection)| connection)
+    }
+
+    fn give_back(&self, source: &Source, connection: Connection) {
+        let mut pool = self.pool.lock();
+        if pool.len() == POOLED {
+            pool.pop_front();
+        }
+        pool.push_back((source.incarnation, connection));
+    }
+}
+
+/// Gives `recipient` all that it wants from `source`. It fails only if this worker's own disk does.
+pub async fn fetch(worker: &Worker, errand: Errand, source: &Source, recipient: &mut impl Recipient) -> io::Result<()> {
+    let (mut hangs, mut rebuffs) = (0, 0);
+    loop {
+        let wants = recipient.wants();
+        if wants.is_empty() {
+            return Ok(());
+        }
+        let mut head_of_line = source.wait_in_line().await;
+        let turnstile = if head_of_line.is_some() { &worker.client.retries } else { &worker.client.fetches };
+        let turn = turnstile.enter(errand.rank).await;
+        if source.incarnation == worker.incarnation {
+            let mut reading = worker.shelf.read(errand.job, &wants);
+            while let Some(chunk) = reading.next().await? {
+                recipient.take(chunk).await?;
+            }
+            continue;
+        }
+        if head_of_line.is_none() && source.is_troubled() {
+            continue;
+        }
+
+        let token = worker.gate.worker_token().map(str::to_owned);
+        let request = Request { token, log: errand.log, incarnation: source.incarnation, job: errand.job, wants };
+        let patience = PATIENCE * (1 << DOUBLINGS.min(hangs));
+        let answered = || {
+            source.answered();
+            head_of_line = None;
+        };
+        // Boxed, so that the thousand fetches that wait for a turn stay small.
+        let outcome = Box::pin(exchange(worker, source, &request, patience, answered, recipient)).await;
+        drop(turn);
+        match outcome {
+            Ok(()) => (hangs, rebuffs) = (0, 0),
+            Err(Setback::Busy) => {
+                sleep(backoff(rebuffs)).await;
+                rebuffs += 1;
+            }
+            Err(Setback::Source(error)) => {
+                hangs += u32::from(error.kind() == io::ErrorKind::TimedOut);
+                source.failed(head_of_line.is_some(), &error);
+            }
+            Err(Setback::Ours(error)) => return Err(error),
+        }
+    }
+}
+
+/// One request and its answer.
+async fn exchange(
+    worker: &Worker,
+    source: &Source,
+    request: &Request,
+    patience: Duration,
+    answered: impl FnOnce(),
+    recipient: &mut impl Recipient,
+) -> Result<(), Setback> {
+    let mut pooled = worker.client.take_pooled(source);
+    let (mut connection, mut answer) = loop {
+        let is_fresh = pooled.is_none();
+        let mut connection = match pooled.take() {
+            Some(connection) => connection,
+            None => Connection::open(worker, source).await?,
+        };
+        match connection.ask(request, patience).await {
+            Ok(answer) => break (connection, answer),
+            Err(error) if is_fresh || error.kind() == io::ErrorKind::TimedOut => return Err(error.into()),
+            // The source may close an idle connection at any time.
+            Err(_) => {}
+        }
+    };
+    if !matches!(answer, Answer::Refused(_)) {
+        answered();
+    }
+
+    let mut shares_left: usize = request.wants.iter().map(|want| want.producers.len()).sum();
+    loop {
+        let pieces = match answer {
+            Answer::Chunk(pieces) => pieces,
+            Answer::Busy => return Err(Setback::Busy),
+            Answer::Refused(reason) => return Err(io::Error::other(reason).into()),
+        };
+        let ends = pieces.iter().filter(|piece| piece.end.is_some()).count();
+        let begun = ends + usize::from(pieces.last().is_some_and(|piece| piece.end.is_none()));
+        if begun > shares_left {
+            return Err(io::Error::other("it sent more than was asked for").into());
+        }
+        shares_left -= ends;
+        let data = connection.read_pieces(&pieces).await?;
+        recipient.take(Chunk { pieces, data }).await.map_err(Setback::Ours)?;
+        if shares_left == 0 {
+            worker.client.give_back(source, connection);
+            return Ok(());
+        }
+        answer = fetch::receive(&mut connection.stream, &mut connection.buffer).await?;
+    }
+}
+
+struct Connection {
+    stream: Patient<Stream>,
+    buffer: BytesMut,
+}
+
+impl Connection {
+    async fn open(worker: &Worker, source: &Source) -> io::Result<Self> {
+        let stream = within(PATIENCE, async {
+            let tcp = TcpStream::connect(&source.address).await?;
+            // Closing with a reset leaves no TIME_WAIT, which would use up the host's ports in a large shuffle.
+            socket2::SockRef::from(&tcp).set_linger(Some(Duration::ZERO))?;
+            worker.gate.secure(tcp, &source.address).await
+        });
+        Ok(Self { stream: Patient::new(stream.await?, PATIENCE), buffer: BytesMut::new() })
+    }
+
+    async fn ask(&mut self, request: &Request, patience: Duration) -> io::Result<Answer> {
+        self.stream.patience = patience;
+        fetch::send(&mut self.stream, request, &[]).await?;
+        fetch::receive(&mut self.stream, &mut self.buffer).await
+    }
+
+    async fn read_pieces(&mut self, pieces: &[Piece]) -> io::Result<Vec<u8>> {
+        let length: usize = pieces.iter().map(|piece| piece.length as usize).sum();
+        // A chunk is longer only for an outsized block. Such a length is believed as the bytes arrive.
+        let mut data = Vec::with_capacity(length.min(CHUNK_BYTES));
+        data.extend_from_slice(&self.buffer.split_to(length.min(self.buffer.len())));
+        while data.len() < length {
+            let missing = length - data.len();
+            data.reserve_exact(missing.min(data.len()));
+            if self.stream.read_buf(&mut (&mut data).limit(missing)).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(data)
+    }
+}

@@ -1,0 +1,74 @@
+//! Copies a whole output from a peer. A copy is offered to readers only once every block of it has been verified.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reweave_protocol::fetch::{End, Part, Want};
+use reweave_scheduler::TaskId;
+use reweave_shuffle::verify;
+
+use crate::Worker;
+use crate::client::{self, Errand, Recipient};
+use crate::shelf::{Chunk, Held};
+use crate::source::{Need, Source};
+
+/// Nothing waits for a copy, so it is given up if its source is in trouble at a check this far apart.
+const CHECK: Duration = Duration::from_secs(1);
+
+pub async fn copy(worker: &Worker, log: u64, task: TaskId, source: Arc<Source>) -> io::Result<Held> {
+    let source = Need::new(source);
+    let place = worker.folder.place(&format!("job{}-stage{}-task{}.shuffle", task.job, task.stage, task.index));
+    let (file, place) = worker.on_disk(|| Ok((File::create_new(&place.path)?, place))).await?;
+    let mut download = Download { worker, task, file: Arc::new(file), length: 0, end: None };
+    let trouble = async {
+        tokio::time::sleep(CHECK).await;
+        while !source.0.is_troubled() {
+            tokio::time::sleep(CHECK).await;
+        }
+    };
+    tokio::select! {
+        // It goes first, since its source may have only seconds left.
+        fetched = client::fetch(worker, Errand { log, job: task.job, rank: 0 }, &source.0, &mut download) => fetched?,
+        _ = trouble => return Err(io::Error::other("its holder does not answer")),
+    }
+    let Some(End::Whole(digest)) = download.end else { return Err(io::Error::other("its holder cannot read it")) };
+
+    let (file, length) = (download.file, download.length);
+    let held = Arc::new(worker.on_disk(move || file.set_len(length).and_then(|()| Held::open(place, None))).await?);
+    let mut reading = worker.shelf.read_all(held.clone());
+    while let Some(chunk) = reading.next().await? {
+        verify(&chunk.data).map_err(io::Error::other)?;
+        if chunk.pieces.iter().any(|piece| piece.end.is_some_and(|end| end != End::Whole(digest))) {
+            return Err(io::Error::other("the copy differs from the original"));
+        }
+    }
+    Ok(Arc::into_inner(held).expect("the reading has ended"))
+}
+
+struct Download<'a> {
+    worker: &'a Worker,
+    task: TaskId,
+    file: Arc<File>,
+    length: u64,
+    end: Option<End>,
+}
+
+impl Recipient for Download<'_> {
+    fn wants(&mut self) -> Vec<Want> {
+        if self.end.is_some() {
+            return Vec::new();
+        }
+        self.length = 0;
+        vec![Want { stage: self.task.stage, part: Part::File, producers: vec![self.task.index] }]
+    }
+
+    async fn take(&mut self, chunk: Chunk) -> io::Result<()> {
+        let (file, offset) = (self.file.clone(), self.length);
+        self.length += chunk.data.len() as u64;
+        self.end = chunk.pieces.last().and_then(|piece| piece.end);
+        self.worker.on_disk(move || file.write_all_at(&chunk.data, offset)).await
+    }
+}

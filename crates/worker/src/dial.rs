@@ -1,0 +1,85 @@
+//! Finds the coordinator that is in charge, and holds a connection to it.
+//!
+//! All addresses are tried at once, each in its own jittered loop, so a dark one delays nothing. Standbys turn a worker
+//! away, and the first to accept wins.
+
+use std::time::Duration;
+
+use anyhow::bail;
+use futures::stream::{FuturesUnordered, SplitStream};
+use futures::{SinkExt, StreamExt};
+use reweave_protocol::Gate;
+use reweave_protocol::control::{FromWorker, ToWorker};
+use reweave_protocol::http::{self, WorkerEnd};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::source::backoff;
+
+const DEADLINE: Duration = Duration::from_secs(4);
+/// Standbys are asked at least this often, in terms of [`backoff`].
+const MOST_RETRIES: u32 = 3;
+
+/// Dropping it closes the connection.
+pub struct Link {
+    pub address: String,
+    incoming: SplitStream<WorkerEnd>,
+    outgoing: mpsc::UnboundedSender<FromWorker>,
+    _writer: AbortOnDropHandle<std::io::Result<()>>,
+}
+
+impl Link {
+    fn new(address: String, connection: WorkerEnd) -> Self {
+        let (mut sink, incoming) = connection.split();
+        let (outgoing, mut queue) = mpsc::unbounded_channel();
+        let writer = tokio::spawn(async move {
+            sink.send_all(&mut futures::stream::poll_fn(|context| queue.poll_recv(context)).map(Ok)).await
+        });
+        Self { address, incoming, outgoing, _writer: AbortOnDropHandle::new(writer) }
+    }
+
+    /// Never waits. If the connection is broken, [`Link::receive`] says so.
+    pub fn send(&self, message: FromWorker) {
+        let _ = self.outgoing.send(message);
+    }
+
+    /// `None` once the connection is broken. Safe to cancel.
+    pub async fn receive(&mut self) -> Option<ToWorker> {
+        tokio::select! {
+            biased;
+            message = self.incoming.next() => {
+                message?.inspect_err(|error| tracing::debug!("the control connection broke: {error}")).ok()
+            }
+            _ = self.outgoing.closed() => None,
+        }
+    }
+}
+
+/// Tries until it succeeds or its token is refused. `shunned` has just let us down, so it starts after the others.
+pub async fn dial(gate: Gate, addresses: Vec<String>, shunned: Option<String>) -> anyhow::Result<Link> {
+    let tries = addresses.iter().map(|address| dial_one(&gate, address, shunned.as_ref() == Some(address)));
+    tries.collect::<FuturesUnordered<_>>().next().await.unwrap_or_else(|| bail!("give at least one --coordinator"))
+}
+
+async fn dial_one(gate: &Gate, address: &str, is_shunned: bool) -> anyhow::Result<Link> {
+    if is_shunned {
+        sleep(backoff(MOST_RETRIES + 1)).await;
+    }
+    let mut last_obstacle = String::new();
+    let mut retries = 0;
+    loop {
+        let obstacle = match timeout(DEADLINE, http::open_control(gate, address)).await {
+            Ok(Ok(connection)) => return Ok(Link::new(address.to_owned(), connection)),
+            Ok(Err(error @ http::Error::Unauthorized)) => bail!("cannot join {address}: {error}"),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => "it does not answer".to_owned(),
+        };
+        if obstacle != last_obstacle {
+            tracing::info!("waiting for the coordinator at {address}: {obstacle}");
+            last_obstacle = obstacle;
+        }
+        sleep(backoff(retries)).await;
+        retries = MOST_RETRIES.min(retries + 1);
+    }
+}

@@ -1,0 +1,126 @@
+//! The worker's own folder under `--dir`.
+//!
+//! A worker takes the first `reweave-worker-N` that no living worker has locked, and deletes only under its `data`.
+//! So workers may share a `--dir`, with each other and with anybody's files.
+//!
+//! Nothing here has to survive the process, so nothing is synced.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+const LOCK: &str = "reweave.lock";
+/// The disk is full when less than this is free, or less than a twentieth of a small disk.
+const RESERVE_BYTES: u64 = 128 << 20;
+/// A task that fills the disk frees its own files as it fails, so for this long free space proves nothing.
+const FULL_AT_LEAST: Duration = Duration::from_secs(2);
+
+pub struct Folder {
+    data: PathBuf,
+    lock: File,
+    names: AtomicU64,
+    janitor: mpsc::Sender<PathBuf>,
+    last_overflow: Mutex<Option<Instant>>,
+}
+
+/// A path that is never used twice. Whatever is there is deleted, in the background, when this is dropped.
+pub struct Place {
+    pub path: PathBuf,
+    janitor: mpsc::Sender<PathBuf>,
+}
+
+impl Folder {
+    /// Locks a folder under `parent`, and deletes what an earlier worker left in it.
+    pub fn claim(parent: &Path) -> io::Result<Self> {
+        fs::create_dir_all(parent)?;
+        let parent = std::path::absolute(parent)?;
+        let mut number = 0;
+        let (data, lock) = loop {
+            let root = parent.join(format!("reweave-worker-{number}"));
+            if let Some(lock) = try_lock(&root)? {
+                break (root.join("data"), lock);
+            }
+            number += 1;
+        };
+        remove(&data)?;
+        fs::create_dir(&data)?;
+
+        let (janitor, unwanted) = mpsc::channel::<PathBuf>();
+        std::thread::Builder::new().name("janitor".into()).spawn(move || {
+            for path in unwanted {
+                remove(&path).unwrap_or_else(|error| tracing::warn!("cannot delete {}: {error}", path.display()));
+            }
+        })?;
+        Ok(Self { data, lock, names: AtomicU64::new(0), janitor, last_overflow: Mutex::new(None) })
+    }
+
+    /// A new path, with nothing there yet. The label is for people who look into the folder.
+    pub fn place(&self, label: &str) -> Place {
+        let number = self.names.fetch_add(1, Ordering::Relaxed);
+        Place { path: self.data.join(format!("{number}-{label}")), janitor: self.janitor.clone() }
+    }
+
+    /// Deletes everything, before the worker exits.
+    pub fn vacate(&self) -> io::Result<()> {
+        remove(&self.data)
+    }
+
+    /// Notes that a write found no room.
+    pub fn overflowed(&self) {
+        *self.last_overflow.lock() = Some(Instant::now());
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.last_overflow.lock().is_some_and(|time| time.elapsed() < FULL_AT_LEAST) || self.is_short_of_space()
+    }
+
+    #[allow(clippy::unnecessary_cast, reason = "the fields' widths differ between systems")]
+    fn is_short_of_space(&self) -> bool {
+        // SAFETY: zeros are a valid `statvfs`, and the descriptor is open.
+        let mut disk: libc::statvfs = unsafe { std::mem::zeroed() };
+        if unsafe { libc::fstatvfs(self.lock.as_raw_fd(), &mut disk) } != 0 {
+            return false;
+        }
+        let [free, total] = [disk.f_bavail, disk.f_blocks].map(|blocks| blocks as u64 * disk.f_frsize as u64);
+        free < RESERVE_BYTES.min(total / 20)
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        // The janitor lives as long as any sender does.
+        let _ = self.janitor.send(std::mem::take(&mut self.path));
+    }
+}
+
+/// `None` if `root` is a living worker's, or was not made by a worker.
+fn try_lock(root: &Path) -> io::Result<Option<File>> {
+    let is_new = match DirBuilder::new().mode(0o700).create(root) {
+        Ok(()) => true,
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => false,
+        Err(error) => return Err(error),
+    };
+    let lock = match File::options().write(true).create(is_new).open(root.join(LOCK)) {
+        Ok(lock) => lock,
+        Err(error) if is_new => return Err(error),
+        Err(_) => return Ok(None),
+    };
+    match lock.try_lock() {
+        Ok(()) => Ok(Some(lock)),
+        Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
+fn remove(path: &Path) -> io::Result<()> {
+    let removed = fs::symlink_metadata(path)
+        .and_then(|found| if found.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) });
+    removed.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

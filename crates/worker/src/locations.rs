@@ -1,0 +1,56 @@
+//! This worker's copy of where outputs are: one table for each stage that it reads, shared by all its readers.
+//!
+//! Every change takes a new version. A reader remembers the version at which it looked, so it can tell that a share
+//! has moved since, and that its complaint about an output would be stale. Tables name sources rather than worker ids,
+//! so they stay usable while there is no coordinator.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use reweave_scheduler::{JobId, StageId, TaskId};
+
+use crate::source::Source;
+
+#[derive(Default)]
+pub struct Locations {
+    pub version: u64,
+    tables: BTreeMap<(JobId, StageId), Vec<Entry>>,
+}
+
+#[derive(Clone, Default)]
+struct Entry {
+    holder: Option<Arc<Source>>,
+    version: u64,
+}
+
+impl Locations {
+    pub fn holder(&self, task: TaskId) -> Option<&Arc<Source>> {
+        self.entry(task)?.holder.as_ref()
+    }
+
+    pub fn has_moved_since(&self, task: TaskId, version: u64) -> bool {
+        self.entry(task).is_none_or(|entry| entry.version > version)
+    }
+
+    /// `None` makes readers wait.
+    pub fn set(&mut self, task: TaskId, holder: Option<Arc<Source>>) {
+        let table = self.tables.entry((task.job, task.stage)).or_default();
+        let index = task.index as usize;
+        if table.len() <= index {
+            table.resize(index + 1, Entry::default());
+        }
+        let incarnation = |holder: &Option<Arc<Source>>| holder.as_ref().map(|source| source.incarnation);
+        if incarnation(&table[index].holder) != incarnation(&holder) {
+            self.version += 1;
+            table[index] = Entry { holder, version: self.version };
+        }
+    }
+
+    pub fn retain_jobs(&mut self, is_live: impl Fn(JobId) -> bool) {
+        self.tables.retain(|(job, _), _| is_live(*job));
+    }
+
+    fn entry(&self, task: TaskId) -> Option<&Entry> {
+        self.tables.get(&(task.job, task.stage))?.get(task.index as usize)
+    }
+}

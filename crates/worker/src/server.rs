@@ -1,0 +1,145 @@
+//! Serves the shelf to peers.
+//!
+//! Every connection is in one of three bounded sets, so neither a large cluster nor a stranger can use up descriptors:
+//! - *active*: it is new, or has a request;
+//! - *idle*: a peer keeps it for its next request;
+//! - *silent*: it has never sent a byte, as the coordinator's probe never does. It stays until newer ones push it out,
+//!   and a probe that is pushed out just connects again.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use parking_lot::Mutex;
+use reweave_protocol::Stream;
+use reweave_protocol::fetch::{self, Answer, Request};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::Worker;
+use crate::patient::{Patient, within};
+use crate::shelf::Reading;
+
+const ACTIVE: usize = 256;
+const IDLE: usize = 96;
+pub const SILENT: usize = 16;
+
+/// A new connection that sends nothing for this long is silent.
+const FIRST_BYTE: Duration = Duration::from_secs(1);
+/// For the TLS handshake and the first request.
+const INTRODUCTION: Duration = Duration::from_secs(10);
+/// How long a peer may leave its connection unused, or its answer unread.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// While the disk is slow, readers hear this often that we are alive.
+const REASSURANCE: Duration = Duration::from_millis(500);
+
+struct Server {
+    worker: Arc<Worker>,
+    answers: Semaphore,
+    idle: Semaphore,
+    /// Oldest first. Dropping one closes its connection.
+    silent: Mutex<VecDeque<oneshot::Sender<()>>>,
+}
+
+/// Never returns. Dropping it closes every connection.
+pub async fn serve(worker: Arc<Worker>, listener: TcpListener) {
+    let answers = Semaphore::new(worker.budget.answers);
+    let server = Arc::new(Server { worker, answers, idle: Semaphore::new(IDLE), silent: Mutex::default() });
+    let active = Arc::new(Semaphore::new(ACTIVE));
+    let mut connections = JoinSet::new();
+    loop {
+        let permit = active.clone().acquire_owned().await.expect("it is never closed");
+        while connections.try_join_next().is_some() {}
+        match listener.accept().await {
+            Ok((tcp, _)) => drop(connections.spawn(server.clone().converse(tcp, permit))),
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+impl Server {
+    /// An error only ends the connection. What it means is for the reader to judge.
+    async fn converse(self: Arc<Self>, tcp: TcpStream, permit: OwnedSemaphorePermit) -> io::Result<()> {
+        let active = permit.semaphore().clone();
+        let mut permit = Some(permit);
+        if timeout(FIRST_BYTE, tcp.readable()).await.is_err() {
+            drop(permit);
+            tokio::select! {
+                _ = self.join_the_silent() => return Ok(()),
+                _ = tcp.readable() => permit = Some(active.clone().try_acquire_owned().map_err(io::Error::other)?),
+            }
+        }
+
+        let mut buffer = BytesMut::new();
+        let (mut stream, mut request) = within(INTRODUCTION, async {
+            let mut stream = Patient::new(self.worker.gate.accept(tcp).await?, PATIENCE);
+            let request = fetch::receive(&mut stream, &mut buffer).await?;
+            Ok((stream, request))
+        })
+        .await?;
+        loop {
+            self.answer(request, &mut stream).await?;
+            let Ok(_idle) = self.idle.try_acquire() else { return Ok(()) };
+            drop(permit.take());
+            request = fetch::receive(&mut stream, &mut buffer).await?;
+            permit = Some(active.clone().try_acquire_owned().map_err(io::Error::other)?);
+        }
+    }
+
+    /// Resolves when the caller is pushed out.
+    fn join_the_silent(&self) -> oneshot::Receiver<()> {
+        let (sender, pushed_out) = oneshot::channel();
+        let mut silent = self.silent.lock();
+        silent.retain(|connection| !connection.is_closed());
+        if silent.len() == SILENT {
+            silent.pop_front();
+        }
+        silent.push_back(sender);
+        pushed_out
+    }
+
+    async fn answer(&self, request: Request, stream: &mut Patient<Stream>) -> io::Result<()> {
+        let mut reading = match self.admit(&request) {
+            Ok(reading) => reading,
+            Err(reason) => {
+                fetch::send(stream, &Answer::Refused(reason.into()), &[]).await?;
+                return Err(io::Error::other(reason));
+            }
+        };
+        let Ok(_answering) = self.answers.try_acquire() else { return fetch::send(stream, &Answer::Busy, &[]).await };
+        loop {
+            let mut next = std::pin::pin!(within(PATIENCE, reading.next()));
+            let chunk = loop {
+                match timeout(REASSURANCE, &mut next).await {
+                    Ok(chunk) => break chunk?,
+                    Err(_) => fetch::send(stream, &Answer::Chunk(Vec::new()), &[]).await?,
+                }
+            };
+            let Some(chunk) = chunk else { return Ok(()) };
+            fetch::send(stream, &Answer::Chunk(chunk.pieces), &chunk.data).await?;
+        }
+    }
+
+    fn admit(&self, request: &Request) -> Result<Reading, &'static str> {
+        // Held while the outputs are looked up, so that they cannot belong to a later log.
+        let log = self.worker.log.read();
+        if !self.worker.gate.admits_worker(request.token.as_deref()) {
+            Err("the worker token is wrong")
+        } else if request.incarnation != self.worker.incarnation {
+            Err("another process has that address now")
+        } else if Some(request.log) != *log {
+            Err("it works for another cluster")
+        } else if request.wants.iter().map(|want| want.producers.len()).sum::<usize>() > fetch::MAX_SHARES {
+            Err("the request is too large")
+        } else {
+            Ok(self.worker.shelf.read(request.job, &request.wants))
+        }
+    }
+}

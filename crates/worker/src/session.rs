@@ -1,0 +1,445 @@
+//! The worker's one loop: it obeys the coordinator, starts attempts and copies, and passes on what they find.
+//!
+//! Only this loop changes the shelf, so an output appears or goes in a definite order with the coordinator's orders.
+//! It never waits for a disk or a peer, so heartbeats go out on time.
+//!
+//! Work outlasts connections. Without a coordinator, attempts run on and outputs are served; results are kept until
+//! they are logged, and told again to each new coordinator.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::io;
+use std::ops::ControlFlow;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture};
+use reweave_protocol::control::{FromWorker, Hello, Peer, Term, ToWorker};
+use reweave_scheduler::{AttemptId, Failure, Inventory, JobId, News, Order, StageId, TaskId, WorkerId};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::attempt::{self, Launch, Made, Outcome, is_disk_full};
+use crate::client::Errand;
+use crate::dial::{Link, dial};
+use crate::shelf::Held;
+use crate::source::Source;
+use crate::{Worker, copy};
+
+const HEARTBEAT: Duration = Duration::from_millis(500);
+/// After this much silence the worker looks for another coordinator, while it still listens to this one.
+const SILENCE: Duration = Duration::from_secs(3);
+/// Generous, because a thousand workers may say hello at once.
+const WELCOME_DEADLINE: Duration = Duration::from_secs(10);
+/// No cloud gives longer notice of a reclaim.
+const DRAIN_DEADLINE: Duration = Duration::from_secs(120);
+
+/// What the rest of the worker tells the loop.
+pub enum Event {
+    Computing(AttemptId),
+    /// Attempts and copies are followed by their tokio task, whose id tells them from aborted namesakes.
+    Ended(AttemptId, tokio::task::Id, Outcome),
+    Copied(TaskId, tokio::task::Id, io::Result<Held>),
+    Unreachable {
+        incarnation: u64,
+        retries: u32,
+    },
+    Reachable {
+        incarnation: u64,
+    },
+    OutputBad {
+        task: TaskId,
+        incarnation: u64,
+    },
+    /// The machine is about to be reclaimed.
+    Drain,
+}
+
+#[derive(Clone)]
+pub struct Events(mpsc::UnboundedSender<Event>);
+
+impl Events {
+    pub fn channel() -> (Self, mpsc::UnboundedReceiver<Event>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self(sender), receiver)
+    }
+
+    pub fn send(&self, event: Event) {
+        // Nobody listens once the worker is exiting.
+        let _ = self.0.send(event);
+    }
+}
+
+/// How the worker presents itself, and to whom.
+pub struct Identity {
+    pub name: String,
+    pub address: String,
+    pub coordinators: Vec<String>,
+}
+
+enum Attempt {
+    Running {
+        handle: AbortOnDropHandle<()>,
+        is_computing: bool,
+    },
+    /// It stays until it is logged.
+    Finished(Made),
+}
+
+/// All that starts afresh with each connection.
+struct Connection {
+    link: Link,
+    opened: Instant,
+    last_heard: Instant,
+    peers: HashMap<WorkerId, Arc<Source>>,
+    ids: HashMap<u64, WorkerId>,
+    /// The sources that this coordinator believes we cannot reach.
+    reported: HashSet<WorkerId>,
+    plans: HashMap<(JobId, StageId), Bytes>,
+    /// Tasks whose launch is about to follow.
+    tasks: HashMap<AttemptId, Bytes>,
+}
+
+pub struct Session {
+    worker: Arc<Worker>,
+    identity: Identity,
+    /// The newest that it has obeyed.
+    term: Option<Term>,
+    connection: Option<Connection>,
+    /// Under way while there is no coordinator, or a silent one.
+    dialling: Option<BoxFuture<'static, anyhow::Result<Link>>>,
+    attempts: BTreeMap<AttemptId, Attempt>,
+    copies: HashMap<TaskId, AbortOnDropHandle<()>>,
+    /// By incarnation, so that a source's troubles are remembered across connections.
+    sources: HashMap<u64, Arc<Source>>,
+    draining_since: Option<Instant>,
+}
+
+impl Session {
+    pub fn new(worker: Arc<Worker>, identity: Identity) -> Self {
+        Self {
+            worker,
+            identity,
+            term: None,
+            connection: None,
+            dialling: None,
+            attempts: BTreeMap::new(),
+            copies: HashMap::new(),
+            sources: HashMap::new(),
+            draining_since: None,
+        }
+    }
+
+    /// Returns when it has drained, or has been refused.
+    pub async fn run(mut self, mut events: mpsc::UnboundedReceiver<Event>) -> anyhow::Result<()> {
+        let mut heartbeat = interval(HEARTBEAT);
+        heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        self.redial(None);
+        while !self.has_drained() {
+            let message = OptionFuture::from(self.connection.as_mut().map(|connection| connection.link.receive()));
+            tokio::select! {
+                biased;
+                _ = heartbeat.tick() => self.handle_tick(),
+                Some(message) = message => match message {
+                    Some(message) => {
+                        if self.handle_message(message)?.is_break() {
+                            break;
+                        }
+                    }
+                    None => self.handle_break(),
+                },
+                Some(event) = events.recv() => self.handle_event(event),
+                Some(link) = OptionFuture::from(self.dialling.as_mut()) => self.greet(link?).await?,
+            }
+        }
+        Ok(())
+    }
+
+    /// With a coordinator, a draining worker waits for `Leave`. Without one, it waits only if it has something to give.
+    fn has_drained(&self) -> bool {
+        self.draining_since.is_some_and(|since| {
+            let is_useless = self.connection.is_none() && self.attempts.is_empty() && self.worker.shelf.is_empty();
+            is_useless || since.elapsed() > DRAIN_DEADLINE
+        })
+    }
+
+    fn redial(&mut self, shunned: Option<String>) {
+        self.dialling = Some(dial(self.worker.gate.clone(), self.identity.coordinators.clone(), shunned).boxed());
+    }
+
+    fn handle_tick(&mut self) {
+        let Some(connection) = &self.connection else { return };
+        self.tell(News::Heartbeat { disk_full: self.worker.folder.is_full() });
+        if self.dialling.is_none() && connection.last_heard.elapsed() > SILENCE {
+            self.redial(Some(connection.link.address.clone()));
+        }
+    }
+
+    fn handle_break(&mut self) {
+        let Some(Connection { link, opened, .. }) = self.connection.take() else { return };
+        tracing::info!("lost the coordinator at {}", link.address);
+        // A coordinator that hangs up on everyone at once must not be asked in a tight loop.
+        self.redial((opened.elapsed() < HEARTBEAT).then_some(link.address));
+    }
+
+    /// Events wait meanwhile, so the inventory in the hello is still true when the welcome comes.
+    async fn greet(&mut self, mut link: Link) -> anyhow::Result<()> {
+        (self.connection, self.dialling) = (None, None);
+        link.send(FromWorker::Hello(self.hello()));
+        match timeout(WELCOME_DEADLINE, link.receive()).await {
+            Ok(Some(ToWorker::Refused(reason))) => bail!("the coordinator at {} refused: {reason}", link.address),
+            Ok(Some(ToWorker::Welcome { term, .. })) if self.has_outlived(term) => {
+                tracing::warn!("ignoring the coordinator at {}, which has been replaced", link.address);
+                self.redial(Some(link.address));
+            }
+            Ok(Some(ToWorker::Welcome { term, id, live_jobs })) => self.join(link, term, id, &live_jobs),
+            _ => self.redial(Some(link.address)),
+        }
+        Ok(())
+    }
+
+    fn has_outlived(&self, term: Term) -> bool {
+        self.term.is_some_and(|known| known.log == term.log && known.epoch > term.epoch)
+    }
+
+    fn hello(&self) -> Hello {
+        Hello {
+            version: reweave_protocol::VERSION.into(),
+            name: self.identity.name.clone(),
+            incarnation: self.worker.incarnation,
+            address: self.identity.address.clone(),
+            slots: self.worker.budget.slots,
+            slot_memory: self.worker.budget.slot_memory,
+            term: self.term,
+            inventory: Inventory {
+                running: self.attempts.keys().copied().collect(),
+                outputs: self.worker.shelf.inventory(),
+                draining: self.draining_since.is_some(),
+            },
+        }
+    }
+
+    fn join(&mut self, link: Link, term: Term, id: WorkerId, live_jobs: &[JobId]) {
+        tracing::info!("{} joined the coordinator at {}", self.identity.name, link.address);
+        let is_same_log = self.term.replace(term).is_some_and(|known| known.log == term.log);
+        self.retain_jobs(|job| is_same_log && live_jobs.contains(&job));
+        *self.worker.log.write() = Some(term.log);
+        self.worker.coordinator.send_replace(link.address.clone());
+        self.sources.retain(|_, source| Arc::strong_count(source) > 1);
+        // The inventory said nothing of copies, so the coordinator does not expect them.
+        self.copies.clear();
+        self.connection = Some(Connection {
+            link,
+            opened: Instant::now(),
+            last_heard: Instant::now(),
+            peers: HashMap::new(),
+            ids: HashMap::new(),
+            reported: HashSet::new(),
+            plans: HashMap::new(),
+            tasks: HashMap::new(),
+        });
+        self.meet(Peer { id, incarnation: self.worker.incarnation, address: self.identity.address.clone() });
+        for (&id, attempt) in &self.attempts {
+            match attempt {
+                Attempt::Running { is_computing: false, .. } => {}
+                Attempt::Running { is_computing: true, .. } => self.tell(News::Computing(id)),
+                Attempt::Finished(made) => self.tell_finished(id, made),
+            }
+        }
+    }
+
+    fn meet(&mut self, Peer { id, incarnation, address }: Peer) {
+        let Some(connection) = &mut self.connection else { return };
+        let new_source = || Source::new(incarnation, address, self.worker.events.clone());
+        connection.peers.insert(id, self.sources.entry(incarnation).or_insert_with(new_source).clone());
+        connection.ids.insert(incarnation, id);
+    }
+
+    fn handle_message(&mut self, message: ToWorker) -> anyhow::Result<ControlFlow<()>> {
+        let connection = self.connection.as_mut().expect("the message came over it");
+        connection.last_heard = Instant::now();
+        self.dialling = None;
+        match message {
+            ToWorker::Heartbeat | ToWorker::Welcome { .. } => {}
+            ToWorker::Refused(reason) => bail!("the coordinator dismissed this worker: {reason}"),
+            ToWorker::Peers(peers) => peers.into_iter().for_each(|peer| self.meet(peer)),
+            ToWorker::Stage { job, stage, plan } => drop(connection.plans.insert((job, stage), plan)),
+            ToWorker::Task { attempt, task } => drop(connection.tasks.insert(attempt, task)),
+            ToWorker::Logged(attempt) | ToWorker::Order(Order::Abort(attempt)) => drop(self.attempts.remove(&attempt)),
+            ToWorker::Order(Order::Launch { attempt, rank }) => {
+                if let Err(error) = self.launch(attempt, rank) {
+                    self.tell(News::Failed(attempt, Failure::Transient(error.to_string())));
+                }
+            }
+            ToWorker::Order(Order::Locations { job, stage, changes }) => {
+                self.worker.locations.send_modify(|locations| {
+                    for &(index, holder) in changes.iter() {
+                        let holder = holder.and_then(|id| connection.peers.get(&id).cloned());
+                        locations.set(TaskId { job, stage, index }, holder);
+                    }
+                });
+            }
+            ToWorker::Order(Order::Copy { task, from }) => match connection.peers.get(&from).cloned() {
+                Some(source) => self.start_copy(task, source),
+                None => self.tell(News::CopyFailed { task }),
+            },
+            ToWorker::Order(Order::Drop(task)) => {
+                self.copies.remove(&task);
+                self.worker.shelf.remove(task);
+            }
+            ToWorker::Order(Order::ForgetJob(forgotten)) => self.retain_jobs(|job| job != forgotten),
+            ToWorker::Order(Order::Leave) => return Ok(ControlFlow::Break(())),
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    fn launch(&mut self, attempt: AttemptId, rank: u64) -> anyhow::Result<()> {
+        let (connection, term) = self.connection.as_mut().zip(self.term).expect("orders follow a welcome");
+        let TaskId { job, stage, .. } = attempt.task;
+        let task = connection.tasks.remove(&attempt);
+        if self.attempts.contains_key(&attempt) {
+            return Ok(());
+        }
+        let task = task.context("the worker was not sent the task")?;
+        let plan = connection.plans.get(&(job, stage)).context("the worker was not sent the stage")?.clone();
+        let launch = Launch { attempt, errand: Errand { log: term.log, job, rank }, plan, task };
+        let worker = self.worker.clone();
+        let handle = AbortOnDropHandle::new(tokio::spawn(async move {
+            let outcome = AssertUnwindSafe(attempt::run(worker.clone(), launch)).catch_unwind().await;
+            let outcome = outcome.unwrap_or_else(|_| Err(Failure::Transient("the worker panicked".into())));
+            worker.events.send(Event::Ended(attempt, tokio::task::id(), outcome));
+        }));
+        self.attempts.insert(attempt, Attempt::Running { handle, is_computing: false });
+        Ok(())
+    }
+
+    fn start_copy(&mut self, task: TaskId, source: Arc<Source>) {
+        let (worker, log) = (self.worker.clone(), self.term.expect("orders follow a welcome").log);
+        let handle = tokio::spawn(async move {
+            let copied = copy::copy(&worker, log, task, source).await;
+            worker.events.send(Event::Copied(task, tokio::task::id(), copied));
+        });
+        self.copies.insert(task, AbortOnDropHandle::new(handle));
+    }
+
+    fn retain_jobs(&mut self, is_live: impl Fn(JobId) -> bool) {
+        self.attempts.retain(|attempt, _| is_live(attempt.task.job));
+        self.copies.retain(|task, _| is_live(task.job));
+        self.worker.shelf.retain_jobs(&is_live);
+        self.worker.locations.send_modify(|locations| locations.retain_jobs(&is_live));
+        if let Some(connection) = &mut self.connection {
+            connection.plans.retain(|(job, _), _| is_live(*job));
+            connection.tasks.retain(|attempt, _| is_live(attempt.task.job));
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Computing(attempt) => {
+                if let Some(Attempt::Running { is_computing, .. }) = self.attempts.get_mut(&attempt) {
+                    *is_computing = true;
+                    self.tell(News::Computing(attempt));
+                }
+            }
+            Event::Ended(attempt, id, outcome) => {
+                if matches!(self.attempts.get(&attempt), Some(Attempt::Running { handle, .. }) if handle.id() == id) {
+                    self.handle_outcome(attempt, outcome);
+                }
+            }
+            Event::Copied(task, id, copied) => {
+                if self.copies.get(&task).is_some_and(|handle| handle.id() == id) {
+                    self.handle_copy(task, copied);
+                }
+            }
+            Event::Unreachable { incarnation, retries } => {
+                if let Some((source, reported)) = self.reports_on(incarnation)
+                    && reported.insert(source)
+                {
+                    self.tell(News::SourceUnreachable { source, retries });
+                }
+            }
+            Event::Reachable { incarnation } => {
+                if let Some((source, reported)) = self.reports_on(incarnation)
+                    && reported.remove(&source)
+                {
+                    self.tell(News::SourceReachable { source });
+                }
+            }
+            // If this cannot be told now, the next connection's tables bring the output back and it is found bad again.
+            Event::OutputBad { task, incarnation } => {
+                if let Some((holder, _)) = self.reports_on(incarnation) {
+                    self.tell(News::OutputBad { task, holder });
+                }
+            }
+            Event::Drain => {
+                self.draining_since.get_or_insert_with(Instant::now);
+                self.tell(News::Draining);
+            }
+        }
+    }
+
+    /// The coordinator's id for a source, if it has named it, and the sources that have been reported to it.
+    fn reports_on(&mut self, incarnation: u64) -> Option<(WorkerId, &mut HashSet<WorkerId>)> {
+        let connection = self.connection.as_mut()?;
+        Some((*connection.ids.get(&incarnation)?, &mut connection.reported))
+    }
+
+    fn handle_outcome(&mut self, attempt: AttemptId, outcome: Outcome) {
+        match outcome.and_then(|(made, held)| self.shelve(attempt.task, made, held)) {
+            Ok(made) => {
+                self.tell_finished(attempt, &made);
+                self.attempts.insert(attempt, Attempt::Finished(made));
+            }
+            Err(failure) => {
+                tracing::info!("{attempt:?} failed: {failure:?}");
+                if failure == Failure::DiskFull {
+                    self.worker.folder.overflowed();
+                }
+                self.attempts.remove(&attempt);
+                self.tell(News::Failed(attempt, failure));
+            }
+        }
+    }
+
+    /// Readers may be part way through an output that is here already, so that one stays, and is what gets reported.
+    fn shelve(&self, task: TaskId, made: Made, held: Option<Held>) -> Result<Made, Failure> {
+        let Some(held) = held else { return Ok(made) };
+        let kept = self.worker.shelf.keep(task, held);
+        if kept.output.digest() == made.product.digest {
+            return Ok(made);
+        }
+        kept.made.clone().ok_or_else(|| Failure::Transient("its output differs from a copy that is here".into()))
+    }
+
+    fn handle_copy(&mut self, task: TaskId, copied: io::Result<Held>) {
+        self.copies.remove(&task);
+        match copied {
+            Ok(held) => self.tell(News::Copied { task, digest: self.worker.shelf.keep(task, held).output.digest() }),
+            Err(error) => {
+                tracing::info!("cannot copy {task:?}: {error}");
+                if is_disk_full(&error) {
+                    self.worker.folder.overflowed();
+                }
+                self.tell(News::CopyFailed { task });
+            }
+        }
+    }
+
+    fn tell_finished(&self, attempt: AttemptId, made: &Made) {
+        if let Some(connection) = &self.connection {
+            connection.link.send(FromWorker::Report { attempt, report: made.report.clone() });
+        }
+        self.tell(News::Finished(attempt, made.product));
+    }
+
+    /// Without a coordinator, news is dropped: the next hello says all that still matters.
+    fn tell(&self, news: News) {
+        if let Some(connection) = &self.connection {
+            connection.link.send(FromWorker::News(news));
+        }
+    }
+}

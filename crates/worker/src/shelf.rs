@@ -1,0 +1,213 @@
+//! The outputs that this worker holds, and how a request for them is read off the disk.
+//!
+//! An output on the shelf never changes. A reader that has begun one keeps its file alive, even if it is dropped.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::RwLock;
+use reweave_protocol::fetch::{End, Part, Piece, Want};
+use reweave_scheduler::{Digest, JobId, TaskId};
+use reweave_shuffle::{Output, whole_blocks};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::attempt::Made;
+use crate::budget::CHUNK_BYTES;
+use crate::folder::Place;
+
+/// The most outputs that keep their file open between reads. The others open it each time.
+const KEPT_DESCRIPTORS: usize = 4096;
+/// How many threads read the disk at once.
+const READERS: usize = 8;
+/// Bounds the seeks behind one chunk, and so the time between chunks.
+const PIECES_PER_CHUNK: usize = 2048;
+
+pub struct Held {
+    pub output: Output,
+    /// What was reported when it was made. A copy has none.
+    pub made: Option<Made>,
+    kept: OnceLock<(File, OwnedSemaphorePermit)>,
+    place: Place,
+}
+
+impl Held {
+    /// Reads the file's index, so it blocks.
+    pub fn open(place: Place, made: Option<Made>) -> io::Result<Self> {
+        Ok(Self { output: Output::open(&place.path)?, made, kept: OnceLock::new(), place })
+    }
+}
+
+pub struct Shelf {
+    outputs: RwLock<BTreeMap<TaskId, Arc<Held>>>,
+    descriptors: Arc<Semaphore>,
+    readers: Arc<Semaphore>,
+}
+
+impl Shelf {
+    /// `descriptors` is how many files it may keep open.
+    pub fn new(descriptors: usize) -> Self {
+        Self {
+            outputs: RwLock::default(),
+            descriptors: Arc::new(Semaphore::new(descriptors.min(KEPT_DESCRIPTORS))),
+            readers: Arc::new(Semaphore::new(READERS)),
+        }
+    }
+
+    /// Shelves `held` unless the task has an output here already. Returns the one that stays.
+    pub fn keep(&self, task: TaskId, held: Held) -> Arc<Held> {
+        self.outputs.write().entry(task).or_insert_with(|| Arc::new(held)).clone()
+    }
+
+    pub fn remove(&self, task: TaskId) {
+        self.outputs.write().remove(&task);
+    }
+
+    pub fn retain_jobs(&self, is_live: impl Fn(JobId) -> bool) {
+        self.outputs.write().retain(|task, _| is_live(task.job));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.outputs.read().is_empty()
+    }
+
+    pub fn inventory(&self) -> Vec<(TaskId, Digest)> {
+        self.outputs.read().iter().map(|(task, held)| (*task, held.output.digest())).collect()
+    }
+
+    /// Begins to answer a request.
+    pub fn read(&self, job: JobId, wants: &[Want]) -> Reading {
+        let outputs = self.outputs.read();
+        let mut shares = VecDeque::new();
+        for Want { stage, part, producers } in wants {
+            let held = producers.iter().map(|&index| outputs.get(&TaskId { job, stage: *stage, index }).cloned());
+            shares.extend(held.map(|held| (held, part.clone())));
+        }
+        self.reading(shares)
+    }
+
+    /// Begins to read all the blocks of an output that need not be on the shelf.
+    pub fn read_all(&self, held: Arc<Held>) -> Reading {
+        self.reading([(Some(held), Part::Buckets(0..u32::MAX))].into())
+    }
+
+    fn reading(&self, shares: VecDeque<(Option<Arc<Held>>, Part)>) -> Reading {
+        let cursor = Cursor { shares, spans: VecDeque::new(), descriptors: self.descriptors.clone() };
+        Reading { cursor: Some(cursor), readers: self.readers.clone() }
+    }
+}
+
+#[derive(Default)]
+pub struct Chunk {
+    pub pieces: Vec<Piece>,
+    /// The pieces, end to end.
+    pub data: Vec<u8>,
+}
+
+pub struct Reading {
+    /// Away while a chunk is being read.
+    cursor: Option<Cursor>,
+    readers: Arc<Semaphore>,
+}
+
+impl Reading {
+    pub async fn next(&mut self) -> io::Result<Option<Chunk>> {
+        let Some(mut cursor) = self.cursor.take().filter(|cursor| !cursor.shares.is_empty()) else { return Ok(None) };
+        let reader = self.readers.clone().acquire_owned().await;
+        let (chunk, cursor) = tokio::task::spawn_blocking(move || {
+            let _reader = reader;
+            (cursor.next_chunk(), cursor)
+        })
+        .await?;
+        self.cursor = Some(cursor);
+        chunk.map(Some)
+    }
+}
+
+struct Cursor {
+    shares: VecDeque<(Option<Arc<Held>>, Part)>,
+    /// What is left of the first share, or nothing if it has not been begun.
+    spans: VecDeque<Range<u64>>,
+    descriptors: Arc<Semaphore>,
+}
+
+impl Cursor {
+    fn next_chunk(&mut self) -> io::Result<Chunk> {
+        let mut chunk = Chunk::default();
+        while let Some((held, part)) = self.shares.pop_front() {
+            let start = chunk.data.len();
+            let end = match held.as_deref().map(|held| self.read_share(held, &part, &mut chunk.data)) {
+                Some(Ok(end)) => end,
+                // That says nothing against the output.
+                Some(Err(error))
+                    if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) =>
+                {
+                    return Err(error);
+                }
+                Some(Err(_)) | None => {
+                    self.spans.clear();
+                    chunk.data.truncate(start);
+                    Some(End::Bad)
+                }
+            };
+            chunk.pieces.push(Piece { length: (chunk.data.len() - start) as u32, end });
+            if end.is_none() {
+                self.shares.push_front((held, part));
+            }
+            if end.is_none() || chunk.pieces.len() == PIECES_PER_CHUNK {
+                break;
+            }
+        }
+        Ok(chunk)
+    }
+
+    /// Appends as much of a share as the chunk has room for.
+    fn read_share(&mut self, held: &Held, part: &Part, data: &mut Vec<u8>) -> io::Result<Option<End>> {
+        if self.spans.is_empty() {
+            match part {
+                Part::Buckets(buckets) => self.spans.extend(held.output.spans(buckets.clone())),
+                Part::File => self.spans.push_back(0..held.output.bytes()),
+            }
+        }
+        let mut opened = None;
+        while let Some(span) = self.spans.front_mut() {
+            let file = match (&mut opened, held.kept.get()) {
+                (_, Some((file, _))) => file,
+                (Some(file), _) => file,
+                (opened, _) => match self.descriptors.clone().try_acquire_owned() {
+                    Ok(permit) => {
+                        let file = File::open(&held.place.path)?;
+                        &held.kept.get_or_init(|| (file, permit)).0
+                    }
+                    Err(_) => opened.insert(File::open(&held.place.path)?),
+                },
+            };
+            span.start += read_span(file, span, part, data)?;
+            if !span.is_empty() {
+                return Ok(None);
+            }
+            self.spans.pop_front();
+        }
+        Ok(Some(End::Whole(held.output.digest())))
+    }
+}
+
+/// Appends the start of `span`, and returns its length. An empty chunk always takes something.
+fn read_span(file: &File, span: &Range<u64>, part: &Part, data: &mut Vec<u8>) -> io::Result<u64> {
+    let (start, left) = (data.len(), (span.end - span.start) as usize);
+    let mut room = CHUNK_BYTES.saturating_sub(start);
+    loop {
+        data.resize(start + room.min(left), 0);
+        file.read_exact_at(&mut data[start..], span.start)?;
+        if room < left && *part != Part::File {
+            data.truncate(start + whole_blocks(&data[start..]));
+        }
+        if !data.is_empty() {
+            return Ok((data.len() - start) as u64);
+        }
+        room *= 2;
+    }
+}

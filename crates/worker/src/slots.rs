@@ -1,0 +1,70 @@
+//! The threads that compute. There is one for each slot, and it lives as long as the worker.
+
+use std::io;
+use std::panic::AssertUnwindSafe;
+use std::sync::{Arc, mpsc};
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::turnstile::{Turn, Turnstile};
+
+/// Plans and expressions are walked by recursion. Pages that are never touched cost nothing.
+const STACK_BYTES: usize = 256 << 20;
+
+type Work = Box<dyn FnOnce() + Send>;
+
+pub struct Slots {
+    turnstile: Turnstile,
+    threads: mpsc::Sender<Work>,
+}
+
+pub struct Slot<'a> {
+    turn: Turn,
+    threads: &'a mpsc::Sender<Work>,
+}
+
+impl Slots {
+    pub fn start(count: u32) -> io::Result<Self> {
+        let (threads, queue) = mpsc::channel::<Work>();
+        let queue = Arc::new(Mutex::new(queue));
+        for number in 0..count {
+            let queue = queue.clone();
+            std::thread::Builder::new().name(format!("slot-{number}")).stack_size(STACK_BYTES).spawn(move || {
+                yield_to_io();
+                for work in std::iter::from_fn(|| queue.lock().recv().ok()) {
+                    // The panic has been printed, and the caller learns of it by getting no result.
+                    let _ = std::panic::catch_unwind(AssertUnwindSafe(work));
+                }
+            })?;
+        }
+        Ok(Self { turnstile: Turnstile::new(count as usize), threads })
+    }
+
+    /// Waits for a free slot. The lowest rank gets the next.
+    pub async fn take(&self, rank: u64) -> Slot<'_> {
+        Slot { turn: self.turnstile.enter(rank).await, threads: &self.threads }
+    }
+}
+
+impl Slot<'_> {
+    /// The slot stays taken until `work` returns, even if the caller stops waiting. `None` means that it panicked.
+    pub async fn run<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+        let (Self { turn, threads }, (sender, result)) = (self, oneshot::channel());
+        let work = move || {
+            let _turn = turn;
+            let _ = sender.send(work());
+        };
+        threads.send(Box::new(work)).ok()?;
+        result.await.ok()
+    }
+}
+
+/// On a busy core, heartbeats and answers to peers go before computing. Only Linux has a priority for each thread.
+fn yield_to_io() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: it takes no pointers, and changes only this thread's priority.
+    unsafe {
+        libc::nice(5);
+    }
+}

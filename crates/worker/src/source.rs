@@ -1,0 +1,100 @@
+//! Another worker, as its readers here see it.
+//!
+//! While a source answers, any number of readers fetch from it. Once a fetch fails it is *troubled*: readers line up,
+//! and only the first tries again, after a jittered pause. So a lost host gets one retry loop from this worker and the
+//! coordinator one report, however many attempts wait for it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::MutexGuard;
+
+use crate::session::{Event, Events};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+pub struct Source {
+    pub incarnation: u64,
+    pub address: String,
+    health: Mutex<Health>,
+    line: tokio::sync::Mutex<()>,
+    events: Events,
+}
+
+#[derive(Default)]
+struct Health {
+    /// Since it last answered.
+    failures: u32,
+    readers: usize,
+}
+
+impl Source {
+    pub fn new(incarnation: u64, address: String, events: Events) -> Arc<Self> {
+        Arc::new(Self { incarnation, address, health: Mutex::default(), line: Default::default(), events })
+    }
+
+    pub fn is_troubled(&self) -> bool {
+        self.health.lock().failures > 0
+    }
+
+    /// Waits until the caller may ask. If it gets the head of the line, it keeps that until it knows the outcome.
+    pub async fn wait_in_line(&self) -> Option<MutexGuard<'_, ()>> {
+        if !self.is_troubled() {
+            return None;
+        }
+        let head = self.line.lock().await;
+        let retries = self.health.lock().failures.checked_sub(1)?;
+        tokio::time::sleep(backoff(retries)).await;
+        Some(head)
+    }
+
+    /// `is_retry` is for the head of the line. Fetches that were under way together fail as one.
+    pub fn failed(&self, is_retry: bool, error: &std::io::Error) {
+        let mut health = self.health.lock();
+        if health.failures == 0 {
+            tracing::info!("cannot fetch from {}: {error}", self.address);
+        } else if !is_retry {
+            return;
+        }
+        // The session passes on only the first, and the first after each change of coordinator.
+        self.events.send(Event::Unreachable { incarnation: self.incarnation, retries: health.failures });
+        health.failures += 1;
+    }
+
+    pub fn answered(&self) {
+        self.forgive(&mut self.health.lock());
+    }
+
+    fn forgive(&self, health: &mut Health) {
+        if std::mem::take(&mut health.failures) > 0 {
+            self.events.send(Event::Reachable { incarnation: self.incarnation });
+        }
+    }
+}
+
+/// A reader's need of a source. When the last one ends, nobody is retrying, so any report is taken back.
+pub struct Need(pub Arc<Source>);
+
+impl Need {
+    pub fn new(source: Arc<Source>) -> Self {
+        source.health.lock().readers += 1;
+        Self(source)
+    }
+}
+
+impl Drop for Need {
+    fn drop(&mut self) {
+        let mut health = self.0.health.lock();
+        health.readers -= 1;
+        if health.readers == 0 {
+            self.0.forgive(&mut health);
+        }
+    }
+}
+
+/// The pause before a retry. It doubles up to a cap, and is jittered so that a crowd spreads out.
+pub fn backoff(retries: u32) -> Duration {
+    LONGEST_PAUSE.min(FIRST_PAUSE * (1 << retries.min(16))).mul_f64(rand::random_range(0.5..1.0))
+}
