@@ -7,6 +7,8 @@ pub mod fetch;
 pub mod frames;
 pub mod http;
 mod security;
+#[cfg(test)]
+mod tests;
 
 pub use client::Client;
 pub use security::{Gate, Security, Stream, User};

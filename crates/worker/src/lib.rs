@@ -25,6 +25,8 @@ mod shelf;
 mod slots;
 mod source;
 mod staging;
+#[cfg(test)]
+mod tests;
 mod turnstile;
 
 use std::io;

@@ -346,12 +346,12 @@ impl Session {
                 }
             }
             Event::Ended(attempt, id, outcome) => {
-                if matches!(self.attempts.get(&attempt), Some(Attempt::Running { handle, .. }) if handle.id() == id) {
+                if matches!(self.attempts.get(&attempt), Some(Attempt::Running { handle, .. }) if handle.abort_handle().id() == id) {
                     self.handle_outcome(attempt, outcome);
                 }
             }
             Event::Copied(task, id, copied) => {
-                if self.copies.get(&task).is_some_and(|handle| handle.id() == id) {
+                if self.copies.get(&task).is_some_and(|handle| handle.abort_handle().id() == id) {
                     self.handle_copy(task, copied);
                 }
             }

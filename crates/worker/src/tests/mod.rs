@@ -1,0 +1,7 @@
+//! Real workers, sockets and files in one process. The test plays the coordinator, and tasks only make and read numbers.
+
+mod fetching;
+mod parts;
+mod rig;
+mod serving;
+mod session;

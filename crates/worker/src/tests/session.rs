@@ -1,0 +1,151 @@
+//! Work outlasts coordinators, and only the newest is obeyed.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use reweave_protocol::control::{Term, ToWorker};
+use reweave_scheduler::{AttemptId, Inventory, News, Order};
+
+use super::rig::*;
+use crate::session::Event;
+
+#[tokio::test]
+async fn a_result_is_told_to_each_coordinator_until_it_is_logged() {
+    let coordinator = Coordinator::start().await;
+    let (_node, mut control, _) = coordinator.hire(0, &[]).await;
+    let attempt = first(map(0));
+    control.launch(attempt, 0, Work::Make(0..10));
+    let product = control.expect_finished(attempt).await;
+    let outputs = vec![(map(0), product.digest)];
+
+    drop(control);
+    let (hello, mut control) = coordinator.welcome(TERM, 3).await;
+    assert_eq!(hello.term, Some(TERM));
+    assert_eq!(hello.inventory, Inventory { running: vec![attempt], outputs: outputs.clone(), draining: false });
+    assert_eq!(control.expect_finished(attempt).await, product);
+    control.send(ToWorker::Logged(attempt));
+    control.expect_quiet(2).await;
+
+    drop(control);
+    assert_eq!(coordinator.welcome(TERM, 3).await.0.inventory, Inventory { outputs, ..Inventory::default() });
+}
+
+#[tokio::test]
+async fn a_waiting_reader_outlasts_its_coordinator_and_reports_again_by_the_new_ids() {
+    let coordinator = Coordinator::start().await;
+    let (lost, _, mut peer) = coordinator.hire(0, &[]).await;
+    drop(lost);
+    let coordinator = Coordinator::start().await;
+    let (_node, mut control, mut itself) = coordinator.hire(1, &[]).await;
+    control.locate(0..1, Some(&peer));
+    control.launch(first(reduce(0)), 0, Work::read_all(0..1));
+    assert_eq!(control.news().await, News::SourceUnreachable { source: 0, retries: 0 });
+
+    drop(control);
+    (itself.id, peer.id) = (0, 9);
+    let (hello, mut control) = coordinator.welcome(Term { epoch: 3, ..TERM }, itself.id).await;
+    assert_eq!(hello.inventory.running, [first(reduce(0))]);
+    control.locate(0..1, Some(&peer));
+    assert!(matches!(control.news().await, News::SourceUnreachable { source: 9, .. }));
+
+    control.run(first(map(0)), Work::Make(0..10)).await;
+    control.locate(0..1, Some(&itself));
+    assert_eq!(control.news().await, News::SourceReachable { source: 9 });
+    control.expect_finished(first(reduce(0))).await;
+    control.expect_numbers(0..10);
+}
+
+#[tokio::test]
+async fn a_silent_coordinator_is_left_for_its_successor_and_never_obeyed_again() {
+    let (old, new) = (Coordinator::start().await, Coordinator::start().await);
+    new.is_standby.store(true, SeqCst);
+    let node = Node::start(&format!("{},{}", new.address, old.address), &[]);
+    let (_, mut control) = old.welcome(TERM, 0).await;
+    control.run(first(map(0)), Work::Make(0..10)).await;
+
+    old.is_standby.store(true, SeqCst);
+    control.is_paused.store(true, SeqCst);
+    new.is_standby.store(false, SeqCst);
+    let (hello, successor) = new.welcome(Term { epoch: 3, ..TERM }, 0).await;
+    assert_eq!(hello.inventory.outputs.len(), 1);
+
+    new.is_standby.store(true, SeqCst);
+    old.is_standby.store(false, SeqCst);
+    drop(successor);
+    let (_, mut stale) = old.welcome(TERM, 0).await;
+    stale.order(Order::ForgetJob(JOB));
+    assert_eq!(soon(stale.any_news()).await, None);
+    assert!(!node.worker.shelf.is_empty());
+}
+
+#[tokio::test]
+async fn another_job_log_wipes_everything_though_its_job_ids_are_the_same() {
+    let coordinator = Coordinator::start().await;
+    let (node, mut control, _) = coordinator.hire(0, &[]).await;
+    control.launch(first(map(0)), 0, Work::Make(0..10));
+    control.expect_finished(first(map(0))).await;
+
+    drop(control);
+    let (_, mut control) = coordinator.welcome(Term { log: 8, epoch: 0 }, 0).await;
+    control.expect_quiet(2).await;
+    eventually(|| node.files("").is_empty()).await;
+}
+
+#[tokio::test]
+async fn the_lowest_rank_takes_the_slot_that_an_abort_frees() {
+    let coordinator = Coordinator::start().await;
+    let (node, mut control, _) = coordinator.hire(0, &[]).await;
+    control.launch(first(map(9)), 0, Work::Hang);
+    while soon(control.any_news()).await != Some(News::Computing(first(map(9)))) {}
+    for index in [2, 3, 0, 1] {
+        control.launch(first(map(index)), index.into(), Work::Make(0..10));
+    }
+    // Heartbeats go on while the slot is taken.
+    control.expect_quiet(2).await;
+
+    control.order(Order::Abort(first(map(1))));
+    control.expect_quiet(2).await;
+    control.order(Order::Abort(first(map(9))));
+    for index in [0, 2, 3] {
+        control.expect_finished(first(map(index))).await;
+    }
+    control.order(Order::ForgetJob(JOB));
+    eventually(|| node.files("").is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_second_attempt_reports_the_output_that_is_here_already() {
+    let coordinator = Coordinator::start().await;
+    let (node, mut control, itself) = coordinator.hire(0, &[]).await;
+    let product = control.run(first(map(0)), Work::Make(0..10)).await;
+    assert_eq!(control.run(AttemptId { task: map(0), number: 2 }, Work::Make(50..70)).await, product);
+
+    control.locate(0..1, Some(&itself));
+    control.run(first(reduce(0)), Work::read_all(0..1)).await;
+    control.expect_numbers(0..10);
+    eventually(|| node.files("").len() == 1).await;
+}
+
+#[tokio::test]
+async fn a_draining_worker_serves_until_it_is_told_to_leave() {
+    let coordinator = Coordinator::start().await;
+    let (mut node, mut source, peer) = coordinator.hire(0, &[]).await;
+    let (_b, mut reader, _) = coordinator.hire(1, &[]).await;
+    source.run(first(map(0)), Work::Make(0..10)).await;
+    node.worker.events.send(Event::Drain);
+    assert_eq!(source.news().await, News::Draining);
+
+    drop(source);
+    let (hello, source) = coordinator.welcome(TERM, 0).await;
+    assert!(hello.inventory.draining);
+    reader.locate(0..1, Some(&peer));
+    reader.run(first(reduce(0)), Work::read_all(0..1)).await;
+    source.order(Order::Leave);
+    soon(&mut node.exit).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_wrong_token_ends_the_worker_with_advice() {
+    let coordinator = Coordinator::start().await;
+    let error = soon(Node::start(&coordinator.address, &["--worker-token", "wrong"]).exit).await.unwrap().unwrap_err();
+    assert!(error.to_string().contains("--worker-token"), "{error}");
+}
