@@ -69,11 +69,13 @@ impl Server {
     async fn converse(self: Arc<Self>, tcp: TcpStream, permit: OwnedSemaphorePermit) -> io::Result<()> {
         let active = permit.semaphore().clone();
         let mut permit = Some(permit);
-        if timeout(FIRST_BYTE, tcp.readable()).await.is_err() {
+        // Tokio calls a new connection readable before it has looked, so only a peek tells.
+        let speaks = async || tcp.peek(&mut [0]).await;
+        if timeout(FIRST_BYTE, speaks()).await.is_err() {
             drop(permit);
             tokio::select! {
                 _ = self.join_the_silent() => return Ok(()),
-                _ = tcp.readable() => permit = Some(active.clone().try_acquire_owned().map_err(io::Error::other)?),
+                _ = speaks() => permit = Some(active.clone().try_acquire_owned().map_err(io::Error::other)?),
             }
         }
 

@@ -346,7 +346,8 @@ impl Session {
                 }
             }
             Event::Ended(attempt, id, outcome) => {
-                if matches!(self.attempts.get(&attempt), Some(Attempt::Running { handle, .. }) if handle.abort_handle().id() == id) {
+                if matches!(self.attempts.get(&attempt), Some(Attempt::Running { handle, .. }) if handle.abort_handle().id() == id)
+                {
                     self.handle_outcome(attempt, outcome);
                 }
             }

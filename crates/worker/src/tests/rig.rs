@@ -102,7 +102,9 @@ impl Engine for Numbers {
                 let read = |staged| Reader::new(staged, &[DataType::Int64], &[0], schema.clone(), 0..u64::MAX);
                 let mut numbers = Vec::new();
                 for batch in context.staged.into_iter().flat_map(read) {
-                    numbers.extend(batch.unwrap().column(0).as_primitive::<Int64Type>().values().iter().map(|&n| scramble(n)));
+                    numbers.extend(
+                        batch.unwrap().column(0).as_primitive::<Int64Type>().values().iter().map(|&n| scramble(n)),
+                    );
                 }
                 Ok(Computed { report: postcard::to_stdvec(&numbers).unwrap().into(), digest: 0, is_durable: true })
             }

@@ -65,8 +65,9 @@ async fn a_silent_coordinator_is_left_for_its_successor_and_never_obeyed_again()
     old.is_standby.store(true, SeqCst);
     control.is_paused.store(true, SeqCst);
     new.is_standby.store(false, SeqCst);
-    let (hello, successor) = new.welcome(Term { epoch: 3, ..TERM }, 0).await;
+    let (hello, mut successor) = new.welcome(Term { epoch: 3, ..TERM }, 0).await;
     assert_eq!(hello.inventory.outputs.len(), 1);
+    successor.expect_quiet(1).await;
 
     new.is_standby.store(true, SeqCst);
     old.is_standby.store(false, SeqCst);
