@@ -1,18 +1,164 @@
-//! The reweave command.
+//! The reweave command. Progress and logs go to stderr, and results to stdout.
 
+mod credentials;
+mod demo;
+mod explain;
 mod generate;
+mod inspect;
+mod local;
+mod progress;
+mod rows;
+mod run;
+mod serve;
 
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use anyhow::Result;
 use clap::Parser;
+use reweave_protocol::api::{Problem, ProblemKind};
+use tracing_subscriber::EnvFilter;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A batch SQL engine that stays exact and fast under skew and dying workers.
 #[derive(Parser)]
 #[command(name = "reweave", version)]
-enum Command {
-    /// Make the nightly job's input: parcel scans and parcels
-    Generate(generate::Arguments),
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// What to log: a level such as debug, or a filter such as reweave_worker=debug
+    #[arg(long, global = true, env = "REWEAVE_LOG", value_name = "FILTER", help_heading = "Logging")]
+    log: Option<String>,
+    /// Log one JSON object a line
+    #[arg(long, global = true, env = "REWEAVE_LOG_JSON", help_heading = "Logging")]
+    log_json: bool,
 }
 
-fn main() -> anyhow::Result<()> {
-    match Command::parse() {
-        Command::Generate(arguments) => generate::run(arguments),
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make a small data set, and run the nightly job on it while killing a worker
+    Demo(demo::Arguments),
+    /// Make the nightly job's input: parcel scans and parcels
+    Generate(generate::Arguments),
+    /// Run a script and wait for it
+    #[command(after_help = "Exit codes: 0 done and committed; 1 failed or cancelled, nothing committed; \
+        2 bad script or usage; 75 refused, or no coordinator answers: try again with the same --job-id.")]
+    Run(run::Arguments),
+    /// Draw the stages that a script would run
+    Explain(explain::Arguments),
+    /// Start a coordinator and workers on this machine, until Ctrl-C
+    Up(serve::UpArguments),
+    /// Start a coordinator, or a standby if another is active on the same state
+    Coordinator(reweave_coordinator::Options),
+    /// Start a worker
+    Worker(serve::WorkerArguments),
+    /// List the live and recent jobs
+    Jobs(inspect::Cluster),
+    /// List the workers
+    Workers(inspect::Cluster),
+    /// Show a job's stages, and how it stands
+    Status(inspect::Job),
+    /// Cancel a job, unless it has begun to commit
+    Cancel(inspect::Job),
+    /// Print a job's events, one JSON object a line
+    Events(inspect::Job),
+}
+
+impl Command {
+    async fn execute(self) -> Result<()> {
+        match self {
+            Self::Demo(arguments) => demo::demo(arguments).await,
+            Self::Generate(arguments) => generate::run(arguments),
+            Self::Run(arguments) => run::run(arguments).await,
+            Self::Explain(arguments) => explain::explain(arguments).await,
+            Self::Up(arguments) => serve::up(arguments).await,
+            Self::Coordinator(arguments) => serve::coordinator(arguments).await,
+            Self::Worker(arguments) => serve::worker(arguments).await,
+            Self::Jobs(cluster) => inspect::jobs(cluster).await,
+            Self::Workers(cluster) => inspect::workers(cluster).await,
+            Self::Status(job) => inspect::status(job).await,
+            Self::Cancel(job) => inspect::cancel(job).await,
+            Self::Events(job) => inspect::events(job).await,
+        }
+    }
+
+    fn default_log(&self) -> &'static str {
+        match self {
+            Self::Coordinator(_) | Self::Up(_) => "warn,reweave=info",
+            Self::Worker(arguments) if arguments.end_with_parent.is_none() => "warn,reweave=info",
+            _ => "error",
+        }
+    }
+
+    /// These threads only wait and move bytes, and a thousand workers may share one machine.
+    fn io_threads(&self) -> usize {
+        match self {
+            Self::Worker(_) => 2,
+            _ => 4,
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, log, log_json } = Arguments::parse();
+    start_logging(log.as_deref().unwrap_or(command.default_log()), log_json);
+    raise_open_file_limit();
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(command.io_threads())
+        .enable_all()
+        .build()
+        .expect("cannot start threads");
+    let outcome = runtime.block_on(command.execute());
+    runtime.shutdown_background();
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) if is_closed_pipe(&error) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(exit_code(&error))
+        }
+    }
+}
+
+/// Whoever read the output, such as `head`, has seen enough.
+fn is_closed_pipe(error: &anyhow::Error) -> bool {
+    error
+        .chain()
+        .filter_map(|cause| cause.downcast_ref::<std::io::Error>())
+        .any(|cause| cause.kind() == std::io::ErrorKind::BrokenPipe)
+}
+
+fn exit_code(error: &anyhow::Error) -> u8 {
+    match error.downcast_ref::<Problem>().map(|problem| problem.kind) {
+        Some(ProblemKind::BadRequest | ProblemKind::Unauthenticated | ProblemKind::Forbidden) => 2,
+        Some(ProblemKind::Busy | ProblemKind::Unavailable) => 75,
+        Some(ProblemKind::NotFound | ProblemKind::Failed) | None => 1,
+    }
+}
+
+/// An error that exits with 2.
+fn usage(message: impl std::fmt::Display) -> anyhow::Error {
+    Problem::new(ProblemKind::BadRequest, format!("{message:#}")).into()
+}
+
+fn start_logging(filter: &str, json: bool) {
+    let logger = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter)).with_writer(std::io::stderr);
+    match json {
+        true => logger.json().flatten_event(true).init(),
+        false => logger.with_target(false).with_ansi(std::io::stderr().is_terminal()).init(),
+    }
+}
+
+/// A coordinator holds two connections for each worker, which is past the usual soft limit of 1,024.
+fn raise_open_file_limit() {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: both calls only touch `limit`, which outlives them.
+    unsafe {
+        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
+            limit.rlim_cur = limit.rlim_max;
+            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
+        }
     }
 }

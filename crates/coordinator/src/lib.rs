@@ -1,1 +1,36 @@
 //! Runs the scheduler against real workers, a job log and clients.
+//!
+//! ```text
+//!  clients --> handle --> desk <-- link <-- workers       The desk decides, ahead of the log.
+//!               ^  driver-^ |        ^
+//!               |    ^      v        |                    Nobody hears of a decision
+//!               |    |     log ------+                    until it is durable.
+//!               |    |      v
+//!               +----+-- ledger --> history               The ledger is the log, added up.
+//! ```
+//!
+//! A process is a standby until it gets the [`log`]. All that it does from then on belongs to one [`active::Active`],
+//! which is thrown away if the log is lost. Each job has a [`driver`], which takes it from wherever the ledger says it
+//! is to its end, so resuming a job is the same as running it.
+
+mod active;
+mod commit;
+mod desk;
+mod driver;
+mod event;
+mod handle;
+mod history;
+mod ledger;
+mod link;
+mod log;
+mod metrics;
+mod options;
+mod probe;
+mod record;
+mod routes;
+mod server;
+
+pub use driver::explain_alone;
+pub use event::{Event, EventKind, PlannedRead, PlannedTask};
+pub use handle::Coordinator;
+pub use options::{DEFAULT_ADDRESS, Options};

@@ -1,0 +1,110 @@
+//! The commands that ask a cluster one question.
+
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use reweave_protocol::Client;
+use reweave_protocol::api::{self, JobStatus, WorkerStatus, unix_ms};
+use serde::Serialize;
+
+use crate::credentials::Credentials;
+use crate::progress::{duration, elapsed_ms, stage_line, summary};
+
+#[derive(clap::Args)]
+pub struct Cluster {
+    /// The coordinator, and its standbys
+    #[arg(long, env = "REWEAVE_COORDINATOR", value_name = "ADDR[,ADDR]", value_delimiter = ',')]
+    #[arg(default_value = reweave_coordinator::DEFAULT_ADDRESS)]
+    coordinator: Vec<String>,
+    /// Print one JSON object a line
+    #[arg(long)]
+    json: bool,
+    /// How long to go on when no coordinator answers
+    #[arg(long, env = "REWEAVE_PATIENCE", value_name = "TIME", default_value = "2s", value_parser = humantime::parse_duration)]
+    patience: Duration,
+    #[command(flatten)]
+    credentials: Credentials,
+}
+
+impl Cluster {
+    fn client(&self) -> Result<Client> {
+        self.credentials.client(&self.coordinator, self.patience)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Job {
+    /// The job's id
+    #[arg(value_parser = |id: &str| api::check_job_id(id).map(|()| id.to_owned()))]
+    job: String,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub async fn jobs(cluster: Cluster) -> Result<()> {
+    let jobs = cluster.client()?.jobs().await?;
+    if cluster.json {
+        return print_json(&jobs);
+    }
+    let row = |job: &JobStatus| {
+        let (state, priority) = (job.state.name().into(), job.priority.to_string());
+        [job.id.clone(), job.user.clone(), state, priority, ago(job.submitted_ms), duration(elapsed_ms(job))]
+    };
+    print_columns(["JOB", "USER", "STATE", "PRIORITY", "SUBMITTED", "TIME"], jobs.iter().map(row))
+}
+
+pub async fn workers(cluster: Cluster) -> Result<()> {
+    let workers = cluster.client()?.workers().await?;
+    if cluster.json {
+        return print_json(&workers);
+    }
+    let row = |worker: WorkerStatus| {
+        let (slots, running) = (worker.slots.to_string(), worker.running.to_string());
+        let memory = ByteSize(worker.slot_memory).to_string();
+        [worker.name, worker.address, worker.state, slots, memory, running, ago(worker.joined_ms)]
+    };
+    let header = ["WORKER", "ADDRESS", "STATE", "SLOTS", "MEMORY A SLOT", "TASKS", "JOINED"];
+    print_columns(header, workers.into_iter().map(row))
+}
+
+pub async fn status(Job { job, cluster }: Job) -> Result<()> {
+    let status = cluster.client()?.status(&job, Duration::ZERO).await?;
+    if cluster.json {
+        return print_json(&[status]);
+    }
+    let waiting = status.waiting_for.as_ref().map(|what| format!("waiting for {what}"));
+    print_lines(status.stages.iter().map(stage_line).chain(summary(&status)).chain(waiting).chain(status.error.clone()))
+}
+
+pub async fn cancel(Job { job, cluster }: Job) -> Result<()> {
+    let status = cluster.client()?.cancel(&job).await?;
+    if cluster.json { print_json(&[status]) } else { print_lines(summary(&status).pop()) }
+}
+
+pub async fn events(Job { job, cluster }: Job) -> Result<()> {
+    Ok(std::io::stdout().write_all(&cluster.client()?.events(&job).await?)?)
+}
+
+fn ago(time_ms: u64) -> String {
+    format!("{} ago", duration(unix_ms().saturating_sub(time_ms)))
+}
+
+pub fn print_json(objects: &[impl Serialize]) -> Result<()> {
+    print_lines(objects.iter().map(serde_json::to_string).collect::<Result<Vec<_>, _>>()?)
+}
+
+pub fn print_lines(lines: impl IntoIterator<Item = String>) -> Result<()> {
+    let mut out = std::io::stdout().lock();
+    Ok(lines.into_iter().try_for_each(|line| writeln!(out, "{line}"))?)
+}
+
+fn print_columns<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> Result<()> {
+    let rows: Vec<[String; N]> = std::iter::once(header.map(String::from)).chain(rows).collect();
+    let widths: [usize; N] = std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    print_lines(rows.iter().map(|row| {
+        let line: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        line.trim_end().to_owned()
+    }))
+}

@@ -1,0 +1,172 @@
+//! A cluster on this machine: a coordinator in this process, and one-slot workers as its children.
+//!
+//! Each child reads a pipe that only this process holds open. However this process ends, the pipe closes, and the
+//! children remove the cluster's folder and exit.
+
+use std::ffi::OsStr;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use reweave_coordinator::Coordinator;
+use reweave_protocol::{Client, Gate, Security};
+use reweave_storage::StorageOptions;
+use tempfile::TempDir;
+use tokio::process::{Child, ChildStdin, Command};
+
+/// The coordinator is in this process, so it is slow only when the machine is overloaded.
+const PATIENCE: Duration = Duration::from_secs(600);
+/// How long the files of an ended job's losing attempts may take to delete.
+const TIDYING_TIME: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Default, clap::Args)]
+#[group(id = "local")]
+pub struct Options {
+    /// How many one-slot worker processes to start [default: one for each core]
+    #[arg(long, env = "REWEAVE_WORKERS", value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub workers: Option<u32>,
+    /// The memory limit of each local worker, such as 4GiB
+    #[arg(long, env = "REWEAVE_MEMORY", value_name = "SIZE")]
+    pub memory: Option<ByteSize>,
+    /// Where the local workers keep their temporary files [default: the system's temporary folder]
+    #[arg(long, env = "REWEAVE_DIR")]
+    pub dir: Option<PathBuf>,
+}
+
+impl Options {
+    pub fn count(&self) -> u32 {
+        self.workers.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32))
+    }
+
+    pub fn make_folder(&self) -> Result<TempDir> {
+        let parent = self.dir.clone().unwrap_or_else(std::env::temp_dir);
+        let private = Permissions::from_mode(0o700);
+        std::fs::create_dir_all(&parent)
+            .and_then(|()| tempfile::Builder::new().prefix("reweave-").permissions(private).tempdir_in(&parent))
+            .with_context(|| format!("cannot make a folder in {}", parent.display()))
+    }
+}
+
+pub struct LocalCluster {
+    pub coordinator: Coordinator,
+    workers: Vec<Worker>,
+    folder: TempDir,
+}
+
+struct Worker {
+    name: String,
+    process: Child,
+    _lifeline: Option<ChildStdin>,
+}
+
+impl LocalCluster {
+    /// A cluster for one client. Its tokens keep the machine's other users out.
+    pub async fn private(options: &Options, storage: StorageOptions) -> Result<(Self, Client)> {
+        let folder = options.make_folder()?;
+        let [user_token, worker_token] = rand::random::<[u128; 2]>().map(|secret| format!("{secret:032x}"));
+        let users = folder.path().join("users");
+        std::fs::write(&users, format!("local {user_token} admin"))?;
+        let security = Security { worker_token: Some(worker_token), users: Some(users), ..Default::default() };
+        let listen = "127.0.0.1:0".into();
+        let coordinator =
+            reweave_coordinator::Options { listen, throwaway: true, storage, security, ..Default::default() };
+        let cluster = Self::start(options, folder, coordinator).await?;
+        let client =
+            Client::new(vec![cluster.coordinator.local_address()], Gate::default(), Some(user_token), PATIENCE);
+        Ok((cluster, client))
+    }
+
+    /// Returns without waiting for the workers to join. Jobs wait for them instead, and are prepared meanwhile.
+    pub async fn start(
+        options: &Options,
+        folder: TempDir,
+        mut coordinator: reweave_coordinator::Options,
+    ) -> Result<Self> {
+        coordinator.state.get_or_insert_with(|| folder.path().join("state").display().to_string());
+        coordinator.expected_workers = options.count();
+        let mut arguments = coordinator.storage.to_args();
+        arguments.extend(options.memory.map(|memory| format!("--memory={}", memory.as_u64())));
+        // Settings that were meant for other processes, such as an address to advertise, must not reach these.
+        let is_foreign =
+            |name: &OsStr| name.to_str().is_some_and(|it| it.starts_with("REWEAVE_") && !it.starts_with("REWEAVE_LOG"));
+        let mut environment: Vec<_> = std::env::vars_os().filter(|(name, _)| !is_foreign(name)).collect();
+        environment.extend(coordinator.security.to_env().into_iter().map(|(name, value)| (name.into(), value.into())));
+        let is_throwaway = coordinator.throwaway;
+        let coordinator = crate::serve::start_coordinator(coordinator).await?;
+        if is_throwaway {
+            coordinator.become_active().await?;
+        }
+
+        let start_worker = |number: u32| {
+            let name = format!("w{number}");
+            let mut process = Command::new(std::env::current_exe()?)
+                .args(["worker", "--slots=1", "--listen=127.0.0.1:0", "--name", &name])
+                .args(["--coordinator", &coordinator.local_address()])
+                .arg("--dir")
+                .arg(folder.path().join(&name))
+                .arg("--end-with-parent")
+                .arg(folder.path())
+                .args(&arguments)
+                .env_clear()
+                .envs(environment.iter().cloned())
+                .stdin(Stdio::piped())
+                .stdout(Stdio::null())
+                // Ctrl-C must reach only this process, which still needs its workers to cancel the job.
+                .process_group(0)
+                .spawn()?;
+            std::io::Result::Ok(Worker { name, _lifeline: process.stdin.take(), process })
+        };
+        let workers = (1..=options.count()).map(start_worker).collect::<Result<_, _>>();
+        Ok(Self { workers: workers.context("cannot start a worker")?, coordinator, folder })
+    }
+
+    /// It is removed with the cluster.
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn kill(&mut self, name: &str) -> Result<()> {
+        let worker = self.workers.iter_mut().find(|worker| worker.name == name).context("no such worker")?;
+        Ok(worker.process.start_kill()?)
+    }
+
+    /// Returns once no worker is left. Nobody would bring new ones, so a job could only wait for ever.
+    pub async fn deserted(&mut self) -> anyhow::Error {
+        for worker in &mut self.workers {
+            let _ = worker.process.wait().await;
+        }
+        anyhow::anyhow!("every local worker has exited")
+    }
+
+    pub async fn stop(mut self) {
+        for worker in &mut self.workers {
+            let _ = worker.process.start_kill();
+        }
+        let removals = self.workers.iter_mut().map(|worker| async {
+            let _ = worker.process.wait().await;
+            let _ = tokio::fs::remove_dir_all(self.folder.path().join(&worker.name)).await;
+        });
+        futures::future::join_all(removals).await;
+        self.coordinator.finish(TIDYING_TIME).await;
+        self.coordinator.stop();
+    }
+}
+
+/// The child's side of the pipe.
+pub fn end_with_parent(cluster_folder: &Path) {
+    let folder = cluster_folder.to_owned();
+    std::thread::spawn(move || {
+        let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+        // This worker's task and its siblings may still be adding files.
+        for _ in 0..10 {
+            if std::fs::remove_dir_all(&folder).is_ok() || !folder.exists() {
+                break;
+            }
+        }
+        std::process::exit(0);
+    });
+}

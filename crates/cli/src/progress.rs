@@ -1,0 +1,178 @@
+//! Says in words how a job is going: live lines on a terminal, plain lines elsewhere, and a summary at the end.
+
+use std::io::IsTerminal;
+use std::time::{Duration, Instant};
+
+use bytesize::ByteSize;
+use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
+use reweave_protocol::api::{JobState, JobStatus, StageStatus, unix_ms};
+
+/// How often a log that nobody watches hears of an unfinished stage.
+const PLAIN_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct Progress {
+    terminal: Option<MultiProgress>,
+    lines: Vec<Line>,
+    waiting_for: Option<String>,
+}
+
+struct Line {
+    bar: Option<ProgressBar>,
+    printed: Instant,
+    finished: bool,
+}
+
+impl Progress {
+    pub fn new() -> Self {
+        Self {
+            terminal: std::io::stderr().is_terminal().then(MultiProgress::new),
+            lines: Vec::new(),
+            waiting_for: None,
+        }
+    }
+
+    pub fn refresh_interval(&self) -> Duration {
+        Duration::from_millis(if self.terminal.is_some() { 150 } else { 1000 })
+    }
+
+    pub fn say(&self, words: &str) {
+        match &self.terminal {
+            Some(terminal) => terminal.suspend(|| eprintln!("{words}")),
+            None => eprintln!("{words}"),
+        }
+    }
+
+    /// Says what the job waits for, once for each wait.
+    pub fn waiting_for(&mut self, what: Option<&str>) {
+        if self.waiting_for.as_deref() != what {
+            self.waiting_for = what.map(str::to_owned);
+            what.inspect(|what| self.say(&format!("waiting for {what}")));
+        }
+    }
+
+    pub fn show(&mut self, status: &JobStatus) {
+        self.waiting_for(status.waiting_for.as_deref());
+        for (index, stage) in status.stages.iter().enumerate() {
+            if index == self.lines.len() {
+                let style = ProgressStyle::with_template("{bar:20.cyan/dim} {wide_msg}").expect("a valid template");
+                let bar = ProgressBar::new(stage.tasks.into()).with_style(style.progress_chars("━╸─"));
+                let bar = self.terminal.as_ref().map(|terminal| terminal.add(bar));
+                self.lines.push(Line { bar, printed: Instant::now(), finished: false });
+            }
+            let line = &mut self.lines[index];
+            let just_finished = !line.finished && stage.finished_ms.is_some();
+            line.finished |= just_finished;
+            if let Some(bar) = &line.bar {
+                bar.set_position(stage.finished.into());
+                bar.set_message(stage_line(stage));
+            } else if just_finished || (!line.finished && line.printed.elapsed() >= PLAIN_INTERVAL) {
+                line.printed = Instant::now();
+                eprintln!("{}", stage_line(stage));
+            }
+        }
+    }
+}
+
+impl Drop for Progress {
+    /// Leaves the lines on the screen.
+    fn drop(&mut self) {
+        self.lines.iter().flat_map(|line| &line.bar).for_each(ProgressBar::abandon);
+        if self.terminal.is_some() && !self.lines.is_empty() {
+            eprintln!();
+        }
+    }
+}
+
+pub fn stage_line(stage: &StageStatus) -> String {
+    let timing = match (stage.finished_ms, stage.remaining_ms(unix_ms())) {
+        (Some(finished_ms), _) => duration(finished_ms.saturating_sub(stage.planned_ms)),
+        (None, Some(remaining_ms)) => format!("{} left", duration(remaining_ms)),
+        (None, None) => String::new(),
+    };
+    let tasks = format!("{}/{}", stage.finished, stage.tasks);
+    let (number, rows, bytes) = (stage.stage, count(stage.rows_in), ByteSize(stage.bytes_out).to_string());
+    format!("stage {number:<2} {tasks:>9} tasks {rows:>6} rows in {bytes:>10} out {timing:>11}  {}", stage.title)
+}
+
+/// What happened that the user should know of, then how the job stands.
+pub fn summary(status: &JobStatus) -> Vec<String> {
+    let mut lines: Vec<String> = status.stages.iter().flat_map(|stage| stage.splits.clone()).collect();
+    if status.skipped_lines > 0 {
+        lines.push(format!("skipped {}", plural(status.skipped_lines, "malformed line")));
+    }
+    let total = |field: fn(&StageStatus) -> u64| status.stages.iter().map(field).sum::<u64>();
+    let (tasks, rerun) = (total(|stage| stage.tasks.into()), total(|stage| stage.rerun.into()));
+    match status.lost_workers.as_slice() {
+        [] if rerun == 0 => {}
+        [] => lines.push(format!("reran {rerun} of {tasks} tasks")),
+        lost if lost.len() <= 5 => lines.push(format!("lost {}: reran {rerun} of {tasks} tasks", lost.join(", "))),
+        lost => lines.push(format!("lost {} workers: reran {rerun} of {tasks} tasks", lost.len())),
+    }
+    if status.resumed > 0 {
+        lines.push(format!("outlasted {} of coordinator", plural(status.resumed.into(), "change")));
+    }
+    if let Some(commit) = &status.commit {
+        let (rows, files) = (plural(commit.rows, "row"), plural(commit.files, "file"));
+        lines.push(format!("committed {rows} in {files} to {} as version {}", commit.location, commit.version));
+    }
+    let (id, state, cpu) = (&status.id, status.state.name(), duration(total(|stage| stage.cpu_ms)));
+    let (elapsed, tasks) = (duration(elapsed_ms(status)), plural(tasks, "task"));
+    lines.push(match status.state {
+        JobState::Succeeded => format!("job {id} {state} in {elapsed}: {tasks}, {cpu} of CPU"),
+        JobState::Failed => format!("job {id} {state} after {elapsed}, and committed nothing"),
+        JobState::Cancelled => format!("job {id} was {state} after {elapsed}, and committed nothing"),
+        _ => format!("job {id} is {state}, {elapsed} after it was submitted"),
+    });
+    lines
+}
+
+pub fn elapsed_ms(status: &JobStatus) -> u64 {
+    status.ended_ms.unwrap_or_else(unix_ms).saturating_sub(status.submitted_ms)
+}
+
+pub fn duration(ms: u64) -> String {
+    match ms {
+        ..1_000 => format!("{ms} ms"),
+        1_000..60_000 => format!("{:.1} s", ms as f64 / 1e3),
+        60_000..3_600_000 => format!("{}m {:02}s", ms / 60_000, ms / 1_000 % 60),
+        _ => format!("{}h {:02}m", ms / 3_600_000, ms / 60_000 % 60),
+    }
+}
+
+pub fn plural(number: u64, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+fn count(number: u64) -> String {
+    match number {
+        ..10_000 => number.to_string(),
+        10_000..1_000_000 => format!("{:.0}k", number as f64 / 1e3),
+        1_000_000..1_000_000_000 => format!("{:.1}M", number as f64 / 1e6),
+        _ => format!("{:.1}G", number as f64 / 1e9),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_summary_says_what_a_loss_cost() {
+        let stage = |tasks, rerun| StageStatus { tasks, rerun, cpu_ms: 40_000, ..Default::default() };
+        let status = JobStatus {
+            id: "nightly".into(),
+            state: JobState::Succeeded,
+            ended_ms: Some(5_300),
+            skipped_lines: 1,
+            lost_workers: vec!["w3".into()],
+            stages: vec![stage(400, 13), stage(12, 1)],
+            ..Default::default()
+        };
+        let expected = [
+            "skipped 1 malformed line",
+            "lost w3: reran 14 of 412 tasks",
+            "job nightly succeeded in 5.3 s: 412 tasks, 1m 20s of CPU",
+        ];
+        assert_eq!(summary(&status), expected);
+    }
+}

@@ -1,0 +1,83 @@
+//! Prints a query's rows as they arrive, in bounded memory.
+
+use std::io::{BufWriter, Stdout, Write};
+
+use anyhow::Result;
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use arrow::util::display::FormatOptions;
+use arrow::util::pretty::pretty_format_batches_with_options;
+use arrow::{csv, ipc, json};
+
+/// A table's columns are sized from its rows, so a long result is printed as several tables.
+const ROWS_PER_TABLE: usize = 10_000;
+
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
+pub enum Format {
+    #[default]
+    Table,
+    Csv,
+    /// One object a line
+    Json,
+    /// An Arrow IPC stream
+    Arrow,
+}
+
+type Out = BufWriter<Stdout>;
+
+pub enum Printer {
+    Table { waiting: Vec<RecordBatch>, rows: usize },
+    Csv(csv::Writer<Out>),
+    Json(json::LineDelimitedWriter<Out>),
+    Arrow(ipc::writer::StreamWriter<Out>),
+}
+
+impl Printer {
+    pub fn new(format: Format, schema: SchemaRef) -> Result<Self> {
+        let out = BufWriter::with_capacity(1 << 16, std::io::stdout());
+        // An empty batch brings out the header, even if no rows follow.
+        let header = RecordBatch::new_empty(schema.clone());
+        Ok(match format {
+            Format::Table => Self::Table { waiting: vec![header], rows: 0 },
+            Format::Csv => {
+                let mut writer = csv::Writer::new(out);
+                writer.write(&header)?;
+                Self::Csv(writer)
+            }
+            Format::Json => Self::Json(json::WriterBuilder::new().with_explicit_nulls(true).build(out)),
+            Format::Arrow => Self::Arrow(ipc::writer::StreamWriter::try_new(out, &schema)?),
+        })
+    }
+
+    pub fn print(&mut self, batch: RecordBatch) -> Result<()> {
+        match self {
+            Self::Table { waiting, rows } => {
+                if *rows >= ROWS_PER_TABLE {
+                    print_table(&std::mem::take(waiting))?;
+                    *rows = 0;
+                }
+                *rows += batch.num_rows();
+                waiting.push(batch);
+            }
+            Self::Csv(writer) => writer.write(&batch)?,
+            Self::Json(writer) => writer.write(&batch)?,
+            Self::Arrow(writer) => writer.write(&batch)?,
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<()> {
+        match self {
+            Self::Table { waiting, .. } => print_table(&waiting)?,
+            Self::Csv(writer) => writer.into_inner().flush()?,
+            Self::Json(writer) => writer.into_inner().flush()?,
+            Self::Arrow(writer) => writer.into_inner()?.flush()?,
+        }
+        Ok(())
+    }
+}
+
+fn print_table(batches: &[RecordBatch]) -> Result<()> {
+    let table = pretty_format_batches_with_options(batches, &FormatOptions::default().with_null("NULL"))?;
+    Ok(writeln!(std::io::stdout(), "{table}")?)
+}

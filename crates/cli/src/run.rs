@@ -1,0 +1,206 @@
+//! `reweave run`: submits a script, follows the job to its end, and prints its rows.
+//!
+//! The job's id is chosen before anything is sent, so every request can be repeated on the next coordinator.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use arrow::ipc::reader::StreamReader;
+use futures::{StreamExt, TryStreamExt, stream};
+use reweave_protocol::Client;
+use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, Submission};
+use reweave_storage::StorageOptions;
+
+use crate::credentials::Credentials;
+use crate::local::{self, LocalCluster};
+use crate::progress::{Progress, summary};
+use crate::rows::{Format, Printer};
+use crate::serve::Interrupts;
+use crate::usage;
+
+#[derive(clap::Args)]
+pub struct Script {
+    /// The files of the script, in order; - is standard input
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    /// Fills ${NAME} in the script
+    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = name_and_value)]
+    parameters: Vec<(String, String)>,
+    /// One of broadcast_limit, task_bytes, partitions, on_malformed and priority
+    #[arg(long = "option", value_name = "NAME=VALUE", value_parser = name_and_value)]
+    options: Vec<(String, String)>,
+}
+
+impl Script {
+    pub fn read(self, id: String) -> Result<Submission> {
+        let read = |file: &PathBuf| {
+            let text =
+                if file == "-" { std::io::read_to_string(std::io::stdin()) } else { std::fs::read_to_string(file) };
+            text.map_err(|error| usage(format!("cannot read {}: {error}", file.display())))
+        };
+        Ok(Submission {
+            id,
+            script: self.files.iter().map(read).collect::<Result<Vec<_>>>()?.join("\n"),
+            parameters: self.parameters.into_iter().collect(),
+            options: self.options.into_iter().collect(),
+            folder: std::env::current_dir().ok(),
+        })
+    }
+}
+
+fn name_and_value(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("write it as NAME=VALUE")
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    script: Script,
+    /// Run on this cluster, rather than on a local one that ends with the job
+    #[arg(long, env = "REWEAVE_COORDINATOR", value_name = "ADDR[,ADDR]", value_delimiter = ',')]
+    coordinator: Vec<String>,
+    /// The same id again attaches to that job or returns its result, and never runs it twice
+    #[arg(long, env = "REWEAVE_JOB_ID", value_name = "ID")]
+    job_id: Option<String>,
+    /// Save the job's events here, one JSON object a line
+    #[arg(long, value_name = "FILE")]
+    events: Option<PathBuf>,
+    /// How to print a SELECT's rows
+    #[arg(long, env = "REWEAVE_FORMAT", value_enum, default_value_t)]
+    format: Format,
+    /// How long to go on when no coordinator answers
+    #[arg(long, env = "REWEAVE_PATIENCE", value_name = "TIME", default_value = "60s", value_parser = humantime::parse_duration)]
+    patience: Duration,
+    #[command(flatten, next_help_heading = "Local cluster")]
+    local: local::Options,
+    #[command(flatten, next_help_heading = "Storage of a local cluster")]
+    storage: StorageOptions,
+    #[command(flatten)]
+    credentials: Credentials,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { script, coordinator, job_id, events, format, patience, local, storage, credentials } = arguments;
+    let submission = script.read(job_id.unwrap_or_else(api::new_job_id))?;
+    api::check_job_id(&submission.id)?;
+    // Opened first, so that a wrong path is not found out after the job has committed.
+    let create = |path: PathBuf| {
+        std::fs::File::create(&path).map_err(|error| usage(format!("cannot write {}: {error}", path.display())))
+    };
+    let events = events.map(create).transpose()?;
+    let mut interrupts = Interrupts::listen()?;
+    let run_on = async |client: Client| {
+        let status = follow(&client, &submission, &mut interrupts).await?;
+        if let Some(mut file) = events {
+            let save = async { anyhow::Ok(std::io::Write::write_all(&mut file, &client.events(&status.id).await?)?) };
+            // The exit code must go on telling whether the job committed.
+            let _ = save.await.inspect_err(|error| eprintln!("warning: cannot save the events: {error:#}"));
+        }
+        conclude(&status)?;
+        tokio::select! {
+            printed = print_rows(&client, &status, format) => printed,
+            () = interrupts.next() => bail!("interrupted"),
+        }
+    };
+    if !coordinator.is_empty() {
+        return run_on(credentials.client(&coordinator, patience)?).await;
+    }
+    let (mut cluster, client) = LocalCluster::private(&local, storage).await?;
+    let outcome = tokio::select! {
+        outcome = run_on(client) => outcome,
+        error = cluster.deserted() => Err(error),
+    };
+    cluster.stop().await;
+    outcome
+}
+
+/// Shows the job's progress until it ends. The first interrupt cancels it, and the second leaves it to its fate.
+pub async fn follow(client: &Client, submission: &Submission, interrupts: &mut Interrupts) -> Result<JobStatus> {
+    let mut progress = Progress::new();
+    let id = &submission.id;
+    let unknown = format!("the outcome of job {id} is unknown: try again with --job-id {id}");
+    let outcome = async {
+        tokio::select! {
+            status = submit_and_wait(client, submission, &mut progress) => return status,
+            () = interrupts.next() => progress.say("cancelling"),
+        }
+        let cancel = async {
+            loop {
+                // The submission may still be on its way, and must not start the job after all.
+                client.submit(submission).await?;
+                match client.cancel(id).await {
+                    Err(Problem { kind: ProblemKind::NotFound, .. }) => continue,
+                    Err(Problem { kind: ProblemKind::Failed, message }) => progress.say(&message),
+                    other => drop(other?),
+                }
+                return submit_and_wait(client, submission, &mut progress).await;
+            }
+        };
+        tokio::select! {
+            status = cancel => status,
+            () = interrupts.next() => Err(Problem::new(ProblemKind::Unavailable, "interrupted")),
+        }
+    };
+    outcome.await.map_err(|problem| match problem.kind {
+        ProblemKind::Unavailable => anyhow::Error::from(problem).context(unknown),
+        _ => problem.into(),
+    })
+}
+
+async fn submit_and_wait(
+    client: &Client,
+    submission: &Submission,
+    progress: &mut Progress,
+) -> Result<JobStatus, Problem> {
+    let mut status = client.submit(submission).await?;
+    loop {
+        progress.show(&status);
+        if status.state.has_ended() {
+            return Ok(status);
+        }
+        status = match client.status(&submission.id, progress.refresh_interval()).await {
+            // The coordinator changed before the job was in the log.
+            Err(Problem { kind: ProblemKind::NotFound, .. }) if status.state == JobState::Preparing => {
+                client.submit(submission).await?
+            }
+            // Running it again might commit it twice.
+            Err(Problem { kind: ProblemKind::NotFound, .. }) => {
+                return Err(Problem::new(
+                    ProblemKind::Unavailable,
+                    "the coordinator has another state, without the job",
+                ));
+            }
+            other => other?,
+        };
+    }
+}
+
+/// Prints an ended job's summary, and fails if the job did.
+pub fn conclude(status: &JobStatus) -> Result<()> {
+    let error = status.error.as_deref().unwrap_or_default();
+    if status.bad_script {
+        return Err(usage(error));
+    }
+    summary(status).iter().for_each(|line| eprintln!("{line}"));
+    if status.state != JobState::Succeeded {
+        bail!("{error}");
+    }
+    Ok(())
+}
+
+pub async fn print_rows(client: &Client, status: &JobStatus, format: Format) -> Result<()> {
+    let mut parts = stream::iter(0..status.row_parts).map(|part| client.rows(&status.id, part)).buffered(4);
+    let mut printer = None;
+    while let Some(part) = parts.try_next().await? {
+        let reader = StreamReader::try_new(part.as_slice(), None).context("cannot read the rows")?;
+        let printer = match &mut printer {
+            Some(printer) => printer,
+            none => none.insert(Printer::new(format, reader.schema())?),
+        };
+        for batch in reader {
+            printer.print(batch?)?;
+        }
+    }
+    printer.map_or(Ok(()), Printer::finish)
+}

@@ -1,0 +1,77 @@
+//! The commands that run until they are stopped.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use axum::Router;
+use reweave_coordinator::{Coordinator, Options};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use crate::local::{self, LocalCluster};
+use crate::progress::plural;
+use crate::usage;
+
+#[derive(clap::Args)]
+pub struct UpArguments {
+    #[command(flatten)]
+    local: local::Options,
+    #[command(flatten)]
+    coordinator: Options,
+}
+
+#[derive(clap::Args)]
+pub struct WorkerArguments {
+    /// When standard input closes, remove this folder and exit
+    #[arg(long, hide = true)]
+    pub end_with_parent: Option<PathBuf>,
+    #[command(flatten)]
+    options: reweave_worker::Options,
+}
+
+pub async fn start_coordinator(options: Options) -> Result<Coordinator> {
+    Coordinator::start(options, |_| Router::new()).await.map_err(usage)
+}
+
+/// It has nothing to save when it is told to stop: the job log already holds all that anybody was told.
+pub async fn coordinator(options: Options) -> Result<()> {
+    let mut interrupts = Interrupts::listen()?;
+    let coordinator = start_coordinator(options).await?;
+    tokio::select! {
+        error = coordinator.failure() => Err(error),
+        () = interrupts.next() => Ok(()),
+    }
+}
+
+pub async fn worker(arguments: WorkerArguments) -> Result<()> {
+    if let Some(folder) = &arguments.end_with_parent {
+        local::end_with_parent(folder);
+    }
+    reweave_worker::run(arguments.options).await
+}
+
+pub async fn up(UpArguments { local, coordinator }: UpArguments) -> Result<()> {
+    let mut interrupts = Interrupts::listen()?;
+    let cluster = LocalCluster::start(&local, local.make_folder()?, coordinator).await?;
+    let (workers, address) = (plural(local.count().into(), "worker"), cluster.coordinator.local_address());
+    eprintln!("{workers} started. Run a job with `reweave run --coordinator {address} FILE`, and stop with Ctrl-C.");
+    interrupts.next().await;
+    cluster.stop().await;
+    Ok(())
+}
+
+/// Ctrl-C, and the SIGTERM with which a scheduler such as Airflow stops a task.
+pub struct Interrupts([Signal; 2]);
+
+impl Interrupts {
+    pub fn listen() -> Result<Self> {
+        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+    }
+
+    pub async fn next(&mut self) {
+        let [interrupt, terminate] = &mut self.0;
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! One term of office: from a claim on the job log until the log is lost.
+//!
+//! The one loop that writes the log is also the only way out for the desk's decisions. While a batch is being written
+//! the next one gathers, so a busy coordinator writes large batches and an idle one writes at once.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use reweave_protocol::api::unix_ms;
+use reweave_scheduler::{self as scheduler, TICK_MS, WorkerId};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use crate::desk::{Desk, Outbox};
+use crate::handle::Process;
+use crate::history::History;
+use crate::ledger::Ledger;
+use crate::log::{LEASE_INTERVAL, Log};
+use crate::options::CommitStep;
+use crate::record::{self, Outcome, Record};
+use crate::{driver, probe};
+
+/// Whoever needs both locks takes the desk's first.
+pub struct Active {
+    pub process: Arc<Process>,
+    desk: Mutex<Desk>,
+    pub ledger: Mutex<Ledger>,
+    pub history: History,
+    /// Cancelled when the term ends, which stops every task that belongs to it.
+    pub over: CancellationToken,
+    has_mail: Notify,
+}
+
+impl Active {
+    /// Replays the log, and carries on with what it holds. Nothing leaves until [`Active::write_log`] runs.
+    pub async fn resume(process: Arc<Process>, log: &mut Log) -> Result<Arc<Active>> {
+        let (term, floor, batches) = (log.term(), log.floor(), log.history());
+        let restoring = tokio::spawn(async move {
+            let (history, (ledger, decisions)) = tokio::try_join!(History::open(&process), replay(batches))?;
+            let desk = tokio::task::block_in_place(|| Desk::restore(process.options.clone(), term, &ledger, decisions));
+            let (desk, ledger, over) = (Mutex::new(desk), Mutex::new(ledger), process.stopped.child_token());
+            anyhow::Ok(Arc::new(Active { process, desk, ledger, history, over, has_mail: Notify::new() }))
+        });
+        let mut restoring = tokio_util::task::AbortOnDropHandle::new(restoring);
+        // A long replay must not look like a death to the other standbys.
+        let active = loop {
+            match tokio::time::timeout(LEASE_INTERVAL, &mut restoring).await {
+                Ok(active) => break active??,
+                Err(_) => log.append(Bytes::new(), Some(floor)).await?,
+            };
+        };
+
+        let jobs = active.ledger.lock().jobs.clone();
+        if !jobs.is_empty() {
+            active.decide(|desk| desk.record(Record::Resumed));
+        }
+        tracing::info!(epoch = term.epoch, jobs = jobs.len(), "active");
+        jobs.into_iter().for_each(|(id, job)| driver::spawn(&active, id, job, None));
+        for (worker, _) in active.decide(|desk| desk.workers()) {
+            active.probe(worker);
+        }
+        active.spawn(active.clone().tick());
+        active.spawn(active.clone().expire_history());
+        Ok(active)
+    }
+
+    /// Runs until the log is lost.
+    pub async fn write_log(&self, log: &mut Log) -> Result<std::convert::Infallible> {
+        let mut lease_due = Instant::now() + LEASE_INTERVAL;
+        loop {
+            let _ = timeout_at(lease_due, self.has_mail.notified()).await;
+            let Outbox { records, messages } = {
+                let mut desk = self.desk.lock();
+                ensure!(!desk.broken, "the scheduler broke an invariant, and will be restored from the log");
+                std::mem::take(&mut desk.outbox)
+            };
+            if !records.is_empty() || Instant::now() >= lease_due {
+                let (began, batch) = (Instant::now(), record::encode(&records)?);
+                let counters = &self.process.counters;
+                counters.log_bytes.fetch_add(batch.len() as u64, Relaxed);
+                let oldest_needed = self.ledger.lock().oldest_needed_slot();
+                let slot = log.append(batch, oldest_needed).await?;
+                counters.log_writes.fetch_add(1, Relaxed);
+                counters.log_microseconds.fetch_add(began.elapsed().as_micros() as u64, Relaxed);
+                lease_due = Instant::now() + LEASE_INTERVAL;
+
+                let mut ledger = self.ledger.lock();
+                for (time_ms, record) in records {
+                    if matches!(record, Record::Ended(_, Outcome::Succeeded(Some(_)))) {
+                        self.process.options.crash_if_at(CommitStep::AfterLog);
+                    }
+                    counters.count(&record);
+                    ledger.apply(slot, time_ms, record)?;
+                }
+            }
+            for (connection, message) in messages {
+                let _ = connection.send(message);
+            }
+        }
+    }
+
+    /// The only way to the desk.
+    pub fn decide<T>(&self, decide: impl FnOnce(&mut Desk) -> T) -> T {
+        let mut desk = self.desk.lock();
+        let decided = decide(&mut desk);
+        if !desk.outbox.records.is_empty() || !desk.outbox.messages.is_empty() || desk.broken {
+            self.has_mail.notify_one();
+        }
+        decided
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.over.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Probes the worker's host until the worker is lost, unless that is being done.
+    pub fn probe(self: &Arc<Self>, worker: WorkerId) {
+        let Some((address, stop)) = self.decide(|desk| desk.start_probe(worker)) else { return };
+        let active = self.clone();
+        self.spawn(async move {
+            let report = |finding| active.decide(|desk| (!stop.is_cancelled()).then(|| desk.probed(worker, finding)));
+            stop.run_until_cancelled(probe::watch(&address, |finding| _ = report(finding))).await;
+        });
+    }
+
+    async fn tick(self: Arc<Self>) {
+        loop {
+            sleep(Duration::from_millis(TICK_MS)).await;
+            self.decide(Desk::tick);
+        }
+    }
+
+    async fn expire_history(self: Arc<Self>) {
+        let retention = self.process.options.retention;
+        loop {
+            sleep((retention / 4).clamp(Duration::from_millis(250), Duration::from_secs(600))).await;
+            let live: Vec<_> = self.ledger.lock().jobs.keys().copied().collect();
+            if let Err(error) = self.history.expire(unix_ms().saturating_sub(retention.as_millis() as u64), &live).await
+            {
+                tracing::warn!("cannot expire old jobs: {error:#}");
+            }
+        }
+    }
+}
+
+async fn replay(
+    batches: impl futures::Stream<Item = Result<(u64, Vec<u8>)>>,
+) -> Result<(Ledger, Vec<scheduler::Record>)> {
+    let (mut ledger, mut decisions) = (Ledger::default(), Vec::new());
+    let mut batches = std::pin::pin!(batches);
+    while let Some((slot, batch)) = batches.try_next().await? {
+        for (time_ms, record) in record::decode(&batch)? {
+            if let Record::Decision(decision, _) = &record
+                && ledger.can_follow(decision)
+            {
+                decisions.push(decision.clone());
+            }
+            ledger.apply(slot, time_ms, record)?;
+        }
+    }
+    ledger.forget_unprepared();
+    Ok((ledger, decisions))
+}

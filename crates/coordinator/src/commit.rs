@@ -1,0 +1,100 @@
+//! Makes a job's files the next version of its table, exactly once.
+//!
+//! The table's log cannot be fenced, so a late commit is made harmless instead. A coordinator only ever tries the
+//! version named by a logged intent, and logs another only after seeing that somebody else has that version. So every
+//! coordinator that tries at all tries the same commit, or one that is bound to fail.
+
+use std::time::Duration;
+
+use reweave_protocol::api::Commit;
+use reweave_storage::show_location;
+use reweave_tables::{self as tables, Destination, WrittenFile};
+use tokio::time::{Sleep, sleep, timeout};
+
+use crate::driver::Driver;
+use crate::options::CommitStep;
+use crate::record::Outcome;
+
+/// How long an aborted attempt is given to stop writing. What it writes later is left to expire.
+const STRAYS_TIME: Duration = Duration::from_secs(10);
+
+pub async fn commit(driver: &Driver, destination: &Destination, tag: &str) -> Outcome {
+    let (options, stores) = (&driver.active.process.options, &driver.active.process.stores);
+    let files = files(driver);
+    let mut intent = driver.job.borrow().intent;
+    let mut is_taken = false;
+    let mut pause = pauses();
+    loop {
+        let error = match intent.filter(|_| !is_taken) {
+            Some(version) => match destination.commit_at(version, tag, &files, stores).await {
+                Ok(tables::Commit::Ours) => {
+                    options.crash_if_at(CommitStep::AfterCommit);
+                    let (location, rows) = (show_location(&destination.location), files.iter().map(|it| it.rows).sum());
+                    return Outcome::Succeeded(Some(Commit { location, version, files: files.len() as u64, rows }));
+                }
+                Ok(tables::Commit::Taken) => {
+                    is_taken = true;
+                    continue;
+                }
+                Err(error) => error,
+            },
+            None => match destination.next_version(stores).await {
+                Ok(next) => {
+                    let version = next.max(intent.map_or(0, |taken| taken + 1));
+                    options.crash_if_at(CommitStep::BeforeIntent);
+                    driver.active.decide(|desk| desk.intend(driver.id, version));
+                    intent = Some(driver.wait_for(|story| story.intent.filter(|&logged| logged == version)).await);
+                    options.crash_if_at(CommitStep::AfterIntent);
+                    is_taken = false;
+                    continue;
+                }
+                Err(error) if intent.is_none() && !error.is_transient() => return Outcome::failure(error),
+                Err(error) => error,
+            },
+        };
+        // After the intent the commit may have happened, or may yet, so reporting a failure could be a lie.
+        tracing::warn!(job = driver.job.borrow().status.id, "cannot commit yet: {error}");
+        driver.job.send_modify(|story| story.status.waiting_for = Some(format!("the output's storage: {error}")));
+        pause().await;
+    }
+}
+
+/// Deletes what an ended job wrote and did not commit, and whatever else in its table has expired. Anything that this
+/// misses is invisible to readers, and expires after a later job.
+pub async fn tidy(driver: &Driver) {
+    let (process, story) = (&driver.active.process, &driver.job);
+    let Some(tag) = story.borrow().settings.as_ref().map(|settings| settings.job_tag.clone()) else { return };
+    let Some(destination) = driver.prepared().ok().flatten().and_then(|it| it.destination().cloned()) else { return };
+    let (committed, has_strays) = (story.borrow().status.commit.is_some(), story.borrow().has_strays);
+    let keep = if committed { files(driver) } else { Vec::new() };
+    let tidy = async {
+        destination.clean_up(&tag, &keep, &process.stores).await?;
+        if committed {
+            let jobs: Vec<_> = driver.active.ledger.lock().jobs.values().cloned().collect();
+            let tags: Vec<_> =
+                jobs.iter().filter_map(|job| Some(job.borrow().settings.as_ref()?.job_tag.clone())).collect();
+            destination.expire(process.options.retention, &tags, &process.stores).await?;
+        }
+        if has_strays {
+            let _ = timeout(STRAYS_TIME, process.closing.cancelled()).await;
+            destination.clean_up(&tag, &keep, &process.stores).await?;
+        }
+        Ok::<_, tables::Error>(())
+    };
+    if let Err(error) = tidy.await {
+        tracing::warn!(job = story.borrow().status.id, "cannot delete unused output files: {error}");
+    }
+}
+
+fn files(driver: &Driver) -> Vec<WrittenFile> {
+    driver.job.borrow().results().flat_map(|report| report.files.iter().cloned()).collect()
+}
+
+/// Each call gives a longer pause than the last, up to a few seconds.
+pub fn pauses() -> impl FnMut() -> Sleep {
+    let mut pause = Duration::from_millis(50);
+    move || {
+        pause = (pause * 2).min(Duration::from_secs(5));
+        sleep(pause.mul_f64(rand::random_range(0.5..1.0)))
+    }
+}

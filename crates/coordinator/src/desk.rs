@@ -1,0 +1,419 @@
+//! Where decisions are made: the scheduler, the queue of jobs before it, and the roster of workers.
+//!
+//! The desk runs ahead of the log. Whatever it decides goes into an [`Outbox`], whose messages leave only once its
+//! records are durable. Nothing here waits, so a slow worker or store never holds it up.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use reweave_planner::Settings;
+use reweave_protocol::api::{JobState, Problem, ProblemKind, WorkerStatus, unix_ms};
+use reweave_protocol::control::{Hello, Term, ToWorker};
+use reweave_scheduler::{
+    self as scheduler, AttemptId, Command, Event, Inventory, JobId, Millis, News, Probe, Scheduler, StageId, WorkerId,
+    WorkerState,
+};
+use tokio::sync::mpsc::UnboundedSender;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::Options;
+use crate::ledger::Ledger;
+use crate::record::{Batch, Identity, Outcome, PlannedStage, Record, Script, Ticket, workers_in};
+
+/// How long jobs wait for the rest of the expected workers, once the first has joined.
+const GATHERING_MS: Millis = 10_000;
+
+#[derive(Default)]
+pub struct Outbox {
+    pub records: Batch,
+    /// Each goes to the connection that was current when it was written, or nowhere.
+    pub messages: Vec<(UnboundedSender<ToWorker>, ToWorker)>,
+}
+
+pub struct Desk {
+    scheduler: Scheduler,
+    options: Arc<Options>,
+    term: Term,
+    clock: Instant,
+    pub outbox: Outbox,
+    /// Set if the scheduler broke an invariant. Then it decides nothing more, and a new one is restored from the log.
+    pub broken: bool,
+    jobs: BTreeMap<JobId, LiveJob>,
+    next_job: JobId,
+    workers: HashMap<WorkerId, Worker>,
+    next_worker: WorkerId,
+    /// The workers whose identity has been logged since the last job was submitted.
+    introduced: HashSet<WorkerId>,
+    first_joined: Option<Millis>,
+    gathered: bool,
+}
+
+struct LiveJob {
+    user: String,
+    priority: i32,
+    phase: Phase,
+}
+
+enum Phase {
+    Preparing,
+    Queued(Arc<Script>),
+    Running { stages: HashMap<u128, StageId> },
+    Computed,
+    Committing,
+}
+
+struct Worker {
+    identity: Arc<Identity>,
+    link: Option<Link>,
+    /// Dropping it ends the probe.
+    probe: Option<DropGuard>,
+}
+
+/// The desk's end of a control connection. Dropping it closes the connection.
+pub struct Link {
+    pub sender: UnboundedSender<ToWorker>,
+    pub _open: DropGuard,
+}
+
+impl Desk {
+    pub fn restore(options: Arc<Options>, term: Term, ledger: &Ledger, decisions: Vec<scheduler::Record>) -> Self {
+        let mut jobs = BTreeMap::new();
+        for (&id, job) in &ledger.jobs {
+            let story = job.borrow();
+            let fingerprints = story.stages.iter().map(|stage| stage.planned.fingerprint);
+            let phase = match (story.status.state, &story.script) {
+                (JobState::Queued, Some(script)) => Phase::Queued(script.clone()),
+                (JobState::Running, _) if story.computed.is_some() => Phase::Computed,
+                (JobState::Running, _) => Phase::Running { stages: fingerprints.zip(0..).collect() },
+                (JobState::Committing, _) => Phase::Committing,
+                _ => continue,
+            };
+            jobs.insert(id, LiveJob { user: story.status.user.clone(), priority: story.status.priority, phase });
+        }
+        let decisions = decisions.into_iter().filter(|it| it.job().is_none_or(|job| jobs.contains_key(&job)));
+        let scheduler = Scheduler::restore(options.scheduler_config(), 0, decisions);
+        let worker = |identity: &Arc<Identity>| Worker { identity: identity.clone(), link: None, probe: None };
+        Self {
+            scheduler,
+            options,
+            term,
+            clock: Instant::now(),
+            outbox: Outbox::default(),
+            broken: false,
+            jobs,
+            // The epoch is a slot number, and no slot holds a million submissions, so no id is ever reused.
+            next_job: term.epoch << 20,
+            workers: ledger.workers.iter().map(|(&id, identity)| (id, worker(identity))).collect(),
+            next_worker: ledger.workers.keys().max().map_or(0, |last| last + 1),
+            introduced: HashSet::new(),
+            first_joined: None,
+            gathered: false,
+        }
+    }
+
+    pub fn record(&mut self, record: Record) {
+        self.outbox.records.push((unix_ms(), record));
+    }
+
+    fn now(&self) -> Millis {
+        self.clock.elapsed().as_millis() as Millis
+    }
+
+    fn send(&mut self, worker: WorkerId, message: ToWorker) {
+        if let Some(link) = self.workers.get(&worker).and_then(|worker| worker.link.as_ref()) {
+            self.outbox.messages.push((link.sender.clone(), message));
+        }
+    }
+
+    fn step(&mut self, event: Event) {
+        self.step_with_report(event, None);
+    }
+
+    fn step_with_report(&mut self, event: Event, mut report: Option<Bytes>) {
+        let now = self.now();
+        let step = AssertUnwindSafe(|| (!self.broken).then(|| self.scheduler.step(now, event)));
+        let Ok(Some(commands)) = catch_unwind(step) else { return self.broken = true };
+        for command in commands {
+            match command {
+                Command::Record(decision) => {
+                    let report = report.take_if(|_| matches!(decision, scheduler::Record::TaskFinished { .. }));
+                    self.record_decision(decision, report)
+                }
+                Command::Order(worker, order) => self.send(worker, ToWorker::Order(order)),
+                Command::StageFinished { job, stage } => self.record(Record::StageFinished(job, stage)),
+                Command::JobFailed { job, error } => self.close(job, Outcome::failure(error)),
+            }
+        }
+    }
+
+    fn record_decision(&mut self, decision: scheduler::Record, report: Option<Bytes>) {
+        for id in workers_in(&decision) {
+            if let Some(worker) = self.workers.get(&id).filter(|_| self.introduced.insert(id)) {
+                self.record(Record::Worker(id, worker.identity.clone()));
+            }
+        }
+        match decision {
+            scheduler::Record::WorkerSuspected { worker, evidence } => {
+                tracing::warn!(worker = &*self.workers[&worker].identity.name, ?evidence, "worker suspected")
+            }
+            scheduler::Record::WorkerLost { worker, evidence } => {
+                let worker = self.workers.get_mut(&worker).expect("the scheduler knows only workers of the roster");
+                tracing::warn!(worker = &*worker.identity.name, ?evidence, "worker lost");
+                (worker.link, worker.probe) = (None, None);
+            }
+            _ => {}
+        }
+        self.record(Record::Decision(decision, report));
+    }
+
+    pub fn tick(&mut self) {
+        self.step(Event::Tick);
+        self.admit();
+    }
+}
+
+/// Jobs.
+impl Desk {
+    pub fn submit(&mut self, ticket: &Ticket) -> Result<JobId, Problem> {
+        let waiting = self.jobs.len().saturating_sub(self.options.max_running.max(self.running().count()));
+        let can_start =
+            self.jobs.values().filter(|job| job.priority >= ticket.priority).count() < self.options.max_running;
+        if waiting >= self.options.max_queued && !can_start {
+            return Err(Problem::new(ProblemKind::Busy, "the queue of jobs is full: try again later"));
+        }
+        let id = self.next_job;
+        self.next_job += 1;
+        self.jobs.insert(id, LiveJob { user: ticket.user.clone(), priority: ticket.priority, phase: Phase::Preparing });
+        self.record(Record::Submitted(id, ticket.clone()));
+        self.introduced.clear();
+        Ok(id)
+    }
+
+    pub fn enqueue(&mut self, id: JobId, script: Arc<Script>) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.phase = Phase::Queued(script.clone());
+            self.record(Record::Prepared(id, script));
+            self.admit();
+        }
+    }
+
+    fn running(&self) -> impl Iterator<Item = &LiveJob> {
+        self.jobs.values().filter(|job| !matches!(job.phase, Phase::Preparing | Phase::Queued(_)))
+    }
+
+    /// Starts queued jobs: by priority, then the user with the fewest running, then age. Jobs of a lower priority do
+    /// not count against the limit, so a crowd of queries cannot keep an urgent job out.
+    fn admit(&mut self) {
+        loop {
+            let queued = self.jobs.iter().filter(|(_, job)| matches!(job.phase, Phase::Queued(_)));
+            let running: Vec<&LiveJob> = self.running().collect();
+            let of_user = |user: &str| running.iter().filter(|job| job.user == user).count();
+            let Some((&id, next)) = queued.min_by_key(|(id, job)| (Reverse(job.priority), of_user(&job.user), **id))
+            else {
+                return;
+            };
+            let rivals = running.iter().filter(|job| job.priority >= next.priority).count();
+            if rivals >= self.options.max_running || self.is_waiting_for_workers() {
+                return;
+            }
+            let Phase::Queued(script) = &next.phase else { unreachable!("only queued jobs were chosen from") };
+            let (settings, user, priority) = (self.settings(script.options.clone()), next.user.clone(), next.priority);
+            self.jobs.entry(id).and_modify(|job| job.phase = Phase::Running { stages: HashMap::new() });
+            self.gathered = true;
+            self.record(Record::Started(id, settings));
+            self.step(Event::JobSubmitted { job: id, user, priority });
+        }
+    }
+
+    pub fn is_waiting_for_workers(&self) -> bool {
+        let gathering = !self.gathered
+            && self.first_joined.is_none_or(|first| self.now() < first + GATHERING_MS)
+            && self.workers.values().filter(|worker| worker.link.is_some()).count()
+                < self.options.expected_workers as usize;
+        gathering || self.scheduler.is_waiting_for_workers()
+    }
+
+    /// What a job that started now would be planned for.
+    pub fn settings(&self, options: reweave_planner::Options) -> Settings {
+        let workers = self.scheduler.workers();
+        let connected = || workers.iter().filter(|worker| self.workers[&worker.id].link.is_some());
+        let slot_memory = connected().map(|worker| self.workers[&worker.id].identity.slot_memory).min();
+        crate::driver::settings(options, connected().map(|worker| worker.slots).sum(), slot_memory)
+    }
+
+    /// The id of the job's stage with this fingerprint, if it has one.
+    pub fn known_stage(&self, job: JobId, fingerprint: u128) -> Option<StageId> {
+        let Phase::Running { stages } = &self.jobs.get(&job)?.phase else { return None };
+        stages.get(&fingerprint).copied()
+    }
+
+    /// Returns `None` if the job has ended.
+    pub fn add_stage(&mut self, job: JobId, planned: PlannedStage) -> Option<StageId> {
+        let Phase::Running { stages } = &mut self.jobs.get_mut(&job)?.phase else { return None };
+        let next = stages.len() as StageId;
+        let stage = *stages.entry(planned.fingerprint).or_insert(next);
+        if stage == next {
+            let shape = Arc::new(planned.shape());
+            self.record(Record::Stage(job, stage, Arc::new(planned)));
+            self.step(Event::StagePlanned { job, stage, shape });
+        }
+        Some(stage)
+    }
+
+    /// Fixes the job's result and frees its workers, unless an input changed and the stage must finish again.
+    pub fn take_result(&mut self, id: JobId, stage: StageId, schema: Bytes) -> bool {
+        let Some(job) = self.jobs.get_mut(&id).filter(|_| !self.broken && self.scheduler.is_finished(id, stage)) else {
+            return false;
+        };
+        job.phase = Phase::Computed;
+        self.record(Record::Computed(id, stage, schema));
+        self.step(Event::JobEnded(id));
+        true
+    }
+
+    /// Does nothing if the job was cancelled first.
+    pub fn intend(&mut self, id: JobId, version: u64) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.phase = Phase::Committing;
+            self.record(Record::Intent(id, version));
+        }
+    }
+
+    /// The first outcome stands. After the intent only success is possible, and anything else returns false.
+    pub fn end(&mut self, id: JobId, outcome: Outcome) -> bool {
+        match (self.jobs.get(&id).map(|job| &job.phase), &outcome) {
+            (Some(Phase::Committing), Outcome::Failed { .. } | Outcome::Cancelled { .. }) => return false,
+            (Some(Phase::Running { .. }), _) => self.step(Event::JobEnded(id)),
+            _ => {}
+        }
+        self.close(id, outcome);
+        self.admit();
+        true
+    }
+
+    fn close(&mut self, id: JobId, outcome: Outcome) {
+        if self.jobs.remove(&id).is_some() {
+            self.record(Record::Ended(id, outcome));
+        }
+    }
+}
+
+/// Workers.
+impl Desk {
+    /// Takes a worker in, or says why it must try again later.
+    pub fn connect(&mut self, hello: Hello, link: Link) -> Result<WorkerId, String> {
+        let same_log = hello.term.filter(|term| term.log == self.term.log);
+        if same_log.is_some_and(|term| term.epoch > self.term.epoch) {
+            return Err("it has obeyed a newer coordinator".into());
+        }
+        let (mut known, mut replaced) = (None, Vec::new());
+        for (&id, Worker { identity, probe, .. }) in &self.workers {
+            if *identity.name == hello.name && identity.incarnation == hello.incarnation {
+                known = Some(id);
+            } else if probe.is_some() && (*identity.name == hello.name || identity.address == hello.address) {
+                replaced.push(id);
+            }
+        }
+        // Two live workers with one name would replace each other for ever, so the first keeps it.
+        let is_alive = |id| self.scheduler.workers().iter().any(|it| it.id == id && it.state == WorkerState::Healthy);
+        if replaced.iter().any(|&id| self.workers[&id].identity.address != hello.address && is_alive(id)) {
+            return Err("a live worker has its name".into());
+        }
+        replaced.into_iter().for_each(|id| self.probed(id, Probe::Gone));
+
+        let id = known.unwrap_or(self.next_worker);
+        self.next_worker = self.next_worker.max(id + 1);
+        let Hello { name, incarnation, address, slots, slot_memory, inventory, .. } = hello;
+        let identity =
+            Arc::new(Identity { name: name.into(), incarnation, address, slot_memory, joined_ms: unix_ms() });
+        self.workers.entry(id).or_insert(Worker { identity, link: None, probe: None }).link = Some(link);
+        self.first_joined.get_or_insert(self.clock.elapsed().as_millis() as Millis);
+
+        let running = self.jobs.iter().filter(|(_, job)| matches!(job.phase, Phase::Running { .. }));
+        self.send(id, ToWorker::Welcome { term: self.term, id, live_jobs: running.map(|(id, _)| *id).collect() });
+        let inventory =
+            same_log.map_or(Inventory { draining: inventory.draining, ..Default::default() }, |_| inventory);
+        self.step(Event::Connected { worker: id, slots, inventory });
+        self.admit();
+        Ok(id)
+    }
+
+    /// Whether `sender` belongs to the worker's current connection. Nothing from an earlier one may count.
+    fn is_current(&self, worker: WorkerId, sender: &UnboundedSender<ToWorker>) -> bool {
+        self.workers[&worker].link.as_ref().is_some_and(|link| link.sender.same_channel(sender))
+    }
+
+    pub fn disconnect(&mut self, worker: WorkerId, sender: &UnboundedSender<ToWorker>) {
+        if self.is_current(worker, sender) {
+            self.workers.entry(worker).and_modify(|worker| worker.link = None);
+            self.step(Event::Disconnected(worker));
+        }
+    }
+
+    pub fn hear(&mut self, worker: WorkerId, sender: &UnboundedSender<ToWorker>, news: News, report: Option<Bytes>) {
+        let names_a_stranger =
+            matches!(news, News::SourceUnreachable { source, .. } if !self.workers.contains_key(&source));
+        if self.is_current(worker, sender) && !names_a_stranger {
+            let finished: Option<AttemptId> = if let News::Finished(attempt, _) = news { Some(attempt) } else { None };
+            self.step_with_report(Event::News(worker, news), report);
+            if let Some(attempt) = finished {
+                self.send(worker, ToWorker::Logged(attempt));
+            }
+        }
+    }
+
+    pub fn probed(&mut self, worker: WorkerId, finding: Probe) {
+        self.step(Event::Probe(worker, finding));
+        if finding == Probe::Gone {
+            self.workers.entry(worker).and_modify(|worker| (worker.link, worker.probe) = (None, None));
+        }
+    }
+
+    /// Where to probe the worker, and until when, unless it is being probed.
+    pub fn start_probe(&mut self, worker: WorkerId) -> Option<(String, CancellationToken)> {
+        let worker = self.workers.get_mut(&worker).filter(|worker| worker.probe.is_none())?;
+        let stop = CancellationToken::new();
+        worker.probe = Some(stop.clone().drop_guard());
+        Some((worker.identity.address.clone(), stop))
+    }
+
+    pub fn identity(&self, worker: WorkerId) -> Arc<Identity> {
+        self.workers[&worker].identity.clone()
+    }
+
+    /// Every worker that is not lost.
+    pub fn workers(&self) -> Vec<(WorkerId, WorkerStatus)> {
+        let describe = |worker: scheduler::WorkerStatus| {
+            let identity = &self.workers[&worker.id].identity;
+            let state = match worker.state {
+                WorkerState::Healthy => "ready",
+                WorkerState::Draining => "draining",
+                WorkerState::DiskFull => "disk_full",
+                WorkerState::Resting => "resting",
+                WorkerState::Disconnected => "disconnected",
+                WorkerState::Stalled => "stalled",
+                WorkerState::Silent => "silent",
+                WorkerState::Partitioned => "partitioned",
+            };
+            let status = WorkerStatus {
+                name: identity.name.to_string(),
+                address: identity.address.clone(),
+                state: state.into(),
+                slots: worker.slots,
+                slot_memory: identity.slot_memory,
+                running: worker.computing + worker.waiting,
+                outputs: worker.outputs,
+                joined_ms: identity.joined_ms,
+            };
+            (worker.id, status)
+        };
+        self.scheduler.workers().into_iter().map(describe).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests;

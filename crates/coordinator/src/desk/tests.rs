@@ -1,0 +1,103 @@
+//! Requests go in, and the records that they cause are read back as words.
+
+use tokio::sync::mpsc::unbounded_channel;
+
+use super::*;
+
+const TERM: Term = Term { log: 7, epoch: 0 };
+
+fn desk(max_running: usize, max_queued: usize) -> Desk {
+    let options = Options { max_running, max_queued, ..Default::default() };
+    Desk::restore(Arc::new(options), TERM, &Ledger::default(), Vec::new())
+}
+
+fn hello(name: &str, incarnation: u64, address: &str) -> Hello {
+    let (version, name, address) = (String::new(), name.into(), address.into());
+    Hello { version, name, incarnation, address, slots: 1, slot_memory: 1 << 30, term: None, inventory: Inventory::default() }
+}
+
+fn connect(desk: &mut Desk, hello: Hello) -> Result<WorkerId, String> {
+    desk.connect(hello, Link { sender: unbounded_channel().0, _open: CancellationToken::new().drop_guard() })
+}
+
+fn submit(desk: &mut Desk, user: &str, priority: i32) -> Result<JobId, ProblemKind> {
+    let ticket = Ticket { name: String::new(), user: user.into(), priority, submitted_ms: 0 };
+    let id = desk.submit(&ticket).map_err(|problem| problem.kind)?;
+    desk.enqueue(id, Arc::new(Script { text: String::new(), options: Default::default(), prepared: Bytes::new() }));
+    Ok(id)
+}
+
+/// What was recorded since the last call, apart from submissions and the scheduler's view of jobs.
+fn story(desk: &mut Desk) -> Vec<String> {
+    let words = |(_, record)| match record {
+        Record::Started(job, _) => Some(format!("start {job}")),
+        Record::Intent(job, version) => Some(format!("intend {job} as version {version}")),
+        Record::Ended(job, Outcome::Succeeded(_)) => Some(format!("succeed {job}")),
+        Record::Ended(job, _) => Some(format!("stop {job}")),
+        Record::Worker(id, identity) => Some(format!("{id} is {}", identity.name)),
+        Record::Decision(scheduler::Record::WorkerLost { worker, .. }, _) => Some(format!("lose {worker}")),
+        _ => None,
+    };
+    std::mem::take(&mut desk.outbox.records).into_iter().filter_map(words).collect()
+}
+
+fn cancel(desk: &mut Desk, job: JobId) -> bool {
+    desk.end(job, Outcome::Cancelled { by: String::new() })
+}
+
+#[test]
+fn jobs_wait_for_a_worker_then_for_a_turn_and_past_the_queue_are_refused() {
+    let mut desk = desk(2, 2);
+    for (id, user) in (0..).zip(["ann", "ann", "ann", "bob"]) {
+        assert_eq!(submit(&mut desk, user, 0), Ok(id));
+    }
+    assert_eq!(submit(&mut desk, "bob", 0), Err(ProblemKind::Busy));
+    assert!(story(&mut desk).is_empty());
+
+    connect(&mut desk, hello("w1", 1, "a:1")).unwrap();
+    assert_eq!(story(&mut desk), ["start 0", "start 3"]);
+    cancel(&mut desk, 3);
+    assert_eq!(story(&mut desk), ["stop 3", "start 1"]);
+}
+
+#[test]
+fn a_full_queue_does_not_keep_out_a_higher_priority() {
+    let mut desk = desk(1, 1);
+    connect(&mut desk, hello("w1", 1, "a:1")).unwrap();
+    let answers = [0, 0, 0, 1, 1].map(|priority| submit(&mut desk, "ann", priority));
+    assert_eq!(answers, [Ok(0), Ok(1), Err(ProblemKind::Busy), Ok(2), Err(ProblemKind::Busy)]);
+    assert_eq!(story(&mut desk), ["start 0", "start 2"]);
+}
+
+#[test]
+fn of_a_cancel_and_an_intent_the_first_wins() {
+    let mut desk = desk(2, 0);
+    let [early, late] = [(); 2].map(|()| submit(&mut desk, "ann", 0).unwrap());
+    assert!(cancel(&mut desk, early));
+    desk.intend(early, 4);
+    desk.end(early, Outcome::Succeeded(None));
+    desk.intend(late, 4);
+    assert!(!cancel(&mut desk, late));
+    desk.end(late, Outcome::Succeeded(None));
+    assert_eq!(story(&mut desk), ["stop 0", "intend 1 as version 4", "succeed 1"]);
+}
+
+#[test]
+fn a_new_process_replaces_an_old_one_but_cannot_take_a_live_name() {
+    let mut desk = desk(1, 1);
+    let old = connect(&mut desk, hello("w1", 1, "a:1")).unwrap();
+    desk.start_probe(old).unwrap();
+    assert_eq!(connect(&mut desk, hello("w1", 1, "a:1")), Ok(old));
+    assert!(connect(&mut desk, hello("w1", 2, "b:1")).is_err());
+    assert!(story(&mut desk).is_empty());
+
+    assert_eq!(connect(&mut desk, hello("w2", 3, "a:1")), Ok(old + 1));
+    assert_eq!(story(&mut desk), ["0 is w1", "lose 0"]);
+}
+
+#[test]
+fn a_worker_that_has_obeyed_a_successor_is_not_taken_in() {
+    let term = |log| Some(Term { log, epoch: TERM.epoch + 1 });
+    assert!(connect(&mut desk(1, 1), Hello { term: term(TERM.log), ..hello("w1", 1, "a:1") }).is_err());
+    assert!(connect(&mut desk(1, 1), Hello { term: term(TERM.log + 1), ..hello("w1", 1, "a:1") }).is_ok());
+}

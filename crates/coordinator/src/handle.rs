@@ -1,0 +1,361 @@
+//! What can be asked of a coordinator. The JSON routes are one user of this, and other protocols may be added beside
+//! them.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use arrow::array::RecordBatch;
+use arrow::ipc::reader::StreamReader;
+use axum::Router;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::memory::InMemory;
+use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus};
+use reweave_protocol::{Gate, User};
+use reweave_scheduler::JobId;
+use reweave_sql::Catalog;
+use reweave_storage::{Access, Slots, Stores, parse_location};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::active::Active;
+use crate::event::Event;
+use crate::history::Shelf;
+use crate::ledger::{Job, Story};
+use crate::log::{Holder, Log};
+use crate::metrics::Counters;
+use crate::record::{Outcome, Ticket};
+use crate::{Options, driver, routes, server};
+
+/// How many ended jobs a listing shows.
+const LISTED_JOBS: usize = 200;
+/// A shorter wait is not worth telling of.
+const NOTICEABLE_WAIT_MS: u64 = 900;
+
+/// Cheap to clone. While it is a standby, every request fails as [`ProblemKind::Unavailable`].
+#[derive(Clone)]
+pub struct Coordinator {
+    pub(crate) process: Arc<Process>,
+    role: watch::Sender<Role>,
+}
+
+/// What lasts from one term to the next.
+pub(crate) struct Process {
+    pub options: Arc<Options>,
+    pub address: SocketAddr,
+    pub gate: Gate,
+    pub stores: Arc<Stores>,
+    pub catalog: Arc<Catalog>,
+    pub state: Shelf,
+    pub rows: Shelf,
+    pub counters: Counters,
+    pub drivers: TaskTracker,
+    /// Cancelled when no worker is left to write anything, and ended jobs should be put away at once.
+    pub closing: CancellationToken,
+    pub stopped: CancellationToken,
+}
+
+#[derive(Clone)]
+enum Role {
+    Standby,
+    Active(Arc<Active>),
+    /// Its state was unusable from the start, which waiting would not mend.
+    Failed(String),
+}
+
+enum Found {
+    Live(JobId, Job),
+    Past,
+}
+
+impl Coordinator {
+    /// Starts serving, as a standby until it gets the job log.
+    ///
+    /// `more_routes` are served on the same port, over HTTP/1 and HTTP/2, to users only. Each of their requests has
+    /// the [`User`] among its extensions.
+    pub async fn start(options: Options, more_routes: impl FnOnce(&Self) -> Router) -> anyhow::Result<Self> {
+        let (gate, stores) = (options.security.load()?, Stores::new(&options.storage)?);
+        let catalog = match &options.catalog {
+            Some(file) => {
+                let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+                Catalog::parse(&text).map_err(|error| anyhow::anyhow!("{}: {error}", file.display()))?
+            }
+            None => Catalog::default(),
+        };
+        let location = options.state.as_deref().context("give --state: a folder or s3:// location for the job log")?;
+        let (store, root) = stores.open(&parse_location(location)?, Access::Internal)?;
+        let rows = Shelf { store, root };
+        let state =
+            if options.throwaway { Shelf { store: Arc::new(InMemory::new()), ..rows.clone() } } else { rows.clone() };
+        let listener = server::bind(&options.listen, &gate).await?;
+        let process = Arc::new(Process {
+            options: Arc::new(options),
+            address: listener.local_addr()?,
+            gate,
+            stores,
+            catalog: Arc::new(catalog),
+            state,
+            rows,
+            counters: Counters::default(),
+            drivers: TaskTracker::new(),
+            closing: CancellationToken::new(),
+            stopped: CancellationToken::new(),
+        });
+        tracing::info!("listening on {}", process.address);
+        let coordinator = Self { process: process.clone(), role: watch::Sender::new(Role::Standby) };
+        let router = routes::router(&coordinator, more_routes(&coordinator));
+        tokio::spawn(process.stopped.clone().run_until_cancelled_owned(server::serve(
+            listener,
+            process.clone(),
+            router,
+        )));
+        tokio::spawn(process.stopped.clone().run_until_cancelled_owned(coordinator.clone().take_turns()));
+        Ok(coordinator)
+    }
+
+    /// Stands by, serves until the log is lost, and stands by again.
+    async fn take_turns(self) {
+        let Process { state, address, .. } = &*self.process;
+        let slots = Arc::new(Slots::new(state.store.clone(), state.root.clone().join("log")));
+        let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().to_owned();
+        let me = Holder { host, address: address.to_string() };
+        let mut has_served = false;
+        loop {
+            let term = async {
+                let mut log = Log::acquire(slots.clone(), me.clone(), has_served).await?;
+                let active = Active::resume(self.process.clone(), &mut log).await?;
+                let _over = active.over.clone().drop_guard();
+                has_served = true;
+                self.role.send_replace(Role::Active(active.clone()));
+                active.write_log(&mut log).await
+            };
+            let Err(error) = term.await;
+            let is_hopeless = !has_served
+                && error.downcast_ref::<reweave_storage::Error>().is_some_and(|error| !error.is_transient());
+            if is_hopeless {
+                self.role.send_replace(Role::Failed(format!("cannot use the state: {error:#}")));
+                return;
+            }
+            self.role.send_replace(Role::Standby);
+            tracing::warn!("standing by: {error:#}");
+            sleep(Duration::from_millis(500)).await;
+        }
+    }
+
+    /// Returns when it is the active one.
+    pub async fn become_active(&self) -> anyhow::Result<()> {
+        match self.role.subscribe().wait_for(|role| !matches!(role, Role::Standby)).await?.clone() {
+            Role::Failed(error) => Err(anyhow::Error::msg(error)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns only if it can never become active.
+    pub async fn failure(&self) -> anyhow::Error {
+        match self.become_active().await {
+            Ok(()) => std::future::pending().await,
+            Err(error) => error,
+        }
+    }
+
+    /// Gives ended jobs a moment to be put away. Call it once the workers are gone.
+    pub async fn finish(&self, limit: Duration) {
+        self.process.closing.cancel();
+        self.process.drivers.close();
+        let _ = timeout(limit, self.process.drivers.wait()).await;
+    }
+
+    /// Stops as a crash would: a successor carries on from the log.
+    pub fn stop(&self) {
+        self.process.stopped.cancel();
+        self.role.send_replace(Role::Standby);
+    }
+
+    /// Where a process on this machine reaches it.
+    pub fn local_address(&self) -> String {
+        let mut address = self.process.address;
+        if address.ip().is_unspecified() {
+            address.set_ip(if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
+        }
+        address.to_string()
+    }
+
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.process.catalog
+    }
+
+    pub fn stores(&self) -> &Arc<Stores> {
+        &self.process.stores
+    }
+
+    pub(crate) fn active(&self) -> Result<Arc<Active>, Problem> {
+        match &*self.role.borrow() {
+            Role::Active(active) if !active.over.is_cancelled() => Ok(active.clone()),
+            _ => Err(standby()),
+        }
+    }
+}
+
+impl Coordinator {
+    /// Starts a job, or attaches to the one with this id. It returns at once, with the job still preparing.
+    pub async fn submit(&self, mut submission: Submission, user: &User) -> Result<JobStatus, Problem> {
+        if submission.id.is_empty() {
+            submission.id = api::new_job_id();
+        }
+        api::check_job_id(&submission.id)?;
+        let (priority, _) = driver::read_options(&submission)?;
+        let (active, name) = (self.active()?, submission.id.clone());
+        let ticket = Ticket { name: name.clone(), user: user.name.clone(), priority, submitted_ms: api::unix_ms() };
+        let opened = active.decide(|desk| match find(&active, &name) {
+            Ok(_) => Ok(None),
+            Err(_) => desk.submit(&ticket).map(|id| Some((id, active.ledger.lock().open(id, &ticket).clone()))),
+        });
+        if let Some((id, job)) = opened? {
+            tracing::info!(job = name, user = user.name, "job submitted");
+            driver::spawn(&active, id, job, Some(submission));
+        }
+        owned(self.status(&name).await?, user)
+    }
+
+    pub async fn status(&self, name: &str) -> Result<JobStatus, Problem> {
+        let active = self.active()?;
+        match find(&active, name)? {
+            Found::Past => active.history.status(name).await.map_err(unavailable),
+            Found::Live(_, job) => {
+                let status = job.borrow().full_status();
+                Ok(with_reason_to_wait(status, active.decide(|desk| desk.is_waiting_for_workers())))
+            }
+        }
+    }
+
+    /// The status, once the job has ended or `limit` has passed.
+    pub async fn wait(&self, name: &str, limit: Duration) -> Result<JobStatus, Problem> {
+        let active = self.active()?;
+        if let Found::Live(_, job) = find(&active, name)? {
+            let ended =
+                async { job.subscribe().wait_for(|story: &Story| story.status.state.has_ended()).await.is_ok() };
+            let _ = active.over.run_until_cancelled(timeout(limit, ended)).await.ok_or_else(standby)?;
+        }
+        self.status(name).await
+    }
+
+    /// Returns once the job is cancelled for good. Cancelling twice, or cancelling a failed job, is no error.
+    pub async fn cancel(&self, name: &str, user: &User) -> Result<JobStatus, Problem> {
+        let active = self.active()?;
+        owned(self.status(name).await?, user)?;
+        if let Found::Live(id, _) = find(&active, name)?
+            && !active.decide(|desk| desk.end(id, Outcome::Cancelled { by: user.name.clone() }))
+        {
+            return Err(Problem::new(ProblemKind::Failed, format!("too late to cancel: job {name} is committing")));
+        }
+        match self.wait(name, Duration::from_secs(3600)).await? {
+            JobStatus { state: JobState::Succeeded, .. } => {
+                Err(Problem::new(ProblemKind::Failed, format!("too late to cancel: job {name} has succeeded")))
+            }
+            status => Ok(status),
+        }
+    }
+
+    /// Live jobs and the latest ended ones, newest first, without their stages.
+    pub async fn jobs(&self) -> Result<Vec<JobStatus>, Problem> {
+        let active = self.active()?;
+        let lacks_workers = active.decide(|desk| desk.is_waiting_for_workers());
+        let summary = |job: &Job| with_reason_to_wait(job.borrow().status.clone(), lacks_workers);
+        let mut jobs: Vec<_> = active.ledger.lock().jobs.values().map(summary).collect();
+        jobs.extend(active.history.newest(LISTED_JOBS).await);
+        jobs.sort_by(|a, b| (b.submitted_ms, &b.id).cmp(&(a.submitted_ms, &a.id)));
+        jobs.dedup_by(|a, b| a.id == b.id);
+        Ok(jobs)
+    }
+
+    pub fn workers(&self) -> Result<Vec<WorkerStatus>, Problem> {
+        Ok(self.active()?.decide(|desk| desk.workers()).into_iter().map(|(_, worker)| worker).collect())
+    }
+
+    /// The job's events, without the first `skip`.
+    pub async fn events(&self, name: &str, skip: usize) -> Result<Vec<Event>, Problem> {
+        let active = self.active()?;
+        match find(&active, name)? {
+            Found::Live(_, job) => Ok(job.borrow().events.get(skip..).unwrap_or_default().to_vec()),
+            Found::Past => Ok(active.history.events(name).await.map_err(unavailable)?.into_iter().skip(skip).collect()),
+        }
+    }
+
+    /// One of a finished query's [`JobStatus::row_parts`], as an Arrow IPC stream. Part 0 has only the schema.
+    pub async fn rows_part(&self, name: &str, part: u32, user: &User) -> Result<Bytes, Problem> {
+        let active = self.active()?;
+        if part >= owned(self.status(name).await?, user)?.row_parts {
+            return Err(Problem::new(ProblemKind::NotFound, format!("job {name} has no part {part} of rows")));
+        }
+        let (id, rows) = match find(&active, name)? {
+            Found::Live(id, job) => (id, job.borrow().rows[part as usize].clone()),
+            Found::Past => {
+                let past = active.history.parts(name).await.map_err(unavailable)?;
+                (past.job, past.parts[part as usize].clone())
+            }
+        };
+        active.history.rows(id, &rows).await.map_err(unavailable)
+    }
+
+    /// All of a finished query's rows, in order, read a few parts ahead. The first batch is empty, and has the schema.
+    pub fn rows(&self, status: &JobStatus, user: &User) -> BoxStream<'static, Result<RecordBatch, Problem>> {
+        let (coordinator, name, user) = (self.clone(), status.id.clone(), user.clone());
+        let read = move |part| {
+            let (coordinator, name, user) = (coordinator.clone(), name.clone(), user.clone());
+            async move {
+                let damaged = |error| Problem::new(ProblemKind::Failed, error);
+                let bytes = coordinator.rows_part(&name, part, &user).await?;
+                let reader = StreamReader::try_new(std::io::Cursor::new(bytes), None).map_err(damaged)?;
+                let header = (part == 0).then(|| Ok(RecordBatch::new_empty(reader.schema())));
+                Ok(stream::iter(header.into_iter().chain(reader)).map_err(damaged))
+            }
+        };
+        stream::iter(0..status.row_parts).map(read).buffered(2).try_flatten().boxed()
+    }
+
+    pub async fn explain(&self, submission: Submission) -> Result<Vec<StageOutline>, Problem> {
+        let cluster = self.active()?.decide(|desk| desk.settings(Default::default()));
+        driver::explain(submission, self.catalog().clone(), self.stores().clone(), cluster).await
+    }
+}
+
+/// A job enters the history before it leaves the ledger, so looking in this order never misses one.
+fn find(active: &Active, name: &str) -> Result<Found, Problem> {
+    if let Some((id, job)) = active.ledger.lock().jobs.iter().find(|(_, job)| job.borrow().status.id == name) {
+        return Ok(Found::Live(*id, job.clone()));
+    }
+    let unknown = || Problem::new(ProblemKind::NotFound, format!("there is no job {name}"));
+    active.history.has(name).then_some(Found::Past).ok_or_else(unknown)
+}
+
+fn owned(status: JobStatus, user: &User) -> Result<JobStatus, Problem> {
+    if user.admin || status.user == user.name {
+        return Ok(status);
+    }
+    Err(Problem::new(ProblemKind::Forbidden, format!("job {} belongs to {}", status.id, status.user)))
+}
+
+fn with_reason_to_wait(mut status: JobStatus, lacks_workers: bool) -> JobStatus {
+    let reason = match status.state {
+        _ if api::unix_ms() < status.submitted_ms + NOTICEABLE_WAIT_MS => None,
+        JobState::Queued | JobState::Running if lacks_workers => Some("workers"),
+        JobState::Queued => Some("other jobs to finish"),
+        _ => None,
+    };
+    status.waiting_for = status.waiting_for.or(reason.map(String::from));
+    status
+}
+
+fn standby() -> Problem {
+    Problem::new(ProblemKind::Unavailable, "it is a standby")
+}
+
+pub(crate) fn unavailable(error: anyhow::Error) -> Problem {
+    let is_missing = matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }));
+    Problem::new(if is_missing { ProblemKind::NotFound } else { ProblemKind::Unavailable }, format!("{error:#}"))
+}

@@ -1,0 +1,192 @@
+//! Ended jobs, in the state store, where they outlive both the job log and the coordinator.
+//!
+//! | Object | Holds |
+//! |---|---|
+//! | `jobs/NAME` | The status, as JSON. It is written last and deleted first, so a job is known only while it is whole |
+//! | `events/NAME` | The events, as zstd JSON lines |
+//! | `results/NAME` | The list of a query's parts, with the small ones in it |
+//! | `rows/ID-PART` | A large part, stored by a worker while the job ran |
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::io::{BufReader, BufWriter};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
+use reweave_operators::Rows;
+use reweave_protocol::api::{JobStatus, unix_ms};
+use reweave_scheduler::JobId;
+use serde::{Deserialize, Serialize};
+
+use crate::event::{self, Event};
+use crate::handle::Process;
+use crate::ledger::Job;
+
+/// A folder of a store.
+#[derive(Clone)]
+pub struct Shelf {
+    pub store: Arc<dyn ObjectStore>,
+    pub root: Path,
+}
+
+impl Shelf {
+    fn path(&self, kind: &str, name: &str) -> Path {
+        self.root.clone().join(kind).join(name)
+    }
+
+    async fn get(&self, kind: &str, name: &str) -> Result<Bytes> {
+        Ok(self.store.get(&self.path(kind, name)).await?.bytes().await?)
+    }
+
+    async fn put(&self, kind: &str, name: &str, bytes: impl Into<Bytes>) -> Result<()> {
+        self.store.put(&self.path(kind, name), bytes.into().into()).await?;
+        Ok(())
+    }
+
+    async fn delete(&self, kind: &str, name: &str) -> Result<()> {
+        match self.store.delete(&self.path(kind, name)).await {
+            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// The names of one kind, each with the Unix time at which it was written.
+    async fn list(&self, kind: &str) -> Result<HashMap<String, u64>> {
+        let entry = |file: ObjectMeta| {
+            (file.location.filename().unwrap_or_default().to_owned(), file.last_modified.timestamp_millis() as u64)
+        };
+        Ok(self.store.list(Some(&self.root.clone().join(kind))).map_ok(entry).try_collect().await?)
+    }
+}
+
+/// Where a finished query's rows are.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Parts {
+    pub job: JobId,
+    pub parts: Vec<Rows>,
+}
+
+pub struct History {
+    shelf: Shelf,
+    rows: Shelf,
+    known: Mutex<HashMap<String, Entry>>,
+    /// The parts that were asked for last. A client asks for them once for each part.
+    recent_parts: Mutex<Option<(String, Arc<Parts>)>>,
+}
+
+struct Entry {
+    archived_ms: u64,
+    /// The status without stages, if a listing has needed it.
+    summary: Option<Box<JobStatus>>,
+}
+
+impl History {
+    pub async fn open(process: &Process) -> Result<Self> {
+        let (shelf, rows) = (process.state.clone(), process.rows.clone());
+        let names = shelf.list("jobs").await?.into_iter();
+        let known = names.map(|(name, archived_ms)| (name, Entry { archived_ms, summary: None })).collect();
+        Ok(Self { shelf, rows, known: Mutex::new(known), recent_parts: Mutex::default() })
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        self.known.lock().contains_key(name)
+    }
+
+    pub async fn add(&self, id: JobId, job: &Job) -> Result<()> {
+        let (status, parts) = (job.borrow().full_status(), job.borrow().rows.clone());
+        let events = job.borrow().events.clone();
+        let events = tokio::task::spawn_blocking(move || {
+            let mut lines = BufWriter::new(zstd::Encoder::new(Vec::new(), 1)?);
+            event::write_lines(&events, &mut lines)?;
+            lines.into_inner().map_err(|error| error.into_error())?.finish()
+        });
+        self.shelf.put("events", &status.id, events.await??).await?;
+        if !parts.is_empty() {
+            self.shelf.put("results", &status.id, postcard::to_stdvec(&Parts { job: id, parts })?).await?;
+        }
+        self.shelf.put("jobs", &status.id, serde_json::to_vec(&status)?).await?;
+        self.known.lock().insert(status.id, Entry { archived_ms: unix_ms(), summary: None });
+        Ok(())
+    }
+
+    pub async fn status(&self, name: &str) -> Result<JobStatus> {
+        Ok(serde_json::from_slice(&self.shelf.get("jobs", name).await?)?)
+    }
+
+    /// The newest jobs, without their stages.
+    pub async fn newest(&self, count: usize) -> Vec<JobStatus> {
+        let mut names: Vec<_> =
+            self.known.lock().iter().map(|(name, it)| (Reverse(it.archived_ms), name.clone())).collect();
+        names.sort_unstable();
+        let summary = async |(_, name): (Reverse<u64>, String)| {
+            if let Some(summary) = self.known.lock().get(&name)?.summary.clone() {
+                return Some(*summary);
+            }
+            let summary = JobStatus { stages: Vec::new(), ..self.status(&name).await.ok()? };
+            self.known.lock().get_mut(&name)?.summary = Some(Box::new(summary.clone()));
+            Some(summary)
+        };
+        let summaries: Vec<_> = names.into_iter().take(count).map(summary).collect();
+        stream::iter(summaries).buffered(32).filter_map(std::future::ready).collect().await
+    }
+
+    pub async fn events(&self, name: &str) -> Result<Vec<Event>> {
+        let compressed = self.shelf.get("events", name).await?;
+        tokio::task::spawn_blocking(move || {
+            let lines = std::io::BufRead::lines(BufReader::new(zstd::Decoder::new(&compressed[..])?));
+            lines.map(|line| Ok(serde_json::from_str(&line?)?)).collect()
+        })
+        .await?
+    }
+
+    pub async fn parts(&self, name: &str) -> Result<Arc<Parts>> {
+        if let Some((_, parts)) = self.recent_parts.lock().as_ref().filter(|(recent, _)| recent == name) {
+            return Ok(parts.clone());
+        }
+        let parts: Arc<Parts> = postcard::from_bytes(&self.shelf.get("results", name).await?)?;
+        *self.recent_parts.lock() = Some((name.to_owned(), parts.clone()));
+        Ok(parts)
+    }
+
+    pub async fn store_rows(&self, job: JobId, part: &str, rows: Bytes) -> Result<()> {
+        self.rows.put("rows", &format!("{job}-{part}"), rows).await
+    }
+
+    pub async fn rows(&self, job: JobId, part: &Rows) -> Result<Bytes> {
+        match part {
+            Rows::Inline(bytes) => Ok(bytes.clone()),
+            Rows::Stored(part) => self.rows.get("rows", &format!("{job}-{part}")).await.context("cannot read the rows"),
+        }
+    }
+
+    /// Forgets what was written before `cutoff_ms`, apart from the rows of `live` jobs.
+    pub async fn expire(&self, cutoff_ms: u64, live: &[JobId]) -> Result<()> {
+        let old: Vec<String> = self
+            .known
+            .lock()
+            .iter()
+            .filter(|(_, it)| it.archived_ms < cutoff_ms)
+            .map(|(name, _)| name.clone())
+            .collect();
+        for name in old {
+            self.shelf.delete("jobs", &name).await?;
+            // Its name is free only once its files are gone, or a new job's files could go with them.
+            let rest = tokio::try_join!(self.shelf.delete("events", &name), self.shelf.delete("results", &name));
+            self.known.lock().remove(&name);
+            self.recent_parts.lock().take();
+            rest?;
+        }
+        for (name, written_ms) in self.rows.list("rows").await? {
+            let job = name.split_once('-').and_then(|(job, _)| job.parse().ok());
+            if written_ms < cutoff_ms && job.is_some_and(|job| !live.contains(&job)) {
+                self.rows.delete("rows", &name).await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,332 @@
+//! What the durable records add up to.
+//!
+//! Records are applied only once they are in the log, by the same code on a first run and on a replay. Clients, drivers
+//! and workers are told only what is here, so nobody hears anything that a successor could take back.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use reweave_operators::{Report, Rows};
+use reweave_planner::{Finished, Settings};
+use reweave_protocol::api::{JobState, JobStatus, StageStatus};
+use reweave_scheduler::{self as scheduler, Ending, Evidence, Failure, JobId, StageId, TaskId, WorkerId};
+use tokio::sync::watch;
+
+use crate::event::{Event, EventKind};
+use crate::record::{Identity, Outcome, PlannedStage, Record, Script, Ticket, workers_in};
+
+#[derive(Default)]
+pub struct Ledger {
+    pub workers: HashMap<WorkerId, Arc<Identity>>,
+    /// The jobs that are not yet archived.
+    pub jobs: BTreeMap<JobId, Job>,
+}
+
+/// Those who wait on a job are woken by every record but the scheduler's decisions, which are many.
+pub type Job = watch::Sender<Story>;
+
+/// One job so far.
+#[derive(Default)]
+pub struct Story {
+    /// Without its stages.
+    pub status: JobStatus,
+    /// The slot that its records start in, once they are durable.
+    pub first_slot: Option<u64>,
+    pub script: Option<Arc<Script>>,
+    pub settings: Option<Settings>,
+    pub stages: Vec<StageStory>,
+    /// The stage that holds the result, and the result's schema.
+    pub computed: Option<(StageId, Bytes)>,
+    pub intent: Option<u64>,
+    /// A finished query's rows.
+    pub rows: Vec<Rows>,
+    pub events: Vec<Event>,
+    /// Whether an attempt ended without a result or was cut short by the job's end. It may still be writing.
+    pub has_strays: bool,
+    /// The workers behind `status.lost_workers`.
+    lost: BTreeMap<WorkerId, Arc<str>>,
+}
+
+pub struct StageStory {
+    pub planned: Arc<PlannedStage>,
+    status: StageStatus,
+    tasks: Vec<TaskStory>,
+    /// Each task's first report. The planner sees only these, so that it plans the same again after a takeover.
+    pub finished: Option<Arc<Finished>>,
+    /// How often every task has had a result. It is more than once only if an input changed.
+    pub times_finished: u32,
+}
+
+#[derive(Clone, Default)]
+struct TaskStory {
+    first: Option<Arc<Report>>,
+    latest: Option<Arc<Report>>,
+}
+
+impl Ledger {
+    /// Makes a job known, unless it is. This alone may come before its record, so that its client can wait on it.
+    pub fn open(&mut self, id: JobId, ticket: &Ticket) -> &Job {
+        self.jobs.entry(id).or_insert_with(|| {
+            let Ticket { name, user, priority, submitted_ms } = ticket.clone();
+            let submitted = EventKind::JobSubmitted { job: name.clone(), user: user.clone() };
+            watch::Sender::new(Story {
+                status: JobStatus { id: name, user, priority, submitted_ms, ..Default::default() },
+                events: vec![Event { time_ms: submitted_ms, kind: submitted }],
+                ..Default::default()
+            })
+        })
+    }
+
+    /// Their scripts were never logged, so only their clients can bring them back.
+    pub fn forget_unprepared(&mut self) {
+        self.jobs.retain(|_, job| job.borrow().status.state != JobState::Preparing);
+    }
+
+    pub fn oldest_needed_slot(&self) -> Option<u64> {
+        self.jobs.values().filter_map(|job| job.borrow().first_slot).min()
+    }
+
+    /// Whether the decision is about a job and workers that are known. A replay starts in the middle of some stories.
+    pub fn can_follow(&self, decision: &scheduler::Record) -> bool {
+        decision.job().is_none_or(|job| self.jobs.contains_key(&job))
+            && workers_in(decision).all(|worker| self.workers.contains_key(&worker))
+    }
+
+    pub fn apply(&mut self, slot: u64, time_ms: u64, record: Record) -> Result<()> {
+        match record {
+            Record::Submitted(job, ticket) => self.open(job, &ticket).send_modify(|it| it.first_slot = Some(slot)),
+            Record::Prepared(job, script) => self.change(job, |story| {
+                story.status.state = JobState::Queued;
+                story.status.script = script.text.clone();
+                story.script = Some(script);
+            }),
+            Record::Started(job, settings) => self.change(job, |story| {
+                story.status.state = JobState::Running;
+                story.status.started_ms = Some(time_ms);
+                story.settings = Some(settings);
+            }),
+            Record::Stage(job, stage, planned) => self.change(job, |story| story.add_stage(time_ms, stage, planned)),
+            Record::Decision(decision, report) if self.can_follow(&decision) => {
+                let report = report.map(|bytes| Report::decode(&bytes)).transpose().context("a damaged report")?;
+                self.follow(time_ms, &decision, report.map(Arc::new))
+            }
+            Record::Decision(..) => {}
+            Record::StageFinished(job, stage) => self.change(job, |story| story.stages[stage as usize].finish(time_ms)),
+            Record::Computed(job, stage, schema) => self.change(job, |story| story.computed = Some((stage, schema))),
+            Record::Intent(job, version) => self.change(job, |story| {
+                story.status.state = JobState::Committing;
+                story.intent = Some(version);
+            }),
+            Record::Ended(job, outcome) => self.change(job, |story| story.end(time_ms, outcome)),
+            Record::Archived(job) => drop(self.jobs.remove(&job)),
+            Record::Worker(worker, identity) => drop(self.workers.insert(worker, identity)),
+            Record::Resumed => self.for_live_jobs(|story| {
+                story.status.resumed += 1;
+                story.has_strays = true;
+                story.tell(time_ms, EventKind::JobResumed { job: story.status.id.clone() });
+            }),
+        }
+        Ok(())
+    }
+
+    fn change(&self, job: JobId, change: impl FnOnce(&mut Story)) {
+        if let Some(job) = self.jobs.get(&job) {
+            job.send_modify(change);
+        }
+    }
+
+    fn for_live_jobs(&self, mut change: impl FnMut(&mut Story)) {
+        let live = self.jobs.values().filter(|job| !job.borrow().status.state.has_ended());
+        live.for_each(|job| quietly(job, &mut change));
+    }
+
+    fn follow(&self, time_ms: u64, decision: &scheduler::Record, report: Option<Arc<Report>>) {
+        let event = self.event_for(decision, report.as_deref());
+        let change = |story: &mut Story| {
+            story.count(decision, &report, &self.workers);
+            story.events.extend(event.clone().map(|kind| Event { time_ms, kind }));
+        };
+        match decision.job() {
+            Some(job) => quietly(&self.jobs[&job], change),
+            None => self.for_live_jobs(change),
+        }
+    }
+
+    fn event_for(&self, decision: &scheduler::Record, report: Option<&Report>) -> Option<EventKind> {
+        use scheduler::Record::*;
+        let name = |worker: WorkerId| self.workers[&worker].name.clone();
+        Some(match *decision {
+            TaskStarted { attempt, run, worker, reason } => {
+                let TaskId { stage, index: task, .. } = attempt.task;
+                EventKind::TaskStarted { stage, task, attempt: run, worker: name(worker), reason }
+            }
+            TaskFinished { attempt, run, worker, .. } => {
+                let (TaskId { stage, index: task, .. }, worker) = (attempt.task, name(worker));
+                let &Report { rows_in, rows_out, bytes_out, cpu_ms, .. } = report?;
+                EventKind::TaskFinished { stage, task, attempt: run, worker, rows_in, rows_out, bytes_out, cpu_ms }
+            }
+            AttemptEnded { attempt, run, worker, ref ending } => {
+                let TaskId { stage, index: task, .. } = attempt.task;
+                EventKind::TaskStopped { stage, task, attempt: run?, worker: name(worker), cause: describe(ending) }
+            }
+            OutputCopied { task, worker, bytes } => {
+                EventKind::OutputCopied { stage: task.stage, task: task.index, worker: name(worker), bytes }
+            }
+            OutputDropped { task, worker, bytes } => {
+                EventKind::OutputDropped { stage: task.stage, task: task.index, worker: name(worker), bytes }
+            }
+            SourceReported { worker, source, retries } => {
+                EventKind::SourceReported { worker: name(worker), source: name(source), retries }
+            }
+            WorkerSuspected { worker, evidence } => EventKind::WorkerSuspected { worker: name(worker), evidence },
+            WorkerReturned { worker } => EventKind::WorkerReturned { worker: name(worker), evidence: "answers".into() },
+            WorkerLost { worker, evidence } => EventKind::WorkerLost { worker: name(worker), evidence },
+            JobSubmitted { .. } | StagePlanned { .. } | JobEnded { .. } | TaskLaunched { .. } | InputChanged { .. } => {
+                return None;
+            }
+        })
+    }
+}
+
+fn quietly(job: &Job, change: impl FnOnce(&mut Story)) {
+    job.send_if_modified(|story| {
+        change(story);
+        false
+    });
+}
+
+fn describe(ending: &Ending) -> String {
+    match ending {
+        Ending::Withdrawn => "withdrawn".into(),
+        Ending::Interrupted | Ending::Died => "interrupted".into(),
+        Ending::InputChanged => "input_changed".into(),
+        Ending::Failed(Failure::DiskFull) => "disk_full".into(),
+        Ending::Failed(Failure::Query(error) | Failure::Transient(error)) => format!("failed: {error}"),
+    }
+}
+
+impl Story {
+    pub fn full_status(&self) -> JobStatus {
+        JobStatus { stages: self.stages.iter().map(|stage| stage.status.clone()).collect(), ..self.status.clone() }
+    }
+
+    /// The reports that hold the job's files or rows, in task order.
+    pub fn results(&self) -> impl Iterator<Item = &Arc<Report>> {
+        let tasks = self.computed.iter().flat_map(|(stage, _)| &self.stages[*stage as usize].tasks);
+        tasks.map(|task| task.latest.as_ref().expect("every task of a finished stage has a report"))
+    }
+
+    fn tell(&mut self, time_ms: u64, kind: EventKind) {
+        self.events.push(Event { time_ms, kind });
+    }
+
+    fn add_stage(&mut self, time_ms: u64, stage: StageId, planned: Arc<PlannedStage>) {
+        let inputs: BTreeSet<u32> = planned.outline.iter().flat_map(|task| &task.reads).map(|it| it.stage).collect();
+        let status = StageStatus {
+            stage,
+            title: planned.title.clone(),
+            inputs: inputs.into_iter().collect(),
+            tasks: planned.tasks.len() as u32,
+            input_bytes: planned.outline.iter().map(|task| task.input_bytes).sum(),
+            planned_ms: time_ms,
+            splits: planned.splits.iter().map(ToString::to_string).collect(),
+            ..Default::default()
+        };
+        let (title, tasks) = (planned.title.as_str().into(), planned.outline.clone());
+        let (durable, partition_bytes) = (planned.durable, planned.bucket_bytes.as_slice().into());
+        self.tell(time_ms, EventKind::StagePlanned { stage, title, durable, tasks, partition_bytes });
+        for split in &planned.splits {
+            let (source, pieces, rows, share) = (split.source, split.pieces, split.rows, split.share);
+            self.tell(
+                time_ms,
+                EventKind::PartitionSplit { stage, source, pieces, rows, share, key: split.key.clone() },
+            );
+        }
+        let tasks = vec![TaskStory::default(); planned.tasks.len()];
+        self.stages.push(StageStory { planned, status, tasks, finished: None, times_finished: 0 });
+    }
+
+    fn count(
+        &mut self,
+        decision: &scheduler::Record,
+        report: &Option<Arc<Report>>,
+        workers: &HashMap<WorkerId, Arc<Identity>>,
+    ) {
+        use scheduler::Record::*;
+        match (decision, report) {
+            (TaskStarted { attempt, run: 2, .. }, _) => self.stages[attempt.task.stage as usize].status.rerun += 1,
+            (TaskFinished { attempt, .. }, Some(report)) => {
+                let is_first = self.stages[attempt.task.stage as usize].accept(attempt.task.index as usize, report);
+                self.status.skipped_lines += if is_first { report.skipped_lines } else { 0 };
+            }
+            (AttemptEnded { .. }, _) => self.has_strays = true,
+            (WorkerLost { worker, .. } | WorkerSuspected { worker, evidence: Evidence::Silent }, _) => {
+                self.lost.insert(*worker, workers[worker].name.clone());
+                self.status.lost_workers = self.lost.values().map(ToString::to_string).collect();
+            }
+            (WorkerReturned { worker }, _) if self.lost.remove(worker).is_some() => {
+                self.status.lost_workers = self.lost.values().map(ToString::to_string).collect();
+            }
+            _ => {}
+        }
+    }
+
+    fn end(&mut self, time_ms: u64, outcome: Outcome) {
+        let job = self.status.id.clone();
+        let (state, error) = match outcome {
+            Outcome::Succeeded(commit) => {
+                if let (None, Some((_, schema))) = (&commit, &self.computed) {
+                    let parts = self.results().flat_map(|report| report.rows.iter().cloned());
+                    self.rows = std::iter::once(Rows::Inline(schema.clone())).chain(parts).collect();
+                    self.status.row_parts = self.rows.len() as u32;
+                }
+                self.status.commit = commit;
+                (JobState::Succeeded, None)
+            }
+            Outcome::Failed { error, bad_script } => {
+                self.status.bad_script = bad_script;
+                (JobState::Failed, Some(error))
+            }
+            Outcome::Cancelled { by } => (JobState::Cancelled, Some(format!("cancelled by {by}"))),
+        };
+        self.has_strays |= error.is_some();
+        let event = match error.clone() {
+            None => EventKind::JobCommitted { job, version: self.status.commit.as_ref().map(|commit| commit.version) },
+            Some(error) => EventKind::JobFailed { job, error },
+        };
+        self.tell(time_ms, event);
+        self.status = JobStatus { state, error, ended_ms: Some(time_ms), waiting_for: None, ..self.status.clone() };
+    }
+}
+
+impl StageStory {
+    /// Returns whether it is the task's first report.
+    fn accept(&mut self, index: usize, report: &Arc<Report>) -> bool {
+        let (task, status) = (&mut self.tasks[index], &mut self.status);
+        status.cpu_ms += report.cpu_ms;
+        if self.planned.durable {
+            task.latest = Some(report.clone());
+        }
+        let is_first = task.first.is_none();
+        if is_first {
+            task.first = Some(report.clone());
+            status.finished += 1;
+            status.finished_input_bytes += self.planned.outline[index].input_bytes;
+            status.rows_in += report.rows_in;
+            status.rows_out += report.rows_out;
+            status.bytes_out += report.bytes_out;
+        }
+        is_first
+    }
+
+    fn finish(&mut self, time_ms: u64) {
+        self.times_finished += 1;
+        self.status.finished_ms.get_or_insert(time_ms);
+        self.finished.get_or_insert_with(|| {
+            let first = |task: &TaskStory| task.first.clone().expect("every task of a finished stage has a report");
+            Arc::new(Finished { stage: self.status.stage, reports: self.tasks.iter().map(first).collect() })
+        });
+    }
+}

@@ -1,0 +1,216 @@
+//! The job log: one sequence of create-if-absent slots, which is also the lock that makes a coordinator the active one.
+//!
+//! Whoever writes the next slot is active. A successor writes a *claim* there, so the old holder's next write fails
+//! and it learns that it was fenced. Every slot names a *floor*, below which no live job has records. Slots below the
+//! floor are deleted, except claims: a holder may sleep for any length of time, and must still hit its fence.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use reweave_protocol::control::Term;
+use reweave_storage::Slots;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
+
+/// An idle holder writes an empty slot this often.
+pub const LEASE_INTERVAL: Duration = Duration::from_millis(1500);
+/// A standby takes over once it has seen no new slot for this long.
+const TAKEOVER_AFTER: Duration = Duration::from_secs(6);
+/// A holder whose write takes this long has probably been replaced, and must let its workers go.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(12);
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// A larger batch is spread over several slots, so that standbys see progress while it is written.
+const SLOT_BYTES: usize = 4 << 20;
+/// The newest slots outlive the floor, so that a listing made during deletions still finds some.
+const SLOTS_SPARED: u64 = 32;
+const PARALLEL_REQUESTS: usize = 64;
+/// Changes whenever an older coordinator's records can no longer be read.
+const FORMAT: u32 = 1;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Slot {
+    format: u32,
+    log: u64,
+    holder: Holder,
+    floor: u64,
+    content: Content,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Content {
+    /// The number makes two claims differ, so that each claimant can tell whose was stored.
+    Claim(u64),
+    /// Some of a batch. A batch without its last part was never acted on, and is ignored.
+    Part { bytes: Bytes, last: bool },
+}
+
+/// Where a coordinator listens.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub host: String,
+    pub address: String,
+}
+
+impl Holder {
+    /// Whether it is plain to `me` that this process has ended. A wrong guess costs a takeover, and nothing more.
+    async fn is_gone(&self, me: &Holder) -> bool {
+        if self == me {
+            return true;
+        }
+        let Ok(address) = self.address.parse::<std::net::SocketAddr>() else { return false };
+        let target = match (address.ip().is_unspecified(), address.ip().is_loopback()) {
+            (false, false) => self.address.clone(),
+            _ if self.host == me.host => self.address.clone(),
+            (true, _) => format!("{}:{}", self.host, address.port()),
+            (_, true) => return false,
+        };
+        let outcome = timeout(WATCH_INTERVAL, TcpStream::connect(target)).await;
+        matches!(outcome, Ok(Err(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused)
+    }
+}
+
+/// The right to append, until somebody else claims it.
+pub struct Log {
+    slots: Arc<Slots>,
+    header: Slot,
+    epoch: u64,
+    next: u64,
+    /// The slots that this holder wrote and has not deleted.
+    written: VecDeque<u64>,
+    /// The slots that earlier holders left.
+    inherited: BTreeSet<u64>,
+}
+
+impl Log {
+    /// Waits as a standby until the holder is gone or silent, then takes its place. A coordinator that has just been
+    /// fenced passes `patient`, and waits for silence: two that each think the other gone must not take turns for ever.
+    pub async fn acquire(slots: Arc<Slots>, me: Holder, patient: bool) -> Result<Log> {
+        let mut newest: Option<(u64, Instant)> = None;
+        loop {
+            let Some(last) = slots.list().await?.into_iter().max() else {
+                match Self::claim(&slots, 0, &me, rand::random(), 0).await? {
+                    Some(log) => return Ok(log),
+                    None => continue,
+                }
+            };
+            let Some(slot) = read(&slots, last).await? else { continue };
+            let since = match newest {
+                Some((number, since)) if number == last => since,
+                None => {
+                    tracing::debug!(holder = slot.holder.address, "watching the job log");
+                    newest.insert((last, Instant::now())).1
+                }
+                Some(_) => newest.insert((last, Instant::now())).1,
+            };
+            let vacant = since.elapsed() >= TAKEOVER_AFTER || (!patient && slot.holder.is_gone(&me).await);
+            if vacant && let Some(log) = Self::claim(&slots, last + 1, &me, slot.log, slot.floor).await? {
+                return Ok(log);
+            }
+            sleep(WATCH_INTERVAL).await;
+        }
+    }
+
+    async fn claim(slots: &Arc<Slots>, number: u64, me: &Holder, log: u64, floor: u64) -> Result<Option<Log>> {
+        let header = Slot { format: FORMAT, log, holder: me.clone(), floor, content: Content::Claim(rand::random()) };
+        if !slots.create(number, postcard::to_stdvec(&header)?.into()).await? {
+            return Ok(None);
+        }
+        // A claimant that slept may have filled a slot that was written and deleted meanwhile. Then there are later ones.
+        let mut inherited: BTreeSet<u64> = slots.list().await?.into_iter().collect();
+        let is_last = inherited.pop_last() == Some(number);
+        let (slots, written) = (slots.clone(), VecDeque::new());
+        Ok(is_last.then_some(Log { slots, header, epoch: number, next: number + 1, written, inherited }))
+    }
+
+    pub fn term(&self) -> Term {
+        Term { log: self.header.log, epoch: self.epoch }
+    }
+
+    pub fn floor(&self) -> u64 {
+        self.header.floor
+    }
+
+    /// Every batch from the floor to this holder's claim, each with the slot that it starts in.
+    pub fn history(&self) -> impl Stream<Item = Result<(u64, Vec<u8>)>> + use<> {
+        let slots = self.slots.clone();
+        let mut batch: Option<(u64, Vec<u8>)> = None;
+        stream::iter(self.header.floor..self.epoch)
+            .map(move |number| {
+                let slots = slots.clone();
+                async move {
+                    let slot = read(&slots, number).await?;
+                    Ok((number, slot.with_context(|| format!("slot {number} of the job log is missing"))?))
+                }
+            })
+            .buffered(PARALLEL_REQUESTS)
+            .try_filter_map(move |(number, slot)| {
+                let whole = match slot.content {
+                    Content::Claim(_) => batch.take().and(None),
+                    Content::Part { bytes, last } => {
+                        batch.get_or_insert((number, Vec::new())).1.extend_from_slice(&bytes);
+                        batch.take_if(|_| last)
+                    }
+                };
+                std::future::ready(Ok(whole))
+            })
+    }
+
+    /// Makes a batch durable, and returns the slot that it starts in. An empty batch renews the lease.
+    ///
+    /// `oldest_needed` is where the records of the oldest unfinished job start, if there is one. After an error the
+    /// batch may or may not be in the log, and the caller must stop acting as the coordinator.
+    pub async fn append(&mut self, mut batch: Bytes, oldest_needed: Option<u64>) -> Result<u64> {
+        let first = self.next;
+        self.header.floor = oldest_needed.unwrap_or(first).max(self.header.floor);
+        loop {
+            let bytes = batch.split_to(batch.len().min(SLOT_BYTES));
+            let slot = Slot { content: Content::Part { bytes, last: batch.is_empty() }, ..self.header.clone() };
+            let write = self.slots.create(self.next, postcard::to_stdvec(&slot)?.into());
+            let ours = timeout(WRITE_TIMEOUT, write).await.context("the job log's storage does not answer")??;
+            ensure!(ours, "another coordinator has taken over");
+            self.written.push_back(self.next);
+            self.next += 1;
+            if batch.is_empty() {
+                self.discard_old_slots();
+                return Ok(first);
+            }
+        }
+    }
+
+    /// Deletes in the background. Whatever is missed is inherited by the next holder.
+    fn discard_old_slots(&mut self) {
+        let limit = self.header.floor.min(self.next.saturating_sub(SLOTS_SPARED));
+        let written: Vec<u64> = self.written.drain(..self.written.partition_point(|&n| n < limit)).collect();
+        let kept = self.inherited.split_off(&limit);
+        let inherited = std::mem::replace(&mut self.inherited, kept);
+        if written.is_empty() && inherited.is_empty() {
+            return;
+        }
+        let slots = self.slots.clone();
+        let candidates = written.into_iter().map(|n| (n, true)).chain(inherited.into_iter().map(|n| (n, false)));
+        tokio::spawn(async move {
+            let slots = &slots;
+            let delete = |(number, ours)| async move {
+                if ours || matches!(read(slots, number).await, Ok(Some(Slot { content: Content::Part { .. }, .. }))) {
+                    let _ = slots.delete(number).await;
+                }
+            };
+            stream::iter(candidates).for_each_concurrent(4, delete).await
+        });
+    }
+}
+
+async fn read(slots: &Slots, number: u64) -> Result<Option<Slot>> {
+    let Some(bytes) = slots.get(number).await? else { return Ok(None) };
+    let (format, _) = postcard::take_from_bytes::<u32>(&bytes)?;
+    ensure!(format == FORMAT, "the job log is in format {format}, and this version reads only {FORMAT}");
+    Ok(Some(postcard::from_bytes(&bytes).with_context(|| format!("slot {number} of the job log is damaged"))?))
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,90 @@
+//! Two or three coordinators share one store, on a clock that runs only when all of them wait.
+
+use object_store::memory::InMemory;
+
+use super::*;
+
+fn store() -> Arc<Slots> {
+    Arc::new(Slots::new(Arc::new(InMemory::new()), "log".into()))
+}
+
+/// Each is on another machine's loopback, so nobody can tell that it is gone.
+fn holder(host: &str) -> Holder {
+    Holder { host: host.into(), address: "127.0.0.1:1".into() }
+}
+
+async fn acquire(slots: &Arc<Slots>, host: &str) -> Log {
+    Log::acquire(slots.clone(), holder(host), false).await.unwrap()
+}
+
+async fn batches(log: &Log) -> Vec<Vec<u8>> {
+    log.history().map_ok(|(_, batch)| batch).try_collect().await.unwrap()
+}
+
+async fn write_and_forget(log: &mut Log, batches: u64) {
+    for _ in 0..batches {
+        log.append("filler".into(), None).await.unwrap();
+    }
+    // Lets the deletions finish.
+    sleep(Duration::from_millis(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_waits_while_the_lease_is_renewed_and_then_fences_the_holder() {
+    let slots = store();
+    let mut first = acquire(&slots, "a").await;
+    let start = first.append("job".into(), None).await.unwrap();
+    let standby = tokio::spawn(Log::acquire(slots.clone(), holder("b"), false));
+    for _ in 0..20 {
+        sleep(LEASE_INTERVAL).await;
+        first.append(Bytes::new(), Some(start)).await.unwrap();
+    }
+    assert!(!standby.is_finished());
+
+    let second = standby.await.unwrap().unwrap();
+    assert!(first.append("late".into(), Some(start)).await.is_err());
+    assert_eq!(batches(&second).await.concat(), b"job");
+    assert!(second.term().log == first.term().log && second.term().epoch > first.term().epoch);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_on_the_same_address_does_not_wait() {
+    let slots = store();
+    acquire(&slots, "a").await;
+    let began = Instant::now();
+    acquire(&slots, "a").await;
+    assert_eq!(began.elapsed(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_sleeps_through_two_successors_still_hits_its_fence() {
+    let slots = store();
+    let mut sleeper = acquire(&slots, "a").await;
+    write_and_forget(&mut sleeper, 5).await;
+    write_and_forget(&mut acquire(&slots, "b").await, 100).await;
+    write_and_forget(&mut acquire(&slots, "c").await, 100).await;
+    assert_eq!(slots.list().await.unwrap().len() as u64, 3 + SLOTS_SPARED);
+    assert!(sleeper.append("late".into(), None).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_on_a_slot_that_was_written_and_deleted_is_void() {
+    let slots = store();
+    let mut active = acquire(&slots, "a").await;
+    write_and_forget(&mut active, 100).await;
+    assert!(slots.get(1).await.unwrap().is_none());
+    assert!(Log::claim(&slots, 1, &holder("b"), active.term().log, 0).await.unwrap().is_none());
+    active.append("still active".into(), None).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_of_several_slots_counts_whole_or_not_at_all() {
+    let slots = store();
+    let mut first = acquire(&slots, "a").await;
+    let large = vec![7; SLOT_BYTES + 1];
+    let start = first.append(large.clone().into(), None).await.unwrap();
+    let torn = first.append(large.clone().into(), Some(start)).await.unwrap();
+    slots.delete(torn + 1).await.unwrap();
+    acquire(&slots, "b").await.append("next".into(), Some(start)).await.unwrap();
+    assert!(batches(&acquire(&slots, "c").await).await == [large, b"next".to_vec()]);
+}

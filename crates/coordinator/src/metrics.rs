@@ -1,0 +1,84 @@
+//! `/metrics`, in Prometheus's text format. No label names a job, a task or a worker, so the series are few.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use reweave_protocol::api::JobState;
+use reweave_scheduler::{Reason, Record::*};
+
+use crate::Coordinator;
+use crate::record::{Outcome, Record};
+
+/// Since the process started.
+#[derive(Default)]
+pub struct Counters {
+    pub log_writes: AtomicU64,
+    pub log_bytes: AtomicU64,
+    pub log_microseconds: AtomicU64,
+    succeeded: AtomicU64,
+    failed: AtomicU64,
+    cancelled: AtomicU64,
+    tasks_finished: AtomicU64,
+    tasks_rerun: AtomicU64,
+    workers_lost: AtomicU64,
+}
+
+impl Counters {
+    pub fn count(&self, record: &Record) {
+        let counter = match record {
+            Record::Ended(_, Outcome::Succeeded(_)) => &self.succeeded,
+            Record::Ended(_, Outcome::Failed { .. }) => &self.failed,
+            Record::Ended(_, Outcome::Cancelled { .. }) => &self.cancelled,
+            Record::Decision(TaskFinished { .. }, _) => &self.tasks_finished,
+            Record::Decision(TaskStarted { reason, .. }, _) if *reason != Reason::First => &self.tasks_rerun,
+            Record::Decision(WorkerLost { .. }, _) => &self.workers_lost,
+            _ => return,
+        };
+        counter.fetch_add(1, Relaxed);
+    }
+}
+
+pub fn render(coordinator: &Coordinator) -> String {
+    let (counters, active) = (&coordinator.process.counters, coordinator.active().ok());
+    let workers = coordinator.workers().unwrap_or_default();
+    let mut worker_states = BTreeMap::from([("ready", 0)]);
+    workers.iter().for_each(|worker| *worker_states.entry(&worker.state).or_default() += 1);
+    let states: Vec<JobState> = match &active {
+        Some(active) => active.ledger.lock().jobs.values().map(|job| job.borrow().status.state).collect(),
+        None => Vec::new(),
+    };
+    let live = [JobState::Preparing, JobState::Queued, JobState::Running, JobState::Committing];
+    let live = live.map(|state| (state.name(), states.iter().filter(|&&other| other == state).count()));
+    let ended = [("succeeded", &counters.succeeded), ("failed", &counters.failed), ("cancelled", &counters.cancelled)];
+    let log_seconds = counters.log_microseconds.load(Relaxed) as f64 / 1e6;
+    [
+        single("active", "Whether this coordinator is the active one.", u8::from(active.is_some())),
+        by_state("workers", "Workers that are not lost.", worker_states),
+        single("slots", "Slots of those workers.", workers.iter().map(|worker| worker.slots).sum::<u32>()),
+        single("tasks_running", "Attempts on workers.", workers.iter().map(|worker| worker.running).sum::<u32>()),
+        by_state("jobs", "Live jobs.", live),
+        by_state("jobs_ended_total", "Jobs that ended.", ended.map(|(state, count)| (state, count.load(Relaxed)))),
+        single("tasks_finished_total", "Attempts whose result was accepted.", counters.tasks_finished.load(Relaxed)),
+        single("tasks_rerun_total", "Starts beyond a task's first.", counters.tasks_rerun.load(Relaxed)),
+        single("workers_lost_total", "Workers declared lost.", counters.workers_lost.load(Relaxed)),
+        single("log_writes_total", "Batches written to the job log.", counters.log_writes.load(Relaxed)),
+        single("log_bytes_total", "Bytes written to the job log.", counters.log_bytes.load(Relaxed)),
+        single("log_write_seconds_total", "Time spent writing the job log.", log_seconds),
+    ]
+    .concat()
+}
+
+fn heading(name: &str, help: &str) -> String {
+    let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+    format!("# HELP reweave_{name} {help}\n# TYPE reweave_{name} {kind}\n")
+}
+
+fn single(name: &str, help: &str, value: impl Display) -> String {
+    format!("{}reweave_{name} {value}\n", heading(name, help))
+}
+
+fn by_state<'a>(name: &str, help: &str, values: impl IntoIterator<Item = (&'a str, impl Display)>) -> String {
+    let lines = values.into_iter().map(|(state, value)| format!("reweave_{name}{{state=\"{state}\"}} {value}\n"));
+    heading(name, help) + &lines.collect::<String>()
+}

@@ -1,0 +1,86 @@
+//! The settings of `reweave coordinator`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::builder::FalseyValueParser;
+use clap::{Args, FromArgMatches};
+use humantime::parse_duration;
+use reweave_protocol::Security;
+use reweave_storage::StorageOptions;
+
+pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7420";
+
+#[derive(Clone, Args)]
+#[group(id = "coordinator-options")]
+pub struct Options {
+    /// Where to serve workers and clients. Port 0 takes any free port
+    #[arg(long, env = "REWEAVE_LISTEN", value_name = "ADDR", default_value = DEFAULT_ADDRESS)]
+    pub listen: String,
+    /// A folder or s3:// location for the job log, past jobs and query results
+    #[arg(long, env = "REWEAVE_STATE", value_name = "URL")]
+    pub state: Option<String>,
+    /// A script of tables and views that every job may use
+    #[arg(long, env = "REWEAVE_CATALOG", value_name = "FILE")]
+    pub catalog: Option<PathBuf>,
+    /// How many jobs run at once, not counting those of a lower priority
+    #[arg(long, env = "REWEAVE_MAX_RUNNING", value_name = "N", default_value_t = 64)]
+    pub max_running: usize,
+    /// How many more may wait. Further ones are refused
+    #[arg(long, env = "REWEAVE_MAX_QUEUED", value_name = "N", default_value_t = 256)]
+    pub max_queued: usize,
+    /// How long to keep ended jobs, their ids and rows, and output files that no version of their table needs
+    #[arg(long, env = "REWEAVE_RETENTION", value_name = "TIME", default_value = "7days", value_parser = parse_duration)]
+    pub retention: Duration,
+    /// How long a worker may say nothing before it is declared lost
+    #[arg(long, env = "REWEAVE_GRACE", value_name = "TIME", default_value = "45s", value_parser = parse_duration)]
+    pub grace: Duration,
+    /// Redo none of a silent machine's work until the grace ends, in case it is only frozen
+    #[arg(long, env = "REWEAVE_WAIT_OUT_SILENCE", value_parser = FalseyValueParser::new())]
+    pub wait_out_silence: bool,
+    /// Hold the first job for a few seconds until this many workers have joined, so that it is planned for them all
+    #[arg(long, env = "REWEAVE_EXPECTED_WORKERS", value_name = "N", default_value_t = 1)]
+    pub expected_workers: u32,
+    /// Die at this step of a commit, to test recovery
+    #[arg(long, env = "REWEAVE_CRASH_AT", hide = true)]
+    pub crash_at: Option<CommitStep>,
+    /// The coordinator ends with its one client, so the job log and the history stay in memory.
+    #[arg(skip)]
+    pub throwaway: bool,
+    #[command(flatten, next_help_heading = "Storage")]
+    pub storage: StorageOptions,
+    #[command(flatten)]
+    pub security: Security,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+#[value(rename_all = "snake_case")]
+pub enum CommitStep {
+    BeforeIntent,
+    AfterIntent,
+    AfterCommit,
+    AfterLog,
+}
+
+impl Default for Options {
+    /// The flags' defaults, whatever the environment says.
+    fn default() -> Self {
+        let flags = Self::augment_args(clap::Command::new("")).mut_args(|flag| flag.env(None));
+        Self::from_arg_matches(&flags.get_matches_from([""])).expect("no flag is required")
+    }
+}
+
+impl Options {
+    pub(crate) fn scheduler_config(&self) -> reweave_scheduler::Config {
+        let grace_ms = self.grace.as_millis() as u64;
+        reweave_scheduler::Config { grace_ms, wait_out_silence: self.wait_out_silence, ..Default::default() }
+    }
+
+    pub(crate) fn crash_if_at(&self, step: CommitStep) {
+        if self.crash_at == Some(step) {
+            tracing::error!("crashing, as --crash-at asks");
+            // SAFETY: the call takes no pointers. Unlike an abort, it leaves no core file.
+            unsafe { libc::raise(libc::SIGKILL) };
+        }
+    }
+}

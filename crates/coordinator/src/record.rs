@@ -1,0 +1,162 @@
+//! What the job log holds. A job's records come in the order of the variants here.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytes::Bytes;
+use reweave_planner::{Settings, Split, Stage};
+use reweave_protocol::api::Commit;
+use reweave_scheduler::{self as scheduler, Dependency, JobId, StageId, StageShape, TaskShape, WorkerId};
+use serde::{Deserialize, Serialize};
+
+use crate::event::{PlannedRead, PlannedTask};
+
+#[derive(Serialize, Deserialize)]
+pub enum Record {
+    Submitted(JobId, Ticket),
+    /// The script is sound, and its inputs are pinned. A successor forgets a job that got no further than `Submitted`.
+    Prepared(JobId, Arc<Script>),
+    Started(JobId, Settings),
+    Stage(JobId, StageId, Arc<PlannedStage>),
+    /// With a `TaskFinished` comes the attempt's encoded report.
+    Decision(scheduler::Record, Option<Bytes>),
+    StageFinished(JobId, StageId),
+    /// The latest reports of this stage are the job's result, and can no longer change. The bytes are an Arrow IPC
+    /// stream with the result's schema and no rows.
+    Computed(JobId, StageId, Bytes),
+    /// The point of no return: the result is to be this version of the table.
+    Intent(JobId, u64),
+    Ended(JobId, Outcome),
+    /// The history has the job, so the log need not keep it.
+    Archived(JobId),
+    /// Comes before the first decision about a worker, and again after each `Submitted`, so that the log can be read
+    /// from the start of any job.
+    Worker(WorkerId, Arc<Identity>),
+    /// A successor took over every live job.
+    Resumed,
+}
+
+/// Who asked for a job, and how.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Ticket {
+    /// The id that users know it by.
+    pub name: String,
+    pub user: String,
+    pub priority: i32,
+    pub submitted_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Script {
+    pub text: String,
+    pub options: reweave_planner::Options,
+    /// A `reweave_sql::Prepared` as JSON, since Arrow's schemas need a format that describes itself.
+    pub prepared: Bytes,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Outcome {
+    Succeeded(Option<Commit>),
+    Failed { error: String, bad_script: bool },
+    Cancelled { by: String },
+}
+
+impl Outcome {
+    pub fn failure(error: impl ToString) -> Self {
+        Self::Failed { error: error.to_string(), bad_script: false }
+    }
+}
+
+/// One run of one worker process.
+#[derive(Serialize, Deserialize)]
+pub struct Identity {
+    pub name: Arc<str>,
+    pub incarnation: u64,
+    pub address: String,
+    pub slot_memory: u64,
+    pub joined_ms: u64,
+}
+
+/// A stage, encoded as workers will get it.
+#[derive(Serialize, Deserialize)]
+pub struct PlannedStage {
+    pub fingerprint: u128,
+    pub title: String,
+    pub durable: bool,
+    pub plan: Bytes,
+    pub tasks: Vec<Bytes>,
+    pub outline: Arc<[PlannedTask]>,
+    pub splits: Vec<Split>,
+    pub bucket_bytes: Vec<u64>,
+}
+
+impl PlannedStage {
+    pub fn new(fingerprint: u128, stage: Stage) -> Self {
+        let outline = (0..).zip(&stage.tasks).map(|(index, task)| {
+            let reads = task.reads().map(|read| PlannedRead {
+                stage: read.stage,
+                producers: [read.producers.start, read.producers.end],
+                partitions: [read.buckets.start, read.buckets.end],
+            });
+            PlannedTask { task: index, reads: reads.collect(), input_bytes: task.input_bytes() }
+        });
+        Self {
+            fingerprint,
+            outline: outline.collect(),
+            durable: stage.plan.is_durable(),
+            plan: stage.plan.encode(),
+            tasks: stage.tasks.into_iter().map(|task| task.encode()).collect(),
+            title: stage.title,
+            splits: stage.splits,
+            bucket_bytes: stage.bucket_bytes,
+        }
+    }
+
+    pub fn shape(&self) -> StageShape {
+        let dependency =
+            |read: &PlannedRead| Dependency { stage: read.stage, producers: read.producers[0]..read.producers[1] };
+        let task = |task: &PlannedTask| TaskShape {
+            dependencies: task.reads.iter().map(dependency).collect(),
+            input_bytes: task.input_bytes,
+        };
+        StageShape { tasks: self.outline.iter().map(task).collect(), durable: self.durable }
+    }
+}
+
+/// The workers that a decision names.
+pub fn workers_in(decision: &scheduler::Record) -> impl Iterator<Item = WorkerId> + use<> {
+    use scheduler::Record::*;
+    let named = match *decision {
+        JobSubmitted { .. } | StagePlanned { .. } | JobEnded { .. } | InputChanged { .. } => [None, None],
+        SourceReported { worker, source, .. } => [Some(worker), Some(source)],
+        TaskLaunched { worker, .. }
+        | TaskStarted { worker, .. }
+        | TaskFinished { worker, .. }
+        | AttemptEnded { worker, .. }
+        | OutputCopied { worker, .. }
+        | OutputDropped { worker, .. }
+        | WorkerSuspected { worker, .. }
+        | WorkerReturned { worker }
+        | WorkerLost { worker, .. } => [Some(worker), None],
+    };
+    named.into_iter().flatten()
+}
+
+/// Records that become durable together, each with its Unix time.
+pub type Batch = Vec<(u64, Record)>;
+
+pub fn encode(batch: &Batch) -> Result<Bytes> {
+    if batch.is_empty() {
+        return Ok(Bytes::new());
+    }
+    let mut compressor = zstd::bulk::Compressor::new(1)?;
+    compressor.include_checksum(true)?;
+    Ok(compressor.compress(&postcard::to_stdvec(batch)?)?.into())
+}
+
+pub fn decode(bytes: &[u8]) -> Result<Batch> {
+    if bytes.is_empty() {
+        return Ok(Vec::new());
+    }
+    Ok(postcard::from_bytes(&zstd::decode_all(bytes)?)?)
+}

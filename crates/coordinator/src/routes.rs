@@ -1,0 +1,183 @@
+//! The HTTP routes of [`reweave_protocol::api`] and of workers, behind one check of who is asking.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
+use axum::http::header::{CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
+use axum::http::uri::Authority;
+use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post, put};
+use axum::{Extension, Json, Router};
+use bytes::Bytes;
+use reweave_protocol::api::{JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus};
+use reweave_protocol::http::{accept_control, bearer};
+use reweave_protocol::{User, control};
+use reweave_scheduler::JobId;
+use serde::Deserialize;
+
+use crate::handle::unavailable;
+use crate::{Coordinator, event, link, metrics};
+
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
+const LARGEST_SCRIPT: usize = 16 << 20;
+const LARGEST_ROWS: usize = 256 << 20;
+const EVENTS_PER_CHUNK: usize = 1000;
+
+type Answer<T> = Result<T, Refusal>;
+type Here = State<Coordinator>;
+
+struct Refusal(Problem);
+
+pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
+    let rows_path = format!("{}/{{job}}/{{part}}", control::ROWS_PATH);
+    Router::new()
+        .route("/health", get(health))
+        .route("/metrics", get(async |State(coordinator): Here| metrics::render(&coordinator)))
+        .route("/api/jobs", get(jobs).post(submit))
+        .route("/api/jobs/{job}", get(status))
+        .route("/api/jobs/{job}/cancel", post(cancel))
+        .route("/api/jobs/{job}/events", get(events))
+        .route("/api/jobs/{job}/rows/{part}", get(rows))
+        .route("/api/workers", get(workers))
+        .route("/api/explain", post(explain))
+        .layer(DefaultBodyLimit::max(LARGEST_SCRIPT))
+        .route(control::PATH, get(connect_worker))
+        .route(&rows_path, put(store_rows).layer(DefaultBodyLimit::max(LARGEST_ROWS)))
+        .with_state(coordinator.clone())
+        .merge(more_routes)
+        .layer(from_fn_with_state(coordinator.clone(), check))
+}
+
+/// Every request passes here. Only `/health` is open to all, for probes that cannot bear a token.
+async fn check(State(coordinator): Here, mut request: Request, next: Next) -> Answer<Response> {
+    let (gate, path, token) = (&coordinator.process.gate, request.uri().path(), bearer(request.headers()));
+    if is_from_another_site(&coordinator, &request) {
+        return Err(Problem::new(ProblemKind::Forbidden, "requests from other web sites are refused").into());
+    }
+    if path.strip_prefix(control::PATH).is_some_and(|rest| rest.is_empty() || rest.starts_with('/')) {
+        if !gate.admits_worker(token) {
+            return Err(Problem::new(ProblemKind::Unauthenticated, "this needs the worker token").into());
+        }
+    } else if path != "/health" {
+        let unknown = || Problem::new(ProblemKind::Unauthenticated, "this needs a user's token: give --token");
+        let user = gate.identify(token).ok_or_else(unknown)?;
+        request.extensions_mut().insert(user);
+    }
+    Ok(next.run(request).await)
+}
+
+/// A web page can make a browser call loopback, under the page's own origin or under a name that it points there.
+fn is_from_another_site(coordinator: &Coordinator, request: &Request) -> bool {
+    let header = |name| request.headers().get(name).map(|value: &HeaderValue| value.to_str().unwrap_or("?"));
+    let host = header(HOST).or(request.uri().authority().map(Authority::as_str));
+    if header(ORIGIN).is_some_and(|origin| origin.split_once("://").map(|(_, site)| site) != host) {
+        return true;
+    }
+    let security = &coordinator.process.options.security;
+    let relies_on_loopback = !security.insecure && (security.users.is_none() || security.worker_token.is_none());
+    let is_plain = |name: &str| name == "localhost" || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+    relies_on_loopback && host.is_some_and(|host| !host.parse().is_ok_and(|host: Authority| is_plain(host.host())))
+}
+
+/// A standby is healthy too.
+async fn health(State(coordinator): Here) -> Json<serde_json::Value> {
+    Json(serde_json::json!({ "role": if coordinator.active().is_ok() { "active" } else { "standby" } }))
+}
+
+async fn submit(
+    State(coordinator): Here,
+    Extension(user): Extension<User>,
+    Json(submission): Json<Submission>,
+) -> Answer<Json<JobStatus>> {
+    Ok(Json(coordinator.submit(submission, &user).await?))
+}
+
+async fn jobs(State(coordinator): Here) -> Answer<Json<Vec<JobStatus>>> {
+    Ok(Json(coordinator.jobs().await?))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Parameters {
+    wait_ms: u64,
+    skip: usize,
+}
+
+async fn status(
+    State(coordinator): Here,
+    Path(job): Path<String>,
+    query: Query<Parameters>,
+) -> Answer<Json<JobStatus>> {
+    Ok(Json(coordinator.wait(&job, Duration::from_millis(query.wait_ms).min(LONGEST_WAIT)).await?))
+}
+
+async fn cancel(
+    State(coordinator): Here,
+    Extension(user): Extension<User>,
+    Path(job): Path<String>,
+) -> Answer<Json<JobStatus>> {
+    Ok(Json(coordinator.cancel(&job, &user).await?))
+}
+
+async fn events(State(coordinator): Here, Path(job): Path<String>, query: Query<Parameters>) -> Answer<Response> {
+    let events = coordinator.events(&job, query.skip).await?;
+    let chunks = (0..events.len()).step_by(EVENTS_PER_CHUNK).map(move |first| {
+        let mut lines = Vec::new();
+        event::write_lines(&events[first..events.len().min(first + EVENTS_PER_CHUNK)], &mut lines).map(|()| lines)
+    });
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(futures::stream::iter(chunks))).into_response())
+}
+
+async fn rows(
+    State(coordinator): Here,
+    Extension(user): Extension<User>,
+    Path((job, part)): Path<(String, u32)>,
+) -> Answer<Response> {
+    let rows = coordinator.rows_part(&job, part, &user).await?;
+    Ok(([(CONTENT_TYPE, "application/vnd.apache.arrow.stream")], rows).into_response())
+}
+
+async fn workers(State(coordinator): Here) -> Answer<Json<Vec<WorkerStatus>>> {
+    Ok(Json(coordinator.workers()?))
+}
+
+async fn explain(State(coordinator): Here, Json(submission): Json<Submission>) -> Answer<Json<Vec<StageOutline>>> {
+    Ok(Json(coordinator.explain(submission).await?))
+}
+
+async fn connect_worker(State(coordinator): Here, mut request: Request) -> Answer<Response> {
+    let active = coordinator.active()?;
+    let (response, connection) = accept_control(&mut request);
+    active.clone().spawn(async move {
+        if let Err(error) = async { link::serve(active, connection.await?).await }.await {
+            tracing::warn!("turned a worker away: {error:#}");
+        }
+    });
+    Ok(response)
+}
+
+async fn store_rows(State(coordinator): Here, Path((job, part)): Path<(JobId, String)>, rows: Bytes) -> Answer<()> {
+    let active = coordinator.active()?;
+    if !active.ledger.lock().jobs.contains_key(&job) {
+        return Err(Problem::new(ProblemKind::NotFound, "the job has ended").into());
+    }
+    Ok(active.history.store_rows(job, &part, rows).await.map_err(unavailable)?)
+}
+
+impl From<Problem> for Refusal {
+    fn from(problem: Problem) -> Self {
+        Self(problem)
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.kind.http_status()).expect("every kind has a valid status");
+        let challenge = (status == StatusCode::UNAUTHORIZED).then_some([(WWW_AUTHENTICATE, "Bearer")]);
+        (status, challenge, Json(self.0)).into_response()
+    }
+}
