@@ -28,6 +28,8 @@ pub enum Fault {
     Slow,
     FullDisk(Millis),
     CorruptOutput,
+    /// A reader gets whole, sound blocks that are not the ones it asked for.
+    Misread,
     StorageErrors(Millis),
     /// A successor takes over this much later.
     CrashCoordinator(Millis),
@@ -104,6 +106,14 @@ impl World<'_> {
                     output.corrupt = true;
                     worker.deletions += 1;
                     self.oracle.excuse_reruns(id);
+                }
+            }
+            (Fault::Misread, Some(id)) => {
+                let mut attempts = self.workers[id as usize].attempts.iter_mut();
+                if let Some((id, attempt)) = attempts.find(|(id, _)| !self.setup.shape(id.task).dependencies.is_empty())
+                {
+                    attempt.input_digest ^= self.random.random::<Digest>();
+                    self.oracle.excuse_failure(id.task);
                 }
             }
             _ => {}

@@ -169,7 +169,9 @@ impl<'a> Oracle<'a> {
                 self.require(has_excuse, "no false deaths: a task ran twice", record);
                 let job = &self.setup.jobs[attempt.task.job as usize];
                 self.require(
-                    reason != Reason::InputChanged || job.has(Flaw::DoesNotRepeat),
+                    reason != Reason::InputChanged
+                        || job.has(Flaw::DoesNotRepeat)
+                        || self.failed.contains(&attempt.task),
                     "precise: no input changed",
                     record,
                 );

@@ -14,7 +14,7 @@ use crate::faults::Cut;
 use crate::workload::{Flaw, Stage, Work};
 use crate::{Fault, Job, Setup, Violation};
 
-const KINDS_OF_FAULT: u32 = 18;
+const KINDS_OF_FAULT: u32 = 19;
 
 /// Runs the seeds on all cores, and returns those that broke a promise, in order.
 pub fn check(seeds: Range<u64>) -> Vec<(u64, Violation)> {
@@ -82,6 +82,7 @@ fn add_fault(setup: &mut Setup, random: &mut StdRng, time: Millis, kind: u32) {
         14 => Fault::CrashCoordinator(ms),
         15 => Fault::PauseCoordinator(ms),
         16 => Fault::CutCoordinator(ms),
+        17 => Fault::Misread,
         _ if random.random() => Fault::Cancel(random.random_range(0..setup.jobs.len() as JobId)),
         _ => Fault::Join,
     };
