@@ -56,12 +56,16 @@ impl Scheduler {
                 passed_over.clear();
                 continue;
             };
-            if self.jobs[&ticket.task.job].blocker(ticket.task).is_some() {
-                self.stale_tasks.insert(ticket.task);
-            } else if let Some(worker) = self.place(ticket) {
-                self.launch(ticket, worker);
-            } else {
-                passed_over.push(ticket.task.job);
+            // In a chain of reruns, each fetches what it can while the one before it computes.
+            let may_wait_on = |worker: &WorkerId| {
+                let has_room = self.workers[worker].attempts.len() < 3 * self.workers[worker].slots as usize;
+                has_room && self.task(ticket.task).runs > 0 && !self.is_suspect(ticket.task)
+            };
+            let blocker = self.jobs[&ticket.task.job].blocker(ticket.task);
+            match (self.place(ticket).filter(|worker| blocker.is_none() || may_wait_on(worker)), blocker) {
+                (Some(worker), _) => self.launch(ticket, worker),
+                (None, Some(blocker)) => self.wait_for(ticket.task, blocker),
+                (None, None) => passed_over.push(ticket.task.job),
             }
         }
     }

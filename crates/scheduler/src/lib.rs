@@ -5,7 +5,8 @@
 //!
 //! Read `need` first: it holds the one rule of recovery. `graph` and `ledger` keep the facts that the rule works on,
 //! `health` and `partitions` say which workers count, and `dispatch` hands out what the rule queued. `attempts`,
-//! `outputs` and `locations` deal with what comes of it.
+//! `outputs` and `locations` deal with what comes of it. The tests are in `reweave-simulator`, whose `scenarios`
+//! show all of this at work.
 //!
 //! # What the coordinator around it must do
 //!

@@ -58,21 +58,28 @@ impl Scheduler {
             }
         }
 
-        let urgency = if let Some((stage, producer)) = blocker {
-            self.job_mut(id.job).stages[stage as usize].waiters.entry(producer).or_default().insert(id);
-            None
-        } else if !must_run || self.now < self.task(id).retry_at {
-            None
-        } else if !hopeful.is_empty() {
-            (deserves_twin && attempts.len() == 1).then_some(Urgency::Spare)
-        } else if self.stage(id).has_readers {
-            Some(Urgency::Blocking)
-        } else if attempts.is_empty() && self.task(id).holders.is_empty() {
-            Some(Urgency::Ordinary)
-        } else {
-            Some(Urgency::Spare)
-        };
+        if let Some(blocker) = blocker {
+            self.wait_for(id, blocker);
+        }
+        let urgency =
+            if !must_run || self.now < self.task(id).retry_at || (blocker.is_some() && self.task(id).runs == 0) {
+                None
+            } else if !hopeful.is_empty() {
+                (deserves_twin && attempts.len() == 1).then_some(Urgency::Spare)
+            } else if self.stage(id).has_readers {
+                Some(Urgency::Blocking)
+            } else if attempts.is_empty() && self.task(id).holders.is_empty() {
+                Some(Urgency::Ordinary)
+            } else {
+                Some(Urgency::Spare)
+            };
         self.set_queued(id, urgency);
+    }
+
+    /// Takes the task out of the queue until this input can be read.
+    pub(crate) fn wait_for(&mut self, id: TaskId, (stage, producer): (StageId, u32)) {
+        self.job_mut(id.job).stages[stage as usize].waiters.entry(producer).or_default().insert(id);
+        self.set_queued(id, None);
     }
 
     /// Works out where readers should fetch the output, and returns how well it can be reached there.

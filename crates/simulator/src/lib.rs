@@ -3,7 +3,7 @@
 //! A [`Setup`] says what is run and what goes wrong, and [`run`] plays it on a clock of its own. The `coordinator` and
 //! the `worker`s are models that keep to the real ones' protocol. Outputs are digests made from the digests that a
 //! task really fetched, so a wrong read shows in the result. The `oracle` sees each record and order as it becomes
-//! durable, and shares no logic with the scheduler.
+//! durable, and shares no logic with the scheduler. `plant-bugs.py` shows that it catches what it should.
 //!
 //! Left out: what the scheduler has no part in, which is the fencing of the job log, the Delta commit, and memory.
 
