@@ -9,6 +9,8 @@ mod folder;
 mod location;
 mod options;
 mod s3;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

@@ -12,7 +12,6 @@ use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use bytes::Bytes;
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::{Column, ScalarValue};
-use datafusion::logical_expr::binary::type_union_resolution;
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
 use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
@@ -27,7 +26,7 @@ use reweave_storage::Stores;
 use crate::fetch::{Fetch, Source};
 use crate::pin::{Survey, sample};
 use crate::scan::{BATCH_BYTES, BATCH_ROWS, Decoded, DecodedStream};
-use crate::types::{adapt, plain};
+use crate::types::{adapt, merge};
 use crate::{Error, File, FilePart, Result, Scan};
 
 /// Most footers fit in this, and so do small files.
@@ -191,7 +190,7 @@ pub(crate) async fn survey(mut fields: Vec<Field>, files: &mut [File], stores: &
     let footers = try_join_all(sampled.iter().map(|file| open(file)).collect::<Vec<_>>()).await?;
     if fields.is_empty() {
         for (file, footer) in sampled.iter().zip(&footers) {
-            merge(&mut fields, footer.schema()).map_err(|problem| Error::about(&file.url, problem))?;
+            merge(&mut fields, footer.schema().fields()).map_err(|problem| Error::about(&file.url, problem))?;
         }
     }
 
@@ -210,26 +209,6 @@ pub(crate) async fn survey(mut fields: Vec<Field>, files: &mut [File], stores: &
         file.scan_bytes = (file.size as f64 * expansion) as u64;
     }
     Ok(Survey { fields, shares: bytes.iter().map(|bytes| bytes / total).collect() })
-}
-
-fn merge(fields: &mut Vec<Field>, schema: &Schema) -> Result<(), String> {
-    for field in schema.fields() {
-        let (name, new) = (field.name(), plain(field.data_type()));
-        match fields.iter_mut().find(|known| known.name() == name) {
-            None => fields.push(Field::new(name, new, true)),
-            Some(known) if *known.data_type() == new => {}
-            Some(known) => {
-                let old = known.data_type().clone();
-                // Text and numbers have a common type in a SQL union, but in files they are a mistake.
-                let is_alike = old.is_null() || new.is_null() || old.is_string() == new.is_string();
-                let both = type_union_resolution(&[old.clone(), new.clone()]).filter(|_| is_alike);
-                known.set_data_type(
-                    both.ok_or_else(|| format!("column {name} is {new} here, but {old} in other files"))?,
-                );
-            }
-        }
-    }
-    Ok(())
 }
 
 /// About how large one of the file's columns is when decoded.

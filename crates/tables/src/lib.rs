@@ -18,6 +18,8 @@ mod partitions;
 mod pin;
 mod scan;
 mod table;
+#[cfg(test)]
+mod tests;
 mod text;
 mod types;
 

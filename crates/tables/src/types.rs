@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef};
 use arrow::compute::CastOptions;
-use arrow::datatypes::{DataType, Field, FieldRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields};
 use datafusion::common::nested_struct::cast_column;
 use datafusion::error::Result;
+use datafusion::logical_expr::binary::type_union_resolution;
 
 /// Fails where Arrow would otherwise put a null.
 pub(crate) fn strictly() -> CastOptions<'static> {
@@ -38,6 +39,36 @@ pub(crate) fn plain(data_type: &DataType) -> DataType {
 pub(crate) fn map_of(key: DataType, value: DataType) -> DataType {
     let pair = vec![Field::new("key", key, false), Field::new("value", value, true)];
     DataType::Map(Arc::new(Field::new_struct("entries", pair, false)), false)
+}
+
+/// Adds another file's columns to `fields`, and widens those that both have.
+pub(crate) fn merge(fields: &mut Vec<Field>, more: &Fields) -> Result<(), String> {
+    for field in more {
+        let (name, new) = (field.name(), plain(field.data_type()));
+        match fields.iter_mut().find(|known| known.name() == name) {
+            None => fields.push(Field::new(name, new, true)),
+            Some(known) => {
+                let conflict = || format!("column {name} is {new} here, but {} in other files", known.data_type());
+                known.set_data_type(widen(known.data_type(), &new).ok_or_else(conflict)?);
+            }
+        }
+    }
+    Ok(())
+}
+
+fn widen(old: &DataType, new: &DataType) -> Option<DataType> {
+    use DataType::*;
+    match (old, new) {
+        _ if old == new => Some(old.clone()),
+        (Null, other) | (other, Null) => Some(other.clone()),
+        (List(old), List(new)) => Some(DataType::new_list(widen(old.data_type(), new.data_type())?, true)),
+        (Struct(old), Struct(new)) => {
+            let mut fields = old.iter().map(|field| (**field).clone()).collect();
+            merge(&mut fields, new).ok().map(|()| Struct(fields.into()))
+        }
+        // Text and numbers have a common type in a SQL union, but in files they are a mistake.
+        _ => type_union_resolution(&[old.clone(), new.clone()]).filter(|_| old.is_string() == new.is_string()),
+    }
 }
 
 /// Casts a file's column to the table's type, matching the fields of structs by name.

@@ -3,12 +3,19 @@
 //! Whether a line is malformed does not depend on the query: the whole line must be valid JSON, and every column of
 //! the table must have a value of its type, once. A missing field is null and an unknown one is ignored. As in
 //! DuckDB, a number may be in quotes, and a text column takes any value, as it is written.
+//!
+//! The full parser here defines all that. Most lines never reach it, because they fit a [`Shape`].
 
 use jiter::{Jiter, JiterError, Peek};
 use memchr::memchr;
 
-use super::Record;
 use super::column::{Column, Kind};
+use super::shape::{Gap, Shape};
+use super::{Record, take_back};
+
+/// These two bound what a file whose lines have no common shape pays for the search.
+const MOST_SHAPES: usize = 4;
+const MISFITS_PER_LESSON: u64 = 64;
 
 pub(super) enum Problem {
     Syntax(JiterError),
@@ -22,50 +29,94 @@ impl From<JiterError> for Problem {
 }
 
 #[derive(Default)]
-pub(super) struct Json {}
+pub(super) struct Json {
+    /// With the number of lines that each has fitted, the most successful first.
+    shapes: Vec<(Shape, u64)>,
+    misfits: u64,
+    gaps: Vec<Gap>,
+}
 
 impl Json {
     /// Parses the first line of `text` as row number `row` of the columns.
-    pub fn parse(&mut self, text: &[u8], columns: &mut [Column], _row: usize) -> Record {
+    #[inline]
+    pub fn parse(&mut self, text: &[u8], columns: &mut [Column], row: usize) -> Record {
+        for at in 0..self.shapes.len() {
+            let Some(length) = self.shapes[at].0.read(text, columns) else {
+                take_back(columns, row);
+                continue;
+            };
+            self.shapes[at].1 += 1;
+            if at > 0 && self.shapes[at].1 > self.shapes[at - 1].1 {
+                self.shapes.swap(at, at - 1);
+            }
+            return Record::Row(length);
+        }
+        self.parse_in_full(text, columns)
+    }
+
+    #[inline(never)]
+    fn parse_in_full(&mut self, text: &[u8], columns: &mut [Column]) -> Record {
         let length = memchr(b'\n', text).expect("a block is whole lines") + 1;
         let line = &text[..length - 1];
         if line.iter().all(|byte| b" \t\r".contains(byte)) {
             return Record::Ignored(length);
         }
-        match read_line(line, columns) {
-            Ok(()) => Record::Row(length),
+        self.gaps.clear();
+        match read_line(line, columns, &mut self.gaps) {
+            Ok(()) => {
+                self.learn(&text[..length], columns.len());
+                Record::Row(length)
+            }
             Err(Problem::Other(problem)) => Record::Malformed(length, problem),
             Err(Problem::Syntax(JiterError { error_type, index })) => {
                 Record::Malformed(length, format!("not valid JSON: {error_type} at character {}", index + 1))
             }
         }
     }
+
+    fn learn(&mut self, line: &[u8], columns: usize) {
+        self.misfits += 1;
+        if self.shapes.len() < MOST_SHAPES || self.misfits.is_multiple_of(MISFITS_PER_LESSON) {
+            let shape = Shape::of(line, &self.gaps, columns);
+            if self.shapes.iter().all(|(known, _)| *known != shape) {
+                self.shapes.truncate(MOST_SHAPES - 1);
+                self.shapes.push((shape, 0));
+            }
+        }
+    }
 }
 
-fn read_line(line: &[u8], columns: &mut [Column]) -> Result<(), Problem> {
+fn read_line(line: &[u8], columns: &mut [Column], gaps: &mut Vec<Gap>) -> Result<(), Problem> {
     // The parser does not look at the encoding of what it skips.
     std::str::from_utf8(line).map_err(|_| Problem::Other("not valid UTF-8".into()))?;
     let mut parser = Jiter::new(line);
     if parser.peek()? != Peek::Object {
         return Err(Problem::Other("not a JSON object".into()));
     }
-    read_object(&mut parser, columns)?;
+    read_object(&mut parser, columns, Some(gaps))?;
     Ok(parser.finish()?)
 }
 
-fn read_object(parser: &mut Jiter, columns: &mut [Column]) -> Result<(), Problem> {
+fn read_object(parser: &mut Jiter, columns: &mut [Column], mut gaps: Option<&mut Vec<Gap>>) -> Result<(), Problem> {
     let mut seen = Seen::default();
     let (mut key, mut likely) = (parser.known_object()?, 0);
     while let Some(name) = key {
         // Fields tend to come in the order of the columns.
         let found = (likely..columns.len()).chain(0..likely).find(|&at| columns[at].field.name() == name);
+        if found.is_some_and(|at| !seen.insert(at)) {
+            return Err(Problem::Other(format!("{name} is there twice")));
+        }
+        parser.peek()?;
+        let start = parser.current_index();
         match found {
-            Some(at) if !seen.insert(at) => return Err(Problem::Other(format!("{name} is there twice"))),
             Some(at) => {
                 read_value(parser, &mut columns[at])?;
                 likely = at + 1;
             }
             None => parser.next_skip()?,
+        }
+        if let Some(gaps) = &mut gaps {
+            gaps.push((start..parser.current_index(), found));
         }
         key = parser.next_key()?;
     }
@@ -87,7 +138,7 @@ pub(super) fn read_value(parser: &mut Jiter, column: &mut Column) -> Result<(), 
         }
         (Peek::String, _) => column.push_text(parser.known_str()?),
         (Peek::Object, Kind::Struct) => {
-            read_object(parser, &mut column.children)?;
+            read_object(parser, &mut column.children, None)?;
             Some(column.words.push(0))
         }
         (Peek::Array, Kind::List) => {

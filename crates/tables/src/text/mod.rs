@@ -9,6 +9,8 @@ mod decompress;
 mod json;
 mod lines;
 mod options;
+mod quick;
+mod shape;
 mod survey;
 
 use std::sync::Arc;

@@ -21,6 +21,8 @@ use crate::{Error, File, FilePart, Format, Result};
 /// How many files are sampled, and how much of each.
 const FOR_SCHEMA: (usize, usize) = (16, 1 << 20);
 const FOR_SIZES: (usize, usize) = (4, 64 << 10);
+/// A decompressor reads a block ahead of what it has written, so its ratio is true only after several.
+const TEXT_BYTES_FOR_EXPANSION: u64 = 1 << 20;
 const USUAL_EXPANSION: f64 = 5.0;
 /// An object with more keys than this is data in its keys, and stays text.
 const MOST_NESTED_FIELDS: usize = 256;
@@ -44,6 +46,13 @@ async fn head(file: &File, bytes: usize, option: Option<Compression>, stores: &S
         lines.consume(length);
     }
     let is_compressed = lines.compression != Compression::Plain;
+    let mut is_done = is_whole || !is_compressed;
+    while !is_done && lines.text_bytes_made() < TEXT_BYTES_FOR_EXPANSION {
+        let block = lines.next().await?;
+        is_done = block.is_last;
+        let length = block.text.len();
+        lines.consume(length);
+    }
     Ok(Head {
         text,
         is_whole,

@@ -1,0 +1,121 @@
+use std::os::unix::fs::symlink;
+
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
+
+use super::*;
+
+fn strings(texts: &[&str]) -> Vec<String> {
+    texts.iter().map(|text| text.to_string()).collect()
+}
+
+#[test]
+fn braces_expand_as_in_a_shell() {
+    assert_eq!(
+        expand_braces("in{9..10}/{a,b{1,2}}").unwrap(),
+        ["in9/a", "in9/b1", "in9/b2", "in10/a", "in10/b1", "in10/b2"]
+    );
+    assert_eq!(expand_braces("{10..08}{x}{").unwrap(), ["10{x}{", "09{x}{", "08{x}{"]);
+    assert!(expand_braces("{0..18446744073709551615}").is_err());
+    assert!(expand_braces(&"{a,b}".repeat(30)).is_err());
+}
+
+#[test]
+fn endpoints_pair_up_with_buckets() {
+    let endpoints = |text| StorageOptions { s3_endpoints: strings(&[text]), ..Default::default() }.endpoints();
+    let found = endpoints("in{0..59}=http://host{0..59}:9000, {a,b}=http://both,https://rest").unwrap();
+    assert_eq!(["in59", "b", "*"].map(|bucket| &found[bucket]), ["http://host59:9000", "http://both", "https://rest"]);
+    assert!(endpoints("in{0..2}=http://host{0..1}").is_err());
+    assert!(!endpoints("in=http://me:hunter2@host").unwrap_err().to_string().contains("hunter2"));
+}
+
+#[test]
+fn only_folders_and_buckets_are_locations() {
+    let shown = |text| show_location(&parse_location(text).unwrap());
+    assert_eq!(shown("s3://in/a/../../b c?#%41/"), "s3://in/b c?#%41");
+    assert_eq!(shown("file:///a/b%20c/../d%20e"), "/a/d e");
+    assert_eq!(shown("x/./y"), std::env::current_dir().unwrap().join("x/y").display().to_string());
+    for text in [
+        "",
+        "http://169.254.169.254/?hunter2",
+        "s3://me:hunter2@in/a",
+        "s3://host:80/a",
+        "s3://host#/a",
+        "file://host/a",
+    ] {
+        assert!(!parse_location(text).unwrap_err().to_string().contains("hunter2"));
+    }
+}
+
+#[tokio::test]
+async fn nothing_leads_out_of_the_allowed_prefixes() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name).display().to_string();
+    for name in ["in", "in/deep", "in-not", "out"] {
+        std::fs::create_dir(at(name)).unwrap();
+    }
+    std::fs::write(at("in-not/secret"), "secret").unwrap();
+    for (link, target) in [("in/deep/file", "in-not/secret"), ("out/folder", "in-not"), ("out/broken", "in-not/new")] {
+        symlink(at(target), at(link)).unwrap();
+    }
+    let (allow_read, allow_write) = (vec![at("in"), "s3://in{0..1}/scans".into()], vec![at("out")]);
+    let stores = Stores::new(&StorageOptions { allow_read, allow_write, ..Default::default() }).unwrap();
+    let open = |text: &str, access| stores.open(&parse_location(text).unwrap(), access);
+
+    for text in [&at("in/deep"), &at("out/new/table"), "s3://in1/scans/a"] {
+        assert!(open(text, Access::Read).is_ok(), "{text}");
+    }
+    let local = ["in-not", "in/../in-not", "in/deep/file", "out/folder/new/table", "out/broken", ""].map(at);
+    for text in local.iter().map(String::as_str).chain(["s3://in2/scans", "s3://in0/scans2", "s3://in0/scans/../a"]) {
+        assert!(matches!(open(text, Access::Read), Err(Error::Forbidden(..))), "{text}");
+    }
+    assert!(open(&at("in"), Access::Write).is_err() && open(&at("in-not"), Access::Internal).is_ok());
+    assert!(stores.open(&format!("file://{}/..%2Fin-not", at("in")).parse().unwrap(), Access::Read).is_err());
+
+    // Links that are found only below an allowed location.
+    let (store, path) = open(&at("in"), Access::Read).unwrap();
+    assert!(store.list(Some(&path)).try_collect::<Vec<_>>().await.is_err());
+    assert!(store.get(&path.join("deep").join("file")).await.is_err());
+    let (store, path) = open(&at("out"), Access::Write).unwrap();
+    assert!(store.put(&path.clone().join("folder").join("new"), "".into()).await.is_err());
+    assert!(store.delete(&path.join("folder").join("secret")).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_slot_has_one_winner() {
+    let folder = tempfile::tempdir().unwrap();
+    let url = parse_location(&folder.path().join("new/log").display().to_string()).unwrap();
+    let (store, path) = Stores::new(&StorageOptions::default()).unwrap().open(&url, Access::Internal).unwrap();
+    let slots = Slots::new(store, path);
+    assert_eq!((slots.list().await.unwrap(), slots.get(0).await.unwrap()), (vec![], None));
+
+    for number in 0..12 {
+        let won = futures::future::try_join_all((0..8).map(|writer| slots.create(number, vec![writer].into())))
+            .await
+            .unwrap();
+        let held = slots.get(number).await.unwrap().unwrap();
+        assert_eq!(won, (0..8).map(|writer| writer == held[0]).collect::<Vec<_>>());
+        assert!(slots.create(number, held).await.unwrap());
+    }
+    slots.delete(0).await.unwrap();
+    slots.delete(0).await.unwrap();
+    assert_eq!(slots.list().await.unwrap(), (1..12).collect::<Vec<_>>());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_server_says_in_a_refusal_is_not_repeated() {
+    use std::io::{Read, Write};
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let s3_endpoints = vec![format!("http://{}", listener.local_addr().unwrap())];
+    std::thread::spawn(move || {
+        let (mut connection, _) = listener.accept().unwrap();
+        assert!(connection.read(&mut [0; 8192]).unwrap() > 0);
+        let body = "<Error><Code>SignatureDoesNotMatch</Code><Request>x-amz-security-token:hunter2</Request></Error>";
+        write!(connection, "HTTP/1.1 403 Forbidden\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
+    });
+    let stores = Stores::new(&StorageOptions { s3_endpoints, ..Default::default() }).unwrap();
+    let (store, path) = stores.open(&parse_location("s3://in/a").unwrap(), Access::Read).unwrap();
+    let error = store.get(&path).await.unwrap_err();
+    assert!(!is_transient(&error) && format!("{error}").contains("SignatureDoesNotMatch"), "{error}");
+    assert!(!format!("{error} {error:?}").contains("hunter2"));
+}

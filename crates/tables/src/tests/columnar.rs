@@ -1,0 +1,136 @@
+//! Parquet files, and Delta tables that other programs wrote.
+
+use parquet::arrow::ArrowWriter;
+use parquet::file::properties::WriterProperties;
+use serde_json::{Value, json};
+
+use super::*;
+
+pub(super) fn parquet(batch: &RecordBatch, group_rows: usize) -> Vec<u8> {
+    let properties = WriterProperties::builder()
+        .set_max_row_group_row_count(Some(group_rows))
+        .set_write_batch_size(50)
+        .set_data_page_row_count_limit(50);
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties.build())).unwrap();
+    writer.write(batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[tokio::test]
+async fn pieces_of_any_size_hold_each_row_once() {
+    let place = Place::new();
+    let rows = numbers(0..1000);
+    for group_rows in [7, 300, 1000] {
+        place.put("a.parquet", parquet(&rows, group_rows));
+        let table = place.table(Format::Parquet, "a.parquet", "").await;
+        for task_bytes in [20, 100, 333, 2500, 1 << 20] {
+            let (batches, _) = place.scan(&table, in_tasks_of(task_bytes)).await.unwrap();
+            assert_eq!(show(&batches), show(std::slice::from_ref(&rows)));
+            assert!(batches.iter().all(|batch| batch.num_rows() as u64 * 8 <= task_bytes * 2));
+            let nothing = How { projection: Some(Vec::new()), ..in_tasks_of(task_bytes) };
+            assert_eq!(place.rows(&table, nothing).await.len(), 1000);
+        }
+    }
+}
+
+#[tokio::test]
+async fn row_groups_are_pruned_only_by_bounds_that_hold() {
+    let place = Place::new();
+    place.put("n.parquet", parquet(&numbers(0..1000), 100));
+    let table = place.table(Format::Parquet, "n.parquet", "").await;
+    let how = How { task_bytes: Some(500), ..condition(&table, "n = 250 OR n > 950") };
+    assert_eq!(place.rows(&table, how).await, show(&[numbers(200..300), numbers(900..1000)]));
+
+    // As text, 99 is above 100; and NaN is above every number, but is in no bound.
+    let table = place.table(Format::Parquet, "n.parquet", "n Utf8").await;
+    assert!(place.rows(&table, condition(&table, "n = '5'")).await.contains(&"5".into()));
+    place.put("f.parquet", parquet(&batch("f Float64", r#"{"f":1} {"f":"NaN"}"#), 100));
+    let table = place.table(Format::Parquet, "f.parquet", "").await;
+    assert!(place.rows(&table, condition(&table, "f > 5.0")).await.contains(&"NaN".into()));
+}
+
+#[tokio::test]
+async fn files_may_differ_in_their_columns() {
+    let place = Place::new();
+    place.put(
+        "t/a",
+        parquet(
+            &batch(
+                r#"id Int32; Name Utf8View; s Struct("x": Int64, "y": Int64)"#,
+                r#"{"id":1,"Name":"a","s":{"x":1,"y":2}}"#,
+            ),
+            9,
+        ),
+    );
+    place.put(
+        "t/b",
+        parquet(
+            &batch(
+                r#"s Struct("y": Int64, "x": Int64); f Float64; id Int64"#,
+                r#"{"id":3000000000,"f":0.5,"s":{"x":3,"y":4}}"#,
+            ),
+            9,
+        ),
+    );
+    let table = place.table(Format::Parquet, "t", "").await;
+    assert_eq!(describe(&table), r#"id Int64; Name Utf8; s Struct("x": Int64, "y": Int64); f Float64"#);
+    assert_eq!(place.rows(&table, How::default()).await, ["1|a|{x: 1, y: 2}|NULL", "3000000000|NULL|{x: 3, y: 4}|0.5"]);
+
+    let table = place.table(Format::Parquet, "t", "name Utf8; id Int32; f Int64").await;
+    let only = |column| How { projection: Some(vec![column]), ..How::default() };
+    assert_eq!(place.rows(&table, only(0)).await, ["a", "NULL"]);
+    assert_has(place.failure(&table, only(1)).await, "t/b: column id:");
+    assert_has(place.failure(&table, only(2)).await, "not whole numbers");
+}
+
+#[tokio::test]
+async fn a_damaged_file_is_named() {
+    let place = Place::new();
+    let whole = parquet(&numbers(0..1000), 100);
+    for damaged in [&whole[..0], &whole[..3], &whole[..whole.len() / 2], b"id,name\n1,this is text\n"] {
+        place.put("t/a.parquet", damaged);
+        assert_has(place.pin(&place.define(Format::Parquet, "t", "")).await.unwrap_err(), "a.parquet: not a whole");
+    }
+    place.put("t/a.parquet", &whole[whole.len() / 4..]);
+    match place.pin(&place.define(Format::Parquet, "t", "")).await {
+        Ok(table) => assert_has(place.failure(&table, How::default()).await, "a.parquet: "),
+        Err(error) => assert_has(error, "a.parquet: "),
+    }
+}
+
+/// A table of one commit and one file, `a:b.parquet`, which its log spells in an unusual way.
+pub(super) fn foreign_table(place: &Place, protocol: Value, configuration: Value, deletion_vector: Value) {
+    let bytes = parquet(&numbers(0..2), 9);
+    let mapping = json!({"delta.columnMapping.id": 1, "delta.columnMapping.physicalName": "col-1"});
+    let mapping = if configuration["delta.columnMapping.mode"].is_null() { json!({}) } else { mapping };
+    let schema =
+        json!({"type": "struct", "fields": [{"name": "n", "type": "long", "nullable": true, "metadata": mapping}]});
+    let metadata = json!({"metaData": {"id": "0", "format": {"provider": "parquet", "options": {}},
+        "schemaString": schema.to_string(), "partitionColumns": [], "configuration": configuration}});
+    let add = json!({"add": {"path": "a%3Ab.parquet", "size": bytes.len(), "partitionValues": {}, "modificationTime": 0,
+        "dataChange": true, "deletionVector": deletion_vector}});
+    place.put("t/a:b.parquet", bytes);
+    place.put(
+        "t/_delta_log/00000000000000000000.json",
+        format!("{}\n{metadata}\n{add}\n", json!({"protocol": protocol})),
+    );
+}
+
+#[tokio::test]
+async fn delta_features_that_change_the_rows_are_refused() {
+    let place = Place::new();
+    let refusal = async |format| place.pin(&place.define(format, "t", "")).await.unwrap_err();
+    let features = json!({"minReaderVersion": 3, "minWriterVersion": 7,
+        "readerFeatures": ["deletionVectors"], "writerFeatures": ["deletionVectors"]});
+    foreign_table(&place, features.clone(), json!({}), Value::Null);
+    assert_eq!(place.rows(&place.table(Format::Delta, "t", "").await, How::default()).await, ["0", "1"]);
+    assert_has(refusal(Format::Parquet).await, "STORED AS DELTA");
+
+    let vector = json!({"storageType": "u", "pathOrInlineDv": "ab^-aqEH.-t@S}K{vb[*k^", "offset": 4, "sizeInBytes": 40, "cardinality": 1});
+    foreign_table(&place, features, json!({}), vector);
+    assert_has(refusal(Format::Delta).await, "uses deletion vectors");
+
+    let mapped = json!({"delta.columnMapping.mode": "name", "delta.columnMapping.maxColumnId": "1"});
+    foreign_table(&place, json!({"minReaderVersion": 2, "minWriterVersion": 5}), mapped, Value::Null);
+    assert_has(refusal(Format::Delta).await, "uses column mapping");
+}

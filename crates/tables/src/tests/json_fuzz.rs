@@ -1,0 +1,153 @@
+//! Seeded lines, many of them damaged, must give the rows that serde_json finds in them, whatever the projection.
+
+use std::collections::BTreeMap;
+
+use chrono::{DateTime, NaiveDateTime};
+use rand::prelude::*;
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+use super::*;
+
+const COLUMNS: &str = "big Int64; small Int16; a_rather_long_name_for_a_float Float64; words Utf8; \
+    moment Timestamp(ns); yes_no Boolean; items List(Int64)";
+const KEYS: [&str; 8] =
+    ["big", "small", "a_rather_long_name_for_a_float", "words", "moment", "yes_no", "items", "unknown"];
+
+fn digits(random: &mut StdRng, most: usize) -> String {
+    (0..random.random_range(1..=most)).map(|_| random.random_range('0'..='9')).collect()
+}
+
+fn value(random: &mut StdRng, key: usize) -> String {
+    let pick = |random: &mut StdRng, choices: &[&str]| choices.choose(random).unwrap().to_string();
+    let sign = pick(random, &["", "", "-"]);
+    match if random.random_bool(0.02) || key == 7 { random.random_range(0..9) } else { key } {
+        0 => format!("{sign}{}", random.random::<u64>() >> random.random_range(0..64)),
+        1 => format!("{sign}{}", random.random_range(0..34_000)),
+        2 => {
+            let (whole, exponent) =
+                (random.random::<u64>() >> random.random_range(8..64), pick(random, &["", "", "", "e-7", "E+2"]));
+            format!("{sign}{whole}.{}{exponent}", digits(random, 21))
+        }
+        3 => {
+            let parts = ["a", "hub 17", "}", ",", "é", "😀", "\\n", "\\\"", "\\\\", "\\u0041", "0123456789abcdef"];
+            format!("\"{}\"", (0..random.random_range(0..4)).map(|_| pick(random, &parts)).collect::<String>())
+        }
+        4 => {
+            let year = pick(random, &["2027", "2028", "2000", "1900", "1969", "2100", "2262", "1677"]);
+            let [month, day, hour, minute, second] = [13, 32, 25, 61, 60].map(|end| random.random_range(0..end));
+            let fraction = if random.random() { format!(".{}", digits(random, 10)) } else { String::new() };
+            let zone = pick(random, &["Z", "Z", "", "+01:30"]);
+            format!("\"{year}-{month:02}-{day:02}T{hour:02}:{minute:02}:{second:02}{fraction}{zone}\"")
+        }
+        5 => pick(random, &["true", "false"]),
+        6 => pick(random, &["[]", "[1, null,-3]", "[4]"]),
+        7 => pick(random, &[r#"{"big":[1,{"x":"\"}"}]}"#, "{}", "\"12\"", "3.0", "1e3"]),
+        _ => "null".into(),
+    }
+}
+
+fn line(random: &mut StdRng) -> Vec<u8> {
+    let mut keys: Vec<usize> = (0..KEYS.len()).collect();
+    let (mut colon, mut comma) = (":", ",");
+    match random.random_range(0..20) {
+        0 => keys.shuffle(random),
+        1 => keys.retain(|_| random.random()),
+        2..6 => (colon, comma, _) = (" : ", ",\t", keys.drain(2..4).count()),
+        _ => {}
+    }
+    let fields: Vec<_> = keys.iter().map(|&key| format!("\"{}\"{colon}{}", KEYS[key], value(random, key))).collect();
+    let mut line = format!("{{{}}}", fields.join(comma)).into_bytes();
+    let (at, byte) =
+        (random.random_range(0..line.len()), *b"\"\\{}[],:0 9.-+eEn\n\r\x00\x1f\x7f\xc3\xff".choose(random).unwrap());
+    match random.random_range(0..12) {
+        0 => line.truncate(at),
+        1 => line[at] = byte,
+        2 => line.insert(at, byte),
+        3 => drop(line.remove(at)),
+        _ => {}
+    }
+    line
+}
+
+/// The value as [`show`] has it, or `None` if it is not of the column's type.
+fn expected_value(key: &str, raw: &str) -> Option<String> {
+    let text = if raw.starts_with('"') { serde_json::from_str::<String>(raw).ok()? } else { raw.to_owned() };
+    let trimmed = text.trim_ascii();
+    let whole = || trimmed.parse::<f64>().ok().filter(|float| float.fract() == 0.0 && float.abs() < 2_f64.powi(50));
+    let integer = || trimmed.parse::<i64>().ok().or_else(|| Some(whole()? as i64));
+    Some(match key {
+        _ if raw == "null" => "NULL".into(),
+        "big" => integer()?.to_string(),
+        "small" => i16::try_from(integer()?).ok()?.to_string(),
+        "words" => text.clone(),
+        "yes_no" => ["false", "true"]
+            [["false", "true", "0", "1", "f", "t"].iter().position(|name| *name == trimmed)? % 2]
+            .into(),
+        "moment" => {
+            let time = arrow::compute::kernels::cast_utils::string_to_datetime(&chrono::Utc, trimmed)
+                .ok()
+                .filter(|_| raw.starts_with('"'))?;
+            let time: NaiveDateTime = DateTime::from_timestamp_nanos(time.timestamp_nanos_opt()?).naive_utc();
+            format!("{time:?}")
+        }
+        "items" => {
+            let items: Vec<&RawValue> = serde_json::from_str(raw).ok()?;
+            format!(
+                "[{}]",
+                items.iter().map(|item| expected_value("big", item.get())).collect::<Option<Vec<_>>>()?.join(", ")
+            )
+        }
+        _ => {
+            let column = arrow::array::Float64Array::from(vec![trimmed.parse::<f64>().ok()?]);
+            arrow::util::display::array_value_to_string(&column, 0).unwrap()
+        }
+    })
+}
+
+fn expected_row(line: &[u8]) -> Option<Vec<String>> {
+    // Only a full parse checks the escapes of what is skipped, but it also refuses numbers beyond a float.
+    if serde_json::from_slice::<Value>(line).is_err_and(|error| !error.to_string().contains("out of range")) {
+        return None;
+    }
+    let fields: BTreeMap<String, &RawValue> = serde_json::from_str(std::str::from_utf8(line).ok()?).ok()?;
+    KEYS[..7].iter().map(|&key| expected_value(key, fields.get(key).map_or("null", |raw| raw.get()))).collect()
+}
+
+#[tokio::test]
+async fn the_reader_agrees_with_serde_json() {
+    let place = Place::new();
+    let seeds = std::env::var("FUZZ_SEEDS").map_or(20, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let text = (0..10_000).map(|_| line(random)).collect::<Vec<_>>().join(&b'\n');
+        let lines = text.split(|&byte| byte == b'\n').filter(|line| !line.iter().all(|byte| b" \t\r".contains(byte)));
+        let expected: Vec<_> = lines.map(expected_row).collect();
+        let malformed = expected.iter().filter(|row| row.is_none()).count() as u64;
+        assert!((2_000..7_000).contains(&malformed), "{malformed}");
+
+        place.put("a.json", &text);
+        let table = place.table(Format::Json, "a.json", COLUMNS).await;
+        for projection in [(0..7).collect(), (0..7).rev().filter(|_| random.random()).collect(), Vec::new()] {
+            let how = How {
+                projection: Some(projection.clone()),
+                task_bytes: Some(random.random_range(20_000..2_000_000)),
+                ..skipping()
+            };
+            let (batches, skipped) = place.scan(&table, how).await.unwrap();
+            let project =
+                |row: &Vec<String>| projection.iter().map(|&at| row[at].as_str()).collect::<Vec<_>>().join("|");
+            let (actual, wanted) = (show(&batches), expected.iter().flatten().map(project).collect::<Vec<_>>());
+            assert_eq!(actual.iter().zip(&wanted).find(|(a, b)| a != b), None, "seed {seed}");
+            assert_eq!((actual.len(), skipped), (wanted.len(), malformed), "seed {seed}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_column_may_not_be_there_twice() {
+    let place = Place::new();
+    place.put("a.json", "{\"n\":1,\"other\":1,\"other\":2}\n{\"n\":1,\"\\u006e\":2}\n");
+    let table = place.table(Format::Json, "a.json", "n Int64").await;
+    assert_has(place.failure(&table, How::default()).await, "line 2: n is there twice");
+}

@@ -1,0 +1,119 @@
+//! Against real `test-s3` servers, which fail on request. `tests/setup` builds the program.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::process::{Child, Command, Stdio};
+
+use reweave_storage::{Access, Slots, parse_location};
+
+use super::*;
+
+struct Server {
+    process: Child,
+    endpoint: String,
+}
+
+impl Server {
+    fn start(root: PathBuf, arguments: &[&str]) -> Server {
+        let program = std::env::current_exe().unwrap().parent().unwrap().with_file_name("test-s3");
+        let mut command = Command::new(program);
+        command.args(["--listen", "127.0.0.1:0", "--root"]).arg(root).args(arguments).stdout(Stdio::piped());
+        let mut process = command.spawn().expect("run tests/setup first, to build test-s3");
+        let endpoint = BufReader::new(process.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        Server { process, endpoint }
+    }
+
+    /// Sets the faults, and returns how often each has fired so far.
+    fn faults(&self, plan: &str) -> serde_json::Value {
+        let mut connection = std::net::TcpStream::connect(self.endpoint.trim_start_matches("http://")).unwrap();
+        write!(connection, "POST /_faults?{plan} HTTP/1.0\r\nContent-Length: 0\r\n\r\n").unwrap();
+        let mut reply = String::new();
+        connection.read_to_string(&mut reply).unwrap();
+        serde_json::from_str(reply.split_once("\r\n\r\n").unwrap().1).unwrap()
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+impl Place {
+    /// Each bucket is on a server of its own, in the folder `bucket/bucket`.
+    fn serve<const N: usize>(&mut self, buckets: [&str; N], arguments: &[&str]) -> [Server; N] {
+        buckets.iter().for_each(|bucket| std::fs::create_dir_all(self.path(bucket).join(bucket)).unwrap());
+        let servers = buckets.map(|bucket| Server::start(self.path(bucket), arguments));
+        let endpoints = buckets.iter().zip(&servers).map(|(bucket, server)| format!("{bucket}={}", server.endpoint));
+        self.stores = Stores::new(&StorageOptions { s3_endpoints: endpoints.collect(), ..Default::default() }).unwrap();
+        servers
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_is_read_from_several_servers_through_faults() {
+    let mut place = Place::new();
+    let servers = place.serve(["in0", "in1", "in2"], &[]);
+    let lines = |range: std::ops::Range<i64>| range.map(|n| format!("{{\"n\":{n}}}\n")).collect::<String>();
+    place.put("in0/in0/t/a b+é.json", lines(0..200_000));
+    (0..1100).for_each(|n| {
+        place.put(&format!("in2/in2/t/{n:04}.json"), if n == 1099 { lines(200_000..200_001) } else { String::new() })
+    });
+    place.put("in0/in0/p/a.parquet", columnar::parquet(&numbers(0..50_000), 10_000));
+
+    servers[0].faults("throttle=0.1&fail=0.1&cut=0.3");
+    let table = place.table(Format::Json, "s3://in{0..2}/t/", "n Int64").await;
+    let expected: Vec<_> = (0..=200_000).map(|n| n.to_string()).collect();
+    assert_eq!(place.rows(&table, in_tasks_of(300_000)).await, expected);
+    let parquet = place.table(Format::Parquet, "s3://in0/p/a.parquet", "").await;
+    assert_eq!(place.rows(&parquet, in_tasks_of(150_000)).await, expected[..50_000]);
+    let fired = servers[0].faults("");
+    assert!(["throttle", "fail", "cut"].iter().all(|fault| fired[fault].is_u64()), "{fired}");
+
+    place.put("in0/in0/t/a b+é.json", lines(0..200_000).replace('1', "2"));
+    assert_has(place.failure(&table, How::default()).await, "s3://in0/t/a b+é.json: the file has changed");
+    assert_has(place.pin(&place.define(Format::Json, "s3://in0/typo/", "")).await.unwrap_err(), "no such file");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_succeeds_but_errs_is_still_ours() {
+    let mut place = Place::new();
+    let [server] = place.serve(["out"], &[]);
+    let rows = batch("n Int64; key Utf8", r#"{"n":1,"key":"a b/c"}"#);
+    let to = place.destination("s3://out/t", &rows, &["key"]).await.unwrap();
+    for (version, job) in [(0, "first"), (1, "second")] {
+        let files = place.write(&to, job, "1", std::slice::from_ref(&rows)).await;
+        server.faults("fail-after-write=1&only=_delta_log&times=1");
+        assert_eq!(to.commit_at(version, job, &files, &place.stores).await.unwrap(), Commit::Ours);
+        assert_eq!(to.commit_at(version, "other", &[], &place.stores).await.unwrap(), Commit::Taken);
+    }
+    assert_eq!(to.expire(std::time::Duration::ZERO, &[], &place.stores).await.unwrap(), 1);
+    assert_eq!(place.contents("s3://out/t").await, ["1|a b/c"]);
+    assert_eq!(server.faults("fail-after-write=0.3")["fail-after-write"], 2);
+
+    let (store, path) = place.stores.open(&parse_location("s3://out/log").unwrap(), Access::Internal).unwrap();
+    let slots = Slots::new(store, path);
+    for number in 0..10 {
+        let won = futures::future::try_join_all((0..8).map(|writer| slots.create(number, vec![writer].into())))
+            .await
+            .unwrap();
+        let held = slots.get(number).await.unwrap().unwrap();
+        assert_eq!(won, (0..8).map(|writer| writer == held[0]).collect::<Vec<_>>());
+    }
+    assert!(server.faults("")["fail-after-write"].as_u64() > Some(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outage_is_transient_and_a_refusal_is_not() {
+    let mut place = Place::new();
+    let _locked = place.serve(["locked"], &["--access-key", "theirs", "--secret-key", "theirs"]);
+    let error = place.pin(&place.define(Format::Json, "s3://locked/t", "")).await.unwrap_err();
+    assert!(!error.is_transient(), "{error}");
+    assert_has(error, "403");
+
+    let [server] = place.serve(["gone"], &[]);
+    place.put("gone/gone/p/a.parquet", columnar::parquet(&numbers(0..10), 10));
+    let table = place.table(Format::Parquet, "s3://gone/p", "").await;
+    server.faults("throttle=1");
+    assert!(is_transient(&place.scan(&table, How::default()).await.unwrap_err().context("in an operator")));
+}

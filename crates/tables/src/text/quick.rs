@@ -1,0 +1,157 @@
+//! The usual spellings of JSON values, read eight bytes at a time.
+//!
+//! Each function takes the text that starts with a value, and returns the value and its length. `None` means only
+//! that it is not sure: the spelling is rare or wrong, or the text ends too soon for a whole word to be loaded.
+
+/// Room for any number or timestamp that is read here, so that one bounds check serves a whole value.
+pub(super) type Window = [u8; 40];
+
+const ONES: u64 = u64::from_ne_bytes([1; 8]);
+const HIGH_BITS: u64 = ONES * 0x80;
+const POWERS_OF_TEN: [u64; 17] = {
+    let (mut powers, mut exponent) = ([1; 17], 1);
+    while exponent < powers.len() {
+        powers[exponent] = powers[exponent - 1] * 10;
+        exponent += 1;
+    }
+    powers
+};
+
+#[inline(always)]
+fn word_at(text: &[u8], at: usize) -> Option<u64> {
+    Some(u64::from_le_bytes(*text.get(at..)?.first_chunk()?))
+}
+
+/// The high bit of the first byte that is over 9, and perhaps of later ones.
+#[inline(always)]
+fn over_nine(bytes: u64) -> u64 {
+    (bytes.wrapping_add(ONES * (0x80 - 10)) | bytes) & HIGH_BITS
+}
+
+/// The number that the leading digits of a word spell, and how many they are.
+#[inline(always)]
+fn leading_digits(word: u64) -> (u64, usize) {
+    let digits = word ^ (ONES * b'0' as u64);
+    let count = over_nine(digits).trailing_zeros() / 8;
+    // With zeros shifted in before them, neighbours merge into numbers of two, four and eight digits.
+    let ones = digits.unbounded_shl(64 - 8 * count);
+    let twos = (ones.wrapping_mul(10 << 8 | 1) >> 8) & 0x00ff_00ff_00ff_00ff;
+    let fours = (twos.wrapping_mul(100 << 16 | 1) >> 16) & 0x0000_ffff_0000_ffff;
+    (fours.wrapping_mul(10_000 << 32 | 1) >> 32, count as usize)
+}
+
+/// A run of 1 to 19 digits.
+#[inline(always)]
+fn digits(window: &Window, at: usize) -> Option<(u64, usize)> {
+    let (first, count) = leading_digits(word_at(window, at)?);
+    if count < 8 {
+        return (count > 0).then_some((first, count));
+    }
+    let (second, count) = leading_digits(word_at(window, at + 8)?);
+    let value = first * POWERS_OF_TEN[count] + second;
+    if count < 8 {
+        return Some((value, 8 + count));
+    }
+    let (third, count) = leading_digits(word_at(window, at + 16)?);
+    (count <= 3).then(|| (value * POWERS_OF_TEN[count] + third, 16 + count))
+}
+
+/// Whether there is a minus, the digits after it, and where they end.
+#[inline(always)]
+fn whole_part(window: &Window) -> Option<(bool, u64, usize)> {
+    let sign = usize::from(window[0] == b'-');
+    let (value, count) = digits(window, sign)?;
+    let has_leading_zero = (window[sign] == b'0') & (count > 1);
+    (!has_leading_zero).then_some((sign == 1, value, sign + count))
+}
+
+#[inline(always)]
+pub(super) fn integer(window: &Window) -> Option<(i64, usize)> {
+    let (is_negative, value, length) = whole_part(window)?;
+    let value = i64::try_from(value).ok().filter(|_| !matches!(window.get(length), Some(b'.' | b'e' | b'E')))?;
+    Some((if is_negative { -value } else { value }, length))
+}
+
+/// Unless the value `is_wanted`, only its length is right.
+#[inline(always)]
+pub(super) fn float(window: &Window, is_wanted: bool) -> Option<(f64, usize)> {
+    let (is_negative, whole, point) = whole_part(window)?;
+    let (fraction, places) = if *window.get(point)? == b'.' { digits(window, point + 1)? } else { (0, 0) };
+    let length = point + usize::from(places > 0) + places;
+    if *window.get(length)? | 0x20 == b'e' {
+        return None;
+    }
+    let value = if !is_wanted {
+        0.0
+    } else if point + places <= 15 {
+        // Both numbers are exact as floats, so their quotient is rounded once, and correctly.
+        let size = (whole * POWERS_OF_TEN[places] + fraction) as i64 as f64 / POWERS_OF_TEN[places] as i64 as f64;
+        f64::from_bits(size.to_bits() | u64::from(is_negative) << 63)
+    } else {
+        std::str::from_utf8(&window[..length]).ok()?.parse().ok()?
+    };
+    Some((value, length))
+}
+
+/// A string without escapes. Its length, with the quotes, is two more than that of the result.
+#[inline(always)]
+pub(super) fn string(text: &[u8]) -> Option<&[u8]> {
+    // The high bit of the first byte that is under `limit`, and perhaps of later ones.
+    let under = |bytes: u64, limit: u64| bytes.wrapping_sub(ONES * limit) & !bytes & HIGH_BITS;
+    let text = text.strip_prefix(b"\"")?;
+    let (mut at, mut all_bits) = (0, 0);
+    loop {
+        let word = word_at(text, at)?;
+        all_bits |= word;
+        let stops = under(word ^ (ONES * b'"' as u64), 1) | under(word ^ (ONES * b'\\' as u64), 1) | under(word, 0x20);
+        if stops != 0 {
+            let (inside, rest) = text.split_at_checked(at + stops.trailing_zeros() as usize / 8)?;
+            let is_valid = all_bits & HIGH_BITS == 0 || std::str::from_utf8(inside).is_ok();
+            return (is_valid && rest.first() == Some(&b'"')).then_some(inside);
+        }
+        at += 8;
+    }
+}
+
+/// `"2027-01-04T11:06:50.335Z"`, with or without the fraction, as seconds and nanoseconds since 1970. It may have a
+/// space for the `T`, and may lack the `Z` if the column `is_utc`.
+#[inline(always)]
+pub(super) fn timestamp(window: &Window, is_utc: bool) -> Option<(i64, i64, usize)> {
+    // Where the pattern has a zero the text must have a digit, and elsewhere the same byte. Each byte of the
+    // result is the number that the digit there makes with the next.
+    let pairs = |at: usize, pattern: &[u8; 8]| {
+        let punctuation = u64::from_le_bytes(pattern.map(|byte| if byte == b'0' { 0 } else { 0xff }));
+        let digits = word_at(window, at)? ^ u64::from_le_bytes(*pattern);
+        (over_nine(digits) | digits & punctuation == 0).then(|| (digits * 10 + (digits >> 8)).to_le_bytes())
+    };
+    let [_, century, _, year, ..] = pairs(0, b"\"0000-00")?;
+    let [.., month, _, _, day, _] = pairs(3, b"00-00-00")?;
+    let [hour, _, _, minute, _, _, second, _] = pairs(12, b"00:00:00")?;
+    if !matches!(window[11], b'T' | b' ') || hour > 23 || minute > 59 || second > 59 {
+        return None;
+    }
+    let hours = days_since_1970(u32::from(century) * 100 + u32::from(year), month, day)? * 24 + i64::from(hour);
+    let seconds = (hours * 60 + i64::from(minute)) * 60 + i64::from(second);
+
+    let (fraction, places) = if window[20] == b'.' { digits(window, 21)? } else { (0, 0) };
+    let nanoseconds = fraction as i64 * POWERS_OF_TEN[9_usize.checked_sub(places)?] as i64;
+    let end = 20 + usize::from(places > 0) + places;
+    match window.get(end..)? {
+        [b'Z', b'"', ..] => Some((seconds, nanoseconds, end + 2)),
+        [b'"', ..] if is_utc => Some((seconds, nanoseconds, end + 1)),
+        _ => None,
+    }
+}
+
+#[inline(always)]
+fn days_since_1970(year: u32, month: u8, day: u8) -> Option<i64> {
+    const DAYS_BEFORE_MONTH: [u32; 13] = [0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334, 365];
+    const DAYS_BEFORE_1970: i64 = 719_162;
+    let (start, end) =
+        (DAYS_BEFORE_MONTH.get(usize::from(month).checked_sub(1)?)?, DAYS_BEFORE_MONTH.get(usize::from(month))?);
+    let is_leap = year.is_multiple_of(4) && (!year.is_multiple_of(100) || year.is_multiple_of(400));
+    let (start, end) = (start + u32::from(is_leap && month > 2), end + u32::from(is_leap && month >= 2));
+    let day_of_year = Some(start + u32::from(day).checked_sub(1)?).filter(|&day| day < end)?;
+    let years = year.checked_sub(1)?;
+    Some(i64::from(years * 365 + years / 4 - years / 100 + years / 400 + day_of_year) - DAYS_BEFORE_1970)
+}
