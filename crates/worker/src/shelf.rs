@@ -116,15 +116,29 @@ pub struct Reading {
 impl Reading {
     pub async fn next(&mut self) -> io::Result<Option<Chunk>> {
         let Some(mut cursor) = self.cursor.take().filter(|cursor| !cursor.shares.is_empty()) else { return Ok(None) };
-        let reader = self.readers.clone().acquire_owned().await;
-        let (chunk, cursor) = tokio::task::spawn_blocking(move || {
-            let _reader = reader;
-            (cursor.next_chunk(), cursor)
-        })
-        .await?;
+        // Handing over to another thread costs more than reading a small share from the page cache.
+        let mut chunk = cursor.next_chunk(Reach::Cache)?;
+        if chunk.pieces.is_empty() {
+            let reader = self.readers.clone().acquire_owned().await;
+            (chunk, cursor) = tokio::task::spawn_blocking(move || {
+                let _reader = reader;
+                cursor.next_chunk(Reach::Disk).map(|chunk| (chunk, cursor))
+            })
+            .await??;
+        } else if !cursor.shares.is_empty() {
+            tokio::task::yield_now().await;
+        }
         self.cursor = Some(cursor);
-        chunk.map(Some)
+        Ok(Some(chunk))
     }
+}
+
+/// How far a read may go for its bytes.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    /// It fails rather than wait.
+    Cache,
+    Disk,
 }
 
 struct Cursor {
@@ -135,12 +149,14 @@ struct Cursor {
 }
 
 impl Cursor {
-    fn next_chunk(&mut self) -> io::Result<Chunk> {
+    /// From the disk there is always at least one piece.
+    fn next_chunk(&mut self, reach: Reach) -> io::Result<Chunk> {
         let mut chunk = Chunk::default();
         while let Some((held, part)) = self.shares.pop_front() {
             let start = chunk.data.len();
-            let end = match held.as_deref().map(|held| self.read_share(held, &part, &mut chunk.data)) {
+            let end = match held.as_deref().map(|held| self.read_share(held, &part, reach, &mut chunk.data)) {
                 Some(Ok(end)) => end,
+                Some(Err(_)) if reach == Reach::Cache => None,
                 // That says nothing against the output.
                 Some(Err(error))
                     if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) =>
@@ -153,7 +169,10 @@ impl Cursor {
                     Some(End::Bad)
                 }
             };
-            chunk.pieces.push(Piece { length: (chunk.data.len() - start) as u32, end });
+            let length = (chunk.data.len() - start) as u32;
+            if length > 0 || end.is_some() {
+                chunk.pieces.push(Piece { length, end });
+            }
             if end.is_none() {
                 self.shares.push_front((held, part));
             }
@@ -165,7 +184,7 @@ impl Cursor {
     }
 
     /// Appends as much of a share as the chunk has room for.
-    fn read_share(&mut self, held: &Held, part: &Part, data: &mut Vec<u8>) -> io::Result<Option<End>> {
+    fn read_share(&mut self, held: &Held, part: &Part, reach: Reach, data: &mut Vec<u8>) -> io::Result<Option<End>> {
         if self.spans.is_empty() {
             match part {
                 Part::Buckets(buckets) => self.spans.extend(held.output.spans(buckets.clone())),
@@ -177,15 +196,16 @@ impl Cursor {
             let file = match (&mut opened, held.kept.get()) {
                 (_, Some((file, _))) => file,
                 (Some(file), _) => file,
-                (opened, _) => match self.descriptors.clone().try_acquire_owned() {
-                    Ok(permit) => {
-                        let file = File::open(&held.place.path)?;
-                        &held.kept.get_or_init(|| (file, permit)).0
+                _ if reach == Reach::Cache => return Err(io::ErrorKind::WouldBlock.into()),
+                (opened, _) => {
+                    let file = File::open(&held.place.path)?;
+                    match self.descriptors.clone().try_acquire_owned() {
+                        Ok(permit) => &held.kept.get_or_init(|| (file, permit)).0,
+                        Err(_) => opened.insert(file),
                     }
-                    Err(_) => opened.insert(File::open(&held.place.path)?),
-                },
+                }
             };
-            span.start += read_span(file, span, part, data)?;
+            span.start += read_span(file, span, part, reach, data)?;
             if !span.is_empty() {
                 return Ok(None);
             }
@@ -195,13 +215,17 @@ impl Cursor {
     }
 }
 
-/// Appends the start of `span`, and returns its length. An empty chunk always takes something.
-fn read_span(file: &File, span: &Range<u64>, part: &Part, data: &mut Vec<u8>) -> io::Result<u64> {
+/// Appends the start of `span` and returns its length, or fails and appends nothing. An empty chunk takes something.
+fn read_span(file: &File, span: &Range<u64>, part: &Part, reach: Reach, data: &mut Vec<u8>) -> io::Result<u64> {
     let (start, left) = (data.len(), (span.end - span.start) as usize);
     let mut room = CHUNK_BYTES.saturating_sub(start);
     loop {
         data.resize(start + room.min(left), 0);
-        file.read_exact_at(&mut data[start..], span.start)?;
+        let read = match reach {
+            Reach::Cache => read_cached(file, &mut data[start..], span.start),
+            Reach::Disk => file.read_exact_at(&mut data[start..], span.start),
+        };
+        read.inspect_err(|_| data.truncate(start))?;
         if room < left && *part != Part::File {
             data.truncate(start + whole_blocks(&data[start..]));
         }
@@ -210,4 +234,20 @@ fn read_span(file: &File, span: &Range<u64>, part: &Part, data: &mut Vec<u8>) ->
         }
         room *= 2;
     }
+}
+
+/// Fills `buffer` from the page cache, where the system can do that.
+fn read_cached(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        use std::os::fd::AsRawFd;
+        let target = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
+        // SAFETY: `target` describes `buffer`, which outlives the call.
+        if unsafe { libc::preadv2(file.as_raw_fd(), &target, 1, offset as _, libc::RWF_NOWAIT) }
+            == buffer.len() as isize
+        {
+            return Ok(());
+        }
+    }
+    Err(io::ErrorKind::WouldBlock.into())
 }
