@@ -13,7 +13,16 @@ fn desk(max_running: usize, max_queued: usize) -> Desk {
 
 fn hello(name: &str, incarnation: u64, address: &str) -> Hello {
     let (version, name, address) = (String::new(), name.into(), address.into());
-    Hello { version, name, incarnation, address, slots: 1, slot_memory: 1 << 30, term: None, inventory: Inventory::default() }
+    Hello {
+        version,
+        name,
+        incarnation,
+        address,
+        slots: 1,
+        slot_memory: 1 << 30,
+        term: None,
+        inventory: Inventory::default(),
+    }
 }
 
 fn connect(desk: &mut Desk, hello: Hello) -> Result<WorkerId, String> {
