@@ -1,0 +1,187 @@
+"""The ways in which engines built on DataFusion are known to give wrong answers, and DataFusion's own."""
+
+import gzip
+import json
+
+import pyarrow as pa
+import pytest
+from answers import Tables, assert_close_rows, splits
+
+SPREAD = {"broadcast_limit": 0, "task_bytes": 1000}
+BOTH_WAYS = pytest.mark.parametrize("options", [{"task_bytes": 1000}, SPREAD], ids=["broadcast", "shuffled"])
+MAX = 2**63 - 1
+
+
+@pytest.fixture(scope="module")
+def tables(tmp_path_factory):
+    tables = Tables(tmp_path_factory.mktemp("tables"))
+    tables.add("t", "SELECT i AS id, nullif(i % 10, 9) AS k, i % 7 AS x, 'key ' || i % 10 AS s FROM range(600) r(i)")
+    tables.add("u", "SELECT i AS id, (i + 5)::INT AS k, nullif(i % 4, 3) AS y, 'key ' || i AS s FROM range(8) r(i)")
+    return tables
+
+
+def test_each_file_is_read_by_one_task(cluster, tables):
+    result = tables.check(cluster, "SELECT id FROM t", **SPREAD)
+    assert len(result.events.of("task_finished")) > 1
+
+
+@BOTH_WAYS
+@pytest.mark.parametrize("on", ["t.k = u.k", "t.k > u.k + 1"], ids=["hash", "loop"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT t.id, u.id AS other FROM u LEFT JOIN t ON {}",
+        "SELECT t.id, u.id AS other FROM t RIGHT JOIN u ON {}",
+        "SELECT t.id, u.id AS other FROM u FULL JOIN t ON {}",
+        "SELECT id FROM u WHERE EXISTS (SELECT 1 FROM t WHERE {})",
+        "SELECT id FROM u WHERE NOT EXISTS (SELECT 1 FROM t WHERE {})",
+        "SELECT id FROM u WHERE y = 2 OR EXISTS (SELECT 1 FROM t WHERE {})",
+    ],
+    ids=["left", "right", "full", "semi", "anti", "mark"],
+)
+def test_a_small_preserved_side_is_not_emitted_by_every_task(cluster, tables, query, on, options):
+    tables.check(cluster, query.format(on), **options)
+
+
+@BOTH_WAYS
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM t WHERE k NOT IN (SELECT k FROM u)",
+        "SELECT id FROM t WHERE k NOT IN (SELECT y FROM u)",
+        "SELECT id FROM t WHERE k NOT IN (SELECT y FROM u WHERE id < 0)",
+        "SELECT id FROM u WHERE k NOT IN (SELECT k FROM t WHERE id < 9 OR id = 599)",
+        "SELECT id FROM t WHERE k NOT IN (SELECT y FROM u WHERE u.id < t.x)",
+        "SELECT id FROM t WHERE k NOT IN (SELECT y FROM u WHERE u.id = t.x)",
+        "SELECT id FROM t WHERE x = 0 OR k NOT IN (SELECT y FROM u)",
+        "SELECT id, k IN (SELECT y FROM u) AS a, k NOT IN (SELECT k FROM u) AS b FROM t",
+    ],
+)
+def test_not_in(cluster, tables, query, options):
+    tables.check(cluster, query, **options)
+
+
+@BOTH_WAYS
+def test_no_scan_waits_for_a_filter_from_another_stage(cluster, tables, options):
+    tables.check(cluster, "SELECT t.id FROM u JOIN t ON t.k = u.k ORDER BY t.id DESC LIMIT 5", ordered=True, **options)
+    tables.check(cluster, "SELECT min(id), max(x) FROM t", **options)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM t WHERE x > (SELECT avg(x) FROM t WHERE k > (SELECT min(k) FROM u))",
+        "SELECT id, (SELECT y FROM u WHERE id < 0) AS a, (SELECT 1 FROM u WHERE id < 0) IS NULL AS b FROM t",
+        "SELECT id, (SELECT count(*) FROM u WHERE u.k = t.k) AS n FROM t",
+        "SELECT k, sum(x + (SELECT max(y) FROM u)) FROM t GROUP BY k HAVING count(*) > (SELECT count(*) FROM u)",
+    ],
+)
+def test_scalar_subqueries(cluster, tables, query):
+    tables.check(cluster, query, **SPREAD)
+
+
+def test_a_scalar_subquery_with_one_row_in_each_of_two_tasks_fails(cluster, tables):
+    script = tables.declarations + "SELECT (SELECT id FROM t WHERE id IN (0, 599))"
+    assert "more than one row" in cluster.run(script, options=SPREAD, code=1).stderr
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT * FROM t LIMIT 250",
+        "SELECT id, row_number() OVER (PARTITION BY k ORDER BY x) FROM t",
+        "SELECT k, sum(1.0 / (id + 1)), array_agg(DISTINCT id) FROM t GROUP BY k",
+    ],
+)
+def test_what_sql_leaves_open_does_not_depend_on_arrival(cluster, tables, query):
+    first, *others = (cluster.query(tables.declarations + query, options=SPREAD).rows for _ in range(4))
+    assert all(first.equals(other) for other in others)
+
+
+def test_equal_keys_meet_whatever_their_representation(cluster, tmp_path):
+    floats = [0.0, -0.0, float("nan"), -float("nan"), None, 1.0] * 50
+    words = ["short", "longer than twelve bytes", None] * 100
+    tables = Tables(tmp_path)
+    tables.add("a", pa.table({"f": floats, "s": pa.array(words).dictionary_encode(), "n": pa.array(range(300), "int16")}))
+    tables.add("b", pa.table({"f": pa.array(floats[:6], "float32"), "s": pa.array(words[:6], "large_string"), "n": range(6)}))
+    for key in "fsn":
+        tables.check(cluster, f"SELECT a.n, b.n AS other FROM a JOIN b ON a.{key} = b.{key}", **SPREAD)
+        tables.check(cluster, f"SELECT count(*) FROM (SELECT * FROM a UNION ALL SELECT * FROM b) GROUP BY {key}", **SPREAD)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT t.k, t.x, count(*) FROM t JOIN t other ON t.k = other.k AND other.id < 20 GROUP BY t.k, t.x",
+        "SELECT k, sum(n) FROM (SELECT k, x, rank() OVER (PARTITION BY k ORDER BY id) AS n FROM t) GROUP BY k",
+        "SELECT k, sum(n) FROM (SELECT k, count(*) n FROM t GROUP BY k UNION ALL SELECT k, y FROM u) GROUP BY k",
+    ],
+)
+def test_nothing_relies_on_the_partitioning_of_a_split_key(cluster, tables, query):
+    tables.check(cluster, query, broadcast_limit=0, task_bytes=300)
+
+
+def test_now_is_one_instant_and_random_differs_between_tasks(cluster, tables):
+    query = "SELECT count(DISTINCT n), count(DISTINCT r) AS b, count(DISTINCT id) AS c FROM {}"
+    rows = "(SELECT now() AS n, random() AS r, uuid() AS id FROM t)"
+    tables.check(cluster, query.format(rows), reference="SELECT 1, 600, 600", **SPREAD)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT count(*) FROM t WHERE false",
+        "SELECT id FROM t WHERE false UNION ALL SELECT 1",
+        "SELECT count(*) FROM t a JOIN t b ON a.k IS NOT DISTINCT FROM b.k JOIN u ON u.y = a.k",
+        "SELECT id, lag(k IGNORE NULLS) OVER (ORDER BY id), sum(x) FILTER (WHERE k > 3) OVER (ORDER BY id) FROM t",
+        "SELECT k, string_agg(s || id, ',' ORDER BY id DESC), array_agg(x ORDER BY id) FROM t GROUP BY k",
+        "SELECT id, s ILIKE 'KEY 1', s NOT LIKE '%2', k NOT IN (1, NULL), TRY_CAST(s AS INT) IS NULL FROM t",
+        "SELECT id, unnest([x, k]) FROM t",
+        "SELECT sum(n) FROM generate_series(1, 10000, 3) AS g (n)",
+        "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r JOIN u ON n = u.id) SELECT * FROM r",
+        "WITH RECURSIVE r (n) AS (SELECT 0 UNION SELECT (n + 1) % 3 FROM r) SELECT * FROM r",
+        "SELECT DISTINCT ON (k) k, id FROM t ORDER BY k, id DESC",
+    ],
+)
+def test_no_part_of_a_plan_is_lost_on_the_way_to_a_worker(cluster, tables, query):
+    tables.check(cluster, query, **SPREAD)
+
+
+@pytest.mark.parametrize("operator", ["EXCEPT ALL", "INTERSECT ALL", "EXCEPT", "INTERSECT"])
+def test_set_operations_count_copies(cluster, tables, operator):
+    tables.check(cluster, f"VALUES (1), (1), (1), (2) {operator} VALUES (1), (1)")
+    tables.check(cluster, f"SELECT k FROM t {operator} SELECT nullif(x, 0) FROM t WHERE id < 300", **SPREAD)
+
+
+@pytest.mark.parametrize("value", [f"id + {MAX}", f"-id - {MAX}", f"id * {MAX}", f"sum(id + {MAX // 600})"])
+def test_integers_do_not_wrap(cluster, tables, value):
+    result = cluster.run(f"{tables.declarations}SELECT {value} FROM t", options=SPREAD, code=1)
+    assert "overflow" in result.stderr.lower()
+
+
+def test_a_sum_may_overflow_on_the_way_to_its_total(cluster, tables):
+    value = f"CASE WHEN id < 300 THEN {MAX} ELSE -{MAX} END"
+    tables.check(cluster, f"SELECT sum({value}) FROM t", **SPREAD)
+    result = tables.check(cluster, f"SELECT id, sum({value}) OVER () FROM t", **SPREAD)
+    assert splits(result)
+
+
+@pytest.mark.parametrize("compression", ["gzip", "zstd"])
+def test_workers_know_that_json_is_compressed(cluster, tmp_path, compression):
+    lines = "".join(json.dumps({"n": n}) + "\n" for n in range(1000)).encode()
+    packed = gzip.compress(lines) if compression == "gzip" else pa.compress(lines, "zstd", asbytes=True)
+    (tmp_path / "part.json").write_bytes(packed)
+    table = f"CREATE EXTERNAL TABLE j (n INT) STORED AS JSON LOCATION '{tmp_path}/'"
+    script = f"{table} OPTIONS ('format.compression' '{compression}'); SELECT n FROM j"
+    assert_close_rows(pa.table({"n": range(1000)}), cluster.query(script, options=SPREAD).rows)
+
+
+def test_grouping_sets_on_sorted_input(cluster, tables):
+    query = "SELECT k, x, count(*) FROM (SELECT * FROM t ORDER BY k, x, id LIMIT 500) GROUP BY GROUPING SETS ((k), (x))"
+    tables.check(cluster, query, **SPREAD)
+
+
+@pytest.mark.parametrize("rest", ["FROM t", "FROM t GROUP BY k", "OVER (PARTITION BY k) FROM t"])
+def test_filter_comes_before_an_aggregates_argument(cluster, tables, rest):
+    query = "SELECT sum(60 {} x) FILTER (WHERE x <> 0) " + rest
+    tables.check(cluster, query.format("/"), reference=query.format("//"), **SPREAD)
