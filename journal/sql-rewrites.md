@@ -1,0 +1,34 @@
+# What is rewritten before DataFusion's plan is used
+
+**Wrong answers.** We knew of EXCEPT ALL, INTERSECT ALL and NOT IN. Reading the optimizer's source for those turned up
+more, each confirmed with DataFusion 55.0 against DuckDB on the tables of `crates/sql/src/rewrite/tests.rs`:
+
+| Query | DataFusion | DuckDB |
+|---|---|---|
+| Rows of a null-safe inner join under a plain one | 8 | 10 |
+| Rows of a plain inner join under a null-safe one | 12 | 10 |
+| Rows where `EXISTS (SELECT max(y) ... correlated)` | 5 | 8 |
+| Rows where `0 IN (SELECT count(*) ... correlated)` | 0 | 3 |
+| `(SELECT 1 FROM u WHERE y > 9) IS NULL`, with no such row | false | true |
+| `sum(12 / (x - 1)) FILTER (WHERE x > 1)` by group | divides by zero | four rows |
+
+We met the fifth through our own mistake: the first rewrite of an uncorrelated EXISTS was `(SELECT true ... LIMIT 1) IS
+NOT NULL`, which the optimizer folded to TRUE. Each now has a rewrite and a test.
+
+**NOT IN.** A null-aware anti join shares a flag between all partitions. The stage planner could have carried that flag
+between machines, but that would mend only an uncorrelated NOT IN at the top of a WHERE. Splitting every IN into
+"matched" and "unknown" mends it under OR, in projections and when correlated, and leaves only joins that split
+already. It reads the subquery twice, or three times if it is correlated.
+
+**Percentiles** become positions from a window, then `max ... FILTER`. A special operator that finds the piece with the
+wanted rank would move fewer rows, but windows must split anyway, and this way one mechanism serves DISTINCT, FILTER
+and grouping sets too. The types are DataFusion's. The values differ from it in one way, on purpose: it truncates the
+interpolation's weight to six decimals, and we, like DuckDB, do not.
+
+**Floats.** DataFusion 55.3 equates the two zeros in most places, but tells NaNs apart by their sign, and on x86
+`inf - inf` is the negative one, which sorts below every number. Making each float canonical where it is compared is one
+rule for joins, groups, sorts, windows and filters.
+
+**Join order needs nothing.** Of the 121 TPC-H and TPC-DS plans, six keep a join without keys (TPC-DS 23, 28, 61, 77, 88
+and 90), and each of those queries asks for one. With the pinning of their tables, none took over 60 ms to prepare, and
+`SELECT 1` took 0.9 ms (at 751cfa2).
