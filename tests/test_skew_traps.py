@@ -4,6 +4,8 @@ Two are beyond a cluster on one machine and are only approached here: row number
 coordinator's memory at 40,000 maps (trap 18).
 """
 
+import re
+
 import pyarrow as pa
 import pytest
 from answers import Tables, assert_close_rows, largest_task, splits
@@ -83,7 +85,7 @@ def test_06_no_carry_leaks_into_the_cold_keys_around_the_hub(cluster, tmp_path):
 @pytest.mark.parametrize(
     "query",
     [
-        "SELECT a.id, b.id AS other FROM t a FULL JOIN t b ON a.k = b.k AND a.id = 2 * b.id + 0 * a.v",
+        "SELECT a.id, b.id AS other FROM t a FULL JOIN t b ON a.k = b.k AND a.id - 2 * b.id = 0",
         "SELECT a.id, b.id AS other FROM t a FULL JOIN t b ON a.k = b.k AND a.id + b.id = 400",
         "SELECT a.id, b.id AS other FROM t a FULL JOIN (SELECT * FROM t WHERE id < 12) b ON a.k = b.k",
         "SELECT k, v FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE a.k = b.k AND a.o < b.o)",
@@ -117,6 +119,7 @@ def test_08_one_null_in_any_slice_empties_not_in(cluster, tmp_path):
 def test_09_a_join_that_multiplies_the_hub_is_divided_before_it_runs(cluster, tmp_path):
     query = "SELECT count(*), sum(a.v * b.v) FROM t a JOIN t b ON a.k = b.k"
     result = check_split(cluster, hub(tmp_path, 600), query)
+    assert re.search(r"k = 0 .* gives about [12]e5 rows", result.stderr)
     split = max(splits(result), key=lambda split: split["pieces"])
     assert result.events.index(split) < result.events.index(result.events.of("task_started", stage=split["stage"])[0])
     # Both sides have 400 rows of the hub, so only a grid keeps the pairs of one task few.
@@ -124,24 +127,20 @@ def test_09_a_join_that_multiplies_the_hub_is_divided_before_it_runs(cluster, tm
 
 
 def trial_of(folder, tables, query, *, copy_suffix="", check=None):
-    class Data:
-        pass
-
-    Data.folder = tables.folder
     expected = None if check else tables.answer(query)
     check = check or (lambda table: assert_close_rows(expected, table.select(expected.column_names)))
     script = f"{tables.declarations}COPY ({query}) TO '${{output}}' STORED AS DELTA {copy_suffix}"
-    return Trial(folder / "trial", Data, script=script, check=check, options=TINY)
+    return Trial(folder / "trial", tables, script=script, check=check, options=TINY)
 
 
-def advance_into_pieces(trial, share, *, last_stage):
-    """Until that share of the tasks of a stage with splits have finished. The last stage is the one that writes."""
+def advance_into_pieces(trial, share):
+    """Until that share of the last stage's tasks have finished. They are the pieces, and they write the table."""
 
     def reached():
-        for number, stage in trial.events.stages().items():
-            finished = len(trial.events.of("task_finished", stage=number))
-            is_wanted = stage["durable"] if last_stage else trial.events.of("partition_split", stage=number)
-            if is_wanted and trial.events.of("partition_split") and finished >= share * len(stage["tasks"]):
+        for split in trial.events.of("partition_split"):
+            stage = trial.events.stages()[split["stage"]]
+            finished = trial.events.of("task_finished", stage=split["stage"])
+            if stage["durable"] and len(finished) >= share * len(stage["tasks"]):
                 return True
         return False
 
@@ -160,7 +159,7 @@ def test_10_a_map_is_lost_after_half_its_pieces_have_finished(tmp_path, key):
         assert not rows.query("r", "SELECT lot FROM r GROUP BY lot HAVING list(n ORDER BY n) <> range(1, count(*) + 1)").fetchall()
 
     with trial_of(tmp_path, tables, query, check=check) as trial:
-        advance_into_pieces(trial, 0.5, last_stage=True)
+        advance_into_pieces(trial, 0.5)
         catalog.kill(trial)
         assert trial.finish().events.of("task_started", reason="output_lost")
 
@@ -169,7 +168,7 @@ def test_10_a_map_is_lost_after_half_its_pieces_have_finished(tmp_path, key):
 def test_11_cuts_and_numbers_outlast_a_loss_between_summary_and_output(tmp_path, fault):
     query = windows("row_number()", "sum(v)", "lag(id)", over="PARTITION BY k ORDER BY o, id")
     with trial_of(tmp_path, hub(tmp_path, 6000), query) as trial:
-        advance_into_pieces(trial, 0, last_stage=True)
+        advance_into_pieces(trial, 0)
         fault(trial)
         trial.finish()
 
@@ -217,7 +216,7 @@ def test_16_rank_one_keeps_every_tied_row(cluster, tmp_path):
 def test_17_of_two_attempts_at_a_piece_one_is_visible(tmp_path):
     tables = hub(tmp_path, 6000)
     with trial_of(tmp_path, tables, "SELECT id, k FROM t", copy_suffix="PARTITIONED BY (k)") as trial:
-        advance_into_pieces(trial, 0.3, last_stage=True)
+        advance_into_pieces(trial, 0.3)
         # Workers write while the coordinator is paused, and it dies before it has heard of their files.
         catalog.restart_coordinator(trial)
         writing = {(start["stage"], start["task"], start["worker"]) for start in trial.events.of("task_started")}

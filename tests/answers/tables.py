@@ -33,7 +33,7 @@ class Tables:
 
 
 def splits(result):
-    return result.events.of("partition_split")
+    return [split for split in result.events.of("partition_split") if split["pieces"] > 1]
 
 
 def largest_task(result):
