@@ -32,7 +32,7 @@ pub struct Arguments {
 }
 
 pub async fn explain(arguments: Arguments) -> Result<()> {
-    let submission = arguments.script.read(String::new())?;
+    let (submission, _) = arguments.script.read(String::new())?;
     let stages = if arguments.coordinator.is_empty() {
         let stores = reweave_storage::Stores::new(&arguments.storage).map_err(usage)?;
         reweave_coordinator::explain_alone(submission, stores, arguments.local.count()).await?

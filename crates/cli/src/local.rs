@@ -134,12 +134,11 @@ impl LocalCluster {
         Ok(worker.process.start_kill()?)
     }
 
-    /// Returns once no worker is left. Nobody would bring new ones, so a job could only wait for ever.
-    pub async fn deserted(&mut self) -> anyhow::Error {
+    /// Returns once no worker is left.
+    pub async fn deserted(&mut self) {
         for worker in &mut self.workers {
             let _ = worker.process.wait().await;
         }
-        anyhow::anyhow!("every local worker has exited")
     }
 
     pub async fn stop(mut self) {

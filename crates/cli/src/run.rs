@@ -33,19 +33,27 @@ pub struct Script {
 }
 
 impl Script {
-    pub fn read(self, id: String) -> Result<Submission> {
+    /// Also returns a note for errors, which count lines through all the files.
+    pub fn read(self, id: String) -> Result<(Submission, Option<String>)> {
         let read = |file: &PathBuf| {
             let text =
                 if file == "-" { std::io::read_to_string(std::io::stdin()) } else { std::fs::read_to_string(file) };
             text.map_err(|error| usage(format!("cannot read {}: {error}", file.display())))
         };
-        Ok(Submission {
+        let texts = self.files.iter().map(read).collect::<Result<Vec<_>>>()?;
+        let first_lines =
+            texts.iter().scan(1, |next, text| Some(std::mem::replace(next, *next + text.split('\n').count())));
+        let starts =
+            self.files.iter().zip(first_lines).map(|(file, line)| format!("{} at line {line}", file.display()));
+        let note = (texts.len() > 1).then(|| format!("note: the script has {}", starts.collect::<Vec<_>>().join(", ")));
+        let submission = Submission {
             id,
-            script: self.files.iter().map(read).collect::<Result<Vec<_>>>()?.join("\n"),
+            script: texts.join("\n"),
             parameters: self.parameters.into_iter().collect(),
             options: self.options.into_iter().collect(),
             folder: std::env::current_dir().ok(),
-        })
+        };
+        Ok((submission, note))
     }
 }
 
@@ -82,7 +90,7 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { script, coordinator, job_id, events, format, patience, local, storage, credentials } = arguments;
-    let submission = script.read(job_id.unwrap_or_else(api::new_job_id))?;
+    let (submission, note) = script.read(job_id.unwrap_or_else(api::new_job_id))?;
     api::check_job_id(&submission.id)?;
     // Opened first, so that a wrong path is not found out after the job has committed.
     let create = |path: PathBuf| {
@@ -90,8 +98,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     };
     let events = events.map(create).transpose()?;
     let mut interrupts = Interrupts::listen()?;
-    let run_on = async |client: Client| {
-        let status = follow(&client, &submission, &mut interrupts).await?;
+    let run_on = async |client: &Client| {
+        let mut status = follow(client, &submission, &mut interrupts).await?;
+        if let (true, Some(error), Some(note)) = (status.bad_script, &mut status.error, note) {
+            *error += &format!("\n{note}");
+        }
         if let Some(mut file) = events {
             let save = async { anyhow::Ok(std::io::Write::write_all(&mut file, &client.events(&status.id).await?)?) };
             // The exit code must go on telling whether the job committed.
@@ -99,17 +110,24 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
         conclude(&status)?;
         tokio::select! {
-            printed = print_rows(&client, &status, format) => printed,
+            printed = print_rows(client, &status, format) => printed,
             () = interrupts.next() => bail!("interrupted"),
         }
     };
     if !coordinator.is_empty() {
-        return run_on(credentials.client(&coordinator, patience)?).await;
+        return run_on(&credentials.client(&coordinator, patience)?).await;
     }
     let (mut cluster, client) = LocalCluster::private(&local, storage).await?;
+    // Nobody would bring new workers. Cancelling, rather than leaving, lets a commit that has begun finish.
+    let give_up = async {
+        cluster.deserted().await;
+        eprintln!("every local worker has exited");
+        while matches!(client.cancel(&submission.id).await, Err(Problem { kind: ProblemKind::NotFound, .. })) {}
+        std::future::pending().await
+    };
     let outcome = tokio::select! {
-        outcome = run_on(client) => outcome,
-        error = cluster.deserted() => Err(error),
+        outcome = run_on(&client) => outcome,
+        never = give_up => never,
     };
     cluster.stop().await;
     outcome

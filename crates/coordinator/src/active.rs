@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use crate::desk::{Desk, Outbox};
 use crate::handle::Process;
 use crate::history::History;
 use crate::ledger::Ledger;
-use crate::log::{LEASE_INTERVAL, Log};
+use crate::log::{LEASE_INTERVAL, Log, TAKEOVER_AFTER, Unreadable};
 use crate::options::CommitStep;
 use crate::record::{self, Outcome, Record};
 use crate::{driver, probe};
@@ -35,6 +35,7 @@ pub struct Active {
     /// Cancelled when the term ends, which stops every task that belongs to it.
     pub over: CancellationToken,
     has_mail: Notify,
+    last_write: Mutex<Instant>,
 }
 
 impl Active {
@@ -45,7 +46,8 @@ impl Active {
             let (history, (ledger, decisions)) = tokio::try_join!(History::open(&process), replay(batches))?;
             let desk = tokio::task::block_in_place(|| Desk::restore(process.options.clone(), term, &ledger, decisions));
             let (desk, ledger, over) = (Mutex::new(desk), Mutex::new(ledger), process.stopped.child_token());
-            anyhow::Ok(Arc::new(Active { process, desk, ledger, history, over, has_mail: Notify::new() }))
+            let (has_mail, last_write) = (Notify::new(), Mutex::new(Instant::now()));
+            anyhow::Ok(Arc::new(Active { process, desk, ledger, history, over, has_mail, last_write }))
         });
         let mut restoring = tokio_util::task::AbortOnDropHandle::new(restoring);
         // A long replay must not look like a death to the other standbys.
@@ -89,6 +91,7 @@ impl Active {
                 counters.log_writes.fetch_add(1, Relaxed);
                 counters.log_microseconds.fetch_add(began.elapsed().as_micros() as u64, Relaxed);
                 lease_due = Instant::now() + LEASE_INTERVAL;
+                *self.last_write.lock() = Instant::now();
 
                 let mut ledger = self.ledger.lock();
                 for (time_ms, record) in records {
@@ -103,6 +106,12 @@ impl Active {
                 let _ = connection.send(message);
             }
         }
+    }
+
+    /// Whether no standby can have run out of patience. Safety never rests on this. It only keeps a coordinator that
+    /// was paused, or has lost its storage, from holding on to clients and workers until its next write fails.
+    pub fn has_lease(&self) -> bool {
+        !self.over.is_cancelled() && self.last_write.lock().elapsed() < TAKEOVER_AFTER
     }
 
     /// The only way to the desk.
@@ -155,7 +164,7 @@ async fn replay(
     let (mut ledger, mut decisions) = (Ledger::default(), Vec::new());
     let mut batches = std::pin::pin!(batches);
     while let Some((slot, batch)) = batches.try_next().await? {
-        for (time_ms, record) in record::decode(&batch)? {
+        for (time_ms, record) in record::decode(&batch).context(Unreadable(slot))? {
             if let Record::Decision(decision, _) = &record
                 && ledger.can_follow(decision)
             {

@@ -27,7 +27,7 @@ use crate::active::Active;
 use crate::event::Event;
 use crate::history::Shelf;
 use crate::ledger::{Job, Story};
-use crate::log::{Holder, Log};
+use crate::log::{Holder, Log, Unreadable};
 use crate::metrics::Counters;
 use crate::record::{Outcome, Ticket};
 use crate::{Options, driver, routes, server};
@@ -135,9 +135,8 @@ impl Coordinator {
                 active.write_log(&mut log).await
             };
             let Err(error) = term.await;
-            let is_hopeless = !has_served
-                && error.downcast_ref::<reweave_storage::Error>().is_some_and(|error| !error.is_transient());
-            if is_hopeless {
+            let is_denied = error.downcast_ref().is_some_and(|error: &reweave_storage::Error| !error.is_transient());
+            if !has_served && (is_denied || error.is::<Unreadable>()) {
                 self.role.send_replace(Role::Failed(format!("cannot use the state: {error:#}")));
                 return;
             }
@@ -195,7 +194,7 @@ impl Coordinator {
 
     pub(crate) fn active(&self) -> Result<Arc<Active>, Problem> {
         match &*self.role.borrow() {
-            Role::Active(active) if !active.over.is_cancelled() => Ok(active.clone()),
+            Role::Active(active) if active.has_lease() => Ok(active.clone()),
             _ => Err(standby()),
         }
     }

@@ -92,6 +92,10 @@ async fn write(
     let mut told = Told::default();
     loop {
         let next = timeout(Duration::from_millis(HEARTBEAT_MS), receiver.recv()).await;
+        // Silence sends the worker looking for a successor.
+        if next.is_err() && !active.has_lease() {
+            continue;
+        }
         let message = next.unwrap_or(Some(ToWorker::Heartbeat)).context("closed")?;
         if let ToWorker::Order(Order::Locations { job, stage, changes }) = &message
             && changes.len() > LOCATIONS_PER_FRAME
@@ -99,6 +103,8 @@ async fn write(
             for part in changes.chunks(LOCATIONS_PER_FRAME) {
                 let part = Order::Locations { job: *job, stage: *stage, changes: part.into() };
                 feed(&mut outgoing, told.complete(active, ToWorker::Order(part))).await?;
+                // Hundreds of connections do this at once, and heartbeats must be read meanwhile.
+                tokio::task::yield_now().await;
             }
         } else {
             feed(&mut outgoing, told.complete(active, message)).await?;

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 /// An idle holder writes an empty slot this often.
 pub const LEASE_INTERVAL: Duration = Duration::from_millis(1500);
 /// A standby takes over once it has seen no new slot for this long.
-const TAKEOVER_AFTER: Duration = Duration::from_secs(6);
+pub const TAKEOVER_AFTER: Duration = Duration::from_secs(6);
 /// A holder whose write takes this long has probably been replaced, and must let its workers go.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(12);
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -48,6 +48,10 @@ enum Content {
     /// Some of a batch. A batch without its last part was never acted on, and is ignored.
     Part { bytes: Bytes, last: bool },
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("slot {0} of the job log is damaged, or from another version of Reweave")]
+pub struct Unreadable(pub u64);
 
 /// Where a coordinator listens.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -207,9 +211,8 @@ impl Log {
 
 async fn read(slots: &Slots, number: u64) -> Result<Option<Slot>> {
     let Some(bytes) = slots.get(number).await? else { return Ok(None) };
-    let (format, _) = postcard::take_from_bytes::<u32>(&bytes)?;
-    ensure!(format == FORMAT, "the job log is in format {format}, and this version reads only {FORMAT}");
-    Ok(Some(postcard::from_bytes(&bytes).with_context(|| format!("slot {number} of the job log is damaged"))?))
+    let slot = postcard::from_bytes(&bytes).ok().filter(|slot: &Slot| slot.format == FORMAT);
+    slot.context(Unreadable(number)).map(Some)
 }
 
 #[cfg(test)]

@@ -53,7 +53,7 @@ impl Strand {
         Self { node, pilots: pilots.collect(), tasks }
     }
 
-    /// `smaller` covers the same rows as `tasks`.
+    /// `smaller` covers the same rows as `tasks`, or an even sample of them.
     pub fn with_pilots_from(node: Node, tasks: Vec<Task>, smaller: &[Task]) -> Self {
         let pilots = evenly_spaced(smaller, pilot_count(&tasks).min(smaller.len())).cloned().collect_vec();
         let bytes = |tasks: &[Task]| tasks.iter().map(|task| task.bytes).sum::<u64>().max(1) as f64;

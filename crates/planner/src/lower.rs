@@ -20,6 +20,7 @@ use crate::fragment::{Fragment, Strand, node, whole};
 
 /// How much smaller than a scan task its pilot is.
 const PILOT_SLIMNESS: u64 = 4;
+const MOST_PILOT_FILES: usize = 16_384;
 
 impl Planner<'_> {
     pub(crate) fn lower<'a>(&'a self, plan: &'a LogicalPlan) -> BoxFuture<'a, Result<Fragment>> {
@@ -82,13 +83,13 @@ impl Planner<'_> {
     fn scan_files(&self, ScanExec { table, projection, predicate, .. }: &ScanExec) -> Result<Fragment> {
         let files = table.files_matching(predicate.as_ref());
         let task_bytes = self.settings.scan_task_bytes(table.scan_bytes(&files));
-        let tasks_of = |bytes: u64| {
+        let tasks_of = |files: &[_], bytes: u64| {
             let task = |files: Vec<FilePart>| Task {
                 bytes: files.iter().map(FilePart::bytes).sum(),
                 files,
                 ..Task::default()
             };
-            table.divide(&files, bytes.max(1)).into_iter().map(task).pad_using(1, |_| Task::default()).collect_vec()
+            table.divide(files, bytes.max(1)).into_iter().map(task).pad_using(1, |_| Task::default()).collect_vec()
         };
         let operator = Operator::Scan {
             layout: table.layout.clone(),
@@ -97,7 +98,10 @@ impl Planner<'_> {
         };
         let types = projection.iter().map(|&column| table.schema.field(column).data_type().clone()).collect();
         let node = Node { operator, inputs: Vec::new(), columns: projection.clone(), types };
-        let strand = Strand::with_pilots_from(node, tasks_of(task_bytes), &tasks_of(task_bytes / PILOT_SLIMNESS));
+        // Cutting up every file of a huge table, to keep a few of the parts, would be most of the planner's memory.
+        let some_files = files.iter().copied().step_by(1 + files.len() / MOST_PILOT_FILES).collect_vec();
+        let smaller = tasks_of(&some_files, task_bytes / PILOT_SLIMNESS);
+        let strand = Strand::with_pilots_from(node, tasks_of(&files, task_bytes), &smaller);
         Ok(Fragment::new(vec![strand], table.decoded_bytes(&files, projection)).step("scan"))
     }
 
