@@ -80,40 +80,53 @@ impl Setup {
     }
 }
 
-/// What one stage of the nightly job costs for each scan.
+/// One stage of the nightly job. The costs are for each scan of the whole input.
 struct Cost {
+    tasks: u32,
     cpu_ns: f64,
+    input_bytes: f64,
+    /// Zero for a durable stage.
     output_bytes: f64,
     inputs: &'static [StageId],
 }
 
-const PARCELS: Cost = Cost { cpu_ns: 2.0, output_bytes: 0.17, inputs: &[] };
-const SCANS: Cost = Cost { cpu_ns: 450.0, output_bytes: 17.0, inputs: &[] };
-const JOIN: Cost = Cost { cpu_ns: 250.0, output_bytes: 17.0, inputs: &[0, 1] };
-const WINDOW: Cost = Cost { cpu_ns: 300.0, output_bytes: 0.05, inputs: &[2] };
-const REPORT: Cost = Cost { cpu_ns: 1.0, output_bytes: 0.0, inputs: &[3] };
-
-/// The nightly job, with `maps` tasks that parse scans, and `pieces` tasks after each large shuffle. Tasks differ by a
-/// fifth either way.
+/// The nightly job, with `maps` tasks that parse scans, and `pieces` tasks after each large shuffle.
+///
+/// The stages and their costs are from the events of a real run on 100 million scans: see `journal/simulator.md`.
 pub fn nightly(scans: u64, maps: u32, pieces: u32) -> Job {
+    let pilots = pieces.div_ceil(8).min(64);
+    // A pilot is a quarter of a task.
+    let sampled = f64::from(pilots) / f64::from(pieces) / 4.0;
+    let cost = |tasks: u32, cpu_ns, input_bytes, output_bytes, inputs| Cost {
+        tasks: tasks.max(1),
+        cpu_ns,
+        input_bytes,
+        output_bytes,
+        inputs,
+    };
+    let plan = [
+        cost(maps, 570.0, 200.0, 9.0, &[]),                         // 0: parse the scans
+        cost(pieces / 6, 1.6, 0.3, 0.1, &[]),                       // 1: read the parcels
+        cost(pilots, 140.0 * sampled, 9.1 * sampled, 0.0, &[0, 1]), // 2: sample the join
+        cost(pieces, 223.0, 9.1, 10.1, &[0, 1]),                    // 3: join
+        cost(pieces / 2, 74.0, 5.5, 0.0001, &[3]),                  // 4: summarize the pieces of hot hubs
+        cost(pieces, 343.0, 10.1, 0.66, &[3, 4]),                   // 5: rank, and group in part
+        cost(pieces, 20.0, 0.66, 0.47, &[5]),                       // 6: merge the groups
+        cost(pieces / 2, 3.5, 0.47, 0.02, &[6]),                    // 7: merge them again
+        cost(pieces / 32, 0.5, 0.02, 0.0, &[7]),                    // 8: write the report
+    ];
     let mut random = StdRng::seed_from_u64(0);
-    let plan = [(PARCELS, maps / 100), (SCANS, maps), (JOIN, pieces), (WINDOW, pieces), (REPORT, pieces / 16)];
-    let plan = plan.map(|(cost, tasks)| (cost, tasks.max(1)));
-    let stages = plan.iter().map(|(cost, tasks)| {
-        let inputs = cost.inputs.iter().map(|&stage| (stage, &plan[stage as usize]));
-        let fetched: f64 = inputs.clone().map(|(_, (input, _))| input.output_bytes).sum();
-        let dependencies: Vec<_> =
-            inputs.map(|(stage, (_, tasks))| Dependency { stage, producers: 0..*tasks }).collect();
+    let stages = plan.iter().map(|cost| {
+        let whole = |&stage: &StageId| Dependency { stage, producers: 0..plan[stage as usize].tasks };
         let task = |_| {
-            let rows = scans as f64 / f64::from(*tasks) * random.random_range(0.8..1.2);
-            let input_bytes = (rows * if dependencies.is_empty() { 200.0 } else { fetched }) as u64;
-            let (compute_ms, output_bytes) = ((rows * cost.cpu_ns / 1e6) as Millis, (rows * cost.output_bytes) as u64);
-            (
-                TaskShape { dependencies: dependencies.clone(), input_bytes },
-                Work { compute_ms, output_bytes, flaw: None },
-            )
+            let scans = scans as f64 / f64::from(cost.tasks) * random.random_range(0.7..1.3);
+            let dependencies = cost.inputs.iter().map(whole).collect();
+            let shape = TaskShape { dependencies, input_bytes: (scans * cost.input_bytes) as u64 };
+            // Size explains a task's time only in part.
+            let compute_ms = (scans * cost.cpu_ns / 1e6 * random.random_range(0.85..1.15)) as Millis;
+            (shape, Work { compute_ms, output_bytes: (scans * cost.output_bytes) as u64, flaw: None })
         };
-        Stage::new(cost.output_bytes == 0.0, (0..*tasks).map(task))
+        Stage::new(cost.output_bytes == 0.0, (0..cost.tasks).map(task))
     });
     Job::new(stages.collect())
 }
@@ -125,5 +138,5 @@ pub fn real_size(maps: u32) -> Setup {
 
 /// 20 GB on 16 processes of one machine.
 pub fn local() -> Setup {
-    Setup { bytes_per_ms: 1_000_000, ..Setup::calm(16, vec![nightly(100_000_000, 96, 48)]) }
+    Setup { bytes_per_ms: 1_000_000, ..Setup::calm(16, vec![nightly(100_000_000, 89, 66)]) }
 }
