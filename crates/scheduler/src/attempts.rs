@@ -62,6 +62,7 @@ impl Scheduler {
         self.worker_mut(worker).failures = 0;
         if !was_finished && self.stage(id).is_finished() {
             self.commands.push(Command::StageFinished { job: id.job, stage: id.stage });
+            self.reserve_slot(id.job);
         }
         self.consider_copy(id, worker, product);
     }

@@ -19,6 +19,10 @@ const FULL: u32 = 1 << 10;
 const EXPRESS_ONE_IN: usize = 4;
 /// Queries come in bursts, so the lane stays open for this long after the last.
 const EXPRESS_LINGER_MS: Millis = 10_000;
+/// A job keeps its place in line until it has computed this much. Otherwise a query would queue anew for each stage.
+const SMALL_JOB_MS: Millis = 1_000;
+/// How long a slot is kept for a small job while its next stage is planned.
+const RESERVATION_MS: Millis = 100;
 /// After this many deaths a task gets no new company, so that an innocent one does not share the blame.
 const SUSPECT_DEATHS: u32 = 2;
 
@@ -29,6 +33,8 @@ pub(crate) struct Market {
     /// The slots of the workers in rotation, at the last survey.
     slots: usize,
     shared_until: Millis,
+    /// The small job for which a free slot is kept, and until when.
+    reserved: Option<(JobId, Millis)>,
 }
 
 /// Room on a worker. Equally loaded workers take turns, so that a retry lands somewhere else.
@@ -50,7 +56,7 @@ impl Scheduler {
             let Some(best) = self.market.offers.first() else { return };
             let slot_is_free = best.level < FULL;
             let Some(ticket) = self.next_ticket(slot_is_free, &passed_over) else {
-                if !(slot_is_free && self.take_back_a_waiting_task()) {
+                if !(slot_is_free && !self.is_reserved() && self.take_back_a_waiting_task()) {
                     return;
                 }
                 passed_over.clear();
@@ -89,7 +95,7 @@ impl Scheduler {
             let weight = self.config.priority_weight.powi(job.priority.clamp(-8, 8));
             // Floats that are not negative sort as their bits do.
             let of_priority = (f64::from(by_priority[&job.priority]) / weight).to_bits();
-            (of_priority, by_user[&(job.priority, job.user.as_str())], job.active, job.last_launch)
+            (of_priority, by_user[&(job.priority, job.user.as_str())], job.active, job.turn)
         };
         candidates.into_iter().min_by_key(|(job, _)| share(job)).map(|(_, ticket)| ticket)
     }
@@ -103,8 +109,25 @@ impl Scheduler {
     fn place(&self, ticket: Ticket) -> Option<WorkerId> {
         let limit = if self.may_queue_ahead(ticket) { u32::MAX } else { FULL };
         let clashes = |other: &AttemptId| other.task == ticket.task;
-        let offers = self.market.offers.iter().take_while(|offer| offer.level < limit);
+        let must_leave_one = self.is_reserved() && !self.is_small(ticket.task.job);
+        let kept = self.market.offers.first().filter(|offer| must_leave_one && offer.level < FULL);
+        let offers = self.market.offers.iter().take_while(|offer| offer.level < limit).filter(|it| Some(*it) != kept);
         offers.map(|offer| offer.worker).find(|worker| !self.workers[worker].attempts.iter().any(clashes))
+    }
+
+    fn is_small(&self, job: JobId) -> bool {
+        self.jobs[&job].compute_ms <= SMALL_JOB_MS
+    }
+
+    /// Called when a stage has finished. Long tasks would take the slot in the moment before the next is planned.
+    pub(crate) fn reserve_slot(&mut self, job: JobId) {
+        if self.is_shared() && self.is_small(job) {
+            self.market.reserved = Some((job, self.now + RESERVATION_MS));
+        }
+    }
+
+    fn is_reserved(&self) -> bool {
+        self.market.reserved.is_some_and(|(job, until)| self.now < until && self.jobs.contains_key(&job))
     }
 
     fn is_suspect(&self, task: TaskId) -> bool {
@@ -113,7 +136,10 @@ impl Scheduler {
 
     fn launch(&mut self, Ticket { urgency, task, .. }: Ticket, worker: WorkerId) {
         self.launches += 1;
-        self.job_mut(task.job).last_launch = self.launches;
+        self.market.reserved.take_if(|(job, _)| *job == task.job);
+        if !self.is_small(task.job) {
+            self.job_mut(task.job).turn = self.launches;
+        }
         self.worker_mut(worker).last_launch = self.launches;
         let attempt = AttemptId { task, number: self.task(task).launches + 1 };
         self.record(Record::TaskLaunched { attempt, worker });

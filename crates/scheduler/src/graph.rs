@@ -16,6 +16,7 @@ pub(crate) struct Job {
     pub user: String,
     pub priority: i32,
     pub stages: Vec<Stage>,
+    pub compute_ms: Millis,
     pub shuffle_bytes: u64,
     pub copied_bytes: u64,
     /// Those that may hold anything of this job.
@@ -25,7 +26,8 @@ pub(crate) struct Job {
     pub queue: BTreeSet<Ticket>,
     /// Its share of the cluster: the attempts that are not blocked.
     pub active: u32,
-    pub last_launch: u64,
+    /// Of jobs with equal shares, the one with the lowest goes first.
+    pub turn: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -19,8 +19,8 @@ impl Scheduler {
     pub(crate) fn apply(&mut self, record: &Record) {
         match *record {
             Record::JobSubmitted { job, ref user, priority } => {
-                let last_launch = self.launches.saturating_sub(1);
-                self.jobs.insert(job, Job { user: user.clone(), priority, last_launch, ..Job::default() });
+                let turn = self.launches.saturating_sub(1);
+                self.jobs.insert(job, Job { user: user.clone(), priority, turn, ..Job::default() });
             }
             Record::StagePlanned { job, stage, ref shape } => self.add_stage(job, stage, shape),
             Record::JobEnded { job } => self.remove_job(job),
@@ -135,6 +135,7 @@ impl Scheduler {
         let task = self.task_mut(id);
         let is_new = task.product.is_none();
         (task.cause, task.setbacks) = (Some(Reason::OutputLost), Setbacks::default());
+        self.job_mut(id.job).compute_ms += product.compute_ms;
         let stage = self.stage_mut(id);
         stage.set_product(id, Some(product));
         stage.pace.attempts += 1;
