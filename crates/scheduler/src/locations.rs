@@ -10,18 +10,29 @@ use crate::*;
 
 type Entry = (u32, Option<WorkerId>);
 
+/// A whole table is sent with corrections, until they reach one entry in this many.
+const ENTRIES_PER_CORRECTION: usize = 32;
+
 #[derive(Default)]
 pub(crate) struct Table {
     pub subscribers: BTreeSet<WorkerId>,
     changed: BTreeSet<u32>,
     whole: Option<Arc<[Entry]>>,
+    /// Where `whole` is out of date. After a takeover each returning worker changes the table and then needs it, so
+    /// building it anew for each would cost tasks x workers.
+    outdated: BTreeSet<u32>,
 }
 
 impl Scheduler {
     pub(crate) fn set_location(&mut self, id: TaskId, location: Option<WorkerId>) {
         if std::mem::replace(&mut self.task_mut(id).location, location) != location {
             let table = &mut self.stage_mut(id).table;
-            table.whole = None;
+            if let Some(whole) = &table.whole {
+                table.outdated.insert(id.index);
+                if table.outdated.len() * ENTRIES_PER_CORRECTION > whole.len() {
+                    (table.whole, table.outdated) = (None, BTreeSet::new());
+                }
+            }
             if !table.subscribers.is_empty() {
                 table.changed.insert(id.index);
             }
@@ -36,8 +47,13 @@ impl Scheduler {
             let input = &mut self.job_mut(job).stages[stage as usize];
             if input.table.subscribers.insert(worker) {
                 let list = || (0..).zip(input.tasks.iter().map(|task| task.location)).collect();
-                let changes = input.table.whole.get_or_insert_with(list).clone();
-                self.order(worker, Order::Locations { job, stage, changes });
+                let whole = input.table.whole.get_or_insert_with(list).clone();
+                let current = |&index: &u32| (index, input.tasks[index as usize].location);
+                let corrections: Arc<[Entry]> = input.table.outdated.iter().map(current).collect();
+                self.order(worker, Order::Locations { job, stage, changes: whole });
+                if !corrections.is_empty() {
+                    self.order(worker, Order::Locations { job, stage, changes: corrections });
+                }
             }
         }
     }
