@@ -102,7 +102,7 @@ impl Scheduler {
 
     /// On a shared cluster, a job with little left does better to wait for whichever slot is free first.
     fn may_queue_ahead(&self, ticket: Ticket) -> bool {
-        let has_plenty = self.jobs[&ticket.task.job].queue.len() > self.market.slots;
+        let has_plenty = self.has_plenty(ticket.task.job);
         ticket.urgency != Urgency::Spare && !self.is_suspect(ticket.task) && (has_plenty || !self.is_shared())
     }
 
@@ -116,7 +116,11 @@ impl Scheduler {
     }
 
     fn is_small(&self, job: JobId) -> bool {
-        self.jobs[&job].compute_ms <= SMALL_JOB_MS
+        self.jobs[&job].compute_ms <= SMALL_JOB_MS && !self.has_plenty(job)
+    }
+
+    fn has_plenty(&self, job: JobId) -> bool {
+        self.jobs[&job].queue.len() > self.market.slots
     }
 
     /// Called when a stage has finished. Long tasks would take the slot in the moment before the next is planned.
