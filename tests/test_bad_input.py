@@ -7,7 +7,7 @@ import deltalake
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
-from harness import Dataset, assert_same_rows, job_files, read_delta, reweave
+from harness import Cluster, Dataset, assert_same_rows, job_files, read_delta, reweave
 
 BAD_SCRIPT, FAILED = 2, 1
 PREVIOUS = pa.table({"previous": [1, 2, 3]})
@@ -178,3 +178,19 @@ def test_an_output_that_cannot_take_a_table_is_left_alone(cluster, tmp_path, bel
 )
 def test_arithmetic_and_casts_fail_rather_than_wrap(refused, good, expression, says):
     assert says in refused(f"SELECT {expression} AS x FROM t", FAILED, good, options={"task_bytes": 100_000}).lower()
+
+
+def test_a_panic_in_an_operator_fails_that_job_alone(data, tmp_path):
+    """DataFusion panics when asked for this many centroids. If it stops doing so, find another way."""
+    panics = "SELECT approx_percentile_cont(value, 0.5, 9223372036854775807) FROM generate_series(1, 3)"
+    with Cluster(tmp_path, workers=1, slots=2) as cluster:
+        beside = cluster.submit(job_files("nightly"), parameters={"input": data.folder, "output": tmp_path / "out"})
+        assert "panicked" in cluster.run(panics, code=FAILED).stderr
+        assert not beside.wait().events.reruns()
+        assert cluster.workers["w1"].running
+    assert_same_rows(data.answer("nightly"), read_delta(tmp_path / "out"))
+
+
+@pytest.mark.parametrize("query", ["SELECT count(*) FROM {}", "SELECT sum(one) FROM (SELECT 1 AS one FROM {})"])
+def test_a_series_of_which_no_column_is_read(cluster, query):
+    assert cluster.query(query.format("generate_series(1, 3)")).rows.column(0).to_pylist() == [3]

@@ -17,7 +17,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
 use crate::pipeline::{self, Memory, Sources};
-use crate::{Report, StagePlan, Task};
+use crate::{Report, Sink, StagePlan, Task};
 
 /// Operators never yield, but storage clients expect timers and a pool for blocking calls.
 static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
@@ -87,9 +87,10 @@ fn compute(plan: &StagePlan, task: &Task, context: &mut Context) -> Result<Repor
     };
     let batches = pipeline::open(&branch.node, &mut sources)?;
     let report = branch.sink.consume(batches, &branch.node.types, seed, context)?;
-    let (rows_in, skipped_lines) =
-        (sources.rows_in.load(Ordering::Relaxed), sources.skipped_lines.load(Ordering::Relaxed));
-    Ok(Report { rows_in, skipped_lines, ..report })
+    // The lines that a pilot reads are read again by the stage that it samples for, and counted there.
+    let is_pilot = matches!(branch.sink, Sink::Pilot { .. });
+    let skipped_lines = if is_pilot { 0 } else { sources.skipped_lines.load(Ordering::Relaxed) };
+    Ok(Report { rows_in: sources.rows_in.load(Ordering::Relaxed), skipped_lines, ..report })
 }
 
 /// Looks through every wrapper, since an operator may have wrapped what storage said.

@@ -74,10 +74,12 @@ impl Planner<'_> {
         }
         let filters = unnormalize_cols(scan.filters.iter().cloned());
         let leaf = provider.scan(self.state, scan.projection.as_ref(), &filters, scan.fetch).await?;
-        match leaf.downcast_ref::<ScanExec>() {
-            Some(files) => self.scan_files(files),
-            None => single_task(leaf),
+        if let Some(files) = leaf.downcast_ref::<ScanExec>() {
+            return self.scan_files(files);
         }
+        // DataFusion forgets the projection of a series when it encodes one.
+        let all_columns = single_task(provider.scan(self.state, None, &filters, scan.fetch).await?)?;
+        Ok(scan.projection.iter().fold(all_columns, |rows, columns| rows.select(columns)))
     }
 
     fn scan_files(&self, ScanExec { table, projection, predicate, .. }: &ScanExec) -> Result<Fragment> {
