@@ -14,15 +14,28 @@ use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 use crate::{Result, is_transient};
 
 const TRIES: u32 = 6;
+/// Every job waits for the write in progress, so an answer that is lost must not cost a whole request timeout.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// Whether `path` now holds `bytes`. After an error the outcome is unknown, and the same call may be repeated.
 pub async fn create_if_absent(store: &dyn ObjectStore, path: &Path, bytes: Bytes) -> Result<bool> {
+    let second = async {
+        tokio::time::sleep(ASK_AGAIN_AFTER).await;
+        create_with_retries(store, path, &bytes).await
+    };
+    tokio::select! {
+        outcome = create_with_retries(store, path, &bytes) => outcome,
+        Ok(is_ours) = second => Ok(is_ours),
+    }
+}
+
+async fn create_with_retries(store: &dyn ObjectStore, path: &Path, bytes: &Bytes) -> Result<bool> {
     let mut tries = 0;
     loop {
         let error = match store.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
             Ok(_) => return Ok(true),
             Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => match get(store, path).await {
-                Ok(Some(held)) => return Ok(held == bytes),
+                Ok(Some(held)) => return Ok(held == *bytes),
                 // S3 also reports a conflict while another write is under way, and that one may yet fail.
                 Ok(None) => Error::Generic { store: "S3", source: format!("{path} is still being written").into() },
                 Err(error) => error,
