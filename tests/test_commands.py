@@ -104,7 +104,7 @@ def test_events_have_the_fields_that_checkers_rely_on(cluster, data, tmp_path):
     planned = {(number, task["task"]) for number, stage in events.stages().items() for task in stage["tasks"]}
     assert planned == {(event["stage"], event["task"]) for event in events.of("task_finished")}
     reads = [read for stage in events.stages().values() for task in stage["tasks"] for read in task["reads"]]
-    assert reads and all((read["stage"], read["producers"][1] - 1) in planned for read in reads)
+    assert reads and all((read["stage"], task) in planned for read in reads for task in range(*read["producers"]))
 
 
 def test_explain_draws_the_stages_and_runs_nothing(cluster, data, tmp_path):

@@ -149,3 +149,24 @@ def test_jobs_that_write_one_table_commit_one_after_another(tmp_path, data, clus
     every_version = [(v, deltalake.DeltaTable(output, version=v).to_pyarrow_table()) for v in job_of_version]
     for version, table in reader.seen[1:] + every_version:
         assert_same_rows(data.connect().sql(f"SELECT {job_of_version[version]}, parcel_id FROM parcels"), table)
+
+
+@pytest.mark.parametrize("also", [None, catalog.kill, catalog.restart_coordinator])
+def test_a_store_that_throttles_errs_and_breaks_off(tmp_path, data, also):
+    with Trial(tmp_path, data, s3=True) as trial:
+        trial.start(0.01)
+        catalog.faulty_store(trial)
+        if also:
+            trial.advance_to(0.2)
+            also(trial)
+        trial.finish()
+        assert trial.s3.fired().keys() >= {"throttle", "fail", "cut"}
+
+
+@pytest.mark.parametrize("fault", ["fail_after_write", "hang_after_write"])
+@pytest.mark.parametrize("place", ["/state/", "_delta_log", ".parquet"], ids=["job-log", "commit", "data-file"])
+def test_a_write_that_succeeded_is_not_confirmed(tmp_path, data, place, fault):
+    with Trial(tmp_path, data, s3=True) as trial:
+        trial.start()
+        catalog.faulty_store(trial, only=place, times=1, **{fault: 1})
+        assert not trial.finish().events.of("job_resumed")

@@ -227,8 +227,7 @@ def test_a_worker_ten_times_slower(tmp_path, data):
 
 
 def test_a_crawling_attempt_is_overtaken(tmp_path, data):
-    slow = "max(" + "md5(" * 100 + "scanner" + ")" * 101
-    query = f"SELECT leg, {slow} AS hash FROM scans GROUP BY leg"
+    query = "SELECT leg, max(md5(repeat(scanner || scan_id, 400))) AS hash FROM scans GROUP BY leg"
     script = f"{job_files('nightly')[0].read_text()} COPY ({query}) TO '${{output}}' STORED AS DELTA"
     check = lambda table: assert_same_rows(data.connect().sql(query), table)  # noqa: E731
     with Trial(tmp_path, data, script=script, check=check, options={"task_bytes": 4_000_000}) as trial:

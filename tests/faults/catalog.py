@@ -171,7 +171,8 @@ def _disk(node):
 
 
 def _damage_outputs(trial, damage):
-    victim, outputs = trial.pick_victim()
+    """Only those that nobody can have fetched yet, so that the damage must be met."""
+    victim, outputs = trial.pick_victim(unread=True)
     files = [file for file in _disk(victim).rglob("*") if _task_of(file) in outputs]
     assert {_task_of(file) for file in files} == outputs
     for file in files:
@@ -185,7 +186,7 @@ def _damage_outputs(trial, damage):
 
 def _task_of(file):
     """A shuffle file is named for its job, stage and task."""
-    numbers = re.fullmatch(r"\d+-(\d+)-(\d+)", file.name)
+    numbers = re.search(r"stage(\d+)-task(\d+).*\.shuffle$", file.name)
     return numbers and (int(numbers[1]), int(numbers[2]))
 
 
@@ -261,6 +262,17 @@ def isolate_coordinator(trial):
     return node
 
 
+# The store
+
+
+def faulty_store(trial, only="", times=None, **rates):
+    """From now on. By default it throttles, errs, breaks downloads, and reports failure for writes that it did."""
+    rates = rates or {"throttle": 0.05, "fail": 0.05, "cut": 0.05, "fail_after_write": 0.05}
+    trial.s3.misbehave(only=only, seed=trial.random.getrandbits(32), **rates, **{"times": times} if times else {})
+    trial.attempts_may_fail = True
+    trial.must_show("the store to misbehave", lambda _: trial.s3.fired())
+
+
 ANYWHERE = [
     kill,
     restart_with_old_disk,
@@ -288,7 +300,7 @@ IN_NAMESPACES = [
 
 def strike_at_random(trial, faults=3):
     """Starts the job, and draws the faults and their moments from the trial's seed."""
-    choices = ANYWHERE + IN_NAMESPACES * bool(trial.network)
+    choices = ANYWHERE + IN_NAMESPACES * bool(trial.network) + [faulty_store] * bool(trial.s3)
     shares = sorted(trial.random.uniform(0.05, 0.6) for _ in range(faults))
     trial.start(shares[0])
     for share in shares:

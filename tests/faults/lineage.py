@@ -52,11 +52,16 @@ class Lineage:
             if handle := getattr(self, f"_on_{event['event']}", None):
                 handle(event)
 
-    def only_copies(self, worker):
-        """The outputs that only this worker has, and that a task which has not started will read."""
+    def only_copies(self, worker, unread=False):
+        """The outputs that only this worker has, and that a task which has not started will read.
+
+        With `unread`, just those of stages whose readers have not even been planned.
+        """
 
         def awaited(task):
-            return task.stage not in self._first_read_at or any(not reader.starts for reader in self._readers_of(task))
+            if task.stage not in self._first_read_at:
+                return True
+            return not unread and any(not reader.starts for reader in self._readers_of(task))
 
         return {key for key, task in self.tasks.items() if task.holders == {worker} and awaited(task)}
 

@@ -71,7 +71,7 @@ class Trial:
         workers, namespaces, s3, settings = self._setting
         with contextlib.ExitStack() as stack:
             self.network = stack.enter_context(Network()) if namespaces else None
-            self.output = self.folder / "out"
+            self.s3, self.output = None, self.folder / "out"
             self.parameters = {"input": self.data.folder, "output": self.output}
             if s3:
                 self.s3 = stack.enter_context(S3(self.folder / "s3", Network.own_host if namespaces else "127.0.0.1"))
@@ -171,14 +171,14 @@ class Trial:
     def healthy_workers(self):
         return [node for node in self.cluster.workers.values() if node.running and node.name not in self.victims]
 
-    def pick_victim(self, least=2):
+    def pick_victim(self, least=2, unread=False):
         """Advances until an unharmed worker has the only copy of some outputs that are still needed.
 
         Returns that worker and those outputs.
         """
 
         def candidates():
-            holdings = [(node, self.lineage.only_copies(node.name)) for node in self.healthy_workers()]
+            holdings = [(node, self.lineage.only_copies(node.name, unread)) for node in self.healthy_workers()]
             return [(node, outputs) for node, outputs in holdings if len(outputs) >= least]
 
         victim, outputs = self.random.choice(self.advance_until(candidates, "a worker to hold needed output"))

@@ -1,6 +1,9 @@
 """An S3 server for one test. A bucket is a folder under `root`, so a test can fill and inspect it as files."""
 
+import http.client
+import json
 from pathlib import Path
+from urllib.parse import urlencode
 
 from .processes import PROGRAMS, Process, accepts_connections, free_address
 
@@ -32,3 +35,19 @@ class S3:
         """Makes the bucket if need be, and returns its folder."""
         (self.root / name).mkdir(exist_ok=True)
         return self.root / name
+
+    def misbehave(self, **faults):
+        """Replaces the faults, such as `throttle=0.2, only="_delta_log"`. They are listed by `test-s3 --help`."""
+        self._control("POST", urlencode({name.replace("_", "-"): value for name, value in faults.items()}))
+
+    def fired(self):
+        """How often each fault has struck."""
+        return {name.replace("-", "_"): count for name, count in self._control("GET").items()}
+
+    def _control(self, method, query=""):
+        connection = http.client.HTTPConnection(self.address)
+        try:
+            connection.request(method, f"/_faults?{query}")
+            return json.load(connection.getresponse())
+        finally:
+            connection.close()
