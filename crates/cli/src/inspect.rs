@@ -10,7 +10,8 @@ use reweave_protocol::api::{self, JobStatus, WorkerStatus, unix_ms};
 use serde::Serialize;
 
 use crate::credentials::Credentials;
-use crate::progress::{duration, elapsed_ms, stage_line, summary};
+use crate::progress::{elapsed_ms, stage_line, summary};
+use reweave_protocol::api::duration;
 
 #[derive(clap::Args)]
 pub struct Cluster {

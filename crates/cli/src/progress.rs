@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
-use reweave_protocol::api::{JobState, JobStatus, StageStatus, unix_ms};
+use reweave_protocol::api::{JobState, JobStatus, StageStatus, duration, unix_ms};
 
 /// How often a log that nobody watches hears of an unfinished stage.
 const PLAIN_INTERVAL: Duration = Duration::from_secs(10);
@@ -128,15 +128,6 @@ pub fn summary(status: &JobStatus) -> Vec<String> {
 
 pub fn elapsed_ms(status: &JobStatus) -> u64 {
     status.ended_ms.unwrap_or_else(unix_ms).saturating_sub(status.submitted_ms)
-}
-
-pub fn duration(ms: u64) -> String {
-    match ms {
-        ..1_000 => format!("{ms} ms"),
-        1_000..60_000 => format!("{:.1} s", ms as f64 / 1e3),
-        60_000..3_600_000 => format!("{}m {:02}s", ms / 60_000, ms / 1_000 % 60),
-        _ => format!("{}h {:02}m", ms / 3_600_000, ms / 60_000 % 60),
-    }
 }
 
 pub fn plural(number: u64, noun: &str) -> String {

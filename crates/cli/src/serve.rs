@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use axum::Router;
 use reweave_coordinator::{Coordinator, Options};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -29,7 +28,7 @@ pub struct WorkerArguments {
 }
 
 pub async fn start_coordinator(options: Options) -> Result<Coordinator> {
-    Coordinator::start(options, |_| Router::new()).await.map_err(usage)
+    Coordinator::start(options, reweave_web::routes).await.map_err(usage)
 }
 
 /// It has nothing to save when it is told to stop: the job log already holds all that anybody was told.
@@ -51,9 +50,11 @@ pub async fn worker(arguments: WorkerArguments) -> Result<()> {
 
 pub async fn up(UpArguments { local, coordinator }: UpArguments) -> Result<()> {
     let mut interrupts = Interrupts::listen()?;
+    let scheme = if coordinator.security.tls_cert.is_some() { "https" } else { "http" };
     let cluster = LocalCluster::start(&local, local.make_folder()?, coordinator).await?;
     let (workers, address) = (plural(local.count().into(), "worker"), cluster.coordinator.local_address());
-    eprintln!("{workers} started. Run a job with `reweave run --coordinator {address} FILE`, and stop with Ctrl-C.");
+    eprintln!("{workers} started. Run a job with `reweave run --coordinator {address} FILE`.");
+    eprintln!("Watch it at {scheme}://{address}/, and stop the cluster with Ctrl-C.");
     interrupts.next().await;
     cluster.stop().await;
     Ok(())

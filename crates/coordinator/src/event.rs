@@ -38,7 +38,7 @@ pub enum EventKind {
         /// Whether its results outlive the workers.
         durable: bool,
         tasks: Arc<[PlannedTask]>,
-        /// The sizes of its input's partitions, before any was split or merged.
+        /// The sizes of its input's partitions, before any was split.
         partition_bytes: Arc<[u64]>,
     },
     PartitionSplit {

@@ -42,12 +42,18 @@ pub struct Pieces {
 impl Pieces {
     pub fn fragment(&self, strands: Vec<Strand>) -> Fragment {
         let strands = strands.into_iter().filter(|strand| !strand.tasks.is_empty()).collect();
-        Fragment { splits: self.splits.clone(), ..self.exchange.fragment(strands) }
+        self.describe(self.exchange.fragment(strands))
     }
 
     /// A task for each piece, in order.
     pub fn read(&self) -> Fragment {
-        Fragment { splits: self.splits.clone(), ..self.exchange.read_by(&self.chains.concat()) }
+        self.describe(self.exchange.read_by(&self.chains.concat()))
+    }
+
+    /// The pilot's cuts have spread each hot key over many buckets, so only its chain shows how large it was.
+    fn describe(&self, fragment: Fragment) -> Fragment {
+        let bucket_bytes = self.chains.iter().map(|chain| chain.iter().map(|piece| piece.bytes).sum()).collect();
+        Fragment { splits: self.splits.clone(), bucket_bytes, ..fragment }
     }
 }
 

@@ -1,0 +1,93 @@
+// Shows the view that the address names, and keeps it fresh: "#" is the jobs, "#workers" the workers, and
+// "#job=ID" one job, with the zoom of its timeline in further parameters.
+
+import { jobView } from "./job.js";
+import { badge, bytes, clock, duration, element, exact, fill, plural, table } from "./parts.js";
+
+const REFRESH_MS = 1000;
+const main = document.querySelector("main");
+const problem = document.querySelector("#problem");
+
+async function get(path) {
+  // A fetch is refused if it inherits an address with a name and password in it.
+  const response = await fetch(new URL(path, location.origin + location.pathname)).catch(() => {
+    throw new Error("The coordinator does not answer. Trying again.");
+  });
+  if (response.status === 503) throw new Error(`This coordinator cannot answer: ${(await response.json()).message}.`);
+  if (!response.ok) throw new Error(await response.json().then((body) => body.message, () => response.statusText));
+  return response.json();
+}
+
+function showJobs(jobs) {
+  const outcome = (job) => {
+    if (job.commit) return `${plural(job.commit.rows, "row")} to ${job.commit.location}`;
+    return job.waiting_for ? `waiting for ${job.waiting_for}` : (job.error ?? job.script);
+  };
+  const columns = [
+    ["Job", (job) => element("a", { href: `#${new URLSearchParams({ job: job.id })}` }, job.id)],
+    ["State", (job) => badge(job.state)],
+    ["User", (job) => job.user],
+    ["Submitted", (job) => clock(job.submitted_ms)],
+    ["Time", (job) => duration((job.ended_ms ?? Date.now()) - job.submitted_ms), "number"],
+    ["Workers lost", (job) => job.lost_workers.length || "", "number"],
+    ["", (job) => outcome(job).slice(0, 300), "rest"],
+  ];
+  const list = (title, jobs, none) =>
+    element("section", element("h2", title), jobs.length ? table(columns, jobs) : element("p.quiet", none));
+  const [live, past] = [jobs.filter((job) => !job.ended_ms), jobs.filter((job) => job.ended_ms)];
+  fill(
+    main,
+    list("Live jobs", live, `None. Start one with: reweave run --coordinator ${location.host} FILE`),
+    list("Past jobs", past, "None yet."),
+  );
+}
+
+function showWorkers(workers) {
+  const columns = [
+    ["Worker", (worker) => worker.name],
+    ["State", (worker) => badge(worker.state)],
+    ["Address", (worker) => worker.address],
+    ["Slots", (worker) => worker.slots, "number"],
+    ["Memory a slot", (worker) => bytes(worker.slot_memory), "number"],
+    ["Tasks", (worker) => worker.running, "number"],
+    ["Outputs held", (worker) => exact(worker.outputs), "number"],
+    ["Joined", (worker) => clock(worker.joined_ms), "number"],
+  ];
+  const byName = new Intl.Collator("en", { numeric: true }).compare;
+  workers.sort((a, b) => (a.state === "ready") - (b.state === "ready") || byName(a.name, b.name));
+  const slots = workers.reduce((sum, worker) => sum + worker.slots, 0);
+  const title = `${plural(workers.length, "worker")}, ${plural(slots, "slot")}`;
+  fill(main, element("section", element("h2", title), table(columns, workers)));
+}
+
+let shown = {};
+let timer;
+
+async function refresh() {
+  clearTimeout(timer);
+  const address = location.hash;
+  const parameters = new URLSearchParams(address.slice(1));
+  const job = parameters.get("job");
+  if (shown.job !== job) {
+    fill(main, element("p.quiet", "Loading…"));
+    shown = { job, show: job && jobView(main) };
+    document.title = job ? `${job} · Reweave` : "Reweave";
+  }
+  const [path, show] = job
+    ? [`web/jobs/${encodeURIComponent(job)}?${parameters}`, shown.show]
+    : parameters.has("workers")
+      ? ["api/workers", showWorkers]
+      : ["api/jobs", showJobs];
+
+  const { answer, error } = await get(path).then((answer) => ({ answer }), (error) => ({ error }));
+  if (address !== location.hash) return;
+  problem.hidden = !error;
+  problem.textContent = error?.message ?? "";
+  if (answer) show(answer);
+  clearTimeout(timer);
+  if (!answer?.status?.ended_ms && !document.hidden) timer = setTimeout(refresh, REFRESH_MS);
+}
+
+addEventListener("hashchange", refresh);
+document.addEventListener("visibilitychange", refresh);
+refresh();

@@ -1,0 +1,229 @@
+//! A job's events, folded into who ran what, when, and why. Each event is read once, in order, and then dropped.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use reweave_coordinator::{Event, EventKind};
+use reweave_scheduler::{Evidence, Reason};
+use serde::Serialize;
+
+/// How many bars a chart of sizes has at most.
+const SIZE_BARS: usize = 96;
+
+#[derive(Default)]
+pub struct Chronicle {
+    /// How many events it has had.
+    pub events: usize,
+    pub has_ended: bool,
+    /// In the order of their starts.
+    pub attempts: Vec<Attempt>,
+    /// Those that ran a task of this job.
+    pub workers: Vec<Worker>,
+    /// Of each stage that had a partition split.
+    pub sizes: Vec<Sizes>,
+    pub takeovers_ms: Vec<u64>,
+    pub most_at_once: usize,
+    running: usize,
+    worker_by_name: HashMap<Arc<str>, usize>,
+    /// The last attempt of each (stage, task).
+    latest: HashMap<(u32, u32), usize>,
+    /// A stage's splits follow its plan at once, so only the last plan's sizes are held.
+    unsplit: Option<Sizes>,
+}
+
+pub struct Attempt {
+    pub stage: u32,
+    pub task: u32,
+    pub number: u32,
+    pub worker: usize,
+    pub slot: usize,
+    pub start_ms: u64,
+    pub end_ms: Option<u64>,
+    /// Why it ended without a result, if it did.
+    pub stopped: Option<Box<str>>,
+    /// Why the task had to run again, in words.
+    pub why: Option<Box<str>>,
+    previous: Option<usize>,
+}
+
+pub struct Worker {
+    pub name: Arc<str>,
+    /// The attempt in each slot. Events do not name slots, so there are as many as it ever ran attempts at once.
+    pub slots: Vec<Option<usize>>,
+    pub troubles: Vec<Trouble>,
+}
+
+pub struct Trouble {
+    pub from_ms: u64,
+    /// When it returned, or another process took its name.
+    pub to_ms: Option<u64>,
+    pub evidence: Evidence,
+    pub is_lost: bool,
+}
+
+/// A stage's input, as partitions and as the tasks that were made of them.
+#[derive(Serialize)]
+pub struct Sizes {
+    stage: u32,
+    before: Profile,
+    after: Profile,
+}
+
+#[derive(Serialize)]
+struct Profile {
+    count: usize,
+    /// Largest first. Where there are many, each stands for the largest of a few.
+    bytes: Vec<u64>,
+}
+
+impl Profile {
+    fn of(mut bytes: Vec<u64>) -> Self {
+        bytes.sort_unstable_by(|a, b| b.cmp(a));
+        let step = bytes.len().div_ceil(SIZE_BARS).max(1);
+        Self { count: bytes.len(), bytes: bytes.into_iter().step_by(step).collect() }
+    }
+}
+
+impl Attempt {
+    /// While it runs, it lasts until `now_ms`.
+    pub fn until_ms(&self, now_ms: u64) -> u64 {
+        self.end_ms.unwrap_or(now_ms).max(self.start_ms)
+    }
+
+    fn has_finished(&self) -> bool {
+        self.end_ms.is_some() && self.stopped.is_none()
+    }
+}
+
+impl Trouble {
+    /// What the worker did, to follow its name.
+    pub fn describe(&self) -> &'static str {
+        match (self.evidence, self.is_lost) {
+            (Evidence::Gone, _) => "died",
+            (Evidence::Drained, _) => "left after notice",
+            (Evidence::Partitioned, _) => "was cut off from some of its peers",
+            (Evidence::Silent, false) => "fell silent",
+            (Evidence::Silent, true) => "fell silent and was given up",
+            (Evidence::Stalled, false) => "stalled",
+            (Evidence::Stalled, true) => "stalled and was given up",
+            (Evidence::Disconnected, false) => "lost its connection",
+            (Evidence::Disconnected, true) => "lost its connection and was given up",
+        }
+    }
+}
+
+impl Chronicle {
+    pub fn add(&mut self, Event { time_ms, kind }: Event) {
+        self.events += 1;
+        match kind {
+            EventKind::StagePlanned { stage, tasks, partition_bytes, .. } => {
+                let after = Profile::of(tasks.iter().map(|task| task.input_bytes).collect());
+                self.unsplit = Some(Sizes { stage, before: Profile::of(partition_bytes.to_vec()), after });
+            }
+            EventKind::PartitionSplit { .. } => self.sizes.extend(self.unsplit.take().filter(|it| it.before.count > 0)),
+            EventKind::TaskStarted { stage, task, attempt, worker, reason } => {
+                self.start(time_ms, (stage, task), attempt, worker, reason)
+            }
+            EventKind::TaskFinished { stage, task, attempt, .. } => self.end(time_ms, (stage, task), attempt, None),
+            EventKind::TaskStopped { stage, task, attempt, cause, .. } => {
+                self.end(time_ms, (stage, task), attempt, Some(cause.into()))
+            }
+            EventKind::WorkerSuspected { worker, evidence, .. } => self.note_trouble(time_ms, &worker, evidence, false),
+            EventKind::WorkerLost { worker, evidence, .. } => self.note_trouble(time_ms, &worker, evidence, true),
+            EventKind::WorkerReturned { worker, .. } => {
+                if let Some(trouble) = self.open_trouble(&worker) {
+                    trouble.to_ms = Some(time_ms);
+                }
+            }
+            EventKind::JobResumed { .. } => self.takeovers_ms.push(time_ms),
+            EventKind::JobCommitted { .. } | EventKind::JobFailed { .. } => self.finish(time_ms),
+            _ => {}
+        }
+    }
+
+    fn start(&mut self, time_ms: u64, key: (u32, u32), number: u32, name: Arc<str>, reason: Reason) {
+        // Work under the name of a lost worker is a new process's.
+        if let Some(trouble) = self.open_trouble(&name).filter(|trouble| trouble.is_lost) {
+            trouble.to_ms = Some(time_ms);
+        }
+        let worker = *self.worker_by_name.entry(name).or_insert_with_key(|name| {
+            self.workers.push(Worker { name: name.clone(), slots: Vec::new(), troubles: Vec::new() });
+            self.workers.len() - 1
+        });
+        let (index, slots) = (self.attempts.len(), &mut self.workers[worker].slots);
+        let slot = slots.iter().position(Option::is_none).unwrap_or(slots.len());
+        slots.resize(slots.len().max(slot + 1), None);
+        slots[slot] = Some(index);
+        self.running += 1;
+        self.most_at_once = self.most_at_once.max(self.running);
+
+        let why = self.explain(key, reason).map(String::into_boxed_str);
+        let ((stage, task), previous) = (key, self.latest.insert(key, index));
+        let (start_ms, end_ms, stopped) = (time_ms, None, None);
+        self.attempts.push(Attempt { stage, task, number, worker, slot, start_ms, end_ms, stopped, why, previous });
+    }
+
+    fn end(&mut self, time_ms: u64, key: (u32, u32), number: u32, stopped: Option<Box<str>>) {
+        let is_meant = |attempt: &Attempt| attempt.number == number && attempt.end_ms.is_none();
+        let Some(index) = self.attempts_at(key).find(|&index| is_meant(&self.attempts[index])) else { return };
+        let attempt = &mut self.attempts[index];
+        (attempt.end_ms, attempt.stopped) = (Some(time_ms), stopped);
+        self.workers[attempt.worker].slots[attempt.slot] = None;
+        self.running -= 1;
+    }
+
+    fn finish(&mut self, time_ms: u64) {
+        for attempt in self.attempts.iter_mut().filter(|attempt| attempt.end_ms.is_none()) {
+            (attempt.end_ms, attempt.stopped) = (Some(time_ms), Some("the job ended".into()));
+        }
+        self.has_ended = true;
+        self.latest = HashMap::new();
+    }
+
+    /// Latest first.
+    fn attempts_at(&self, key: (u32, u32)) -> impl Iterator<Item = usize> {
+        std::iter::successors(self.latest.get(&key).copied(), |&index| self.attempts[index].previous)
+    }
+
+    fn open_trouble(&mut self, name: &str) -> Option<&mut Trouble> {
+        let worker = &mut self.workers[*self.worker_by_name.get(name)?];
+        worker.troubles.last_mut().filter(|trouble| trouble.to_ms.is_none())
+    }
+
+    /// A suspicion that hardens into a loss is one trouble, which began with the suspicion.
+    fn note_trouble(&mut self, from_ms: u64, name: &str, evidence: Evidence, is_lost: bool) {
+        if let Some(trouble) = self.open_trouble(name) {
+            if !trouble.is_lost {
+                (trouble.evidence, trouble.is_lost) = (evidence, is_lost);
+            }
+        } else if let Some(&worker) = self.worker_by_name.get(name) {
+            self.workers[worker].troubles.push(Trouble { from_ms, to_ms: None, evidence, is_lost });
+        }
+    }
+
+    /// Joins the scheduler's reason with what became of the attempt that it is about.
+    fn explain(&self, key: (u32, u32), reason: Reason) -> Option<String> {
+        let mut earlier = self.attempts_at(key).map(|index| &self.attempts[index]).peekable();
+        let last = *earlier.peek()?;
+        let blamed = earlier.find(|attempt| attempt.has_finished() == (reason == Reason::OutputLost)).unwrap_or(last);
+        let (number, Worker { name, troubles, .. }) = (blamed.number, &self.workers[blamed.worker]);
+        let trouble = troubles.last().filter(|it| it.to_ms.is_none_or(|to_ms| it.is_lost && to_ms > blamed.start_ms));
+        Some(match (reason, trouble.map(Trouble::describe)) {
+            (Reason::First, _) => return None,
+            (Reason::Interrupted, Some(fate)) => format!("Attempt {number} was running on {name}, which {fate}."),
+            (Reason::Interrupted, None) => format!("Attempt {number} was interrupted on {name}."),
+            (Reason::OutputLost, Some(fate)) => {
+                format!("Its output was on {name}, which {fate}. It was still needed, and no copy could be reached.")
+            }
+            (Reason::OutputLost, None) => {
+                format!("The output that it made on {name} was corrupt or missing, and was still needed.")
+            }
+            (Reason::InputChanged, _) => "One of its inputs came out differently when it ran again.".into(),
+            (Reason::Speculative, _) => format!("Attempt {number} on {name} was slow for its input, so this raced it."),
+            (Reason::Failed, _) => match blamed.stopped.as_deref().unwrap_or("failed") {
+                "disk_full" => format!("Attempt {number} filled the disk of {name}."),
+                cause => format!("Attempt {number} on {name} {cause}"),
+            },
+        })
+    }
+}

@@ -1,0 +1,123 @@
+//! The coordinator's web page. It only reads, and loads nothing from anywhere else.
+//!
+//! ```text
+//! a job's events --fold--> chronicle --summarize--> timeline, findings --JSON--> page/*.js draws
+//! ```
+//!
+//! The browser never sees the events, of which a large job has a million. It gets a summary of the part that is on
+//! the screen, whose size does not grow with the job. Live and past jobs take the same path.
+
+mod chronicle;
+mod findings;
+#[cfg(test)]
+mod tests;
+mod timeline;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use axum::extract::{Path, Query, State};
+use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::{HeaderName, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use parking_lot::Mutex;
+use reweave_coordinator::Coordinator;
+use reweave_protocol::api::{JobStatus, Problem, ProblemKind, unix_ms};
+use serde_json::{Value, json};
+
+use crate::chronicle::Chronicle;
+use crate::timeline::Zoom;
+
+const FILES: [(&str, &str, &str); 7] = [
+    ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
+    ("/web/page.css", "text/css", include_str!("../page/page.css")),
+    ("/web/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
+    ("/web/page.js", "text/javascript", include_str!("../page/page.js")),
+    ("/web/job.js", "text/javascript", include_str!("../page/job.js")),
+    ("/web/timeline.js", "text/javascript", include_str!("../page/timeline.js")),
+    ("/web/parts.js", "text/javascript", include_str!("../page/parts.js")),
+];
+/// The page only ever inserts text as text. The policy makes the browser refuse markup, should that change.
+const HEADERS: [(HeaderName, &str); 3] = [
+    (
+        CONTENT_SECURITY_POLICY,
+        "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+         require-trusted-types-for 'script'",
+    ),
+    (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    (CACHE_CONTROL, "no-store"),
+];
+/// How many jobs' chronicles are kept, so that a refresh or a zoom reads only new events.
+const KEPT_JOBS: usize = 8;
+
+/// For [`Coordinator::start`], which checks the user, the host and the origin of each request.
+pub fn routes(coordinator: &Coordinator) -> Router {
+    let site = Arc::new(Site { coordinator: coordinator.clone(), recent: Mutex::default() });
+    let router = Router::new().route("/web/jobs/{job}", get(job)).with_state(site);
+    FILES.into_iter().fold(router, |router, (path, kind, text)| {
+        router.route(path, get(async move || (HEADERS, [(CONTENT_TYPE, kind)], text)))
+    })
+}
+
+struct Site {
+    coordinator: Coordinator,
+    /// The last one viewed comes first.
+    recent: Mutex<VecDeque<(Edition, Arc<tokio::sync::Mutex<Chronicle>>)>>,
+}
+
+/// One list of events, which only grows. An id is free again once its job expires, and a successor replays the log.
+#[derive(PartialEq)]
+struct Edition {
+    id: String,
+    submitted_ms: u64,
+    resumed: u32,
+}
+
+async fn job(State(site): State<Arc<Site>>, Path(id): Path<String>, Query(zoom): Query<Zoom>) -> Response {
+    // Reading a long history must not start over each time that an impatient user reloads.
+    let viewing = tokio::spawn(async move { site.view(&id, zoom).await });
+    match viewing.await.unwrap_or_else(|panic| Err(Problem::new(ProblemKind::Failed, panic))) {
+        Ok(view) => (HEADERS, Json(view)).into_response(),
+        Err(problem) => {
+            let status = StatusCode::from_u16(problem.kind.http_status()).expect("every kind has a valid status");
+            (status, HEADERS, Json(problem)).into_response()
+        }
+    }
+}
+
+impl Site {
+    async fn view(&self, id: &str, zoom: Zoom) -> Result<Value, Problem> {
+        let status = self.coordinator.status(id).await?;
+        let mut chronicle = self.chronicle_of(&status).lock_owned().await;
+        let news = if chronicle.has_ended { Vec::new() } else { self.coordinator.events(id, chronicle.events).await? };
+        // Workers' heartbeats share the runtime's few threads.
+        let summarize = tokio::task::spawn_blocking(move || {
+            news.into_iter().for_each(|event| chronicle.add(event));
+            summary(&status, &chronicle, zoom, unix_ms())
+        });
+        summarize.await.map_err(|panic| Problem::new(ProblemKind::Failed, panic))
+    }
+
+    fn chronicle_of(&self, status: &JobStatus) -> Arc<tokio::sync::Mutex<Chronicle>> {
+        let edition = Edition { id: status.id.clone(), submitted_ms: status.submitted_ms, resumed: status.resumed };
+        let mut recent = self.recent.lock();
+        let known = recent.iter().position(|(other, _)| *other == edition).and_then(|place| recent.remove(place));
+        recent.push_front(known.unwrap_or_else(|| (edition, Arc::default())));
+        recent.truncate(KEPT_JOBS);
+        recent[0].1.clone()
+    }
+}
+
+fn summary(status: &JobStatus, chronicle: &Chronicle, zoom: Zoom, now_ms: u64) -> Value {
+    let now_ms = status.ended_ms.unwrap_or(now_ms);
+    json!({
+        "status": status,
+        "now_ms": now_ms,
+        "remaining_ms": status.stages.iter().map(|stage| stage.remaining_ms(now_ms)).collect::<Vec<_>>(),
+        "findings": findings::findings(status, chronicle, now_ms),
+        "sizes": chronicle.sizes,
+        "timeline": timeline::timeline(chronicle, status.submitted_ms..now_ms, zoom),
+    })
+}
