@@ -5,6 +5,8 @@ A case is a function of its family and its seed. FUZZ_SEEDS=1000:2000 tries othe
 
 import os
 import threading
+import time
+from contextlib import contextmanager
 from random import Random
 
 import pytest
@@ -12,38 +14,30 @@ from answers import Tables, assert_close_rows, fuzz, splits
 from harness import Cluster, read_delta
 
 SEEDS = range(*map(int, os.environ.get("FUZZ_SEEDS", "0:50").split(":")))
+# A kill often misses so short a job. A family goes on until one has struck.
+SPARE_SEEDS = 200
 
 
-class Reaper(threading.Thread):
-    """Kills a worker a few times a second, and starts another with an empty disk."""
-
-    def __init__(self, cluster):
-        super().__init__()
-        self.cluster, self.stopped, self.kills = cluster, threading.Event(), 0
-
-    def run(self):
-        random = Random(0)
-        while not self.stopped.wait(random.uniform(0.1, 0.5)):
-            random.choice([node for node in self.cluster.workers.values() if node.running]).process.kill()
-            self.cluster.add_worker()
-            self.kills += 1
-
-    def __enter__(self):
-        self.start()
-        return self
-
-    def __exit__(self, *_):
-        self.stopped.set()
-        self.join()
+@contextmanager
+def losing_a_worker(cluster, random, within_s):
+    """Kills a worker at some moment, unless the block has ended by then, and starts another with an empty disk."""
+    victim = random.choice([node for node in cluster.workers.values() if node.running])
+    timer = threading.Timer(random.uniform(0, within_s), lambda: (victim.process.kill(), cluster.add_worker()))
+    timer.start()
+    try:
+        yield
+    finally:
+        timer.cancel()
+        timer.join()
 
 
 def run_case(cluster, folder, family, seed):
     random = Random(f"{family} {seed}")
     tables = Tables(folder)
-    tables.add("t", fuzz.table(random, random.randrange(200, 400), 0.6), rows_per_file=random.choice([20, 60, 1000]))
-    tables.add("u", fuzz.table(random, random.choice([3, 60, 150]), random.choice([0, 0.5])), rows_per_file=40)
+    tables.add("t", fuzz.table(random, random.randrange(80, 200), 0.6), rows_per_file=random.choice([20, 60, 1000]))
+    tables.add("u", fuzz.table(random, random.choice([3, 40, 80]), random.choice([0, 0.5])), rows_per_file=40)
     query = fuzz.FAMILIES[family](random)
-    options = {"broadcast_limit": 0, "task_bytes": random.choice([300, 600, 1500])}
+    options = {"broadcast_limit": 0, "task_bytes": random.choice([250, 600, 1000])}
     print(f"seed {seed}, {options}, in {folder}:\n{query}")
     if family != "partitioned_write":
         return tables.check(cluster, query, ordered=family.startswith("sort"), **options)
@@ -61,7 +55,15 @@ def test_there_are_enough_cases():
 
 @pytest.mark.parametrize("family", fuzz.FAMILIES)
 def test_family(tmp_path, family):
-    with Cluster(tmp_path / "cluster", workers=3) as cluster, Reaper(cluster) as reaper:
-        results = [run_case(cluster, tmp_path / str(seed), family, seed) for seed in SEEDS]
+    random, results, usual_s = Random(family), [], 0.1
+    with Cluster(tmp_path / "cluster", workers=3) as cluster:
+        for seed in range(SEEDS.start, SEEDS.stop + SPARE_SEEDS):
+            if seed not in SEEDS and any(result.events.reruns() for result in results):
+                break
+            started = time.monotonic()
+            with losing_a_worker(cluster, random, 1.5 * usual_s):
+                results.append(run_case(cluster, tmp_path / str(seed), family, seed))
+            usual_s = (3 * usual_s + time.monotonic() - started) / 4
     assert any(splits(result) for result in results), "this operator was never split"
-    assert reaper.kills, "no worker was lost"
+    assert any(result.events.reruns() for result in results), "no loss struck a running job"
+    assert not any(result.events.of("task_started", reason="input_changed") for result in results)

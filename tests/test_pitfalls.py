@@ -6,6 +6,7 @@ import json
 import pyarrow as pa
 import pytest
 from answers import Tables, assert_close_rows, splits
+from faults import Trial, catalog
 
 SPREAD = {"broadcast_limit": 0, "task_bytes": 1000}
 BOTH_WAYS = pytest.mark.parametrize("options", [{"task_bytes": 1000}, SPREAD], ids=["broadcast", "shuffled"])
@@ -88,14 +89,20 @@ def test_a_scalar_subquery_with_one_row_in_each_of_two_tasks_fails(cluster, tabl
 @pytest.mark.parametrize(
     "query",
     [
-        "SELECT * FROM t LIMIT 250",
-        "SELECT id, row_number() OVER (PARTITION BY k ORDER BY x) FROM t",
-        "SELECT k, sum(1.0 / (id + 1)), array_agg(DISTINCT id) FROM t GROUP BY k",
+        "SELECT k, id FROM t LIMIT 250",
+        "SELECT row_number() OVER (PARTITION BY k ORDER BY x), id FROM t",
+        "SELECT sum(1.0 / (id + 1)), id % 100 FROM t GROUP BY id % 100",
+        "SELECT array_to_string(array_agg(DISTINCT id), ','), id % 100 FROM t GROUP BY id % 100",
     ],
 )
-def test_what_sql_leaves_open_does_not_depend_on_arrival(cluster, tables, query):
-    first, *others = (cluster.query(tables.declarations + query, options=SPREAD).rows for _ in range(4))
-    assert all(first.equals(other) for other in others)
+def test_what_sql_leaves_open_is_the_same_in_a_rerun(tmp_path, tables, query):
+    """`Trial.finish` fails if a rerun's output differs from the first."""
+    spread = f"SELECT count(*) OVER (PARTITION BY a) AS n FROM ({query}) AS q (a, b) WHERE b IS NOT NULL"
+    script = f"{tables.declarations}COPY ({spread}) TO '${{output}}' STORED AS DELTA"
+    with Trial(tmp_path, tables, script=script, check=lambda _: None, options=SPREAD | {"task_bytes": 100}) as trial:
+        trial.start(0.6)
+        catalog.kill(trial)
+        assert trial.finish().events.reruns()
 
 
 def test_equal_keys_meet_whatever_their_representation(cluster, tmp_path):
@@ -131,6 +138,8 @@ def test_now_is_one_instant_and_random_differs_between_tasks(cluster, tables):
     "query",
     [
         "SELECT count(*) FROM t WHERE false",
+        "SELECT count(*), sum(x), max(x), avg(x), bool_or(x > 0), min(s) FROM t WHERE id + x < 0",
+        "SELECT id, sum(x) OVER w, avg(x) OVER w FROM t WINDOW w AS (ORDER BY id ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING)",
         "SELECT id FROM t WHERE false UNION ALL SELECT 1",
         "SELECT count(*) FROM t a JOIN t b ON a.k IS NOT DISTINCT FROM b.k JOIN u ON u.y = a.k",
         "SELECT id, lag(k IGNORE NULLS) OVER (ORDER BY id), sum(x) FILTER (WHERE k > 3) OVER (ORDER BY id) FROM t",

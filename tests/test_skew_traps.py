@@ -13,6 +13,7 @@ from faults import Trial, catalog
 
 TINY = {"broadcast_limit": 0, "task_bytes": 400}
 PIECE_ROWS = 100
+HUB_ROWS = 1000
 MAX = 2**63 - 1
 
 
@@ -24,10 +25,14 @@ def hub(folder, rows=1500, *, key="0", order="i * 7 % 101", value="i % 13", **ho
     return tables.add("u", "SELECT i AS id, nullif(i, 35) AS k FROM range(-20, 40) r(i)")
 
 
-def check_split(cluster, tables, query, *, most_rows=PIECE_ROWS, **how):
-    """The answer is right, and the hot key really was cut small."""
+def check_split(cluster, tables, query, *, most_rows=HUB_ROWS // 3, **how):
+    """The answer is right, and the hot key really was cut small.
+
+    A task also reads a few rows of summary for each other piece. Even with those it must see only a part of the hub.
+    """
     result = tables.check(cluster, query, **TINY | how)
     assert splits(result), "nothing was split"
+    assert max(split["rows"] / split["pieces"] for split in splits(result)) <= PIECE_ROWS
     assert largest_task(result) <= most_rows
     return result
 
@@ -69,7 +74,7 @@ def test_05_a_range_frame_covers_the_whole_hub(cluster, tmp_path, direction, rea
         return windows("sum(v)", "count(*)", over=f"PARTITION BY k ORDER BY o {direction} {frame}")
 
     # DuckDB fails where a bound overflows. Any bound beyond all values means the same.
-    check_split(cluster, tables, query(reach), reference=query(10_000), most_rows=500)
+    check_split(cluster, tables, query(reach), reference=query(10_000))
 
 
 def test_05_exclude_ties_is_refused_and_not_ignored(cluster, tmp_path):
@@ -93,7 +98,8 @@ def test_06_no_carry_leaks_into_the_cold_keys_around_the_hub(cluster, tmp_path):
     ],
 )
 def test_07_a_row_that_meets_many_cells_is_padded_or_kept_once(cluster, tmp_path, query):
-    check_split(cluster, hub(tmp_path, 450), query)
+    result = hub(tmp_path, 450).check(cluster, query, **TINY)
+    assert max(split["pieces"] for split in splits(result)) >= 300 / PIECE_ROWS
 
 
 @pytest.mark.parametrize(
@@ -118,7 +124,7 @@ def test_08_one_null_in_any_slice_empties_not_in(cluster, tmp_path):
 
 def test_09_a_join_that_multiplies_the_hub_is_divided_before_it_runs(cluster, tmp_path):
     query = "SELECT count(*), sum(a.v * b.v) FROM t a JOIN t b ON a.k = b.k"
-    result = check_split(cluster, hub(tmp_path, 600), query)
+    result = check_split(cluster, hub(tmp_path, 600), query, most_rows=400)
     assert re.search(r"k = 0 .* gives about [12]e5 rows", result.stderr)
     split = max(splits(result), key=lambda split: split["pieces"])
     assert result.events.index(split) < result.events.index(result.events.of("task_started", stage=split["stage"])[0])

@@ -6,6 +6,7 @@
 mod arithmetic;
 mod canonical_float;
 mod epoch_ms;
+mod extremes;
 mod random;
 mod ranks;
 mod sum;
@@ -39,7 +40,9 @@ fn build() -> Result<SessionState> {
     for function in ranks::functions() {
         state.register_udwf(function)?;
     }
-    state.register_udaf(sum::function())?;
+    for function in extremes::functions().into_iter().chain([sum::function()]) {
+ state.register_udaf(function)?;
+}
     Ok(state)
 }
 

@@ -90,7 +90,11 @@ impl<'a> Groups<'a> {
     fn new(plan: &'a Aggregate, input: &SchemaRef) -> Result<Self> {
         let key_schema = input.project(&plan.keys)?.into();
         let keys = (!plan.keys.is_empty()).then(|| new_group_values(key_schema, &GroupOrdering::None)).transpose()?;
-        let accumulators = plan.calls.iter().map(|call| call.function.accumulators()?()).try_collect()?;
+        let accumulator = |Call { function, .. }: &Call| match keys {
+            Some(_) => function.accumulators()?(),
+            None => function.sparse_accumulators()?(),
+        };
+        let accumulators = plan.calls.iter().map(accumulator).try_collect()?;
         let mut groups = Self { plan, keys, accumulators, group_of_row: Vec::new() };
         if plan.keys.is_empty() {
             // Accumulators learn of the one group only by being fed.

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, BooleanArray, RecordBatch, new_empty_array};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
@@ -95,6 +95,18 @@ impl Function {
             }
             let aggregate = aggregate.clone();
             Ok(Box::new(GroupsAccumulatorAdapter::new(move || aggregate.create_accumulator())) as _)
+        })
+    }
+
+    /// Accumulators for groups that may never get a row. DataFusion's assume that every group has one, and so give
+    /// zero in place of NULL, until they have seen a filter.
+    pub(crate) fn sparse_accumulators(&self) -> Result<impl Fn() -> Result<Box<dyn GroupsAccumulator>> + use<>> {
+        let make = self.accumulators()?;
+        let no_rows: Vec<_> = self.arguments.iter().map(|argument| new_empty_array(&argument.data_type)).collect();
+        Ok(move || {
+            let mut accumulator = make()?;
+            accumulator.update_batch(&no_rows, &[], Some(&BooleanArray::new_null(0)), 0)?;
+            Ok(accumulator)
         })
     }
 

@@ -186,7 +186,8 @@ impl Planner<'_> {
         let cells_for_pairs = pairs * width as f64 / JOINED_BYTES_PER_READ_BYTE / target as f64;
         // Pairs take time but no memory, so a few rounds of tasks are enough for any number.
         let cells_for_pairs = (cells_for_pairs as u64).min(16 * u64::from(self.settings.slots));
-        if bytes[0] + bytes[1] <= target + target / 2 && cells_for_pairs < 2 {
+        let tolerated = self.settings.tolerated_bytes(sides[0].bytes + sides[1].bytes, 150);
+        if bytes[0] + bytes[1] <= tolerated && cells_for_pairs < 2 {
             return Ok(None);
         }
 

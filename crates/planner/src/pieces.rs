@@ -120,7 +120,8 @@ impl Planner<'_> {
         // A key that was cut but fits one task after all counts as whole.
         let (mut chains, mut splits, mut whole_keys) = (Vec::new(), Vec::new(), Vec::<Stretch>::new());
         for key in buckets.chunk_by(|_, next| next.continues) {
-            let pieces = if forced { key.to_vec() } else { merged(key, target + target / 8) };
+            let pieces =
+                if forced { key.to_vec() } else { merged(key, self.settings.tolerated_bytes(exchange.bytes, 112)) };
             if let [whole] = &pieces[..] {
                 splits.extend(self.check_whole_key(whole, target, division)?);
                 whole_keys.push(whole.clone());
@@ -153,7 +154,7 @@ impl Planner<'_> {
         target: u64,
         division: &Division,
     ) -> Result<Vec<Stretch>> {
-        let limit = (2 * target).min(self.settings.most_task_bytes() * 3 / 2);
+        let limit = self.settings.tolerated_bytes(exchange.bytes, 200).min(self.settings.most_task_bytes() * 3 / 2);
         let (mut positions, mut routings, mut strands) = (Vec::new(), Vec::new(), Vec::new());
         for (position, bucket) in buckets.iter().enumerate().filter(|(_, bucket)| bucket.bytes > limit) {
             let largest = exchange.largest_key(bucket.buckets.clone()).1.bytes as u64;

@@ -84,7 +84,15 @@ impl Settings {
         self.options.task_bytes.unwrap_or_else(chosen).min(self.most_task_bytes()).max(1)
     }
 
-    /// The same for files. A scan holds nothing, so memory is no limit.
+    /// How large a task may be before dividing it is worth the trouble: `percent` of the usual size. But a stage that
+    /// is larger than the `task_bytes` option is always divided.
+    pub(crate) fn tolerated_bytes(&self, total: u64, percent: u64) -> u64 {
+        let target = self.task_bytes(total);
+        let tolerated = target * percent / 100;
+        if self.options.task_bytes.is_some() && total <= tolerated { target } else { tolerated }
+    }
+
+    /// What each task should read of `total` bytes of files. A scan holds nothing, so memory is no limit.
     pub(crate) fn scan_task_bytes(&self, total: u64) -> u64 {
         let usual = USUAL_TASK_BYTES * SCAN_BYTES_PER_TASK_BYTE;
         let most = (total / MANY_TASKS).clamp(usual, 4 * usual);

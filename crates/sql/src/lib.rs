@@ -12,6 +12,7 @@ mod error;
 mod information_schema;
 mod path_table;
 mod placeholders;
+mod precedence;
 mod rewrite;
 mod scan;
 mod scope;

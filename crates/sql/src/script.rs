@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use crate::error::explain;
 use crate::source::{Place, Source};
-use crate::{Result, placeholders};
+use crate::{Result, placeholders, precedence};
 
 #[derive(Debug, Default)]
 pub struct Script {
@@ -129,7 +129,14 @@ fn refuse<T>() -> DataFusionResult<T> {
 }
 
 fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
-    DFParserBuilder::new(tokens.to_vec()).build()?.parse_statements()?.pop_front().map_or_else(refuse, Ok)
+    let mut statements = DFParserBuilder::new(tokens.to_vec()).build()?.parse_statements()?;
+    let mut statement = statements.pop_front().map_or_else(refuse, Ok)?;
+    match &mut statement {
+        Statement::Statement(sql) => precedence::mend(sql),
+        Statement::CopyTo(CopyToStatement { source: CopyToSource::Query(query), .. }) => precedence::mend(query),
+        _ => {}
+    }
+    Ok(statement)
 }
 
 /// Without places, since it is not in the script.

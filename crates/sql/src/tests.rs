@@ -102,6 +102,19 @@ fn errors_point_at_the_mistake_and_name_the_nearest() {
 }
 
 #[test]
+fn is_distinct_from_binds_tighter_than_not_and_or() {
+    for (condition, expected) in [
+        ("1 IS NOT DISTINCT FROM 1 AND 2 IS DISTINCT FROM 3", "true"),
+        ("true IS DISTINCT FROM false AND false", "false"),
+        ("true IS DISTINCT FROM (false AND false)", "true"),
+        ("false AND true IS DISTINCT FROM true AND true OR true", "true"),
+        ("NOT true IS DISTINCT FROM true AND false", "false"),
+    ] {
+        assert_eq!(rows_of(&format!("SELECT {condition}")), [expected], "{condition}");
+    }
+}
+
+#[test]
 fn only_the_listed_statements_are_allowed() {
     for script in [
         "SET datafusion.execution.batch_size = 1; SELECT 1",

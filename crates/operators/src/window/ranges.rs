@@ -51,7 +51,8 @@ pub fn aggregate(
         .collect();
     drop(unit_of_row);
 
-    let mut results = accumulator()?;
+    // A frame may be empty.
+    let mut results = function.sparse_accumulators()?()?;
     let (mut level, mut width) = (units.state(EmitTo::All)?, unit_count);
     loop {
         for chunk in (0..spans.len()).step_by(BATCH_ROWS) {

@@ -118,6 +118,7 @@ fn zeros_are_equal_and_so_are_nans() {
     check("SELECT v, count(*) FROM f GROUP BY v", "0.0 2; 1.0 1; NaN 2");
     check("SELECT v, count(*) FROM f GROUP BY ROLLUP (v)", "0.0 2; 1.0 1; NULL 5; NaN 2");
     check("SELECT count(DISTINCT v), max(v), min(v), count(*) FILTER (WHERE v > 0) FROM f", "3 NaN 0.0 3");
+    check("SELECT max(v), min(v), max(ln(v * 0)) FROM f GROUP BY v < 1", "0.0 0.0 -inf; NaN 1.0 NaN");
     check("SELECT count(*) FROM f a JOIN f b ON a.v = b.v", "9");
     check("SELECT rank() OVER (ORDER BY v), count(*) OVER (PARTITION BY v) FROM f", "1 2; 1 2; 3 1; 4 2; 4 2");
 }
