@@ -41,8 +41,8 @@ fn build() -> Result<SessionState> {
         state.register_udwf(function)?;
     }
     for function in extremes::functions().into_iter().chain([sum::function()]) {
- state.register_udaf(function)?;
-}
+        state.register_udaf(function)?;
+    }
     Ok(state)
 }
 
