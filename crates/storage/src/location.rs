@@ -108,6 +108,12 @@ impl Allowed {
 
 /// Where a path really is, or would be if it were created. A broken link leads nowhere that can be checked.
 fn resolve_links(path: &std::path::Path) -> Option<PathBuf> {
-    let existing = path.ancestors().find(|ancestor| ancestor.symlink_metadata().is_ok())?;
-    Some(existing.canonicalize().ok()?.join(path.strip_prefix(existing).ok()?))
+    for ancestor in path.ancestors() {
+        match ancestor.canonicalize() {
+            Ok(real) => return Some(real.join(path.strip_prefix(ancestor).ok()?)),
+            Err(_) if ancestor.is_symlink() => return None,
+            Err(_) => {}
+        }
+    }
+    None
 }

@@ -86,6 +86,11 @@ impl Log {
         Ok(Log { location: location.clone(), store, root })
     }
 
+    /// Unless the table is on S3.
+    pub fn folder(&self) -> Option<std::path::PathBuf> {
+        self.location.to_file_path().ok().filter(|_| !self.location.has_host())
+    }
+
     pub fn explain(&self, error: impl std::error::Error + 'static) -> Error {
         Error::caused(&self.location, &error)
     }

@@ -9,10 +9,11 @@ use std::time::SystemTime;
 use object_store::ObjectStoreExt;
 use reweave_storage::{Access, Stores, create_if_absent};
 use serde_json::{Value, json};
+use tokio::task::spawn_blocking;
 use url::Url;
 
 use super::{Destination, WrittenFile, schema};
-use crate::delta::{Log, Protocol, Version};
+use crate::delta::{LOG_FOLDER, Log, Protocol, Version};
 use crate::{Error, Result};
 
 const VERSIONS_BETWEEN_CHECKPOINTS: u64 = 32;
@@ -55,6 +56,11 @@ impl Destination {
     ) -> Result<Commit> {
         let log = Log::open(&self.location, Access::Write, stores)?;
         if let Some(owner) = owner_of(&log, version, job_tag).await? {
+            // Whoever wrote it may have died between naming the file and syncing its folder.
+            if let Some(table) = log.folder() {
+                let sync = move || std::fs::File::open(table.join(LOG_FOLDER))?.sync_all();
+                spawn_blocking(sync).await.map_err(|error| log.explain(error))?.map_err(|error| log.explain(error))?;
+            }
             return Ok(owner);
         }
         let previous = match version.checked_sub(1) {

@@ -20,7 +20,7 @@ use url::Url;
 pub use commit::Commit;
 pub use write::write;
 
-use crate::delta::Log;
+use crate::delta::{LOG_FOLDER, Log};
 use crate::listing::{is_hidden, objects_at};
 use crate::{Error, Result};
 
@@ -54,7 +54,7 @@ impl Destination {
                 let is_foreign = |file: &&ObjectMeta| {
                     let name = file.location.filename().unwrap_or_default();
                     // A first job that runs beside this one may have committed since the log was listed.
-                    let is_commit = file.location.prefix_matches(&log.root.clone().join(crate::delta::LOG_FOLDER));
+                    let is_commit = file.location.prefix_matches(&log.root.clone().join(LOG_FOLDER));
                     let is_marker = file.size == 0 && file.location == log.root && location.has_host();
                     job_of(file).is_none() && !is_hidden(name) && !is_commit && !is_marker
                 };
@@ -92,9 +92,7 @@ impl Destination {
 }
 
 async fn check_writable(log: &Log) -> Result<()> {
-    let Ok(folder) =
-        log.location.to_file_path().and_then(|path| if log.location.has_host() { Err(()) } else { Ok(path) })
-    else {
+    let Some(folder) = log.folder() else {
         let probe = log.root.clone().join(format!(".probe-{}", uuid::Uuid::new_v4()));
         log.store.put(&probe, "".into()).await.map_err(|error| log.explain(error))?;
         // A policy may allow writing but not deleting, and a commit needs no more than that.
