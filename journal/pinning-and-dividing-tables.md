@@ -1,0 +1,24 @@
+# Pinning and dividing tables without reading them
+
+**The problem.** The real job has 400,000 files, and the coordinator must plan it in seconds. So beyond the listing,
+nothing at submit may cost a request for each file.
+
+**Pieces are fractions.** A part is "piece 3 of 8". For text the worker turns that into the lines that start in its
+share of the bytes. For Parquet it reads the footer, takes its share of the rows, and moves each end to the edge of a
+row group if one is near. The alternative, cutting at row groups on the coordinator, needs every footer, and cannot
+split a file that has one large row group.
+
+**Schemas and sizes come from a sample**: up to 64 Parquet footers or 16 text files for a schema, and 4 files for
+sizes. The cost is that a column which only unsampled files have is not found, and must be declared. A value that does
+not fit the sampled type is an error, never a changed value.
+
+**A wrong guess.** The ratio of compression was first taken from one block of text. zstd has by then consumed the
+input of the next block too, and a test found the estimate off by more than a factor of two. It now comes from a
+mebibyte of text.
+
+**Ranges, not streams.** Files are fetched in ranges of 256 KiB to 2 MiB, a few ahead, each with the pinned ETag. One
+long response would sit idle while a slow query computes, and needs a timeout that cannot tell that from a dead server.
+A range has a short timeout, is retried alone, and works the same on a folder. This was not timed against streaming.
+
+**The test server builds apart.** In the workspace, `s3s` adds features to `digest`, `simdutf8` and `arrayvec`, and so
+changes how the product is compiled. `crates/test-s3` has a lock file of its own.
