@@ -46,7 +46,8 @@ pub(crate) fn parse<'a>(
 /// fails to evaluate, nothing is pruned: the query will meet that error itself, or have a guard against it.
 pub(crate) fn may_match(table: &Table, predicate: &Arc<dyn PhysicalExpr>) -> Option<Vec<bool>> {
     let partition_columns = Some(&table.layout.partition_columns).filter(|columns| !columns.is_empty())?;
-    let mut columns: Vec<ArrayRef> = vec![Arc::new(NullArray::new(table.files.len())); table.schema.fields().len()];
+    let unknown: ArrayRef = Arc::new(NullArray::new(table.files.len()));
+    let mut columns = vec![unknown; table.schema.fields().len()];
     for (position, &column) in partition_columns.iter().enumerate() {
         let values = table.files.iter().map(|file| &file.partition_values[position]);
         columns[column] = parse(values, table.schema.field(column).data_type()).ok()?;

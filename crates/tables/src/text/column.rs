@@ -127,13 +127,22 @@ impl Column {
         self.words.push(self.bytes.len() as i64);
     }
 
+    /// Makes one value of what the children have been given since the last.
+    pub fn push_nested(&mut self) {
+        self.words.push(self.children.first().map_or(0, |child| child.words.len() as i64));
+    }
+
     /// `None` if the text is not a value of this column's type.
     pub fn push_text(&mut self, text: &str) -> Option<()> {
         let trimmed = text.trim_ascii();
         let word = match self.kind {
-            Kind::Text => return Some(self.push_bytes(text.as_bytes())),
+            Kind::Text => {
+                self.push_bytes(text.as_bytes());
+                return Some(());
+            }
             Kind::Decimal { precision, scale } => {
-                return Some(self.push_bytes(&decimal(trimmed, precision, scale)?.to_le_bytes()));
+                self.push_bytes(&decimal(trimmed, precision, scale)?.to_le_bytes());
+                return Some(());
             }
             Kind::Integer { least, most } => integer(trimmed).filter(|value| (least..=most).contains(value))?,
             Kind::Unsigned64 => trimmed.parse::<u64>().ok().or_else(|| integer(trimmed)?.try_into().ok())? as i64,

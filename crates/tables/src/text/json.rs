@@ -139,7 +139,8 @@ pub(super) fn read_value(parser: &mut Jiter, column: &mut Column) -> Result<(), 
         (Peek::String, _) => column.push_text(parser.known_str()?),
         (Peek::Object, Kind::Struct) => {
             read_object(parser, &mut column.children, None)?;
-            Some(column.words.push(0))
+            column.push_nested();
+            Some(())
         }
         (Peek::Array, Kind::List) => {
             let mut item = parser.known_array()?;
@@ -147,7 +148,8 @@ pub(super) fn read_value(parser: &mut Jiter, column: &mut Column) -> Result<(), 
                 read_value(parser, &mut column.children[0])?;
                 item = parser.array_step()?;
             }
-            Some(column.words.push(column.children[0].words.len() as i64))
+            column.push_nested();
+            Some(())
         }
         (Peek::Object, Kind::Map) => {
             let mut key = parser.known_object()?;
@@ -156,7 +158,8 @@ pub(super) fn read_value(parser: &mut Jiter, column: &mut Column) -> Result<(), 
                 read_value(parser, &mut column.children[1])?;
                 key = parser.next_key()?;
             }
-            Some(column.words.push(column.children[0].words.len() as i64))
+            column.push_nested();
+            Some(())
         }
         (_, kind) => {
             parser.known_skip(peek)?;
