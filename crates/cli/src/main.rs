@@ -95,7 +95,7 @@ impl Command {
     /// These threads only wait and move bytes, and a thousand workers may share one machine.
     fn io_threads(&self) -> usize {
         match self {
-            Self::Worker(_) => 2,
+            Self::Worker(arguments) => arguments.options.io_threads(),
             _ => 4,
         }
     }
@@ -160,5 +160,11 @@ fn raise_open_file_limit() {
             limit.rlim_cur = limit.rlim_max;
             libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
         }
+    }
+    // Once a process has threads, Linux grows its table of descriptors only after every core has been seen to switch
+    // tasks. On a crowded machine that stops `accept` for seconds. So the table is grown now, by using a high number.
+    // SAFETY: the duplicate is ours alone. If there is none, closing -1 does nothing.
+    unsafe {
+        libc::close(libc::fcntl(libc::STDERR_FILENO, libc::F_DUPFD, limit.rlim_cur.min(8192) as i32 - 1));
     }
 }

@@ -24,7 +24,7 @@ pub struct WorkerArguments {
     #[arg(long, hide = true)]
     pub end_with_parent: Option<PathBuf>,
     #[command(flatten)]
-    options: reweave_worker::Options,
+    pub options: reweave_worker::Options,
 }
 
 pub async fn start_coordinator(options: Options) -> Result<Coordinator> {

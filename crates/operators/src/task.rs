@@ -33,6 +33,7 @@ pub struct Context {
     pub attempt_tag: String,
     /// Where a shuffle output is written.
     pub output: PathBuf,
+    /// A folder that the task may create. It is deleted afterwards.
     pub scratch: PathBuf,
     pub memory: u64,
     pub stores: Arc<Stores>,

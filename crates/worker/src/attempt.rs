@@ -107,7 +107,6 @@ pub async fn run(worker: Arc<Worker>, Launch { attempt, errand, plan, task }: La
     let (engine, input_digest) = (worker.engine.clone(), input.digest);
     let compute = move || {
         let began = Instant::now();
-        let scratch = std::fs::create_dir(&scratch.path).map(|()| scratch).map_err(disk_failure)?;
         let Computed { report, digest, is_durable } = engine.run(&plan, &task, context)?;
         drop(scratch);
         let mut held = (!is_durable).then(|| Held::open(output, None)).transpose().map_err(disk_failure)?;

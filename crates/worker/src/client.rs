@@ -27,7 +27,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// Patience doubles with each hang, up to this many times, so that even a very bad link gets a share across.
 const DOUBLINGS: u32 = 3;
 const RETRIES_IN_FLIGHT: usize = 32;
-const POOLED: usize = 32;
+const POOLED: usize = 128;
 
 /// Takes in what a source sends.
 pub trait Recipient {

@@ -56,7 +56,7 @@ use crate::slots::Slots;
 /// Every reader in a cluster may connect at once.
 const BACKLOG: u32 = 4096;
 /// More than all the bounds on connections together.
-const RESERVED_DESCRIPTORS: usize = 900;
+const RESERVED_DESCRIPTORS: usize = 1000;
 /// How many threads write staged input and copies at once.
 const DISK_WRITERS: usize = 4;
 
@@ -116,7 +116,7 @@ impl Worker {
             locations: watch::Sender::default(),
             folder: Folder::claim(&options.dir)
                 .with_context(|| format!("cannot use --dir {}", options.dir.display()))?,
-            shelf: Shelf::new(raise_descriptor_limit().saturating_sub(RESERVED_DESCRIPTORS)),
+            shelf: Shelf::new(descriptor_limit().saturating_sub(RESERVED_DESCRIPTORS)),
             client: Client::new(budget.fetches),
             slots: Slots::start(budget.slots)?,
             staging_bytes: Arc::new(Semaphore::new(budget.staging_bytes)),
@@ -187,15 +187,8 @@ async fn reachable_at(bound: SocketAddr, coordinators: &[String]) -> SocketAddr 
     }
 }
 
-/// Returns how many files this process may have open.
-fn raise_descriptor_limit() -> usize {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: each call gets a pointer to a valid `rlimit`. One that fails leaves the limit as it was.
-    unsafe {
-        libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit);
-        limit.rlim_cur = limit.rlim_cur.max(limit.rlim_max.min(10_240));
-        libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
-        libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit);
-    }
-    limit.rlim_cur as usize
+/// How many files this process may have open.
+fn descriptor_limit() -> usize {
+    // SAFETY: it only reads a setting.
+    usize::try_from(unsafe { libc::sysconf(libc::_SC_OPEN_MAX) }).unwrap_or(0)
 }

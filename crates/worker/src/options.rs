@@ -6,6 +6,8 @@ use bytesize::ByteSize;
 use reweave_protocol::Security;
 use reweave_storage::StorageOptions;
 
+use crate::budget::Budget;
+
 #[derive(Clone, clap::Args)]
 #[group(id = "worker")]
 pub struct Options {
@@ -34,4 +36,11 @@ pub struct Options {
     pub storage: StorageOptions,
     #[command(flatten)]
     pub security: Security,
+}
+
+impl Options {
+    /// How many threads its runtime should have. One keeps up with several slots, and more spend time waking each other.
+    pub fn io_threads(&self) -> usize {
+        Budget::new(self.memory, self.slots).map_or(1, |budget| budget.slots.div_ceil(4) as usize)
+    }
 }

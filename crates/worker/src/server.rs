@@ -25,7 +25,7 @@ use crate::patient::{Patient, within};
 use crate::shelf::Reading;
 
 const ACTIVE: usize = 256;
-const IDLE: usize = 96;
+const IDLE: usize = 192;
 pub const SILENT: usize = 16;
 
 /// A new connection that sends nothing for this long is silent.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
@@ -25,6 +25,11 @@ const KEPT_DESCRIPTORS: usize = 4096;
 const READERS: usize = 8;
 /// Bounds the seeks behind one chunk, and so the time between chunks.
 const PIECES_PER_CHUNK: usize = 2048;
+/// Noting the time of a read can make even a cached one wait for the file system's journal.
+#[cfg(target_os = "linux")]
+const NO_ACCESS_TIME: i32 = libc::O_NOATIME;
+#[cfg(not(target_os = "linux"))]
+const NO_ACCESS_TIME: i32 = 0;
 
 pub struct Held {
     pub output: Output,
@@ -198,7 +203,7 @@ impl Cursor {
                 (Some(file), _) => file,
                 _ if reach == Reach::Cache => return Err(io::ErrorKind::WouldBlock.into()),
                 (opened, _) => {
-                    let file = File::open(&held.place.path)?;
+                    let file = File::options().read(true).custom_flags(NO_ACCESS_TIME).open(&held.place.path)?;
                     match self.descriptors.clone().try_acquire_owned() {
                         Ok(permit) => &held.kept.get_or_init(|| (file, permit)).0,
                         Err(_) => opened.insert(file),
