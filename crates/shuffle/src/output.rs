@@ -41,10 +41,41 @@ impl Index {
     }
 }
 
+/// A [`Run`] laid out for look-ups. A worker looks into thousands of outputs for each reader, so all of them are out
+/// of the processor's cache, and a binary search would miss it at every step.
+#[derive(Debug)]
+struct Directory {
+    start: u64,
+    /// For each 64 buckets: which of them are in the run, and how many earlier ones are.
+    groups: Box<[(u64, u32)]>,
+    ends: Box<[u32]>,
+}
+
+impl Directory {
+    fn new(run: Run) -> Self {
+        let mut groups = Vec::new();
+        for (bucket, earlier) in run.buckets.into_iter().map(usize::from).zip(0..) {
+            groups.resize(groups.len().max(bucket / 64 + 1), (0, earlier));
+            groups[bucket / 64].0 |= 1 << (bucket % 64);
+        }
+        Self { start: run.start, groups: groups.into(), ends: run.ends.into() }
+    }
+
+    /// How many of the run's buckets come before this one.
+    fn position(&self, bucket: u32) -> usize {
+        let Some((present, earlier)) = self.groups.get(bucket as usize / 64) else { return self.ends.len() };
+        (earlier + (present & ((1 << (bucket % 64)) - 1)).count_ones()) as usize
+    }
+
+    fn offset(&self, position: usize) -> u64 {
+        self.start + position.checked_sub(1).map_or(0, |previous| u64::from(self.ends[previous]))
+    }
+}
+
 /// The index of an output file. It holds no descriptor.
 #[derive(Debug)]
 pub struct Output {
-    index: Index,
+    runs: Vec<Directory>,
     digest: u64,
     bytes: u64,
 }
@@ -65,7 +96,8 @@ impl Output {
         if XxHash3_64::oneshot(&encoded) != digest {
             return Err(corrupt());
         }
-        Ok(Self { index: postcard::from_bytes(&encoded).map_err(|_| corrupt())?, digest, bytes })
+        let index: Index = postcard::from_bytes(&encoded).map_err(|_| corrupt())?;
+        Ok(Self { runs: index.runs.into_iter().map(Directory::new).collect(), digest, bytes })
     }
 
     pub fn digest(&self) -> u64 {
@@ -79,12 +111,9 @@ impl Output {
 
     /// The byte ranges that hold these buckets: whole blocks, at most one range a run, and none empty.
     pub fn spans(&self, buckets: Range<u32>) -> impl Iterator<Item = Range<u64>> + '_ {
-        self.index.runs.iter().filter_map(move |run| {
-            let offset_of = |bucket: u32| match run.buckets.partition_point(|&earlier| u32::from(earlier) < bucket) {
-                0 => run.start,
-                position => run.start + u64::from(run.ends[position - 1]),
-            };
-            Some(offset_of(buckets.start)..offset_of(buckets.end)).filter(|span| !span.is_empty())
+        self.runs.iter().filter_map(move |run| {
+            let (first, end) = (run.position(buckets.start), run.position(buckets.end));
+            (first < end).then(|| run.offset(first)..run.offset(end))
         })
     }
 }
