@@ -117,3 +117,18 @@ impl Output {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_counts_the_buckets_before_any_bucket() {
+        for buckets in [vec![], vec![0], vec![1, 63, 64, 65, 300, 319, 65_535], (0..200).collect()] {
+            let directory = Directory::new(Run { start: 0, buckets: buckets.clone(), ends: vec![0; buckets.len()] });
+            for bucket in (0..70_000).chain([u32::MAX]) {
+                assert_eq!(directory.position(bucket), buckets.partition_point(|&other| u32::from(other) < bucket));
+            }
+        }
+    }
+}

@@ -4,7 +4,7 @@
 //! starve the rerun that it waits for. Dropping its future aborts it and deletes its files.
 
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -30,7 +30,19 @@ const STORE_DEADLINE: Duration = Duration::from_secs(60);
 pub trait Engine: Send + Sync {
     fn reads(&self, task: &[u8]) -> Result<Vec<Read>, Failure>;
     /// Blocks. Unless the result is durable, it is then at `context.output`.
-    fn run(&self, plan: &[u8], task: &[u8], context: Context) -> Result<Computed, Failure>;
+    fn run(&self, plan: &Plan, task: &[u8], context: Context) -> Result<Computed, Failure>;
+}
+
+/// A stage's plan. It may hold thousands of cuts, so the first task to run decodes it for all.
+pub struct Plan {
+    encoded: Bytes,
+    decoded: OnceLock<Result<StagePlan, Failure>>,
+}
+
+impl Plan {
+    pub fn new(encoded: Bytes) -> Arc<Self> {
+        Arc::new(Self { encoded, decoded: OnceLock::new() })
+    }
 }
 
 pub struct Computed {
@@ -46,9 +58,10 @@ impl Engine for Operators {
         Ok(Task::decode(task).map_err(undecodable)?.reads().cloned().collect())
     }
 
-    fn run(&self, plan: &[u8], task: &[u8], context: Context) -> Result<Computed, Failure> {
-        let (plan, task) = (StagePlan::decode(plan).map_err(undecodable)?, Task::decode(task).map_err(undecodable)?);
-        match reweave_operators::run(&plan, &task, context) {
+    fn run(&self, plan: &Plan, task: &[u8], context: Context) -> Result<Computed, Failure> {
+        let plan = plan.decoded.get_or_init(|| StagePlan::decode(&plan.encoded).map_err(undecodable));
+        let (plan, task) = (plan.as_ref().map_err(Failure::clone)?, Task::decode(task).map_err(undecodable)?);
+        match reweave_operators::run(plan, &task, context) {
             Ok(report) => {
                 Ok(Computed { report: report.encode(), digest: report.digest, is_durable: plan.is_durable() })
             }
@@ -63,7 +76,7 @@ impl Engine for Operators {
 pub struct Launch {
     pub attempt: AttemptId,
     pub errand: Errand,
-    pub plan: Bytes,
+    pub plan: Arc<Plan>,
     pub task: Bytes,
 }
 

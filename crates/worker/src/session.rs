@@ -23,7 +23,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::attempt::{self, Launch, Made, Outcome, is_disk_full};
+use crate::attempt::{self, Launch, Made, Outcome, Plan, is_disk_full};
 use crate::client::Errand;
 use crate::dial::{Link, dial};
 use crate::shelf::Held;
@@ -99,7 +99,7 @@ struct Connection {
     ids: HashMap<u64, WorkerId>,
     /// The sources that this coordinator believes we cannot reach.
     reported: HashSet<WorkerId>,
-    plans: HashMap<(JobId, StageId), Bytes>,
+    plans: HashMap<(JobId, StageId), Arc<Plan>>,
     /// Tasks whose launch is about to follow.
     tasks: HashMap<AttemptId, Bytes>,
 }
@@ -267,7 +267,7 @@ impl Session {
             ToWorker::Heartbeat | ToWorker::Welcome { .. } => {}
             ToWorker::Refused(reason) => bail!("the coordinator dismissed this worker: {reason}"),
             ToWorker::Peers(peers) => peers.into_iter().for_each(|peer| self.meet(peer)),
-            ToWorker::Stage { job, stage, plan } => drop(connection.plans.insert((job, stage), plan)),
+            ToWorker::Stage { job, stage, plan } => drop(connection.plans.insert((job, stage), Plan::new(plan))),
             ToWorker::Task { attempt, task } => drop(connection.tasks.insert(attempt, task)),
             ToWorker::Logged(attempt) | ToWorker::Order(Order::Abort(attempt)) => drop(self.attempts.remove(&attempt)),
             ToWorker::Order(Order::Launch { attempt, rank }) => {

@@ -31,7 +31,6 @@ impl Slots {
         for number in 0..count {
             let queue = queue.clone();
             std::thread::Builder::new().name(format!("slot-{number}")).stack_size(STACK_BYTES).spawn(move || {
-                yield_to_io();
                 for work in std::iter::from_fn(|| queue.lock().recv().ok()) {
                     // The panic has been printed, and the caller learns of it by getting no result.
                     let _ = std::panic::catch_unwind(AssertUnwindSafe(work));
@@ -57,14 +56,5 @@ impl Slot<'_> {
         };
         threads.send(Box::new(work)).ok()?;
         result.await.ok()
-    }
-}
-
-/// On a busy core, heartbeats and answers to peers go before computing. Only Linux has a priority for each thread.
-fn yield_to_io() {
-    #[cfg(target_os = "linux")]
-    // SAFETY: it takes no pointers, and changes only this thread's priority.
-    unsafe {
-        libc::nice(5);
     }
 }

@@ -27,7 +27,7 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::attempt::{Computed, Engine};
+use crate::attempt::{Computed, Engine, Plan};
 use crate::{Options, Worker};
 
 pub const TOKEN: &str = "sesame";
@@ -86,7 +86,7 @@ impl Engine for Numbers {
         Ok(if let Ok(Work::Read(reads)) = postcard::from_bytes(task) { reads } else { Vec::new() })
     }
 
-    fn run(&self, _: &[u8], task: &[u8], context: Context) -> Result<Computed, Failure> {
+    fn run(&self, _: &Plan, task: &[u8], context: Context) -> Result<Computed, Failure> {
         match postcard::from_bytes(task).unwrap() {
             Work::Make(numbers) => {
                 let routing = Routing { keys: vec![0], order: Vec::new(), spread: Spread::Even(BUCKETS) };
