@@ -182,7 +182,7 @@ def faults(bench):
             )
             row["Worst wall s (limit)"] = f"{own.worst('wall'):.2f} ({most_s:.2f})"
             row["Worst CPU / calm (limit)"] = f"{cpu:.2f} ({most_cpu})"
-            row["Met"] = "yes" if met else "**no**"
+            row["Met"] = "not shown: the job ended first" if not own.worst("struck") else "yes" if met else "**no**"
         rows.append(row)
     print_table(rows)
 

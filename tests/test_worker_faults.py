@@ -5,6 +5,7 @@ lineage called for each rerun (3), that no living worker was declared lost (5), 
 assertions here are what each fault adds to that.
 """
 
+import functools
 import signal
 from collections import Counter
 
@@ -32,6 +33,20 @@ def hashes(count, output="${output}"):
     """A job of one task, as long as wanted."""
     query = f"SELECT max(md5(CAST(value AS VARCHAR))) AS greatest FROM generate_series(1, {count})"
     return f"COPY ({query}) TO '{output}' STORED AS DELTA"
+
+
+def long_tasks(tmp_path, data, **how):
+    """A trial whose scans each compute for many steps before they write anything."""
+    query = "SELECT leg, max(md5(repeat(scanner || scan_id, 400))) AS hash FROM scans GROUP BY leg"
+    script = f"{job_files('nightly')[0].read_text()} COPY ({query}) TO '${{output}}' STORED AS DELTA"
+    check = functools.partial(assert_same_rows, data.connect().sql(query).to_arrow_table())
+    return Trial(tmp_path, data, script=script, check=check, options={"task_bytes": 4_000_000}, **how)
+
+
+def start_until_it_computes(trial):
+    trial.start()
+    trial.advance_until(lambda: trial.lineage.computing("w1"), "the victim to compute")
+    return trial.cluster.workers["w1"]
 
 
 @pytest.mark.parametrize("share", [0.15, 0.4, 0.7])
@@ -136,7 +151,7 @@ def test_a_query_with_many_right_answers_gets_one_of_them(tmp_path, data, case):
 
 def test_a_skipped_line_counts_once_however_often_it_is_read(tmp_path, data):
     dirty = Dataset.generate(tmp_path / "dirty", 300_000, "--malformed", 0.01)
-    check = lambda table: assert_same_rows(data.answer("nightly"), table)  # noqa: E731
+    check = functools.partial(assert_same_rows, data.answer("nightly"))
     with Trial(tmp_path, dirty, check=check, options={"on_malformed": "skip"}) as trial:
         trial.start(0.2)
         catalog.kill(trial)
@@ -161,6 +176,7 @@ def test_a_stall_of_20_seconds_reruns_nothing(tmp_path, data, share):
         trial.start(share)
         victim, _ = catalog.stall(trial)
         events = trial.finish().events
+    assert events.of("worker_suspected", worker=victim.name, evidence="stalled")
     assert events.of("worker_returned", worker=victim.name) and not events.reruns()
 
 
@@ -214,9 +230,19 @@ def test_a_full_disk_takes_a_worker_out_of_rotation(tmp_path, data):
     with Trial(tmp_path, data, namespaces=True) as trial:
         trial.start(0.1)
         victim, _ = catalog.full_disk(trial)
-        trial.attempts_may_fail = True
+        trial.advance_until(lambda: '"disk_full"' in trial.cluster.get("/api/workers"), "the disk to be noticed")
+        starts = trial.cluster.events(trial.job).of("task_started", worker=victim.name)
         events = trial.finish().events
-    assert 0 < len(events.of("task_stopped", worker=victim.name)) <= 10
+    assert events.of("task_started", worker=victim.name) == starts
+    assert len(events.of("task_stopped", worker=victim.name)) <= 10
+
+
+@namespaces
+def test_an_attempt_that_finds_no_room_moves(tmp_path, data):
+    with long_tasks(tmp_path, data, namespaces=True) as trial:
+        victim = start_until_it_computes(trial)
+        catalog.fill_disk(trial, victim)
+        assert trial.finish().events.of("task_stopped", worker=victim.name, cause="disk_full")
 
 
 def test_a_worker_ten_times_slower(tmp_path, data):
@@ -227,13 +253,8 @@ def test_a_worker_ten_times_slower(tmp_path, data):
 
 
 def test_a_crawling_attempt_is_overtaken(tmp_path, data):
-    query = "SELECT leg, max(md5(repeat(scanner || scan_id, 400))) AS hash FROM scans GROUP BY leg"
-    script = f"{job_files('nightly')[0].read_text()} COPY ({query}) TO '${{output}}' STORED AS DELTA"
-    check = lambda table: assert_same_rows(data.connect().sql(query), table)  # noqa: E731
-    with Trial(tmp_path, data, script=script, check=check, options={"task_bytes": 4_000_000}) as trial:
-        trial.start()
-        victim = trial.cluster.workers["w1"]
-        trial.advance_until(lambda: trial.lineage.computing(victim.name), "the victim to compute")
+    with long_tasks(tmp_path, data) as trial:
+        victim = start_until_it_computes(trial)
         catalog.slow_down(trial, victim, slowness=100, turn_s=0.005)
         events = trial.finish().events
     assert keys(events.of("task_started", reason="speculative")) & keys(events.of("task_started", worker=victim.name))

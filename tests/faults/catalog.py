@@ -10,6 +10,8 @@ import shutil
 import signal
 from pathlib import Path
 
+import psutil
+
 STALL_S = 20
 REPLACEMENT_S = 10
 COMMIT_STEPS = ["before_intent", "after_intent", "after_commit", "after_log"]
@@ -91,8 +93,18 @@ def stall(trial, for_s=STALL_S):
     """The process stops, while its host's kernel goes on answering."""
     victim, outputs = trial.pick_victim()
     trial.hold(victim)
-    trial.after(for_s, lambda: trial.release(victim))
-    trial.must_show(f"{victim} to be suspected", lambda events: events.of("worker_suspected", worker=victim.name))
+    outlasted = []
+
+    def wake():
+        outlasted.append(psutil.Process(victim.process.pid).status() == psutil.STATUS_STOPPED)
+        trial.release(victim)
+
+    trial.after(for_s, wake)
+    # A coordinator that is itself away for the time suspects nobody.
+    trial.must_show(
+        f"{victim} to be suspected, or the job to wait for it",
+        lambda events: events.of("worker_suspected", worker=victim.name) or any(outlasted),
+    )
     return victim, outputs
 
 
@@ -146,10 +158,9 @@ def cut_from_coordinator(trial):
 
 
 def _partial_partition(trial, cut):
-    """These never heal, so the job must find a way around. Either end of the cut may be the one to lose its work."""
+    """These never heal, so the job must find a way around."""
     victim, outputs = trial.pick_victim()
     peers = _peers(trial, victim)
-    trial.attempts_may_fail = True
     _drops_packets(trial, cut(victim, peers))
     return victim, outputs
 
@@ -205,8 +216,14 @@ def missing_shuffle_files(trial):
 
 
 def full_disk(trial):
-    """Something else takes all the room, again and again."""
     victim, outputs = trial.pick_victim()
+    fill_disk(trial, victim)
+    return victim, outputs
+
+
+def fill_disk(trial, victim):
+    """Something else takes all the room, again and again."""
+    trial.victims.add(victim.name)
     disk, filled = _disk(victim), []
 
     def fill():
@@ -220,7 +237,6 @@ def full_disk(trial):
 
     fill()
     trial.must_show(f"no room on {victim}", lambda _: all(filled))
-    return victim, outputs
 
 
 # The coordinator

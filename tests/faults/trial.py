@@ -156,7 +156,13 @@ class Trial:
             if node.running and node not in self.held:
                 node.process.resume()
 
+    def _check_workers_live(self):
+        for node in self.cluster.workers.values():
+            if not node.running and node.name not in self.mortal:
+                raise AssertionError(f"{node} exited with {node.process.wait()}:\n{node.process.output()[-3000:]}")
+
     def _ring_timers(self):
+        self._check_workers_live()
         while self.timers and self.timers[0][0] <= time.monotonic():
             heapq.heappop(self.timers)[-1]()
 
@@ -219,12 +225,12 @@ class Trial:
         self.check_reruns(result.events)
         for node in (*self.cluster.coordinators, *self.cluster.workers.values()):
             assert "panicked" not in node.process.output(), f"{node} panicked:\n{node.process.output()[-3000:]}"
-            assert node.running or node.name in self.mortal or node in self.cluster.coordinators, f"{node} exited"
+        self._check_workers_live()
         return result
 
     def check_table(self, commits):
         """Exact and atomic: the reader saw the whole previous table, then each whole new one, and nothing else."""
-        assert not self.reader.errors
+        assert not self.reader.errors, self.reader.errors[:3]
         assert deltalake.DeltaTable(self.output).version() == commits
         versions = [version for version, _ in self.reader.seen]
         assert versions == sorted(versions) and versions[-1] == commits
@@ -237,9 +243,9 @@ class Trial:
     def check_reruns(self, events):
         """Precise, and no false deaths."""
         lineage = Lineage(events)
-        assert not lineage.violations()
+        assert not (violations := lineage.violations()), violations[:5]
         assert not events.of("task_started", reason="input_changed")
         assert {event["worker"] for event in events.of("worker_lost")} <= self.mortal
-        if not self.attempts_may_fail:
-            assert not [event for event in lineage.setbacks if event["worker"] not in self.victims]
-            assert not events.of("task_started", reason="failed")
+        for event in lineage.setbacks:
+            is_excused = event["worker"] in self.victims and event["cause"] in ("interrupted", "disk_full")
+            assert is_excused or self.attempts_may_fail, f"a task had to start over: {event}"

@@ -1,12 +1,16 @@
 """The right answers, from DuckDB, and the comparison of tables as multisets."""
 
 import re
+import warnings
 from pathlib import Path
 
 import deltalake
 import duckdb
 
 from .processes import ROOT, reweave
+
+# The package's older reader is the one that shares no code with Reweave.
+warnings.filterwarnings("ignore", "The pyarrow engine", DeprecationWarning)
 
 JOBS = ["nightly", "late-scans", "plain"]
 
