@@ -34,7 +34,9 @@ def test_the_schema_refuses_a_misspelled_field():
 
 def test_the_image_copies_what_the_build_needs():
     dockerfile = (ROOT / "deploy/Dockerfile").read_text()
-    copied = [ROOT / name for line in re.findall(r"^COPY ([^-].*) \S+$", dockerfile, re.MULTILINE) for name in line.split()]
+    copied = [
+        ROOT / name for line in re.findall(r"^COPY ([^-].*) \S+$", dockerfile, re.MULTILINE) for name in line.split()
+    ]
     sources = ROOT.glob("crates/*/src/**/*.rs")
     included = [
         file.parent / name for file in sources for name in re.findall(r'include_\w+!\("(.*?)"', file.read_text())

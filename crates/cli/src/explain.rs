@@ -19,6 +19,7 @@ pub struct Arguments {
     script: Script,
     /// Plan for this cluster, rather than for a local one
     #[arg(long, env = "REWEAVE_COORDINATOR", value_name = "ADDR[,ADDR]", value_delimiter = ',')]
+    #[arg(value_parser = reweave_protocol::parse_address)]
     coordinator: Vec<String>,
     /// Print one JSON object for each stage
     #[arg(long)]

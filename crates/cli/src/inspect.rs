@@ -17,6 +17,7 @@ use reweave_protocol::api::duration;
 pub struct Cluster {
     /// The coordinator, and its standbys
     #[arg(long, env = "REWEAVE_COORDINATOR", value_name = "ADDR[,ADDR]", value_delimiter = ',')]
+    #[arg(value_parser = reweave_protocol::parse_address)]
     #[arg(default_value = reweave_coordinator::DEFAULT_ADDRESS)]
     coordinator: Vec<String>,
     /// Print one JSON object a line

@@ -67,6 +67,7 @@ pub struct Arguments {
     script: Script,
     /// Run on this cluster, rather than on a local one that ends with the job
     #[arg(long, env = "REWEAVE_COORDINATOR", value_name = "ADDR[,ADDR]", value_delimiter = ',')]
+    #[arg(value_parser = reweave_protocol::parse_address)]
     coordinator: Vec<String>,
     /// The same id again attaches to that job or returns its result, and never runs it twice
     #[arg(long, env = "REWEAVE_JOB_ID", value_name = "ID")]

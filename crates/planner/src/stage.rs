@@ -97,7 +97,8 @@ impl Planner<'_> {
             return Err(internal_datafusion_err!("planned a stage with no tasks: {title}"));
         }
         let plan = StagePlan { branches, seed: self.settings.seed };
-        let Fragment { splits, bucket_bytes, bytes: expected_bytes, .. } = fragment;
+        let Fragment { mut splits, bucket_bytes, bytes: expected_bytes, .. } = fragment;
+        splits.sort_by(|a, b| b.share.total_cmp(&a.share));
         let mut stage = Stage { title, plan, tasks, splits, bucket_bytes, expected_bytes };
         // Different stages must draw different random numbers.
         stage.plan.seed = stage.fingerprint() as u64;

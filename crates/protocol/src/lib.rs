@@ -13,5 +13,15 @@ mod tests;
 pub use client::Client;
 pub use security::{Gate, Security, Stream, User};
 
+/// Checks a flag's `host:port`, which would otherwise be retried as if its server were down.
+pub fn parse_address(text: &str) -> Result<String, &'static str> {
+    match text.trim().rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
+            Ok(text.trim().to_owned())
+        }
+        _ => Err("write it as host:port, such as 127.0.0.1:7420"),
+    }
+}
+
 /// A worker and its coordinator must agree on this, since plans and shuffle blocks have no versions of their own.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use itertools::Itertools;
+use object_store::ObjectStoreExt;
 use reweave_storage::{Access, Stores, expand_braces, parse_location};
 use reweave_tables::{Definition, Error, Format};
 
@@ -26,6 +27,10 @@ fn format_of(name: &str) -> Option<Format> {
 async fn inspect_folder(location: &str, stores: &Stores) -> Result<(Format, Vec<String>)> {
     let first = expand_braces(location)?.into_iter().next().unwrap_or_default();
     let (store, folder) = stores.open(&parse_location(&first)?, Access::Read)?;
+    if store.head(&folder).await.is_ok_and(|file| file.size > 0) {
+        let remedy = "declare it with CREATE EXTERNAL TABLE name STORED AS CSV LOCATION '...'";
+        return Err(Error::Data(format!("{location} does not end in .json, .csv or .parquet; {remedy}")).into());
+    }
     let unreadable = |error| match reweave_storage::is_transient(&error) {
         true => Error::Transient(format!("{location}: {error}")),
         false => Error::Data(format!("{location}: {error}")),

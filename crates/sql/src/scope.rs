@@ -252,7 +252,11 @@ impl ContextProvider for Viewpoint<'_> {
                 Some(table) => return Ok(provider_as_source(Arc::new(PinnedTable(table.clone())))),
                 None => {
                     let known = self.scope.declarations[..self.visible].iter().map(|known| known.name.table());
-                    return plan_err!("there is no table named {name}{}", suggest(name.table(), known));
+                    let hint = match suggest(name.table(), known) {
+                        hint if !hint.is_empty() && name.schema().is_none() => hint,
+                        _ => format!("; to read a file or folder, write './{name}'"),
+                    };
+                    return plan_err!("there is no table named {name}{hint}");
                 }
             },
         };

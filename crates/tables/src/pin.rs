@@ -56,7 +56,9 @@ pub(crate) async fn pin(definition: &Definition, stores: &Stores) -> Result<Tabl
         Format::Parquet | Format::Delta => columnar::survey(stored, &mut files, stores).await?,
     };
     if survey.fields.is_empty() {
-        return Err(Error::about(location, "there are no rows to learn the table's columns from: declare them"));
+        let hint = if format == Format::Json { " (JSON must have one object on each line)" } else { "" };
+        let problem = format!("there are no rows to learn the table's columns from: declare them{hint}");
+        return Err(Error::about(location, problem));
     }
     if is_inferred {
         // A column that is in the files as well as in the folders' names is there once.

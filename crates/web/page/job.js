@@ -6,7 +6,7 @@ import { timelineView } from "./timeline.js";
 const ROW_HEIGHT = 28;
 const LANE_WIDTH = 14;
 const MOST_LANES = 10;
-const MOST_SIZE_CHARTS = 12;
+const MOST_SIZE_CHARTS = 30;
 
 /** Returns the function that shows each new summary of the job in `main`. */
 export function jobView(main) {
@@ -25,7 +25,7 @@ export function jobView(main) {
     fill(stages, element("h2", "Stages"), stageGraph(summary));
     const sentences = summary.findings.map((sentence) => element("li", sentence));
     fill(findings, element("h2", "Where the time went"), element("ul", sentences));
-    fill(sizes, element("h2", "Partition sizes, before and after splitting"), sizeCharts(summary));
+    fill(sizes, element("h2", "Partition sizes, before and after splitting"), element("div.scroll", sizeCharts(summary)));
     fill(reruns, element("h2", "Why tasks ran again"), rerunList(summary.timeline));
     fill(script, element("h2", "Script"), element("pre", status.script || "A script is kept only once it is accepted."));
     timeline.show(summary.timeline, status);
@@ -111,11 +111,11 @@ function sizeCharts({ status, sizes }) {
       return element("figure", element("div.bars", bars), element("figcaption", caption));
     };
     const { splits } = status.stages[stage];
-    const more = splits.length > 2 ? `; and ${splits.length - 2} more` : "";
+    const more = splits.length > 1 ? ` (+${splits.length - 1})` : "";
     return element(
       "div.split",
-      element("p", element("b", `Stage ${stage}: `), splits.slice(0, 2).join("; "), more),
-      chart(before, "partition", "var(--quiet)"),
+      element("p", element("b", `Stage ${stage}: `), splits[0], more),
+      chart(before, "partition", "#a7aebd"),
       chart(after, "task", stageColor(stage)),
     );
   });

@@ -9,6 +9,8 @@ use serde::Serialize;
 
 /// How many bars a chart of sizes has at most.
 const SIZE_BARS: usize = 96;
+/// A worker fills a slot before it reports on the task that left it, so two tasks may seem to overlap by this much.
+const HANDOVER_MS: u64 = 100;
 
 #[derive(Default)]
 pub struct Chronicle {
@@ -22,8 +24,6 @@ pub struct Chronicle {
     /// Of each stage that had a partition split.
     pub sizes: Vec<Sizes>,
     pub takeovers_ms: Vec<u64>,
-    pub most_at_once: usize,
-    running: usize,
     worker_by_name: HashMap<Arc<str>, usize>,
     /// The last attempt of each (stage, task).
     latest: HashMap<(u32, u32), usize>,
@@ -51,6 +51,8 @@ pub struct Worker {
     /// The attempt in each slot. Events do not name slots, so there are as many as it ever ran attempts at once.
     pub slots: Vec<Option<usize>>,
     pub troubles: Vec<Trouble>,
+    /// The attempt for which the last slot was added.
+    opener: Option<usize>,
 }
 
 pub struct Trouble {
@@ -147,15 +149,16 @@ impl Chronicle {
             trouble.to_ms = Some(time_ms);
         }
         let worker = *self.worker_by_name.entry(name).or_insert_with_key(|name| {
-            self.workers.push(Worker { name: name.clone(), slots: Vec::new(), troubles: Vec::new() });
+            self.workers.push(Worker { name: name.clone(), slots: Vec::new(), troubles: Vec::new(), opener: None });
             self.workers.len() - 1
         });
-        let (index, slots) = (self.attempts.len(), &mut self.workers[worker].slots);
+        let (index, Worker { slots, opener, .. }) = (self.attempts.len(), &mut self.workers[worker]);
         let slot = slots.iter().position(Option::is_none).unwrap_or(slots.len());
-        slots.resize(slots.len().max(slot + 1), None);
+        if slot == slots.len() {
+            slots.push(None);
+            *opener = Some(index);
+        }
         slots[slot] = Some(index);
-        self.running += 1;
-        self.most_at_once = self.most_at_once.max(self.running);
 
         let why = self.explain(key, reason).map(String::into_boxed_str);
         let ((stage, task), previous) = (key, self.latest.insert(key, index));
@@ -168,8 +171,17 @@ impl Chronicle {
         let Some(index) = self.attempts_at(key).find(|&index| is_meant(&self.attempts[index])) else { return };
         let attempt = &mut self.attempts[index];
         (attempt.end_ms, attempt.stopped) = (Some(time_ms), stopped);
-        self.workers[attempt.worker].slots[attempt.slot] = None;
-        self.running -= 1;
+        let (slot, handover_ms) = (attempt.slot, HANDOVER_MS.min(time_ms.saturating_sub(attempt.start_ms) / 2));
+        let Worker { slots, opener, .. } = &mut self.workers[attempt.worker];
+        slots[slot] = None;
+
+        let is_successor = |next: &mut usize| {
+            slots.last() == Some(&Some(*next)) && time_ms <= self.attempts[*next].start_ms + handover_ms
+        };
+        if let Some(next) = opener.take_if(is_successor) {
+            slots.swap_remove(slot);
+            self.attempts[next].slot = slot;
+        }
     }
 
     fn finish(&mut self, time_ms: u64) {

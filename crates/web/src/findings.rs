@@ -80,7 +80,9 @@ impl Job<'_> {
         let first = splits.next()?;
         Some(match splits.count() {
             0 => format!("The data was skewed: {first}."),
-            others => format!("The data was skewed: {first}, and {} too large for one task.", were(others, "other")),
+            others => {
+                format!("The data was skewed: {first}. {} too large for one task.", were(others, "other partition"))
+            }
         })
     }
 
@@ -109,8 +111,9 @@ impl Job<'_> {
     }
 
     fn parallelism(&self) -> Option<String> {
-        let (mean, most) = (self.task_time_ms() as f64 / self.elapsed_ms.max(1) as f64, self.chronicle.most_at_once);
-        (most > 1).then(|| format!("On average {mean:.1} tasks ran at once, and {most} at the most."))
+        let (mean, workers) =
+            (self.task_time_ms() as f64 / self.elapsed_ms.max(1) as f64, self.chronicle.workers.len());
+        (workers > 1).then(|| format!("On average {mean:.1} tasks ran at once, over {workers} workers."))
     }
 }
 

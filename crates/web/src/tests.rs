@@ -92,3 +92,19 @@ fn no_zoom_is_out_of_range() {
         assert!(shown.from_ms < shown.to_ms && shown.bars.is_empty());
     }
 }
+
+#[test]
+fn a_late_report_adds_no_lane_but_a_second_slot_does() {
+    let chronicle = chronicle(
+        "0 task_started w1 first 0 1
+         0 task_started w2 first 2 1
+         1 task_started w2 first 3 1
+         49 task_started w1 first 1 1
+         50 task_finished w1 - 0 1
+         50 task_finished w2 - 2 1
+         90 task_finished w1 - 1 1",
+    );
+    let shown = timeline(&chronicle, 0..100, Zoom::default());
+    assert_eq!(shown.rows.iter().map(|row| row.lanes).collect::<Vec<_>>(), [1, 2]);
+    assert_eq!(shown.bars.iter().map(|bar| bar.lane).collect::<Vec<_>>(), [0, 0, 1, 0]);
+}

@@ -13,6 +13,7 @@ use crate::budget::Budget;
 pub struct Options {
     /// The coordinator and its standbys
     #[arg(long, env = "REWEAVE_COORDINATOR", value_name = "ADDR[,ADDR]", value_delimiter = ',', required = true)]
+    #[arg(value_parser = reweave_protocol::parse_address)]
     pub coordinator: Vec<String>,
     /// Where to serve shuffle data. Port 0 takes any free port
     #[arg(long, env = "REWEAVE_LISTEN", value_name = "ADDR", default_value = "127.0.0.1:0")]

@@ -84,7 +84,11 @@ impl Rows {
                     take_back(&mut self.columns, self.count);
                     (at, self.skipped) = (at + length, self.skipped + 1);
                 }
-                Record::Malformed(_, problem) | Record::BadHeader(problem) => return Err((at, problem)),
+                Record::Malformed(_, problem) => {
+                    let remedy = "declare columns that fit it, or give --option on_malformed=skip";
+                    return Err((at, format!("{problem}\nMend the line, {remedy}.")));
+                }
+                Record::BadHeader(problem) => return Err((at, problem)),
                 Record::Incomplete => break,
             }
         }

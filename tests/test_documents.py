@@ -1,0 +1,83 @@
+"""The README and the guides say what is so. Each `sh` block is run, and must print the `output` blocks."""
+
+import json
+import re
+import subprocess
+
+import pytest
+from deltalake import DeltaTable
+
+from harness import ROOT, reweave
+from harness.documents import blocks, run_shell, with_free_ports
+
+
+def follow(document, folder, prelude="", epilogue=""):
+    script = "\n".join([prelude, *blocks(document, "sh"), epilogue])
+    defaults = "export REWEAVE_LISTEN=127.0.0.1:7420 REWEAVE_WORKERS=2\n"
+    stdout, stderr = run_shell(with_free_ports(defaults + script, {}), folder)
+    for expected in blocks(document, "output"):
+        assert expected in stdout
+    return stderr
+
+
+def test_readme(tmp_path):
+    # A real `cargo run` might replace the program under the other tests.
+    cargo = 'cargo() { [ "$1 $2 $3" = "run --release --" ] && reweave "${@:4}"; }'
+    stderr = follow("README.md", tmp_path, prelude=cargo, epilogue="kill %1; wait %1")
+    assert re.search(r"hub_id = 1 held \d+% of stage \d+, split into \d+ pieces", stderr)
+    assert re.search(r"lost w\d: reran \d+ of \d+ tasks", stderr)
+
+
+def test_cargo_run_knows_which_program_is_meant():
+    metadata = subprocess.check_output(["cargo", "metadata", "--no-deps", "--format-version=1"], cwd=ROOT)
+    assert [it["default_run"] for it in json.loads(metadata)["packages"] if it["default_run"]] == ["reweave"]
+
+
+def test_writing_jobs(tmp_path):
+    assert "skipped 1 malformed line" in follow("docs/writing-jobs.md", tmp_path)
+    assert DeltaTable(tmp_path / "latest").metadata().partition_columns == ["event"]
+
+
+def test_scheduling(tmp_path):
+    [operator] = blocks("docs/scheduling.md", "python")
+    command = re.search(r'bash_command="(.*)"', operator)[1].replace("{{ ds }}", "2027-01-05")
+    follow("docs/scheduling.md", tmp_path, epilogue=f"{command}\n{command}")
+    # Two nights, each run twice.
+    assert DeltaTable(tmp_path / "report").version() == 1
+
+
+def test_deploying(tmp_path):
+    follow("docs/deploying.md", tmp_path)
+    assert "reweave_workers{" in (tmp_path / "stdout").read_text()
+    assert DeltaTable(tmp_path / "output/one").to_pyarrow_table().to_pylist() == [{"one": 1}]
+
+
+@pytest.mark.parametrize(
+    "document", [*sorted(ROOT.glob("*.md")), *sorted(ROOT.glob("docs/*.md"))], ids=lambda it: it.name
+)
+def test_links_lead_somewhere(document):
+    for path, anchor in re.findall(r"\]\((?!https?:)([^)#\s]*)#?([^)\s]*)\)", document.read_text()):
+        target = document.parent / path if path else document
+        assert target.exists(), path
+        if anchor and target.suffix == ".md":
+            headings = re.findall(r"^#+ (.*)", target.read_text().lower(), re.MULTILINE)
+            assert anchor in [re.sub(r"[^\w -]", "", heading).replace(" ", "-") for heading in headings]
+
+
+@pytest.mark.parametrize(
+    ("query", "arguments", "advice"),
+    [
+        ("SELECT * FROM orders.csv", [], "write './orders.csv'"),
+        ("SELECT * FROM 'report'", [], "write './report'"),
+        ("SELECT * FROM 'orders.txt'", [], "CREATE EXTERNAL TABLE"),
+        ("SELECT * FROM 'orders.json'", [], "one object on each line"),
+        ("SELECT * FROM 'orders.csv'", [], "--option on_malformed=skip"),
+        ("SELECT 1", ["--coordinator", "http://localhost:7420"], "host:port"),
+        ("SELECT 1", ["--coordinator", "localhost"], "host:port"),
+    ],
+)
+def test_a_newcomers_mistake_is_met_with_advice(tmp_path, query, arguments, advice):
+    for name, text in {"orders.csv": "a,b\n1,2\n3\n", "orders.txt": "a\n1\n", "orders.json": '[{"a": 1}]'}.items():
+        (tmp_path / name).write_text(text)
+    done = reweave("run", "-", "--workers", 1, *arguments, input=query, cwd=tmp_path, check=False)
+    assert done.returncode in (1, 2) and advice in done.stderr
