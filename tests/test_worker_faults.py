@@ -231,6 +231,9 @@ def test_a_full_disk_takes_a_worker_out_of_rotation(tmp_path, data):
         trial.start(0.1)
         victim, _ = catalog.full_disk(trial)
         trial.advance_until(lambda: '"disk_full"' in trial.cluster.get("/api/workers"), "the disk to be noticed")
+        # Events show only once they are in the job log. When a later job is there, so is all that came before.
+        later = trial.cluster.submit("SELECT 1")
+        wait_for(lambda: trial.cluster.events(later), "a later job to be logged")
         starts = trial.cluster.events(trial.job).of("task_started", worker=victim.name)
         events = trial.finish().events
     assert events.of("task_started", worker=victim.name) == starts
