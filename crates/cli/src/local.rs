@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use futures::{StreamExt, TryStreamExt, stream};
 use reweave_coordinator::Coordinator;
 use reweave_protocol::{Client, Gate, Security};
 use reweave_storage::StorageOptions;
@@ -22,6 +23,8 @@ use tokio::process::{Child, ChildStdin, Command};
 const PATIENCE: Duration = Duration::from_secs(600);
 /// How long the files of an ended job's losing attempts may take to delete.
 const TIDYING_TIME: Duration = Duration::from_secs(5);
+/// Starting a process blocks until the child has been scheduled.
+const PARALLEL_STARTS: usize = 16;
 
 #[derive(Clone, Default, clap::Args)]
 #[group(id = "local")]
@@ -101,9 +104,11 @@ impl LocalCluster {
             coordinator.become_active().await?;
         }
 
+        let program = std::env::current_exe()?;
         let start_worker = |number: u32| {
             let name = format!("w{number}");
-            let mut process = Command::new(std::env::current_exe()?)
+            let mut command = Command::new(&program);
+            command
                 .args(["worker", "--slots=1", "--listen=127.0.0.1:0", "--name", &name])
                 .args(["--coordinator", &coordinator.local_address()])
                 .arg("--dir")
@@ -116,11 +121,13 @@ impl LocalCluster {
                 .stdin(Stdio::piped())
                 .stdout(Stdio::null())
                 // Ctrl-C must reach only this process, which still needs its workers to cancel the job.
-                .process_group(0)
-                .spawn()?;
-            std::io::Result::Ok(Worker { name, _lifeline: process.stdin.take(), process })
+                .process_group(0);
+            async move {
+                let mut process = tokio::task::spawn_blocking(move || command.spawn()).await??;
+                anyhow::Ok(Worker { name, _lifeline: process.stdin.take(), process })
+            }
         };
-        let workers = (1..=options.count()).map(start_worker).collect::<Result<_, _>>();
+        let workers = stream::iter(1..=options.count()).map(start_worker).buffered(PARALLEL_STARTS).try_collect().await;
         Ok(Self { workers: workers.context("cannot start a worker")?, coordinator, folder })
     }
 

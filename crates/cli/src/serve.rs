@@ -55,9 +55,14 @@ pub async fn up(UpArguments { local, coordinator }: UpArguments) -> Result<()> {
     let (workers, address) = (plural(local.count().into(), "worker"), cluster.coordinator.local_address());
     eprintln!("{workers} started. Run a job with `reweave run --coordinator {address} FILE`.");
     eprintln!("Watch it at {scheme}://{address}/, and stop the cluster with Ctrl-C.");
-    interrupts.next().await;
+    let outcome = tokio::select! {
+        error = cluster.coordinator.failure() => Err(error),
+        () = interrupts.next() => Ok(()),
+    };
+    // First, so that it does not take the end of its workers for a loss.
+    cluster.coordinator.stop();
     cluster.stop().await;
-    Ok(())
+    outcome
 }
 
 /// Ctrl-C, and the SIGTERM with which a scheduler such as Airflow stops a task.

@@ -138,7 +138,8 @@ impl Ledger {
     }
 
     fn for_live_jobs(&self, mut change: impl FnMut(&mut Story)) {
-        let live = self.jobs.values().filter(|job| !job.borrow().status.state.has_ended());
+        let is_live = |story: &Story| story.first_slot.is_some() && !story.status.state.has_ended();
+        let live = self.jobs.values().filter(|job| is_live(&job.borrow()));
         live.for_each(|job| quietly(job, &mut change));
     }
 

@@ -94,28 +94,28 @@ impl Log {
     /// Waits as a standby until the holder is gone or silent, then takes its place. A coordinator that has just been
     /// fenced passes `patient`, and waits for silence: two that each think the other gone must not take turns for ever.
     pub async fn acquire(slots: Arc<Slots>, me: Holder, patient: bool) -> Result<Log> {
-        let mut newest: Option<(u64, Instant)> = None;
         loop {
-            let Some(last) = slots.list().await?.into_iter().max() else {
+            let Some(mut last) = slots.list().await?.into_iter().max() else {
                 match Self::claim(&slots, 0, &me, rand::random(), 0).await? {
                     Some(log) => return Ok(log),
                     None => continue,
                 }
             };
-            let Some(slot) = read(&slots, last).await? else { continue };
-            let since = match newest {
-                Some((number, since)) if number == last => since,
-                None => {
-                    tracing::debug!(holder = slot.holder.address, "watching the job log");
-                    newest.insert((last, Instant::now())).1
+            // A long job leaves too many slots to list them each time. Listing again mends any wrong turn from here.
+            let mut since = Instant::now();
+            while let Some(slot) = read(&slots, last).await? {
+                if since.elapsed() >= TAKEOVER_AFTER || (!patient && slot.holder.is_gone(&me).await) {
+                    match Self::claim(&slots, last + 1, &me, slot.log, slot.floor).await? {
+                        Some(log) => return Ok(log),
+                        None => break,
+                    }
                 }
-                Some(_) => newest.insert((last, Instant::now())).1,
-            };
-            let vacant = since.elapsed() >= TAKEOVER_AFTER || (!patient && slot.holder.is_gone(&me).await);
-            if vacant && let Some(log) = Self::claim(&slots, last + 1, &me, slot.log, slot.floor).await? {
-                return Ok(log);
+                sleep(WATCH_INTERVAL).await;
+                let newest = skip_ahead(&slots, last).await?;
+                if newest > last {
+                    (last, since) = (newest, Instant::now());
+                }
             }
-            sleep(WATCH_INTERVAL).await;
         }
     }
 
@@ -207,6 +207,21 @@ impl Log {
             stream::iter(candidates).for_each_concurrent(4, delete).await
         });
     }
+}
+
+/// The last of the taken slots that follow `taken`, found by doubling the step and then halving it.
+async fn skip_ahead(slots: &Slots, mut taken: u64) -> Result<u64> {
+    let mut step = 1;
+    while slots.get(taken + step).await?.is_some() {
+        (taken, step) = (taken + step, step * 2);
+    }
+    while step > 1 {
+        step /= 2;
+        if slots.get(taken + step).await?.is_some() {
+            taken += step;
+        }
+    }
+    Ok(taken)
 }
 
 async fn read(slots: &Slots, number: u64) -> Result<Option<Slot>> {

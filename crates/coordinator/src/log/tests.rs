@@ -48,6 +48,22 @@ async fn a_standby_waits_while_the_lease_is_renewed_and_then_fences_the_holder()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_standby_keeps_up_with_a_busy_holder_whose_slots_vanish_behind_it() {
+    let slots = store();
+    let mut first = acquire(&slots, "a").await;
+    let standby = tokio::spawn(Log::acquire(slots.clone(), holder("b"), false));
+    for batches in [0, 200, 5, 31, 200, 23].repeat(4) {
+        write_and_forget(&mut first, batches).await;
+        sleep(WATCH_INTERVAL).await;
+    }
+    assert!(!standby.is_finished());
+
+    let fell_silent = Instant::now();
+    assert_eq!(standby.await.unwrap().unwrap().term().epoch, first.next);
+    assert!(fell_silent.elapsed() <= TAKEOVER_AFTER + WATCH_INTERVAL);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restart_on_the_same_address_does_not_wait() {
     let slots = store();
     acquire(&slots, "a").await;

@@ -1,0 +1,38 @@
+# The job log is also the lock
+
+**Problem.** A coordinator may die, pause or be cut off at any moment, and has no disk of its own. The only atomic
+step that folders and S3 share is create-if-absent.
+
+**Chosen.** One sequence of slots. Whoever writes the next slot is the coordinator, so there is no separate lease
+object whose expiry could disagree with the log. Time decides only *when* a standby tries, never whether an old
+coordinator's write counts. Nothing here was chosen by timing; these are arguments, each with a test in
+`crates/coordinator/src/log/tests.rs` or `tests/test_coordinator_faults.py`.
+
+**Deleting old slots makes two holes.**
+
+- An old holder that sleeps long enough would find its next slot free again, and carry on. So a successor's first
+  slot, its *claim*, is never deleted. That costs one small file for each takeover.
+- A standby that sleeps between looking and claiming may fill a slot that was written and deleted meanwhile. Keeping
+  claims does not help there. So a claimant lists the slots afterwards, and its claim is void if there are later ones.
+
+**One way to learn anything.** The desk decides ahead of the log, and the ledger applies records only once they are
+durable, with the code that replays them. Clients, the planner and workers hear only from the ledger. The alternative
+was one mutable job state with a "durable up to" mark checked at each reader; one missed check there reports a
+cancellation that a successor then commits. The price is two log writes between stages (the last report, then the next
+stage) where one would do.
+
+**Resuming is running.** A successor runs the planner again, and stages that are in the log answer from it. So no
+planner state is logged, and there is no recovery code that runs only after a crash.
+
+**Smaller decisions.**
+
+- A batch over 4 MiB takes several slots. One slow write of a 400,000-task stage would look like a death to a standby,
+  whose own attempt would then look the same.
+- A script is logged only once it has been accepted, because a rejected one may hold a secret. A job that was still
+  being prepared is forgotten at a takeover, and `run` submits it again under the same id.
+- The log can be read from the start of any live job, since a worker's name and address are logged again after each
+  submission, when a decision first names it. So there are no checkpoints.
+- The first standby listed the slots twice a second. A long job leaves tens of thousands, so it now follows the
+  sequence with a few reads, and lists only to start and to check its claim.
+- A coordinator that has been fenced waits for silence, even if its rival's port seems closed. Two that cannot reach
+  each other would otherwise take turns for ever.
