@@ -25,6 +25,7 @@ pub enum Format {
 
 type Out = BufWriter<Stdout>;
 
+#[expect(clippy::large_enum_variant, reason = "there is only ever one")]
 pub enum Printer {
     Table { waiting: Vec<RecordBatch>, rows: usize },
     Csv(csv::Writer<Out>),
