@@ -10,6 +10,7 @@ use reweave_protocol::Client;
 use reweave_protocol::api::{Submission, new_job_id};
 
 use crate::local::{self, LocalCluster};
+use crate::progress::Progress;
 use crate::rows::Format;
 use crate::run::{conclude, follow, print_rows};
 use crate::serve::Interrupts;
@@ -66,7 +67,7 @@ async fn show(scans: u64, cluster: &mut LocalCluster, client: &Client, interrupt
         std::future::pending::<Result<()>>().await
     };
     let status = tokio::select! {
-        status = follow(client, &nightly, interrupts) => status?,
+        status = follow(client, &nightly, interrupts, Progress::new()) => status?,
         Err(error) = kill => return Err(error).context("cannot kill a worker"),
     };
     conclude(&status)?;

@@ -43,7 +43,7 @@ pub async fn explain(arguments: Arguments) -> Result<()> {
     if arguments.json { print_json(&stages) } else { print_lines(draw(&stages)) }
 }
 
-fn draw(stages: &[StageOutline]) -> Vec<String> {
+pub fn draw(stages: &[StageOutline]) -> Vec<String> {
     let mut drawing = Drawing { stages, drawn: HashSet::new(), lines: Vec::new() };
     let is_read = |stage: &StageOutline| stages.iter().any(|reader| reader.inputs.contains(&stage.stage));
     stages.iter().rev().filter(|stage| !is_read(stage)).for_each(|stage| drawing.add(stage, "", ""));

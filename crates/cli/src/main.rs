@@ -10,6 +10,7 @@ mod progress;
 mod rows;
 mod run;
 mod serve;
+mod shell;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;
@@ -46,6 +47,8 @@ enum Command {
     #[command(after_help = "Exit codes: 0 done and committed; 1 failed or cancelled, nothing committed; \
         2 bad script or usage; 75 refused, or no coordinator answers: try again with the same --job-id.")]
     Run(run::Arguments),
+    /// Run statements one at a time: a shell, or -c QUERY
+    Sql(shell::Arguments),
     /// Draw the stages that a script would run
     Explain(explain::Arguments),
     /// Start a coordinator and workers on this machine, until Ctrl-C
@@ -72,6 +75,7 @@ impl Command {
             Self::Demo(arguments) => demo::demo(arguments).await,
             Self::Generate(arguments) => generate::run(arguments),
             Self::Run(arguments) => run::run(arguments).await,
+            Self::Sql(arguments) => shell::sql(arguments).await,
             Self::Explain(arguments) => explain::explain(arguments).await,
             Self::Up(arguments) => serve::up(arguments).await,
             Self::Coordinator(arguments) => serve::coordinator(arguments).await,

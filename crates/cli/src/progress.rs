@@ -14,6 +14,7 @@ pub struct Progress {
     terminal: Option<MultiProgress>,
     lines: Vec<Line>,
     waiting_for: Option<String>,
+    quiet_until: Instant,
 }
 
 struct Line {
@@ -24,7 +25,13 @@ struct Line {
 
 impl Progress {
     pub fn new() -> Self {
+        Self::after(Duration::ZERO)
+    }
+
+    /// Shows nothing of a job that ends within `delay`.
+    pub fn after(delay: Duration) -> Self {
         Self {
+            quiet_until: Instant::now() + delay,
             terminal: std::io::stderr().is_terminal().then(MultiProgress::new),
             lines: Vec::new(),
             waiting_for: None,
@@ -51,6 +58,9 @@ impl Progress {
     }
 
     pub fn show(&mut self, status: &JobStatus) {
+        if Instant::now() < self.quiet_until {
+            return;
+        }
         self.waiting_for(status.waiting_for.as_deref());
         for (index, stage) in status.stages.iter().enumerate() {
             if index == self.lines.len() {

@@ -57,7 +57,7 @@ impl Script {
     }
 }
 
-fn name_and_value(text: &str) -> Result<(String, String), &'static str> {
+pub fn name_and_value(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("write it as NAME=VALUE")
 }
 
@@ -100,7 +100,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let events = events.map(create).transpose()?;
     let mut interrupts = Interrupts::listen()?;
     let run_on = async |client: &Client| {
-        let mut status = follow(client, &submission, &mut interrupts).await?;
+        let mut status = follow(client, &submission, &mut interrupts, Progress::new()).await?;
         if let (true, Some(error), Some(note)) = (status.bad_script, &mut status.error, note) {
             *error += &format!("\n{note}");
         }
@@ -135,8 +135,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 /// Shows the job's progress until it ends. The first interrupt cancels it, and the second leaves it to its fate.
-pub async fn follow(client: &Client, submission: &Submission, interrupts: &mut Interrupts) -> Result<JobStatus> {
-    let mut progress = Progress::new();
+pub async fn follow(
+    client: &Client,
+    submission: &Submission,
+    interrupts: &mut Interrupts,
+    mut progress: Progress,
+) -> Result<JobStatus> {
     let id = &submission.id;
     let unknown = format!("the outcome of job {id} is unknown: try again with --job-id {id}");
     let outcome = async {

@@ -28,7 +28,7 @@ pub struct WorkerArguments {
 }
 
 pub async fn start_coordinator(options: Options) -> Result<Coordinator> {
-    Coordinator::start(options, reweave_web::routes).await.map_err(usage)
+    Coordinator::start(options, |it| reweave_web::routes(it).merge(reweave_flight::routes(it))).await.map_err(usage)
 }
 
 /// It has nothing to save when it is told to stop: the job log already holds all that anybody was told.

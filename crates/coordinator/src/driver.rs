@@ -87,7 +87,7 @@ impl Driver {
         let process = &self.active.process;
         let (options, prepared) = prepare(&submission, &process.catalog, &process.stores).await?;
         let encoded = serde_json::to_vec(&prepared).map_err(failed)?.into();
-        let script = Arc::new(Script { text: submission.script, options, prepared: encoded });
+        let script = Arc::new(Script { text: prepared.text().to_owned(), options, prepared: encoded });
         self.active.decide(|desk| desk.enqueue(self.id, script));
         Ok(prepared)
     }
@@ -144,7 +144,7 @@ impl Runner for Driver {
 
 /// Runs work on a thread of its own, so that it can hog a core or panic without harm to other jobs. Dropping the
 /// future stops the work at its next `await`.
-async fn apart<T: Send + 'static>(
+pub async fn apart<T: Send + 'static>(
     work: impl AsyncFnOnce() -> Result<T, Problem> + Send + 'static,
 ) -> Result<T, Problem> {
     let (mut sender, receiver) = oneshot::channel();
@@ -189,11 +189,11 @@ async fn prepare(
 ) -> Result<(reweave_planner::Options, Prepared), Problem> {
     let (_, options) = read_options(submission)?;
     let Submission { script, parameters, folder, .. } = submission;
-    match reweave_sql::prepare(script, parameters, folder.as_deref(), catalog, stores).await {
-        Ok(prepared) => Ok((options, prepared)),
-        Err(error) if error.is_bad_script() => Err(Problem::new(ProblemKind::BadRequest, error)),
-        Err(error) => Err(Problem::new(ProblemKind::Failed, error)),
-    }
+    Ok((options, reweave_sql::prepare(script, parameters, folder.as_deref(), catalog, stores).await.map_err(rejected)?))
+}
+
+pub fn rejected(error: reweave_sql::Error) -> Problem {
+    Problem::new(if error.is_bad_script() { ProblemKind::BadRequest } else { ProblemKind::Failed }, error)
 }
 
 pub fn settings(options: reweave_planner::Options, slots: u32, slot_memory: Option<u64>) -> Settings {

@@ -16,9 +16,9 @@ use object_store::memory::InMemory;
 use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus};
 use reweave_protocol::{Gate, User};
 use reweave_scheduler::JobId;
-use reweave_sql::Catalog;
+use reweave_sql::{Catalog, Description};
 use reweave_storage::{Access, Slots, Stores, parse_location};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -55,6 +55,8 @@ pub(crate) struct Process {
     pub rows: Shelf,
     pub counters: Counters,
     pub drivers: TaskTracker,
+    /// Scripts that are only explained or described take a thread each, and the queue of jobs does not count them.
+    pub previews: Semaphore,
     /// Cancelled when no worker is left to write anything, and ended jobs should be put away at once.
     pub closing: CancellationToken,
     pub stopped: CancellationToken,
@@ -103,6 +105,7 @@ impl Coordinator {
             rows,
             counters: Counters::default(),
             drivers: TaskTracker::new(),
+            previews: Semaphore::new(64),
             closing: CancellationToken::new(),
             stopped: CancellationToken::new(),
         });
@@ -218,7 +221,16 @@ impl Coordinator {
             tracing::info!(job = name, user = user.name, "job submitted");
             driver::spawn(&active, id, job, Some(submission));
         }
-        owned(self.status(&name).await?, user)
+        self.own_status(&name, user).await
+    }
+
+    /// Fails unless the user owns the job, or is an admin.
+    pub async fn own_status(&self, name: &str, user: &User) -> Result<JobStatus, Problem> {
+        let status = self.status(name).await?;
+        if user.admin || status.user == user.name {
+            return Ok(status);
+        }
+        Err(Problem::new(ProblemKind::Forbidden, format!("job {} belongs to {}", status.id, status.user)))
     }
 
     pub async fn status(&self, name: &str) -> Result<JobStatus, Problem> {
@@ -246,7 +258,7 @@ impl Coordinator {
     /// Returns once the job is cancelled for good. Cancelling twice, or cancelling a failed job, is no error.
     pub async fn cancel(&self, name: &str, user: &User) -> Result<JobStatus, Problem> {
         let active = self.active()?;
-        owned(self.status(name).await?, user)?;
+        self.own_status(name, user).await?;
         if let Found::Live(id, _) = find(&active, name)?
             && !active.decide(|desk| desk.end(id, Outcome::Cancelled { by: user.name.clone() }))
         {
@@ -288,7 +300,7 @@ impl Coordinator {
     /// One of a finished query's [`JobStatus::row_parts`], as an Arrow IPC stream. Part 0 has only the schema.
     pub async fn rows_part(&self, name: &str, part: u32, user: &User) -> Result<Bytes, Problem> {
         let active = self.active()?;
-        if part >= owned(self.status(name).await?, user)?.row_parts {
+        if part >= self.own_status(name, user).await?.row_parts {
             return Err(Problem::new(ProblemKind::NotFound, format!("job {name} has no part {part} of rows")));
         }
         let (id, rows) = match find(&active, name)? {
@@ -319,7 +331,16 @@ impl Coordinator {
 
     pub async fn explain(&self, submission: Submission) -> Result<Vec<StageOutline>, Problem> {
         let cluster = self.active()?.decide(|desk| desk.settings(Default::default()));
+        let _turn = self.process.previews.acquire().await;
         driver::explain(submission, self.catalog().clone(), self.stores().clone(), cluster).await
+    }
+
+    /// What a script would take and give, without running it.
+    pub async fn describe(&self, script: String) -> Result<Description, Problem> {
+        let (catalog, stores) = (self.catalog().clone(), self.stores().clone());
+        let _turn = self.process.previews.acquire().await;
+        driver::apart(async move || reweave_sql::describe(&script, &catalog, &stores).await.map_err(driver::rejected))
+            .await
     }
 }
 
@@ -330,13 +351,6 @@ fn find(active: &Active, name: &str) -> Result<Found, Problem> {
     }
     let unknown = || Problem::new(ProblemKind::NotFound, format!("there is no job {name}"));
     active.history.has(name).then_some(Found::Past).ok_or_else(unknown)
-}
-
-fn owned(status: JobStatus, user: &User) -> Result<JobStatus, Problem> {
-    if user.admin || status.user == user.name {
-        return Ok(status);
-    }
-    Err(Problem::new(ProblemKind::Forbidden, format!("job {} belongs to {}", status.id, status.user)))
 }
 
 fn with_reason_to_wait(mut status: JobStatus, lacks_workers: bool) -> JobStatus {

@@ -5,17 +5,16 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
-use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
+use axum::http::header::{CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
-use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use bytes::Bytes;
 use reweave_protocol::api::{JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus};
-use reweave_protocol::http::{accept_control, bearer};
+use reweave_protocol::http::{accept_control, token};
 use reweave_protocol::{User, control};
 use reweave_scheduler::JobId;
 use serde::Deserialize;
@@ -55,7 +54,8 @@ pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
 
 /// Every request passes here. Only `/health` is open to all, for probes that cannot bear a token.
 async fn check(State(coordinator): Here, mut request: Request, next: Next) -> Answer<Response> {
-    let (gate, path, token) = (&coordinator.process.gate, request.uri().path(), bearer(request.headers()));
+    let (gate, path, token) = (&coordinator.process.gate, request.uri().path(), token(request.headers()));
+    let token = token.as_deref();
     if is_from_another_site(&coordinator, &request) {
         return Err(Problem::new(ProblemKind::Forbidden, "requests from other web sites are refused").into());
     }
@@ -65,17 +65,10 @@ async fn check(State(coordinator): Here, mut request: Request, next: Next) -> An
         }
     } else if path != "/health" {
         let unknown = || Problem::new(ProblemKind::Unauthenticated, "this needs a user's token: give --token");
-        let user = gate.identify(token.or(basic_password(request.headers()).as_deref())).ok_or_else(unknown)?;
+        let user = gate.identify(token).ok_or_else(unknown)?;
         request.extensions_mut().insert(user);
     }
     Ok(next.run(request).await)
-}
-
-/// A browser has no way to ask for a bearer token, so there the token is the password, and the name is ignored.
-fn basic_password(headers: &HeaderMap) -> Option<String> {
-    let (scheme, encoded) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    let pair = String::from_utf8(BASE64_STANDARD_NO_PAD.decode(encoded.trim().trim_end_matches('=')).ok()?).ok()?;
-    Some(pair.split_once(':').filter(|_| scheme.eq_ignore_ascii_case("basic"))?.1.to_owned())
 }
 
 /// A web page can make a browser call loopback, under the page's own origin or under a name that it points there.

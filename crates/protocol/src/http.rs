@@ -3,6 +3,7 @@
 
 use std::io;
 
+use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::body::Incoming;
@@ -72,10 +73,15 @@ pub async fn put_rows(gate: &Gate, address: &str, job: JobId, name: &str, rows: 
     if status.is_success() { Ok(()) } else { Err(Error::Status(status)) }
 }
 
-/// The token in `Authorization: Bearer`.
-pub fn bearer(headers: &HeaderMap) -> Option<&str> {
-    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+/// The token that a request bears. Drivers and browsers know only names and passwords, so it may be the password.
+pub fn token(headers: &HeaderMap) -> Option<String> {
+    let (scheme, value) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    if scheme.eq_ignore_ascii_case("basic") {
+        // Some drivers leave out the padding.
+        let login = BASE64_STANDARD_NO_PAD.decode(value.trim().trim_end_matches('=')).ok()?;
+        return Some(str::from_utf8(&login).ok()?.split_once(':')?.1.to_owned());
+    }
+    scheme.eq_ignore_ascii_case("bearer").then(|| value.trim().to_owned())
 }
 
 async fn send(gate: &Gate, address: &str, mut request: Builder, body: Bytes) -> Result<Response<Incoming>, Error> {

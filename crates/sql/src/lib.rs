@@ -18,6 +18,7 @@ mod scan;
 mod scope;
 mod script;
 mod source;
+mod statements;
 #[cfg(test)]
 mod tests;
 
@@ -34,11 +35,13 @@ use serde::{Deserialize, Serialize};
 
 pub use catalog::{Catalog, Listing};
 pub use error::{Error, Result};
+pub use information_schema::{CATALOG as DEFAULT_CATALOG, SCHEMA as DEFAULT_SCHEMA};
 pub use placeholders::{Description, bind, describe};
 pub use scan::{ScanExec, scans_text};
 use scope::{Pinned, Scope};
 use script::Script;
 use source::Source;
+pub use statements::{Declared, declared_by, split};
 
 /// A script with everything that could change fixed: its parameters, its tables' files, and the time.
 #[derive(Clone, Debug, Serialize, Deserialize)]

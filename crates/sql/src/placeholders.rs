@@ -19,6 +19,7 @@ use crate::{Catalog, Result};
 #[derive(Clone, Debug)]
 pub struct Description {
     pub parameters: SchemaRef,
+    /// A COPY gives no columns.
     pub rows: SchemaRef,
 }
 
@@ -28,7 +29,11 @@ pub async fn describe(script: &str, catalog: &Catalog, stores: &Stores) -> Resul
     let state = reweave_functions::session_state();
     let scope = Scope::new(&catalog.script, &script, &state);
     let plan = scope.plan_query(&scope.pin(None, stores).await?)?;
-    describe_plan(plan, &scope).map_err(|error| scope.explain(&error))
+    let description = describe_plan(plan, &scope).map_err(|error| scope.explain(&error))?;
+    Ok(match script.query()?.output {
+        Some(_) => Description { rows: Arc::new(Schema::empty()), ..description },
+        None => description,
+    })
 }
 
 fn describe_plan(plan: LogicalPlan, scope: &Scope) -> DataFusionResult<Description> {
@@ -75,7 +80,8 @@ pub fn number(tokens: &mut [TokenWithSpan]) {
 }
 
 fn literal(value: &ScalarValue) -> DataFusionResult<String> {
-    let quoted = |text: &str| format!("'{}'", text.replace('\'', "''"));
+    // A `${` would be taken for a script's parameter.
+    let quoted = |text: &str| format!("'{}'", text.replace('\'', "''").replace("${", "$' || '{"));
     let text = array_value_to_string(&value.to_array()?, 0)?;
     Ok(match value.data_type() {
         _ if value.is_null() => "NULL".into(),

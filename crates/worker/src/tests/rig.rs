@@ -16,7 +16,7 @@ use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use reweave_operators::Context;
 use reweave_protocol::control::{FromWorker, Hello, Peer, Term, ToWorker};
-use reweave_protocol::http::{CoordinatorEnd, accept_control, bearer};
+use reweave_protocol::http::{CoordinatorEnd, accept_control, token};
 use reweave_scheduler::{AttemptId, Failure, News, Order, Product, TaskId, WorkerId};
 use reweave_shuffle::{Read, Reader, Routing, Spread, Writer};
 use serde::{Deserialize, Serialize};
@@ -138,7 +138,7 @@ impl Coordinator {
         let standby = is_standby.clone();
         let service = hyper::service::service_fn(move |mut request| {
             let (mut response, connection): (Response<String>, _) = accept_control(&mut request);
-            if bearer(request.headers()) != Some(TOKEN) {
+            if token(request.headers()).as_deref() != Some(TOKEN) {
                 *response.status_mut() = StatusCode::UNAUTHORIZED;
             } else if standby.load(SeqCst) {
                 *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;

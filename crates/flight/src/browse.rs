@@ -1,0 +1,177 @@
+//! What a tool asks before its first query: which tables there are, and what kind of server this is.
+//!
+//! The answers come from the coordinator's catalog and need no worker. Their columns are fixed by FlightSql.proto.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, BinaryArray, BooleanArray, Int32Array, RecordBatch, StringArray, UInt32Array, UnionArray, new_empty_array,
+};
+use arrow::compute::like;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UnionFields, UnionMode};
+use reweave_coordinator::Coordinator;
+use reweave_sql::{DEFAULT_CATALOG, DEFAULT_SCHEMA, Listing};
+
+use crate::messages::{Any, GetSqlInfo, GetTables};
+use crate::{Result, decode, internal, ipc, unsupported};
+
+const TEXTS: &[(u32, &str)] = &[
+    (0, "Reweave"),                 // the server's name
+    (1, env!("CARGO_PKG_VERSION")), // its version
+    (2, arrow::ARROW_VERSION),
+    (504, "\""),      // quotes a name
+    (513, "\\"),      // escapes a wildcard in a pattern
+    (529, "schema"),  // our word for a schema
+    (531, "catalog"), // and for a catalog
+];
+const FLAGS: &[(u32, bool)] = &[
+    (3, false),   // read only
+    (4, true),    // takes SQL
+    (5, false),   // takes Substrait
+    (9, true),    // can cancel
+    (10, false),  // can ingest
+    (500, false), // can create catalogs
+    (501, false), // schemas
+    (502, false), // tables
+    (563, false), // has transactions
+];
+const CHOICES: &[(u32, i32)] = &[
+    (8, 0),   // transactions: none
+    (503, 3), // unquoted names are put in lower case
+    (507, 0), // nulls sort high
+];
+
+pub fn schema(command: &Any) -> Result<SchemaRef> {
+    let text = |name: &str| Field::new(name, DataType::Utf8, false);
+    let maybe = |name: &str| Field::new(name, DataType::Utf8, true);
+    let key = |prefix: &str| {
+        let [catalog, schema] = ["catalog_name", "db_schema_name"].map(|name| maybe(&format!("{prefix}{name}")));
+        vec![catalog, schema, text(&format!("{prefix}table_name")), text(&format!("{prefix}column_name"))]
+    };
+    let sequence = Field::new("key_sequence", DataType::Int32, false);
+    let fields = match command.name() {
+        "CommandGetCatalogs" => vec![text("catalog_name")],
+        "CommandGetDbSchemas" => vec![maybe("catalog_name"), text("db_schema_name")],
+        "CommandGetTableTypes" => vec![text("table_type")],
+        "CommandGetTables" => {
+            let mut fields =
+                vec![maybe("catalog_name"), maybe("db_schema_name"), text("table_name"), text("table_type")];
+            if decode::<GetTables>(&command.value)?.include_schema {
+                fields.push(Field::new("table_schema", DataType::Binary, false));
+            }
+            fields
+        }
+        "CommandGetSqlInfo" => vec![
+            Field::new("info_name", DataType::UInt32, false),
+            Field::new("value", DataType::Union(info_kinds(), UnionMode::Dense), false),
+        ],
+        "CommandGetPrimaryKeys" => [key(""), vec![maybe("key_name"), sequence]].concat(),
+        "CommandGetImportedKeys" | "CommandGetExportedKeys" | "CommandGetCrossReference" => {
+            let rules = ["update_rule", "delete_rule"].map(|name| Field::new(name, DataType::UInt8, false));
+            [key("pk_"), key("fk_"), vec![sequence, maybe("fk_key_name"), maybe("pk_key_name")], rules.into()].concat()
+        }
+        other => return Err(unsupported(other)),
+    };
+    Ok(Arc::new(Schema::new(fields)))
+}
+
+pub async fn answer(command: &Any, coordinator: &Coordinator) -> Result<RecordBatch> {
+    let (schema, catalog) = (schema(command)?, coordinator.catalog());
+    let schemas = || -> BTreeSet<_> {
+        let declared = catalog.list().into_iter().map(|listing| (listing.name.catalog, listing.name.schema));
+        declared.chain([(DEFAULT_CATALOG.into(), DEFAULT_SCHEMA.into())]).collect()
+    };
+    let columns = match command.name() {
+        "CommandGetCatalogs" => vec![texts(schemas().into_iter().map(|(name, _)| name).collect::<BTreeSet<_>>())],
+        "CommandGetDbSchemas" => {
+            let wanted: GetTables = decode(&command.value)?;
+            let (catalogs, schemas): (Vec<_>, Vec<_>) =
+                schemas().into_iter().filter(|(catalog, schema)| wanted.has_schema(catalog, schema)).unzip();
+            vec![texts(catalogs), texts(schemas)]
+        }
+        "CommandGetTableTypes" => vec![texts(["TABLE", "VIEW"])],
+        "CommandGetTables" => {
+            let wanted: GetTables = decode(&command.value)?;
+            let all = if wanted.include_schema {
+                catalog.list_with_schemas(coordinator.stores()).await
+            } else {
+                catalog.list()
+            };
+            tables(&wanted, all)?
+        }
+        "CommandGetSqlInfo" => info(&decode::<GetSqlInfo>(&command.value)?.codes)?,
+        // No table has keys.
+        _ => return Ok(RecordBatch::new_empty(schema)),
+    };
+    RecordBatch::try_new(schema, columns).map_err(internal)
+}
+
+fn tables(wanted: &GetTables, mut tables: Vec<Listing>) -> Result<Vec<ArrayRef>> {
+    let kind = |table: &Listing| if table.is_view { "VIEW" } else { "TABLE" };
+    tables.retain(|table| {
+        wanted.has_schema(&table.name.catalog, &table.name.schema)
+            && matches(&table.name.table, &wanted.table_pattern)
+            && (wanted.table_types.is_empty() || wanted.table_types.iter().any(|it| it == kind(table)))
+    });
+    let mut columns = vec![
+        texts(tables.iter().map(|table| &table.name.catalog)),
+        texts(tables.iter().map(|table| &table.name.schema)),
+        texts(tables.iter().map(|table| &table.name.table)),
+        texts(tables.iter().map(kind)),
+    ];
+    if wanted.include_schema {
+        // A table that cannot be read just now is listed without columns.
+        let schemas = tables.iter().map(|table| ipc::schema_bytes(table.schema.as_deref().unwrap_or(&Schema::empty())));
+        columns.push(Arc::new(BinaryArray::from_iter_values(schemas.collect::<Result<Vec<_>>>()?)));
+    }
+    Ok(columns)
+}
+
+impl GetTables {
+    fn has_schema(&self, catalog: &str, schema: &str) -> bool {
+        self.catalog.as_deref().is_none_or(|wanted| wanted == catalog) && matches(schema, &self.schema_pattern)
+    }
+}
+
+fn matches(name: &str, pattern: &Option<String>) -> bool {
+    let is_like = |pattern| like(&StringArray::new_scalar(name), &StringArray::new_scalar(pattern));
+    pattern.as_deref().is_none_or(|pattern| is_like(pattern).is_ok_and(|result| result.value(0)))
+}
+
+fn texts(values: impl IntoIterator<Item = impl AsRef<str>>) -> ArrayRef {
+    Arc::new(StringArray::from_iter_values(values.into_iter().collect::<Vec<_>>()))
+}
+
+fn info_kinds() -> UnionFields {
+    let list = |name, item| Field::new_list(name, Field::new_list_field(item, true), true);
+    let keys = Field::new("keys", DataType::Int32, false);
+    let kinds = [
+        Field::new("string_value", DataType::Utf8, false),
+        Field::new("bool_value", DataType::Boolean, false),
+        Field::new("bigint_value", DataType::Int64, false),
+        Field::new("int32_bitmask", DataType::Int32, false),
+        list("string_list", DataType::Utf8),
+        Field::new_map("int32_to_int32_list_map", "entries", keys, list("values", DataType::Int32), false, true),
+    ];
+    (0..).zip(kinds.map(Arc::new)).collect()
+}
+
+fn info(wanted: &[u32]) -> Result<Vec<ArrayRef>> {
+    let mut values: Vec<_> = info_kinds().iter().map(|(_, kind)| new_empty_array(kind.data_type())).collect();
+    values[0] = texts(TEXTS.iter().map(|(_, text)| text));
+    values[1] = Arc::new(FLAGS.iter().map(|(_, flag)| Some(*flag)).collect::<BooleanArray>());
+    values[3] = Arc::new(Int32Array::from_iter_values(CHOICES.iter().map(|(_, choice)| *choice)));
+    let of_kind = |kind: i8, codes: Vec<u32>| codes.into_iter().zip(0..).map(move |(code, row)| (code, kind, row));
+    let (codes, kinds, rows): (Vec<u32>, Vec<i8>, Vec<i32>) = of_kind(0, codes(TEXTS))
+        .chain(of_kind(1, codes(FLAGS)))
+        .chain(of_kind(3, codes(CHOICES)))
+        .filter(|(code, ..)| wanted.is_empty() || wanted.contains(code))
+        .collect();
+    let values = UnionArray::try_new(info_kinds(), kinds.into(), Some(rows.into()), values).map_err(internal)?;
+    Ok(vec![Arc::new(UInt32Array::from(codes)), Arc::new(values)])
+}
+
+fn codes<T>(facts: &[(u32, T)]) -> Vec<u32> {
+    facts.iter().map(|(code, _)| *code).collect()
+}

@@ -1,0 +1,115 @@
+//! Between record batches and Flight's messages, each of which is one message of an Arrow IPC stream.
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
+use arrow::error::ArrowError;
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::{
+    DictionaryTracker, EncodedData, IpcDataGenerator, IpcWriteContext, IpcWriteOptions, write_message,
+};
+use bytes::Bytes;
+use datafusion::common::ScalarValue;
+use futures::{StreamExt, TryStreamExt, stream};
+use tonic::Streaming;
+
+use crate::messages::FlightData;
+use crate::{LARGEST_MESSAGE, Replies, Result, internal, invalid};
+
+/// Many gRPC clients refuse a message of more than 4 MiB.
+const MESSAGE_BYTES: usize = 2 << 20;
+
+/// The first batch gives the schema. A batch is read only when the client has made room for it.
+pub fn encode(batches: Replies<RecordBatch>) -> Replies<FlightData> {
+    let mut encoder = None;
+    let encode = move |batch: Result<RecordBatch>| -> Result<_> {
+        let (batch, mut messages) = (batch?, Vec::new());
+        let encoder = encoder.get_or_insert_with(|| Encoder::start(batch.schema_ref(), &mut messages));
+        encoder.add(batch, &mut messages).map_err(internal)?;
+        let message = |data: EncodedData| {
+            Ok(FlightData { descriptor: None, header: data.ipc_message.into(), body: data.arrow_data.into() })
+        };
+        Ok(stream::iter(messages).map(message))
+    };
+    batches.map(encode).try_flatten().boxed()
+}
+
+struct Encoder {
+    dictionaries: DictionaryTracker,
+    options: IpcWriteOptions,
+    context: IpcWriteContext,
+}
+
+impl Encoder {
+    fn start(schema: &Schema, messages: &mut Vec<EncodedData>) -> Self {
+        let (mut dictionaries, options) = (DictionaryTracker::new(false), IpcWriteOptions::default());
+        messages.push(IpcDataGenerator {}.schema_to_bytes_with_dictionary_tracker(schema, &mut dictionaries, &options));
+        Self { dictionaries, options, context: IpcWriteContext::default() }
+    }
+
+    /// Halves the batch until it fits in a message.
+    fn add(&mut self, batch: RecordBatch, messages: &mut Vec<EncodedData>) -> std::result::Result<(), ArrowError> {
+        let rows = batch.num_rows();
+        if rows == 0 {
+            return Ok(());
+        }
+        let (dictionaries, data) =
+            IpcDataGenerator {}.encode(&batch, &mut self.dictionaries, &self.options, &mut self.context)?;
+        messages.extend(dictionaries);
+        if data.arrow_data.len() <= MESSAGE_BYTES || rows == 1 {
+            messages.push(data);
+            return Ok(());
+        }
+        drop(data);
+        self.add(batch.slice(0, rows / 2), messages)?;
+        self.add(batch.slice(rows / 2, rows - rows / 2), messages)
+    }
+}
+
+/// A schema as it stands in other messages.
+pub fn schema_bytes(schema: &Schema) -> Result<Bytes> {
+    let (mut messages, mut bytes) = (Vec::new(), Vec::new());
+    let options = Encoder::start(schema, &mut messages).options;
+    write_message(&mut bytes, messages.remove(0), &options).map_err(internal)?;
+    Ok(bytes.into())
+}
+
+/// The values that a client binds: one row, or none.
+pub async fn read_parameters(first: FlightData, rest: Streaming<FlightData>) -> Result<Vec<ScalarValue>> {
+    let (mut messages, mut stream) = (stream::iter([Ok(first)]).chain(rest), Vec::new());
+    while let Some(FlightData { header, body, .. }) = messages.try_next().await? {
+        if !header.is_empty() {
+            check_claims(&header, &body)?;
+            stream.extend([&[0xff; 4], &(header.len() as u32).to_le_bytes(), &header[..], &body[..]].concat());
+        }
+        if stream.len() > LARGEST_MESSAGE {
+            return Err(invalid("the parameters are too large"));
+        }
+    }
+    if stream.is_empty() {
+        return Ok(Vec::new());
+    }
+    let batches =
+        StreamReader::try_new(stream.as_slice(), None).and_then(Iterator::collect::<std::result::Result<Vec<_>, _>>);
+    let batches: Vec<_> = batches.map_err(invalid)?.into_iter().filter(|batch| batch.num_rows() > 0).collect();
+    match batches.as_slice() {
+        [] => Ok(Vec::new()),
+        [row] if row.num_rows() == 1 => {
+            let flat = |column: &arrow::array::ArrayRef| match column.data_type().is_nested() {
+                true => Err(invalid("a parameter cannot be a list or a struct")),
+                false => ScalarValue::try_from_array(column, 0).map_err(invalid),
+            };
+            row.columns().iter().map(flat).collect()
+        }
+        _ => Err(invalid("a statement takes one row of parameters at a time")),
+    }
+}
+
+/// Arrow's reader allocates whatever size a message claims, and a failed allocation would end the process.
+fn check_claims(header: &[u8], body: &[u8]) -> Result<()> {
+    let message = arrow::ipc::root_as_message(header).map_err(invalid)?;
+    let batch = message.header_as_record_batch().or_else(|| message.header_as_dictionary_batch()?.data());
+    if message.bodyLength() != body.len() as i64 || batch.is_some_and(|batch| batch.compression().is_some()) {
+        return Err(invalid("the parameters must be whole and uncompressed"));
+    }
+    Ok(())
+}

@@ -1,0 +1,132 @@
+//! Statements as jobs. A client that hangs up while it waits for one has cancelled it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use arrow::datatypes::{DataType, Field, Schema};
+use bytes::Bytes;
+use datafusion::common::ScalarValue;
+use futures::{StreamExt, TryStreamExt};
+use prost::Message;
+use reweave_protocol::api::{JobState, JobStatus, Problem, ProblemKind, Submission};
+use tokio::sync::oneshot;
+use tonic::Status;
+
+use crate::messages::{Any, Blob, FlightInfo, Number, PreparedStatement, Text};
+use crate::{Call, Replies, Result, decode, internal, invalid, ipc, one, status};
+
+const CANCELLED: i64 = 1;
+const NOT_CANCELLABLE: i64 = 3;
+
+/// What a client holds of a prepared statement. It grants nothing, since the client could as well send the text.
+#[derive(Message)]
+pub struct Handle {
+    #[prost(string, tag = 1)]
+    script: String,
+    /// The script with the latest values in place of its placeholders.
+    #[prost(string, optional, tag = 2)]
+    bound: Option<String>,
+}
+
+impl Handle {
+    fn of(command: &Any) -> Result<Self> {
+        decode(&decode::<Blob>(&command.value)?.bytes)
+    }
+
+    pub fn into_script(self) -> String {
+        self.bound.unwrap_or(self.script)
+    }
+}
+
+/// The script that a command asks to run, if it asks for that.
+pub fn script_of(command: &Any) -> Result<Option<String>> {
+    Ok(match command.name() {
+        "CommandStatementQuery" => Some(decode::<Text>(&command.value)?.text),
+        "CommandPreparedStatementQuery" => Some(Handle::of(command)?.into_script()),
+        _ => None,
+    })
+}
+
+pub fn bind(command: &Any, values: &[ScalarValue]) -> Result<Handle> {
+    let Handle { script, .. } = Handle::of(command)?;
+    Ok(Handle { bound: Some(reweave_sql::bind(&script, values).map_err(invalid)?), script })
+}
+
+impl Call {
+    pub async fn prepare(&self, script: String) -> Result<PreparedStatement> {
+        let description = self.coordinator.describe(script.clone()).await.map_err(status)?;
+        // JDBC converts each value to its parameter's type, and could give only NULL for an unknown one.
+        let or_text = |field: &Arc<Field>| match field.data_type() {
+            DataType::Null => Arc::new(Field::new(field.name(), DataType::Utf8, true)),
+            _ => field.clone(),
+        };
+        let parameters = Schema::new(description.parameters.fields().iter().map(or_text).collect::<Vec<_>>());
+        Ok(PreparedStatement {
+            handle: Handle { script, bound: None }.encode_to_vec().into(),
+            rows_schema: ipc::schema_bytes(&description.rows)?,
+            parameters_schema: ipc::schema_bytes(&parameters)?,
+        })
+    }
+
+    /// Returns the job's id.
+    pub async fn submit(&self, script: String) -> Result<String> {
+        let submission = Submission { script, options: self.options.clone(), ..Default::default() };
+        Ok(self.coordinator.submit(submission, &self.user).await.map_err(status)?.id)
+    }
+
+    /// A SELECT's rows, or the number that a COPY wrote.
+    pub async fn rows(&self, job: &str) -> Result<Replies<RecordBatch>> {
+        let job = self.wait_for_success(job).await?;
+        let Some(commit) = &job.commit else {
+            return Ok(self.coordinator.rows(&job, &self.user).map_err(status).boxed());
+        };
+        let count: ArrayRef = Arc::new(Int64Array::from(vec![commit.rows as i64]));
+        Ok(one(RecordBatch::try_from_iter([("count", count)]).map_err(internal)?))
+    }
+
+    pub async fn update(&self, script: String) -> Result<Number> {
+        let job = self.wait_for_success(&self.submit(script).await?).await?;
+        Ok(Number { number: job.commit.map_or(0, |commit| commit.rows as i64) })
+    }
+
+    /// Both of the protocol's requests to cancel hold just the query's `FlightInfo`.
+    pub async fn cancel(&self, request: &Bytes) -> Result<Number> {
+        let info: FlightInfo = decode(&decode::<Blob>(request)?.bytes)?;
+        let ticket = info.endpoints.into_iter().find_map(|endpoint| endpoint.ticket).unwrap_or_default();
+        let job = decode::<Text>(&decode::<Any>(&ticket.bytes)?.value)?.text;
+        match self.coordinator.cancel(&job, &self.user).await {
+            Ok(_) => Ok(Number { number: CANCELLED }),
+            Err(too_late) if too_late.kind == ProblemKind::Failed => Ok(Number { number: NOT_CANCELLABLE }),
+            Err(problem) => Err(status(problem)),
+        }
+    }
+
+    async fn wait_for_success(&self, id: &str) -> Result<JobStatus> {
+        let mut job = self.coordinator.own_status(id, &self.user).await.map_err(status)?;
+        // Drivers cancel by abandoning the call, which drops this future, and with it the sender.
+        let (outlasted, abandoned) = oneshot::channel();
+        let (coordinator, user, name) = (self.coordinator.clone(), self.user.clone(), job.id.clone());
+        tokio::spawn(async move {
+            if abandoned.await.is_err() {
+                let _ = coordinator.cancel(&name, &user).await;
+            }
+        });
+        let waited = async {
+            while !job.state.has_ended() {
+                job = self.coordinator.wait(id, Duration::from_secs(3600)).await?;
+            }
+            Ok(())
+        };
+        let waited = waited.await;
+        let _ = outlasted.send(());
+        waited.map_err(status)?;
+        let error = job.error.clone().unwrap_or_default();
+        match job.state {
+            JobState::Succeeded => Ok(job),
+            JobState::Cancelled => Err(Status::cancelled(error)),
+            _ if job.bad_script => Err(status(Problem::new(ProblemKind::BadRequest, error))),
+            _ => Err(status(Problem::new(ProblemKind::Failed, error))),
+        }
+    }
+}

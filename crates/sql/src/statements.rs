@@ -1,0 +1,51 @@
+//! For a shell, which takes statements one at a time and must remember those that declare something.
+
+use std::collections::BTreeMap;
+
+use datafusion::sql::sqlparser::tokenizer::{Location, Token};
+
+use crate::Result;
+use crate::script::Script;
+use crate::source::Source;
+
+/// The statements that a semicolon has ended, and the unfinished one after them, which may be empty.
+pub fn split(text: &str) -> (Vec<&str>, &str) {
+    // Only an open quote or comment keeps text from being tokens.
+    let Ok(tokens) = Source::new(text.replace("${", "  ")).tokens() else { return (Vec::new(), text) };
+    let (mut statements, mut start) = (Vec::new(), None);
+    for token in tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
+        match token.token {
+            Token::SemiColon => statements.extend(start.take().map(|start| &text[start..offset(text, token.span.end)])),
+            _ => start = start.or_else(|| Some(offset(text, token.span.start))),
+        }
+    }
+    (statements, start.map_or("", |start| &text[start..]))
+}
+
+fn offset(text: &str, at: Location) -> usize {
+    let line: usize = text.split_inclusive('\n').take(at.line as usize - 1).map(str::len).sum();
+    line + text[line..].chars().take(at.column as usize - 1).map(char::len_utf8).sum::<usize>()
+}
+
+/// A CREATE statement.
+pub struct Declared {
+    /// As SQL would write it.
+    pub name: String,
+    /// With its `${names}` filled.
+    pub text: String,
+}
+
+pub fn declared_by(statement: &str, parameters: &BTreeMap<String, String>) -> Result<Option<Declared>> {
+    let Script { source, declarations, .. } = Script::parse(Source::fill(statement, parameters)?)?;
+    let quoted = |part: &String| format!("\"{}\"", part.replace('"', "\"\""));
+    let name = declarations.first().map(|declared| declared.name.to_vec().iter().map(quoted).collect::<Vec<_>>());
+    Ok(name.map(|parts| Declared { name: parts.join("."), text: source.text }))
+}
+
+#[test]
+fn only_a_semicolon_outside_quotes_and_comments_ends_a_statement() {
+    let text = "-- first;\nSELECT 'é;' ;; /* ; */ SELECT\n${n}; SELECT 3";
+    assert_eq!(split(text), (vec!["SELECT 'é;' ;", "SELECT\n${n};"], "SELECT 3"));
+    assert_eq!(split("SELECT 1; -- done"), (vec!["SELECT 1;"], ""));
+    assert_eq!(split("SELECT ';"), (vec![], "SELECT ';"));
+}

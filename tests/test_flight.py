@@ -1,0 +1,215 @@
+"""Flight SQL, as Python's ADBC driver speaks it, and the named tables that it browses."""
+
+import datetime
+import decimal
+from concurrent.futures import ThreadPoolExecutor
+
+import adbc_driver_manager as adbc
+import deltalake
+import psutil
+import pyarrow as pa
+import pyarrow.flight
+import pytest
+from harness import Cluster, assert_same_rows, read_delta, wait_for
+from harness.clients import SLOW_TO_FINISH, TOKENS, flight, guarded_cluster, replace_the_worker_midway, write_catalog
+
+ENDLESS = "SELECT max(md5(CAST(value AS VARCHAR))) FROM range(1000000000000)"
+OPTION = "adbc.flight.sql.rpc.call_header.reweave-option-"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, data):
+    folder = tmp_path_factory.mktemp("flight")
+    report = f"CREATE EXTERNAL TABLE reports.latest STORED AS DELTA LOCATION '{folder}/latest';"
+    with Cluster(folder, coordinator_arguments=["--catalog", write_catalog(folder, data, report)]) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def cursor(cluster):
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        yield cursor
+
+
+def job_of(cluster, text, state):
+    def find():
+        return next((job for job in cluster.records("jobs") if text in job["script"] and job["state"] == state), None)
+
+    return wait_for(find, f"a job that is {state}")
+
+
+def test_a_query_lands_in_pandas_and_polars(cursor, data):
+    query = "SELECT hub_id, count(*) AS scans, max(delay_ms) AS worst FROM delays GROUP BY hub_id ORDER BY hub_id"
+    expected = data.connect().sql(query)
+    cursor.execute(query)
+    assert cursor.fetch_polars().equals(expected.pl())
+    cursor.execute(query)
+    frame = cursor.fetch_df()
+    assert list(frame.columns) == ["hub_id", "scans", "worst"]
+    assert frame["scans"].tolist() == expected.df()["scans"].tolist()
+
+
+def test_no_rows_still_have_columns(cursor):
+    query = "SELECT scan_id, event FROM scans WHERE scan_id < 0"
+    assert cursor.adbc_execute_schema(query).types == [pa.int64(), pa.string()]
+    cursor.execute(query)
+    rows = cursor.fetch_arrow_table()
+    assert (len(rows), rows.column_names) == (0, ["scan_id", "event"])
+
+
+def test_a_prepared_statement_runs_again_with_other_values(cursor, data):
+    query = "SELECT scan_id FROM scans WHERE hub_id = ? AND event <> ? AND scanned_at > ?"
+    assert cursor.adbc_prepare(query).types[:2] == [pa.int32(), pa.string()]
+    for values in ([1, "TEST", datetime.datetime(2000, 1, 1)], [2, "' OR '1' = '1", datetime.datetime(2001, 1, 1)]):
+        cursor.execute(query, values)
+        rows = cursor.fetch_arrow_table()
+        assert len(rows) > 0
+        assert_same_rows(data.connect().sql(query, params=values), rows)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [None, True, -5, 0.1, "it's \\ ${x} -- ?\n;", b"\0\xff", datetime.date(2027, 1, 4), decimal.Decimal("-12.50")],
+)
+def test_a_parameter_comes_back_unchanged(cursor, value):
+    cursor.execute("SELECT $1 AS value", [value])
+    assert cursor.fetchall() == [(value,)]
+
+
+def test_errors_say_what_is_wrong(cursor):
+    with pytest.raises(adbc.ProgrammingError, match="did you mean hub_id"):
+        cursor.execute("SELECT hub FROM scans")
+    with pytest.raises(adbc.ProgrammingError, match="not allowed"):
+        cursor.execute("DROP TABLE scans")
+    with pytest.raises(adbc.Error, match="(?i)overflow"):
+        cursor.execute("SELECT sum(scan_id * 9223372036854775807) FROM scans")
+    with pytest.raises(adbc.ProgrammingError, match="one row of parameters"):
+        cursor.execute("SELECT ?", pa.table({"value": [1, 2]}))
+
+
+def test_tables_and_their_columns_are_listed(cluster):
+    def tables(**filters):
+        catalogs = connection.adbc_get_objects(**filters).read_all().to_pylist()
+        return {
+            (catalog["catalog_name"], schema["db_schema_name"], table["table_name"]): table
+            for catalog in catalogs
+            for schema in catalog["catalog_db_schemas"]
+            for table in schema["db_schema_tables"]
+        }
+
+    with flight(cluster) as connection:
+        listed = tables()
+        assert {name[1:] for name in listed} == {("reports", "latest")} | {
+            ("public", name) for name in ("scans", "parcels", "delays", "ranked")
+        }
+        delays = listed["reweave", "public", "delays"]
+        assert (delays["table_type"], delays["table_columns"][-1]["column_name"]) == ("VIEW", "delay_ms")
+        assert [name[2] for name in tables(table_name_filter="%s", table_types_filter=["TABLE"])] == ["parcels", "scans"]
+        assert [name[2] for name in tables(db_schema_filter="rep_rts")] == ["latest"]
+        assert connection.adbc_get_table_schema("scans").field("hub_id").type == pa.int32()
+        assert connection.adbc_get_table_types() == ["TABLE", "VIEW"]
+        assert connection.adbc_get_info()["vendor_name"] == "Reweave"
+
+
+def test_a_named_delta_table_shows_its_newest_commit(cluster, cursor):
+    def latest():
+        cursor.execute("SELECT n FROM reports.latest ORDER BY n")
+        return [n for (n,) in cursor.fetchall()]
+
+    location = cluster.folder / "latest"
+    cursor.execute(f"COPY (SELECT value AS n FROM range(2)) TO '{location}' STORED AS DELTA")
+    assert (cursor.fetchall(), latest()) == ([(2,)], [0, 1])
+    cursor.executescript(f"COPY (SELECT CAST(7 AS BIGINT) AS n) TO '{location}' STORED AS DELTA")
+    assert latest() == read_delta(location)["n"].to_pylist() == [7]
+    deltalake.write_deltalake(location, pa.table({"n": [8]}), mode="append")
+    assert latest() == [7, 8]
+
+
+def test_cancelling_in_the_driver_cancels_the_job(cluster, cursor):
+    with ThreadPoolExecutor() as background:
+        query = background.submit(cursor.execute, f"{ENDLESS} -- by the driver")
+        job_of(cluster, "by the driver", "running")
+        cursor.adbc_cancel()
+        assert isinstance(query.exception(), adbc.Error)
+    job_of(cluster, "by the driver", "cancelled")
+
+
+def test_the_protocol_s_own_cancel(cluster):
+    def field(number, value):
+        """Protocol Buffers, for a value of under 16 KiB."""
+        return bytes([number << 3 | 2, len(value) & 127 | 128, len(value) >> 7]) + value
+
+    client = pa.flight.connect(f"grpc://{cluster.coordinator.address}")
+    kind = b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementQuery"
+    command = field(1, kind) + field(2, field(1, f"{ENDLESS} -- by an action".encode()))
+    info = client.get_flight_info(pa.flight.FlightDescriptor.for_command(command))
+    job_of(cluster, "by an action", "running")
+    [result] = client.do_action(("CancelFlightInfo", field(1, info.serialize())))
+    assert result.body.to_pybytes() == b"\x08\x01"
+    with pytest.raises(pa.flight.FlightCancelledError):
+        client.do_get(info.endpoints[0].ticket).read_all()
+
+
+def test_a_large_result_streams_as_it_is_read(tmp_path):
+    """Its batches are also too wide for one message each."""
+    rows, width = 300_000, 4096
+    with Cluster(tmp_path, workers=1) as cluster, flight(cluster) as connection, connection.cursor() as cursor:
+        cursor.execute(f"SELECT value, rpad(CAST(value AS VARCHAR), {width}, '.') AS text FROM range({rows})")
+        coordinator, seen, most_memory = psutil.Process(cluster.coordinator.process.pid), 0, 0
+        for batch in cursor.fetch_record_batch():
+            assert batch["value"].to_pylist() == list(range(seen, seen + len(batch)))
+            assert batch["text"][-1].as_py() == str(seen + len(batch) - 1).ljust(width, ".")
+            seen += len(batch)
+            most_memory = max(most_memory, coordinator.memory_info().rss)
+        assert seen == rows
+        assert most_memory < rows * width / 2, "the coordinator holds the result"
+
+
+def test_a_query_outlasts_a_killed_worker(tmp_path, data):
+    catalog = ["--catalog", write_catalog(tmp_path, data)]
+    with Cluster(tmp_path, workers=1, coordinator_arguments=catalog) as cluster, ThreadPoolExecutor() as background:
+        with flight(cluster) as connection, connection.cursor() as cursor:
+            query = background.submit(cursor.execute, SLOW_TO_FINISH)
+            replace_the_worker_midway(cluster)
+            query.result()
+            assert_same_rows(data.connect().sql(SLOW_TO_FINISH), cursor.fetch_arrow_table())
+        assert cluster.records("jobs")[0]["lost_workers"] == ["w1"]
+
+
+def test_a_header_sets_an_option(cluster, tmp_path):
+    (tmp_path / "lines.json").write_text('{"n": 1}\n{"n": \n')
+    script = f"CREATE EXTERNAL TABLE t (n INT) STORED AS JSON LOCATION '{tmp_path}/lines.json'; SELECT n FROM t"
+    with flight(cluster, **{f"{OPTION}on_malformed": "skip"}) as connection, connection.cursor() as cursor:
+        cursor.execute(script)
+        assert cursor.fetchall() == [(1,)]
+
+
+def test_a_ticket_is_good_on_the_next_coordinator(tmp_path):
+    with Cluster(tmp_path, workers=1, coordinators=2) as cluster:
+        first, second = cluster.coordinators
+        with flight(cluster, node=second) as connection, connection.cursor() as cursor:
+            with pytest.raises(adbc.OperationalError, match="standby"):
+                cursor.execute("SELECT 1")
+        with flight(cluster) as connection, connection.cursor() as cursor:
+            [ticket], _ = cursor.adbc_execute_partitions("SELECT sum(value) FROM range(100)")
+        job_of(cluster, "range", "succeeded")
+        first.process.kill()
+        wait_for(lambda: '"active"' in (cluster.get("/health") or ""), "the standby to take over")
+        with flight(cluster, node=second) as connection, connection.cursor() as cursor:
+            cursor.adbc_read_partition(ticket)
+            assert cursor.fetchall() == [(4950,)]
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_logging_in(tmp_path, tls):
+    def select_one(*user, **settings):
+        with flight(cluster, *user, **settings) as connection, connection.cursor() as cursor:
+            cursor.execute("SELECT 1")
+            return cursor.fetchall()
+
+    with guarded_cluster(tmp_path, workers=1, tls=tls) as cluster:
+        assert select_one("alice") == select_one(username="bob", password=TOKENS["bob"]) == [(1,)]
+        assert [job["user"] for job in cluster.records("jobs")] == ["bob", "alice"]
+        for settings in ({}, {"username": "bob", "password": "wrong"}, {"username": "w", "password": TOKENS["worker"]}):
+            with pytest.raises(adbc.Error, match="(?i)unauthenticated|401"):
+                select_one(**settings)

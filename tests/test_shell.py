@@ -1,0 +1,106 @@
+"""`reweave sql`, with -c, from a pipe, and on a terminal."""
+
+import json
+
+import pexpect
+import pytest
+from harness import REWEAVE, ROOT, reweave, wait_for
+from harness.processes import PATIENCE_S, environment
+
+UP, LEFT, SEARCH = "\x1b[A", "\x1b[D", "\x12"
+
+
+@pytest.fixture
+def pets(tmp_path):
+    (tmp_path / "pets.csv").write_text("name,legs\nRex,4\nPolly,2\n")
+    return tmp_path
+
+
+class Terminal:
+    def __init__(self, folder, *arguments):
+        self.shell = pexpect.spawn(
+            str(REWEAVE),
+            ["sql", *arguments],
+            cwd=folder,
+            env=environment({"HOME": str(folder), "TERM": "xterm"}),
+            encoding="utf-8",
+            dimensions=(50, 200),
+            timeout=PATIENCE_S,
+        )
+        self.shell.expect_exact("reweave> ")
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.shell.close(force=True)
+
+    def type(self, keys, *expected):
+        """Waits to see each of `expected`, in order, and then the next prompt."""
+        self.shell.send(keys)
+        for text in (*expected, "reweave> "):
+            self.shell.expect_exact(text)
+
+    def leave(self, keys):
+        self.shell.send(keys)
+        self.shell.expect(pexpect.EOF)
+        assert self.shell.wait() == 0
+
+
+@pytest.mark.parametrize(
+    ("format", "printed"),
+    [("csv", "name\nRex\n"), ("json", '{"name":"Rex"}\n'), ("table", "+------+\n| name |\n+------+\n| Rex  |\n+------+\n")],
+)
+def test_one_query_of_a_file_by_its_path(pets, format, printed):
+    query = "SELECT name FROM 'pets.csv' WHERE legs > 2"
+    assert reweave("sql", "--workers", 1, "--format", format, "-c", query, cwd=pets).stdout == printed
+
+
+def test_files_of_declarations_come_first(cluster, data):
+    arguments = [ROOT / "jobs" / "tables.sql", "--set", f"input={data.folder}", "--format", "json"]
+    printed = cluster.command("sql", *arguments, "-c", "SELECT count(*) AS n FROM delays").stdout
+    assert json.loads(printed)["n"] == data.connect().sql("SELECT count(*) FROM delays").fetchone()[0]
+
+
+def test_a_pipe_stops_at_the_first_error(cluster):
+    script = "CREATE VIEW v AS\nSELECT ';' AS a;\nSELECT * FROM v;\nSELECT a,\n  b FROM v; SELECT 'not reached'"
+    done = cluster.command("sql", "--format", "csv", input=script, check=False)
+    assert (done.returncode, done.stdout) == (2, "a\n;\n")
+    assert "line 2, column 3" in done.stderr, "lines are counted from the start of the statement"
+
+
+@pytest.mark.parametrize("local", [True, False])
+def test_a_session(cluster, pets, local):
+    where = ["--workers", "1"] if local else ["--coordinator", cluster.address]
+    with Terminal(pets, *where) as terminal:
+        terminal.type("CREATE EXTERNAL TABLE pets STORED AS CSV LOCATION 'lost.csv';\r", "error: ")
+        terminal.type("CREATE EXTERNAL TABLE pets STORED AS CSV LOCATION 'pets.csv';\r", "\r\n")
+        terminal.type("CREATE VIEW dogs AS\rSELECT * FROM pets\rWHERE legs = 4;\r", "= 4;", "\r\n")
+        terminal.type("SHOW TABLES;\r", "| dogs ", "VIEW", "| pets ", "BASE TABLE", "succeeded")
+        terminal.type("DESCRIBE dogs;\r", "| name ", "| legs ", "Int64", "succeeded")
+        terminal.type("EXPLAIN SELECT count(*) FROM dogs;\r", "stage 0: ")
+        terminal.type("SELECT nmae FROM dogs;\r", "did you mean name?")
+        terminal.type(".format json\rSELECT * FROM dogs;\r", '{"name":"Rex","legs":4}', "succeeded")
+        terminal.type(".help\r", "Ctrl-R")
+        terminal.leave(".quit\r")
+
+
+def test_a_statement_is_edited_and_recalled_whole(cluster, tmp_path):
+    with Terminal(tmp_path, "--coordinator", cluster.address) as terminal:
+        # The cursor goes back into the line before.
+        terminal.type(f"SELECT 11\r* 3;{LEFT * 5}1\r", "| 333 ", "succeeded")
+        terminal.type("SELECT half a thought\x03")
+        terminal.type(f"{UP}{LEFT}0\r", "| 3330 ", "succeeded")
+        terminal.leave("\x04")
+    with Terminal(tmp_path, "--coordinator", cluster.address) as terminal:
+        terminal.type(f"{UP}{UP}\r", "| 333 ", "succeeded")
+        terminal.type(f"{SEARCH}* 30\r", "| 3330 ", "succeeded")
+
+
+def test_ctrl_c_cancels_the_query_and_keeps_the_session(cluster, tmp_path):
+    with Terminal(tmp_path, "--coordinator", cluster.address) as terminal:
+        terminal.shell.send("SELECT max(md5(CAST(value AS VARCHAR))) FROM range(1000000000000);\r")
+        terminal.shell.expect(r"stage 0 +\d+/\d+ tasks")
+        terminal.type("\x03", "was cancelled")
+        wait_for(lambda: not any(worker["running"] for worker in cluster.records("workers")), "the slots to be free")
+        terminal.type("SELECT 6 * 7;\r", "| 42 ")
