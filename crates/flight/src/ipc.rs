@@ -1,7 +1,8 @@
 //! Between record batches and Flight's messages, each of which is one message of an Arrow IPC stream.
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::Schema;
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, FieldRef, Schema};
 use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::{
@@ -22,7 +23,7 @@ const MESSAGE_BYTES: usize = 2 << 20;
 pub fn encode(batches: Replies<RecordBatch>) -> Replies<FlightData> {
     let mut encoder = None;
     let encode = move |batch: Result<RecordBatch>| -> Result<_> {
-        let (batch, mut messages) = (batch?, Vec::new());
+        let (batch, mut messages) = (plain_batch(batch?)?, Vec::new());
         let encoder = encoder.get_or_insert_with(|| Encoder::start(batch.schema_ref(), &mut messages));
         encoder.add(batch, &mut messages).map_err(internal)?;
         let message = |data: EncodedData| {
@@ -31,6 +32,28 @@ pub fn encode(batches: Replies<RecordBatch>) -> Replies<FlightData> {
         Ok(stream::iter(messages).map(message))
     };
     batches.map(encode).try_flatten().boxed()
+}
+
+/// The JDBC driver cannot read views or dictionaries.
+fn plain_type(data_type: &DataType) -> DataType {
+    match data_type {
+        DataType::Utf8View => DataType::Utf8,
+        DataType::BinaryView => DataType::Binary,
+        DataType::Dictionary(_, values) => plain_type(values),
+        other => other.clone(),
+    }
+}
+
+fn plain_schema(schema: &Schema) -> Schema {
+    let plain = |field: &FieldRef| field.as_ref().clone().with_data_type(plain_type(field.data_type()));
+    Schema::new(schema.fields().iter().map(plain).collect::<Vec<_>>())
+}
+
+fn plain_batch(batch: RecordBatch) -> Result<RecordBatch> {
+    let columns = batch.columns().iter().map(|column| cast(column, &plain_type(column.data_type())).map_err(internal));
+    let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    RecordBatch::try_new_with_options(plain_schema(batch.schema_ref()).into(), columns.collect::<Result<_>>()?, &rows)
+        .map_err(internal)
 }
 
 struct Encoder {
@@ -68,7 +91,7 @@ impl Encoder {
 /// A schema as it stands in other messages.
 pub fn schema_bytes(schema: &Schema) -> Result<Bytes> {
     let (mut messages, mut bytes) = (Vec::new(), Vec::new());
-    let options = Encoder::start(schema, &mut messages).options;
+    let options = Encoder::start(&plain_schema(schema), &mut messages).options;
     write_message(&mut bytes, messages.remove(0), &options).map_err(internal)?;
     Ok(bytes.into())
 }
@@ -94,7 +117,7 @@ pub async fn read_parameters(first: FlightData, rest: Streaming<FlightData>) -> 
     match batches.as_slice() {
         [] => Ok(Vec::new()),
         [row] if row.num_rows() == 1 => {
-            let flat = |column: &arrow::array::ArrayRef| match column.data_type().is_nested() {
+            let flat = |column: &ArrayRef| match column.data_type().is_nested() {
                 true => Err(invalid("a parameter cannot be a list or a struct")),
                 false => ScalarValue::try_from_array(column, 0).map_err(invalid),
             };
