@@ -5,42 +5,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::array::{
-    ArrayRef, BinaryArray, BooleanArray, Int32Array, RecordBatch, StringArray, UInt32Array, UnionArray, new_empty_array,
-};
+use arrow::array::{ArrayRef, BinaryArray, RecordBatch, StringArray};
 use arrow::compute::like;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UnionFields, UnionMode};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UnionMode};
 use reweave_coordinator::Coordinator;
 use reweave_sql::{DEFAULT_CATALOG, DEFAULT_SCHEMA, Listing};
 
 use crate::messages::{Any, GetSqlInfo, GetTables};
-use crate::{Result, decode, internal, ipc, unsupported};
-
-const TEXTS: &[(u32, &str)] = &[
-    (0, "Reweave"),                 // the server's name
-    (1, env!("CARGO_PKG_VERSION")), // its version
-    (2, arrow::ARROW_VERSION),
-    (504, "\""),      // quotes a name
-    (513, "\\"),      // escapes a wildcard in a pattern
-    (529, "schema"),  // our word for a schema
-    (531, "catalog"), // and for a catalog
-];
-const FLAGS: &[(u32, bool)] = &[
-    (3, false),   // read only
-    (4, true),    // takes SQL
-    (5, false),   // takes Substrait
-    (9, true),    // can cancel
-    (10, false),  // can ingest
-    (500, false), // can create catalogs
-    (501, false), // schemas
-    (502, false), // tables
-    (563, false), // has transactions
-];
-const CHOICES: &[(u32, i32)] = &[
-    (8, 0),   // transactions: none
-    (503, 3), // unquoted names are put in lower case
-    (507, 0), // nulls sort high
-];
+use crate::{Result, decode, info, internal, ipc, unsupported};
 
 pub fn schema(command: &Any) -> Result<SchemaRef> {
     let text = |name: &str| Field::new(name, DataType::Utf8, false);
@@ -64,7 +36,7 @@ pub fn schema(command: &Any) -> Result<SchemaRef> {
         }
         "CommandGetSqlInfo" => vec![
             Field::new("info_name", DataType::UInt32, false),
-            Field::new("value", DataType::Union(info_kinds(), UnionMode::Dense), false),
+            Field::new("value", DataType::Union(info::kinds(), UnionMode::Dense), false),
         ],
         "CommandGetPrimaryKeys" => [key(""), vec![maybe("key_name"), sequence]].concat(),
         "CommandGetImportedKeys" | "CommandGetExportedKeys" | "CommandGetCrossReference" => {
@@ -100,7 +72,7 @@ pub async fn answer(command: &Any, coordinator: &Coordinator) -> Result<RecordBa
             };
             tables(&wanted, all)?
         }
-        "CommandGetSqlInfo" => info(&decode::<GetSqlInfo>(&command.value)?.codes)?,
+        "CommandGetSqlInfo" => info::columns(&decode::<GetSqlInfo>(&command.value)?.codes).map_err(internal)?,
         // No table has keys.
         _ => return Ok(RecordBatch::new_empty(schema)),
     };
@@ -141,37 +113,4 @@ fn matches(name: &str, pattern: &Option<String>) -> bool {
 
 fn texts(values: impl IntoIterator<Item = impl AsRef<str>>) -> ArrayRef {
     Arc::new(StringArray::from_iter_values(values.into_iter().collect::<Vec<_>>()))
-}
-
-fn info_kinds() -> UnionFields {
-    let list = |name, item| Field::new_list(name, Field::new_list_field(item, true), true);
-    let keys = Field::new("keys", DataType::Int32, false);
-    let kinds = [
-        Field::new("string_value", DataType::Utf8, false),
-        Field::new("bool_value", DataType::Boolean, false),
-        Field::new("bigint_value", DataType::Int64, false),
-        Field::new("int32_bitmask", DataType::Int32, false),
-        list("string_list", DataType::Utf8),
-        Field::new_map("int32_to_int32_list_map", "entries", keys, list("values", DataType::Int32), false, true),
-    ];
-    (0..).zip(kinds.map(Arc::new)).collect()
-}
-
-fn info(wanted: &[u32]) -> Result<Vec<ArrayRef>> {
-    let mut values: Vec<_> = info_kinds().iter().map(|(_, kind)| new_empty_array(kind.data_type())).collect();
-    values[0] = texts(TEXTS.iter().map(|(_, text)| text));
-    values[1] = Arc::new(FLAGS.iter().map(|(_, flag)| Some(*flag)).collect::<BooleanArray>());
-    values[3] = Arc::new(Int32Array::from_iter_values(CHOICES.iter().map(|(_, choice)| *choice)));
-    let of_kind = |kind: i8, codes: Vec<u32>| codes.into_iter().zip(0..).map(move |(code, row)| (code, kind, row));
-    let (codes, kinds, rows): (Vec<u32>, Vec<i8>, Vec<i32>) = of_kind(0, codes(TEXTS))
-        .chain(of_kind(1, codes(FLAGS)))
-        .chain(of_kind(3, codes(CHOICES)))
-        .filter(|(code, ..)| wanted.is_empty() || wanted.contains(code))
-        .collect();
-    let values = UnionArray::try_new(info_kinds(), kinds.into(), Some(rows.into()), values).map_err(internal)?;
-    Ok(vec![Arc::new(UInt32Array::from(codes)), Arc::new(values)])
-}
-
-fn codes<T>(facts: &[(u32, T)]) -> Vec<u32> {
-    facts.iter().map(|(code, _)| *code).collect()
 }

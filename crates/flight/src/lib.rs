@@ -7,6 +7,7 @@
 //! Left out: transactions, Substrait plans and bulk ingestion. The coordinator takes SQL and nothing else.
 
 mod browse;
+mod info;
 mod ipc;
 mod messages;
 mod query;
