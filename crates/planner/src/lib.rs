@@ -28,6 +28,8 @@ mod pieces;
 mod settings;
 mod stage;
 mod subquery;
+#[cfg(test)]
+mod tests;
 mod window;
 
 use std::collections::HashSet;

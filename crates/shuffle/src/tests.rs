@@ -1,1 +1,149 @@
+use std::ops::Range;
+use std::sync::Arc;
 
+use arrow::array::*;
+use arrow::compute::{cast, concat_batches};
+use arrow::datatypes::{DataType, Int32Type, Int64Type, TimeUnit};
+use bytes::Bytes;
+use rand::prelude::*;
+
+use crate::*;
+
+struct Written {
+    file: Vec<u8>,
+    output: Output,
+    census: Census,
+}
+
+fn write(batch: &RecordBatch, routing: &Routing, run_bytes: u64) -> Written {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let mut writer = Writer::new(file.as_file(), routing, run_bytes, 64, 7);
+    for start in (0..batch.num_rows()).step_by(500) {
+        writer.write(batch.slice(start, 500.min(batch.num_rows() - start))).unwrap();
+    }
+    let (census, digest, bytes) = writer.finish().unwrap();
+    let output = Output::open(file.path()).unwrap();
+    assert_eq!((output.digest(), output.bytes()), (digest, bytes));
+    Written { file: std::fs::read(file.path()).unwrap(), output, census }
+}
+
+impl Written {
+    fn blocks(&self, buckets: Range<u32>) -> Vec<u8> {
+        self.output.spans(buckets).flat_map(|span| &self.file[span.start as usize..span.end as usize]).copied().collect()
+    }
+}
+
+fn read(blocks: Vec<u8>, like: &RecordBatch, rows: Range<u64>) -> Result<RecordBatch, arrow::error::ArrowError> {
+    let types: Vec<_> = like.columns().iter().map(|column| column.data_type().clone()).collect();
+    let (staged, columns) = (Box::new(std::iter::once(Ok(Bytes::from(blocks)))), Vec::from_iter(0..types.len()));
+    let batches: Vec<_> = Reader::new(staged, &types, &columns, like.schema(), rows).collect::<Result<_, _>>()?;
+    concat_batches(&like.schema(), &batches)
+}
+
+fn batch_of(columns: Vec<ArrayRef>) -> RecordBatch {
+    RecordBatch::try_from_iter_with_nullable(columns.into_iter().enumerate().map(|(i, column)| (format!("c{i}"), column, true))).unwrap()
+}
+
+fn by(keys: &[usize], order: &[SortKey], spread: Spread) -> Routing {
+    Routing { keys: keys.to_vec(), order: order.to_vec(), spread }
+}
+
+/// Every kind of column, with integers of every width in bits.
+fn every_type(rows: usize) -> RecordBatch {
+    let mut random = StdRng::seed_from_u64(1);
+    let wide: Int64Array = (0..rows).map(|row| (row % 7 != 3).then(|| random.random::<i64>() >> (row / 100 % 64))).collect();
+    let small: Int64Array = (0..rows).map(|row| (row < 900 || row % 5 != 0).then(|| random.random_range(0..100))).collect();
+    let milliseconds = cast(&small, &DataType::Timestamp(TimeUnit::Millisecond, None)).unwrap();
+    let dictionary = DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8));
+    let lists = (0..rows as i32).map(|row| (row % 4 != 0).then(|| (0..row % 3).map(Some)));
+    let huge = wide.iter().map(|value| value.map(|value| i128::from(value) * 1_000_000_007));
+    let mut columns: Vec<ArrayRef> = vec![
+        Arc::new(wide.clone()),
+        Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>(lists)),
+        Arc::new(huge.collect::<Decimal128Array>()),
+        Arc::new(NullArray::new(rows)),
+        cast(&milliseconds, &DataType::Timestamp(TimeUnit::Nanosecond, Some("+02:00".into()))).unwrap(),
+        cast(&cast(&small, &DataType::Utf8).unwrap(), &dictionary).unwrap(),
+    ];
+    use DataType::*;
+    columns.extend([Boolean, Int8, UInt16, Float32, Date32, Decimal256(50, 2)].map(|to| cast(&small, &to).unwrap()));
+    columns.extend([Float64, Utf8, Utf8View, LargeUtf8].map(|to| cast(&wide, &to).unwrap()));
+    batch_of(columns)
+}
+
+#[test]
+fn every_type_comes_back_as_it_went_in() {
+    let batch = every_type(20_000);
+    for run_bytes in [1, u64::MAX] {
+        let written = write(&batch, &by(&[], &[], Spread::Even(1)), run_bytes);
+        assert_eq!(read(written.blocks(0..1), &batch, 0..u64::MAX).unwrap(), batch);
+        assert_eq!(read(written.blocks(0..1), &batch, 9_001..15_000).unwrap(), batch.slice(9_001, 5_999));
+    }
+}
+
+#[test]
+fn what_lies_under_a_null_does_not_change_the_digest() {
+    let digest = |hidden| {
+        let column = Int64Array::new(vec![1, hidden, 3].into(), Some(vec![true, false, true].into()));
+        write(&batch_of(vec![Arc::new(column)]), &by(&[0], &[], Spread::Even(9)), 100).output.digest()
+    };
+    assert_eq!(digest(2), digest(i64::MIN));
+}
+
+/// Workers of one version must agree on these, whatever their processor.
+#[test]
+fn the_routing_hash_is_fixed() {
+    let hashes = |column: ArrayRef| -> Vec<u32> {
+        by(&[0], &[], Spread::Even(1)).points(&batch_of(vec![column])).unwrap().iter().map(|point| point.hash).collect()
+    };
+    let integers = Arc::new(Int64Array::from(vec![Some(0), Some(-1), None]));
+    let strings = Arc::new(StringArray::from(vec!["", "hub"]));
+    assert_eq!(hashes(integers.clone()), [0]);
+    assert_eq!(hashes(strings.clone()), [0]);
+    assert_eq!(hashes(cast(&*integers, &DataType::Int8).unwrap()), hashes(integers));
+    assert_eq!(hashes(cast(&*strings, &DataType::Utf8View).unwrap()), hashes(strings));
+    let floats = hashes(Arc::new(Float64Array::from(vec![0.0, -0.0, f64::NAN, -f64::NAN])));
+    assert_eq!((floats[0], floats[2]), (floats[1], floats[3]));
+}
+
+#[test]
+fn cuts_keep_the_order_and_can_divide_a_tie() {
+    let values: Int64Array = (0..9000).map(|row| if row % 3 == 0 { row } else { 4000 }).collect();
+    let (batch, order) = (batch_of(vec![Arc::new(values)]), [SortKey::ascending(0)]);
+    let point = by(&[], &order, Spread::Even(1)).points(&batch.slice(1, 1)).unwrap().remove(0);
+    let cuts = [0, u32::MAX / 2, u32::MAX].map(|tie| Cut { point: point.clone(), tie });
+    let written = write(&batch, &by(&[], &order, Spread::Cuts(cuts.to_vec())), 10_000);
+    let bucket = |bucket| read(written.blocks(bucket..bucket + 1), &batch, 0..u64::MAX).unwrap().column(0).as_primitive::<Int64Type>().clone();
+
+    assert!(bucket(0).values().iter().all(|&value| value < 4000) && bucket(3).values().iter().all(|&value| value > 4000));
+    assert_eq!(bucket(1).len() + bucket(2).len(), 6000);
+    assert!((2800..3200).contains(&bucket(1).len()));
+}
+
+#[test]
+fn the_census_weighs_bytes_and_names_the_hot_key() {
+    let keys: Int64Array = (0..10_000).map(|row| if row % 100 == 0 { 42 } else { row + 100 }).collect();
+    let texts: StringArray = keys.values().iter().map(|&key| Some("x".repeat(if key == 42 { 2000 } else { 1 }))).collect();
+    let census = write(&batch_of(vec![Arc::new(keys), Arc::new(texts)]), &by(&[0], &[], Spread::Even(16)), 50_000).census;
+    let (hash, name) = &census.key_names[0];
+    let hot: f32 = census.samples.iter().filter(|sample| sample.point.hash == *hash).map(|sample| sample.bytes).sum();
+    assert_eq!(name, "42");
+    assert!((hot / (100.0 * 2012.0) - 1.0).abs() < 0.05, "{hot}");
+}
+
+#[test]
+fn damage_is_always_noticed_and_never_panics() {
+    let batch = every_type(1200).project(&[0, 2, 4, 6, 12, 13]).unwrap();
+    let blocks = write(&batch, &by(&[0], &[], Spread::Even(8)), 20_000).blocks(0..8);
+    assert_eq!((verify(&blocks), whole_blocks(&blocks)), (Ok(()), blocks.len()));
+    assert_eq!(verify(&blocks[..blocks.len() - 1]), Err(Corrupt));
+    assert_eq!(verify(&[0; 64]), Err(Corrupt));
+    let mut random = StdRng::seed_from_u64(2);
+    for _ in 0..5000 {
+        let mut damaged = blocks.clone();
+        damaged[random.random_range(0..blocks.len())] ^= random.random_range(1..=255u8);
+        assert_eq!(verify(&damaged), Err(Corrupt));
+        // A peer could forge the checksum, so the decoder too must stand anything.
+        let _ = read(damaged, &batch, 0..u64::MAX);
+    }
+}

@@ -1,0 +1,147 @@
+//! Plans and runs queries in this process, with pieces of a few rows, and compares with plain DataFusion.
+//! Every task runs twice, and must give the same bytes.
+
+mod runner;
+mod scale;
+
+use datafusion::prelude::{CsvReadOptions, SessionContext};
+use runner::{answer, lines};
+
+/// Key 1 has 40% of the rows and NULL 10%; a third of the rows tie on `o`.
+fn skewed_table(rows: u64) -> String {
+    let mut text = "id,k,o,v,s\n".to_owned();
+    for id in 0..rows {
+        let draw = |salt: u64, range: u64| twox_hash::XxHash3_64::oneshot_with_seed(salt + rows, &id.to_le_bytes()) % range;
+        let or_null = |salt, value: u64| if draw(salt, 10) == 0 { String::new() } else { value.to_string() };
+        let key = or_null(0, if draw(1, 9) < 4 { 1 } else { draw(2, 30) });
+        let order = or_null(3, if draw(4, 3) == 0 { 50 } else { draw(5, 100) });
+        text += &format!("{id},{key},{order},{},s{}\n", or_null(6, draw(7, 20)), draw(8, 5));
+    }
+    text
+}
+
+/// Each query is a line. One that starts with `!` must have a split.
+async fn check(queries: &str) {
+    let folder = tempfile::tempdir().unwrap();
+    let (reference, mut tables) = (SessionContext::new(), String::new());
+    for (name, rows) in [("t", 400), ("u", 150)] {
+        let path = folder.path().join(format!("{name}.csv"));
+        std::fs::write(&path, skewed_table(rows)).unwrap();
+        reference.register_csv(name, path.to_str().unwrap(), CsvReadOptions::new()).await.unwrap();
+        tables += &format!("CREATE EXTERNAL TABLE {name} STORED AS CSV LOCATION '{}';\n", path.display());
+    }
+    for query in queries.lines().map(str::trim).filter(|line| !line.is_empty()) {
+        let (must_split, query) = (query.starts_with('!'), query.trim_start_matches('!'));
+        let mut expected = lines(&reference.sql(query).await.unwrap().collect().await.unwrap());
+        let in_order = query.rsplit(')').next().unwrap().contains("ORDER BY");
+        for options in ["", "task_bytes=400 broadcast_limit=0", "task_bytes=90"] {
+            let (mut actual, stages) = answer(&format!("{tables}{query}"), options).await.unwrap_or_else(|error| panic!("{query}: {error}"));
+            if !in_order {
+                actual.sort();
+                expected.sort();
+            }
+            let difference = actual.iter().zip(&expected).find(|(actual, expected)| actual != expected);
+            assert!(actual == expected, "{query} [{options}]: {} rows for {}; {difference:?}", actual.len(), expected.len());
+            let split = stages.iter().flat_map(|stage| &stage.splits).any(|split| split.pieces > 1);
+            assert!(split || !must_split || !options.contains("broadcast"), "{query} was not split");
+        }
+    }
+}
+
+#[tokio::test]
+async fn joins() {
+    for kind in ["INNER", "LEFT", "RIGHT", "FULL"] {
+        for on in ["t.k = u.k", "t.k = u.k AND t.v < u.v - 15", "t.k IS NOT DISTINCT FROM u.k AND t.s = u.s", "t.o + 95 < u.o"] {
+            check(&format!("!SELECT t.id, u.id, u.s FROM t {kind} JOIN u ON {on}")).await;
+        }
+    }
+    check(
+        "!SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.k = t.k)
+         !SELECT k FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.k = t.k AND u.v > t.v + 15)
+         !SELECT id FROM t WHERE NOT EXISTS (SELECT 1 FROM u WHERE u.k = t.k AND u.o > t.o + 40)
+         !SELECT id FROM t WHERE v = 3 OR EXISTS (SELECT 1 FROM u WHERE u.k = t.k AND u.o > t.o + 40)
+         !SELECT t.id FROM u RIGHT ANTI JOIN t ON u.k = t.k AND u.o > t.o + 40
+         SELECT count(*) FROM t, u
+         SELECT id FROM t WHERE v > (SELECT avg(v) FROM u)",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn aggregates() {
+    check(
+        "SELECT k, count(*), sum(v), min(s), max(o), round(avg(v), 6) FROM t GROUP BY k
+         SELECT count(*), sum(v), count(DISTINCT o) FROM t WHERE id < 0
+         SELECT k, count(DISTINCT v), count(DISTINCT s), sum(DISTINCT v), sum(o), count(*) FILTER (v > 3) FROM t GROUP BY k
+         SELECT count(DISTINCT v) FILTER (o > 50), count(*) FROM t
+         SELECT k, s, grouping(k), count(*), count(DISTINCT v) FROM t GROUP BY CUBE (k, s)
+         SELECT k, count(*) FROM t WHERE id < 0 GROUP BY ROLLUP (k)
+         SELECT k, array_agg(id ORDER BY id DESC), string_agg(s, '-' ORDER BY id) FROM t GROUP BY k
+         SELECT k, first_value(v ORDER BY id DESC) FROM t GROUP BY k
+         SELECT DISTINCT k, s FROM t",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn windows() {
+    for key in ["PARTITION BY k", ""] {
+        let tied = "rank() OVER w, dense_rank() OVER w, percent_rank() OVER w, cume_dist() OVER w, sum(v) OVER w";
+        let unique = "row_number() OVER w, ntile(7) OVER w, lag(v, 25) OVER w, lead(s, 2, 'none') OVER w, \
+                      lag(v, 3) IGNORE NULLS OVER w, first_value(v) IGNORE NULLS OVER w";
+        check(&format!(
+            "!SELECT id, {tied}, count(v) OVER ({key}) FROM t WINDOW w AS ({key} ORDER BY o DESC NULLS LAST)
+             !SELECT id, {unique} FROM t WINDOW w AS ({key} ORDER BY o, id)
+             !SELECT k + 0, n FROM (SELECT k, row_number() OVER ({key}) AS n FROM t WHERE k = 1)
+             SELECT id, nth_value(v, 3) OVER ({key} ORDER BY id) FROM t"
+        ))
+        .await;
+        for (order, frame) in [
+            ("o, id", "ROWS BETWEEN 12 PRECEDING AND 3 FOLLOWING"),
+            ("o, id", "ROWS BETWEEN 2 FOLLOWING AND UNBOUNDED FOLLOWING"),
+            ("o, id", "ROWS BETWEEN 9 PRECEDING AND 4 PRECEDING"),
+            ("o", "RANGE BETWEEN 7 PRECEDING AND 2 FOLLOWING"),
+            ("o DESC", "RANGE BETWEEN 1 FOLLOWING AND 20 FOLLOWING"),
+            ("o", "RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"),
+            ("o", "GROUPS BETWEEN 3 PRECEDING AND 1 FOLLOWING"),
+        ] {
+            let calls = "sum(v) OVER w, count(*) OVER w, min(v) OVER w, first_value(o) OVER w, last_value(o) OVER w";
+            check(&format!("!SELECT id, {calls} FROM t WINDOW w AS ({key} ORDER BY {order} {frame})")).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn sorts_limits_and_the_rest() {
+    check(
+        "!SELECT id, s FROM t ORDER BY s DESC, o NULLS FIRST, id
+         SELECT id FROM t ORDER BY o, id LIMIT 5 OFFSET 2
+         !SELECT id FROM t ORDER BY o, id LIMIT 200 OFFSET 77
+         SELECT count(*) FROM (SELECT * FROM t LIMIT 333)
+         SELECT k FROM t UNION SELECT v FROM u
+         SELECT k, s FROM t UNION ALL SELECT 5, 'five'
+         SELECT id, unnest([v, o]) FROM u
+         SELECT sum(value) FROM generate_series(1, 1000)
+         SELECT * FROM (VALUES (1, 'a'), (2, 'b'))
+         WITH RECURSIVE r AS (SELECT 1 AS n UNION ALL SELECT n + 1 FROM r WHERE n < 6) SELECT * FROM r
+         WITH RECURSIVE r AS (SELECT 1 AS n UNION SELECT u.v FROM r JOIN u ON u.k = r.n) SELECT * FROM r",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_subplan_that_is_used_twice_runs_once() {
+    let query = "WITH c AS (SELECT value % 7 AS k, count(*) AS n FROM range(100) GROUP BY 1)
+                 SELECT * FROM c a JOIN c b ON a.k = b.n - 10";
+    let (_, stages) = answer(query, "").await.unwrap();
+    for step in ["aggregate", "merge"] {
+        assert_eq!(stages.iter().filter(|stage| stage.title.contains(step)).count(), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_key_that_cannot_split_and_cannot_fit_fails_early_by_name() {
+    let query = "SELECT value % 2 * (value % 100) AS k, array_agg(value) FROM range(5000000) GROUP BY 1";
+    let error = answer(query, "").await.err().unwrap();
+    assert!(error.contains("= 0 has") && error.contains("array_agg needs them all"), "{error}");
+}

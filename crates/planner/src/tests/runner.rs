@@ -1,0 +1,107 @@
+//! A cluster of one thread.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::ipc::reader::StreamReader;
+use datafusion::arrow::util::display::array_value_to_string;
+use itertools::Itertools;
+use reweave_operators::{Context, Report, Rows, StagePlan, Task};
+use reweave_shuffle::{Output, Read, Staged};
+use reweave_storage::Stores;
+
+use crate::{Finished, Options, Runner, Settings, Stage, drive};
+
+const MEMORY: u64 = 64 << 20;
+
+pub fn settings(options: &str, slots: u32, slot_memory: u64) -> Settings {
+    let mut settings = Settings { options: Options::default(), slots, slot_memory, job_tag: "test".into(), seed: 1 };
+    for (name, value) in options.split_whitespace().filter_map(|option| option.split_once('=')) {
+        settings.options.set(name, value).unwrap();
+    }
+    settings
+}
+
+pub async fn prepared(script: &str, stores: &Arc<Stores>) -> reweave_sql::Prepared {
+    reweave_sql::prepare(script, &Default::default(), None, &Default::default(), stores).await.unwrap()
+}
+
+/// The rows as text, and the stages that made them.
+pub async fn answer(script: &str, options: &str) -> Result<(Vec<String>, Vec<Stage>), String> {
+    let (folder, stores) = (tempfile::tempdir().unwrap(), Stores::new(&Default::default()).unwrap());
+    let prepared = prepared(script, &stores).await;
+    let runner = InProcess { folder: folder.path().to_owned(), stores, stages: Mutex::default() };
+    let outcome = drive(&prepared, &settings(options, 4, MEMORY), &runner).await.map_err(|error| error.to_string())?;
+
+    let stages = runner.stages.into_inner().unwrap();
+    let parts = stages[outcome.stage as usize].1.reports.iter().flat_map(|report| &report.rows).map(|part| match part {
+        Rows::Inline(bytes) => bytes.to_vec(),
+        Rows::Stored(name) => std::fs::read(folder.path().join(name)).unwrap(),
+    });
+    let batches = parts.flat_map(|part| StreamReader::try_new(std::io::Cursor::new(part), None).unwrap());
+    let rows = lines(&batches.map(Result::unwrap).collect_vec());
+    Ok((rows, stages.into_iter().map(|(stage, _)| stage).collect()))
+}
+
+pub fn lines(batches: &[RecordBatch]) -> Vec<String> {
+    let line = |batch: &RecordBatch, row| batch.columns().iter().map(|column| array_value_to_string(column, row).unwrap()).join("|");
+    batches.iter().flat_map(|batch| (0..batch.num_rows()).map(move |row| line(batch, row))).collect()
+}
+
+struct InProcess {
+    folder: PathBuf,
+    stores: Arc<Stores>,
+    stages: Mutex<Vec<(Stage, Arc<Finished>)>>,
+}
+
+#[async_trait]
+impl Runner for InProcess {
+    async fn run(&self, stage: Stage) -> Arc<Finished> {
+        let (mut stages, fingerprint) = (self.stages.lock().unwrap(), stage.fingerprint());
+        if let Some((_, finished)) = stages.iter().find(|(known, _)| known.fingerprint() == fingerprint) {
+            return finished.clone();
+        }
+        let (id, plan) = (stages.len() as u32, StagePlan::decode(&stage.plan.encode()).unwrap());
+        let run_all = || {
+            let twice = |(task, index)| {
+                let [first, second] = [(); 2].map(|()| self.run_task(&plan, task, id, index));
+                assert_eq!(first.digest, second.digest, "{} does not repeat", stage.title);
+                Arc::new(first)
+            };
+            stage.tasks.iter().zip(0..).map(twice).collect()
+        };
+        let reports = std::thread::scope(|threads| threads.spawn(run_all).join().unwrap());
+        stages.push((stage, Arc::new(Finished { stage: id, reports })));
+        stages[id as usize].1.clone()
+    }
+}
+
+impl InProcess {
+    fn run_task(&self, plan: &StagePlan, task: &Task, stage: u32, index: u32) -> Report {
+        let folder = self.folder.clone();
+        let context = Context {
+            staged: task.reads().map(|read| stage_read(&folder, read)).collect(),
+            index,
+            attempt_tag: format!("rows-{stage}-{index}"),
+            output: folder.join(format!("{stage}-{index}")),
+            scratch: folder.clone(),
+            memory: MEMORY,
+            stores: self.stores.clone(),
+            cancel: Default::default(),
+            store_rows: Box::new(move |name, rows| Box::pin(std::future::ready(std::fs::write(folder.join(name), rows)))),
+        };
+        reweave_operators::run(plan, task, context).unwrap()
+    }
+}
+
+fn stage_read(folder: &Path, read: &Read) -> Staged {
+    let chunks = read.producers.clone().flat_map(|producer| {
+        let path = folder.join(format!("{}-{producer}", read.stage));
+        let (output, file) = (Output::open(&path).unwrap(), Bytes::from(std::fs::read(&path).unwrap()));
+        output.spans(read.buckets.clone()).map(|span| Ok(file.slice(span.start as usize..span.end as usize))).collect_vec()
+    });
+    Box::new(chunks.collect_vec().into_iter())
+}
