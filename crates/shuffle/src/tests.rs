@@ -98,8 +98,8 @@ fn the_routing_hash_is_fixed() {
     };
     let integers = Arc::new(Int64Array::from(vec![Some(0), Some(-1), None]));
     let strings = Arc::new(StringArray::from(vec!["", "hub"]));
-    assert_eq!(hashes(integers.clone()), [0]);
-    assert_eq!(hashes(strings.clone()), [0]);
+    assert_eq!(hashes(integers.clone()), [3793791033, 3839455607, 176140481]);
+    assert_eq!(hashes(strings.clone()), [1504767345, 4047420449]);
     assert_eq!(hashes(cast(&*integers, &DataType::Int8).unwrap()), hashes(integers));
     assert_eq!(hashes(cast(&*strings, &DataType::Utf8View).unwrap()), hashes(strings));
     let floats = hashes(Arc::new(Float64Array::from(vec![0.0, -0.0, f64::NAN, -f64::NAN])));

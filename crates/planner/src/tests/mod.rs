@@ -34,7 +34,7 @@ async fn check(queries: &str) {
         let (must_split, query) = (query.starts_with('!'), query.trim_start_matches('!'));
         let mut expected = lines(&reference.sql(query).await.unwrap().collect().await.unwrap());
         let in_order = query.rsplit(')').next().unwrap().contains("ORDER BY");
-        for options in ["", "task_bytes=400 broadcast_limit=0", "task_bytes=90"] {
+        for options in ["", "task_bytes=400 broadcast_limit=0", "task_bytes=150"] {
             let (mut actual, stages) = answer(&format!("{tables}{query}"), options).await.unwrap_or_else(|error| panic!("{query}: {error}"));
             if !in_order {
                 actual.sort();

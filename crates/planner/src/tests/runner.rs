@@ -1,6 +1,7 @@
 //! A cluster of one thread.
 
-use std::path::{Path, PathBuf};
+use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
@@ -33,7 +34,7 @@ pub async fn prepared(script: &str, stores: &Arc<Stores>) -> reweave_sql::Prepar
 pub async fn answer(script: &str, options: &str) -> Result<(Vec<String>, Vec<Stage>), String> {
     let (folder, stores) = (tempfile::tempdir().unwrap(), Stores::new(&Default::default()).unwrap());
     let prepared = prepared(script, &stores).await;
-    let runner = InProcess { folder: folder.path().to_owned(), stores, stages: Mutex::default() };
+    let runner = InProcess { folder: folder.path().to_owned(), stores, stages: Mutex::default(), outputs: Mutex::default() };
     let outcome = drive(&prepared, &settings(options, 4, MEMORY), &runner).await.map_err(|error| error.to_string())?;
 
     let stages = runner.stages.into_inner().unwrap();
@@ -55,6 +56,7 @@ struct InProcess {
     folder: PathBuf,
     stores: Arc<Stores>,
     stages: Mutex<Vec<(Stage, Arc<Finished>)>>,
+    outputs: Mutex<HashMap<(u32, u32), (Output, Bytes)>>,
 }
 
 #[async_trait]
@@ -67,7 +69,10 @@ impl Runner for InProcess {
         let (id, plan) = (stages.len() as u32, StagePlan::decode(&stage.plan.encode()).unwrap());
         let run_all = || {
             let twice = |(task, index)| {
-                let [first, second] = [(); 2].map(|()| self.run_task(&plan, task, id, index));
+                let first = self.run_task(&plan, task, id, index);
+                // Some file systems flush a file that is overwritten.
+                let _ = std::fs::remove_file(self.folder.join(format!("{id}-{index}")));
+                let second = self.run_task(&plan, task, id, index);
                 assert_eq!(first.digest, second.digest, "{} does not repeat", stage.title);
                 Arc::new(first)
             };
@@ -83,7 +88,7 @@ impl InProcess {
     fn run_task(&self, plan: &StagePlan, task: &Task, stage: u32, index: u32) -> Report {
         let folder = self.folder.clone();
         let context = Context {
-            staged: task.reads().map(|read| stage_read(&folder, read)).collect(),
+            staged: task.reads().map(|read| self.staged(read)).collect(),
             index,
             attempt_tag: format!("rows-{stage}-{index}"),
             output: folder.join(format!("{stage}-{index}")),
@@ -95,13 +100,17 @@ impl InProcess {
         };
         reweave_operators::run(plan, task, context).unwrap()
     }
-}
 
-fn stage_read(folder: &Path, read: &Read) -> Staged {
-    let chunks = read.producers.clone().flat_map(|producer| {
-        let path = folder.join(format!("{}-{producer}", read.stage));
-        let (output, file) = (Output::open(&path).unwrap(), Bytes::from(std::fs::read(&path).unwrap()));
-        output.spans(read.buckets.clone()).map(|span| Ok(file.slice(span.start as usize..span.end as usize))).collect_vec()
-    });
-    Box::new(chunks.collect_vec().into_iter())
+    fn staged(&self, read: &Read) -> Staged {
+        let mut outputs = self.outputs.lock().unwrap();
+        let mut chunks = Vec::new();
+        for producer in read.producers.clone() {
+            let (output, file) = outputs.entry((read.stage, producer)).or_insert_with(|| {
+                let path = self.folder.join(format!("{}-{producer}", read.stage));
+                (Output::open(&path).unwrap(), std::fs::read(&path).unwrap().into())
+            });
+            chunks.extend(output.spans(read.buckets.clone()).map(|span| Ok(file.slice(span.start as usize..span.end as usize))));
+        }
+        Box::new(chunks.into_iter())
+    }
 }
