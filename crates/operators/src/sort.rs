@@ -18,6 +18,10 @@ use reweave_shuffle::SortKey;
 use crate::expression::schema_of;
 use crate::pipeline::{BATCH_ROWS, Batches, Memory, Selection, collect};
 
+/// The counts for this many bits fit the processor's nearest cache.
+const RADIX_BITS: u32 = 11;
+const WORTH_RADIX_SORT: usize = 4096;
+
 pub(crate) fn sort(
     input: Batches,
     schema: &SchemaRef,
@@ -30,7 +34,7 @@ pub(crate) fn sort(
     let first_rows = |batches: &mut dyn Iterator<Item = Result<RecordBatch>>, output: &Selection| {
         let rows = collect(batches, schema, memory, "the input of a sort")?;
         let columns: Vec<_> = keys.iter().map(|key| (rows.column(key.column).clone(), key.options())).collect();
-        let mut order = sorted_order(&columns, rows.num_rows())?;
+        let mut order = sorted_order(&columns, rows.num_rows())?.rows;
         order.truncate(fetch);
         let order = UInt32Array::from(order);
         output.build(order.len(), |index| Ok(take(rows.column(index), &order, None)?))
@@ -52,29 +56,61 @@ pub(crate) fn sort(
     first_rows(&mut held.into_iter().chain(input), &output)
 }
 
-/// The rows' positions in sorted order. Equal rows keep their order.
-pub(crate) fn sorted_order(columns: &[(ArrayRef, SortOptions)], rows: usize) -> Result<Vec<u32>> {
-    let mut order: Vec<u32> = (0..rows as u32).collect();
+/// Rows in sorted order. Equal rows keep their order.
+pub(crate) struct Order {
+    /// Where each row was before.
+    pub rows: Vec<u32>,
+    /// How many leading columns each row shares with the one before it.
+    pub shared_columns: Vec<u16>,
+}
+
+pub(crate) fn sorted_order(columns: &[(ArrayRef, SortOptions)], rows: usize) -> Result<Order> {
+    let mut order = Order { rows: (0..rows as u32).collect(), shared_columns: vec![columns.len() as u16; rows] };
     if rows < 2 {
         return Ok(order);
     }
     let position_bits = bits_for(rows as u64 - 1);
-    let (mut pass, mut pass_bits) = (Vec::new(), position_bits);
-    for (array, options) in columns.iter().rev() {
-        let digit = Digit::new(array, *options)?;
-        if pass_bits + digit.bits > u128::BITS {
-            sort_by::<u128>(std::mem::take(&mut pass), position_bits, &mut order);
-            pass_bits = position_bits;
+    let mut passes = vec![Vec::<Digit>::new()];
+    let bits_in = |pass: &[Digit]| position_bits + pass.iter().map(|digit| digit.bits).sum::<u32>();
+    for (column, (array, options)) in columns.iter().enumerate().rev() {
+        let digit = Digit { column: column as u16, ..Digit::new(array, *options)? };
+        match passes.last_mut() {
+            _ if digit.bits == 0 => {}
+            Some(pass) if bits_in(pass) + digit.bits <= u128::BITS => pass.push(digit),
+            _ => passes.push(vec![digit]),
         }
-        pass_bits += digit.bits;
-        pass.extend(Some(digit).filter(|digit| digit.bits > 0));
     }
-    match pass_bits {
-        _ if pass.is_empty() => {}
-        ..=u64::BITS => sort_by::<u64>(pass, position_bits, &mut order),
-        _ => sort_by::<u128>(pass, position_bits, &mut order),
+    for pass in passes.iter().filter(|pass| !pass.is_empty()) {
+        match bits_in(pass) {
+            ..=u64::BITS => sort_by::<u64>(pass, position_bits, &mut order),
+            _ => sort_by::<u128>(pass, position_bits, &mut order),
+        }
+    }
+    // The last pass told rows apart by its own columns alone.
+    for digit in passes.iter().rev().skip(1).flatten() {
+        for (pair, shared) in order.rows.windows(2).zip(&mut order.shared_columns[1..]) {
+            if *shared > digit.column && digit.values[pair[0] as usize] != digit.values[pair[1] as usize] {
+                *shared = digit.column;
+            }
+        }
+    }
+    for shared in &mut order.shared_columns {
+        *shared = (*shared).min(columns.len() as u16);
     }
     Ok(order)
+}
+
+/// For each row, whether it is among the first peers of all, and whether among the last. This needs no sort.
+pub(crate) fn extremes(columns: &[(ArrayRef, SortOptions)], rows: usize) -> Result<[Vec<bool>; 2]> {
+    let [mut first, mut last] = [vec![true; rows], vec![true; rows]];
+    for (array, options) in columns {
+        let values = Digit::new(array, *options)?.values;
+        let least = values.iter().zip(&first).fold(u64::MAX, |least, (&x, &is)| least.min(if is { x } else { u64::MAX }));
+        let most = values.iter().zip(&last).fold(0, |most, (&x, &is)| most.max(if is { x } else { 0 }));
+        first.iter_mut().zip(&values).for_each(|(is, &value)| *is &= value == least);
+        last.iter_mut().zip(&values).for_each(|(is, &value)| *is &= value == most);
+    }
+    Ok([first, last])
 }
 
 fn bits_for(largest: u64) -> u32 {
@@ -82,24 +118,53 @@ fn bits_for(largest: u64) -> u32 {
 }
 
 /// One pass. `digits` has the least significant first.
-fn sort_by<Word>(digits: Vec<Digit>, position_bits: u32, order: &mut Vec<u32>)
+fn sort_by<Word>(digits: &[Digit], position_bits: u32, order: &mut Order)
 where
     Word: Copy + Ord + From<u64> + Into<u128> + Shl<u32, Output = Word> + BitOr<Output = Word>,
 {
-    let mut words: Vec<Word> = (0..order.len() as u64).map(Word::from).collect();
+    let mut words: Vec<Word> = (0..order.rows.len() as u64).map(Word::from).collect();
     let mut shift = position_bits;
+    // By the number of bits up to the highest one in which two words differ.
+    let mut column_of_difference = [u16::MAX; u128::BITS as usize + 1];
     for digit in digits {
-        for (word, &row) in words.iter_mut().zip(order.iter()) {
+        for (word, &row) in words.iter_mut().zip(&order.rows) {
             *word = *word | Word::from(digit.values[row as usize]) << shift;
         }
+        column_of_difference[shift as usize + 1..].fill(digit.column);
         shift += digit.bits;
     }
-    words.sort_unstable();
-    let position = |word: Word| word.into() as usize & ((1 << position_bits) - 1);
-    *order = words.into_iter().map(|word| order[position(word)]).collect();
+    if words.len() >= WORTH_RADIX_SORT && shift <= u64::BITS {
+        radix_sort(&mut words, position_bits..shift);
+    } else {
+        words.sort_unstable();
+    }
+    for (pair, shared) in words.windows(2).zip(&mut order.shared_columns[1..]) {
+        *shared = column_of_difference[(u128::BITS - (pair[0].into() ^ pair[1].into()).leading_zeros()) as usize];
+    }
+    let position = |word: &Word| (*word).into() as usize & ((1 << position_bits) - 1);
+    order.rows = words.iter().map(|word| order.rows[position(word)]).collect();
+}
+
+/// A stable sort by some of the low 64 bits, least significant first.
+fn radix_sort<Word: Copy + Into<u128>>(words: &mut Vec<Word>, bits: std::ops::Range<u32>) {
+    let width = (bits.len() as u32).div_ceil((bits.len() as u32).div_ceil(RADIX_BITS));
+    let mut spare = words.clone();
+    for shift in bits.step_by(width as usize) {
+        let slot = |word: Word| (word.into() as u64 >> shift) as usize & ((1 << width) - 1) & ((1 << RADIX_BITS) - 1);
+        let mut next = [0u32; 1 << RADIX_BITS];
+        words.iter().for_each(|&word| next[slot(word)] += 1);
+        next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        for &word in words.iter() {
+            let place = &mut next[slot(word)];
+            spare[*place as usize] = word;
+            *place += 1;
+        }
+        std::mem::swap(words, &mut spare);
+    }
 }
 
 struct Digit {
+    column: u16,
     values: Vec<u64>,
     bits: u32,
 }
@@ -150,7 +215,7 @@ impl Digit {
         }
         let null = if options.nulls_first { 0 } else { largest };
         null_rows.iter().flat_map(|rows| rows.set_indices()).for_each(|row| values[row] = null);
-        Some(Self { values, bits: bits_for(largest) })
+        Some(Self { column: 0, values, bits: bits_for(largest) })
     }
 }
 

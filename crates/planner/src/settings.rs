@@ -11,14 +11,16 @@ const MIB: u64 = 1 << 20;
 const LEAST_TASK_BYTES: u64 = 4 * MIB;
 /// A task asks every worker for its share, so on a large cluster it must get at least this from each.
 const LEAST_BYTES_PER_SOURCE: u64 = 48 * KIB;
-/// About a second of work, which bounds what a loss interrupts and how long another user waits for a slot.
-const USUAL_TASK_BYTES: u64 = 64 * MIB;
-/// Past this many tasks they grow instead, as far as memory allows, since blocks shrink with the square of the count.
-const MANY_TASKS: u64 = 4096;
+/// Small tasks stay in the processor's caches, lose little to a fault, and keep other users waiting least.
+const USUAL_TASK_BYTES: u64 = 16 * MIB;
+/// But what one task hands to another shrinks with the square of their number, so tasks grow to keep it at this.
+const SHARE_BYTES: u64 = 128 * KIB;
+const MOST_SCAN_TASK_BYTES: u64 = 1024 * MIB;
+const MOST_FLUSH_BYTES: u64 = 64 * MIB;
 /// Enough for the last round of a stage to be a small part of it.
 const TASKS_PER_SLOT: u64 = 4;
-/// Text takes about this much longer to get through than the columns that come out of it.
-const SCAN_BYTES_PER_TASK_BYTE: u64 = 4;
+/// A scan passes on a part of what it reads, so it reads this much more.
+const SCAN_BYTES_PER_TASK_BYTE: u64 = 8;
 const BROADCAST_LIMIT: u64 = 32 * MIB;
 
 /// Buckets are finer than tasks, so that a wrong estimate is mended by merging more or fewer of them.
@@ -80,7 +82,7 @@ impl Settings {
     /// What each task should read of `total` shuffled bytes.
     pub(crate) fn task_bytes(&self, total: u64) -> u64 {
         let least = LEAST_TASK_BYTES.max(LEAST_BYTES_PER_SOURCE * u64::from(self.slots));
-        let chosen = || self.even_share(total, USUAL_TASK_BYTES.max(total / MANY_TASKS)).max(least);
+        let chosen = || self.even_share(total, good_task_bytes(total)).max(least);
         self.options.task_bytes.unwrap_or_else(chosen).min(self.most_task_bytes()).max(1)
     }
 
@@ -94,8 +96,8 @@ impl Settings {
 
     /// What each task should read of `total` bytes of files. A scan holds nothing, so memory is no limit.
     pub(crate) fn scan_task_bytes(&self, total: u64) -> u64 {
-        let usual = USUAL_TASK_BYTES * SCAN_BYTES_PER_TASK_BYTE;
-        let most = (total / MANY_TASKS).clamp(usual, 4 * usual);
+        let most = good_task_bytes(total / SCAN_BYTES_PER_TASK_BYTE) * SCAN_BYTES_PER_TASK_BYTE;
+        let most = most.min(MOST_SCAN_TASK_BYTES);
         self.options.task_bytes.unwrap_or_else(|| self.even_share(total, most).max(LEAST_TASK_BYTES))
     }
 
@@ -126,10 +128,14 @@ impl Settings {
     }
 
     pub(crate) fn flush_bytes(&self) -> u64 {
-        (self.slot_memory / 16).min(USUAL_TASK_BYTES)
+        (self.slot_memory / 16).min(MOST_FLUSH_BYTES)
     }
 
     pub(crate) fn broadcast_limit(&self) -> u64 {
         self.options.broadcast_limit.unwrap_or(BROADCAST_LIMIT).min(self.most_task_bytes())
     }
+}
+
+fn good_task_bytes(total: u64) -> u64 {
+    (total.isqrt() * SHARE_BYTES.isqrt()).max(USUAL_TASK_BYTES)
 }

@@ -96,7 +96,7 @@ impl WindowCall {
         let mut order = Vec::new();
         for (values, options) in sorted.order.iter().filter(|_| self.ordered) {
             order.push(PhysicalSortExpr::new(column(columns.len()), *options));
-            columns.push(values.clone());
+            columns.push(take(values, &sorted.source_of_row, None)?);
         }
         let rows = RecordBatch::try_new(schema_of(columns.iter().map(|column| column.data_type())), columns)?;
         let expression = create_window_expr(

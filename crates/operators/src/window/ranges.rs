@@ -44,12 +44,17 @@ pub fn aggregate(
 
     let accumulator = function.accumulators()?;
     let mut units = accumulator()?;
-    fill_units(&mut *units, call, &unit_of_row, sorted, own, carries)?;
+    let unit_of_source = by_source(&unit_of_row, sorted);
+    fill_units(&mut *units, unit_count, call, own, &unit_of_source[sorted.own_sources.clone()])?;
+    if let Some([before, after]) = carries {
+        units.merge_batch(before, &widened(&unit_of_source[..sorted.own_sources.start]), unit_count)?;
+        units.merge_batch(after, &widened(&unit_of_source[sorted.own_sources.end..]), unit_count)?;
+    }
     let mut spans: Vec<Range<u32>> = frames
         .iter()
         .map(|shared| unit_of_row[shared.frame.start as usize]..unit_of_row[shared.frame.end as usize])
         .collect();
-    drop(unit_of_row);
+    drop((unit_of_row, unit_of_source));
 
     // A frame may be empty.
     let mut results = function.sparse_accumulators()?()?;
@@ -98,38 +103,26 @@ pub fn number_units(starts_unit: &[bool]) -> Vec<u32> {
     std::iter::once(0).chain(later_rows).collect()
 }
 
-/// Gives `units` a group for each unit. The arguments are read as they arrived, which saves putting them in order.
-pub fn fill_units(
-    units: &mut dyn GroupsAccumulator,
-    call: &WindowCall,
-    unit_of_row: &[u32],
-    sorted: &Sorted,
-    own: &RecordBatch,
-    carries: Carries,
-) -> Result<()> {
-    let count = unit_of_row[sorted.len()] as usize;
-    let mut unit_of_source = vec![0u32; sorted.len()];
-    if count > 1 {
+/// The arguments are read as they arrived, which saves putting them in order.
+pub fn by_source(unit_of_row: &[u32], sorted: &Sorted) -> Vec<u32> {
+    let mut unit_of_source = vec![0; sorted.len()];
+    if unit_of_row[sorted.len()] > 1 {
         (0..sorted.len()).for_each(|row| unit_of_source[sorted.source(row)] = unit_of_row[row]);
     }
-    let units_of =
-        |sources: Range<usize>| unit_of_source[sources].iter().map(|&unit| unit as usize).collect::<Vec<_>>();
+    unit_of_source
+}
 
-    let Range { start: first, end } = sorted.own_sources;
-    for start in (0..own.num_rows()).step_by(BATCH_ROWS) {
-        let rows = own.slice(start, BATCH_ROWS.min(own.num_rows() - start));
+/// Adds each of the rows to its unit, of which there are `count`.
+pub fn fill_units(units: &mut dyn GroupsAccumulator, count: usize, call: &WindowCall, rows: &RecordBatch, unit_of: &[u32]) -> Result<()> {
+    for (start, unit_of) in (0..).step_by(BATCH_ROWS).zip(unit_of.chunks(BATCH_ROWS)) {
+        let rows = rows.slice(start, unit_of.len());
         let values: Vec<ArrayRef> = call.arguments.iter().map(|&column| rows.column(column).clone()).collect();
         let filter = call.filter.map(|column| true_rows(rows.column(column)));
-        units.update_batch(
-            &values,
-            &units_of(first + start..first + start + rows.num_rows()),
-            filter.as_ref(),
-            count,
-        )?;
-    }
-    if let Some([before, after]) = carries {
-        units.merge_batch(before, &units_of(0..first), count)?;
-        units.merge_batch(after, &units_of(end..sorted.len()), count)?;
+        units.update_batch(&values, &widened(unit_of), filter.as_ref(), count)?;
     }
     Ok(())
+}
+
+fn widened(units: &[u32]) -> Vec<usize> {
+    units.iter().map(|&unit| unit as usize).collect()
 }

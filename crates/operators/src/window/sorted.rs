@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::{SortOptions, filter, partition, take};
+use arrow::compute::{SortOptions, filter};
 use arrow::datatypes::Int64Type;
 use datafusion::common::Result;
 
@@ -18,7 +18,7 @@ use crate::sort::sorted_order;
 pub struct Sorted {
     pub source_of_row: UInt32Array,
     pub own_sources: Range<usize>,
-    /// The order columns, in sorted order.
+    /// The order columns, by source.
     pub order: Vec<(ArrayRef, SortOptions)>,
     /// The first row of each key, then the number of rows.
     key_starts: Vec<u32>,
@@ -56,12 +56,10 @@ impl Sorted {
             let carried = summaries.map(|both| both.each_ref().map(|summary| summary.column(index)));
             columns.push((by_source(own.column(key.column), carried)?, key.options()));
         }
-        let source_of_row = UInt32Array::from(sorted_order(&columns, rows)?);
-        for (column, _) in &mut columns {
-            *column = take(column, &source_of_row, None)?;
-        }
-        let key_starts = starts(&columns[..window.keys.len()], rows)?;
-        let peer_starts = starts(&columns, rows)?;
+        let order = sorted_order(&columns, rows)?;
+        let key_starts = starts(&order.shared_columns, window.keys.len());
+        let peer_starts = starts(&order.shared_columns, columns.len());
+        let source_of_row = UInt32Array::from(order.rows);
 
         let mut sorted = Self {
             source_of_row,
@@ -167,13 +165,17 @@ pub fn by_source(own: &ArrayRef, carried: Option<[&ArrayRef; 2]>) -> Result<Arra
     }
 }
 
-fn starts(columns: &[(ArrayRef, SortOptions)], rows: usize) -> Result<Vec<u32>> {
-    let columns: Vec<ArrayRef> = columns.iter().map(|(column, _)| column.clone()).collect();
-    let mut starts = vec![0];
-    match (rows, columns.len()) {
-        (0, _) => {}
-        (_, 0) => starts.push(rows as u32),
-        _ => starts.extend(partition(&columns)?.ranges().iter().map(|range| range.end as u32)),
+/// The rows that differ from the one before in the first `columns`, then the number of rows.
+fn starts(shared_columns: &[u16], columns: usize) -> Vec<u32> {
+    let rows = shared_columns.len();
+    let mut starts = vec![0; rows + 1];
+    let mut count = 1;
+    for (row, &shared) in shared_columns.iter().enumerate().skip(1) {
+        starts[count] = row as u32;
+        count += usize::from(usize::from(shared) < columns);
     }
-    Ok(starts)
+    starts.truncate(count);
+    starts.extend((rows > 0).then_some(rows as u32));
+    starts.shrink_to_fit();
+    starts
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, UInt32Array};
+use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::take;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
@@ -11,54 +12,101 @@ use itertools::Itertools;
 
 use super::frames::Edge;
 use super::functions::Candidates;
-use super::ranges::{fill_units, number_units};
+use super::ranges::{by_source, fill_units, number_units};
 use super::sorted::Sorted;
 use super::{Bound, Units, Window, WindowCall, WindowFunction};
 use crate::pipeline::{Batches, Memory, Selection, collect};
+use crate::sort::extremes;
+
+/// A piece's segments, in order.
+struct Segments {
+    of_source: Vec<u32>,
+    /// For each: the source of a row that shows its order value, how many rows it has, and how many groups of peers
+    /// begin inside it.
+    shown: UInt32Array,
+    rows: Vec<i64>,
+    further_groups: Vec<i64>,
+    /// For each call that takes its value from a row, the source of the row that stands for each segment.
+    picks: Vec<Option<UInt32Array>>,
+}
 
 impl Window {
-    pub(crate) fn summarize(
-        &self,
-        input: Batches,
-        schema: &SchemaRef,
-        output: Selection,
-        memory: Memory,
-    ) -> Result<RecordBatch> {
+    pub(crate) fn summarize(&self, input: Batches, schema: &SchemaRef, output: Selection, memory: Memory) -> Result<RecordBatch> {
         let rows = collect(input, schema, memory, "the input of a window")?;
         if rows.num_rows() == 0 {
             return Ok(RecordBatch::new_empty(output.schema));
         }
-        let sorted = Sorted::new(self, &rows, None)?;
-        let starts_segment = self.segment_starts(&sorted, &rows)?;
-        let segments = starts_segment.iter().positions(|&starts| starts).tuple_windows().map(|(start, end)| start..end);
-        let segments: Vec<_> = segments.collect();
+        let segments = match self.segments_without_sorting(&rows)? {
+            Some(segments) => segments,
+            None => self.segments(&rows)?,
+        };
 
-        let firsts: UInt32Array = segments.iter().map(|segment| sorted.source(segment.start) as u32).collect();
-        let first_values = |column: usize| take(rows.column(column), &firsts, None);
-        let mut columns: Vec<ArrayRef> = self.sort_keys().map(|key| first_values(key.column)).try_collect()?;
-        for call in &self.calls {
-            match &call.function {
-                WindowFunction::Shift { .. } => columns.push(first_values(call.arguments[0])?),
-                WindowFunction::Edge { last, ignore_nulls } => {
-                    let values = rows.column(call.arguments[0]);
-                    let candidates = Candidates::new(&sorted, values, *ignore_nulls);
-                    let edges = segments.iter().map(|segment| candidates.edge_of(segment.clone(), *last));
-                    columns.push(take(values, &edges.collect::<UInt32Array>(), None)?);
-                }
-                WindowFunction::Aggregate(function) => {
-                    let mut states = function.accumulators()?()?;
-                    fill_units(&mut *states, call, &number_units(&starts_segment), &sorted, &rows, None)?;
-                    columns.extend(states.state(EmitTo::All)?);
-                }
-                _ => {}
+        let count = segments.rows.len();
+        let shown = self.sort_keys().map(|key| take(rows.column(key.column), &segments.shown, None));
+        let mut columns: Vec<ArrayRef> = shown.try_collect()?;
+        for (call, picks) in self.calls.iter().zip(&segments.picks) {
+            if let Some(picks) = picks {
+                columns.push(take(rows.column(call.arguments[0]), picks, None)?);
+            } else if let WindowFunction::Aggregate(function) = &call.function {
+                let mut states = function.accumulators()?()?;
+                fill_units(&mut *states, count, call, &rows, &segments.of_source)?;
+                columns.extend(states.state(EmitTo::All)?);
             }
         }
-        let groups_up_to =
-            |row: usize| sorted.group_starts(true).partition_point(|&start| start as usize <= row) as i64;
-        let further_groups = segments.iter().map(|segment| groups_up_to(segment.end - 1) - groups_up_to(segment.start));
-        columns.push(Arc::new(Int64Array::from_iter_values(segments.iter().map(|segment| segment.len() as i64))));
-        columns.push(Arc::new(Int64Array::from_iter_values(further_groups)));
-        output.build(segments.len(), |index| Ok(columns[index].clone()))
+        columns.extend([segments.rows, segments.further_groups].map(|counts| Arc::new(Int64Array::from(counts)) as _));
+        output.build(count, |index| Ok(columns[index].clone()))
+    }
+
+    /// Most windows can tell only a piece's first peers and its last peers from the rest, and a piece has one key.
+    fn segments_without_sorting(&self, rows: &RecordBatch) -> Result<Option<Segments>> {
+        let is_short_sighted = |call: &WindowCall| match call.function {
+            WindowFunction::DenseRank | WindowFunction::Shift { .. } | WindowFunction::Edge { .. } => false,
+            _ => [&call.frame.start, &call.frame.end].iter().all(|bound| matches!(bound, Bound::Unbounded | Bound::Current)),
+        };
+        if !self.calls.iter().all(is_short_sighted) {
+            return Ok(None);
+        }
+        let columns = self.sort_keys().map(|key| (rows.column(key.column).clone(), key.options())).collect_vec();
+        let (keys, order) = columns.split_at(self.keys.len());
+        for (key, _) in keys {
+            let (others, first) = (key.slice(1, key.len() - 1), key.slice(0, key.len() - 1));
+            if !distinct(&others, &first).is_ok_and(|differ| differ.true_count() == 0) {
+                return Ok(None);
+            }
+        }
+
+        let [first, last] = extremes(order, rows.num_rows())?;
+        let has_middle = first.iter().zip(&last).any(|(first, last)| !first && !last);
+        let segment = |(&first, &last): (&bool, &bool)| u32::from(!first) + u32::from(!first & last & has_middle);
+        let of_source = first.iter().zip(&last).map(segment).collect_vec();
+        let shown = (0..3).map_while(|segment| of_source.iter().position(|&other| other == segment));
+        let shown: UInt32Array = shown.map(|source| source as u32).collect();
+        let rows = (0..shown.len() as u32).map(|segment| of_source.iter().filter(|&&other| other == segment).count() as i64);
+        let (further_groups, picks) = (vec![0; shown.len()], vec![None; self.calls.len()]);
+        Ok(Some(Segments { rows: rows.collect(), of_source, shown, further_groups, picks }))
+    }
+
+    fn segments(&self, rows: &RecordBatch) -> Result<Segments> {
+        let sorted = Sorted::new(self, rows, None)?;
+        let starts = self.segment_starts(&sorted, rows)?;
+        let segments = starts.iter().positions(|&starts| starts).tuple_windows().map(|(start, end)| start..end).collect_vec();
+        let shown: UInt32Array = segments.iter().map(|segment| sorted.source(segment.start) as u32).collect();
+        let picks = |call: &WindowCall| match call.function {
+            WindowFunction::Shift { .. } => Some(shown.clone()),
+            WindowFunction::Edge { last, ignore_nulls } => {
+                let candidates = Candidates::new(&sorted, rows.column(call.arguments[0]), ignore_nulls);
+                Some(segments.iter().map(|segment| candidates.edge_of(segment.clone(), last)).collect())
+            }
+            _ => None,
+        };
+        let groups_up_to = |row: usize| sorted.group_starts(true).partition_point(|&start| start as usize <= row) as i64;
+        Ok(Segments {
+            of_source: by_source(&number_units(&starts), &sorted),
+            rows: segments.iter().map(|segment| segment.len() as i64).collect(),
+            further_groups: segments.iter().map(|segment| groups_up_to(segment.end - 1) - groups_up_to(segment.start)).collect(),
+            picks: self.calls.iter().map(picks).collect(),
+            shown,
+        })
     }
 
     /// A flag for each row, and one for the end.

@@ -48,7 +48,7 @@ async fn check(queries: &str) {
     }
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn joins() {
     for kind in ["INNER", "LEFT", "RIGHT", "FULL"] {
         for on in ["t.k = u.k", "t.k = u.k AND t.v < u.v - 15", "t.k IS NOT DISTINCT FROM u.k AND t.s = u.s", "t.o + 95 < u.o"] {
@@ -67,7 +67,7 @@ async fn joins() {
     .await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn aggregates() {
     check(
         "SELECT k, count(*), sum(v), min(s), max(o), round(avg(v), 6) FROM t GROUP BY k
@@ -83,7 +83,7 @@ async fn aggregates() {
     .await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn windows() {
     for key in ["PARTITION BY k", ""] {
         let tied = "rank() OVER w, dense_rank() OVER w, percent_rank() OVER w, cume_dist() OVER w, sum(v) OVER w";
@@ -111,7 +111,7 @@ async fn windows() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn sorts_limits_and_the_rest() {
     check(
         "!SELECT id, s FROM t ORDER BY s DESC, o NULLS FIRST, id
@@ -129,7 +129,7 @@ async fn sorts_limits_and_the_rest() {
     .await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn a_subplan_that_is_used_twice_runs_once() {
     let query = "WITH c AS (SELECT value % 7 AS k, count(*) AS n FROM range(100) GROUP BY 1)
                  SELECT * FROM c a JOIN c b ON a.k = b.n - 10";
@@ -139,7 +139,7 @@ async fn a_subplan_that_is_used_twice_runs_once() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn a_key_that_cannot_split_and_cannot_fit_fails_early_by_name() {
     let query = "SELECT value % 2 * (value % 100) AS k, array_agg(value) FROM range(5000000) GROUP BY 1";
     let error = answer(query, "").await.err().unwrap();
