@@ -1,5 +1,7 @@
 //! A block's frame: `length: u32, checksum: u32`, then the number of rows and the columns.
 
+use std::ops::Range;
+
 use arrow::error::ArrowError;
 use twox_hash::XxHash3_64;
 
@@ -20,11 +22,11 @@ impl From<Corrupt> for ArrowError {
 }
 
 /// Appends the given rows as one block, and returns its hash.
-pub fn encode(columns: &[Column], rows: &[u32], scratch: &mut Scratch, out: &mut Vec<u8>) -> u64 {
+pub fn encode(columns: &[Column], rows: Range<usize>, scratch: &mut Scratch, out: &mut Vec<u8>) -> u64 {
     let start = out.len();
     out.extend([0; HEADER_BYTES]);
     put_varint(out, rows.len() as u64);
-    columns.iter().for_each(|column| column.encode(rows, scratch, out));
+    columns.iter().for_each(|column| column.encode(rows.clone(), scratch, out));
     let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
     let hash = XxHash3_64::oneshot(body);
     header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());

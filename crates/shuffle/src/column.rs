@@ -3,6 +3,7 @@
 //! A column is a list of flags for its valid rows, then the valid values alone. What lies under a NULL is never
 //! written, since it is arbitrary and would spoil the digest.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayData, ArrayRef, AsArray, BinaryArray, Decimal128Array, make_array};
@@ -10,6 +11,7 @@ use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{ArrowNativeType, DataType, IntervalUnit};
 use arrow::error::ArrowError;
+use arrow::util::bit_iterator::BitSliceIterator;
 use arrow::row::{RowConverter, SortField};
 
 use crate::Corrupt;
@@ -80,32 +82,31 @@ impl Column {
     }
 
     /// Appends the given rows to a block.
-    pub fn encode(&self, rows: &[u32], scratch: &mut Scratch, out: &mut Vec<u8>) {
-        let Scratch { integers, valid_rows, text } = scratch;
-        let rows = match &self.nulls {
-            None => rows,
+    pub fn encode(&self, rows: Range<usize>, scratch: &mut Scratch, out: &mut Vec<u8>) {
+        let Scratch { integers, stretches, text } = scratch;
+        stretches.clear();
+        match &self.nulls {
+            None => stretches.push(rows.clone()),
             Some(nulls) => {
-                valid_rows.clear();
-                valid_rows.extend(rows.iter().filter(|&&row| nulls.is_valid(row as usize)));
-                if valid_rows.len() < rows.len() {
-                    put_varint(out, (rows.len() - valid_rows.len()) as u64);
-                    pack(out, gather(integers, rows, |row| nulls.is_valid(row).into()));
-                    return self.encode_values(valid_rows, integers, text, out);
-                }
-                rows
+                let valid = BitSliceIterator::new(nulls.validity(), nulls.offset() + rows.start, rows.len());
+                stretches.extend(valid.map(|(start, end)| rows.start + start..rows.start + end));
             }
-        };
-        put_varint(out, 0);
-        self.encode_values(rows, integers, text, out);
-    }
+        }
+        let null_count = rows.len() - stretches.iter().map(Range::len).sum::<usize>();
+        put_varint(out, null_count as u64);
+        if null_count > 0 {
+            integers.clear();
+            integers.resize(rows.len(), 0);
+            stretches.iter().for_each(|valid| integers[valid.start - rows.start..valid.end - rows.start].fill(1));
+            pack(out, integers);
+        }
 
-    fn encode_values(&self, rows: &[u32], integers: &mut Vec<i64>, text: &mut Vec<u8>, out: &mut Vec<u8>) {
         match &self.values {
-            Values::Int8(values) => pack(out, gather(integers, rows, |row| values[row].into())),
-            Values::Int16(values) => pack(out, gather(integers, rows, |row| values[row].into())),
-            Values::Int32(values) => pack(out, gather(integers, rows, |row| values[row].into())),
+            Values::Int8(values) => pack(out, widen(integers, stretches, values, i64::from)),
+            Values::Int16(values) => pack(out, widen(integers, stretches, values, i64::from)),
+            Values::Int32(values) => pack(out, widen(integers, stretches, values, i64::from)),
             Values::Int64(values) => {
-                let values = gather(integers, rows, |row| values[row]);
+                let values = widen(integers, stretches, values, i64::from);
                 if self.is_timestamp {
                     out.push(drop_thousands(values));
                 }
@@ -113,14 +114,19 @@ impl Column {
             }
             Values::Int128(values) => {
                 // The low half is signed, so that the high half is zero for small values of either sign.
-                pack(out, gather(integers, rows, |row| values[row] as i64));
+                pack(out, widen(integers, stretches, values, |value| value as i64));
                 let high = |value: i128| (value.wrapping_sub(i128::from(value as i64)) >> 64) as i64;
-                pack(out, gather(integers, rows, |row| high(values[row])));
+                pack(out, widen(integers, stretches, values, high));
             }
             Values::Strings(strings) => {
-                pack(out, gather(integers, rows, |row| strings.value_length(row).into()));
+                let offsets = strings.value_offsets();
+                integers.clear();
                 text.clear();
-                rows.iter().for_each(|&row| text.extend_from_slice(strings.value(row as usize)));
+                for valid in stretches {
+                    integers.extend(valid.clone().map(|row| i64::from(offsets[row + 1] - offsets[row])));
+                    text.extend_from_slice(&strings.values()[offsets[valid.start] as usize..offsets[valid.end] as usize]);
+                }
+                pack(out, integers);
                 let compressed = (text.len() >= WORTH_COMPRESSING).then(|| lz4_flex::compress(text));
                 // The reader knows the length of the text, so any other length means "compressed".
                 let stored = compressed.as_ref().filter(|compressed| compressed.len() < text.len()).unwrap_or(text);
@@ -135,13 +141,14 @@ impl Column {
 #[derive(Default)]
 pub struct Scratch {
     integers: Vec<i64>,
-    valid_rows: Vec<u32>,
+    /// Of valid rows.
+    stretches: Vec<Range<usize>>,
     text: Vec<u8>,
 }
 
-fn gather<'a>(into: &'a mut Vec<i64>, rows: &[u32], value: impl Fn(usize) -> i64) -> &'a mut [i64] {
+fn widen<'a, T: Copy>(into: &'a mut Vec<i64>, rows: &[Range<usize>], values: &[T], wide: impl Fn(T) -> i64) -> &'a mut [i64] {
     into.clear();
-    into.extend(rows.iter().map(|&row| value(row as usize)));
+    rows.iter().for_each(|rows| into.extend(values[rows.clone()].iter().map(|&value| wide(value))));
     into
 }
 

@@ -16,6 +16,7 @@
 
 mod block;
 mod column;
+mod grouping;
 mod integers;
 mod output;
 mod reader;

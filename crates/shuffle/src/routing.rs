@@ -85,34 +85,6 @@ impl Routing {
         }
     }
 
-    /// Each row's bucket. `first_row` is a number for the first row that no other row of the stage has.
-    pub(crate) fn route(&self, batch: &RecordBatch, first_row: u64) -> Result<Vec<u16>, ArrowError> {
-        if self.buckets() == 1 {
-            return Ok(vec![0; batch.num_rows()]);
-        }
-        let hashes = self.hashes(batch)?;
-        let cuts = match &self.spread {
-            Spread::Even(buckets) => {
-                return Ok(hashes.map(|hash| ((u64::from(hash) * u64::from(*buckets)) >> 32) as u16).collect());
-            }
-            Spread::Cuts(cuts) => cuts,
-        };
-        let orders = self.orders(batch)?;
-        let prefixes: Vec<u128> = cuts.iter().map(|cut| prefix(cut.point.hash, &cut.point.order)).collect();
-        let bucket = |(row, hash): (usize, u32)| {
-            let order = orders.as_ref().map_or(&[][..], |orders| orders.row(row).data());
-            let own = prefix(hash, order);
-            let before = prefixes.partition_point(|&cut| cut < own);
-            if prefixes.get(before) != Some(&own) {
-                return before as u16;
-            }
-            let place = (hash, order, (mix(first_row.wrapping_add(row as u64)) >> 32) as u32);
-            (before + cuts[before..].partition_point(|cut| (cut.point.hash, &*cut.point.order, cut.tie) <= place))
-                as u16
-        };
-        Ok(hashes.enumerate().map(bucket).collect())
-    }
-
     pub(crate) fn points(&self, batch: &RecordBatch) -> Result<Vec<Point>, ArrowError> {
         let orders = self.orders(batch)?;
         let order = |row| orders.as_ref().map(|orders| orders.row(row).data().into()).unwrap_or_default();
@@ -145,6 +117,59 @@ impl Routing {
         let fields = self.order.iter().zip(&columns);
         let fields = fields.map(|(key, column)| SortField::new_with_options(column.data_type().clone(), key.options()));
         RowConverter::new(fields.collect())?.convert_columns(&columns).map(Some)
+    }
+}
+
+pub(crate) struct Router<'a> {
+    pub routing: &'a Routing,
+    /// Of the cuts.
+    prefixes: Vec<u128>,
+}
+
+impl<'a> Router<'a> {
+    pub fn new(routing: &'a Routing) -> Self {
+        let prefixes = match &routing.spread {
+            Spread::Even(_) => Vec::new(),
+            Spread::Cuts(cuts) => cuts.iter().map(|cut| prefix(cut.point.hash, &cut.point.order)).collect(),
+        };
+        Self { routing, prefixes }
+    }
+
+    /// Appends each row's bucket. `first_row` is a number for the first row that no other row of the stage has.
+    pub fn route(&self, batch: &RecordBatch, first_row: u64, buckets: &mut Vec<u16>) -> Result<(), ArrowError> {
+        match (&self.routing.spread, self.routing.buckets()) {
+            (_, 1) => buckets.resize(buckets.len() + batch.num_rows(), 0),
+            (Spread::Even(_), count) => {
+                buckets.extend(self.routing.hashes(batch)?.map(|hash| ((u64::from(hash) * u64::from(count)) >> 32) as u16))
+            }
+            (Spread::Cuts(cuts), _) => {
+                let (hashes, orders) = (self.routing.hashes(batch)?.collect::<Vec<_>>(), self.routing.orders(batch)?);
+                let order = |row| orders.as_ref().map_or(&[][..], |orders| orders.row(row).data());
+                let own: Vec<u128> = hashes.iter().enumerate().map(|(row, &hash)| prefix(hash, order(row))).collect();
+                buckets.extend(self.cuts_before(&own).into_iter().enumerate().map(|(row, before)| {
+                    if self.prefixes.get(before) != Some(&own[row]) {
+                        return before as u16;
+                    }
+                    let place = (hashes[row], order(row), (mix(first_row.wrapping_add(row as u64)) >> 32) as u32);
+                    let tied = cuts[before..].partition_point(|cut| (cut.point.hash, &*cut.point.order, cut.tie) <= place);
+                    (before + tied) as u16
+                }));
+            }
+        }
+        Ok(())
+    }
+
+    /// A binary search for all the rows at once, a step at a time, so that no row waits for its last comparison.
+    fn cuts_before(&self, own: &[u128]) -> Vec<usize> {
+        let (mut found, mut candidates) = (vec![0; own.len()], self.prefixes.len() + 1);
+        while candidates > 1 {
+            let half = candidates / 2;
+            for (found, &own) in found.iter_mut().zip(own) {
+                *found += std::hint::select_unpredictable(self.prefixes[*found + half - 1] < own, half, 0);
+            }
+            candidates -= half;
+        }
+        found
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::ops::Range;
 
 use arrow::array::{Array, RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take_record_batch};
@@ -13,8 +14,9 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::column::{Column, Scratch, Values, typical_width};
+use crate::grouping::group_by_bucket;
 use crate::output::{Index, Run};
-use crate::routing::mix;
+use crate::routing::{Router, mix};
 use crate::{Point, Routing, block};
 
 const MAX_BLOCK_BYTES: u64 = 1 << 20;
@@ -45,13 +47,15 @@ pub struct Census {
 
 pub struct Writer<'a, W> {
     file: W,
-    routing: &'a Routing,
+    router: Router<'a>,
     run_bytes: u64,
     /// The stride of the sample, and how many bytes are left before the next one.
     sample_bytes: u64,
     until_sample: u64,
     first_row: u64,
     buffered: Vec<RecordBatch>,
+    /// Of each buffered row.
+    buckets: Vec<u16>,
     buffered_bytes: u64,
     written: u64,
     index: Index,
@@ -65,12 +69,13 @@ impl<'a, W: Write> Writer<'a, W> {
         let sample_bytes = sample_bytes.max(1);
         Self {
             file,
-            routing,
+            router: Router::new(routing),
             run_bytes,
             sample_bytes,
             until_sample: mix(seed) % sample_bytes,
             first_row: mix(!seed),
             buffered: Vec::new(),
+            buckets: Vec::new(),
             buffered_bytes: 0,
             written: 0,
             index: Index::default(),
@@ -80,7 +85,10 @@ impl<'a, W: Write> Writer<'a, W> {
     }
 
     pub fn write(&mut self, batch: RecordBatch) -> Result<(), ArrowError> {
-        // Routing takes some memory for each row, even for a row with no columns.
+        let first_row = self.first_row.wrapping_add(self.census.rows);
+        self.router.route(&batch, first_row, &mut self.buckets)?;
+        self.census.rows += batch.num_rows() as u64;
+        // Grouping takes some memory for each row, even for a row with no columns.
         self.buffered_bytes += batch.num_rows() as u64 * 8;
         for column in batch.columns() {
             self.buffered_bytes += column.to_data().get_slice_memory_size()? as u64;
@@ -98,29 +106,28 @@ impl<'a, W: Write> Writer<'a, W> {
     }
 
     fn write_run(&mut self) -> Result<(), ArrowError> {
-        let Some(first) = self.buffered.first() else { return Ok(()) };
-        let batch = concat_batches(&first.schema(), &self.buffered)?;
-        self.buffered.clear();
+        if self.buckets.is_empty() {
+            self.buffered.clear();
+            return Ok(());
+        }
+        let routing = self.router.routing;
+        let (batch, ends) = group_by_bucket(std::mem::take(&mut self.buffered), &self.buckets, routing.buckets())?;
+        self.buckets.clear();
         self.buffered_bytes = 0;
-
-        let buckets = self.routing.route(&batch, self.first_row.wrapping_add(self.census.rows))?;
-        let (rows, ends) = group_by_bucket(&buckets, self.routing.buckets());
         let columns = batch.columns().iter().map(Column::new).collect::<Result<Vec<_>, _>>()?;
-        let widths = RowWidths::new(&batch, &columns);
+        let sizes = RowSizes::new(&batch, &columns);
 
         let mut run = Run { start: self.written, ..Run::default() };
-        let (mut encoded, mut scratch, mut sampled) = (Vec::new(), Scratch::default(), Vec::new());
-        let mut start = 0;
-        for (bucket, &end) in ends.iter().enumerate() {
-            let mut rest = &rows[std::mem::replace(&mut start, end as usize)..end as usize];
-            if rest.is_empty() {
+        let (mut encoded, mut scratch, mut start) = (Vec::new(), Scratch::default(), 0);
+        for (bucket, end) in ends.iter().map(|&end| end as usize).enumerate() {
+            if start == end {
                 continue;
             }
-            while !rest.is_empty() {
-                let count = self.measure_block(rest, &widths, &mut sampled);
-                let hash = block::encode(&columns, &rest[..count], &mut scratch, &mut encoded);
+            while start < end {
+                let block_end = sizes.block_end(start..end.min(start + block::MAX_ROWS));
+                let hash = block::encode(&columns, start..block_end, &mut scratch, &mut encoded);
                 self.index.blocks_hash = mix(self.index.blocks_hash ^ hash);
-                rest = &rest[count..];
+                start = block_end;
                 if encoded.len() >= WRITE_BYTES {
                     self.append(&mut encoded)?;
                 }
@@ -131,35 +138,30 @@ impl<'a, W: Write> Writer<'a, W> {
         }
         self.append(&mut encoded)?;
         self.index.runs.push(run);
-        self.census.rows += batch.num_rows() as u64;
-
-        let picked = take_rows(&batch, sampled.iter().map(|&(row, _)| row).collect())?;
-        for ((row, bytes), point) in sampled.into_iter().zip(self.routing.points(&picked)?) {
-            let (bucket, bytes) = (buckets[row as usize], bytes as f32);
-            self.census.samples.push(Sample { bucket, point, bytes, rows: bytes / widths.of(row) as f32 });
-        }
-        self.sampled_keys.push(picked.project(&self.routing.keys)?);
-        Ok(())
+        self.sample(&batch, &sizes, &ends)
     }
 
-    /// Says how many of `rows` go in the next block, and notes those that fall on the sample's stride.
-    fn measure_block(&mut self, rows: &[u32], widths: &RowWidths, sampled: &mut Vec<(u32, u64)>) -> usize {
-        let (mut count, mut bytes, mut next_sample) = (0, 0, self.until_sample);
-        for &row in rows.iter().take(block::MAX_ROWS) {
-            count += 1;
-            bytes += widths.of(row);
-            if bytes > next_sample {
-                let weight = (bytes - next_sample).next_multiple_of(self.sample_bytes);
-                sampled.push((row, weight));
-                next_sample += weight;
-            }
-            if bytes >= MAX_BLOCK_BYTES {
-                break;
-            }
+    /// Picks the rows that fall on the stride. They are in bucket order, so each bucket gets its due.
+    fn sample(&mut self, batch: &RecordBatch, sizes: &RowSizes, bucket_ends: &[u32]) -> Result<(), ArrowError> {
+        let (total, mut sampled) = (sizes.before(batch.num_rows()), Vec::new());
+        while self.until_sample < total {
+            let row = sizes.row_at(self.until_sample);
+            let weight = (sizes.before(row + 1) - self.until_sample).next_multiple_of(self.sample_bytes);
+            sampled.push((row, weight as f32));
+            self.until_sample += weight;
         }
-        self.until_sample = next_sample - bytes;
-        self.census.bytes += bytes;
-        count
+        self.until_sample -= total;
+        self.census.bytes += total;
+
+        let routing = self.router.routing;
+        let picked = take_rows(batch, sampled.iter().map(|&(row, _)| row as u32).collect())?;
+        for ((row, bytes), point) in sampled.into_iter().zip(routing.points(&picked)?) {
+            let bucket = bucket_ends.partition_point(|&end| end as usize <= row) as u16;
+            let rows = bytes / (sizes.before(row + 1) - sizes.before(row)) as f32;
+            self.census.samples.push(Sample { bucket, point, bytes, rows });
+        }
+        self.sampled_keys.push(picked.project(&routing.keys)?);
+        Ok(())
     }
 
     fn append(&mut self, encoded: &mut Vec<u8>) -> std::io::Result<()> {
@@ -197,45 +199,44 @@ fn take_rows(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch, ArrowEr
     }
 }
 
-/// A counting sort: the rows in bucket order, and where each bucket ends among them.
-fn group_by_bucket(buckets: &[u16], count: u32) -> (Vec<u32>, Vec<u32>) {
-    let mut next = vec![0u32; count as usize];
-    buckets.iter().for_each(|&bucket| next[bucket as usize] += 1);
-    next.iter_mut().fold(0, |start, size| start + std::mem::replace(size, start));
-    let mut rows = vec![0; buckets.len()];
-    for (row, &bucket) in buckets.iter().enumerate() {
-        let place = &mut next[bucket as usize];
-        rows[*place as usize] = row as u32;
-        *place += 1;
-    }
-    (rows, next)
-}
-
-/// The bytes that each row takes in memory.
-struct RowWidths {
+/// The bytes that rows take in memory.
+struct RowSizes {
     fixed: u64,
-    /// Empty if no column is of strings.
-    text: Vec<u32>,
+    /// The bytes before each row, and then the total. Empty if no column is of strings.
+    offsets: Vec<u64>,
 }
 
-impl RowWidths {
+impl RowSizes {
     fn new(batch: &RecordBatch, columns: &[Column]) -> Self {
-        let (mut fixed, mut text) = (0, Vec::new());
+        let (mut fixed, mut offsets) = (0, Vec::new());
         for (array, column) in batch.columns().iter().zip(columns) {
             let Values::Strings(strings) = &column.values else {
                 fixed += typical_width(array.data_type());
                 continue;
             };
             fixed += size_of::<i32>() as u64;
-            text.resize(batch.num_rows(), 0u32);
-            for (bytes, length) in text.iter_mut().zip(strings.offsets().lengths()) {
-                *bytes = bytes.saturating_add(length as u32);
-            }
+            offsets.resize(batch.num_rows() + 1, 0u64);
+            let own = strings.offsets();
+            offsets.iter_mut().zip(own.iter()).for_each(|(total, offset)| *total += (offset - own[0]) as u64);
         }
-        Self { fixed: fixed.max(1), text }
+        offsets.iter_mut().zip(0..).for_each(|(total, row)| *total += row * fixed);
+        Self { fixed: fixed.max(1), offsets }
     }
 
-    fn of(&self, row: u32) -> u64 {
-        self.fixed + self.text.get(row as usize).map_or(0, |&bytes| u64::from(bytes))
+    fn before(&self, row: usize) -> u64 {
+        self.offsets.get(row).copied().unwrap_or(row as u64 * self.fixed)
+    }
+
+    fn row_at(&self, byte: u64) -> usize {
+        match self.offsets.is_empty() {
+            true => (byte / self.fixed) as usize,
+            false => self.offsets.partition_point(|&offset| offset <= byte) - 1,
+        }
+    }
+
+    /// Where a block of some of `rows` must end to keep to its size. It has at least one.
+    fn block_end(&self, rows: Range<usize>) -> usize {
+        let limit = self.before(rows.start) + MAX_BLOCK_BYTES;
+        if self.before(rows.end) <= limit { rows.end } else { self.row_at(limit).max(rows.start + 1) }
     }
 }
