@@ -42,7 +42,7 @@ pub fn aggregate(
     let unit_of_row = number_units(&starts_unit);
     let unit_count = unit_of_row[sorted.len()] as usize;
 
-    let accumulator = function.accumulators()?;
+    let accumulator = function.sparse_accumulators()?;
     let mut units = accumulator()?;
     let unit_of_source = by_source(&unit_of_row, sorted);
     fill_units(&mut *units, unit_count, call, own, &unit_of_source[sorted.own_sources.clone()])?;
@@ -57,7 +57,7 @@ pub fn aggregate(
     drop((unit_of_row, unit_of_source));
 
     // A frame may be empty.
-    let mut results = function.sparse_accumulators()?()?;
+    let mut results = accumulator()?;
     let (mut level, mut width) = (units.state(EmitTo::All)?, unit_count);
     loop {
         for chunk in (0..spans.len()).step_by(BATCH_ROWS) {

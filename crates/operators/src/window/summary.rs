@@ -48,7 +48,7 @@ impl Window {
             if let Some(picks) = picks {
                 columns.push(take(rows.column(call.arguments[0]), picks, None)?);
             } else if let WindowFunction::Aggregate(function) = &call.function {
-                let mut states = function.accumulators()?()?;
+                let mut states = function.sparse_accumulators()?()?;
                 fill_units(&mut *states, count, call, &rows, &segments.of_source)?;
                 columns.extend(states.state(EmitTo::All)?);
             }

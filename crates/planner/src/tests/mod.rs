@@ -51,7 +51,7 @@ async fn check(queries: &str) {
 #[tokio::test(flavor = "multi_thread")]
 async fn joins() {
     for kind in ["INNER", "LEFT", "RIGHT", "FULL"] {
-        for on in ["t.k = u.k", "t.k = u.k AND t.v < u.v - 15", "t.k IS NOT DISTINCT FROM u.k AND t.s = u.s", "t.o + 95 < u.o"] {
+        for on in ["t.k = u.k", "t.k = u.k AND t.v < u.v - 15", "(t.k IS NOT DISTINCT FROM u.k) AND t.s = u.s", "t.o + 95 < u.o"] {
             check(&format!("!SELECT t.id, u.id, u.s FROM t {kind} JOIN u ON {on}")).await;
         }
     }
@@ -109,6 +109,16 @@ async fn windows() {
             check(&format!("!SELECT id, {calls} FROM t WINDOW w AS ({key} ORDER BY {order} {frame})")).await;
         }
     }
+}
+
+/// An accumulator that is fed a batch without NULLs may take every group to have a value.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_with_only_nulls_stays_null_after_batches_with_none() {
+    check(
+        "SELECT DISTINCT value / 9000, min(CASE WHEN value < 9000 THEN value + 1 END) OVER (PARTITION BY value / 9000) \
+         FROM range(9100)",
+    )
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
