@@ -105,7 +105,8 @@ pub(crate) fn extremes(columns: &[(ArrayRef, SortOptions)], rows: usize) -> Resu
     let [mut first, mut last] = [vec![true; rows], vec![true; rows]];
     for (array, options) in columns {
         let values = Digit::new(array, *options)?.values;
-        let least = values.iter().zip(&first).fold(u64::MAX, |least, (&x, &is)| least.min(if is { x } else { u64::MAX }));
+        let least =
+            values.iter().zip(&first).fold(u64::MAX, |least, (&x, &is)| least.min(if is { x } else { u64::MAX }));
         let most = values.iter().zip(&last).fold(0, |most, (&x, &is)| most.max(if is { x } else { 0 }));
         first.iter_mut().zip(&values).for_each(|(is, &value)| *is &= value == least);
         last.iter_mut().zip(&values).for_each(|(is, &value)| *is &= value == most);

@@ -11,8 +11,8 @@ use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{ArrowNativeType, DataType, IntervalUnit};
 use arrow::error::ArrowError;
-use arrow::util::bit_iterator::BitSliceIterator;
 use arrow::row::{RowConverter, SortField};
+use arrow::util::bit_iterator::BitSliceIterator;
 
 use crate::Corrupt;
 use crate::integers::{Cursor, pack, put_varint};
@@ -124,7 +124,9 @@ impl Column {
                 text.clear();
                 for valid in stretches {
                     integers.extend(valid.clone().map(|row| i64::from(offsets[row + 1] - offsets[row])));
-                    text.extend_from_slice(&strings.values()[offsets[valid.start] as usize..offsets[valid.end] as usize]);
+                    text.extend_from_slice(
+                        &strings.values()[offsets[valid.start] as usize..offsets[valid.end] as usize],
+                    );
                 }
                 pack(out, integers);
                 let compressed = (text.len() >= WORTH_COMPRESSING).then(|| lz4_flex::compress(text));
@@ -146,7 +148,12 @@ pub struct Scratch {
     text: Vec<u8>,
 }
 
-fn widen<'a, T: Copy>(into: &'a mut Vec<i64>, rows: &[Range<usize>], values: &[T], wide: impl Fn(T) -> i64) -> &'a mut [i64] {
+fn widen<'a, T: Copy>(
+    into: &'a mut Vec<i64>,
+    rows: &[Range<usize>],
+    values: &[T],
+    wide: impl Fn(T) -> i64,
+) -> &'a mut [i64] {
     into.clear();
     rows.iter().for_each(|rows| into.extend(values[rows.clone()].iter().map(|&value| wide(value))));
     into

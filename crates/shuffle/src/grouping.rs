@@ -5,14 +5,20 @@
 
 use std::cell::LazyCell;
 
-use arrow::array::{Array, ArrayData, ArrayRef, BooleanBufferBuilder, RecordBatch, RecordBatchOptions, UInt32Array, make_array};
+use arrow::array::{
+    Array, ArrayData, ArrayRef, BooleanBufferBuilder, RecordBatch, RecordBatchOptions, UInt32Array, make_array,
+};
 use arrow::buffer::{Buffer, NullBuffer};
 use arrow::compute::{concat, take};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::error::ArrowError;
 
 /// Returns the rows, and where each bucket ends among them. There must be at least one batch.
-pub fn group_by_bucket(batches: Vec<RecordBatch>, buckets: &[u16], count: u32) -> Result<(RecordBatch, Vec<u32>), ArrowError> {
+pub fn group_by_bucket(
+    batches: Vec<RecordBatch>,
+    buckets: &[u16],
+    count: u32,
+) -> Result<(RecordBatch, Vec<u32>), ArrowError> {
     let mut next = vec![0u32; count as usize];
     buckets.iter().for_each(|&bucket| next[bucket as usize] += 1);
     next.iter_mut().fold(0, |start, size| start + std::mem::replace(size, start));
@@ -36,7 +42,9 @@ pub fn group_by_bucket(batches: Vec<RecordBatch>, buckets: &[u16], count: u32) -
     let grouped = |parts: Vec<ArrayRef>| match parts[0].data_type() {
         DataType::Decimal128(..) => scatter::<i128>(&parts, &places),
         other if other.primitive_width() == Some(4) => scatter::<i32>(&parts, &places),
-        other if other.primitive_width() == Some(8) && !matches!(other, DataType::Interval(_)) => scatter::<i64>(&parts, &places),
+        other if other.primitive_width() == Some(8) && !matches!(other, DataType::Interval(_)) => {
+            scatter::<i64>(&parts, &places)
+        }
         _ => take(&concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?, &*sources, None),
     };
     let columns = columns.into_iter().map(grouped).collect::<Result<_, _>>()?;

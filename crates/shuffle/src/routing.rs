@@ -139,9 +139,8 @@ impl<'a> Router<'a> {
     pub fn route(&self, batch: &RecordBatch, first_row: u64, buckets: &mut Vec<u16>) -> Result<(), ArrowError> {
         match (&self.routing.spread, self.routing.buckets()) {
             (_, 1) => buckets.resize(buckets.len() + batch.num_rows(), 0),
-            (Spread::Even(_), count) => {
-                buckets.extend(self.routing.hashes(batch)?.map(|hash| ((u64::from(hash) * u64::from(count)) >> 32) as u16))
-            }
+            (Spread::Even(_), count) => buckets
+                .extend(self.routing.hashes(batch)?.map(|hash| ((u64::from(hash) * u64::from(count)) >> 32) as u16)),
             (Spread::Cuts(cuts), _) => {
                 let (hashes, orders) = (self.routing.hashes(batch)?.collect::<Vec<_>>(), self.routing.orders(batch)?);
                 let order = |row| orders.as_ref().map_or(&[][..], |orders| orders.row(row).data());
@@ -151,7 +150,8 @@ impl<'a> Router<'a> {
                         return before as u16;
                     }
                     let place = (hashes[row], order(row), (mix(first_row.wrapping_add(row as u64)) >> 32) as u32);
-                    let tied = cuts[before..].partition_point(|cut| (cut.point.hash, &*cut.point.order, cut.tie) <= place);
+                    let tied =
+                        cuts[before..].partition_point(|cut| (cut.point.hash, &*cut.point.order, cut.tie) <= place);
                     (before + tied) as u16
                 }));
             }

@@ -29,7 +29,11 @@ fn write(batch: &RecordBatch, routing: &Routing, run_bytes: u64) -> Written {
 
 impl Written {
     fn blocks(&self, buckets: Range<u32>) -> Vec<u8> {
-        self.output.spans(buckets).flat_map(|span| &self.file[span.start as usize..span.end as usize]).copied().collect()
+        self.output
+            .spans(buckets)
+            .flat_map(|span| &self.file[span.start as usize..span.end as usize])
+            .copied()
+            .collect()
     }
 }
 
@@ -41,7 +45,10 @@ fn read(blocks: Vec<u8>, like: &RecordBatch, rows: Range<u64>) -> Result<RecordB
 }
 
 fn batch_of(columns: Vec<ArrayRef>) -> RecordBatch {
-    RecordBatch::try_from_iter_with_nullable(columns.into_iter().enumerate().map(|(i, column)| (format!("c{i}"), column, true))).unwrap()
+    RecordBatch::try_from_iter_with_nullable(
+        columns.into_iter().enumerate().map(|(i, column)| (format!("c{i}"), column, true)),
+    )
+    .unwrap()
 }
 
 fn by(keys: &[usize], order: &[SortKey], spread: Spread) -> Routing {
@@ -51,8 +58,10 @@ fn by(keys: &[usize], order: &[SortKey], spread: Spread) -> Routing {
 /// Every kind of column, with integers of every width in bits.
 fn every_type(rows: usize) -> RecordBatch {
     let mut random = StdRng::seed_from_u64(1);
-    let wide: Int64Array = (0..rows).map(|row| (row % 7 != 3).then(|| random.random::<i64>() >> (row / 100 % 64))).collect();
-    let small: Int64Array = (0..rows).map(|row| (row < 900 || row % 5 != 0).then(|| random.random_range(0..100))).collect();
+    let wide: Int64Array =
+        (0..rows).map(|row| (row % 7 != 3).then(|| random.random::<i64>() >> (row / 100 % 64))).collect();
+    let small: Int64Array =
+        (0..rows).map(|row| (row < 900 || row % 5 != 0).then(|| random.random_range(0..100))).collect();
     let milliseconds = cast(&small, &DataType::Timestamp(TimeUnit::Millisecond, None)).unwrap();
     let dictionary = DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8));
     let lists = (0..rows as i32).map(|row| (row % 4 != 0).then(|| (0..row % 3).map(Some)));
@@ -113,9 +122,17 @@ fn cuts_keep_the_order_and_can_divide_a_tie() {
     let point = by(&[], &order, Spread::Even(1)).points(&batch.slice(1, 1)).unwrap().remove(0);
     let cuts = [0, u32::MAX / 2, u32::MAX].map(|tie| Cut { point: point.clone(), tie });
     let written = write(&batch, &by(&[], &order, Spread::Cuts(cuts.to_vec())), 10_000);
-    let bucket = |bucket| read(written.blocks(bucket..bucket + 1), &batch, 0..u64::MAX).unwrap().column(0).as_primitive::<Int64Type>().clone();
+    let bucket = |bucket| {
+        read(written.blocks(bucket..bucket + 1), &batch, 0..u64::MAX)
+            .unwrap()
+            .column(0)
+            .as_primitive::<Int64Type>()
+            .clone()
+    };
 
-    assert!(bucket(0).values().iter().all(|&value| value < 4000) && bucket(3).values().iter().all(|&value| value > 4000));
+    assert!(
+        bucket(0).values().iter().all(|&value| value < 4000) && bucket(3).values().iter().all(|&value| value > 4000)
+    );
     assert_eq!(bucket(1).len() + bucket(2).len(), 6000);
     assert!((2800..3200).contains(&bucket(1).len()));
 }
@@ -123,8 +140,10 @@ fn cuts_keep_the_order_and_can_divide_a_tie() {
 #[test]
 fn the_census_weighs_bytes_and_names_the_hot_key() {
     let keys: Int64Array = (0..10_000).map(|row| if row % 100 == 0 { 42 } else { row + 100 }).collect();
-    let texts: StringArray = keys.values().iter().map(|&key| Some("x".repeat(if key == 42 { 2000 } else { 1 }))).collect();
-    let census = write(&batch_of(vec![Arc::new(keys), Arc::new(texts)]), &by(&[0], &[], Spread::Even(16)), 50_000).census;
+    let texts: StringArray =
+        keys.values().iter().map(|&key| Some("x".repeat(if key == 42 { 2000 } else { 1 }))).collect();
+    let census =
+        write(&batch_of(vec![Arc::new(keys), Arc::new(texts)]), &by(&[0], &[], Spread::Even(16)), 50_000).census;
     let (hash, name) = &census.key_names[0];
     let hot: f32 = census.samples.iter().filter(|sample| sample.point.hash == *hash).map(|sample| sample.bytes).sum();
     assert_eq!(name, "42");

@@ -80,7 +80,11 @@ impl Edge {
 fn search(offset: &Expression, forwards: bool, is_end: bool, sorted: &Sorted) -> Result<Vec<u32>> {
     let (column, options) = &sorted.order[0];
     let starts = sorted.group_starts(true);
-    let values = take(column, &starts[..starts.len() - 1].iter().map(|&row| sorted.source(row as usize) as u32).collect::<UInt32Array>(), None)?;
+    let values = take(
+        column,
+        &starts[..starts.len() - 1].iter().map(|&row| sorted.source(row as usize) as u32).collect::<UInt32Array>(),
+        None,
+    )?;
     let (values, offset) = with_room_to_overflow(values, offset.value()?)?;
     let targets = if forwards != options.descending { add } else { sub }(&values, &offset.to_scalar()?)?;
     let compare = make_comparator(&cast(&values, targets.data_type())?, &targets, *options)?;

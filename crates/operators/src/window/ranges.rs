@@ -113,7 +113,13 @@ pub fn by_source(unit_of_row: &[u32], sorted: &Sorted) -> Vec<u32> {
 }
 
 /// Adds each of the rows to its unit, of which there are `count`.
-pub fn fill_units(units: &mut dyn GroupsAccumulator, count: usize, call: &WindowCall, rows: &RecordBatch, unit_of: &[u32]) -> Result<()> {
+pub fn fill_units(
+    units: &mut dyn GroupsAccumulator,
+    count: usize,
+    call: &WindowCall,
+    rows: &RecordBatch,
+    unit_of: &[u32],
+) -> Result<()> {
     for (start, unit_of) in (0..).step_by(BATCH_ROWS).zip(unit_of.chunks(BATCH_ROWS)) {
         let rows = rows.slice(start, unit_of.len());
         let values: Vec<ArrayRef> = call.arguments.iter().map(|&column| rows.column(column).clone()).collect();

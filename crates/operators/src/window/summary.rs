@@ -31,7 +31,13 @@ struct Segments {
 }
 
 impl Window {
-    pub(crate) fn summarize(&self, input: Batches, schema: &SchemaRef, output: Selection, memory: Memory) -> Result<RecordBatch> {
+    pub(crate) fn summarize(
+        &self,
+        input: Batches,
+        schema: &SchemaRef,
+        output: Selection,
+        memory: Memory,
+    ) -> Result<RecordBatch> {
         let rows = collect(input, schema, memory, "the input of a window")?;
         if rows.num_rows() == 0 {
             return Ok(RecordBatch::new_empty(output.schema));
@@ -61,7 +67,9 @@ impl Window {
     fn segments_without_sorting(&self, rows: &RecordBatch) -> Result<Option<Segments>> {
         let is_short_sighted = |call: &WindowCall| match call.function {
             WindowFunction::DenseRank | WindowFunction::Shift { .. } | WindowFunction::Edge { .. } => false,
-            _ => [&call.frame.start, &call.frame.end].iter().all(|bound| matches!(bound, Bound::Unbounded | Bound::Current)),
+            _ => [&call.frame.start, &call.frame.end]
+                .iter()
+                .all(|bound| matches!(bound, Bound::Unbounded | Bound::Current)),
         };
         if !self.calls.iter().all(is_short_sighted) {
             return Ok(None);
@@ -81,7 +89,8 @@ impl Window {
         let of_source = first.iter().zip(&last).map(segment).collect_vec();
         let shown = (0..3).map_while(|segment| of_source.iter().position(|&other| other == segment));
         let shown: UInt32Array = shown.map(|source| source as u32).collect();
-        let rows = (0..shown.len() as u32).map(|segment| of_source.iter().filter(|&&other| other == segment).count() as i64);
+        let rows =
+            (0..shown.len() as u32).map(|segment| of_source.iter().filter(|&&other| other == segment).count() as i64);
         let (further_groups, picks) = (vec![0; shown.len()], vec![None; self.calls.len()]);
         Ok(Some(Segments { rows: rows.collect(), of_source, shown, further_groups, picks }))
     }
@@ -89,7 +98,8 @@ impl Window {
     fn segments(&self, rows: &RecordBatch) -> Result<Segments> {
         let sorted = Sorted::new(self, rows, None)?;
         let starts = self.segment_starts(&sorted, rows)?;
-        let segments = starts.iter().positions(|&starts| starts).tuple_windows().map(|(start, end)| start..end).collect_vec();
+        let segments =
+            starts.iter().positions(|&starts| starts).tuple_windows().map(|(start, end)| start..end).collect_vec();
         let shown: UInt32Array = segments.iter().map(|segment| sorted.source(segment.start) as u32).collect();
         let picks = |call: &WindowCall| match call.function {
             WindowFunction::Shift { .. } => Some(shown.clone()),
@@ -99,11 +109,15 @@ impl Window {
             }
             _ => None,
         };
-        let groups_up_to = |row: usize| sorted.group_starts(true).partition_point(|&start| start as usize <= row) as i64;
+        let groups_up_to =
+            |row: usize| sorted.group_starts(true).partition_point(|&start| start as usize <= row) as i64;
         Ok(Segments {
             of_source: by_source(&number_units(&starts), &sorted),
             rows: segments.iter().map(|segment| segment.len() as i64).collect(),
-            further_groups: segments.iter().map(|segment| groups_up_to(segment.end - 1) - groups_up_to(segment.start)).collect(),
+            further_groups: segments
+                .iter()
+                .map(|segment| groups_up_to(segment.end - 1) - groups_up_to(segment.start))
+                .collect(),
             picks: self.calls.iter().map(picks).collect(),
             shown,
         })

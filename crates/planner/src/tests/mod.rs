@@ -11,7 +11,8 @@ use runner::{answer, lines};
 fn skewed_table(rows: u64) -> String {
     let mut text = "id,k,o,v,s\n".to_owned();
     for id in 0..rows {
-        let draw = |salt: u64, range: u64| twox_hash::XxHash3_64::oneshot_with_seed(salt + rows, &id.to_le_bytes()) % range;
+        let draw =
+            |salt: u64, range: u64| twox_hash::XxHash3_64::oneshot_with_seed(salt + rows, &id.to_le_bytes()) % range;
         let or_null = |salt, value: u64| if draw(salt, 10) == 0 { String::new() } else { value.to_string() };
         let key = or_null(0, if draw(1, 9) < 4 { 1 } else { draw(2, 30) });
         let order = or_null(3, if draw(4, 3) == 0 { 50 } else { draw(5, 100) });
@@ -35,13 +36,19 @@ async fn check(queries: &str) {
         let mut expected = lines(&reference.sql(query).await.unwrap().collect().await.unwrap());
         let in_order = query.rsplit(')').next().unwrap().contains("ORDER BY");
         for options in ["", "task_bytes=400 broadcast_limit=0", "task_bytes=150"] {
-            let (mut actual, stages) = answer(&format!("{tables}{query}"), options).await.unwrap_or_else(|error| panic!("{query}: {error}"));
+            let (mut actual, stages) =
+                answer(&format!("{tables}{query}"), options).await.unwrap_or_else(|error| panic!("{query}: {error}"));
             if !in_order {
                 actual.sort();
                 expected.sort();
             }
             let difference = actual.iter().zip(&expected).find(|(actual, expected)| actual != expected);
-            assert!(actual == expected, "{query} [{options}]: {} rows for {}; {difference:?}", actual.len(), expected.len());
+            assert!(
+                actual == expected,
+                "{query} [{options}]: {} rows for {}; {difference:?}",
+                actual.len(),
+                expected.len()
+            );
             let split = stages.iter().flat_map(|stage| &stage.splits).any(|split| split.pieces > 1);
             assert!(split || !must_split || !options.contains("broadcast"), "{query} was not split");
         }
@@ -51,7 +58,12 @@ async fn check(queries: &str) {
 #[tokio::test(flavor = "multi_thread")]
 async fn joins() {
     for kind in ["INNER", "LEFT", "RIGHT", "FULL"] {
-        for on in ["t.k = u.k", "t.k = u.k AND t.v < u.v - 15", "(t.k IS NOT DISTINCT FROM u.k) AND t.s = u.s", "t.o + 95 < u.o"] {
+        for on in [
+            "t.k = u.k",
+            "t.k = u.k AND t.v < u.v - 15",
+            "(t.k IS NOT DISTINCT FROM u.k) AND t.s = u.s",
+            "t.o + 95 < u.o",
+        ] {
             check(&format!("!SELECT t.id, u.id, u.s FROM t {kind} JOIN u ON {on}")).await;
         }
     }
@@ -72,8 +84,8 @@ async fn aggregates() {
     check(
         "SELECT k, count(*), sum(v), min(s), max(o), round(avg(v), 6) FROM t GROUP BY k
          SELECT count(*), sum(v), count(DISTINCT o) FROM t WHERE id < 0
-         SELECT k, count(DISTINCT v), count(DISTINCT s), sum(DISTINCT v), sum(o), count(*) FILTER (v > 3) FROM t GROUP BY k
-         SELECT count(DISTINCT v) FILTER (o > 50), count(*) FROM t
+         SELECT k, count(DISTINCT v), count(DISTINCT s), sum(DISTINCT v), sum(o), count(*) FILTER (WHERE v > 3) FROM t GROUP BY k
+         SELECT count(DISTINCT v) FILTER (WHERE o > 50), count(*) FROM t
          SELECT k, s, grouping(k), count(*), count(DISTINCT v) FROM t GROUP BY CUBE (k, s)
          SELECT k, count(*) FROM t WHERE id < 0 GROUP BY ROLLUP (k)
          SELECT k, array_agg(id ORDER BY id DESC), string_agg(s, '-' ORDER BY id) FROM t GROUP BY k

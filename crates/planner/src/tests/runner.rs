@@ -34,21 +34,25 @@ pub async fn prepared(script: &str, stores: &Arc<Stores>) -> reweave_sql::Prepar
 pub async fn answer(script: &str, options: &str) -> Result<(Vec<String>, Vec<Stage>), String> {
     let (folder, stores) = (tempfile::tempdir().unwrap(), Stores::new(&Default::default()).unwrap());
     let prepared = prepared(script, &stores).await;
-    let runner = InProcess { folder: folder.path().to_owned(), stores, stages: Mutex::default(), outputs: Mutex::default() };
+    let runner =
+        InProcess { folder: folder.path().to_owned(), stores, stages: Mutex::default(), outputs: Mutex::default() };
     let outcome = drive(&prepared, &settings(options, 4, MEMORY), &runner).await.map_err(|error| error.to_string())?;
 
     let stages = runner.stages.into_inner().unwrap();
-    let parts = stages[outcome.stage as usize].1.reports.iter().flat_map(|report| &report.rows).map(|part| match part {
-        Rows::Inline(bytes) => bytes.to_vec(),
-        Rows::Stored(name) => std::fs::read(folder.path().join(name)).unwrap(),
-    });
+    let parts =
+        stages[outcome.stage as usize].1.reports.iter().flat_map(|report| &report.rows).map(|part| match part {
+            Rows::Inline(bytes) => bytes.to_vec(),
+            Rows::Stored(name) => std::fs::read(folder.path().join(name)).unwrap(),
+        });
     let batches = parts.flat_map(|part| StreamReader::try_new(std::io::Cursor::new(part), None).unwrap());
     let rows = lines(&batches.map(Result::unwrap).collect_vec());
     Ok((rows, stages.into_iter().map(|(stage, _)| stage).collect()))
 }
 
 pub fn lines(batches: &[RecordBatch]) -> Vec<String> {
-    let line = |batch: &RecordBatch, row| batch.columns().iter().map(|column| array_value_to_string(column, row).unwrap()).join("|");
+    let line = |batch: &RecordBatch, row| {
+        batch.columns().iter().map(|column| array_value_to_string(column, row).unwrap()).join("|")
+    };
     batches.iter().flat_map(|batch| (0..batch.num_rows()).map(move |row| line(batch, row))).collect()
 }
 
@@ -96,7 +100,9 @@ impl InProcess {
             memory: MEMORY,
             stores: self.stores.clone(),
             cancel: Default::default(),
-            store_rows: Box::new(move |name, rows| Box::pin(std::future::ready(std::fs::write(folder.join(name), rows)))),
+            store_rows: Box::new(move |name, rows| {
+                Box::pin(std::future::ready(std::fs::write(folder.join(name), rows)))
+            }),
         };
         reweave_operators::run(plan, task, context).unwrap()
     }
@@ -109,7 +115,9 @@ impl InProcess {
                 let path = self.folder.join(format!("{}-{producer}", read.stage));
                 (Output::open(&path).unwrap(), std::fs::read(&path).unwrap().into())
             });
-            chunks.extend(output.spans(read.buckets.clone()).map(|span| Ok(file.slice(span.start as usize..span.end as usize))));
+            chunks.extend(
+                output.spans(read.buckets.clone()).map(|span| Ok(file.slice(span.start as usize..span.end as usize))),
+            );
         }
         Box::new(chunks.into_iter())
     }

@@ -21,7 +21,8 @@ impl Runner for HugeHub {
     async fn run(&self, stage: Stage) -> Arc<Finished> {
         let mut stages = self.0.lock().unwrap();
         let rows = [12 * TERABYTE / 8, 1000, 0][stages.len().min(2)];
-        let sample = Sample { bucket: 0, point: Point::default(), bytes: (rows * 8 / 100) as f32, rows: (rows / 100) as f32 };
+        let sample =
+            Sample { bucket: 0, point: Point::default(), bytes: (rows * 8 / 100) as f32, rows: (rows / 100) as f32 };
         let shuffles = matches!(stage.plan.branches[0].sink, Sink::Shuffle { .. });
         let samples = vec![sample; if shuffles { 100 } else { 0 }];
         let census = Census { rows, bytes: rows * 8, samples, key_names: vec![(0, "1".into())] };
@@ -38,7 +39,10 @@ async fn a_huge_join_is_announced_before_it_runs() {
     drive(&prepared, &settings("broadcast_limit=0", 600, 2 << 30), &runner).await.unwrap();
 
     let join = runner.0.lock().unwrap().pop().unwrap();
-    let expected = format!("hub = 1 held 100% of stage 0, split into {} pieces; joining it gives about 2e15 rows", join.tasks.len());
+    let expected = format!(
+        "hub = 1 held 100% of stage 0, split into {} pieces; joining it gives about 2e15 rows",
+        join.tasks.len()
+    );
     assert_eq!(join.splits[0].to_string(), expected);
     assert!(join.tasks.iter().all(|task| task.bytes < 1 << 30));
     assert!(join.tasks.iter().any(|task| task.reads[0].rows.start > 1 << 32));
