@@ -53,6 +53,7 @@ pub struct Arguments {
     options: Vec<(String, String)>,
     /// Run on this cluster, rather than on a local one that ends with the shell
     #[arg(long, env = "REWEAVE_COORDINATOR", value_name = "ADDR[,ADDR]", value_delimiter = ',')]
+    #[arg(value_parser = reweave_protocol::parse_address)]
     coordinator: Vec<String>,
     /// How to print rows
     #[arg(long, env = "REWEAVE_FORMAT", value_enum, default_value_t)]
