@@ -50,6 +50,7 @@ def kill(trial):
 
 
 def restart_with_old_disk(trial):
+    """In namespaces the disk goes with the process, so this keeps it only outside them."""
     victim, outputs = _crash(trial)
     victim.start()
     return victim, outputs
@@ -223,6 +224,7 @@ def full_disk(trial):
 
 def fill_disk(trial, victim):
     """Something else takes all the room, again and again."""
+    assert trial.network, "only a worker with a small disk of its own may have it filled"
     trial.victims.add(victim.name)
     disk, filled = _disk(victim), []
 
