@@ -26,7 +26,8 @@ impl Runner for HugeHub {
         let shuffles = matches!(stage.plan.branches[0].sink, Sink::Shuffle { .. });
         let samples = vec![sample; if shuffles { 100 } else { 0 }];
         let census = Census { rows, bytes: rows * 8, samples, key_names: vec![(0, "1".into())] };
-        let reports = vec![Arc::new(Report { census, ..Report::default() }); stage.tasks.len()];
+        let report = Arc::new(Report { census, ..Report::default() });
+        let reports = vec![report; stage.tasks.len()];
         stages.push(stage);
         Arc::new(Finished { stage: stages.len() as u32 - 1, reports })
     }
