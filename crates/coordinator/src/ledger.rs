@@ -70,10 +70,8 @@ impl Ledger {
     pub fn open(&mut self, id: JobId, ticket: &Ticket) -> &Job {
         self.jobs.entry(id).or_insert_with(|| {
             let Ticket { name, user, priority, submitted_ms } = ticket.clone();
-            let submitted = EventKind::JobSubmitted { job: name.clone(), user: user.clone() };
             watch::Sender::new(Story {
                 status: JobStatus { id: name, user, priority, submitted_ms, ..Default::default() },
-                events: vec![Event { time_ms: submitted_ms, kind: submitted }],
                 ..Default::default()
             })
         })
@@ -96,7 +94,12 @@ impl Ledger {
 
     pub fn apply(&mut self, slot: u64, time_ms: u64, record: Record) -> Result<()> {
         match record {
-            Record::Submitted(job, ticket) => self.open(job, &ticket).send_modify(|it| it.first_slot = Some(slot)),
+            Record::Submitted(job, ticket) => self.open(job, &ticket).send_modify(|story| {
+                story.first_slot = Some(slot);
+                // Only now, since whoever sees this event may count on the job being logged and its files pinned.
+                let submitted = EventKind::JobSubmitted { job: ticket.name.clone(), user: ticket.user.clone() };
+                story.tell(ticket.submitted_ms, submitted);
+            }),
             Record::Prepared(job, script) => self.change(job, |story| {
                 story.status.state = JobState::Queued;
                 story.status.script = script.text.clone();

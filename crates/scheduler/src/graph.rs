@@ -33,7 +33,9 @@ pub(crate) struct Job {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Ticket {
     pub urgency: Urgency,
-    pub size: Reverse<u64>,
+    /// Large tasks start first, but only by powers of two. Tasks of like size start in order, and so read
+    /// neighbouring parts of their producers' files.
+    pub size: Reverse<Option<u32>>,
     pub task: TaskId,
 }
 

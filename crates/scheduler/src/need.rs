@@ -132,7 +132,7 @@ impl Scheduler {
 
     fn set_queued(&mut self, task: TaskId, urgency: Option<Urgency>) {
         let old = std::mem::replace(&mut self.task_mut(task).queued, urgency);
-        let size = Reverse(self.stage(task).shape.tasks[task.index as usize].input_bytes);
+        let size = Reverse(self.stage(task).shape.tasks[task.index as usize].input_bytes.checked_ilog2());
         let queue = &mut self.job_mut(task.job).queue;
         if let Some(urgency) = old {
             queue.remove(&Ticket { urgency, size, task });
