@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness import ROOT
 
-from . import jobs, losses, operators, queries
+from . import jobs, losses, operators, queries, sharing
 from .bench import Bench
 
 BENCHMARKS = [
@@ -26,6 +26,7 @@ BENCHMARKS = [
     operators.operators,
     queries.tpch,
     queries.latency,
+    sharing.sharing,
 ]
 ON_REQUEST = [losses.soak]
 

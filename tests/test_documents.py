@@ -3,6 +3,7 @@
 import json
 import re
 import subprocess
+import sys
 
 import pytest
 from deltalake import DeltaTable
@@ -44,6 +45,11 @@ def test_scheduling(tmp_path):
     follow("docs/scheduling.md", tmp_path, epilogue=f"{command}\n{command}")
     # Two nights, each run twice.
     assert DeltaTable(tmp_path / "report").version() == 1
+
+
+def test_python_and_bi(tmp_path):
+    [program] = blocks("docs/python-and-bi.md", "python")
+    follow("docs/python-and-bi.md", tmp_path, epilogue=f"{sys.executable} - <<'END'\n{program}END\nkill %1; wait %1")
 
 
 def test_deploying(tmp_path):

@@ -104,7 +104,10 @@ def test_tables_and_their_columns_are_listed(cluster):
         }
         delays = listed["reweave", "public", "delays"]
         assert (delays["table_type"], delays["table_columns"][-1]["column_name"]) == ("VIEW", "delay_ms")
-        assert [name[2] for name in tables(table_name_filter="%s", table_types_filter=["TABLE"])] == ["parcels", "scans"]
+        assert [name[2] for name in tables(table_name_filter="%s", table_types_filter=["TABLE"])] == [
+            "parcels",
+            "scans",
+        ]
         assert [name[2] for name in tables(db_schema_filter="rep_rts")] == ["latest"]
         assert connection.adbc_get_table_schema("scans").field("hub_id").type == pa.int32()
         assert connection.adbc_get_table_types() == ["TABLE", "VIEW"]

@@ -49,7 +49,11 @@ class Terminal:
 
 @pytest.mark.parametrize(
     ("format", "printed"),
-    [("csv", "name\nRex\n"), ("json", '{"name":"Rex"}\n'), ("table", "+------+\n| name |\n+------+\n| Rex  |\n+------+\n")],
+    [
+        ("csv", "name\nRex\n"),
+        ("json", '{"name":"Rex"}\n'),
+        ("table", "+------+\n| name |\n+------+\n| Rex  |\n+------+\n"),
+    ],
 )
 def test_one_query_of_a_file_by_its_path(pets, format, printed):
     query = "SELECT name FROM 'pets.csv' WHERE legs > 2"

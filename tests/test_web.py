@@ -162,6 +162,7 @@ def test_the_page_only_reads_and_refuses_other_sites(cluster):
 def test_a_users_token_is_the_password(browser, tmp_path):
     (tmp_path / "users").write_text("ada ada-secret\n")
     env = {"REWEAVE_USERS": str(tmp_path / "users"), "REWEAVE_WORKER_TOKEN": "w-secret", "REWEAVE_TOKEN": "ada-secret"}
+    env["REWEAVE_ALLOW_READ"] = str(tmp_path / "input")
     with Cluster(tmp_path, workers=1, env=env) as cluster:
         job = cluster.run("SELECT 1")
         for path in ["/", "/web/page.js", f"/web/jobs/{job.id}"]:

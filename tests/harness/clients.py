@@ -45,10 +45,10 @@ def make_certificate(folder):
     """The environment that puts a process under TLS, with a new authority and a certificate for 127.0.0.1."""
     folder.mkdir(parents=True, exist_ok=True)
     request = "openssl req -x509 -days 2 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256"
+    uses = "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
     for command in (
         f"{request} -subj /CN=authority -keyout ca.key -out ca.pem",
-        f"{request} -subj /CN=reweave -keyout key.pem -out cert.pem -CA ca.pem -CAkey ca.key"
-        " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE",
+        f"{request} -subj /CN=reweave -keyout key.pem -out cert.pem -CA ca.pem -CAkey ca.key {uses}",
     ):
         subprocess.run(command.split(), cwd=folder, check=True, capture_output=True)
     return {f"REWEAVE_TLS_{name.upper()}": str(folder / f"{name}.pem") for name in ("ca", "cert", "key")}

@@ -82,6 +82,11 @@ impl Coordinator {
     /// the [`User`] among its extensions.
     pub async fn start(options: Options, more_routes: impl FnOnce(&Self) -> Router) -> anyhow::Result<Self> {
         let (gate, stores) = (options.security.load()?, Stores::new(&options.storage)?);
+        let is_confined = !(options.storage.allow_read.is_empty() && options.storage.allow_write.is_empty());
+        anyhow::ensure!(
+            is_confined || options.security.insecure || !gate.has_plain_users(),
+            "any user could read any file, even the others' tokens: give --allow-read and --allow-write, or --insecure"
+        );
         let catalog = match &options.catalog {
             Some(file) => {
                 let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;

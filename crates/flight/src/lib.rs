@@ -133,10 +133,10 @@ impl Call {
         let values = ipc::read_parameters(first, rest).await?;
         let reply = match command.name() {
             "CommandPreparedStatementQuery" => {
-                Blob { bytes: query::bind(&command, &values)?.encode_to_vec().into() }.encode_to_vec()
+                Blob { bytes: query::bind(&command, values).await?.encode_to_vec().into() }.encode_to_vec()
             }
             "CommandPreparedStatementUpdate" => {
-                self.update(query::bind(&command, &values)?.into_script()).await?.encode_to_vec()
+                self.update(query::bind(&command, values).await?.into_script()).await?.encode_to_vec()
             }
             "CommandStatementUpdate" => self.update(decode::<Text>(&command.value)?.text).await?.encode_to_vec(),
             other => return Err(unsupported(other)),

@@ -48,9 +48,10 @@ pub fn script_of(command: &Any) -> Result<Option<String>> {
     })
 }
 
-pub fn bind(command: &Any, values: &[ScalarValue]) -> Result<Handle> {
+pub async fn bind(command: &Any, values: Vec<ScalarValue>) -> Result<Handle> {
     let Handle { script, .. } = Handle::of(command)?;
-    Ok(Handle { bound: Some(reweave_sql::bind(&script, values).map_err(invalid)?), script })
+    let bind = move || Ok(Handle { bound: Some(reweave_sql::bind(&script, &values).map_err(invalid)?), script });
+    tokio::task::spawn_blocking(bind).await.map_err(internal)?
 }
 
 impl Call {

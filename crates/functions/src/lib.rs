@@ -4,6 +4,7 @@
 //! a function that is replaced here is replaced everywhere.
 
 mod arithmetic;
+mod bounded;
 mod canonical_float;
 mod epoch_ms;
 mod extremes;
@@ -33,7 +34,7 @@ fn build() -> Result<SessionState> {
         .with_config(config()?)
         .with_analyzer_rule(Arc::new(arithmetic::CheckIntegerArithmetic))
         .build();
-    let scalars = arithmetic::functions().chain(random::functions());
+    let scalars = arithmetic::functions().chain(random::functions()).chain(bounded::functions(&state)?);
     for function in scalars.chain([epoch_ms::function(), canonical_float::function()]) {
         state.register_udf(function)?;
     }

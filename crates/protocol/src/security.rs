@@ -147,6 +147,11 @@ impl Gate {
             .cloned()
     }
 
+    /// Whether there are users who are not admins.
+    pub fn has_plain_users(&self) -> bool {
+        self.users.iter().flat_map(|users| users.iter()).any(|(user, _)| !user.admin)
+    }
+
     pub fn uses_tls(&self) -> bool {
         self.connector.is_some()
     }

@@ -17,6 +17,7 @@ mod rewrite;
 mod scan;
 mod scope;
 mod script;
+mod size;
 mod source;
 mod statements;
 #[cfg(test)]

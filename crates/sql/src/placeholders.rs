@@ -12,7 +12,7 @@ use reweave_storage::Stores;
 
 use crate::scope::Scope;
 use crate::script::Script;
-use crate::source::{Place, Source};
+use crate::source::{Place, Source, check_length};
 use crate::{Catalog, Result};
 
 /// What a statement takes and gives. A parameter whose type the statement does not imply has the type Null.
@@ -54,6 +54,7 @@ pub fn bind(script: &str, values: &[ScalarValue]) -> Result<String> {
     let mut tokens = source.tokens()?;
     number(&mut tokens);
     let mut lines: Vec<Vec<char>> = script.split('\n').map(|line| line.chars().collect()).collect();
+    let mut length = script.len();
     // From the end, so that the places of the rest stay right.
     for token in tokens.iter().rev() {
         let Token::Placeholder(name) = &token.token else { continue };
@@ -61,6 +62,8 @@ pub fn bind(script: &str, values: &[ScalarValue]) -> Result<String> {
         let value = name[1..].parse::<usize>().ok().and_then(|number| values.get(number.checked_sub(1)?));
         let value = value.ok_or_else(|| source.error_at(place, format!("no value was given for {name}")))?;
         let literal = literal(value).map_err(|error| source.error_at(place, error.message()))?;
+        length += literal.len();
+        check_length(length)?;
         let start = place.column - 1;
         lines[place.line - 1].splice(start..start + place.width, format!("({literal})").chars());
     }

@@ -3,13 +3,14 @@
 //! This is the allow-list. A statement that is not named here, such as SET, INSERT or DROP, never reaches DataFusion.
 
 use datafusion::common::{Result as DataFusionResult, TableReference, plan_err};
-use datafusion::sql::parser::{CopyToSource, CopyToStatement, DFParserBuilder, Statement};
+use datafusion::sql::parser::{CopyToSource, CopyToStatement, CreateExternalTable, DFParserBuilder, Statement};
 use datafusion::sql::planner::{IdentNormalizer, object_name_to_table_reference};
 use datafusion::sql::sqlparser::ast::{ObjectName, Statement as Sql};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use crate::error::explain;
-use crate::source::{Place, Source};
+use crate::size::Scale;
+use crate::source::{Place, SECRET, Source};
 use crate::{Result, placeholders, precedence};
 
 #[derive(Debug, Default)]
@@ -52,6 +53,7 @@ impl Script {
         let mut tokens = source.tokens()?;
         placeholders::number(&mut tokens);
         let mut script = Script { source, ..Script::default() };
+        let mut scale = Scale::default();
         for tokens in tokens.split_inclusive(|token| token.token == Token::SemiColon) {
             let mut words = tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_)));
             let Some(first) = words.next().filter(|first| first.token != Token::SemiColon) else { continue };
@@ -59,7 +61,8 @@ impl Script {
             let last = words.next_back().unwrap_or(first).span.into();
             // The parser names no place when it runs out of tokens.
             let statement = parse_one(tokens).map_err(|error| explain(&error, &script.source, last))?;
-            script.add(statement, place).map_err(|error| explain(&error, &script.source, place))?;
+            let added = scale.check(&statement).and_then(|()| script.add(statement, place));
+            added.map_err(|error| explain(&error, &script.source, place))?;
         }
         Ok(script)
     }
@@ -74,6 +77,10 @@ impl Script {
             return plan_err!("a script has one SELECT or COPY, and nothing may follow it");
         }
         let (asks, output) = match &statement {
+            // Even a table that the query does not use would be kept in the job log, and shown to other users.
+            Statement::CreateExternalTable(table) if holds_credentials(table) => {
+                return plan_err!("a script must not hold credentials: the cluster takes them from its environment");
+            }
             Statement::CreateExternalTable(table) if table.if_not_exists && self.declares(&table.name)? => {
                 return Ok(());
             }
@@ -120,6 +127,11 @@ impl Script {
         self.declarations.push(Declaration { name: object_name_to_table_reference(name, true)?, statement, place });
         Ok(())
     }
+}
+
+fn holds_credentials(table: &CreateExternalTable) -> bool {
+    let options = table.options.iter().map(|(name, _)| format!("{name} 'value'"));
+    options.chain(table.locations.iter().cloned()).any(|text| SECRET.is_match(&text))
 }
 
 fn refuse<T>() -> DataFusionResult<T> {

@@ -4,13 +4,30 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::sync::LazyLock;
 
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer};
+use regex::Regex;
 use serde::{Deserialize, Serialize};
 
 use crate::error::suggest;
 use crate::{Error, Result};
+
+/// Parsing takes some hundred times the text's size.
+const LONGEST_SCRIPT: usize = 1 << 20;
+
+/// The value of an option such as `aws.secret_access_key`, or the password in a URL.
+pub static SECRET: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r#"(?i)(?:secret|token|password|access_key)\w*['"]?\s+'([^']+)'|://[^/'\s:]*:([^'\s]+)@"#;
+    Regex::new(pattern).expect("a valid pattern")
+});
+
+pub fn check_length(bytes: usize) -> Result<()> {
+    let too_long =
+        || Error::BadScript("a script may be 1 MiB long, with its parameters: put long lists in a file".into());
+    (bytes <= LONGEST_SCRIPT).then_some(()).ok_or_else(too_long)
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Source {
@@ -55,6 +72,7 @@ impl Source {
         let mut quote = None;
         let mut rest = script.trim_start_matches('\u{feff}');
         while let Some(next) = rest.chars().next() {
+            check_length(source.text.len())?;
             if let Some((name, after)) = split_parameter(rest) {
                 let Some(value) = parameters.get(name) else {
                     let place = Place::after(&source.text, name.len() + "${}".len());
@@ -97,6 +115,7 @@ impl Source {
     }
 
     pub fn tokens(&self) -> Result<Vec<TokenWithSpan>> {
+        check_length(self.text.len())?;
         Tokenizer::new(&GenericDialect, &self.text)
             .tokenize_with_location()
             .map_err(|error| self.error_at(Span::new(error.location, error.location).into(), error.message))
@@ -123,9 +142,12 @@ impl Source {
         let indent: String = before.map(|character| if character == '\t' { '\t' } else { ' ' }).collect();
         let caret = "^".repeat(place.width.max(1));
         let column = place.column;
-        Error::BadScript(format!(
+        let shown = format!(
             "{message}\n{margin}--> line {number}, column {column}\n{number} | {line}\n{margin} | {indent}{caret}"
-        ))
+        );
+        // Errors are logged, and shown to other users.
+        let secrets = SECRET.captures_iter(&self.text).filter_map(|found| found.get(1).or(found.get(2)));
+        Error::BadScript(secrets.fold(shown, |shown, secret| shown.replace(secret.as_str(), &"*".repeat(secret.len()))))
     }
 }
 

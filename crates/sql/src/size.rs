@@ -1,0 +1,111 @@
+//! Refuses a script that would take too much of the coordinator to plan.
+//!
+//! Planning writes out a view or a WITH query wherever it is used, so forty short lines can stand for a trillion. The
+//! size is therefore counted on the syntax, before any planning, with each name weighing what it stands for.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+
+use datafusion::common::{Result, plan_err};
+use datafusion::sql::parser::{CopyToSource, Statement};
+use datafusion::sql::sqlparser::ast::{Expr, ObjectName, Query, Select, Statement as Sql, Visit, Visitor};
+
+/// In parts of expressions.
+const LARGEST: usize = 300_000;
+/// What a SELECT weighs, apart from its expressions.
+const SELECT: usize = 100;
+/// A chain of operators is as deep as it is long, and each link is named for all below it.
+const DEEPEST: usize = 2_000;
+
+/// Weighs the statements of one script, in order.
+#[derive(Default)]
+pub struct Scale {
+    /// Scopes are ignored: a name weighs the most that it has stood for.
+    named: HashMap<String, usize>,
+    /// The name of each WITH query, by its address.
+    names: HashMap<usize, String>,
+    /// The size at which each open query began.
+    starts: Vec<usize>,
+    size: usize,
+    depth: usize,
+}
+
+impl Scale {
+    pub fn check(&mut self, statement: &Statement) -> Result<()> {
+        self.size = 0;
+        self.names.clear();
+        let outcome = match statement {
+            Statement::Statement(sql) => sql.visit(self),
+            Statement::CopyTo(copy) if let CopyToSource::Query(query) = &copy.source => query.visit(self),
+            Statement::CreateExternalTable(table) => table.columns.visit(self),
+            _ => ControlFlow::Continue(()),
+        };
+        if let Statement::Statement(sql) = statement
+            && let Sql::CreateView(view) = &**sql
+        {
+            self.remember(key(&view.name), self.size);
+        }
+        outcome.break_value().map_or(Ok(()), |complaint| plan_err!("{complaint}"))
+    }
+
+    fn remember(&mut self, name: String, size: usize) {
+        let known = self.named.entry(name).or_default();
+        *known = size.max(*known);
+    }
+
+    fn add(&mut self, size: usize) -> ControlFlow<&'static str> {
+        self.size += size;
+        if self.size > LARGEST {
+            return ControlFlow::Break("this is too large to plan, once its views and WITH queries are written out");
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn key(name: &ObjectName) -> String {
+    name.0.last().and_then(|part| part.as_ident()).map(|name| name.value.to_lowercase()).unwrap_or_default()
+}
+
+fn address(query: &Query) -> usize {
+    std::ptr::from_ref(query).addr()
+}
+
+impl Visitor for Scale {
+    type Break = &'static str;
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Self::Break> {
+        let with = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.names.extend(with.map(|named| (address(&named.query), named.alias.name.value.to_lowercase())));
+        self.starts.push(self.size);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &Query) -> ControlFlow<Self::Break> {
+        let start = self.starts.pop().expect("the query was entered");
+        if let Some(name) = self.names.remove(&address(query)) {
+            self.remember(name, self.size - start);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, _: &Select) -> ControlFlow<Self::Break> {
+        self.add(SELECT)
+    }
+
+    fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<Self::Break> {
+        self.add(self.named.get(&key(name)).copied().unwrap_or(SELECT))
+    }
+
+    fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<Self::Break> {
+        self.depth += 1;
+        if self.depth > DEEPEST {
+            return ControlFlow::Break("this expression has too long a chain of operators; try IN (...) or a join");
+        }
+        self.add(1)
+    }
+
+    fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<Self::Break> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+}

@@ -1,0 +1,26 @@
+# Flight SQL and the shell
+
+**Problem.** Analysts need Python and BI tools. Ballista dropped its Flight SQL server when it had become mostly stubs,
+so each call here is one that a real driver makes in a test.
+
+**No state between calls.** A prepared statement's handle holds its text and its latest values, and a ticket is a job
+id. The alternative, a table of sessions, needs expiry, a limit, and a place in the job log. The cost: a connection
+cannot remember `CREATE VIEW`. The shell does that on its own side.
+
+**`GetFlightInfo` returns at once, and `DoGet` waits.** Both drivers cancel by dropping the call that they are in, so a
+dropped `DoGet` cancels the job. The schema travels only in the stream, which saves listing a table's files again.
+
+**Our own messages, on `tonic` without its transport.** `arrow-flight` was the plan. It turns on features of `tower`
+and `tokio-stream`, which lie under DataFusion, for a server and a client that we would not use: the coordinator has its
+own listener. Its trait also answers `GetSchema` with "unimplemented". The messages that we need are a dozen small
+structs. The price is that we build the answers about tables and the server ourselves. Likewise the shell edits with
+`redox_liner`, since `rustyline` and `reedline` both change features of crates under DataFusion. They are better kept,
+and swapping touches one file.
+
+**What only the real drivers showed.**
+
+- `md5` returns `Utf8View`, and the JDBC driver 18.3 could not prepare such a query. Views and dictionaries are now sent
+  as plain types.
+- With the 19 facts that seemed enough, 67 methods of JDBC's `DatabaseMetaData` threw `NullPointerException`. The test
+  now calls every one that takes no arguments.
+- A bound text that held `${x}` was taken for a script's parameter.

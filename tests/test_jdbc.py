@@ -1,0 +1,108 @@
+"""Flight SQL, as BI tools speak it: through the Arrow Flight SQL JDBC driver. jdbc/Client.java is the tool."""
+
+import shutil
+import subprocess
+
+import pytest
+from harness import ROOT, read_delta, wait_for
+from harness.clients import SLOW_TO_FINISH, TOKENS, guarded_cluster, replace_the_worker_midway, write_catalog
+
+DRIVER = "org.apache.arrow:flight-sql-jdbc-driver:18.3.0"
+
+pytestmark = pytest.mark.skipif(
+    not (shutil.which("javac") and shutil.which("mvn")), reason="the JDBC driver needs a JDK (17 or later) and Maven"
+)
+
+
+@pytest.fixture(scope="module")
+def driver(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("jdbc")
+    fetch = ["mvn", "--batch-mode", "--quiet", "dependency:copy", f"-Dartifact={DRIVER}", "-DoutputDirectory=."]
+    subprocess.run(fetch, cwd=folder, check=True)
+    return next(folder.glob("*.jar"))
+
+
+def start_cluster(folder, data):
+    catalog = ["--catalog", write_catalog(folder, data)]
+    return guarded_cluster(folder, read=[data.folder], tls=True, workers=1, coordinator_arguments=catalog)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, data):
+    with start_cluster(tmp_path_factory.mktemp("cluster"), data) as cluster:
+        yield cluster
+
+
+def start(driver, cluster, *arguments, login=f"user=alice&password={TOKENS['alice']}"):
+    trust = f"useSystemTrustStore=false&tlsRootCerts={cluster.env['REWEAVE_TLS_CA']}"
+    url = f"jdbc:arrow-flight-sql://{cluster.coordinator.address}/?{trust}&{login}"
+    java = ["java", "--add-opens=java.base/java.nio=ALL-UNNAMED", "-cp", driver, ROOT / "tests/jdbc/Client.java"]
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    return subprocess.Popen([*java, url, *arguments], text=True, **pipes)
+
+
+def rows(client):
+    stdout, stderr = client.communicate()
+    assert client.returncode == 0, stderr
+    return [tuple(line.split("\t")) for line in stdout.splitlines()]
+
+
+def as_text(relation):
+    return [tuple("null" if value is None else str(value) for value in row) for row in relation.fetchall()]
+
+
+def test_a_query_with_a_token_and_a_copy_with_a_password(driver, cluster, data):
+    query = "SELECT event, count(*), max(delay_ms) FROM delays GROUP BY event ORDER BY event"
+    client = start(driver, cluster, "query", query, login=f"token={TOKENS['bob']}")
+    assert rows(client) == as_text(data.connect().sql(query))
+
+    output = cluster.folder / "output" / "events"
+    [(count,)] = rows(
+        start(driver, cluster, "update", f"COPY (SELECT DISTINCT event FROM scans) TO '{output}' STORED AS DELTA")
+    )
+    assert int(count) == len(read_delta(output)) > 0
+
+
+def test_a_prepared_statement(driver, cluster, data):
+    query = "SELECT count(*) FROM scans WHERE hub_id = ? AND event <> ?"
+    expected = [as_text(data.connect().sql(query, params=[hub, "TEST"]))[0] for hub in (1, 2)]
+    assert rows(start(driver, cluster, "prepared", query)) == expected
+
+
+def test_browsing(driver, cluster):
+    assert rows(start(driver, cluster, "browse")) == [
+        ("Reweave", '"'),
+        ("reweave",),
+        ("public", "reweave"),
+        ("TABLE",),
+        ("VIEW",),
+        *[("delays", "VIEW"), ("parcels", "TABLE"), ("ranked", "VIEW"), ("scans", "TABLE")],
+        *[("scan_id", "BIGINT"), ("parcel_id", "BIGINT"), ("hub_id", "INTEGER"), ("operator_id", "INTEGER")],
+    ]
+
+
+def test_errors(driver, cluster):
+    assert "did you mean hub_id" in start(driver, cluster, "query", "SELECT hub FROM scans").communicate()[1]
+    stranger = start(driver, cluster, "query", "SELECT 1", login="user=alice&password=wrong")
+    assert "UNAUTHENTICATED" in stranger.communicate()[1]
+
+
+def test_cancelling(driver, cluster):
+    def state():
+        return next((job["state"] for job in cluster.records("jobs") if "md5" in job["script"]), None)
+
+    with start(
+        driver, cluster, "cancel", "SELECT max(md5(CAST(value AS VARCHAR))) FROM range(1000000000000)"
+    ) as client:
+        wait_for(lambda: state() == "running", "the query to start")
+        print(file=client.stdin, flush=True)
+        wait_for(lambda: state() == "cancelled", "the query to be cancelled")
+        assert client.poll() is None
+
+
+def test_a_query_outlasts_a_killed_worker(driver, tmp_path, data):
+    with start_cluster(tmp_path, data) as cluster:
+        client = start(driver, cluster, "query", SLOW_TO_FINISH)
+        replace_the_worker_midway(cluster)
+        assert rows(client) == as_text(data.connect().sql(SLOW_TO_FINISH))
+        assert cluster.records("jobs")[0]["lost_workers"] == ["w1"]

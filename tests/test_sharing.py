@@ -1,0 +1,114 @@
+"""Many users on one cluster: shares, priority, the queue, and queries that are too much for it."""
+
+from collections import Counter
+
+import psutil
+import pytest
+from harness import Cluster, wait_for
+from harness.clients import as_user, flight, guarded_cluster
+
+ENDLESS = "SELECT max(md5(CAST(value AS VARCHAR))) FROM range(1000000000000)"
+FILES = 150
+SMALL_TASKS = {"task_bytes": 1}
+
+
+@pytest.fixture(scope="module")
+def many_tasks(tmp_path_factory):
+    """A folder, and a query that spends a task of the same cost on each of its files."""
+    folder = tmp_path_factory.mktemp("files")
+    for number in range(FILES):
+        (folder / f"{number}.csv").write_text(f"n\n{number:04}\n")
+    table = f"CREATE EXTERNAL TABLE t (n VARCHAR) STORED AS CSV LOCATION '{folder}/';"
+    return folder, f"{table} SELECT max(sha512(repeat(n, 500000))) FROM t"
+
+
+def states(cluster):
+    return Counter(job["state"] for job in cluster.records("jobs"))
+
+
+def race(folder, many_tasks, contenders):
+    """Runs a job for each (user, priority). Returns how many tasks each started while all had tasks left."""
+    files, query = many_tasks
+    with guarded_cluster(folder, read=[files], workers=0, slots=12, memory="4GiB") as cluster:
+        jobs = [
+            cluster.submit(query, env=as_user(user), options=SMALL_TASKS | {"priority": priority})
+            for user, priority in contenders
+        ]
+        wait_for(lambda: states(cluster)["queued"] == len(jobs), "the jobs to wait for a worker")
+        cluster.add_worker()
+        starts = [[it["time_ms"] for it in job.wait().events.of("task_started") if it["stage"] == 0] for job in jobs]
+    assert all(len(times) >= FILES for times in starts)
+    begin, end = max(map(min, starts)), min(map(max, starts))
+    return [sum(begin <= time <= end for time in times) for times in starts]
+
+
+def test_more_jobs_bring_a_user_no_more_slots(tmp_path, many_tasks):
+    *alice, bob = race(tmp_path, many_tasks, [("alice", 0)] * 4 + [("bob", 0)])
+    assert 0.5 < sum(alice) / bob < 2, "shares by job would give alice four times as many"
+    assert min(alice) > max(alice) / 2
+
+
+def test_priority_goes_first_and_starves_nobody(tmp_path, many_tasks):
+    urgent, other = race(tmp_path, many_tasks, [("admin", 1), ("bob", 0)])
+    assert urgent > 2 * other > FILES / 20
+
+
+def test_past_the_limit_jobs_queue_and_past_the_queue_they_are_refused(tmp_path):
+    limits = ["--max-running", 1, "--max-queued", 2]
+    with guarded_cluster(tmp_path, workers=2, coordinator_arguments=limits) as cluster:
+        alice = as_user("alice")
+        hog = cluster.submit(ENDLESS, env=alice)
+        wait_for(lambda: states(cluster)["running"], "the first job to start")
+        queued = [cluster.submit(f"SELECT {number} AS n", env=alice) for number in range(2)]
+        wait_for(lambda: states(cluster)["queued"] == 2, "two jobs to queue")
+
+        assert "queue of jobs is full" in cluster.run("SELECT 2 AS n", id="refused", env=alice, code=75).stderr
+        with flight(cluster, "alice") as connection, connection.cursor() as cursor:
+            with pytest.raises(Exception, match="queue of jobs is full"):
+                cursor.execute("SELECT 1")
+        cluster.run("SELECT 'the nightly job'", options={"priority": 1})
+        assert states(cluster)["queued"] == 2
+
+        cluster.command("cancel", hog.id)
+        assert [job.wait().rows["n"][0].as_py() for job in queued] == [0, 1]
+        assert cluster.run("SELECT 2 AS n", id="refused", env=alice).rows["n"].to_pylist() == [2]
+
+
+VIEWS = "".join(f"CREATE VIEW v{n + 1} AS SELECT * FROM v{n} UNION ALL SELECT * FROM v{n};" for n in range(40))
+CTES = ", ".join(f"v{n + 1} AS (SELECT * FROM v{n} UNION ALL SELECT * FROM v{n})" for n in range(40))
+HUGE = {
+    "one long value": "SELECT length(repeat(CAST(value AS VARCHAR), 2000000000)) FROM range(3)",
+    "a batch of long values": "SELECT max(repeat(CAST(value AS VARCHAR), 50000)) FROM range(100000)",
+    "a batch of long lists": "SELECT max(cardinality(range(value, 1000000))) FROM range(100000)",
+    "one large group": "SELECT cardinality(array_agg(value)) FROM range(150000000)",
+    "one long text": "SELECT length(string_agg(CAST(value AS VARCHAR), ',')) FROM range(150000000)",
+    "a long constant": "SELECT " + ", ".join(f"repeat('{n}', 2000000000)" for n in range(10)),
+    "a long constant list": "SELECT cardinality(range(0, 100000000000))",
+    "a long list of times": "SELECT range(DATE '1970-01-01'::TIMESTAMP, now()::TIMESTAMP, INTERVAL '1 second')",
+    "a long script": "SELECT 1" + ",1" * 7_000_000,
+    "deep brackets": "SELECT " + "(" * 100_000 + "1" + ")" * 100_000,
+    "a long chain": "SELECT 1" + "+1" * 500_000,
+    "a long chain of queries": "SELECT 1" + " UNION SELECT 1" * 60_000,
+    "views that double": f"CREATE VIEW v0 AS SELECT 1 AS a; {VIEWS} SELECT count(*) FROM v40",
+    "subqueries that double": f"WITH v0 AS (SELECT 1 AS a), {CTES} SELECT count(*) FROM v40",
+    "braces that multiply": "SELECT * FROM '/" + "{0..999}" * 5 + ".csv'",
+}
+
+
+@pytest.mark.parametrize("name", HUGE)
+def test_a_huge_query_harms_only_itself(tmp_path, name):
+    """It may fail or succeed. The limit on each process stands for its container's, and protects this machine."""
+    with Cluster(tmp_path, workers=2, memory="512MiB") as cluster:
+        nodes = [cluster.coordinator, *cluster.workers.values()]
+        job = cluster.submit(HUGE[name])
+
+        def has_ended():
+            for node in nodes:
+                assert node.running, f"{node} exited:\n{node.process.output()[-2000:]}"
+                assert psutil.Process(node.process.pid).memory_info().rss < 2**30, f"{node} would have been killed"
+            return not job.client.running
+
+        wait_for(has_ended, "the query to end")
+        assert job.wait(None).code in (0, 1, 2)
+        assert cluster.query("SELECT sum(value) AS n FROM range(100)").rows["n"].to_pylist() == [4950]
+        assert has_ended()
