@@ -5,7 +5,9 @@ coordinator's memory at 40,000 maps (trap 18).
 """
 
 import re
+from pathlib import Path
 
+import deltalake
 import pyarrow as pa
 import pytest
 from answers import Tables, assert_close_rows, largest_task, splits
@@ -223,12 +225,18 @@ def test_17_of_two_attempts_at_a_piece_one_is_visible(tmp_path):
     tables = hub(tmp_path, 6000)
     with trial_of(tmp_path, tables, "SELECT id, k FROM t", copy_suffix="PARTITIONED BY (k)") as trial:
         advance_into_pieces(trial, 0.3)
-        # Workers write while the coordinator is paused, and it dies before it has heard of their files.
+        # Workers write files that the paused coordinator never hears of, and then all of them die.
+        trial.hold(trial.cluster.coordinator)
+        earlier = set(trial.output.rglob("*.parquet"))
+        trial.run_until(lambda: set(trial.output.rglob("*.parquet")) - earlier, "a piece to be written")
+        for worker in trial.healthy_workers():
+            catalog.end(trial, worker)
+            trial.add_worker()
+        lost = {file.name for file in set(trial.output.rglob("*.parquet")) - earlier}
+        trial.held.clear()
         catalog.restart_coordinator(trial)
-        writing = {(start["stage"], start["task"], start["worker"]) for start in trial.events.of("task_started")}
-        writing -= {(end["stage"], end["task"], end["worker"]) for end in trial.events.of("task_finished")}
-        catalog.end(trial, trial.cluster.workers[min(writing)[2]])
-        assert trial.finish().events.reruns()
+        trial.finish()
+        assert not lost & {Path(file).name for file in deltalake.DeltaTable(trial.output).file_uris()}
 
 
 def test_18_the_description_of_a_shuffle_does_not_grow_with_maps_times_buckets(cluster, tmp_path):

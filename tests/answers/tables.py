@@ -44,7 +44,12 @@ def largest_task(result):
 
 
 def assert_spread(result, task_bytes):
-    """No stage with more input than `task_bytes` may have run as one task."""
+    """No stage with more input than `task_bytes` may have run as one task.
+
+    The one exception is a pilot, which samples a stage by running a few of its tasks, and may choose just one.
+    """
     for stage in result.events.stages().values():
+        if stage["title"].endswith("sample"):
+            continue
         sizes = [task["input_bytes"] for task in stage["tasks"]]
         assert len(sizes) != 1 or sizes[0] <= task_bytes, f"{stage['title']} read {sizes[0]} bytes in one task"

@@ -98,8 +98,8 @@ impl Function {
         })
     }
 
-    /// Accumulators for groups that may never get a row. DataFusion's assume that every group has one, and so give
-    /// zero in place of NULL, until they have seen a filter.
+    /// Accumulators for groups that are counted before they have a row. Until they have seen a filter, DataFusion's
+    /// assume that every group has a value, and so give zero in place of NULL.
     pub(crate) fn sparse_accumulators(&self) -> Result<impl Fn() -> Result<Box<dyn GroupsAccumulator>> + use<>> {
         let make = self.accumulators()?;
         let no_rows: Vec<_> = self.arguments.iter().map(|argument| new_empty_array(&argument.data_type)).collect();
