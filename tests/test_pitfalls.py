@@ -145,6 +145,7 @@ def test_now_is_one_instant_and_random_differs_between_tasks(cluster, tables):
         "SELECT id, lag(k IGNORE NULLS) OVER (ORDER BY id), sum(x) FILTER (WHERE k > 3) OVER (ORDER BY id) FROM t",
         "SELECT k, string_agg(s || id, ',' ORDER BY id DESC), array_agg(x ORDER BY id) FROM t GROUP BY k",
         "SELECT id, s ILIKE 'KEY 1', s NOT LIKE '%2', k NOT IN (1, NULL), TRY_CAST(s AS INT) IS NULL FROM t",
+        "SELECT x, string_agg(DISTINCT s, ',' ORDER BY s DESC) FROM t GROUP BY x",
         "SELECT id, unnest([x, k]) FROM t",
         "SELECT sum(n) FROM generate_series(1, 10000, 3) AS g (n)",
         "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r JOIN u ON n = u.id) SELECT * FROM r",

@@ -124,7 +124,9 @@ impl Function {
     }
 
     fn aggregate(&self) -> Result<AggregateFunctionExpr> {
-        let order = self.order.iter().map(|key| PhysicalSortExpr::new(column(key.column), key.options()));
+        // With DISTINCT the order is by the value itself, and DataFusion wants to see the same column there.
+        let sorted_by = |key: &SortKey| column(if self.distinct { 0 } else { key.column });
+        let order = self.order.iter().map(|key| PhysicalSortExpr::new(sorted_by(key), key.options()));
         AggregateExprBuilder::new(DATAFUSION.udaf(&self.name)?, self.expressions()?)
             .schema(schema_of(self.arguments.iter().map(|argument| &argument.data_type)))
             .alias(&self.name)

@@ -264,6 +264,9 @@ fn term(call: &AggregateFunction, columns: &mut Columns, always_filter: bool) ->
     let params = &call.params;
     let order_by = if call.func.order_sensitivity().is_insensitive() { &[][..] } else { &params.order_by };
     let (mut positions, mut order) = (columns.add_all(&params.args)?, columns.add_order(order_by)?);
+    if params.distinct && order.iter().any(|key| key.column != positions[0]) {
+        return not_impl_err!("{} with DISTINCT can be ordered only by its own value", call.func.name());
+    }
     for key in &mut order {
         positions.push(std::mem::replace(&mut key.column, positions.len()));
     }

@@ -22,6 +22,7 @@ mod source;
 mod statements;
 #[cfg(test)]
 mod tests;
+mod using;
 
 use std::collections::BTreeMap;
 use std::path::Path;

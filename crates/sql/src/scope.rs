@@ -32,7 +32,7 @@ use crate::error::{explain, suggest};
 use crate::scan::PinnedTable;
 use crate::script::{Asks, Declaration, Script, column_name};
 use crate::source::Place;
-use crate::{Error, Listing, Result, information_schema, path_table};
+use crate::{Error, Listing, Result, information_schema, path_table, using};
 
 /// The tables that a query reaches, by [`Meaning::key`].
 pub type Pinned = BTreeMap<String, Arc<Table>>;
@@ -209,6 +209,9 @@ struct Viewpoint<'a> {
 
 impl Viewpoint<'_> {
     fn plan(&self, statement: &Statement) -> DataFusionResult<LogicalPlan> {
+        if let Statement::Statement(sql) = statement {
+            using::refuse_merged_columns(sql)?;
+        }
         let options = ParserOptions::from(&self.options().sql_parser).with_collect_spans(true);
         SqlToRel::new_with_options(self, options).statement_to_plan(statement.clone())
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Aggregate, BinaryExpr, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator};
+use datafusion::logical_expr::{Aggregate, BinaryExpr, Case, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator};
 use datafusion::optimizer::OptimizerConfig;
 use reweave_functions::canonical_float;
 
@@ -51,6 +51,12 @@ fn compared_parts(expr: &mut Expr) -> Vec<&mut Expr> {
             vec![left, right]
         }
         Expr::InList(test) => std::iter::once(&mut *test.expr).chain(&mut test.list).collect(),
+        Expr::ScalarFunction(call) if matches!(call.func.name(), "greatest" | "least" | "nullif") => {
+            call.args.iter_mut().collect()
+        }
+        Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => std::iter::once(&mut **value)
+            .chain(when_then_expr.iter_mut().map(|(candidate, _)| &mut **candidate))
+            .collect(),
         Expr::AggregateFunction(call) => {
             let compares = call.params.distinct || compares_arguments(call.func.name());
             let arguments = call.params.args.iter_mut().filter(|_| compares);

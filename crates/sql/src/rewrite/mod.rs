@@ -3,8 +3,9 @@
 //!
 //! All of them run on coerced plans, and none changes the name or type of a column.
 
-mod aggregate_filters;
 mod floats;
+mod grand_totals;
+mod guards;
 mod multisets;
 mod null_safe_joins;
 mod percentiles;
@@ -32,13 +33,14 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
         |plan: LogicalPlan, rewrite: Rewrite| plan.transform_up_with_subqueries(|node| rewrite(node, state)).data();
     let mut plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})?;
     // These must see the query as it was written.
-    for rewrite in [multisets::count_copies, subqueries::account_for_nulls, aggregate_filters::guard_arguments] {
+    for rewrite in [multisets::count_copies, subqueries::account_for_nulls, guards::guard_arguments] {
         plan = everywhere(plan, rewrite)?;
     }
+    subqueries::refuse_unsound_joins(&plan)?;
     plan = optimizer().optimize(plan, state, |_, _| {})?;
     subqueries::refuse_leftovers(&plan)?;
     // These want filters pushed down and constants folded.
-    for rewrite in [whole_partitions::aggregate_and_join, percentiles::by_position] {
+    for rewrite in [whole_partitions::aggregate_and_join, percentiles::by_position, guards::guard_divisions] {
         plan = everywhere(plan, rewrite)?;
     }
     let tidy =
@@ -56,6 +58,7 @@ fn optimizer() -> Optimizer {
             rule,
             ours("forget_null_awareness", subqueries::forget_null_awareness),
         ],
+        "push_down_filter" => vec![ours("push_down_filter", grand_totals::push_down_filter)],
         "eliminate_cross_join" => vec![ours("keys_into_condition", null_safe_joins::keys_into_condition), rule],
         _ => vec![rule],
     });
@@ -74,7 +77,7 @@ impl OptimizerRule for Rule {
     }
 
     fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::BottomUp)
+        Some(ApplyOrder::TopDown)
     }
 
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {

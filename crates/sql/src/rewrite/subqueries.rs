@@ -20,7 +20,7 @@ use datafusion::functions_aggregate::expr_fn::{bool_or, count};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, lit,
+    BinaryExpr, Expr, ExprSchemable, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, lit,
 };
 use datafusion::optimizer::decorrelate_predicate_subquery::DecorrelatePredicateSubquery;
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
@@ -99,6 +99,10 @@ fn unknown(value: Expr, subquery: &Subquery) -> Result<Expr> {
 fn exists(subquery: &Subquery, rows: LogicalPlanBuilder) -> Result<Expr> {
     Ok(if has_one_row(rows.plan()) {
         lit(true)
+    } else if let Some(having) = having_of_one_row(rows.plan()) {
+        let passes =
+            LogicalPlanBuilder::from(having.input.clone()).project([having.predicate.clone().alias("passes")])?;
+        Expr::ScalarSubquery(like(subquery, passes)?).is_true()
     } else if is_correlated(subquery) {
         Expr::Exists(Exists::new(like(subquery, rows)?, false))
     } else {
@@ -123,6 +127,41 @@ fn has_one_row(plan: &LogicalPlan) -> bool {
         LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.is_empty(),
         _ => false,
     }
+}
+
+fn having_of_one_row(plan: &LogicalPlan) -> Option<&Filter> {
+    match plan {
+        LogicalPlan::Projection(projection) => having_of_one_row(&projection.input),
+        LogicalPlan::Filter(having) => has_one_row(&having.input).then_some(having),
+        _ => None,
+    }
+}
+
+/// DataFusion lifts a correlated condition out of its subquery even past operators whose result depends on it.
+pub fn refuse_unsound_joins(plan: &LogicalPlan) -> Result<()> {
+    let check = |expr: &Expr| {
+        let (subquery, is_scalar) = match expr {
+            Expr::ScalarSubquery(subquery) => (subquery, true),
+            Expr::Exists(Exists { subquery, .. }) | Expr::InSubquery(InSubquery { subquery, .. }) => (subquery, false),
+            _ => return Ok(TreeNodeRecursion::Continue),
+        };
+        let is_unsound = subquery.subquery.exists(|step| {
+            let depends_on: Vec<&LogicalPlan> = match step {
+                LogicalPlan::Window(_) => step.inputs(),
+                LogicalPlan::Limit(limit) if limit.skip.is_some() => step.inputs(),
+                LogicalPlan::Aggregate(total) if total.group_expr.is_empty() && !is_scalar => step.inputs(),
+                LogicalPlan::Join(join) => match join.join_type {
+                    JoinType::Inner => Vec::new(),
+                    JoinType::Left | JoinType::LeftSemi | JoinType::LeftAnti => vec![&*join.right],
+                    _ => step.inputs(),
+                },
+                _ => Vec::new(),
+            };
+            Ok(depends_on.iter().any(|input| !input.all_out_ref_exprs().is_empty()))
+        })?;
+        if is_unsound { refuse() } else { Ok(TreeNodeRecursion::Continue) }
+    };
+    plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(check))).map(drop)
 }
 
 pub fn forget_null_awareness(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
@@ -151,8 +190,13 @@ pub fn join_outside_filters(node: LogicalPlan, config: &dyn OptimizerConfig) -> 
         })?;
         expressions.push(name.restore(marked.data));
     }
+    let marks = node.inputs()[0].schema().fields().len()..input.schema().fields().len();
     let marked = node.with_new_exprs(expressions, vec![input])?;
-    project_as(marked.into(), columns_of(node.schema()).collect(), node.schema())
+    let mut values: Vec<_> = columns_of(marked.schema()).collect();
+    if matches!(node, LogicalPlan::Window(_)) {
+        values.drain(marks);
+    }
+    project_as(marked.into(), values, node.schema())
 }
 
 /// Joins `input` with the test's subquery, and returns the column that answers the test.
@@ -179,7 +223,7 @@ pub fn refuse_leftovers(plan: &LogicalPlan) -> Result<()> {
 fn refuse<T>() -> Result<T> {
     plan_err!(
         "a subquery cannot be turned into a join: it stands in the condition of an outer join, or it uses an outer \
-         column under a LIMIT, a window, a set operation or an aggregate's inequality. Write the join yourself"
+         column under a LIMIT, a window, an outer join, a set operation or an aggregate. Write the join yourself"
     )
 }
 

@@ -62,13 +62,39 @@ fn subqueries_outside_filters_have_three_values() {
 #[test]
 fn an_aggregate_over_no_rows_is_still_a_row() {
     check("SELECT count(*) FROM t WHERE EXISTS (SELECT max(y) FROM u WHERE u.k = t.k)", "8");
+    check("SELECT count(*) FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.k = t.k HAVING count(*) = 0)", "3");
     check("SELECT count(*) FROM t WHERE 0 IN (SELECT count(*) FROM u WHERE u.k = t.k)", "3");
 }
 
 #[test]
 fn a_subquery_that_would_run_for_each_row_is_refused() {
-    let query = "SELECT * FROM t WHERE x IN (SELECT y FROM u WHERE u.k = t.k ORDER BY y LIMIT 1)";
-    assert!(error_of(&format!("{TABLES} {query}")).contains("cannot be turned into a join"));
+    for test in [
+        "x IN (SELECT y FROM u WHERE u.k = t.k ORDER BY y LIMIT 1)",
+        "EXISTS (SELECT 1 FROM u WHERE u.k = t.k OFFSET 1)",
+        "x IN (SELECT row_number() OVER (ORDER BY y) FROM u WHERE u.k = t.k)",
+        "x IN (SELECT count(*) FROM u WHERE u.k = t.k HAVING count(*) < 9)",
+        "EXISTS (SELECT 1 FROM u LEFT JOIN (SELECT y FROM u w WHERE w.k = t.k) v ON u.y = v.y WHERE v.y IS NULL)",
+    ] {
+        assert!(error_of(&format!("{TABLES} SELECT * FROM t WHERE {test}")).contains("cannot be turned into a join"));
+    }
+}
+
+#[test]
+fn the_merged_column_of_a_full_join_is_refused() {
+    for query in ["SELECT k FROM t FULL JOIN u USING (k)", "SELECT * FROM t RIGHT JOIN u USING (k)"] {
+        assert!(error_of(&format!("{TABLES} {query}")).contains("coalesce"));
+    }
+    check("SELECT count(coalesce(t.k, u.k)) FROM t FULL JOIN u USING (k)", "12");
+}
+
+#[test]
+fn a_filter_stays_above_a_grand_total() {
+    check("SELECT count(*) FROM t HAVING (SELECT count(*) FROM u) = 0", "");
+}
+
+#[test]
+fn a_condition_protects_the_division_beside_it() {
+    check("SELECT x FROM t WHERE x <> 7 AND 12 % (x - 7) = 0", "1; 1; 1; 5");
 }
 
 #[test]
