@@ -15,6 +15,22 @@ more, each confirmed with DataFusion 55.0 against DuckDB on the tables of `crate
 We met the fifth through our own mistake: the first rewrite of an uncorrelated EXISTS was `(SELECT true ... LIMIT 1) IS
 NOT NULL`, which the optimizer folded to TRUE. Each now has a rewrite and a test.
 
+**What the suites found next.** The first runs of TPC-DS, of the fuzzer, and of over a hundred awkward queries written
+by hand, all against DuckDB:
+
+| Symptom | Cause | Now |
+|---|---|---|
+| `sum` of no rows was 0, and `avg` panicked; later the same in window frames, in two fuzzer cases | DataFusion's grouped accumulators assume that every group has a value until they see a NULL or a filter | Ours see a filter first |
+| `max` of -inf was -1.8e308, and NaN won or lost by row order | Its grouped `min` and `max` of floats | Replaced |
+| `a IS DISTINCT FROM b AND c` meant `a IS DISTINCT FROM (b AND c)` | The parser | The tree is rotated. Brackets around `b` would not stop the parser |
+| `k` of `FULL JOIN ... USING (k)` was the left side's | The SQL planner | Refused, with the remedy |
+| Wrong rows from correlated subqueries with OFFSET, a window or an outer join | The condition is lifted past them | Refused |
+| A grand total survived a false condition on a scalar subquery | The filter is pushed below it | Kept above |
+| `NOT (x IN (...) AND x IN (...))` kept NULLs | The lists are intersected | Guarded where they are written side by side. Lists that the optimizer itself builds or brings together are not |
+
+The fuzzer's first design killed a worker a few times a second. On a loaded machine a worker then lived for less time
+than a job took, and one job of 300 tasks needed 52 s. It now kills at most one worker in each case.
+
 **NOT IN.** A null-aware anti join shares a flag between all partitions. The stage planner could have carried that flag
 between machines, but that would mend only an uncorrelated NOT IN at the top of a WHERE. Splitting every IN into
 "matched" and "unknown" mends it under OR, in projections and when correlated, and leaves only joins that split

@@ -234,8 +234,9 @@ def test_17_of_two_attempts_at_a_piece_one_is_visible(tmp_path):
             trial.add_worker()
         lost = {file.name for file in set(trial.output.rglob("*.parquet")) - earlier}
         trial.held.clear()
-        catalog.restart_coordinator(trial)
-        trial.finish()
+        trial.cluster.coordinator.process.kill()
+        trial.cluster.coordinator.start()
+        assert trial.finish().events.of("job_resumed")
         assert not lost & {Path(file).name for file in deltalake.DeltaTable(trial.output).file_uris()}
 
 

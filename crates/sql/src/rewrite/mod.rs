@@ -6,6 +6,7 @@
 mod floats;
 mod grand_totals;
 mod guards;
+mod lost_nulls;
 mod multisets;
 mod null_safe_joins;
 mod percentiles;
@@ -33,7 +34,9 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
         |plan: LogicalPlan, rewrite: Rewrite| plan.transform_up_with_subqueries(|node| rewrite(node, state)).data();
     let mut plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})?;
     // These must see the query as it was written.
-    for rewrite in [multisets::count_copies, subqueries::account_for_nulls, guards::guard_arguments] {
+    for rewrite in
+        [multisets::count_copies, subqueries::account_for_nulls, guards::guard_arguments, lost_nulls::keep_nulls]
+    {
         plan = everywhere(plan, rewrite)?;
     }
     subqueries::refuse_unsound_joins(&plan)?;

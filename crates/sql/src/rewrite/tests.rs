@@ -88,6 +88,15 @@ fn the_merged_column_of_a_full_join_is_refused() {
 }
 
 #[test]
+fn folding_keeps_nulls() {
+    check("SELECT count(*) FROM t WHERE NOT (x IN (1, 2, 3, 4) AND x IN (5, 6, 7, 8))", "6");
+    check(
+        "SELECT DISTINCT CAST(x AS VARCHAR) ~ '.*', x NOT IN (1, 2) OR x NOT IN (3, 4) FROM t",
+        "NULL NULL; true true",
+    );
+}
+
+#[test]
 fn a_filter_stays_above_a_grand_total() {
     check("SELECT count(*) FROM t HAVING (SELECT count(*) FROM u) = 0", "");
 }

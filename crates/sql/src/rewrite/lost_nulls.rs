@@ -1,0 +1,28 @@
+//! DataFusion folds `x IN (1, 2) AND x IN (3, 4)` to FALSE, and `x ~ '.*'` to `x IS NOT NULL`. Both should be NULL
+//! for a NULL x, which shows under NOT and in a projection. A CASE around them says so before they are folded.
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::Transformed;
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, lit, when};
+use datafusion::optimizer::OptimizerConfig;
+
+use super::rewrite_expressions;
+
+pub fn keep_nulls(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    rewrite_expressions(node, |test, _| match tested_value(&test).filter(|value| !value.is_volatile()).cloned() {
+        Some(value) => when(value.is_not_null(), test).end().map(Transformed::yes),
+        None => Ok(Transformed::no(test)),
+    })
+}
+
+fn tested_value(test: &Expr) -> Option<&Expr> {
+    use Operator::{And, Or, RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = test else { return None };
+    match (&**left, op, &**right) {
+        (Expr::InList(first), And | Or, Expr::InList(second)) if first.expr == second.expr => Some(&first.expr),
+        (text, RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch, pattern) if *pattern == lit(".*") => {
+            Some(text)
+        }
+        _ => None,
+    }
+}
