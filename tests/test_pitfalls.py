@@ -109,11 +109,17 @@ def test_equal_keys_meet_whatever_their_representation(cluster, tmp_path):
     floats = [0.0, -0.0, float("nan"), -float("nan"), None, 1.0] * 50
     words = ["short", "longer than twelve bytes", None] * 100
     tables = Tables(tmp_path)
-    tables.add("a", pa.table({"f": floats, "s": pa.array(words).dictionary_encode(), "n": pa.array(range(300), "int16")}))
-    tables.add("b", pa.table({"f": pa.array(floats[:6], "float32"), "s": pa.array(words[:6], "large_string"), "n": range(6)}))
+    tables.add(
+        "a", pa.table({"f": floats, "s": pa.array(words).dictionary_encode(), "n": pa.array(range(300), "int16")})
+    )
+    tables.add(
+        "b", pa.table({"f": pa.array(floats[:6], "float32"), "s": pa.array(words[:6], "large_string"), "n": range(6)})
+    )
     for key in "fsn":
         tables.check(cluster, f"SELECT a.n, b.n AS other FROM a JOIN b ON a.{key} = b.{key}", **SPREAD)
-        tables.check(cluster, f"SELECT count(*) FROM (SELECT * FROM a UNION ALL SELECT * FROM b) GROUP BY {key}", **SPREAD)
+        tables.check(
+            cluster, f"SELECT count(*) FROM (SELECT * FROM a UNION ALL SELECT * FROM b) GROUP BY {key}", **SPREAD
+        )
 
 
 @pytest.mark.parametrize(

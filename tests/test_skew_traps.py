@@ -59,7 +59,9 @@ def test_03_identical_rows_are_numbered_one_to_n(cluster, tmp_path):
     check_split(cluster, tables, "SELECT row_number() OVER (PARTITION BY k ORDER BY o) FROM t")
 
 
-@pytest.mark.parametrize("call", ["lag(v, 1000)", "lead(v, 1000, -1)", "lag(v IGNORE NULLS)", "lead(v, 3 IGNORE NULLS)"])
+@pytest.mark.parametrize(
+    "call", ["lag(v, 1000)", "lead(v, 1000, -1)", "lag(v IGNORE NULLS)", "lead(v, 3 IGNORE NULLS)"]
+)
 def test_04_lag_and_lead_cross_many_pieces(cluster, tmp_path, call):
     tables = hub(tmp_path, 1800, value="CASE WHEN i NOT BETWEEN 300 AND 900 THEN i END")
     result = tables.check(cluster, windows(call, over="PARTITION BY k ORDER BY id"), **TINY)
@@ -86,7 +88,9 @@ def test_05_exclude_ties_is_refused_and_not_ignored(cluster, tmp_path):
 
 def test_06_no_carry_leaks_into_the_cold_keys_around_the_hub(cluster, tmp_path):
     tables = hub(tmp_path, order="i", key="CASE WHEN i % 3 = 1 THEN 0 ELSE i END")
-    check_split(cluster, tables, windows("row_number()", "sum(v)", "lag(v)", "lead(v)", "first_value(v)", "cume_dist()"))
+    check_split(
+        cluster, tables, windows("row_number()", "sum(v)", "lag(v)", "lead(v)", "first_value(v)", "cume_dist()")
+    )
 
 
 @pytest.mark.parametrize(
@@ -164,7 +168,9 @@ def test_10_a_map_is_lost_after_half_its_pieces_have_finished(tmp_path, key):
     def check(table):
         rows = tables.db.from_arrow(table)
         assert sorted(table["id"].to_pylist()) == list(range(6000))
-        assert not rows.query("r", "SELECT lot FROM r GROUP BY lot HAVING list(n ORDER BY n) <> range(1, count(*) + 1)").fetchall()
+        assert not rows.query(
+            "r", "SELECT lot FROM r GROUP BY lot HAVING list(n ORDER BY n) <> range(1, count(*) + 1)"
+        ).fetchall()
 
     with trial_of(tmp_path, tables, query, check=check) as trial:
         advance_into_pieces(trial, 0.5)

@@ -27,14 +27,14 @@ def _close(a, b, decimals):
         return a == b
     if not (isinstance(a, float) or isinstance(b, float)):
         return a == b
-    return (a != a and b != b) or math.isclose(a, b, rel_tol=1e-11, abs_tol=10**-decimals)
+    return (math.isnan(a) and math.isnan(b)) or math.isclose(a, b, rel_tol=1e-11, abs_tol=10**-decimals)
 
 
 def _order(row):
     """Rounded first, so that noise in one column cannot overrule a real difference in a later one."""
 
     def place(value, digits):
-        if value is None or value != value:
+        if value is None or (isinstance(value, float) and math.isnan(value)):
             return (1 if value is None else 2, 0)
         return (0, round(float(value), digits) if _is_number(value) and digits else value)
 
