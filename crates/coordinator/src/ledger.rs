@@ -94,14 +94,10 @@ impl Ledger {
 
     pub fn apply(&mut self, slot: u64, time_ms: u64, record: Record) -> Result<()> {
         match record {
-            Record::Submitted(job, ticket) => self.open(job, &ticket).send_modify(|story| {
-                story.first_slot = Some(slot);
-                // Only now, since whoever sees this event may count on the job being logged and its files pinned.
-                let submitted = EventKind::JobSubmitted { job: ticket.name.clone(), user: ticket.user.clone() };
-                story.tell(ticket.submitted_ms, submitted);
-            }),
+            Record::Submitted(job, ticket) => self.open(job, &ticket).send_modify(|it| it.first_slot = Some(slot)),
             Record::Prepared(job, script) => self.change(job, |story| {
                 story.status.state = JobState::Queued;
+                story.announce();
                 story.status.script = script.text.clone();
                 story.script = Some(script);
             }),
@@ -141,7 +137,7 @@ impl Ledger {
     }
 
     fn for_live_jobs(&self, mut change: impl FnMut(&mut Story)) {
-        let is_live = |story: &Story| story.first_slot.is_some() && !story.status.state.has_ended();
+        let is_live = |story: &Story| !story.events.is_empty() && !story.status.state.has_ended();
         let live = self.jobs.values().filter(|job| is_live(&job.borrow()));
         live.for_each(|job| quietly(job, &mut change));
     }
@@ -277,7 +273,16 @@ impl Story {
         }
     }
 
+    /// The first event. It waits until the job is logged and its files are pinned, so that it can be counted on.
+    fn announce(&mut self) {
+        if self.events.is_empty() {
+            let submitted = EventKind::JobSubmitted { job: self.status.id.clone(), user: self.status.user.clone() };
+            self.tell(self.status.submitted_ms, submitted);
+        }
+    }
+
     fn end(&mut self, time_ms: u64, outcome: Outcome) {
+        self.announce();
         let job = self.status.id.clone();
         let (state, error) = match outcome {
             Outcome::Succeeded(commit) => {
