@@ -1,0 +1,116 @@
+"""Audits a reweave binary from outside: runs faulted jobs on several clusters at once, and prints what held."""
+
+import argparse
+import itertools
+import json
+import math
+import random
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+import lies
+import workload
+from faults import STORIES
+from machines import ISOLATE, Namespaces
+from promises import PROMISES, faulted, of_kind, violations
+from recorder import Recorder
+
+
+def parse():
+    parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
+    parser.add_argument("--reweave", type=lambda text: Path(text).resolve(), help="the program to audit")
+    parser.add_argument("--s3", type=lambda text: Path(text).resolve(), help="the test-s3 program")
+    parser.add_argument("--jobs", type=int, default=600, help="how many jobs a fault must strike")
+    parser.add_argument("--seed", type=int, default=1, help="chooses the data, queries and faults, but not the timing")
+    parser.add_argument("--clusters", type=int, default=10, help="how many run at once")
+    parser.add_argument("--faults", nargs="+", choices=STORIES, default=STORIES, metavar="FAULT", help="only these")
+    parser.add_argument("--out", type=Path, help="a new folder for the records and the nodes' logs")
+    parser.add_argument("--recheck", action="store_true", help="only check the records in --out again")
+    parser.add_argument("--cluster", type=int, help=argparse.SUPPRESS)
+    arguments = parser.parse_args()
+    if not (arguments.out if arguments.recheck else arguments.reweave and arguments.s3):
+        parser.error("give --reweave and --s3, or --recheck and --out")
+    return arguments
+
+
+def record_cluster(arguments):
+    number, folder = arguments.cluster, arguments.out / f"cluster{arguments.cluster}"
+    folder.mkdir()
+    flaky_store = number % 3 == 2
+    machines = Namespaces(arguments.reweave, arguments.s3, folder, arguments.out / "input", flaky_store, 1 + number % 2)
+    recorder = Recorder(machines, folder, random.Random(f"{arguments.seed}/{number}"))
+
+    # The clusters start at different places of one shuffled list, so that each fault gets about as many turns.
+    stories = random.Random(arguments.seed).sample(arguments.faults, len(arguments.faults))
+    first = number * len(stories) // arguments.clusters
+    share = math.ceil(arguments.jobs / arguments.clusters)
+    record = recorder.record
+    for story in itertools.islice(itertools.cycle(stories), first, first + share):
+        recorder.play(story)
+        hung = any(call["code"] == "hung" for job in record["jobs"] for call in job["calls"])
+        if hung or sum(faulted(job, record["rounds"][job["round"]]) for job in record["jobs"]) >= share:
+            break
+    (folder / "record.json").write_text(json.dumps(recorder.finish() | {"flaky_store": flaky_store}))
+
+
+def report(out):
+    """Prints the tables, and returns the number of faulted jobs and whether all was well."""
+    reference = workload.Reference(out / "input")
+    struck, reruns, totals, found, caught = Counter(), Counter(), Counter(), [], {}
+    for path in sorted(out.glob("cluster*/record.json")):
+        record, rows = json.loads(path.read_text()), path.parent / "rows"
+
+        def differences(job, rows=rows):
+            return reference.differences(job, rows / f"{job['id']}.parquet")
+
+        found += [
+            (promise, f"{path.parent.name}/{job}", what) for promise, job, what in violations(record, differences)
+        ]
+        caught = caught or lies.plant(record, reference, rows)
+        totals.update({"jobs": len(record["jobs"]), "commits": len(record["versions"]), "reads": len(record["reads"])})
+        for job in record["jobs"]:
+            round = record["rounds"][job["round"]]
+            struck[round["story"]] += faulted(job, round)
+            reruns[round["story"]] += sum(event["reason"] != "first" for event in of_kind(job, "task_started"))
+            totals["calls of run"] += len(job["calls"])
+            totals["jobs cancelled or failed"] += job["calls"][-1]["code"] == 1
+
+    print("| Promise | Kinds of fault | Faulted jobs | Jobs or tables in violation |\n|---|---|---|---|")
+    for promise, tests in PROMISES.items():
+        counts = [count for story, count in struck.items() if count and tests(story)]
+        print(f"| {promise} | {len(counts)} | {sum(counts)} | {len({job for p, job, _ in found if p == promise})} |")
+    print("\n| Fault | Jobs struck while running | Tasks run again |\n|---|---|---|")
+    for story in STORIES:
+        print(f"| {story.replace('_', ' ').capitalize()} | {struck[story]} | {reruns[story]} |")
+    print("\nIn all: " + ", ".join(f"{count} {name}" for name, count in totals.items()))
+    missed = [name for name, was_caught in caught.items() if not was_caught]
+    print(f"Planted lies caught: {len(caught) - len(missed)} of {len(caught)}", *missed)
+    for (promise, job), group in itertools.groupby(sorted(found), lambda violation: violation[:2]):
+        first, *more = group
+        print(f"VIOLATION of {promise} in {job}: {first[2]}" + (f" (and {len(more)} more)" if more else ""))
+    print(f"Records: {out}")
+    return struck.total(), not found and not missed
+
+
+def main():
+    arguments = parse()
+    if arguments.cluster is not None:
+        return record_cluster(arguments)
+    if arguments.recheck:
+        return 0 if report(arguments.out)[1] else 1
+    out = (arguments.out or Path(tempfile.mkdtemp(prefix="reweave-audit-"))).resolve()
+    workload.generate(out / "input", arguments.seed)
+    command = [*ISOLATE, sys.executable, *sys.argv, f"--out={out}"]
+    clusters = [subprocess.Popen([*command, f"--cluster={number}"]) for number in range(arguments.clusters)]
+    broken = [number for number, process in enumerate(clusters) if process.wait() != 0]
+    struck, held = report(out)
+    if incomplete := broken or struck < arguments.jobs:
+        print(f"INCOMPLETE: {struck} of {arguments.jobs} faulted jobs. Clusters that left no record: {broken}")
+    return 0 if held and not incomplete else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
