@@ -29,7 +29,9 @@ by hand, all against DuckDB:
 | `NOT (x IN (...) AND x IN (...))` kept NULLs | The lists are intersected | Guarded where they are written side by side. Lists that the optimizer itself builds or brings together are not |
 
 The fuzzer's first design killed a worker a few times a second. On a loaded machine a worker then lived for less time
-than a job took, and one job of 300 tasks needed 52 s. It now kills at most one worker in each case.
+than a job took, and one job of 300 tasks needed 52 s. It now kills at most one worker in each case. Of 2,100 further cases
+on fresh seeds one differed, and there DuckDB was wrong (`mark_join`, seed 1038: `NULL <> 'a'` satisfied an EXISTS), so
+the reference now runs without the optimizer rule at fault.
 
 **NOT IN.** A null-aware anti join shares a flag between all partitions. The stage planner could have carried that flag
 between machines, but that would mend only an uncorrelated NOT IN at the top of a WHERE. Splitting every IN into

@@ -10,6 +10,8 @@ class Tables:
     def __init__(self, folder):
         self.folder = folder
         self.db = connect(threads=1)
+        # With this rule DuckDB 1.5.5 can find EXISTS (... AND outer.w <> inner.w) true where outer.w is NULL.
+        self.db.execute("SET disabled_optimizers = 'deliminator'")
         self.declarations = ""
 
     def add(self, name, query, *, rows_per_file=100):
