@@ -22,6 +22,5 @@ and check their events with the same judge.
 The steps of the commit are too close together for any of this, so there the coordinator has one hook,
 `REWEAVE_CRASH_AT`.
 
-**Namespaces have no names.** Named namespaces and bridges outlive a test that is killed. Each of ours is kept by a
-process that ends when the test's pipe closes, and the bridge is inside one of them, so nothing is left and no packet
-can reach the real network.
+**Namespaces have no names.** Named namespaces and bridges outlive a test that is killed. Each of ours lasts only as
+long as a process is in it, and the bridge is inside one of them, so no packet can reach the real network.

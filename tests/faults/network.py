@@ -1,8 +1,8 @@
 """A private network of namespaces on one bridge, whose links nftables can cut.
 
 The calling thread moves into a namespace of its own, which has the bridge and no route out, and the processes and
-threads that it starts follow it. No namespace has a name: each lives only while a process is in it, and those
-processes end with this one. So trials cannot collide, and leave nothing behind however they end.
+threads that it starts follow it. No namespace has a name: each lives only while a process is in it. So trials
+cannot collide, and once their processes have ended there is nothing to clean up.
 """
 
 import ctypes
