@@ -190,9 +190,12 @@ def test_a_header_sets_an_option(cluster, tmp_path):
 def test_a_ticket_is_good_on_the_next_coordinator(tmp_path):
     with Cluster(tmp_path, workers=1, coordinators=2) as cluster:
         first, second = cluster.coordinators
-        with flight(cluster, node=second) as connection, connection.cursor() as cursor:
-            with pytest.raises(adbc.OperationalError, match="standby"):
-                cursor.execute("SELECT 1")
+        with (
+            flight(cluster, node=second) as connection,
+            connection.cursor() as cursor,
+            pytest.raises(adbc.OperationalError, match="standby"),
+        ):
+            cursor.execute("SELECT 1")
         with flight(cluster) as connection, connection.cursor() as cursor:
             [ticket], _ = cursor.adbc_execute_partitions("SELECT sum(value) FROM range(100)")
         job_of(cluster, "range", "succeeded")

@@ -63,9 +63,12 @@ def test_past_the_limit_jobs_queue_and_past_the_queue_they_are_refused(tmp_path)
         wait_for(lambda: states(cluster)["queued"] == 2, "two jobs to queue")
 
         assert "queue of jobs is full" in cluster.run("SELECT 2 AS n", id="refused", env=alice, code=75).stderr
-        with flight(cluster, "alice") as connection, connection.cursor() as cursor:
-            with pytest.raises(Exception, match="queue of jobs is full"):
-                cursor.execute("SELECT 1")
+        with (
+            flight(cluster, "alice") as connection,
+            connection.cursor() as cursor,
+            pytest.raises(Exception, match="queue of jobs is full"),
+        ):
+            cursor.execute("SELECT 1")
         cluster.run("SELECT 'the nightly job'", options={"priority": 1})
         assert states(cluster)["queued"] == 2
 
