@@ -23,6 +23,8 @@ const EXPRESS_LINGER_MS: Millis = 10_000;
 const SMALL_JOB_MS: Millis = 1_000;
 /// How long a slot is kept for a small job while its next stage is planned.
 const RESERVATION_MS: Millis = 100;
+/// No slot is kept once small jobs hold more than one in this many.
+const ABUNDANT_ONE_IN: usize = 12;
 /// After this many deaths a task gets no new company, so that an innocent one does not share the blame.
 const SUSPECT_DEATHS: u32 = 2;
 
@@ -109,7 +111,7 @@ impl Scheduler {
     fn place(&self, ticket: Ticket) -> Option<WorkerId> {
         let limit = if self.may_queue_ahead(ticket) { u32::MAX } else { FULL };
         let clashes = |other: &AttemptId| other.task == ticket.task;
-        let must_leave_one = self.is_reserved() && !self.is_small(ticket.task.job);
+        let must_leave_one = self.is_reserved() && !self.is_small(ticket.task.job) && !self.small_jobs_abound();
         let kept = self.market.offers.first().filter(|offer| must_leave_one && offer.level < FULL);
         let offers = self.market.offers.iter().take_while(|offer| offer.level < limit).filter(|it| Some(*it) != kept);
         offers.map(|offer| offer.worker).find(|worker| !self.workers[worker].attempts.iter().any(clashes))
@@ -117,6 +119,13 @@ impl Scheduler {
 
     fn is_small(&self, job: JobId) -> bool {
         self.jobs[&job].compute_ms <= SMALL_JOB_MS && !self.has_plenty(job)
+    }
+
+    /// Then one of their own slots is soon free. And a crowd always has a reservation, so keeping to it would give
+    /// every free slot to the crowd, whatever the shares.
+    fn small_jobs_abound(&self) -> bool {
+        let held: u32 = self.jobs.iter().filter(|(id, _)| self.is_small(**id)).map(|(_, job)| job.active).sum();
+        held as usize > self.market.slots / ABUNDANT_ONE_IN
     }
 
     fn has_plenty(&self, job: JobId) -> bool {
