@@ -89,9 +89,7 @@ def check_outcome(job, versions):
             yield "3. Once", f"exit code 0 and versions {claimed}, but a reader found {versions}, or found it late"
     elif len({call["digest"] for call in successes}) > 1:
         yield "8. The coordinator may die", "the same id gave other rows later"
-    # A split's share is a float, whose last digit may change on its way through the log.
-    kept = [event | {"share": None} for event in job["events"]]
-    if forgotten := [event for event in job["told"] if event | {"share": None} not in kept]:
+    if forgotten := [event for event in job["told"] if event not in job["events"]]:
         yield "8. The coordinator may die", f"{len(forgotten)} events were told, then forgotten: {forgotten[0]}"
 
 

@@ -18,7 +18,7 @@ that struck that very worker, and each seed draws from at most five of the ninet
 Twice the check was wrong, not the scheduler. In 51 seeds a task failed while the coordinator was down, so that its
 second run looked unprovoked; the oracle now excuses exactly the tasks that really failed, where before it excused all
 tasks once storage had erred. In one seed a lone worker, ten times too slow, was still making progress at the deadline
-of an hour; the deadline is now an hour plus ten times the seed's work.
+of an hour; a seed with a slow worker now has an hour plus ten times its work.
 
 **Planted bugs.** `crates/simulator/plant-bugs.py` plants each in a copy of the scheduler. At 7fa87c0:
 

@@ -93,16 +93,29 @@ def test_a_scalar_subquery_with_one_row_in_each_of_two_tasks_fails(cluster, tabl
         "SELECT row_number() OVER (PARTITION BY k ORDER BY x), id FROM t",
         "SELECT sum(1.0 / (id + 1)), id % 100 FROM t GROUP BY id % 100",
         "SELECT array_to_string(array_agg(DISTINCT id), ','), id % 100 FROM t GROUP BY id % 100",
+        "SELECT f + id, id FROM (SELECT k, sum(1.0 / (id + 1)) AS f FROM t GROUP BY k) g JOIN t USING (k)",
+        "SELECT l[id % 50 + 1], id FROM (SELECT k, array_agg(DISTINCT id) AS l FROM t GROUP BY k) g JOIN t USING (k)",
     ],
 )
 def test_what_sql_leaves_open_is_the_same_in_a_rerun(tmp_path, tables, query):
-    """`Trial.finish` fails if a rerun's output differs from the first."""
+    """`Trial.finish` fails if a rerun's output differs from one that a finished task has read."""
     spread = f"SELECT count(*) OVER (PARTITION BY a) AS n FROM ({query}) AS q (a, b) WHERE b IS NOT NULL"
     script = f"{tables.declarations}COPY ({spread}) TO '${{output}}' STORED AS DELTA"
     with Trial(tmp_path, tables, script=script, check=lambda _: None, options=SPREAD | {"task_bytes": 100}) as trial:
-        trial.start(0.6)
-        catalog.kill(trial)
-        assert trial.finish().events.reruns()
+
+        def has_written():
+            writers = [number for number, stage in trial.events.stages().items() if stage["title"].endswith("write")]
+            return writers and trial.events.of("task_finished", stage=writers[0])
+
+        trial.start()
+        trial.advance_until(has_written, "a part of the table to be written")
+        # With every output gone, each stage behind the table runs again.
+        for worker in trial.healthy_workers():
+            catalog.end(trial, worker)
+            trial.add_worker()
+        events = trial.finish().events
+    behind = {read["stage"] for stage in events.stages().values() for task in stage["tasks"] for read in task["reads"]}
+    assert behind <= {event["stage"] for event in events.reruns()}
 
 
 def test_equal_keys_meet_whatever_their_representation(cluster, tmp_path):

@@ -16,6 +16,7 @@ from faults import Trial, catalog
 TINY = {"broadcast_limit": 0, "task_bytes": 400}
 PIECE_ROWS = 100
 HUB_ROWS = 1000
+LEAST_ROW_BYTES = 8
 MAX = 2**63 - 1
 
 
@@ -27,15 +28,23 @@ def hub(folder, rows=1500, *, key="0", order="i * 7 % 101", value="i % 13", **ho
     return tables.add("u", "SELECT i AS id, nullif(i, 35) AS k FROM range(-20, 40) r(i)")
 
 
-def check_split(cluster, tables, query, *, most_rows=HUB_ROWS // 3, **how):
-    """The answer is right, and the hot key really was cut small.
+def check_split(cluster, tables, query, *, most_rows=HUB_ROWS // 4, **how):
+    """The answer is right, and the hot key really was cut small: no task reads more than one piece's rows.
 
-    A task also reads a few rows of summary for each other piece. Even with those it must see only a part of the hub.
+    Some tasks also read notes about other pieces, which are summaries or a join's matches. Their rows are not counted
+    apart, so such a task's piece is judged by its planned size, and `most_rows` bounds it together with its notes.
     """
     result = tables.check(cluster, query, **TINY | how)
     assert splits(result), "nothing was split"
     assert max(split["rows"] / split["pieces"] for split in splits(result)) <= PIECE_ROWS
-    assert largest_task(result) <= most_rows
+    stages = result.events.stages()
+    for end in result.events.of("task_finished"):
+        task = stages[end["stage"]]["tasks"][end["task"]]
+        sources = [stages[read["stage"]]["title"] for read in task["reads"]]
+        if any("summarize pieces" in title or "match" in title for title in sources):
+            assert task["input_bytes"] <= PIECE_ROWS * LEAST_ROW_BYTES and end["rows_in"] <= most_rows, end
+        elif sources:
+            assert end["rows_in"] <= PIECE_ROWS, end
     return result
 
 
@@ -104,8 +113,8 @@ def test_06_no_carry_leaks_into_the_cold_keys_around_the_hub(cluster, tmp_path):
     ],
 )
 def test_07_a_row_that_meets_many_cells_is_padded_or_kept_once(cluster, tmp_path, query):
-    result = hub(tmp_path, 450).check(cluster, query, **TINY)
-    assert max(split["pieces"] for split in splits(result)) >= 300 / PIECE_ROWS
+    # A row may be noted as matched by each cell in its line of the grid: a dozen rows by some 32 cells.
+    check_split(cluster, hub(tmp_path, 450), query, most_rows=400)
 
 
 @pytest.mark.parametrize(
@@ -130,7 +139,7 @@ def test_08_one_null_in_any_slice_empties_not_in(cluster, tmp_path):
 
 def test_09_a_join_that_multiplies_the_hub_is_divided_before_it_runs(cluster, tmp_path):
     query = "SELECT count(*), sum(a.v * b.v) FROM t a JOIN t b ON a.k = b.k"
-    result = check_split(cluster, hub(tmp_path, 600), query, most_rows=400)
+    result = check_split(cluster, hub(tmp_path, 600), query, most_rows=PIECE_ROWS)
     assert re.search(r"k = 0 .* gives about [12]e5 rows", result.stderr)
     split = max(splits(result), key=lambda split: split["pieces"])
     assert result.events.index(split) < result.events.index(result.events.of("task_started", stage=split["stage"])[0])
@@ -242,7 +251,8 @@ def test_17_of_two_attempts_at_a_piece_one_is_visible(tmp_path):
         trial.held.clear()
         trial.cluster.coordinator.process.kill()
         trial.cluster.coordinator.start()
-        assert trial.finish().events.of("job_resumed")
+        events = trial.finish().events
+        assert events.of("job_resumed") and events.reruns()
         assert not lost & {Path(file).name for file in deltalake.DeltaTable(trial.output).file_uris()}
 
 

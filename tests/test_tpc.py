@@ -21,7 +21,7 @@ def check(cluster, benchmark, number, **options):
     result = cluster.query(benchmark.script(number), options=options)
     # An average of decimals is a double to DuckDB, and to DataFusion a decimal with four more places.
     # So is a quotient, and TPC-DS 58 multiplies one by 100.
-    assert_close_rows(benchmark.answer(number), result.rows, ordered=True, decimals=3 if number == 58 else 5)
+    assert_close_rows(benchmark.answer(number), result.rows, ordered=True, decimals=4 if number == 58 else 5)
     return result
 
 

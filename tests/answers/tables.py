@@ -48,10 +48,13 @@ def largest_task(result):
 def assert_spread(result, task_bytes):
     """No stage with more input than `task_bytes` may have run as one task.
 
-    The one exception is a pilot, which samples a stage by running a few of its tasks, and may choose just one.
+    A pilot samples a later stage by running a few of its tasks, and may choose just one. So it may be as large as a
+    task of a later stage that is divided.
     """
-    for stage in result.events.stages().values():
-        if stage["title"].endswith("sample"):
-            continue
+    most_for_pilot = task_bytes
+    for _, stage in sorted(result.events.stages().items(), reverse=True):
         sizes = [task["input_bytes"] for task in stage["tasks"]]
-        assert len(sizes) != 1 or sizes[0] <= task_bytes, f"{stage['title']} read {sizes[0]} bytes in one task"
+        if len(sizes) == 1:
+            most = most_for_pilot if stage["title"].endswith("sample") else task_bytes
+            assert sizes[0] <= most, f"{stage['title']} read {sizes[0]} bytes in one task"
+        most_for_pilot = max([most_for_pilot, *sizes])

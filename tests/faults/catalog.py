@@ -101,11 +101,12 @@ def stall(trial, for_s=STALL_S):
         trial.release(victim)
 
     trial.after(for_s, wake)
-    # A coordinator that is itself away for the time suspects nobody.
-    trial.must_show(
-        f"{victim} to be suspected, or the job to wait for it",
-        lambda events: events.of("worker_suspected", worker=victim.name) or any(outlasted),
-    )
+
+    def was_noticed(events):
+        # A coordinator that is itself stalled or cut off for the time suspects nobody.
+        return events.of("worker_suspected", worker=victim.name) or (trial.coordinator_was_away and any(outlasted))
+
+    trial.must_show(f"{victim} to be suspected", was_noticed)
     return victim, outputs
 
 
@@ -226,6 +227,7 @@ def fill_disk(trial, victim):
     """Something else takes all the room, again and again."""
     assert trial.network, "only a worker with a small disk of its own may have it filled"
     trial.victims.add(victim.name)
+    trial.full_disks.add(victim.name)
     disk, filled = _disk(victim), []
 
     def fill():
@@ -268,6 +270,7 @@ def kill_coordinator(trial):
 
 def stall_coordinator(trial, for_s=STALL_S):
     node, _ = _active_coordinator(trial)
+    trial.coordinator_was_away = True
     trial.hold(node)
     trial.after(for_s, lambda: trial.release(node))
     return node
@@ -276,6 +279,7 @@ def stall_coordinator(trial, for_s=STALL_S):
 def isolate_coordinator(trial):
     """It keeps its job log only if that is a folder."""
     node, _ = _active_coordinator(trial)
+    trial.coordinator_was_away = True
     _drops_packets(trial, trial.network.isolate(node), STALL_S)
     return node
 

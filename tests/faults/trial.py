@@ -62,7 +62,8 @@ class Trial:
         self.events, self.lineage = None, None
         # The workers that a fault has struck, and of those the ones that may be declared lost.
         self.victims, self.mortal = set(), set()
-        self.attempts_may_fail = False
+        self.full_disks = set()
+        self.attempts_may_fail = self.coordinator_was_away = False
         # The nodes that a fault keeps paused.
         self.held = set()
         self._proofs, self.timers, self._timer_numbers = [], [], itertools.count()
@@ -246,6 +247,12 @@ class Trial:
         assert not (violations := lineage.violations()), violations[:5]
         assert not events.of("task_started", reason="input_changed")
         assert {event["worker"] for event in events.of("worker_lost")} <= self.mortal
+        if self.attempts_may_fail:
+            return
+        excused = {"interrupted": self.victims, "disk_full": self.full_disks}
         for event in lineage.setbacks:
-            is_excused = event["worker"] in self.victims and event["cause"] in ("interrupted", "disk_full")
-            assert is_excused or self.attempts_may_fail, f"a task had to start over: {event}"
+            assert event["worker"] in excused.get(event["cause"], ()), f"a task had to start over: {event}"
+        stops = events.of("task_stopped", cause="disk_full")
+        found_no_room = {(event["stage"], event["task"]) for event in stops if event["worker"] in self.full_disks}
+        for event in events.of("task_started", reason="failed"):
+            assert (event["stage"], event["task"]) in found_no_room, f"a task failed: {event}"

@@ -165,6 +165,8 @@ impl Exchange {
 
     pub fn split_of(&self, key: Option<String>, rows: f64, pieces: usize) -> Split {
         let (source, share) = (self.finished.stage, (rows / self.rows.max(1) as f64).min(1.0));
+        // A float with all its digits may come back from JSON with the last one changed.
+        let share = (share * 1e6).round() / 1e6;
         Split {
             source,
             pieces: pieces as u32,

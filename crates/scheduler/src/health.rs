@@ -219,8 +219,8 @@ impl Scheduler {
             None => Reach::Readable,
         };
         let evidence = suspicion.or(worker.exile.map(|_| Evidence::Partitioned));
-        // That a worker has not yet found a new coordinator is no news.
-        let is_awaited = worker.slots == 0 && evidence == Some(Evidence::Disconnected);
+        // That a worker has not yet found a new coordinator is no news, until it has been quiet for too long.
+        let is_awaited = worker.slots == 0 && quiet_ms < self.config.quiet_ms;
         if evidence != worker.announced && !is_awaited {
             self.record(match evidence {
                 Some(evidence) => Record::WorkerSuspected { worker: id, evidence },

@@ -113,7 +113,7 @@ impl World<'_> {
                 if let Some((id, attempt)) = attempts.find(|(id, _)| !self.setup.shape(id.task).dependencies.is_empty())
                 {
                     attempt.input_digest ^= self.random.random::<Digest>();
-                    self.oracle.excuse_failure(id.task);
+                    self.oracle.excuse_misreading(id.task);
                 }
             }
             _ => {}

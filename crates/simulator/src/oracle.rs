@@ -31,6 +31,7 @@ pub struct Oracle<'a> {
     absence_ms: BTreeMap<WorkerId, Millis>,
     coordinator_absence_ms: Millis,
     failed: BTreeSet<TaskId>,
+    misread: BTreeSet<TaskId>,
 }
 
 #[derive(Clone, Default)]
@@ -58,6 +59,7 @@ impl<'a> Oracle<'a> {
             absence_ms: BTreeMap::new(),
             coordinator_absence_ms: 0,
             failed: BTreeSet::new(),
+            misread: BTreeSet::new(),
         }
     }
 
@@ -75,6 +77,11 @@ impl<'a> Oracle<'a> {
 
     pub fn excuse_failure(&mut self, task: TaskId) {
         self.failed.insert(task);
+    }
+
+    pub fn excuse_misreading(&mut self, task: TaskId) {
+        self.failed.insert(task);
+        self.misread.insert(task);
     }
 
     pub fn excuse_everyone(&mut self, absence_ms: Millis) {
@@ -171,7 +178,7 @@ impl<'a> Oracle<'a> {
                 self.require(
                     reason != Reason::InputChanged
                         || job.has(Flaw::DoesNotRepeat)
-                        || self.failed.contains(&attempt.task),
+                        || self.misread.contains(&attempt.task),
                     "precise: no input changed",
                     record,
                 );

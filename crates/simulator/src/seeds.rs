@@ -15,6 +15,8 @@ use crate::workload::{Flaw, Stage, Work};
 use crate::{Fault, Job, Setup, Violation};
 
 const KINDS_OF_FAULT: u32 = 19;
+/// Beyond any deadline.
+const FOR_EVER_MS: Millis = 1 << 40;
 
 /// Runs the seeds on all cores, and returns those that broke a promise, in order.
 pub fn check(seeds: Range<u64>) -> Vec<(u64, Violation)> {
@@ -46,12 +48,14 @@ pub fn setup(seed: u64) -> Setup {
     let work: Millis =
         setup.jobs.iter().flat_map(|job| &job.stages).flat_map(|it| &it.work).map(|it| it.compute_ms).sum();
     let span = 5_000 + 2 * work / Millis::from(setup.workers * setup.slots);
-    // At worst one worker is left to do it all, and that one is ten times too slow.
-    setup.deadline_ms += 10 * work;
     let kinds: Vec<u32> = (0..random.random_range(1..=5)).map(|_| random.random_range(0..KINDS_OF_FAULT)).collect();
     for _ in 0..random.random_range(1..=10) {
         let (time, kind) = (random.random_range(0..span), pick(random, &kinds));
         add_fault(&mut setup, random, time, kind);
+    }
+    if setup.faults.iter().any(|(_, fault)| matches!(fault, Fault::Slow)) {
+        // At worst one worker is left to do it all, and that one is ten times too slow.
+        setup.deadline_ms += 10 * work;
     }
     setup
 }
@@ -75,7 +79,7 @@ fn add_fault(setup: &mut Setup, random: &mut StdRng, time: Millis, kind: u32) {
         8 => Fault::Cut(Cut::Everyone, ms),
         9 => Fault::Cut(pick(random, &[Cut::Inbound, Cut::Outbound, Cut::ToCoordinator, Cut::FromCoordinator]), ms),
         // Some of these never heal.
-        10 => Fault::Cut(Cut::Peers(pick(random, &[20, 50, 100])), pick(random, &[ms, 2 * setup.deadline_ms])),
+        10 => Fault::Cut(Cut::Peers(pick(random, &[20, 50, 100])), pick(random, &[ms, FOR_EVER_MS])),
         11 => Fault::BreakConnection,
         12 => Fault::Slow,
         13 => Fault::CorruptOutput,
