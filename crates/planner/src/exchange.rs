@@ -23,6 +23,8 @@ pub struct Exchange {
     pub peak_bytes: u64,
     /// For each bucket, its samples as (producer, position in that producer's census), in producer order.
     samples: Vec<Vec<(u32, u32)>>,
+    /// Makes the buckets' sampled sizes add up to the exact total.
+    correction: f64,
 }
 
 /// Some rows to read, and about how large they are.
@@ -55,16 +57,18 @@ impl Exchange {
         peak: u64,
     ) -> Self {
         let mut samples = vec![Vec::new(); routing.buckets() as usize];
-        let (mut bytes, mut rows) = (0, 0);
+        let (mut bytes, mut rows, mut sampled) = (0, 0, 0.0);
         for producer in producers.clone() {
             let census = &finished.reports[producer as usize].census;
             bytes += census.bytes;
             rows += census.rows;
+            sampled += weight_of(&census.samples);
             for (position, sample) in census.samples.iter().enumerate() {
                 samples[usize::from(sample.bucket)].push((producer, position as u32));
             }
         }
-        Self { finished, producers, types, routing, bytes, rows, peak_bytes: peak.max(bytes), samples }
+        let correction = bytes as f64 / f64::max(sampled, 1.0);
+        Self { finished, producers, types, routing, bytes, rows, peak_bytes: peak.max(bytes), samples, correction }
     }
 
     pub fn buckets(&self) -> Range<u32> {
@@ -81,7 +85,7 @@ impl Exchange {
     pub fn portion(&self, buckets: Range<u32>) -> Portion {
         let bytes = match buckets == self.buckets() {
             true => self.bytes,
-            false => self.samples(buckets.clone()).map(|(_, sample)| sample.bytes as u64).sum(),
+            false => (weight_of(self.samples(buckets.clone()).map(|(_, sample)| sample)) * self.correction).ceil() as u64,
         };
         Portion { read: Read::new(self.finished.stage, self.producers.clone(), buckets), bytes }
     }
@@ -201,6 +205,10 @@ impl KeySize {
             rows: self.rows + f64::from(sample.rows),
         }
     }
+}
+
+fn weight_of<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> f64 {
+    samples.into_iter().map(|sample| f64::from(sample.bytes)).sum()
 }
 
 pub fn by_hash(keys: Vec<usize>, buckets: u32) -> Routing {
