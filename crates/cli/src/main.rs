@@ -1,5 +1,6 @@
 //! The reweave command. Progress and logs go to stderr, and results to stdout.
 
+mod allocator;
 mod credentials;
 mod demo;
 mod explain;
@@ -21,7 +22,7 @@ use reweave_protocol::api::{Problem, ProblemKind};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// A batch SQL engine that stays exact and fast under skew and dying workers.
 #[derive(Parser)]
@@ -109,7 +110,6 @@ fn main() -> ExitCode {
     let Arguments { command, log, log_json } = Arguments::parse();
     start_logging(log.as_deref().unwrap_or(command.default_log()), log_json);
     raise_open_file_limit();
-    keep_freed_memory();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(command.io_threads())
         .enable_all()
@@ -125,14 +125,6 @@ fn main() -> ExitCode {
             ExitCode::from(exit_code(&error))
         }
     }
-}
-
-/// By default the allocator returns memory after a second, and the next task pays to have it zeroed again.
-fn keep_freed_memory() {
-    // The bindings leave this one unnamed.
-    const PURGE_DELAY_MS: libmimalloc_sys::mi_option_t = 15;
-    // SAFETY: it stores an integer that the allocator reads, and no other thread has started yet.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MS, 30_000) };
 }
 
 /// Whoever read the output, such as `head`, has seen enough.

@@ -42,6 +42,7 @@ pub async fn coordinator(options: Options) -> Result<()> {
 }
 
 pub async fn worker(arguments: WorkerArguments) -> Result<()> {
+    crate::allocator::keep_within(arguments.options.memory.as_u64());
     if let Some(folder) = &arguments.end_with_parent {
         local::end_with_parent(folder);
     }

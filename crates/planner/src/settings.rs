@@ -76,7 +76,7 @@ impl Settings {
 
     /// The most that a task is planned to read. It leaves room for uneven buckets and for errors of sampling.
     pub(crate) fn most_task_bytes(&self) -> u64 {
-        self.most_held_bytes() / 2
+        self.slot_memory / 8
     }
 
     /// What each task should read of `total` shuffled bytes.
