@@ -75,10 +75,7 @@ impl Planner<'_> {
         let mut total = fragment.bytes;
         let indivisible = division.keys.is_empty() && division.whole_keys_for.is_some();
         let forced = self.settings.forced_buckets(total, fragment.peak_bytes).is_some();
-        // The alternative to a pilot: shuffle by hash, and recut whatever turns out too large.
-        if !division.keys.is_empty() {
-            routing.spread = Spread::Even(self.bucket_count(total, fragment.peak_bytes));
-        } else if forced || total > self.settings.task_bytes(total) && fragment.task_count() > 1 && !indivisible {
+        if forced || total > self.settings.task_bytes(total) && fragment.task_count() > 1 && !indivisible {
             (routing.spread, total) = self.pilot(&fragment, &routing, division).await?;
         }
         self.pieces(self.exchange(fragment, routing, total).await?, division).await
