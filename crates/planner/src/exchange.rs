@@ -85,7 +85,9 @@ impl Exchange {
     pub fn portion(&self, buckets: Range<u32>) -> Portion {
         let bytes = match buckets == self.buckets() {
             true => self.bytes,
-            false => (weight_of(self.samples(buckets.clone()).map(|(_, sample)| sample)) * self.correction).ceil() as u64,
+            false => {
+                (weight_of(self.samples(buckets.clone()).map(|(_, sample)| sample)) * self.correction).ceil() as u64
+            }
         };
         Portion { read: Read::new(self.finished.stage, self.producers.clone(), buckets), bytes }
     }
