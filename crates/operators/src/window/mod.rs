@@ -20,6 +20,8 @@ mod functions;
 mod ranges;
 mod sorted;
 mod summary;
+#[cfg(test)]
+mod tests;
 
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::take;

@@ -8,6 +8,7 @@ use reweave_shuffle::{Census, Point, Sample};
 use reweave_storage::Stores;
 
 use super::runner::{prepared, settings};
+use crate::exchange::{Exchange, by_hash};
 use crate::{Finished, Runner, Stage, drive};
 
 const TERABYTE: u64 = 1 << 40;
@@ -47,4 +48,28 @@ async fn a_huge_join_is_announced_before_it_runs() {
     assert_eq!(join.splits[0].to_string(), expected);
     assert!(join.tasks.iter().all(|task| task.bytes < 1 << 30));
     assert!(join.tasks.iter().any(|task| task.reads[0].rows.start > 1 << 32));
+}
+
+/// What the coordinator holds for a shuffle is its census and a few ranges for each task, never maps x buckets.
+#[test]
+fn a_shuffle_of_40000_maps_and_32768_buckets_is_described_by_few_samples() {
+    const MAPS: u64 = 40_000;
+    let (settings, total) = (settings("", 600, 2 << 30), 10 * TERABYTE);
+    let (buckets, stride) = (settings.buckets(total), settings.sample_bytes(total));
+    let per_map = total / MAPS / stride;
+    assert_eq!(buckets, 32_768);
+    assert!(per_map <= 40, "{per_map} samples a map");
+
+    let report = |map: u64| {
+        let sample = |index: u64| {
+            let bucket = ((map * per_map + index).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 49) as u16;
+            Sample { bucket, point: Point::default(), bytes: stride as f32, rows: 1.0 }
+        };
+        let census = Census { bytes: total / MAPS, samples: (0..per_map).map(sample).collect(), ..Census::default() };
+        Arc::new(Report { census, ..Report::default() })
+    };
+    let finished = Arc::new(Finished { stage: 0, reports: (0..MAPS).map(report).collect() });
+    let exchange = Exchange::new(finished, 0..MAPS as u32, Vec::new(), by_hash(vec![0], buckets), 0);
+    let even = total / u64::from(buckets);
+    assert!(exchange.bucket_bytes().iter().all(|bytes| bytes.abs_diff(even) < even / 4));
 }

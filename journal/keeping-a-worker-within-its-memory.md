@@ -1,0 +1,24 @@
+# The allocator keeps freed memory only while there is room
+
+**Problem.** The first profile of the nightly job (20M scans, 4 workers) had 20% of all CPU in the kernel zeroing
+pages. mimalloc returns freed memory after a second, and the next task faults it in again.
+
+**Wrong turn.** We raised that delay to 30 s (516c390) and thought no more of it. The memory benchmark then put a
+`--memory 512MiB` worker at 563 MiB. The operators' own accounts were within their half; the rest was freed blocks
+that the allocator kept, in sizes that did not suit the next task. The default delay was no cure either.
+
+Peak resident MiB and CPU seconds; 20M scans, two workers of 512 MiB, tasks forced to the largest allowed. Single runs
+on a loaded machine, so the CPU figures are rough.
+
+| Freed memory is returned | Nightly | Late-scans |
+|---|---|---|
+| After 30 s | 664, 24 s | 633, 36 s |
+| After 30 s, no huge pages | 524, 24 s | 512, 37 s |
+| After 1 s (the default) | 590, 24 s | 600, 42 s |
+| At once | 375, 31 s | 404, 54 s |
+| **After 30 s, or at once above half the limit** (506101d), with tasks a quarter smaller | 450, 26 s | 410, 47 s |
+
+**Choice.** The last. The allocator looks at the process's size whenever a 64th of the limit has been handed out in
+large blocks. A thread that polled would cost a thousand idle workers half a core, and could still be late.
+
+A worker with room pays nothing. One that is short of it pays up to a third more CPU, which is the right way round.

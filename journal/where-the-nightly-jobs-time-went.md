@@ -1,0 +1,23 @@
+# From the baseline to 0.7 µs a scan
+
+The first commit that ran the nightly job end to end is bc646f9, tagged `baseline`. Its Local figures, and the gain
+since, are in [docs/benchmarks.md](../docs/benchmarks.md). It already had its own JSON reader, shuffle format, sort
+and window operator, so what follows is small change.
+
+Stage CPU below is in ns a scan, from single runs of 20M scans on 4 workers, on a machine so loaded that only large
+differences mean anything.
+
+| Bottleneck | How we knew | Change | Before | After |
+|---|---|---|---|---|
+| Summaries sorted each piece only to find its ends | 1.5 s of CPU for 21 rows of output | Find the first and last peers in one pass (818f380) | 183 a row read | 25 |
+| Tasks of 40 MB missed every cache, and faulted in fresh memory | Zeroing pages was 20% of the profile | Size tasks as the square root of the shuffle, from 16 MiB; radix sort (818f380) | 310 in the window stage | 192 |
+| The writer gathered five columns at random from a 20 MB buffer | `encode_values` was 5% of the profile | Scatter each column once; search the cuts for a whole batch in step (5119229) | 205, 211 in the join stage | 194, 196 |
+
+The last is a smaller gain than its share of the profile promised, since the scatter has its own cache misses.
+
+**Tried and dropped: compiling for AVX2** (`target-cpu=x86-64-v3`). Local run on a quiet 32-core EPYC, alternately,
+in seconds: 5.92, 5.74, 4.88 without and 5.09, 5.40, 4.64 with; DuckDB's time over ours was 2.31, 2.58, 2.60 and
+2.51, 2.41, 2.77. That is inside the noise, and not worth a binary that dies on an older processor.
+
+**What is left.** Of 4.9 s, the scan is 2.5 (zstd, and the parser about as much again), the join 0.95, summaries 0.15
+and the window with its aggregate 0.95. Outside the scan no function has 4% of the profile.
