@@ -16,28 +16,38 @@ from harness import Cluster, read_delta
 SEEDS = range(*map(int, os.environ.get("FUZZ_SEEDS", "0:50").split(":")))
 # A kill often misses so short a job. A family goes on until one has struck.
 SPARE_SEEDS = 200
+# Fewer than the deaths under one task that rightly fail a job. Without a limit, no job need ever end.
+MOST_KILLS = 4
 
 
 @contextmanager
-def losing_a_worker(cluster, random, within_s):
-    """Kills a worker at some moment, unless the block has ended by then, and starts another with an empty disk."""
-    victim = random.choice([node for node in cluster.workers.values() if node.running])
-    timer = threading.Timer(random.uniform(0, within_s), lambda: (victim.process.kill(), cluster.add_worker()))
-    timer.start()
+def losing_workers(cluster, random, within_s):
+    """Until the block ends, kills workers up to `within_s` apart, and starts others with empty disks."""
+    ended = threading.Event()
+
+    def reap():
+        for _ in range(MOST_KILLS):
+            if ended.wait(random.uniform(0, within_s)):
+                return
+            random.choice([node for node in cluster.workers.values() if node.running]).process.kill()
+            cluster.add_worker()
+
+    reaper = threading.Thread(target=reap)
+    reaper.start()
     try:
         yield
     finally:
-        timer.cancel()
-        timer.join()
+        ended.set()
+        reaper.join()
 
 
 def run_case(cluster, folder, family, seed):
     random = Random(f"{family} {seed}")
     tables = Tables(folder)
-    tables.add("t", fuzz.table(random, random.randrange(80, 200), 0.6), rows_per_file=random.choice([20, 60, 1000]))
-    tables.add("u", fuzz.table(random, random.choice([3, 40, 80]), random.choice([0, 0.5])), rows_per_file=40)
+    tables.add("t", fuzz.table(random, random.randrange(200, 400), 0.6), rows_per_file=random.choice([20, 60, 1000]))
+    tables.add("u", fuzz.table(random, random.choice([3, 60, 150]), random.choice([0, 0.5])), rows_per_file=40)
     query = fuzz.FAMILIES[family](random)
-    options = {"broadcast_limit": 0, "task_bytes": random.choice([250, 600, 1000])}
+    options = {"broadcast_limit": 0, "task_bytes": random.choice([300, 600, 1500])}
     print(f"seed {seed}, {options}, in {folder}:\n{query}")
     if family != "partitioned_write":
         return tables.check(cluster, query, ordered=family.startswith("sort"), **options)
@@ -61,7 +71,7 @@ def test_family(tmp_path, family):
             if seed not in SEEDS and any(result.events.reruns() for result in results):
                 break
             started = time.monotonic()
-            with losing_a_worker(cluster, random, 1.5 * usual_s):
+            with losing_workers(cluster, random, usual_s):
                 results.append(run_case(cluster, tmp_path / str(seed), family, seed))
             usual_s = (3 * usual_s + time.monotonic() - started) / 4
     assert any(splits(result) for result in results), "this operator was never split"

@@ -192,7 +192,7 @@ def nulls(random):
 
 
 def shift(function, random):
-    distance = random.choice([1, 2, 15, 70])
+    distance = random.choice([1, 2, 30, 150])
     arguments = random.choice(["v", "w", f"v, {distance}", f"w, {distance}, 'none'", f"q, {distance}"])
     return f"{function}({arguments}{nulls(random)}) {over(random, ordering(random, total=True))}"
 
@@ -282,7 +282,7 @@ def windows_over_one_key(random):
 
 def top_n(random):
     call = random.choice([row_number, WINDOWS["rank"], WINDOWS["dense_rank"]])(random)
-    return f"SELECT id, n FROM (SELECT id, {call} AS n FROM t) ranked WHERE n <= {random.choice([1, 3, 50])}"
+    return f"SELECT id, n FROM (SELECT id, {call} AS n FROM t) ranked WHERE n <= {random.choice([1, 3, 100])}"
 
 
 def join_then_window(random):
@@ -296,7 +296,7 @@ def sort(random):
 
 
 def sort_and_limit(random):
-    return f"{sort(random)} LIMIT {random.choice([0, 1, 10, 70, 9999])} OFFSET {random.choice([0, 0, 5, 60, 9999])}"
+    return f"{sort(random)} LIMIT {random.choice([0, 1, 10, 150, 9999])} OFFSET {random.choice([0, 0, 5, 120, 9999])}"
 
 
 OUTER = ["INNER", "LEFT", "RIGHT", "FULL"]
