@@ -23,3 +23,9 @@ travel by name, so nothing is needed to ship them. The price is that the optimiz
 order and not in another. So partial sums are 128 bits wide (256 for large decimals), and only the total is checked. The
 state of a BIGINT sum is twice as large for it. Returning the wide type, as DuckDB does, was rejected because every
 total in an output table would become a decimal.
+
+**Decimals.** We had trusted Arrow's kernels, which do fail when 128 bits overflow. But those hold 1.7e38, and
+DECIMAL(38) ends at 1e38: the audit got a 39-digit result, printed without its last digit. Arrow widens a result's type
+until it has 38 digits, so only results of that type can be too long, and only they are checked, by one pass of
+comparisons. Products whose factors have 38 digits or fewer between them are not, which spares TPC-H's `price * (1 -
+discount)`. Negation cannot overflow, since the range is symmetric. A COPY checks every decimal again, whatever made it.

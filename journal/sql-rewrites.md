@@ -26,7 +26,9 @@ by hand, all against DuckDB:
 | `k` of `FULL JOIN ... USING (k)` was the left side's | The SQL planner | Refused, with the remedy |
 | Wrong rows from correlated subqueries with OFFSET, a window or an outer join | The condition is lifted past them | Refused |
 | A grand total survived a false condition on a scalar subquery | The filter is pushed below it | Kept above |
-| `NOT (x IN (...) AND x IN (...))` kept NULLs | The lists are intersected | Guarded where they are written side by side. Lists that the optimizer itself builds or brings together are not |
+| `NOT (x IN (...) AND x IN (...))` kept NULLs | The lists are intersected | No two are merged: see below |
+| `sum(v)` beside `sum(v::double)` was a duplicate name | Names leave out casts and brackets | Such arguments are named in full |
+| `lag(v, k)` failed in a worker, and `lag(v, NULL)` was `v` | The offset is read once, and NULL as 0 | Refused, like a default that is not constant |
 
 The fuzzer's first design killed a worker a few times a second. On a loaded machine a worker then lived for less time
 than a job took, and one job of 300 tasks needed 52 s. It now kills at most one worker in each case. Of 2,100 further cases
@@ -37,6 +39,12 @@ the reference now runs without the optimizer rule at fault.
 between machines, but that would mend only an uncorrelated NOT IN at the top of a WHERE. Splitting every IN into
 "matched" and "unknown" mends it under OR, in projections and when correlated, and leaves only joins that split
 already. It reads the subquery twice, or three times if it is correlated.
+
+**IN lists.** We first put `CASE WHEN x IS NOT NULL` around two lists that were written side by side. That missed the
+lists which the simplifier builds from equalities or which meet when filters are merged, and it did nothing for lists
+that hold a NULL or a column: `x IN (a, b, ...) AND x IN (c, d, ...)` was FALSE. The rules cannot be switched off one by
+one, so each test under an AND or an OR is wrapped in an opaque function while the simplifier runs. The price is that
+it no longer sees that two different tests contradict each other.
 
 **Percentiles** become positions from a window, then `max ... FILTER`. A special operator that finds the piece with the
 wanted rank would move fewer rows, but windows must split anyway, and this way one mechanism serves DISTINCT, FILTER

@@ -21,6 +21,8 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::physical_expr_common::datum::apply;
 
+use crate::precision;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Operation {
     Add,
@@ -58,13 +60,14 @@ pub fn functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
     [Add, Subtract, Multiply, Divide, Remainder, Negate].into_iter().map(|operation| Arc::new(operation.function()))
 }
 
-/// Replaces integer operators by checked functions. It runs once types are known, and before constants are folded.
+/// Replaces integer operators by checked functions, and has the results of wide decimal ones checked. It runs once
+/// types are known, and before constants are folded.
 #[derive(Debug)]
-pub struct CheckIntegerArithmetic;
+pub struct CheckArithmetic;
 
-impl AnalyzerRule for CheckIntegerArithmetic {
+impl AnalyzerRule for CheckArithmetic {
     fn name(&self) -> &str {
-        "check_integer_arithmetic"
+        "check_arithmetic"
     }
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
@@ -87,6 +90,9 @@ fn check(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => match Operation::of(op) {
             Some(operation) if is_integer(&left)? && is_integer(&right)? => {
                 Transformed::yes(operation.function().call(vec![*left, *right]))
+            }
+            Some(_) if precision::may_overflow(&left.get_type(schema)?, op, &right.get_type(schema)?)? => {
+                Transformed::yes(precision::function().call(vec![Expr::BinaryExpr(BinaryExpr { left, op, right })]))
             }
             _ => Transformed::no(Expr::BinaryExpr(BinaryExpr { left, op, right })),
         },

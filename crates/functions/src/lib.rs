@@ -8,6 +8,7 @@ mod bounded;
 mod canonical_float;
 mod epoch_ms;
 mod extremes;
+mod precision;
 mod random;
 mod ranks;
 mod sum;
@@ -32,10 +33,10 @@ pub fn session_state() -> SessionState {
 fn build() -> Result<SessionState> {
     let mut state = SessionStateBuilder::new_with_default_features()
         .with_config(config()?)
-        .with_analyzer_rule(Arc::new(arithmetic::CheckIntegerArithmetic))
+        .with_analyzer_rule(Arc::new(arithmetic::CheckArithmetic))
         .build();
     let scalars = arithmetic::functions().chain(random::functions()).chain(bounded::functions(&state)?);
-    for function in scalars.chain([epoch_ms::function(), canonical_float::function()]) {
+    for function in scalars.chain([epoch_ms::function(), canonical_float::function(), precision::function()]) {
         state.register_udf(function)?;
     }
     for function in ranks::functions() {

@@ -47,6 +47,24 @@ async fn overflow_is_an_error() {
 }
 
 #[tokio::test]
+async fn a_decimal_must_fit_its_precision() {
+    let nines = "9".repeat(38);
+    let query = |value| format!("SELECT {value} FROM (SELECT x, CAST('{nines}' AS DECIMAL(38, 0)) AS d FROM t)");
+    for value in [
+        "d + x",
+        "-d - x",
+        "d + 1",
+        "CAST(x * 1100000000000000000 AS DECIMAL(19, 0)) * CAST('99999999999999999999' AS DECIMAL(20, 0))",
+        "CAST('1100000000000000000000000000000000' AS DECIMAL(38, 0)) * 10 / x",
+    ] {
+        let error = column(&query(value), vec![1]).await.expect_err(value).to_string();
+        assert!(error.contains("does not fit"), "{value}: {error}");
+    }
+    assert_eq!(column(&query("d + x"), vec![Some(0), None]).await.unwrap(), [&nines, ""]);
+    assert_eq!(column(&query("-d - x"), vec![0]).await.unwrap(), [format!("-{nines}")]);
+}
+
+#[tokio::test]
 async fn rows_that_are_not_computed_cannot_overflow() {
     let garbage = Int64Array::new(vec![MAX, 1].into(), Some(NullBuffer::from(vec![false, true])));
     assert_eq!(column("SELECT x + 1 FROM t", garbage).await.unwrap(), ["", "2"]);

@@ -7,9 +7,11 @@
 //! [`prepare`] does all the I/O and reads the clock, once. What it returns goes into the job log, and gives the same
 //! plan to whichever coordinator reads it, however the files have changed since.
 
+mod call_names;
 mod catalog;
 mod error;
 mod information_schema;
+mod markers;
 mod path_table;
 mod placeholders;
 mod precedence;

@@ -32,7 +32,7 @@ use crate::error::{explain, suggest};
 use crate::scan::PinnedTable;
 use crate::script::{Asks, Declaration, Script, column_name};
 use crate::source::Place;
-use crate::{Error, Listing, Result, information_schema, path_table, using};
+use crate::{Error, Listing, Result, call_names, information_schema, path_table, using};
 
 /// The tables that a query reaches, by [`Meaning::key`].
 pub type Pinned = BTreeMap<String, Arc<Table>>;
@@ -283,7 +283,7 @@ impl ContextProvider for Viewpoint<'_> {
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
-        self.scope.state.expr_planners()
+        call_names::planners()
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {

@@ -1,5 +1,5 @@
-//! DataFusion folds `x IN (1, 2) AND x IN (3, 4)` to FALSE, and `x ~ '.*'` to `x IS NOT NULL`. Both should be NULL
-//! for a NULL x, which shows under NOT and in a projection. A CASE around them says so before they are folded.
+//! DataFusion folds `x ~ '.*'` to `x IS NOT NULL`. It should be NULL for a NULL x, which shows under NOT and in a
+//! projection. A CASE around it says so before it is folded.
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
@@ -16,10 +16,9 @@ pub fn keep_nulls(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transfor
 }
 
 fn tested_value(test: &Expr) -> Option<&Expr> {
-    use Operator::{And, Or, RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
+    use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
     let Expr::BinaryExpr(BinaryExpr { left, op, right }) = test else { return None };
     match (&**left, op, &**right) {
-        (Expr::InList(first), And | Or, Expr::InList(second)) if first.expr == second.expr => Some(&first.expr),
         (text, RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch, pattern) if *pattern == lit(".*") => {
             Some(text)
         }

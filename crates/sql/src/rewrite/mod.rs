@@ -6,6 +6,7 @@
 mod floats;
 mod grand_totals;
 mod guards;
+mod in_lists;
 mod lost_nulls;
 mod multisets;
 mod null_safe_joins;
@@ -14,6 +15,7 @@ mod subqueries;
 #[cfg(test)]
 mod tests;
 mod whole_partitions;
+mod window_arguments;
 
 use std::sync::Arc;
 
@@ -42,6 +44,7 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
     subqueries::refuse_unsound_joins(&plan)?;
     plan = optimizer().optimize(plan, state, |_, _| {})?;
     subqueries::refuse_leftovers(&plan)?;
+    window_arguments::refuse_variables(&plan)?;
     // These want filters pushed down and constants folded.
     for rewrite in [whole_partitions::aggregate_and_join, percentiles::by_position, guards::guard_divisions] {
         plan = everywhere(plan, rewrite)?;
@@ -52,7 +55,9 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
 }
 
 fn optimizer() -> Optimizer {
-    let ours = |name, rewrite| Arc::new(Rule { name, rewrite }) as Arc<dyn OptimizerRule + Send + Sync>;
+    let in_order =
+        |order, name, rewrite| Arc::new(Rule { name, order, rewrite }) as Arc<dyn OptimizerRule + Send + Sync>;
+    let ours = |name, rewrite| in_order(ApplyOrder::TopDown, name, rewrite);
     let rules = Optimizer::new().rules.into_iter().flat_map(|rule| match rule.name() {
         // The stage planner splits any number of DISTINCT aggregates by itself.
         "single_distinct_aggregation_to_group_by" => vec![],
@@ -61,6 +66,7 @@ fn optimizer() -> Optimizer {
             rule,
             ours("forget_null_awareness", subqueries::forget_null_awareness),
         ],
+        "simplify_expressions" => vec![in_order(ApplyOrder::BottomUp, "simplify_expressions", in_lists::simplify)],
         "push_down_filter" => vec![ours("push_down_filter", grand_totals::push_down_filter)],
         "eliminate_cross_join" => vec![ours("keys_into_condition", null_safe_joins::keys_into_condition), rule],
         _ => vec![rule],
@@ -71,6 +77,7 @@ fn optimizer() -> Optimizer {
 #[derive(Debug)]
 struct Rule {
     name: &'static str,
+    order: ApplyOrder,
     rewrite: Rewrite,
 }
 
@@ -80,7 +87,7 @@ impl OptimizerRule for Rule {
     }
 
     fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::TopDown)
+        Some(self.order)
     }
 
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {

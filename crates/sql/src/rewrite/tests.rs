@@ -97,6 +97,45 @@ fn folding_keeps_nulls() {
 }
 
 #[test]
+fn lists_are_not_merged_as_sets() {
+    for (test, count) in [
+        ("NOT ((x = 1 OR x = 2) AND (x = 3 OR x = 4))", "6"),
+        ("NOT (x = 1 OR x = 2) OR NOT (x = 3 OR x = 1 + 3)", "6"),
+        ("((x = 1 OR x = 2) AND x NOT IN (1, 2, 3, 4)) IS NULL", "2"),
+        ("x IN (1, 2, 5, 7) AND x NOT IN (1, 3, 4, NULL)", "0"),
+        ("(x IN (1, 2, 3, NULL) AND x IN (4, 5, 6, 7)) IS NULL", "4"),
+        ("x IN (k, 11, 12, 13) AND x IN (1, 14, 15, 16)", "1"),
+        ("NOT (x IN (1, 2, 3, 4) AND true AND x IN (5, 6, 7, 8))", "6"),
+    ] {
+        check(&format!("SELECT count(*) FROM t WHERE {test}"), count);
+        check(&format!("SELECT count(*) FILTER (WHERE {test}) FROM t"), count);
+        check(&format!("SELECT count(*) FROM (SELECT {test} AS b FROM t) WHERE b"), count);
+    }
+    check("SELECT x FROM (SELECT * FROM t WHERE x IN (1, 2, 5, 7)) WHERE x NOT IN (1, 3, 4, NULL)", "");
+    let plan = plan("SELECT x FROM t WHERE k > 1 AND (x = 1 OR x = 2 OR x = 3 OR x = 4)");
+    assert!(plan.contains(" IN (") && !plan.contains("opaque"), "{plan}");
+}
+
+#[test]
+fn calls_that_differ_by_a_cast_or_by_brackets_are_told_apart() {
+    check("SELECT sum(x), sum(x::double), sum(k + x * 2), sum((k + x) * 2) FROM t", "17 17.0 41 50");
+    check("SELECT DISTINCT sum(x) OVER (), sum(x::double) OVER () FROM t", "17 17.0");
+    check("SELECT max(x) FROM t GROUP BY k HAVING max(x::double) > 2 ORDER BY max(x::double) LIMIT 1", "5");
+    check("SELECT grouping(x::double), count(*) FROM t WHERE x = 1 GROUP BY ROLLUP (x::double)", "0 3; 1 3");
+}
+
+#[test]
+fn a_window_argument_that_is_read_once_must_be_constant() {
+    for call in ["lag(x, k)", "lead(x, 1, k)", "lag(x, NULL)", "nth_value(x, k)", "ntile(k)"] {
+        assert!(error_of(&format!("{TABLES} SELECT {call} OVER (ORDER BY x) FROM t")).contains(" must "), "{call}");
+    }
+    check(
+        "SELECT lag(y, 2 - 1, -1) OVER (ORDER BY y), lead(y, 1, NULL) OVER (ORDER BY y) FROM u WHERE k = 1",
+        "-1 3; 1 NULL",
+    );
+}
+
+#[test]
 fn a_filter_stays_above_a_grand_total() {
     check("SELECT count(*) FROM t HAVING (SELECT count(*) FROM u) = 0", "");
 }

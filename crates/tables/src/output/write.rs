@@ -7,9 +7,10 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, RecordBatch};
+use arrow::array::{Array, AsArray, RecordBatch, make_array};
 use arrow::compute::{cast_with_options, interleave_record_batch};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, Decimal128Type, SchemaRef};
+use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::error::Result;
@@ -71,9 +72,21 @@ pub async fn write(
 fn cast(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
         cast_with_options(column, field.data_type(), &strictly())
+            .and_then(|column| check_precision(&column).map(|()| column))
             .map_err(|error| Error::Data(format!("{} does not fit in a Delta table: {error}", field.name())))
     });
     Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)
+}
+
+/// A cast to the same type looks at no value, and Parquet would cut a decimal that is longer than its type.
+fn check_precision(column: &dyn Array) -> Result<(), ArrowError> {
+    match column.data_type() {
+        DataType::Decimal128(digits, _) => column.as_primitive::<Decimal128Type>().validate_decimal_precision(*digits),
+        nested if nested.is_nested() => {
+            column.to_data().child_data().iter().try_for_each(|child| check_precision(&make_array(child.clone())))
+        }
+        _ => Ok(()),
+    }
 }
 
 struct Writer<'a> {

@@ -1,0 +1,71 @@
+//! Functions that return their argument, and only change how DataFusion plans it. None is left in a finished plan.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, FieldRef};
+use datafusion::common::Result;
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Marker {
+    /// The simplifier works on its argument, but cannot combine it with anything outside.
+    Opaque,
+    /// Is named by its argument in full, with casts and brackets. The simplifier removes it.
+    SpelledOut,
+}
+
+impl Marker {
+    pub fn around(self, value: Expr) -> Expr {
+        ScalarUDF::from(Marked(self, Signature::any(1, Volatility::Immutable))).call(vec![value])
+    }
+
+    pub fn is_around(self, expr: &Expr) -> bool {
+        let Expr::ScalarFunction(call) = expr else { return false };
+        call.func.inner().downcast_ref::<Marked>().is_some_and(|marked| marked.0 == self)
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Marked(Marker, Signature);
+
+impl ScalarUDFImpl for Marked {
+    fn name(&self) -> &str {
+        match self.0 {
+            Marker::Opaque => "opaque",
+            Marker::SpelledOut => "spelled_out",
+        }
+    }
+
+    fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
+        Ok(match self.0 {
+            Marker::Opaque => arguments[0].schema_name().to_string(),
+            Marker::SpelledOut => arguments[0].to_string(),
+        })
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.1
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        Ok(arguments[0].clone())
+    }
+
+    fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
+        Ok(Arc::clone(&arguments.arg_fields[0]))
+    }
+
+    fn simplify(&self, mut arguments: Vec<Expr>, _: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        Ok(match self.0 {
+            Marker::Opaque => ExprSimplifyResult::Original(arguments),
+            Marker::SpelledOut => ExprSimplifyResult::Simplified(arguments.remove(0)),
+        })
+    }
+
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        Ok(call.args.remove(0))
+    }
+}
