@@ -147,3 +147,11 @@ def test_a_select_with_a_large_result_keeps_its_order(cluster, data):
     result = cluster.query(script, parameters={"input": data.folder}, options={"task_bytes": 2_000_000})
     expected = data.connect().sql("SELECT scan_id, scanner FROM scans ORDER BY scanner DESC, scan_id").to_arrow_table()
     assert result.rows.to_pydict() == expected.to_pydict()
+
+
+@pytest.mark.parametrize("value", ["d", "[d]"])
+def test_a_decimal_longer_than_its_type_is_not_committed(cluster, tmp_path, value):
+    too_long = pa.array([Decimal(100)], pa.decimal128(3, 0)).view(pa.decimal128(2, 0))
+    script = parquet_of(pa.table({"d": too_long}), tmp_path) + copy(f"SELECT {value} AS v FROM t", tmp_path / "out")
+    assert "v does not fit" in cluster.run(script, code=1).stderr
+    assert not list((tmp_path / "out").rglob("*.json"))
