@@ -28,6 +28,9 @@ by hand, all against DuckDB:
 | A grand total survived a false condition on a scalar subquery | The filter is pushed below it | Kept above |
 | `NOT (x IN (...) AND x IN (...))` kept NULLs | The lists are intersected | No two are merged: see below |
 | `sum(v)` beside `sum(v::double)` was a duplicate name | Names leave out casts and brackets | Such arguments are named in full |
+| `CAST(price AS INT) = 1` missed 1.25 | The cast is moved to the constant, by the optimizer and again by pruning | Casts that drop digits, and TRY_CAST, are sealed in a function |
+| `later - earlier > INTERVAL '1' DAY` was never true | Intervals are compared field by field | Comparisons go by length. Sorts, groups, `min` and `max` of intervals that mix units still go by field |
+| `date + INTERVAL '1' HOUR` was the same date | The result is a date | A timestamp, if the interval is a literal with hours |
 | `lag(v, k)` failed in a worker, and `lag(v, NULL)` was `v` | The offset is read once, and NULL as 0 | Refused, like a default that is not constant |
 
 The fuzzer's first design killed a worker a few times a second. On a loaded machine a worker then lived for less time

@@ -6,8 +6,10 @@
 mod arithmetic;
 mod bounded;
 mod canonical_float;
+mod canonical_interval;
 mod epoch_ms;
 mod extremes;
+mod markers;
 mod precision;
 mod random;
 mod ranks;
@@ -22,6 +24,8 @@ use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder}
 use datafusion::prelude::SessionConfig;
 
 pub use canonical_float::canonical_float;
+pub use canonical_interval::canonical_interval;
+pub use markers::Marker;
 pub use random::seed_this_thread;
 
 /// The functions and options that every process plans and runs with. Built once; each call is a cheap copy.
@@ -36,6 +40,7 @@ fn build() -> Result<SessionState> {
         .with_analyzer_rule(Arc::new(arithmetic::CheckArithmetic))
         .build();
     let scalars = arithmetic::functions().chain(random::functions()).chain(bounded::functions(&state)?);
+    let scalars = scalars.chain([canonical_interval::function(), Marker::Sealed.function()]);
     for function in scalars.chain([epoch_ms::function(), canonical_float::function(), precision::function()]) {
         state.register_udf(function)?;
     }

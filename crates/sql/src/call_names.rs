@@ -3,24 +3,14 @@
 //! DataFusion finds the results of aggregates and windows by name, and leaves casts and brackets out of names. So an
 //! argument that has either is spelled out.
 
-use std::sync::{Arc, LazyLock};
-
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr, RawWindowExpr};
 use datafusion::logical_expr::{BinaryExpr, Expr};
-
-use crate::markers::Marker;
-
-/// Ours, then DataFusion's.
-pub fn planners() -> &'static [Arc<dyn ExprPlanner>] {
-    static PLANNERS: LazyLock<Vec<Arc<dyn ExprPlanner>>> =
-        LazyLock::new(|| [&[Arc::new(SpellOut) as _], reweave_functions::session_state().expr_planners()].concat());
-    &PLANNERS
-}
+use reweave_functions::Marker;
 
 #[derive(Debug)]
-struct SpellOut;
+pub struct SpellOut;
 
 impl ExprPlanner for SpellOut {
     fn plan_aggregate(&self, mut call: RawAggregateExpr) -> Result<PlannerResult<RawAggregateExpr>> {

@@ -9,9 +9,9 @@
 
 mod call_names;
 mod catalog;
+mod dates;
 mod error;
 mod information_schema;
-mod markers;
 mod path_table;
 mod placeholders;
 mod precedence;

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::{TableFunctionArgs, cte_worktable::CteWorkTable, view::ViewTable};
@@ -32,7 +32,7 @@ use crate::error::{explain, suggest};
 use crate::scan::PinnedTable;
 use crate::script::{Asks, Declaration, Script, column_name};
 use crate::source::Place;
-use crate::{Error, Listing, Result, call_names, information_schema, path_table, using};
+use crate::{Error, Listing, Result, call_names, dates, information_schema, path_table, using};
 
 /// The tables that a query reaches, by [`Meaning::key`].
 pub type Pinned = BTreeMap<String, Arc<Table>>;
@@ -283,7 +283,11 @@ impl ContextProvider for Viewpoint<'_> {
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
-        call_names::planners()
+        static PLANNERS: LazyLock<Vec<Arc<dyn ExprPlanner>>> = LazyLock::new(|| {
+            let ours: [Arc<dyn ExprPlanner>; 2] = [Arc::new(call_names::SpellOut), Arc::new(dates::KeepHours)];
+            [&ours, reweave_functions::session_state().expr_planners()].concat()
+        });
+        &PLANNERS
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {

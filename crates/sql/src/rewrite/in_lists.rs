@@ -10,9 +10,9 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator};
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
+use reweave_functions::Marker::Opaque;
 
 use super::rewrite_expressions;
-use crate::markers::Marker::Opaque;
 
 pub fn simplify(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let is_aggregate = matches!(node, LogicalPlan::Aggregate(_));

@@ -3,6 +3,7 @@
 //!
 //! All of them run on coerced plans, and none changes the name or type of a column.
 
+mod comparisons;
 mod floats;
 mod grand_totals;
 mod guards;
@@ -36,9 +37,14 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
         |plan: LogicalPlan, rewrite: Rewrite| plan.transform_up_with_subqueries(|node| rewrite(node, state)).data();
     let mut plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})?;
     // These must see the query as it was written.
-    for rewrite in
-        [multisets::count_copies, subqueries::account_for_nulls, guards::guard_arguments, lost_nulls::keep_nulls]
-    {
+    for rewrite in [
+        multisets::count_copies,
+        subqueries::account_for_nulls,
+        guards::guard_arguments,
+        lost_nulls::keep_nulls,
+        comparisons::seal_lossy_casts,
+        comparisons::measure_intervals,
+    ] {
         plan = everywhere(plan, rewrite)?;
     }
     subqueries::refuse_unsound_joins(&plan)?;

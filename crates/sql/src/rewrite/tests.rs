@@ -136,6 +136,28 @@ fn a_window_argument_that_is_read_once_must_be_constant() {
 }
 
 #[test]
+fn a_cast_that_loses_digits_is_done_before_the_comparison() {
+    let prices = "(SELECT CAST(k + 0.24 AS DECIMAL(5, 2)) AS d FROM t)";
+    for test in ["d::int = 1", "d::bigint <= 1", "d::int IN (1, 7, 8, 9)", "d::decimal(5, 1) = 1.2::decimal(5, 1)"] {
+        check(&format!("SELECT count(*) FROM {prices} WHERE {test}"), "3");
+    }
+    check("SELECT count(*) FROM t WHERE TRY_CAST(x * 100 AS TINYINT) > 0::tinyint", "3");
+}
+
+#[test]
+fn intervals_compare_by_length() {
+    check("SELECT INTERVAL '1' DAY = INTERVAL '24' HOUR, INTERVAL '1' MONTH > INTERVAL '40' DAY", "true false");
+    let age = "to_timestamp(x * 86400) - to_timestamp(2 * 86400)";
+    check(&format!("SELECT x FROM t WHERE {age} > INTERVAL '3' DAY"), "7");
+    check(&format!("SELECT x FROM t WHERE {age} BETWEEN INTERVAL '-23' HOUR AND INTERVAL '3' DAY"), "2; 5");
+}
+
+#[test]
+fn hours_added_to_a_date_are_kept() {
+    check("SELECT DATE '2020-01-31' - INTERVAL '1' HOUR", "2020-01-30T23:00:00");
+}
+
+#[test]
 fn a_filter_stays_above_a_grand_total() {
     check("SELECT count(*) FROM t HAVING (SELECT count(*) FROM u) = 0", "");
 }

@@ -1,4 +1,4 @@
-//! Functions that return their argument, and only change how DataFusion plans it. None is left in a finished plan.
+//! Functions that return their argument, and only change how DataFusion plans it.
 
 use std::sync::Arc;
 
@@ -13,13 +13,19 @@ use datafusion::logical_expr::{
 pub enum Marker {
     /// The simplifier works on its argument, but cannot combine it with anything outside.
     Opaque,
+    /// Like `Opaque`, but stays in the plan, so that pruning cannot see through it either.
+    Sealed,
     /// Is named by its argument in full, with casts and brackets. The simplifier removes it.
     SpelledOut,
 }
 
 impl Marker {
     pub fn around(self, value: Expr) -> Expr {
-        ScalarUDF::from(Marked(self, Signature::any(1, Volatility::Immutable))).call(vec![value])
+        self.function().call(vec![value])
+    }
+
+    pub(crate) fn function(self) -> Arc<ScalarUDF> {
+        Arc::new(Marked(self, Signature::any(1, Volatility::Immutable)).into())
     }
 
     pub fn is_around(self, expr: &Expr) -> bool {
@@ -35,13 +41,14 @@ impl ScalarUDFImpl for Marked {
     fn name(&self) -> &str {
         match self.0 {
             Marker::Opaque => "opaque",
+            Marker::Sealed => "sealed",
             Marker::SpelledOut => "spelled_out",
         }
     }
 
     fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
         Ok(match self.0 {
-            Marker::Opaque => arguments[0].schema_name().to_string(),
+            Marker::Opaque | Marker::Sealed => arguments[0].schema_name().to_string(),
             Marker::SpelledOut => arguments[0].to_string(),
         })
     }
@@ -60,7 +67,7 @@ impl ScalarUDFImpl for Marked {
 
     fn simplify(&self, mut arguments: Vec<Expr>, _: &SimplifyContext) -> Result<ExprSimplifyResult> {
         Ok(match self.0 {
-            Marker::Opaque => ExprSimplifyResult::Original(arguments),
+            Marker::Opaque | Marker::Sealed => ExprSimplifyResult::Original(arguments),
             Marker::SpelledOut => ExprSimplifyResult::Simplified(arguments.remove(0)),
         })
     }
