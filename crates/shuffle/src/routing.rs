@@ -149,9 +149,12 @@ impl<'a> Router<'a> {
                     if self.prefixes.get(before) != Some(&own[row]) {
                         return before as u16;
                     }
-                    let place = (hashes[row], order(row), (mix(first_row.wrapping_add(row as u64)) >> 32) as u32);
-                    let tied =
-                        cuts[before..].partition_point(|cut| (cut.point.hash, &*cut.point.order, cut.tie) <= place);
+                    let tie = (mix(first_row.wrapping_add(row as u64)) >> 32) as u32;
+                    let tied = cuts[before..].partition_point(|cut| {
+                        // Not as slices: `memcmp` of empty ones, at no real address, takes some processors 100 ns.
+                        let by_order = || cut.point.order.iter().cmp(order(row));
+                        cut.point.hash.cmp(&hashes[row]).then_with(by_order).then(cut.tie.cmp(&tie)).is_le()
+                    });
                     (before + tied) as u16
                 }));
             }
