@@ -1,4 +1,4 @@
-//! How a worker divides its `--memory`. Every limit here depends on that alone, and none on the size of the cluster.
+//! How a worker divides its `--memory`. No limit here depends on the size of the cluster.
 //!
 //! ```text
 //! | operators: a half | the program | staged input | chunks in flight, indexes of outputs, the allocator's slack |
@@ -6,6 +6,8 @@
 
 use anyhow::ensure;
 use bytesize::{ByteSize, MIB};
+
+use crate::descriptor_limit;
 
 /// What one answer to a fetch carries at most, unless a single block is larger.
 pub const CHUNK_BYTES: usize = 512 << 10;
@@ -26,9 +28,16 @@ pub struct Budget {
     pub fetches: usize,
     /// How many requests are answered at once. Each holds a chunk.
     pub answers: usize,
+    /// How many idle connections to peers it keeps. With more peers than this, most fetches must connect first.
+    pub pooled: usize,
 }
 
 impl Budget {
+    /// How many idle connections peers may keep to it. Their pools do not spread quite evenly.
+    pub fn idle(&self) -> usize {
+        self.pooled * 3 / 2
+    }
+
     pub fn new(memory: ByteSize, slots: Option<u32>) -> anyhow::Result<Self> {
         let half = memory.as_u64() / 2;
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
@@ -46,6 +55,7 @@ impl Budget {
             staging_bytes: (half.saturating_sub(PROGRAM_BYTES) / 2) as usize,
             fetches: chunks.clamp(16, 64),
             answers: chunks.clamp(16, 128),
+            pooled: ((half / (2 * MIB)) as usize).min(descriptor_limit() / 8).clamp(128, 1024),
         })
     }
 }

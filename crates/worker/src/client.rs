@@ -1,6 +1,6 @@
 //! Gets shares from one source, for as long as that takes. It never gives up: its caller drops it when they move.
 //!
-//! Connections out are bounded by three constants: fetches in flight, retries in flight, and the pool.
+//! Connections out are bounded by three limits: fetches in flight, retries in flight, and the pool.
 
 use std::collections::VecDeque;
 use std::io;
@@ -27,7 +27,6 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// Patience doubles with each hang, up to this many times, so that even a very bad link gets a share across.
 const DOUBLINGS: u32 = 3;
 const RETRIES_IN_FLIGHT: usize = 32;
-const POOLED: usize = 128;
 
 /// Takes in what a source sends.
 pub trait Recipient {
@@ -51,6 +50,7 @@ pub struct Client {
     retries: Turnstile,
     /// Idle connections and the incarnations behind them, least recently used first.
     pool: Mutex<VecDeque<(u64, Connection)>>,
+    pooled: usize,
 }
 
 /// Why a request was not answered in full.
@@ -68,8 +68,13 @@ impl From<io::Error> for Setback {
 }
 
 impl Client {
-    pub fn new(fetches: usize) -> Self {
-        Self { fetches: Turnstile::new(fetches), retries: Turnstile::new(RETRIES_IN_FLIGHT), pool: Mutex::default() }
+    pub fn new(fetches: usize, pooled: usize) -> Self {
+        Self {
+            fetches: Turnstile::new(fetches),
+            retries: Turnstile::new(RETRIES_IN_FLIGHT),
+            pool: Mutex::default(),
+            pooled,
+        }
     }
 
     fn take_pooled(&self, source: &Source) -> Option<Connection> {
@@ -80,7 +85,7 @@ impl Client {
 
     fn give_back(&self, source: &Source, connection: Connection) {
         let mut pool = self.pool.lock();
-        if pool.len() == POOLED {
+        if pool.len() == self.pooled {
             pool.pop_front();
         }
         pool.push_back((source.incarnation, connection));

@@ -55,8 +55,8 @@ use crate::slots::Slots;
 
 /// Every reader in a cluster may connect at once.
 const BACKLOG: u32 = 4096;
-/// More than all the bounds on connections together.
-const RESERVED_DESCRIPTORS: usize = 1000;
+/// More than all the bounds on busy connections together.
+const RESERVED_DESCRIPTORS: usize = 680;
 /// How many threads write staged input and copies at once.
 const DISK_WRITERS: usize = 4;
 
@@ -116,8 +116,8 @@ impl Worker {
             locations: watch::Sender::default(),
             folder: Folder::claim(&options.dir)
                 .with_context(|| format!("cannot use --dir {}", options.dir.display()))?,
-            shelf: Shelf::new(descriptor_limit().saturating_sub(RESERVED_DESCRIPTORS)),
-            client: Client::new(budget.fetches),
+            shelf: Shelf::new(descriptor_limit().saturating_sub(RESERVED_DESCRIPTORS + budget.pooled + budget.idle())),
+            client: Client::new(budget.fetches, budget.pooled),
             slots: Slots::start(budget.slots)?,
             staging_bytes: Arc::new(Semaphore::new(budget.staging_bytes)),
             disk_writers: Arc::new(Semaphore::new(DISK_WRITERS)),

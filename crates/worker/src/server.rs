@@ -25,7 +25,6 @@ use crate::patient::{Patient, within};
 use crate::shelf::Reading;
 
 const ACTIVE: usize = 256;
-const IDLE: usize = 192;
 pub const SILENT: usize = 16;
 
 /// A new connection that sends nothing for this long is silent.
@@ -48,7 +47,8 @@ struct Server {
 /// Never returns. Dropping it closes every connection.
 pub async fn serve(worker: Arc<Worker>, listener: TcpListener) {
     let answers = Semaphore::new(worker.budget.answers);
-    let server = Arc::new(Server { worker, answers, idle: Semaphore::new(IDLE), silent: Mutex::default() });
+    let idle = Semaphore::new(worker.budget.idle());
+    let server = Arc::new(Server { worker, answers, idle, silent: Mutex::default() });
     let active = Arc::new(Semaphore::new(ACTIVE));
     let mut connections = JoinSet::new();
     loop {
