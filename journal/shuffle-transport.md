@@ -36,7 +36,7 @@ result is `87e0f96`). User and system seconds:
 | 1 | 128 | 24.1 | 33.1 |
 
 The profile was flat: connecting, closing, and threads waking each other. We took the last line. The pool cannot grow
-with the cluster, so at 1,000 workers most requests still open a connection. Readers close with a reset, which leaves
+with the cluster, so at 1,000 workers most requests still open a connection ([revised since](at-scale.md)). Readers close with a reset, which leaves
 nothing in TIME_WAIT.
 
 ## Tiny shares
