@@ -62,7 +62,8 @@ def main():
         submitted, committed = events.of("job_submitted")[0], events.of("job_committed")[-1]
         begin, end = submitted["time_ms"] / 1000, committed["time_ms"] / 1000
         faults = counts(events.of("worker_suspected"), "evidence"), counts(events.reruns(), "reason")
-        row(submitted["job"], f"{end - begin:.1f}", *usage(logs, begin, end), *faults, len(Lineage(events).violations()))
+        without_cause = len(Lineage(events).violations())
+        row(submitted["job"], f"{end - begin:.1f}", *usage(logs, begin, end), *faults, without_cause)
         if options.stages:
             print_stages(events, logs)
 
