@@ -54,17 +54,17 @@ was never needed. The simulator now has a fault that does.
 The 100 MB/s of a worker's network is the workload's figure, and the spread of task times is a guess. Memory, disk
 reads and the CPU that fetching takes are not modelled: that run's tasks used 124 s of CPU, and all its processes 143 s.
 
-**The Local run is predicted, but the prediction is not confirmed.** `simulate local` at cd8c667 gives 8.6 s calm. The
-only real runs so far shared their machine with builds, at a load of over 100 on 32 cores, and took 23 s calm. Their
-times say nothing. Their counts of outputs redone do fall within the predictions.
+**The Local run, predicted and then measured.** The predictions are `simulate local` at cd8c667, made before any real
+run on a quiet machine. The measurements are `benchmarks/run faults` at daf3cdf.
 
-| 3 of 16 lost | Predicted wall: mean, worst of 5 | Predicted outputs redone, at most | Redone in one real run |
+| 3 of 16 lost | Predicted wall: mean, worst of 5 | Measured | Prediction over measurement |
 |---|---|---|---|
-| Silently | 14.0, 17.2 s | 25 | 21 |
-| Killed | 10.9, 11.7 s | 28 | 16 |
-| With 3 s of notice | 9.7, 10.1 s | 0 | 0 |
+| None | 8.6 s | 8.1 s (median) | 1.06 |
+| Silently | 14.0, 17.2 s | 13.7, 15.9 s | 1.02, 1.08 |
+| Killed | 10.9, 11.7 s | 8.9, 10.7 s | 1.22, 1.10 |
+| With 3 s of notice | 9.7, 10.1 s | 7.9, 8.8 s | 1.23, 1.15 |
 
-To confirm it, compare `simulate local` with `benchmarks/run faults` on a quiet machine.
+The worst runs are within 20%. Two means are just outside: the engine got faster after the costs were taken.
 
 **The scheduler's own cost.** With 425,000 tasks, 1,000 workers and 30 losses, at 7fa87c0, it took 1.4 million events
 and gave 600,000 orders. A profile put 28% of that run's 33 s of CPU in the scheduler, or about 7 µs an event.

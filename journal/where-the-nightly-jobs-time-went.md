@@ -1,8 +1,8 @@
 # From the baseline to 0.7 µs a scan
 
-The first commit that ran the nightly job end to end is bc646f9, tagged `baseline`. Its Local figures, and the gain
-since, are in [docs/benchmarks.md](../docs/benchmarks.md). It already had its own JSON reader, shuffle format, sort
-and window operator, so what follows is small change.
+The first commit that ran the nightly job end to end is bc646f9, tagged `baseline`. Its Local run took 12.66, 16.12
+and 14.57 s, with 177, 235 and 212 s of CPU, and was exact. Alternately with it, e17ff4d took 5.04, 7.72 and 7.02 s,
+with 74, 115 and 104 s of CPU. Most of that gain is [the JSON reader](json-lines-by-shape.md). The rest is below.
 
 Stage CPU below is in ns a scan, from single runs of 20M scans on 4 workers, on a machine so loaded that only large
 differences mean anything.
@@ -14,6 +14,10 @@ differences mean anything.
 | The writer gathered five columns at random from a 20 MB buffer | `encode_values` was 5% of the profile | Scatter each column once; search the cuts for a whole batch in step (5119229) | 205, 211 in the join stage | 194, 196 |
 
 The last is a smaller gain than its share of the profile promised, since the scatter has its own cache misses.
+
+**A hot tie cost a microsecond a row.** `sum(x) OVER (PARTITION BY key)` took 1.85 x its uniform twin, and the events
+put all of it in the producing stage: 46 s of CPU against 17. With no ORDER BY, routing compared empty slices, and
+`memcmp` of an empty slice at no real address is very slow on this Xeon. Comparing by iterator made it 22 s (daf3cdf).
 
 **Tried and dropped: compiling for AVX2** (`target-cpu=x86-64-v3`). Local run on a quiet 32-core EPYC, alternately,
 in seconds: 5.92, 5.74, 4.88 without and 5.09, 5.40, 4.64 with; DuckDB's time over ours was 2.31, 2.58, 2.60 and
