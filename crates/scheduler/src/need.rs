@@ -35,11 +35,10 @@ impl Scheduler {
     }
 
     fn review(&mut self, id: TaskId) {
-        let must_run = if self.stage(id).shape.durable {
-            self.task(id).product.is_none()
-        } else {
-            self.review_output(id) == Reach::Doubtful && self.stage(id).needs(id.index)
-        };
+        let durable = self.stage(id).shape.durable;
+        let is_missing =
+            if durable { self.task(id).product.is_none() } else { self.review_output(id) == Reach::Doubtful };
+        let must_run = is_missing && (durable || self.stage(id).needs(id.index));
         let attempts = self.task(id).attempts.clone();
         let counts = |attempt: &&Attempt| self.reach(attempt.worker) != Reach::Doubtful;
         let hopeful: Vec<Attempt> = attempts.iter().filter(counts).copied().collect();
@@ -51,7 +50,9 @@ impl Scheduler {
         let deserves_twin = blocker.is_none() && hopeful.iter().any(|attempt| attempt.slow);
         for attempt in &attempts {
             let attempt_id = AttemptId { task: id, number: attempt.number };
-            if !must_run || (attempt.run.is_none() && computing && !deserves_twin) {
+            // One that has started may finish although its last reader has: the next stage often reads the same input.
+            let is_idle = attempt.run.is_none() && (!must_run || (computing && !deserves_twin));
+            if !is_missing || is_idle {
                 self.withdraw(attempt_id);
             } else if attempt.run.is_none() {
                 self.set_blocked(attempt_id, blocker.is_some());
