@@ -44,3 +44,9 @@ Subdividing a blocking rerun among idle workers would too, and is not built.
   redo less, but needs a second mechanism for when no third worker reaches both.
 - *The scheduler's clock stops while it is paused*: no gap between events counts for more than half a second. That one
   line covers every timeout.
+
+**A rerun that has started is left to finish.** At first it was stopped as soon as no planned task needed its output.
+The audit then saw three reruns stopped on healthy workers and started again 230 ms later. The planner adds stages one
+at a time, and the likely cause is that the next one read the same input, as a join does after its pilot. Neither the
+simulator's oracle nor the fault tests had caught it. Since 05dfa98 only an attempt that has not started is withdrawn
+for that reason. The price is at most one wasted task for each slot.
