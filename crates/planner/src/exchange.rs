@@ -11,11 +11,13 @@ use reweave_operators::{Sink, Task};
 use reweave_shuffle::{Read, Routing, Sample, Spread};
 
 use crate::fragment::{Fragment, Strand, reader, whole};
+use crate::settings::BUCKETS_PER_TASK;
 use crate::{Finished, Planner, Split};
 
 pub struct Exchange {
     finished: Arc<Finished>,
-    producers: Range<u32>,
+    /// For each bucket, the producers that may have written to it. Both ends rise with the bucket.
+    writers: Vec<Range<u32>>,
     pub types: Vec<DataType>,
     pub routing: Routing,
     pub bytes: u64,
@@ -68,7 +70,8 @@ impl Exchange {
             }
         }
         let correction = bytes as f64 / f64::max(sampled, 1.0);
-        Self { finished, producers, types, routing, bytes, rows, peak_bytes: peak.max(bytes), samples, correction }
+        let writers = vec![producers; samples.len()];
+        Self { finished, writers, types, routing, bytes, rows, peak_bytes: peak.max(bytes), samples, correction }
     }
 
     pub fn buckets(&self) -> Range<u32> {
@@ -89,7 +92,8 @@ impl Exchange {
                 (weight_of(self.samples(buckets.clone()).map(|(_, sample)| sample)) * self.correction).ceil() as u64
             }
         };
-        Portion { read: Read::new(self.finished.stage, self.producers.clone(), buckets), bytes }
+        let producers = self.writers[buckets.start as usize].start..self.writers[buckets.end as usize - 1].end;
+        Portion { read: Read::new(self.finished.stage, producers, buckets), bytes }
     }
 
     pub fn everything(&self) -> Portion {
@@ -108,7 +112,7 @@ impl Exchange {
             return vec![all];
         }
         let even = all.bytes as f64 / count as f64;
-        let mut groups = vec![(self.producers.start, KeySize::default())];
+        let mut groups = vec![(all.read.producers.start, KeySize::default())];
         for (producer, samples) in &self.samples(bucket..bucket + 1).chunk_by(|(producer, _)| *producer) {
             let share = samples.fold(KeySize::default(), |size, (_, sample)| size.with(sample));
             let filled = groups.last().map_or(0.0, |(_, size)| size.bytes);
@@ -120,7 +124,7 @@ impl Exchange {
             size.rows += share.rows;
         }
 
-        let ends = groups.iter().skip(1).map(|(start, _)| *start).chain([self.producers.end]);
+        let ends = groups.iter().skip(1).map(|(start, _)| *start).chain([all.read.producers.end]);
         let mut slices = Vec::new();
         for ((start, size), end) in groups.iter().zip(ends) {
             let parts = (size.bytes / even).round().min(size.rows.round()).max(1.0) as u64;
@@ -220,14 +224,46 @@ pub fn by_hash(keys: Vec<usize>, buckets: u32) -> Routing {
 
 impl Planner<'_> {
     /// `total` is what the readers of the output are expected to read in all, which sets how fine its census is.
-    pub(crate) fn shuffle_sink(&self, routing: &Routing, total: u64) -> Sink {
-        let (run_bytes, sample_bytes) = (self.settings.run_bytes(routing.buckets()), self.settings.sample_bytes(total));
+    /// Each task writes to about `fan_out` of the buckets.
+    pub(crate) fn shuffle_sink(&self, routing: &Routing, fan_out: u32, total: u64) -> Sink {
+        let (run_bytes, sample_bytes) = (self.settings.run_bytes(fan_out), self.settings.sample_bytes(total));
         Sink::Shuffle { routing: routing.clone(), run_bytes, sample_bytes }
     }
 
+    /// Runs the fragment, and routes its rows.
     pub(crate) async fn exchange(&self, fragment: Fragment, routing: Routing, total: u64) -> Result<Exchange> {
+        let buckets = routing.buckets();
+        let forced = self.settings.forced_buckets(total, fragment.peak_bytes);
+        let readers = forced.map_or(u64::from(buckets) / BUCKETS_PER_TASK, u64::from);
+        match self.settings.shares_are_tiny(fragment.bytes, fragment.task_count(), readers) {
+            true => self.exchange_in_two_hops(fragment, routing, total).await,
+            false => self.hop(fragment, routing, buckets, total).await,
+        }
+    }
+
+    /// Routes the rows to a few coarse buckets, and then each of those to its own part of the wanted ones. That moves
+    /// every row twice, but a task then writes to only the square root of the buckets, and a reader has few producers.
+    async fn exchange_in_two_hops(&self, fragment: Fragment, routing: Routing, total: u64) -> Result<Exchange> {
+        let fan_out = routing.buckets().isqrt();
+        let (coarse, overlaps) = routing.coarser(fan_out);
+        let coarse = self.hop(fragment, coarse, fan_out, total).await?;
+
+        let forced = self.settings.forced_buckets(coarse.bytes, coarse.peak_bytes).unwrap_or(1);
+        let target = self.settings.task_bytes(coarse.bytes).min(coarse.bytes.div_ceil(forced.into())).max(1);
+        let (mut slices, mut starts) = (Vec::new(), vec![0]);
+        for (bucket, bytes) in coarse.buckets().zip(coarse.bucket_bytes()) {
+            slices.extend(coarse.slices(bucket, bytes.div_ceil(target)));
+            starts.push(slices.len() as u32);
+        }
+        let writers =
+            overlaps.iter().map(|coarse| starts[coarse.start as usize]..starts[coarse.end as usize]).collect();
+        let fine = self.hop(coarse.read_by(&slices).step("relay"), routing, fan_out, total).await?;
+        Ok(Exchange { writers, ..fine })
+    }
+
+    async fn hop(&self, fragment: Fragment, routing: Routing, fan_out: u32, total: u64) -> Result<Exchange> {
         let (types, peak) = (fragment.types().to_vec(), fragment.peak_bytes);
-        let (producers, sink) = (0..fragment.task_count() as u32, self.shuffle_sink(&routing, total));
+        let (producers, sink) = (0..fragment.task_count() as u32, self.shuffle_sink(&routing, fan_out, total));
         let finished = self.run(fragment, "shuffle", |_| sink.clone()).await?;
         Ok(Exchange::new(finished, producers, types, routing, peak))
     }

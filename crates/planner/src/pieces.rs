@@ -182,7 +182,7 @@ impl Planner<'_> {
         }
 
         let counts = strands.iter().map(|strand| strand.tasks.len() as u32).collect_vec();
-        let sink = |strand: usize| self.shuffle_sink(&routings[strand], exchange.bytes);
+        let sink = |strand: usize| self.shuffle_sink(&routings[strand], routings[strand].buckets(), exchange.bytes);
         let finished = self.run(exchange.fragment(strands), "recut", sink).await?;
         let (mut finer, mut first) = (positions.into_iter().zip(routings).zip(counts).peekable(), 0);
         let mut all = Vec::new();

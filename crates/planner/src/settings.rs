@@ -15,6 +15,10 @@ const LEAST_BYTES_PER_SOURCE: u64 = 48 * KIB;
 const USUAL_TASK_BYTES: u64 = 16 * MIB;
 /// But what one task hands to another shrinks with the square of their number, so tasks grow to keep it at this.
 const SHARE_BYTES: u64 = 128 * KIB;
+/// Writing, finding and reading a share costs about as much as moving this many bytes once more.
+const TINY_SHARE_BYTES: u64 = 2 * KIB;
+/// Fewer shares than this cost less than a stage does, however small they are.
+const MANY_SHARES: u64 = 100_000;
 const MOST_SCAN_TASK_BYTES: u64 = 1024 * MIB;
 const MOST_FLUSH_BYTES: u64 = 64 * MIB;
 /// Enough for the last round of a stage to be a small part of it.
@@ -114,6 +118,12 @@ impl Settings {
 
     pub(crate) fn buckets(&self, bytes: u64) -> u32 {
         (bytes * BUCKETS_PER_TASK).div_ceil(self.task_bytes(bytes)).clamp(1, u64::from(MAX_BUCKETS / 2)) as u32
+    }
+
+    /// Whether a shuffle's cost would be in its number of shares, and not in its bytes.
+    pub(crate) fn shares_are_tiny(&self, bytes: u64, writers: u64, readers: u64) -> bool {
+        let shares = writers * readers;
+        shares >= MANY_SHARES && bytes / shares < TINY_SHARE_BYTES
     }
 
     /// The stride of a census: 256 samples a task size it within 6%. A huge shuffle makes do with fewer.

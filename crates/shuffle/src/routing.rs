@@ -6,6 +6,9 @@
 //!
 //! The hash is our own and must never change within a version: see the golden test.
 
+use std::iter;
+use std::ops::Range;
+
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::{SortOptions, cast};
 use arrow::datatypes::{DataType, Float64Type};
@@ -83,6 +86,25 @@ impl Routing {
             Spread::Even(buckets) => *buckets,
             Spread::Cuts(cuts) => cuts.len() as u32 + 1,
         }
+    }
+
+    /// Joins about every `count` buckets into one. Also returns, for each of our buckets, which of those may hold
+    /// its rows. A tie stays whole, since a row's place in it is drawn anew each time that the row is routed.
+    pub fn coarser(&self, count: u32) -> (Self, Vec<Range<u32>>) {
+        let even = |bucket| Cut::before_key((u64::from(bucket) << 32).div_ceil(self.buckets().into()) as u32);
+        let fine = match &self.spread {
+            Spread::Even(buckets) => (1..*buckets).map(even).collect(),
+            Spread::Cuts(cuts) => cuts.clone(),
+        };
+        let kept = fine.iter().skip(count as usize - 1).step_by(count as usize);
+        let mut coarse: Vec<Cut> = kept.map(|cut| Cut { tie: 0, ..cut.clone() }).collect();
+        coarse.dedup();
+
+        let firsts = fine.iter().map(|start| coarse.partition_point(|cut| cut <= start));
+        let lasts = fine.iter().map(|end| coarse.partition_point(|cut| cut < end));
+        let overlaps = iter::once(0).chain(firsts).zip(lasts.chain([coarse.len()]));
+        let overlaps = overlaps.map(|(first, last)| first as u32..first.max(last) as u32 + 1).collect();
+        (Self { spread: Spread::Cuts(coarse), keys: self.keys.clone(), order: self.order.clone() }, overlaps)
     }
 
     pub(crate) fn points(&self, batch: &RecordBatch) -> Result<Vec<Point>, ArrowError> {
