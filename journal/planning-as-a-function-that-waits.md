@@ -9,8 +9,8 @@ plan serialization drops.
 
 1. *Cut DataFusion's distributed physical plan at its repartitions.* Every split would have to prove that nothing
    above relies on the partitioning, and the list of things that do is DataFusion's to change.
-2. *Take its single-partition physical plan, and distribute that.* This was the first intention, and the reason that
-   `ScanExec` exists. Reading `physical_planner.rs` showed that for aggregates and windows we would only be taking
+2. *Take its single-partition physical plan, and distribute that.* This was the first intention.
+   Reading `physical_planner.rs` showed that for aggregates and windows we would only be taking
    apart what it had just put together, to get back what the logical plan says outright.
 3. *Lower the logical plan into a small positional plan of our own*, with DataFusion's expressions, accumulators and
    joins inside. Chosen (61f82fd). A task's input has no partitioning that anything could rely on.

@@ -115,6 +115,14 @@ def test_a_malformed_csv_line(refused, cluster, tmp_path, line):
     assert result.rows.to_pylist() == [{"n": 10_000}] and "skipped 1 malformed line" in result.stderr
 
 
+def test_a_line_that_is_read_twice_is_counted_once(cluster, tmp_path):
+    (tmp_path / "bad.csv").write_text("id,name\n" + ("1,a\n" * 1000 + "seven,x\n") * 3)
+    query = "SELECT sum(id) FROM t UNION ALL SELECT count(DISTINCT name) FROM t WHERE id > 0"
+    options = {"task_bytes": 5000, "on_malformed": "skip"}
+    result = cluster.query(table(tmp_path / "bad.csv", "CSV") + query, options=options)
+    assert "skipped 3 malformed lines" in result.stderr
+
+
 def test_malformed_lines_can_be_skipped_and_are_counted(cluster, data, tmp_path):
     dirty = Dataset.generate(tmp_path / "dirty", 300_000, "--malformed", 0.001)
     lines = sum(pa.input_stream(file, compression="zstd").read().count(b"\n") for file in dirty.folder.glob("scans/*"))

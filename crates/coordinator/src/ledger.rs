@@ -45,6 +45,7 @@ pub struct Story {
     pub events: Vec<Event>,
     /// Whether an attempt ended without a result or was cut short by the job's end. It may still be writing.
     pub has_strays: bool,
+    skipped_lines: reweave_tables::SkippedLines,
     /// The workers behind `status.lost_workers`.
     lost: BTreeMap<WorkerId, Arc<str>>,
 }
@@ -258,8 +259,8 @@ impl Story {
         match (decision, report) {
             (TaskStarted { attempt, run: 2, .. }, _) => self.stages[attempt.task.stage as usize].status.rerun += 1,
             (TaskFinished { attempt, .. }, Some(report)) => {
-                let is_first = self.stages[attempt.task.stage as usize].accept(attempt.task.index as usize, report);
-                self.status.skipped_lines += if is_first { report.skipped_lines } else { 0 };
+                self.stages[attempt.task.stage as usize].accept(attempt.task.index as usize, report);
+                self.status.skipped_lines += self.skipped_lines.merge(&report.skipped_lines);
             }
             (AttemptEnded { .. }, _) => self.has_strays = true,
             (WorkerLost { worker, .. } | WorkerSuspected { worker, evidence: Evidence::Silent }, _) => {
@@ -311,15 +312,13 @@ impl Story {
 }
 
 impl StageStory {
-    /// Returns whether it is the task's first report.
-    fn accept(&mut self, index: usize, report: &Arc<Report>) -> bool {
+    fn accept(&mut self, index: usize, report: &Arc<Report>) {
         let (task, status) = (&mut self.tasks[index], &mut self.status);
         status.cpu_ms += report.cpu_ms;
         if self.planned.durable {
             task.latest = Some(report.clone());
         }
-        let is_first = task.first.is_none();
-        if is_first {
+        if task.first.is_none() {
             task.first = Some(report.clone());
             status.finished += 1;
             status.finished_input_bytes += self.planned.outline[index].input_bytes;
@@ -327,7 +326,6 @@ impl StageStory {
             status.rows_out += report.rows_out;
             status.bytes_out += report.bytes_out;
         }
-        is_first
     }
 
     fn finish(&mut self, time_ms: u64) {

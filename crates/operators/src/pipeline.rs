@@ -1,7 +1,7 @@
 //! Opens a tree of nodes as an iterator of batches. The operators that need only a few lines are here too.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, new_empty_array};
 use arrow::compute::{BatchCoalescer, concat, filter_record_batch};
@@ -16,7 +16,7 @@ use futures::StreamExt;
 use itertools::Itertools;
 use reweave_shuffle::{Read, Reader, Staged};
 use reweave_storage::Stores;
-use reweave_tables::{FilePart, Scan};
+use reweave_tables::{FilePart, Scan, SkippedLines};
 use tokio_util::sync::CancellationToken;
 
 use crate::expression::{DATAFUSION, evaluate, schema_of};
@@ -34,7 +34,7 @@ pub(crate) struct Sources {
     pub memory: Memory,
     pub cancel: CancellationToken,
     pub rows_in: Arc<AtomicU64>,
-    pub skipped_lines: Arc<AtomicU64>,
+    pub skipped_lines: Arc<Mutex<SkippedLines>>,
 }
 
 pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
@@ -265,7 +265,7 @@ fn with_leaf(plan: Arc<dyn ExecutionPlan>, input: Batches) -> Result<Arc<dyn Exe
 }
 
 pub(crate) fn as_plan(schema: SchemaRef, batches: Batches) -> Result<Arc<dyn ExecutionPlan>> {
-    struct Once(SchemaRef, std::sync::Mutex<Option<Batches>>);
+    struct Once(SchemaRef, Mutex<Option<Batches>>);
 
     impl std::fmt::Debug for Once {
         fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {

@@ -7,7 +7,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
 use itertools::Itertools;
 use reweave_shuffle::{Census, Read, Routing, SortKey};
-use reweave_tables::{Destination, FilePart, Layout, WrittenFile};
+use reweave_tables::{Destination, FilePart, Layout, SkippedLines, WrittenFile};
 use serde::{Deserialize, Serialize};
 
 use crate::{Aggregate, Expression, Join, Window};
@@ -110,7 +110,7 @@ pub struct Report {
     pub rows_in: u64,
     pub rows_out: u64,
     pub bytes_out: u64,
-    pub skipped_lines: u64,
+    pub skipped_lines: SkippedLines,
     pub cpu_ms: u64,
     pub digest: u64,
     pub census: Census,

@@ -17,7 +17,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
 use crate::pipeline::{self, Memory, Sources};
-use crate::{Report, Sink, StagePlan, Task};
+use crate::{Report, StagePlan, Task};
 
 /// Operators never yield, but storage clients expect timers and a pool for blocking calls.
 static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
@@ -84,13 +84,11 @@ fn compute(plan: &StagePlan, task: &Task, context: &mut Context) -> Result<Repor
         memory: Memory(context.memory),
         cancel: context.cancel.clone(),
         rows_in: Arc::new(AtomicU64::new(0)),
-        skipped_lines: Arc::new(AtomicU64::new(0)),
+        skipped_lines: Arc::default(),
     };
     let batches = pipeline::open(&branch.node, &mut sources)?;
     let report = branch.sink.consume(batches, &branch.node.types, seed, context)?;
-    // The lines that a pilot reads are read again by the stage that it samples for, and counted there.
-    let is_pilot = matches!(branch.sink, Sink::Pilot { .. });
-    let skipped_lines = if is_pilot { 0 } else { sources.skipped_lines.load(Ordering::Relaxed) };
+    let skipped_lines = sources.skipped_lines.lock().expect("counting does not panic").clone();
     Ok(Report { rows_in: sources.rows_in.load(Ordering::Relaxed), skipped_lines, ..report })
 }
 

@@ -6,14 +6,15 @@ use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::{DFSchema, Result, internal_datafusion_err, not_impl_err};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
+use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{EmptyRelation, LogicalPlan, TableScan, Unnest};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use itertools::Itertools;
 use reweave_operators::{Expression, Node, Operator, Task};
-use reweave_sql::ScanExec;
-use reweave_tables::FilePart;
+use reweave_sql::scanned_table;
+use reweave_tables::{FilePart, Table};
 
 use crate::Planner;
 use crate::fragment::{Fragment, Strand, node, whole};
@@ -65,6 +66,9 @@ impl Planner<'_> {
     }
 
     async fn lower_scan(&self, scan: &TableScan) -> Result<Fragment> {
+        if let Some(table) = scanned_table(scan) {
+            return self.scan_files(table, scan);
+        }
         let provider = source_as_provider(&scan.source)?;
         if let Some(table) = provider.downcast_ref::<CteWorkTable>() {
             let found = self.work_tables.iter().rfind(|(name, _)| name == table.name());
@@ -72,17 +76,16 @@ impl Planner<'_> {
                 found.ok_or_else(|| internal_datafusion_err!("{} is used outside its query", table.name()))?;
             return Ok(scan.projection.iter().fold(rows.clone(), |rows, columns| rows.select(columns)));
         }
-        let filters = unnormalize_cols(scan.filters.iter().cloned());
-        let leaf = provider.scan(self.state, scan.projection.as_ref(), &filters, scan.fetch).await?;
-        if let Some(files) = leaf.downcast_ref::<ScanExec>() {
-            return self.scan_files(files);
-        }
         // DataFusion forgets the projection of a series when it encodes one.
-        let all_columns = single_task(provider.scan(self.state, None, &filters, scan.fetch).await?)?;
+        let all_columns = single_task(provider.scan(self.state, None, &[], scan.fetch).await?)?;
         Ok(scan.projection.iter().fold(all_columns, |rows, columns| rows.select(columns)))
     }
 
-    fn scan_files(&self, ScanExec { table, projection, predicate, .. }: &ScanExec) -> Result<Fragment> {
+    fn scan_files(&self, table: &Table, scan: &TableScan) -> Result<Fragment> {
+        let projection = &scan.projection.clone().unwrap_or_else(|| (0..table.schema.fields().len()).collect());
+        let schema = DFSchema::try_from(table.schema.clone())?;
+        let filter = conjunction(unnormalize_cols(scan.filters.iter().cloned()));
+        let predicate = filter.map(|filter| self.state.create_physical_expr(filter, &schema)).transpose()?;
         let files = table.files_matching(predicate.as_ref());
         let task_bytes = self.settings.scan_task_bytes(table.scan_bytes(&files));
         let tasks_of = |files: &[_], bytes: u64| {

@@ -41,7 +41,7 @@ pub use catalog::{Catalog, Listing};
 pub use error::{Error, Result};
 pub use information_schema::{CATALOG as DEFAULT_CATALOG, SCHEMA as DEFAULT_SCHEMA};
 pub use placeholders::{Description, bind, describe};
-pub use scan::{ScanExec, scans_text};
+pub use scan::{scanned_table, scans_text};
 use scope::{Pinned, Scope};
 use script::Script;
 use source::Source;

@@ -252,7 +252,7 @@ impl ContextProvider for Viewpoint<'_> {
             Some(Meaning::View(index)) => self.plan_view(*index)?,
             Some(Meaning::InformationSchema(table)) => information_schema::table(table, &self.list())?,
             _ => match meaning.and_then(|meaning| self.tables.get(&meaning.key())) {
-                Some(table) => return Ok(provider_as_source(Arc::new(PinnedTable(table.clone())))),
+                Some(table) => return Ok(Arc::new(PinnedTable(table.clone()))),
                 None => {
                     let known = self.scope.declarations[..self.visible].iter().map(|known| known.name.table());
                     let hint = match suggest(name.table(), known) {

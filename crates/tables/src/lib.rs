@@ -17,6 +17,7 @@ mod output;
 mod partitions;
 mod pin;
 mod scan;
+mod skipped;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -26,4 +27,5 @@ mod types;
 pub use error::{Error, Result, is_transient};
 pub use output::{Commit, Destination, WrittenFile, write};
 pub use scan::{Scan, read};
+pub use skipped::SkippedLines;
 pub use table::{Definition, File, FilePart, Format, Layout, Table};

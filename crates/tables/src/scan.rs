@@ -1,7 +1,6 @@
 //! Reads the parts of one task, in order. A format's reader gives the stored columns, and this adds the rest.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex};
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Schema, SchemaRef};
@@ -13,7 +12,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use reweave_storage::Stores;
 
 use crate::fetch::Source;
-use crate::{Error, File, FilePart, Format, Layout, Result, columnar, partitions, text};
+use crate::{Error, File, FilePart, Format, Layout, Result, SkippedLines, columnar, partitions, text};
 
 pub(crate) const BATCH_ROWS: usize = 8192;
 /// Wide rows make shorter batches.
@@ -45,7 +44,7 @@ pub fn read(
     scan: Scan,
     parts: Vec<FilePart>,
     stores: Arc<Stores>,
-    skipped: Arc<AtomicU64>,
+    skipped: Arc<Mutex<SkippedLines>>,
 ) -> SendableRecordBatchStream {
     let fields: Vec<_> = scan.projection.iter().map(|&column| scan.layout.schema.fields()[column].clone()).collect();
     let schema = Arc::new(Schema::new(fields));

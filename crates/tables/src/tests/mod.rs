@@ -7,8 +7,7 @@ mod s3;
 mod text;
 
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
@@ -81,12 +80,12 @@ impl Place {
             predicate: how.predicate,
             skip_malformed: how.skip_malformed,
         };
-        let (mut batches, skipped) = (Vec::new(), Arc::new(AtomicU64::new(0)));
+        let (mut batches, skipped) = (Vec::new(), Arc::<Mutex<_>>::default());
         for parts in table.divide(&files, how.task_bytes.unwrap_or(u64::MAX / 2)) {
             batches
                 .extend(read(scan.clone(), parts, self.stores.clone(), skipped.clone()).try_collect::<Vec<_>>().await?);
         }
-        Ok((batches, skipped.load(Ordering::Relaxed)))
+        Ok((batches, crate::SkippedLines::default().merge(&skipped.lock().unwrap())))
     }
 
     async fn rows(&self, table: &Table, how: How) -> Vec<String> {

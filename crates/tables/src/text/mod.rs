@@ -13,8 +13,7 @@ mod quick;
 mod shape;
 mod survey;
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use arrow::array::ArrayRef;
 use arrow::error::ArrowError;
@@ -25,6 +24,7 @@ pub(crate) use survey::{Guess, survey};
 
 use crate::fetch::Source;
 use crate::scan::{BATCH_BYTES, BATCH_ROWS, Decoded, DecodedStream};
+use crate::skipped::{Piece, SkippedLines};
 use crate::{Error, File, FilePart, Format, Result, Scan};
 use column::Column;
 use lines::Lines;
@@ -116,11 +116,17 @@ struct Reader {
     rows: Rows,
     /// For each column of the table, its place among the stored ones.
     places: Vec<Option<usize>>,
-    skipped: Arc<AtomicU64>,
+    piece: Piece,
+    skipped: Arc<Mutex<SkippedLines>>,
     is_done: bool,
 }
 
-pub(crate) fn read(scan: &Scan, source: Source, part: &FilePart, skipped: Arc<AtomicU64>) -> Result<DecodedStream> {
+pub(crate) fn read(
+    scan: &Scan,
+    source: Source,
+    part: &FilePart,
+    skipped: Arc<Mutex<SkippedLines>>,
+) -> Result<DecodedStream> {
     let layout = &scan.layout;
     let (mut columns, mut places) = (Vec::new(), vec![None; layout.schema.fields().len()]);
     for column in layout.stored_columns() {
@@ -133,6 +139,7 @@ pub(crate) fn read(scan: &Scan, source: Source, part: &FilePart, skipped: Arc<At
         lines: Lines::new(source, part, layout.options.compression),
         rows: Rows::new(layout.format, &layout.options, columns, is_file_start, scan.skip_malformed),
         places,
+        piece: Piece::of(part),
         skipped,
         is_done: false,
     };
@@ -158,7 +165,9 @@ impl Reader {
             self.lines.consume(consumed);
             bytes += consumed;
         }
-        self.skipped.fetch_add(std::mem::take(&mut self.rows.skipped), Ordering::Relaxed);
+        if self.rows.skipped > 0 {
+            self.skipped.lock().expect("counting does not panic").note(self.piece, self.rows.skipped);
+        }
         let rows = self.rows.count;
         let stored = self.rows.finish().map_err(|error| Error::about(&self.file.url, error))?;
         let columns = self.places.iter().map(|place| stored[(*place)?].clone()).collect();
