@@ -337,7 +337,7 @@ impl Desk {
         self.send(id, ToWorker::Welcome { term: self.term, id, live_jobs: running.map(|(id, _)| *id).collect() });
         let inventory =
             same_log.map_or(Inventory { draining: inventory.draining, ..Default::default() }, |_| inventory);
-        self.step(Event::Connected { worker: id, slots, inventory });
+        self.step(Event::Connected { worker: id, slots, memory: slot_memory * u64::from(slots), inventory });
         self.admit();
         Ok(id)
     }

@@ -204,6 +204,7 @@ fn describe(ending: &Ending) -> String {
         Ending::Interrupted | Ending::Died => "interrupted".into(),
         Ending::InputChanged => "input_changed".into(),
         Ending::Failed(Failure::DiskFull) => "disk_full".into(),
+        Ending::Failed(Failure::NeedsMemory(_)) => "needs_memory".into(),
         Ending::Failed(Failure::Query(error) | Failure::Transient(error)) => format!("failed: {error}"),
     }
 }

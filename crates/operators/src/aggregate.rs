@@ -14,7 +14,9 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::Function;
-use crate::pipeline::{Batches, Memory, Selection, in_batches};
+use crate::batches::{Batches, Pace};
+use crate::memory::Memory;
+use crate::pipeline::Selection;
 
 /// Gives the keys, then each call's columns. With no keys it gives one row, even from none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,14 +50,8 @@ pub enum Emit {
 }
 
 impl Aggregate {
-    pub(crate) fn open(
-        self,
-        mut input: Batches,
-        schema: &SchemaRef,
-        output: Selection,
-        memory: Memory,
-    ) -> Result<Batches> {
-        let schema = schema.clone();
+    pub(crate) fn open(self, input: Batches, schema: &SchemaRef, output: Selection, memory: Memory) -> Result<Batches> {
+        let (schema, mut pace) = (schema.clone(), Pace::new(input));
         let mut exhausted = false;
         let mut next_flush = move || {
             if exhausted {
@@ -63,19 +59,18 @@ impl Aggregate {
             }
             let mut groups = Groups::new(&self, &schema)?;
             exhausted = loop {
-                let Some(batch) = input.next().transpose()? else { break true };
-                groups.add(&batch)?;
+                let Some(bytes) = pace.step(|rows| groups.grow(rows))? else { break true };
                 match self.emit {
-                    Emit::Partial { flush_bytes } if groups.bytes() as u64 >= flush_bytes => break false,
+                    Emit::Partial { flush_bytes } if bytes as u64 >= flush_bytes || !memory.can_hold(bytes)? => {
+                        break false;
+                    }
                     Emit::Partial { .. } => {}
-                    // The size counts spare capacity, which is the working space.
-                    _ => memory.must_hold(groups.bytes() / 2, "the groups of an aggregate")?,
+                    _ => memory.must_hold(bytes, "the state of an aggregate")?,
                 }
             };
             groups.emit(&output).map(Some)
         };
-        let flushes = std::iter::from_fn(move || next_flush().transpose());
-        Ok(Box::new(flushes.map_ok(in_batches).flatten_ok().map(|batch: Result<_>| batch?)))
+        Ok(Box::new(std::iter::from_fn(move || next_flush().transpose())))
     }
 }
 
@@ -110,6 +105,15 @@ impl<'a> Groups<'a> {
     fn bytes(&self) -> usize {
         let states: usize = self.accumulators.iter().map(|accumulator| accumulator.size()).sum();
         states + self.keys.as_ref().map_or(0, |keys| keys.size())
+    }
+
+    /// Adds the rows. Returns the size, and the part of it that the new groups account for. Tables grow by doubling,
+    /// so the difference in size would not say that.
+    fn grow(&mut self, rows: &RecordBatch) -> Result<(usize, usize)> {
+        let before = self.len();
+        self.add(rows)?;
+        let bytes = self.bytes();
+        Ok((bytes, bytes / self.len() * (self.len() - before)))
     }
 
     fn add(&mut self, batch: &RecordBatch) -> Result<()> {

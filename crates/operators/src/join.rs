@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::{JoinSide, JoinType, NullEquality, Result};
 use datafusion::physical_plan::ExecutionPlan;
@@ -11,8 +12,10 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::Expression;
+use crate::batches::{Batches, bytes_of, rows_that_fit};
 use crate::expression::{column, schema_of};
-use crate::pipeline::{Batches, Memory, Selection, as_plan, bytes_of, execute};
+use crate::memory::Memory;
+use crate::pipeline::{Selection, as_plan, execute};
 
 /// Semi, anti and mark joins always give the rows of the left side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -77,18 +80,22 @@ impl Join {
 
     pub(crate) fn open(
         &self,
-        inputs: Vec<Batches>,
+        mut inputs: Vec<Batches>,
         schemas: &[SchemaRef],
         output: Selection,
         memory: Memory,
     ) -> Result<Batches> {
-        let mut plans = Vec::new();
-        for (side, input) in inputs.into_iter().enumerate() {
-            let input = if side == self.build { within(memory, input) } else { input };
-            plans.push(as_plan(schemas[side].clone(), input)?);
-        }
         // DataFusion builds on its left.
         let (build, probe) = (self.build, 1 - self.build);
+        // Any row may be repeated to fill a batch. The first of the other side must stand for the rest.
+        let mut seen = [Vec::new(), Vec::new()];
+        seen[build] = within(memory, &mut inputs[build]).try_collect()?;
+        seen[probe].extend(inputs[probe].next().transpose()?);
+        let batch_rows = rows_that_fit(&seen[0]).min(rows_that_fit(&seen[1]));
+        let mut plans = Vec::new();
+        for ((seen, rest), schema) in seen.into_iter().zip(inputs).zip(schemas) {
+            plans.push(as_plan(schema.clone(), Box::new(seen.into_iter().map(Ok).chain(rest)))?);
+        }
         let swapped = build == 1;
         let kind = if swapped { self.join_type().swap() } else { self.join_type() };
         let [left_width, right_width] = [0, 1].map(|side| schemas[side].fields().len());
@@ -111,7 +118,7 @@ impl Join {
             let mode = PartitionMode::CollectLeft;
             Arc::new(HashJoinExec::try_new(left, right, on, filter, &kind, projection, mode, nulls, false)?)
         };
-        Ok(output.among(&wanted).of_each(execute(join)?))
+        Ok(output.among(&wanted).of_each(execute(join, batch_rows)?))
     }
 
     fn join_type(&self) -> JoinType {
@@ -141,10 +148,10 @@ impl Join {
     }
 }
 
-fn within(memory: Memory, input: Batches) -> Batches {
+fn within(memory: Memory, input: &mut Batches) -> impl Iterator<Item = Result<RecordBatch>> {
     let mut bytes = 0;
-    Box::new(input.map(move |batch| {
+    input.map(move |batch| {
         bytes += batch.as_ref().map_or(0, bytes_of);
         memory.must_hold(bytes, "the smaller side of a join").and(batch)
-    }))
+    })
 }

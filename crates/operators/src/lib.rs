@@ -6,12 +6,14 @@
 //! Expressions, accumulators and joins are DataFusion's. Sorting, grouping and windows are ours, because they must
 //! work on a *piece* of a key, and must not depend on how much memory happens to be free.
 //!
-//! Invariant: a task's output is a function of its plan and its input, byte for byte and row order included. Nothing
-//! here spills: the planner sizes each task to fit, and an operator that is handed too much says so and stops.
+//! Invariant: a task's output is a function of its plan and its input, byte for byte and row order included. The
+//! planner sizes each task to fit. `memory` answers an overrun, and `batches` keeps wide rows from causing one.
 
 mod aggregate;
+mod batches;
 mod expression;
 mod join;
+mod memory;
 mod pipeline;
 mod plan;
 mod sink;

@@ -1,30 +1,28 @@
 //! Opens a tree of nodes as an iterator of batches. The operators that need only a few lines are here too.
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, new_empty_array};
 use arrow::compute::{BatchCoalescer, concat, filter_record_batch};
 use arrow::datatypes::{DataType, SchemaRef};
-use bytesize::ByteSize;
-use datafusion::common::{Result, internal_datafusion_err, resources_err};
+use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::execution_plan::{ExecutionPlan, replace_children_if_necessary};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use futures::StreamExt;
 use itertools::Itertools;
-use reweave_shuffle::{Read, Reader, Staged};
+use reweave_shuffle::{Read, Reader, Routing, SortKey, Spread, Staged};
 use reweave_storage::Stores;
 use reweave_tables::{FilePart, Scan, SkippedLines};
 use tokio_util::sync::CancellationToken;
 
+use crate::batches::{BATCH_BYTES, BATCH_ROWS, Batches, Pace, bytes_of, divided, later, rows_that_fit};
 use crate::expression::{DATAFUSION, evaluate, schema_of};
-use crate::{Expression, Node, Operator};
-
-pub(crate) const BATCH_ROWS: usize = 8192;
-
-pub(crate) type Batches = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
+use crate::memory::{Divisible, Memory};
+use crate::{Emit, Expression, Node, Operator, sort};
 
 /// What the leaves of a task's tree draw on.
 pub(crate) struct Sources {
@@ -32,6 +30,7 @@ pub(crate) struct Sources {
     pub reads: std::vec::IntoIter<(Read, Staged)>,
     pub stores: Arc<Stores>,
     pub memory: Memory,
+    pub scratch: PathBuf,
     pub cancel: CancellationToken,
     pub rows_in: Arc<AtomicU64>,
     pub skipped_lines: Arc<Mutex<SkippedLines>>,
@@ -57,29 +56,28 @@ pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
             Box::new(Reader::new(staged, &stored, &node.columns, output.schema, read.rows).map(|batch| Ok(batch?)))
         }
         Operator::DataFusion(encoded) => {
-            let mut plan = datafusion_proto::bytes::physical_plan_from_bytes(&encoded, &DATAFUSION)?;
-            if let Some(input) = inputs.pop() {
-                plan = with_leaf(plan, input)?;
-            }
-            output.of_each(execute(plan)?)
+            let plan = datafusion_proto::bytes::physical_plan_from_bytes(&encoded, &DATAFUSION)?;
+            output.of_each(match inputs.pop() {
+                Some(input) => unnest(plan, input),
+                None => execute(plan, BATCH_ROWS)?,
+            })
         }
         Operator::Project(lists) => project(inputs.remove(0), &lists, &input_schemas[0], output)?,
         Operator::Filter(predicate) => filter(inputs.remove(0), &predicate, &input_schemas[0], output)?,
         Operator::Number => number(inputs.remove(0), output),
         Operator::Limit { skip, fetch } => output.of_each(limit(inputs.remove(0), skip, fetch)),
-        Operator::Sort { keys, fetch } => {
-            lazily(move || crate::sort::sort(inputs.remove(0), &input_schemas[0], &keys, fetch, output, memory))
+        Operator::Sort { keys, fetch: Some(fetch) } => {
+            let candidates = sort::candidates(inputs.remove(0), &input_schemas[0], &keys, fetch as usize, memory);
+            limit(open_holder(&node.operator, vec![candidates], input_schemas, output, sources), 0, Some(fetch))
         }
-        Operator::Join(join) => join.open(inputs, &input_schemas, output, memory)?,
-        Operator::Aggregate(aggregate) => aggregate.open(inputs.remove(0), &input_schemas[0], output, memory)?,
-        Operator::Window(window) => lazily(move || window.evaluate(inputs, &input_schemas, output, memory)),
-        Operator::Summarize(window) => {
-            lazily(move || window.summarize(inputs.remove(0), &input_schemas[0], output, memory))
+        Operator::Aggregate(aggregate) if matches!(aggregate.emit, Emit::Partial { .. }) => {
+            aggregate.open(inputs.remove(0), &input_schemas[0], output, memory)?
         }
+        _ => open_holder(&node.operator, inputs, input_schemas, output, sources),
     };
 
     let (cancel, rows_in) = (sources.cancel.clone(), node.inputs.is_empty().then(|| sources.rows_in.clone()));
-    Ok(Box::new(batches.map(move |batch| {
+    Ok(Box::new(divided(batches).map(move |batch| {
         if cancel.is_cancelled() {
             return Err(internal_datafusion_err!("cancelled"));
         }
@@ -88,6 +86,51 @@ pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
         }
         batch
     })))
+}
+
+/// Opens an operator that holds rows, so that it runs in parts if they prove too many.
+fn open_holder(
+    operator: &Operator,
+    inputs: Vec<Batches>,
+    schemas: Vec<SchemaRef>,
+    output: Selection,
+    sources: &Sources,
+) -> Batches {
+    let by = |keys: &[usize], order: &[SortKey]| Routing {
+        keys: keys.to_vec(),
+        order: order.to_vec(),
+        spread: Spread::Even(1),
+    };
+    let division = match operator {
+        Operator::Sort { keys, .. } => Some((0, vec![by(&[], keys)])),
+        Operator::Join(join) => Some((join.build, join.keys.iter().map(|keys| by(keys, &[])).collect())),
+        Operator::Aggregate(aggregate) => Some((0, vec![by(&aggregate.keys, &[])])),
+        Operator::Window(window) if inputs.len() == 1 => Some((0, vec![by(&window.keys, &[])])),
+        _ => None,
+    };
+    let (working_bytes_per_row, memory) = (operator.working_bytes_per_row(), sources.memory);
+    let (operator, own_schemas) = (operator.clone(), schemas.clone());
+    let open = move |mut inputs: Vec<Batches>, memory, all_equal: bool| {
+        let (schemas, output) = (&own_schemas, output.clone());
+        let whole = match &operator {
+            Operator::Sort { .. } if all_equal => return Ok(output.of_each(inputs.remove(0))),
+            Operator::Join(join) => return join.open(inputs, schemas, output, memory),
+            Operator::Aggregate(it) => return it.clone().open(inputs.remove(0), &schemas[0], output, memory),
+            Operator::Sort { keys, .. } => sort::sort(inputs.remove(0), &schemas[0], keys, usize::MAX, &output, memory),
+            Operator::Window(window) => window.evaluate(inputs, schemas, output, memory),
+            Operator::Summarize(window) => window.summarize(inputs.remove(0), &schemas[0], output, memory),
+            other => Err(internal_datafusion_err!("{other:?} holds no rows")),
+        };
+        Ok(Box::new(std::iter::once(whole)) as Batches)
+    };
+    match division.filter(|(_, routings)| !routings[0].keys.is_empty() || !routings[0].order.is_empty()) {
+        Some((held, routings)) => {
+            let (divisions, scratch) = (schemas.into_iter().zip(routings).collect(), sources.scratch.clone());
+            let open = Box::new(open);
+            Arc::new(Divisible { open, held, inputs: divisions, working_bytes_per_row, memory, scratch }).run(inputs)
+        }
+        None => memory.indivisible(move |memory| open(inputs, memory, false), "a task's input".to_owned()),
+    }
 }
 
 /// The columns that a node passes on.
@@ -129,24 +172,6 @@ impl Selection {
     }
 }
 
-/// What the operators of one task may hold.
-#[derive(Clone, Copy)]
-pub(crate) struct Memory(pub u64);
-
-impl Memory {
-    /// An operator's working space is up to twice the rows that it holds.
-    pub fn must_hold(self, bytes: usize, what: &str) -> Result<()> {
-        if bytes as u64 > self.0 / 3 {
-            return resources_err!("{what} does not fit in a task's {}; give workers more --memory", ByteSize(self.0));
-        }
-        Ok(())
-    }
-}
-
-pub(crate) fn bytes_of(batch: &RecordBatch) -> usize {
-    batch.columns().iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or(0)).sum()
-}
-
 /// Reads `batches` to the end, into one. It frees each column's parts as it joins them.
 pub(crate) fn collect(
     batches: impl Iterator<Item = Result<RecordBatch>>,
@@ -172,50 +197,58 @@ pub(crate) fn joined(parts: &[ArrayRef], data_type: &DataType) -> Result<ArrayRe
     Ok(if parts.is_empty() { new_empty_array(data_type) } else { concat(&parts)? })
 }
 
-pub(crate) fn in_batches(whole: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> + Send {
-    let rows = whole.num_rows();
-    (0..rows).step_by(BATCH_ROWS).map(move |start| Ok(whole.slice(start, BATCH_ROWS.min(rows - start))))
-}
-
-/// For an operator that must see all its input before it gives any.
-fn lazily(compute: impl FnOnce() -> Result<RecordBatch> + Send + 'static) -> Batches {
-    Box::new(std::iter::once_with(compute).map_ok(in_batches).flatten_ok().map(|batch| batch?))
-}
-
 fn project(input: Batches, lists: &[Vec<Expression>], schema: &SchemaRef, output: Selection) -> Result<Batches> {
     let bind =
         |list: &Vec<Expression>| list.iter().map(|expression| expression.bind(schema)).collect::<Result<Vec<_>>>();
-    let lists = Arc::new(lists.iter().map(bind).collect::<Result<Vec<_>>>()?);
-    let output = Arc::new(output);
-    let projections = move |batch: RecordBatch| {
-        let (lists, output) = (lists.clone(), output.clone());
-        (0..lists.len()).map(move |list| output.build(batch.num_rows(), |index| evaluate(&lists[list][index], &batch)))
+    let lists = lists.iter().map(bind).collect::<Result<Vec<_>>>()?;
+    // A pace gives no empty batches, so a constant that would fail is not evaluated unless a row reaches it.
+    let mut pace = Pace::new(input);
+    let projections = move |rows: &RecordBatch| {
+        let of = |list: &Vec<_>| output.build(rows.num_rows(), |index| evaluate(&list[index], rows));
+        let batches = lists.iter().map(of).collect::<Result<Vec<_>>>()?;
+        let bytes = batches.iter().map(bytes_of).sum();
+        Ok((batches, bytes))
     };
-    // A constant that would fail, in a branch that no row reaches, must not be evaluated.
-    let input = input.filter_ok(|batch| batch.num_rows() > 0);
-    Ok(Box::new(input.map_ok(projections).flatten_ok().map(|batch| batch?)))
+    Ok(Box::new(std::iter::from_fn(move || pace.step(&projections).transpose()).flatten_ok()))
 }
 
-fn filter(mut input: Batches, predicate: &Expression, schema: &SchemaRef, output: Selection) -> Result<Batches> {
-    let predicate = predicate.bind(schema)?;
+fn filter(input: Batches, predicate: &Expression, schema: &SchemaRef, output: Selection) -> Result<Batches> {
+    let (predicate, mut pace) = (predicate.bind(schema)?, Pace::new(input));
     let mut kept = BatchCoalescer::new(output.schema.clone(), BATCH_ROWS / 2)
         .with_biggest_coalesce_batch_size(Some(BATCH_ROWS / 8));
+    let passing = move |rows: &RecordBatch| {
+        let mask = arrow::compute::cast(&evaluate(&predicate, rows)?, &DataType::Boolean)?;
+        Ok((filter_record_batch(&output.of(rows)?, mask.as_boolean())?, 0))
+    };
     let mut next = move || {
+        let mut bytes = 0;
         while !kept.has_completed_batch() {
-            let Some(batch) = input.next().transpose()? else {
+            let Some(batch) = (bytes < BATCH_BYTES / 2).then(|| pace.step(&passing)).transpose()?.flatten() else {
                 kept.finish_buffered_batch()?;
                 break;
             };
-            let mask = arrow::compute::cast(&evaluate(&predicate, &batch)?, &DataType::Boolean)?;
-            let batch = filter_record_batch(&output.of(&batch)?, mask.as_boolean())?;
             if batch.num_columns() == 0 {
                 return Ok(Some(batch));
             }
+            bytes += bytes_of(&batch);
             kept.push_batch(batch)?;
         }
         Ok(kept.next_completed_batch())
     };
     Ok(Box::new(std::iter::from_fn(move || next().transpose())))
+}
+
+/// Each batch is unnested by itself, in steps that suit the width of the columns which are repeated.
+fn unnest(plan: Arc<dyn ExecutionPlan>, input: Batches) -> Batches {
+    Box::new(input.flat_map(move |batch| {
+        let plan = plan.clone();
+        later(move || {
+            let batch = batch?;
+            let flat = batch.columns().iter().positions(|column| !column.data_type().is_nested()).collect_vec();
+            let batch_rows = rows_that_fit(&[batch.project(&flat)?]);
+            execute(with_leaf(plan, Box::new(std::iter::once(Ok(batch))))?, batch_rows)
+        })
+    }))
 }
 
 fn number(input: Batches, output: Selection) -> Batches {
@@ -253,8 +286,15 @@ pub(crate) fn as_stream(schema: SchemaRef, batches: Batches) -> SendableRecordBa
     Box::pin(RecordBatchStreamAdapter::new(schema, futures::stream::iter(batches)))
 }
 
-pub(crate) fn execute(plan: Arc<dyn ExecutionPlan>) -> Result<Batches> {
-    Ok(from_stream(plan.execute(0, DATAFUSION.clone())?))
+pub(crate) fn execute(plan: Arc<dyn ExecutionPlan>, batch_rows: usize) -> Result<Batches> {
+    let context = match batch_rows {
+        BATCH_ROWS => DATAFUSION.clone(),
+        _ => {
+            let config = DATAFUSION.session_config().clone().with_batch_size(batch_rows);
+            Arc::new(TaskContext::default().with_session_config(config))
+        }
+    };
+    Ok(from_stream(plan.execute(0, context)?))
 }
 
 fn with_leaf(plan: Arc<dyn ExecutionPlan>, input: Batches) -> Result<Arc<dyn ExecutionPlan>> {

@@ -18,6 +18,8 @@ pub struct StagePlan {
     pub branches: Vec<Branch>,
     /// Seeds `random()` and sampling, together with the task's index.
     pub seed: u64,
+    /// What each task may use. It decides where a task spills, and so the order of its rows.
+    pub memory: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,6 +125,19 @@ pub struct Report {
 pub enum Rows {
     Inline(Bytes),
     Stored(String),
+}
+
+impl Operator {
+    /// About what it needs for each row that it holds, besides the row. An aggregate counts its own.
+    pub fn working_bytes_per_row(&self) -> usize {
+        let sorting = |columns: usize| crate::sort::WORKING_BYTES_PER_ROW + 8 * columns;
+        match self {
+            Self::Sort { keys, .. } => sorting(keys.len()),
+            Self::Window(window) => sorting(window.keys.len() + window.order.len()) + 16 * window.calls.len(),
+            Self::Join(_) => 32,
+            _ => 0,
+        }
+    }
 }
 
 impl StagePlan {

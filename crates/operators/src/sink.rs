@@ -9,8 +9,10 @@ use bytes::Bytes;
 use datafusion::common::Result;
 use reweave_shuffle::Writer;
 
+use crate::batches::Batches;
 use crate::expression::schema_of;
-use crate::pipeline::{Batches, Selection, as_stream};
+use crate::memory::Memory;
+use crate::pipeline::{Selection, as_stream};
 use crate::{Context, Report, Rows, Sink};
 
 /// Rows up to this size go in the report, and so in the job log.
@@ -19,10 +21,18 @@ const PART_BYTES: usize = 4 << 20;
 const PILOT_RUN_BYTES: u64 = 4 << 20;
 
 impl Sink {
-    pub(crate) fn consume(&self, batches: Batches, types: &[DataType], seed: u64, context: &Context) -> Result<Report> {
+    pub(crate) fn consume(
+        &self,
+        batches: Batches,
+        types: &[DataType],
+        seed: u64,
+        memory: Memory,
+        context: &Context,
+    ) -> Result<Report> {
         match self {
             Sink::Shuffle { routing, run_bytes, sample_bytes } => {
-                shuffle(batches, Writer::new(File::create(&context.output)?, routing, *run_bytes, *sample_bytes, seed))
+                let run_bytes = if memory.can_hold(*run_bytes as usize)? { *run_bytes } else { memory.planned / 16 };
+                shuffle(batches, Writer::new(File::create(&context.output)?, routing, run_bytes, *sample_bytes, seed))
             }
             Sink::Pilot { routing, sample_bytes } => {
                 let report = shuffle(batches, Writer::new(io::sink(), routing, PILOT_RUN_BYTES, *sample_bytes, seed))?;

@@ -13,47 +13,63 @@ use arrow::row::{RowConverter, SortField};
 use datafusion::common::Result;
 use datafusion::physical_plan::aggregates::group_values::new_group_values;
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
+use itertools::Itertools;
 use reweave_shuffle::SortKey;
 
+use crate::batches::{BATCH_ROWS, Batches, bytes_of};
 use crate::expression::schema_of;
-use crate::pipeline::{BATCH_ROWS, Batches, Memory, Selection, collect};
+use crate::memory::Memory;
+use crate::pipeline::{Selection, collect};
 
 /// The counts for this many bits fit the processor's nearest cache.
 const RADIX_BITS: u32 = 11;
 const WORTH_RADIX_SORT: usize = 4096;
+/// Two words and two positions. Each key adds a digit.
+pub(crate) const WORKING_BYTES_PER_ROW: usize = 26;
 
+/// The first `fetch` rows.
 pub(crate) fn sort(
+    input: impl Iterator<Item = Result<RecordBatch>>,
+    schema: &SchemaRef,
+    keys: &[SortKey],
+    fetch: usize,
+    output: &Selection,
+    memory: Memory,
+) -> Result<RecordBatch> {
+    let rows = collect(input, schema, memory, "the input of a sort")?;
+    let columns: Vec<_> = keys.iter().map(|key| (rows.column(key.column).clone(), key.options())).collect();
+    let mut order = sorted_order(&columns, rows.num_rows())?.rows;
+    order.truncate(fetch);
+    let order = UInt32Array::from(order);
+    output.build(order.len(), |index| Ok(take(rows.column(index), &order, None)?))
+}
+
+/// Drops rows that cannot be among the first `fetch`, as far as memory allows. Equal rows keep their order.
+pub(crate) fn candidates(
     input: Batches,
     schema: &SchemaRef,
     keys: &[SortKey],
-    fetch: Option<u64>,
-    output: Selection,
+    fetch: usize,
     memory: Memory,
-) -> Result<RecordBatch> {
-    let fetch = fetch.map_or(usize::MAX, |fetch| fetch as usize);
-    let first_rows = |batches: &mut dyn Iterator<Item = Result<RecordBatch>>, output: &Selection| {
-        let rows = collect(batches, schema, memory, "the input of a sort")?;
-        let columns: Vec<_> = keys.iter().map(|key| (rows.column(key.column).clone(), key.options())).collect();
-        let mut order = sorted_order(&columns, rows.num_rows())?.rows;
-        order.truncate(fetch);
-        let order = UInt32Array::from(order);
-        output.build(order.len(), |index| Ok(take(rows.column(index), &order, None)?))
-    };
-
-    // With a limit, prune whenever the rows held are mostly ones that cannot be wanted.
-    let (mut held, mut held_rows) = (Vec::new(), 0);
-    let mut input = input.fuse();
-    while fetch < usize::MAX
-        && let Some(batch) = input.next().transpose()?
-    {
-        held_rows += batch.num_rows();
-        held.push(Ok(batch));
-        if held_rows >= fetch.saturating_mul(2).max(BATCH_ROWS) {
-            held = vec![Ok(first_rows(&mut held.into_iter(), &Selection::all(schema.clone()))?)];
-            held_rows = fetch;
+) -> Batches {
+    let (mut input, all, keys) = (input.fuse(), Selection::all(schema.clone()), keys.to_vec());
+    let mut next = move || {
+        let (mut held, mut rows, mut bytes) = (Vec::new(), 0, 0);
+        while let Some(batch) = input.next().transpose()? {
+            (rows, bytes) = (rows + batch.num_rows(), bytes + bytes_of(&batch));
+            held.push(batch);
+            let has_room = memory.can_hold(2 * bytes + rows * WORKING_BYTES_PER_ROW)?;
+            // Prune whenever the rows held are mostly ones that cannot be wanted.
+            if rows / 2 >= fetch && (rows >= BATCH_ROWS || !has_room) && memory.can_hold(bytes)? {
+                let first = sort(held.into_iter().map(Ok), &all.schema, &keys, fetch, &all, memory)?;
+                (rows, bytes, held) = (fetch, bytes_of(&first), vec![first]);
+            } else if !has_room {
+                break;
+            }
         }
-    }
-    first_rows(&mut held.into_iter().chain(input), &output)
+        Ok((!held.is_empty()).then_some(held))
+    };
+    Box::new(std::iter::from_fn(move || next().transpose()).flatten_ok())
 }
 
 /// Rows in sorted order. Equal rows keep their order.

@@ -16,7 +16,8 @@ use reweave_storage::Stores;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
-use crate::pipeline::{self, Memory, Sources};
+use crate::memory::Memory;
+use crate::pipeline::{self, Sources};
 use crate::{Report, StagePlan, Task};
 
 /// Operators never yield, but storage clients expect timers and a pool for blocking calls.
@@ -36,6 +37,8 @@ pub struct Context {
     /// A folder that the task may create. It is deleted afterwards.
     pub scratch: PathBuf,
     pub memory: u64,
+    /// No worker with the planned memory is left, so the task must fit this one's, though its rows change order.
+    pub must_make_do: bool,
     pub stores: Arc<Stores>,
     pub cancel: CancellationToken,
     /// Hands a part of a query's result to the coordinator, under a name.
@@ -51,6 +54,8 @@ pub enum Error {
     Transient(String),
     #[error("the disk is full")]
     DiskFull,
+    #[error("the task needs a worker with {0} bytes for it")]
+    NeedsMemory(u64),
     #[error("cancelled")]
     Cancelled,
 }
@@ -76,18 +81,21 @@ fn compute(plan: &StagePlan, task: &Task, context: &mut Context) -> Result<Repor
     let seed = twox_hash::XxHash3_64::oneshot_with_seed(plan.seed, &context.index.to_le_bytes());
     reweave_functions::seed_this_thread(seed);
 
+    let planned = if context.must_make_do { plan.memory.min(context.memory) } else { plan.memory };
+    let memory = Memory { planned, actual: context.memory };
     let reads: Vec<_> = task.reads.iter().cloned().zip(std::mem::take(&mut context.staged)).collect();
     let mut sources = Sources {
         files: task.files.clone(),
         reads: reads.into_iter(),
         stores: context.stores.clone(),
-        memory: Memory(context.memory),
+        memory,
+        scratch: context.scratch.clone(),
         cancel: context.cancel.clone(),
         rows_in: Arc::new(AtomicU64::new(0)),
         skipped_lines: Arc::default(),
     };
     let batches = pipeline::open(&branch.node, &mut sources)?;
-    let report = branch.sink.consume(batches, &branch.node.types, seed, context)?;
+    let report = branch.sink.consume(batches, &branch.node.types, seed, memory, context)?;
     let skipped_lines = sources.skipped_lines.lock().expect("counting does not panic").clone();
     Ok(Report { rows_in: sources.rows_in.load(Ordering::Relaxed), skipped_lines, ..report })
 }
@@ -95,6 +103,11 @@ fn compute(plan: &StagePlan, task: &Task, context: &mut Context) -> Result<Repor
 /// Looks through every wrapper, since an operator may have wrapped what storage said.
 fn by_remedy(error: &DataFusionError) -> Error {
     let root = error.find_root();
+    if let DataFusionError::External(cause) = root
+        && let Some(&Error::NeedsMemory(bytes)) = cause.downcast_ref()
+    {
+        return Error::NeedsMemory(bytes);
+    }
     let local_io = match root {
         DataFusionError::IoError(io) => Some(io),
         DataFusionError::ArrowError(arrow, _) => match &**arrow {

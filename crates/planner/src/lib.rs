@@ -63,6 +63,8 @@ pub enum Error {
 struct Planner<'a> {
     state: &'a SessionState,
     settings: &'a Settings,
+    /// What tasks really have. While rows that need much working space are divided, `settings` says less.
+    slot_memory: u64,
     runner: &'a dyn Runner,
     repeated: &'a HashSet<LogicalPlan>,
     /// Inside a recursive query: its name, and the rows of the last round.
@@ -73,7 +75,8 @@ struct Planner<'a> {
 pub async fn drive(prepared: &Prepared, settings: &Settings, runner: &dyn Runner) -> Result<Outcome, Error> {
     let (state, plan) = prepared.plan().await?;
     let repeated = subquery::repeated_subplans(&plan)?;
-    let planner = Planner { state: &state, settings, runner, repeated: &repeated, work_tables: Vec::new() };
+    let (slot_memory, work_tables) = (settings.slot_memory, Vec::new());
+    let planner = Planner { state: &state, settings, slot_memory, runner, repeated: &repeated, work_tables };
     let mut rows = planner.lower(&plan).await?;
 
     // DataFusion sometimes promises that a column has no NULLs when it can.

@@ -83,6 +83,13 @@ impl Settings {
         self.slot_memory / 8
     }
 
+    /// The settings by which to divide rows of this width for an operator that needs `working` bytes more for each.
+    pub(crate) fn for_rows(&self, width: u64, working: u64) -> Self {
+        // A piece may be half as large again as `most_task_bytes`, and working space counts half against what is held.
+        let rows = self.most_held_bytes() * 2 / 3 / (width + working / 2);
+        Self { slot_memory: self.slot_memory.min(rows * width * 8), ..self.clone() }
+    }
+
     /// What each task should read of `total` shuffled bytes.
     pub(crate) fn task_bytes(&self, total: u64) -> u64 {
         let least = LEAST_TASK_BYTES.max(LEAST_BYTES_PER_SOURCE * u64::from(self.slots));

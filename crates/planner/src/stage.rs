@@ -96,7 +96,7 @@ impl Planner<'_> {
         if tasks.is_empty() {
             return Err(internal_datafusion_err!("planned a stage with no tasks: {title}"));
         }
-        let plan = StagePlan { branches, seed: self.settings.seed };
+        let plan = StagePlan { branches, seed: self.settings.seed, memory: self.slot_memory };
         let Fragment { mut splits, bucket_bytes, bytes: expected_bytes, .. } = fragment;
         splits.sort_by(|a, b| b.share.total_cmp(&a.share));
         let mut stage = Stage { title, plan, tasks, splits, bucket_bytes, expected_bytes };

@@ -37,7 +37,9 @@ impl Planner<'_> {
         });
         let key_names = leader.partition_by.iter().map(name_of).collect();
         let division = Division { keys: window.keys.clone(), key_names, order: window.order.clone(), whole_keys_for };
-        let pieces = self.divide(rows, &division).await?;
+        let working = Operator::Window(window.clone()).working_bytes_per_row();
+        let settings = self.settings.for_rows(width_of(rows.types()), working as u64);
+        let pieces = Planner { settings: &settings, ..self.clone() }.divide(rows, &division).await?;
         let strands = self.evaluate_window(&pieces.chains, &pieces.exchange.types, &window, &results).await?;
         let mut rows = pieces.fragment(strands).step("window");
         rows.bytes += pieces.exchange.rows * width_of(&results);

@@ -27,6 +27,8 @@ pub enum Event {
     Connected {
         worker: WorkerId,
         slots: u32,
+        /// For all its slots together.
+        memory: u64,
         inventory: Inventory,
     },
     /// The worker's current control connection ended. It gets no orders until it connects again.

@@ -107,6 +107,7 @@ impl Scheduler {
         match failure {
             Failure::Query(error) => self.doom(id.task.job, error),
             Failure::DiskFull => self.note_disk(worker, true),
+            Failure::NeedsMemory(_) => {}
             Failure::Transient(_) => {
                 // The jitter keeps tasks that one outage failed together from coming back together.
                 let backoff = FIRST_BACKOFF_MS << (self.task(id.task).setbacks.failures - 1).min(6);

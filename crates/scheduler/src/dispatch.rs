@@ -11,6 +11,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::graph::{Job, Ticket, Urgency};
+use crate::health::Worker;
 use crate::*;
 
 /// The `level` of a worker that has a task for each slot.
@@ -105,7 +106,9 @@ impl Scheduler {
     /// On a shared cluster, a job with little left does better to wait for whichever slot is free first.
     fn may_queue_ahead(&self, ticket: Ticket) -> bool {
         let has_plenty = self.has_plenty(ticket.task.job);
-        ticket.urgency != Urgency::Spare && !self.is_suspect(ticket.task) && (has_plenty || !self.is_shared())
+        // An idle worker would take back a task that it is too small for, again and again.
+        let is_choosy = self.is_suspect(ticket.task) || self.task(ticket.task).setbacks.needed_memory > 0;
+        ticket.urgency != Urgency::Spare && !is_choosy && (has_plenty || !self.is_shared())
     }
 
     fn place(&self, ticket: Ticket) -> Option<WorkerId> {
@@ -114,7 +117,17 @@ impl Scheduler {
         let must_leave_one = self.is_reserved() && !self.is_small(ticket.task.job) && !self.small_jobs_abound();
         let kept = self.market.offers.first().filter(|offer| must_leave_one && offer.level < FULL);
         let offers = self.market.offers.iter().take_while(|offer| offer.level < limit).filter(|it| Some(*it) != kept);
-        offers.map(|offer| offer.worker).find(|worker| !self.workers[worker].attempts.iter().any(clashes))
+        let least_memory = self.least_memory(ticket.task);
+        let suits = |worker: &Worker| worker.memory >= least_memory && !worker.attempts.iter().any(clashes);
+        offers.map(|offer| offer.worker).find(|worker| suits(&self.workers[worker]))
+    }
+
+    /// A task that outgrew a worker goes to one that has what it asked for, or else to the largest.
+    fn least_memory(&self, task: TaskId) -> u64 {
+        match self.task(task).setbacks.needed_memory {
+            0 => 0,
+            needed => self.rotation().map(|worker| self.workers[&worker].memory).max().unwrap_or(0).min(needed),
+        }
     }
 
     fn is_small(&self, job: JobId) -> bool {
@@ -158,7 +171,7 @@ impl Scheduler {
         self.record(Record::TaskLaunched { attempt, worker });
         self.subscribe(worker, task);
         let rank = u64::from(urgency != Urgency::Blocking) << 63 | self.launches;
-        self.order(worker, Order::Launch { attempt, rank });
+        self.order(worker, Order::Launch { attempt, rank, memory: self.task(task).setbacks.needed_memory });
     }
 
     fn take_back_a_waiting_task(&mut self) -> bool {

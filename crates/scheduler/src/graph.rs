@@ -105,6 +105,8 @@ pub(crate) struct Setbacks {
     /// Full disks and stale inputs. They are not the task's fault, but must not go on for ever.
     pub excused: u32,
     pub failed_copies: u32,
+    /// The memory that it asked for when it outgrew a worker.
+    pub needed_memory: u64,
 }
 
 #[derive(Clone, Copy)]

@@ -37,6 +37,7 @@ pub(crate) struct Worker {
     pub announced: Option<Evidence>,
 
     pub slots: u32,
+    pub memory: u64,
     pub connected: bool,
     pub last_heard: Millis,
     /// When it last connected or came back from suspicion.
@@ -112,12 +113,12 @@ impl Scheduler {
         self.workers.iter().filter(|(_, worker)| worker.is_in_rotation()).map(|(&id, _)| id)
     }
 
-    pub(crate) fn connect(&mut self, id: WorkerId, slots: u32, inventory: Inventory) {
+    pub(crate) fn connect(&mut self, id: WorkerId, slots: u32, memory: u64, inventory: Inventory) {
         let now = self.now;
         self.workers.entry(id).or_insert_with(|| Worker { host_answers: true, ..Worker::awaited(now) });
         self.forget_connection(id);
         let worker = self.worker_mut(id);
-        (worker.connected, worker.slots, worker.told_to_leave) = (true, slots.max(1), false);
+        (worker.connected, worker.slots, worker.memory, worker.told_to_leave) = (true, slots.max(1), memory, false);
         (worker.last_heard, worker.steady_since) = (now, now);
         self.judge(id);
 

@@ -161,6 +161,7 @@ impl Scheduler {
         match ending {
             Ending::Died => task.setbacks.deaths += 1,
             Ending::InputChanged | Ending::Failed(Failure::DiskFull) => task.setbacks.excused += 1,
+            Ending::Failed(Failure::NeedsMemory(bytes)) => task.setbacks.needed_memory = *bytes,
             Ending::Failed(_) => task.setbacks.failures += 1,
             Ending::Withdrawn | Ending::Interrupted => {}
         }

@@ -104,7 +104,7 @@ impl Scheduler {
             }
             Event::StagePlanned { job, stage, shape } => self.plan(job, stage, shape),
             Event::JobEnded(job) => self.end_job(job),
-            Event::Connected { worker, slots, inventory } => self.connect(worker, slots, inventory),
+            Event::Connected { worker, slots, memory, inventory } => self.connect(worker, slots, memory, inventory),
             Event::Disconnected(worker) if self.is_connected(worker) => self.disconnect(worker),
             Event::News(worker, news) if self.is_connected(worker) => self.hear(worker, news),
             Event::Probe(worker, probe) if self.workers.contains_key(&worker) => self.probed(worker, probe),

@@ -78,6 +78,8 @@ pub enum Failure {
     Transient(String),
     /// Not the task's fault. The worker leaves the rotation until it has room again.
     DiskFull,
+    /// The task outgrew a worker that has less memory for it than this, which it was planned for.
+    NeedsMemory(u64),
 }
 
 /// What a probe of a worker's host found.
@@ -142,6 +144,8 @@ pub enum Order {
     Launch {
         attempt: AttemptId,
         rank: u64,
+        /// What the task has asked for by [`Failure::NeedsMemory`], or 0. No worker will have more for it than this one.
+        memory: u64,
     },
     Abort(AttemptId),
     /// Changes to the worker's table of where a stage's outputs are: (producer, holder). `None` is "wait".

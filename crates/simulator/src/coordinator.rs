@@ -196,7 +196,7 @@ impl World<'_> {
                     let jobs = 0..self.setup.jobs.len() as JobId;
                     let live_jobs = jobs.filter(|job| !self.coordinator.ended.contains(job)).collect();
                     self.reply(id, Down::Welcome { live_jobs });
-                    self.tell(Event::Connected { worker: id, slots: self.setup.slots, inventory });
+                    self.tell(Event::Connected { worker: id, slots: self.setup.slots, memory: 0, inventory });
                 }
                 Up::News(news) => {
                     self.tell(Event::News(id, news.clone()));

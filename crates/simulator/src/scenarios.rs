@@ -131,7 +131,12 @@ impl Player {
         let event = match *words {
             ["joins" | "reconnects"] => {
                 self.talking.insert(id);
-                Event::Connected { worker: id, slots: 1, inventory: self.inventories.entry(id).or_default().clone() }
+                Event::Connected {
+                    worker: id,
+                    slots: 1,
+                    memory: 0,
+                    inventory: self.inventories.entry(id).or_default().clone(),
+                }
             }
             ["returns"] => {
                 self.talking.insert(id);

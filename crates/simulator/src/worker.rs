@@ -149,7 +149,7 @@ impl World<'_> {
 
     fn obey(&mut self, id: WorkerId, order: Order) {
         match order {
-            Order::Launch { attempt, rank } => {
+            Order::Launch { attempt, rank, .. } => {
                 let shape = self.setup.shape(attempt.task);
                 let due = self.transfer(id, if shape.dependencies.is_empty() { 0 } else { shape.input_bytes });
                 let wants = self.wants(id, attempt.task);

@@ -68,6 +68,7 @@ impl Engine for Operators {
             Err(Error::Query(message)) => Err(Failure::Query(message)),
             Err(Error::Transient(message)) => Err(Failure::Transient(message)),
             Err(Error::DiskFull) => Err(Failure::DiskFull),
+            Err(Error::NeedsMemory(bytes)) => Err(Failure::NeedsMemory(bytes)),
             Err(Error::Cancelled) => Err(Failure::Transient("it was cancelled".into())),
         }
     }
@@ -78,6 +79,8 @@ pub struct Launch {
     pub errand: Errand,
     pub plan: Arc<Plan>,
     pub task: Bytes,
+    /// What it needs, if it has outgrown a slot. Otherwise 0.
+    pub memory: u64,
 }
 
 /// What the coordinator is told of a finished attempt.
@@ -89,9 +92,10 @@ pub struct Made {
 
 pub type Outcome = Result<(Made, Option<Held>), Failure>;
 
-pub async fn run(worker: Arc<Worker>, Launch { attempt, errand, plan, task }: Launch) -> Outcome {
+pub async fn run(worker: Arc<Worker>, Launch { attempt, errand, plan, task, memory }: Launch) -> Outcome {
     let input = gather(&worker, errand, &worker.engine.reads(&task)?).await.map_err(disk_failure)?;
-    let slot = worker.slots.take(errand.rank).await;
+    let slots = memory.div_ceil(worker.budget.slot_memory).clamp(1, worker.budget.slots.into());
+    let slot = worker.slots.take(errand.rank, slots).await;
     worker.events.send(Event::Computing(attempt));
 
     let AttemptId { task: id, number } = attempt;
@@ -107,7 +111,8 @@ pub async fn run(worker: Arc<Worker>, Launch { attempt, errand, plan, task }: La
         attempt_tag: format!("s{}-t{}-a{number}-{:016x}", id.stage, id.index, rand::random::<u64>()),
         output: output.path.clone(),
         scratch: scratch.path.clone(),
-        memory: worker.budget.slot_memory,
+        memory: slots * worker.budget.slot_memory,
+        must_make_do: memory > 0,
         stores: worker.stores.clone(),
         cancel: cancel.clone(),
         store_rows: Box::new(move |name, rows| {

@@ -270,8 +270,8 @@ impl Session {
             ToWorker::Stage { job, stage, plan } => drop(connection.plans.insert((job, stage), Plan::new(plan))),
             ToWorker::Task { attempt, task } => drop(connection.tasks.insert(attempt, task)),
             ToWorker::Logged(attempt) | ToWorker::Order(Order::Abort(attempt)) => drop(self.attempts.remove(&attempt)),
-            ToWorker::Order(Order::Launch { attempt, rank }) => {
-                if let Err(error) = self.launch(attempt, rank) {
+            ToWorker::Order(Order::Launch { attempt, rank, memory }) => {
+                if let Err(error) = self.launch(attempt, rank, memory) {
                     self.tell(News::Failed(attempt, Failure::Transient(error.to_string())));
                 }
             }
@@ -297,7 +297,7 @@ impl Session {
         Ok(ControlFlow::Continue(()))
     }
 
-    fn launch(&mut self, attempt: AttemptId, rank: u64) -> anyhow::Result<()> {
+    fn launch(&mut self, attempt: AttemptId, rank: u64, memory: u64) -> anyhow::Result<()> {
         let (connection, term) = self.connection.as_mut().zip(self.term).expect("orders follow a welcome");
         let TaskId { job, stage, .. } = attempt.task;
         let task = connection.tasks.remove(&attempt);
@@ -306,7 +306,7 @@ impl Session {
         }
         let task = task.context("the worker was not sent the task")?;
         let plan = connection.plans.get(&(job, stage)).context("the worker was not sent the stage")?.clone();
-        let launch = Launch { attempt, errand: Errand { log: term.log, job, rank }, plan, task };
+        let launch = Launch { attempt, errand: Errand { log: term.log, job, rank }, plan, task, memory };
         let worker = self.worker.clone();
         let handle = AbortOnDropHandle::new(tokio::spawn(async move {
             let outcome = AssertUnwindSafe(attempt::run(worker.clone(), launch)).catch_unwind().await;

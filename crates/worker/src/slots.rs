@@ -16,11 +16,13 @@ type Work = Box<dyn FnOnce() + Send>;
 
 pub struct Slots {
     turnstile: Turnstile,
+    /// Two attempts that each had some of the slots that they need would wait for each other.
+    gathering: tokio::sync::Mutex<()>,
     threads: mpsc::Sender<Work>,
 }
 
 pub struct Slot<'a> {
-    turn: Turn,
+    turns: Vec<Turn>,
     threads: &'a mpsc::Sender<Work>,
 }
 
@@ -37,21 +39,26 @@ impl Slots {
                 }
             })?;
         }
-        Ok(Self { turnstile: Turnstile::new(count as usize), threads })
+        Ok(Self { turnstile: Turnstile::new(count as usize), gathering: Default::default(), threads })
     }
 
-    /// Waits for a free slot. The lowest rank gets the next.
-    pub async fn take(&self, rank: u64) -> Slot<'_> {
-        Slot { turn: self.turnstile.enter(rank).await, threads: &self.threads }
+    /// Waits for `count` free slots, for one attempt that needs the memory of them all. The lowest rank gets the next.
+    pub async fn take(&self, rank: u64, count: u64) -> Slot<'_> {
+        let _alone = if count > 1 { Some(self.gathering.lock().await) } else { None };
+        let mut turns = Vec::new();
+        for _ in 0..count {
+            turns.push(self.turnstile.enter(rank).await);
+        }
+        Slot { turns, threads: &self.threads }
     }
 }
 
 impl Slot<'_> {
     /// The slot stays taken until `work` returns, even if the caller stops waiting. `None` means that it panicked.
     pub async fn run<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
-        let (Self { turn, threads }, (sender, result)) = (self, oneshot::channel());
+        let (Self { turns, threads }, (sender, result)) = (self, oneshot::channel());
         let work = move || {
-            let _turn = turn;
+            let _turns = turns;
             let _ = sender.send(work());
         };
         threads.send(Box::new(work)).ok()?;

@@ -30,7 +30,9 @@ use datafusion::common::Result;
 use reweave_shuffle::SortKey;
 use serde::{Deserialize, Serialize};
 
-use crate::pipeline::{Batches, Memory, Selection, collect};
+use crate::batches::Batches;
+use crate::memory::Memory;
+use crate::pipeline::{Selection, collect};
 use crate::{Expression, Function};
 use sorted::Sorted;
 

@@ -16,7 +16,7 @@ use super::frames::Shared;
 use super::sorted::Sorted;
 use crate::Function;
 use crate::aggregate::true_rows;
-use crate::pipeline::BATCH_ROWS;
+use crate::batches::BATCH_ROWS;
 
 /// The states of the summaries before and after.
 pub type Carries<'a> = Option<[&'a [ArrayRef]; 2]>;

@@ -15,7 +15,9 @@ use super::functions::Candidates;
 use super::ranges::{by_source, fill_units, number_units};
 use super::sorted::Sorted;
 use super::{Bound, Units, Window, WindowCall, WindowFunction};
-use crate::pipeline::{Batches, Memory, Selection, collect};
+use crate::batches::Batches;
+use crate::memory::Memory;
+use crate::pipeline::{Selection, collect};
 use crate::sort::extremes;
 
 /// A piece's segments, in order.

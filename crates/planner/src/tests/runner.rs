@@ -98,6 +98,7 @@ impl InProcess {
             output: folder.join(format!("{stage}-{index}")),
             scratch: folder.clone(),
             memory: MEMORY,
+            must_make_do: false,
             stores: self.stores.clone(),
             cancel: Default::default(),
             store_rows: Box::new(move |name, rows| {

@@ -211,7 +211,7 @@ impl Control {
     pub fn launch(&self, attempt: AttemptId, rank: u64, work: Work) {
         self.send(ToWorker::Stage { job: JOB, stage: attempt.task.stage, plan: Bytes::new() });
         self.send(ToWorker::Task { attempt, task: postcard::to_stdvec(&work).unwrap().into() });
-        self.order(Order::Launch { attempt, rank });
+        self.order(Order::Launch { attempt, rank, memory: 0 });
     }
 
     pub fn locate(&self, producers: Range<u32>, holder: Option<&Peer>) {

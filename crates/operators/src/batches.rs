@@ -1,0 +1,135 @@
+//! Keeps batches small in bytes as well as in rows.
+//!
+//! A row can be a megabyte, and an operator can repeat it or widen it. So what each operator gives is
+//! [divided](divided), and an operator that may give much more than it takes is fed at a [`Pace`].
+//!
+//! Invariant: where a batch ends depends on the rows alone.
+
+use std::iter;
+use std::ops::Range;
+
+use arrow::array::{Array, AsArray, OffsetSizeTrait, RecordBatch};
+use arrow::datatypes::DataType;
+use datafusion::common::{DataFusionError, Result};
+
+pub(crate) const BATCH_ROWS: usize = 8192;
+pub(crate) const BATCH_BYTES: usize = 4 << 20;
+/// How large a batch may be if every row in it happens to be the widest.
+const WORST_BATCH_BYTES: usize = 16 << 20;
+
+const FIRST_STEP_ROWS: usize = 64;
+const STEP_GROWTH: usize = 16;
+
+pub(crate) type Batches = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
+
+/// Opens an operator when its first batch is asked for.
+pub(crate) fn later(open: impl FnOnce() -> Result<Batches> + Send + 'static) -> Batches {
+    Box::new(iter::once_with(open).flat_map(|opened| opened.unwrap_or_else(|error| Box::new(iter::once(Err(error))))))
+}
+
+/// What the rows take, without the rest of any buffers that they are a slice of.
+pub(crate) fn bytes_of(batch: &RecordBatch) -> usize {
+    batch.columns().iter().map(|column| bytes_in(column, 0..column.len())).sum()
+}
+
+fn bytes_in(array: &dyn Array, rows: Range<usize>) -> usize {
+    fn span<Offset: OffsetSizeTrait>(offsets: &[Offset], rows: Range<usize>) -> Range<usize> {
+        offsets[rows.start].as_usize()..offsets[rows.end].as_usize()
+    }
+    let viewed = |views: &[u128]| views.iter().map(|&view| 12 + view as u32 as usize).sum();
+    let count = rows.len();
+    if let Some(width) = array.data_type().primitive_width() {
+        return count * width;
+    }
+    let contents = match array.data_type() {
+        DataType::Boolean | DataType::Null => return count,
+        DataType::Utf8 => span(array.as_string::<i32>().offsets(), rows).len(),
+        DataType::LargeUtf8 => span(array.as_string::<i64>().offsets(), rows).len(),
+        DataType::Binary => span(array.as_binary::<i32>().offsets(), rows).len(),
+        DataType::LargeBinary => span(array.as_binary::<i64>().offsets(), rows).len(),
+        DataType::Utf8View => viewed(&array.as_string_view().views()[rows]),
+        DataType::BinaryView => viewed(&array.as_binary_view().views()[rows]),
+        DataType::List(_) => bytes_in(array.as_list::<i32>().values(), span(array.as_list::<i32>().offsets(), rows)),
+        DataType::Map(..) => bytes_in(array.as_map().entries(), span(array.as_map().offsets(), rows)),
+        DataType::Struct(_) => array.as_struct().columns().iter().map(|field| bytes_in(field, rows.clone())).sum(),
+        _ => array.to_data().get_slice_memory_size().unwrap_or(0) * count / array.len().max(1),
+    };
+    count * size_of::<i32>() + contents
+}
+
+/// The same rows in slices that keep to both limits, or that have one row.
+pub(crate) fn divided(mut input: Batches) -> Batches {
+    let mut waiting: Vec<RecordBatch> = Vec::new();
+    Box::new(iter::from_fn(move || {
+        let batch = waiting.pop().map(Ok).or_else(|| input.next())?;
+        Some(batch.map(|mut batch| {
+            while batch.num_rows() > BATCH_ROWS || batch.num_rows() > 1 && bytes_of(&batch) > BATCH_BYTES {
+                let rows = batch.num_rows();
+                let kept = if rows > BATCH_ROWS { BATCH_ROWS } else { rows / 2 };
+                waiting.push(batch.slice(kept, rows - kept));
+                batch = batch.slice(0, kept);
+            }
+            batch
+        }))
+    }))
+}
+
+/// How many rows a batch may have, if they are drawn from these in any way and with any repeats.
+pub(crate) fn rows_that_fit(batches: &[RecordBatch]) -> usize {
+    let widest_value = |column: &dyn Array| match column.as_string_opt::<i32>() {
+        Some(strings) => strings.offsets().lengths().max(),
+        None if column.data_type().is_primitive() => None,
+        None => (0..column.len()).map(|row| bytes_in(column, row..row + 1)).max(),
+    };
+    let fitting = |batch: &RecordBatch| {
+        let widest_row: usize = batch.columns().iter().filter_map(|column| widest_value(column)).sum();
+        (WORST_BATCH_BYTES / widest_row.max(1)).min(BATCH_BYTES * batch.num_rows() / bytes_of(batch).max(1))
+    };
+    batches.iter().filter(|batch| bytes_of(batch) > 0).map(fitting).fold(BATCH_ROWS, usize::min).max(1)
+}
+
+/// Hands out an input in steps, each as long as the last one suggests will make a batch's worth of bytes.
+pub(crate) struct Pace {
+    input: Batches,
+    rest: Option<RecordBatch>,
+    step_rows: Option<usize>,
+    /// Half the last step that was refused.
+    most_rows: usize,
+}
+
+impl Pace {
+    pub fn new(input: Batches) -> Self {
+        Self { input, rest: None, step_rows: None, most_rows: BATCH_ROWS }
+    }
+
+    /// Does `work` on the next rows, of which there is at least one. It returns its result and how many bytes it
+    /// made. If it refuses for want of memory, it is given fewer.
+    pub fn step<T>(&mut self, mut work: impl FnMut(&RecordBatch) -> Result<(T, usize)>) -> Result<Option<T>> {
+        loop {
+            let Some(batch) = self.rest.take().map(Ok).or_else(|| self.input.next()).transpose()? else {
+                return Ok(None);
+            };
+            if batch.num_rows() == 0 {
+                continue;
+            }
+            let first =
+                || (BATCH_BYTES / STEP_GROWTH * batch.num_rows() / bytes_of(&batch).max(1)).min(FIRST_STEP_ROWS);
+            let allowed = self.step_rows.unwrap_or_else(first).clamp(1, self.most_rows);
+            let rows = allowed.min(batch.num_rows());
+            match work(&batch.slice(0, rows)) {
+                Err(error) if is_overrun(&error) && rows > 1 => (self.rest, self.most_rows) = (Some(batch), rows / 2),
+                Err(error) => return Err(error),
+                Ok((result, bytes)) => {
+                    self.rest = (rows < batch.num_rows()).then(|| batch.slice(rows, batch.num_rows() - rows));
+                    self.step_rows = Some((BATCH_BYTES * rows / bytes.max(1)).min(allowed * STEP_GROWTH));
+                    return Ok(Some(result));
+                }
+            }
+        }
+    }
+}
+
+/// Whether the same work may succeed on fewer rows.
+pub(crate) fn is_overrun(error: &DataFusionError) -> bool {
+    matches!(error.find_root(), DataFusionError::ResourcesExhausted(_))
+}
