@@ -234,7 +234,7 @@ impl Planner<'_> {
     pub(crate) async fn exchange(&self, fragment: Fragment, routing: Routing, total: u64) -> Result<Exchange> {
         let buckets = routing.buckets();
         let forced = self.settings.forced_buckets(total, fragment.peak_bytes);
-        let readers = forced.map_or(u64::from(buckets) / BUCKETS_PER_TASK, u64::from);
+        let readers = forced.unwrap_or(buckets / BUCKETS_PER_TASK as u32);
         match self.settings.shares_are_tiny(fragment.bytes, fragment.task_count(), readers) {
             true => self.exchange_in_two_hops(fragment, routing, total).await,
             false => self.hop(fragment, routing, buckets, total).await,

@@ -128,8 +128,9 @@ impl Settings {
     }
 
     /// Whether a shuffle's cost would be in its number of shares, and not in its bytes.
-    pub(crate) fn shares_are_tiny(&self, bytes: u64, writers: u64, readers: u64) -> bool {
-        let shares = writers * readers;
+    /// A writer that fills its buffer several times leaves each reader a share each time.
+    pub(crate) fn shares_are_tiny(&self, bytes: u64, writers: u64, readers: u32) -> bool {
+        let shares = writers.max(bytes / self.run_bytes(readers)).saturating_mul(readers.into());
         shares >= MANY_SHARES && bytes / shares < TINY_SHARE_BYTES
     }
 

@@ -7,6 +7,24 @@ use crate::Corrupt;
 
 /// Wider values are stored whole, so that any value can be had from one unaligned 8-byte load.
 const WIDEST_PACKED: u32 = 56;
+/// This many values end on a byte, whatever their width.
+const GROUP: usize = 8;
+/// What the loads and stores of one group can touch.
+const GROUP_ROOM: usize = GROUP * 8;
+
+/// A copy of a function that is compiled for this width. With constant shifts it is about twice as fast.
+macro_rules! for_width {
+    ($function:ident, $bits:expr) => {
+        for_width!($function, $bits, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28
+            29 30 31 32 33 34 35 36 37 38 39 40 41 42 43 44 45 46 47 48 49 50 51 52 53 54 55 56)
+    };
+    ($function:ident, $bits:expr, $($width:literal)*) => {
+        match $bits {
+            $($width => $function::<$width>,)*
+            _ => $function::<64>,
+        }
+    };
+}
 
 pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
@@ -25,26 +43,41 @@ pub fn pack(out: &mut Vec<u8>, values: &[i64]) {
     out.push(bits as u8);
 
     let start = out.len();
-    let end = start + packed_bytes(values.len(), bits);
-    out.resize(end + 8, 0);
-    let packed = &mut out[start..];
-    let excesses = values.iter().map(|value| value.wrapping_sub(min) as u64);
-    match bits {
-        0 => {}
-        u64::BITS => packed.chunks_exact_mut(8).zip(excesses).for_each(|(to, x)| to.copy_from_slice(&x.to_le_bytes())),
-        _ => {
-            let (mut pending, mut filled, mut at) = (0u64, 0, 0);
-            for excess in excesses {
-                pending |= excess << filled;
-                packed[at..at + 8].copy_from_slice(&pending.to_le_bytes());
-                filled += bits;
-                at += filled as usize / 8;
-                pending >>= filled & !7;
-                filled &= 7;
-            }
+    out.resize(start + packed_bytes(values.len(), bits) + GROUP_ROOM, 0);
+    for_width!(pack_groups, bits)(values, min, &mut out[start..]);
+    out.truncate(out.len() - GROUP_ROOM);
+}
+
+fn pack_groups<const BITS: usize>(values: &[i64], min: i64, packed: &mut [u8]) {
+    let (groups, rest) = values.as_chunks::<GROUP>();
+    let last = std::array::from_fn(|index| rest.get(index).copied().unwrap_or(min));
+    for (index, group) in groups.iter().chain([&last]).enumerate() {
+        let packed = &mut packed[index * BITS..][..GROUP_ROOM];
+        let mut pending = 0u64;
+        for (index, value) in group.iter().enumerate() {
+            let (at, filled) = (index * BITS / 8, index * BITS % 8);
+            pending |= (value.wrapping_sub(min) as u64) << filled;
+            packed[at..at + 8].copy_from_slice(&pending.to_le_bytes());
+            pending = pending.unbounded_shr((filled + BITS) as u32 & !7);
         }
     }
-    out.truncate(end);
+}
+
+/// Appends whole groups. It may look past the end of the list, and ignores what it finds there.
+fn unpack_groups<const BITS: usize>(packed: &[u8], groups: usize, min: i64, out: &mut Vec<i64>) {
+    let mask = u64::MAX.unbounded_shr(64 - BITS as u32);
+    let mut padded = [0; GROUP_ROOM];
+    out.extend((0..groups).flat_map(|group| {
+        let rest = &packed[group * BITS..];
+        let packed = rest.first_chunk().unwrap_or_else(|| {
+            padded[..rest.len()].copy_from_slice(rest);
+            &padded
+        });
+        std::array::from_fn::<_, GROUP, _>(|index| {
+            let word = packed[index * BITS / 8..].first_chunk().expect("a group has room for its loads");
+            min.wrapping_add((u64::from_le_bytes(*word) >> (index * BITS % 8) & mask) as i64)
+        })
+    }));
 }
 
 fn packed_bytes(count: usize, bits: u32) -> usize {
@@ -83,28 +116,13 @@ impl<'a> Cursor<'a> {
         if bits > WIDEST_PACKED && bits != u64::BITS {
             return Err(Corrupt);
         }
-        // Loads may run on into what follows the list. The mask drops that.
-        let rest = self.0;
+        let packed = self.0;
         self.bytes(packed_bytes(count, bits))?;
-        let Some(out) = out else { return Ok(()) };
-        if bits == 0 {
-            out.resize(out.len() + count, min);
-            return Ok(());
+        if let Some(out) = out {
+            let end = out.len() + count;
+            for_width!(unpack_groups, bits)(packed, count.div_ceil(GROUP), min, out);
+            out.truncate(end);
         }
-        let mask = u64::MAX >> (u64::BITS - bits);
-        out.extend((0..count).map(|index| {
-            let bit = index * bits as usize;
-            min.wrapping_add((load(&rest[bit / 8..]) >> (bit % 8) & mask) as i64)
-        }));
         Ok(())
-    }
-}
-
-/// The first eight bytes, padded with zeros.
-#[inline]
-fn load(bytes: &[u8]) -> u64 {
-    match bytes.first_chunk() {
-        Some(word) => u64::from_le_bytes(*word),
-        None => bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
     }
 }

@@ -2,10 +2,12 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::iter::chain;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
@@ -13,13 +15,38 @@ use crate::Corrupt;
 
 const TRAILER_BYTES: u64 = 16;
 
-/// Where one run's buckets are. Empty buckets are left out.
-#[derive(Debug, Default, Serialize, Deserialize)]
+/// Where one run's buckets are. A worker looks into thousands of outputs for each reader, so all of them are out of the
+/// processor's cache, and a binary search would miss it at every step. The tables are bytes so that loading is a copy.
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Run {
-    pub start: u64,
-    pub buckets: Vec<u16>,
-    /// Counted from `start`.
-    pub ends: Vec<u32>,
+    start: u64,
+    /// For each 64 buckets: which of them are in the run (`u64`), and how many earlier ones are (`u32`).
+    groups: Bytes,
+    /// For each bucket that is in the run, where it ends (`u32`), counted from `start`.
+    ends: Bytes,
+}
+
+impl Run {
+    /// `ends` has the buckets that are not empty, in order.
+    pub fn new(start: u64, ends: &[(usize, u32)]) -> Self {
+        let mut groups: Vec<(u64, u32)> = Vec::new();
+        for (&(bucket, _), earlier) in ends.iter().zip(0..) {
+            groups.resize(groups.len().max(bucket / 64 + 1), (0, earlier));
+            groups[bucket / 64].0 |= 1 << (bucket % 64);
+        }
+        let groups = groups.iter().flat_map(|(present, earlier)| chain(present.to_le_bytes(), earlier.to_le_bytes()));
+        Self { start, groups: groups.collect(), ends: ends.iter().flat_map(|(_, end)| end.to_le_bytes()).collect() }
+    }
+
+    /// Where a bucket starts, or would.
+    fn offset(&self, bucket: u32) -> u64 {
+        let ends = self.ends.as_chunks().0;
+        let earlier = self.groups.as_chunks::<12>().0.get(bucket as usize / 64).map_or(ends.len(), |group| {
+            let mut group = &group[..];
+            ((group.get_u64_le() & ((1 << (bucket % 64)) - 1)).count_ones() + group.get_u32_le()) as usize
+        });
+        self.start + earlier.checked_sub(1).map_or(0, |previous| u64::from(u32::from_le_bytes(ends[previous])))
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -41,41 +68,10 @@ impl Index {
     }
 }
 
-/// A [`Run`] laid out for look-ups. A worker looks into thousands of outputs for each reader, so all of them are out
-/// of the processor's cache, and a binary search would miss it at every step.
-#[derive(Debug)]
-struct Directory {
-    start: u64,
-    /// For each 64 buckets: which of them are in the run, and how many earlier ones are.
-    groups: Box<[(u64, u32)]>,
-    ends: Box<[u32]>,
-}
-
-impl Directory {
-    fn new(run: Run) -> Self {
-        let mut groups = Vec::new();
-        for (bucket, earlier) in run.buckets.into_iter().map(usize::from).zip(0..) {
-            groups.resize(groups.len().max(bucket / 64 + 1), (0, earlier));
-            groups[bucket / 64].0 |= 1 << (bucket % 64);
-        }
-        Self { start: run.start, groups: groups.into(), ends: run.ends.into() }
-    }
-
-    /// How many of the run's buckets come before this one.
-    fn position(&self, bucket: u32) -> usize {
-        let Some((present, earlier)) = self.groups.get(bucket as usize / 64) else { return self.ends.len() };
-        (earlier + (present & ((1 << (bucket % 64)) - 1)).count_ones()) as usize
-    }
-
-    fn offset(&self, position: usize) -> u64 {
-        self.start + position.checked_sub(1).map_or(0, |previous| u64::from(self.ends[previous]))
-    }
-}
-
 /// The index of an output file. It holds no descriptor.
 #[derive(Debug)]
 pub struct Output {
-    runs: Vec<Directory>,
+    runs: Vec<Run>,
     digest: u64,
     bytes: u64,
 }
@@ -97,7 +93,7 @@ impl Output {
             return Err(corrupt());
         }
         let index: Index = postcard::from_bytes(&encoded).map_err(|_| corrupt())?;
-        Ok(Self { runs: index.runs.into_iter().map(Directory::new).collect(), digest, bytes })
+        Ok(Self { runs: index.runs, digest, bytes })
     }
 
     pub fn digest(&self) -> u64 {
@@ -109,12 +105,17 @@ impl Output {
         self.bytes
     }
 
+    /// What this index takes in memory.
+    pub fn index_bytes(&self) -> usize {
+        self.runs.iter().map(|run| size_of::<Run>() + run.groups.len() + run.ends.len()).sum()
+    }
+
     /// The byte ranges that hold these buckets: whole blocks, at most one range a run, and none empty.
     pub fn spans(&self, buckets: Range<u32>) -> impl Iterator<Item = Range<u64>> + '_ {
-        self.runs.iter().filter_map(move |run| {
-            let (first, end) = (run.position(buckets.start), run.position(buckets.end));
-            (first < end).then(|| run.offset(first)..run.offset(end))
-        })
+        self.runs
+            .iter()
+            .map(move |run| run.offset(buckets.start)..run.offset(buckets.end))
+            .filter(|span| !span.is_empty())
     }
 }
 
@@ -123,11 +124,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_directory_counts_the_buckets_before_any_bucket() {
+    fn a_run_finds_the_start_of_any_bucket() {
         for buckets in [vec![], vec![0], vec![1, 63, 64, 65, 300, 319, 65_535], (0..200).collect()] {
-            let directory = Directory::new(Run { start: 0, buckets: buckets.clone(), ends: vec![0; buckets.len()] });
+            let run = Run::new(7, &buckets.iter().copied().zip(1..).collect::<Vec<_>>());
             for bucket in (0..70_000).chain([u32::MAX]) {
-                assert_eq!(directory.position(bucket), buckets.partition_point(|&other| u32::from(other) < bucket));
+                assert_eq!(run.offset(bucket), 7 + buckets.partition_point(|&other| other < bucket as usize) as u64);
             }
         }
     }

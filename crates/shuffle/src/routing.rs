@@ -184,17 +184,27 @@ impl<'a> Router<'a> {
         Ok(())
     }
 
-    /// A binary search for all the rows at once, a step at a time, so that no row waits for its last comparison.
+    /// A binary search for several rows at once, so that none waits for its last comparison. It looks only among the
+    /// cuts that the batch spans, which are few if the rows have been routed before.
     fn cuts_before(&self, own: &[u128]) -> Vec<usize> {
-        let (mut found, mut candidates) = (vec![0; own.len()], self.prefixes.len() + 1);
-        while candidates > 1 {
-            let half = candidates / 2;
-            for (found, &own) in found.iter_mut().zip(own) {
-                *found += std::hint::select_unpredictable(self.prefixes[*found + half - 1] < own, half, 0);
+        const LANES: usize = 8;
+        let (least, most) = own.iter().fold((u128::MAX, 0), |(least, most), &own| (own.min(least), own.max(most)));
+        let first = self.prefixes.partition_point(|&cut| cut < least);
+        let spanned = self.prefixes[first..].partition_point(|&cut| cut < most);
+        let mut all = Vec::with_capacity(own.len());
+        for rows in own.chunks(LANES) {
+            let lanes: [u128; LANES] = std::array::from_fn(|lane| rows[lane.min(rows.len() - 1)]);
+            let (mut found, mut candidates) = ([first; LANES], spanned + 1);
+            while candidates > 1 {
+                let half = candidates / 2;
+                for (found, own) in found.iter_mut().zip(lanes) {
+                    *found += std::hint::select_unpredictable(self.prefixes[*found + half - 1] < own, half, 0);
+                }
+                candidates -= half;
             }
-            candidates -= half;
+            all.extend(&found[..rows.len()]);
         }
-        found
+        all
     }
 }
 

@@ -138,6 +138,53 @@ fn cuts_keep_the_order_and_can_divide_a_tie() {
 }
 
 #[test]
+fn a_coarser_routing_knows_where_the_rows_of_each_fine_bucket_are() {
+    let ids: Int64Array = (0..6000).collect();
+    let values: Int64Array = (0..6000).map(|row| if row % 3 == 0 { row % 500 } else { 250 + row % 2 }).collect();
+    let (batch, order) = (batch_of(vec![Arc::new(ids), Arc::new(values)]), [SortKey::ascending(1)]);
+    let points = by(&[], &order, Spread::Even(1)).points(&batch.slice(0, 60)).unwrap();
+    let mut cuts: Vec<Cut> = points.into_iter().zip(0..).map(|(point, n)| Cut { point, tie: (n % 7) << 29 }).collect();
+    cuts.sort();
+    let ids_in = |written: &Written, buckets| {
+        read(written.blocks(buckets), &batch, 0..u64::MAX)
+            .unwrap()
+            .column(0)
+            .as_primitive::<Int64Type>()
+            .values()
+            .to_vec()
+    };
+
+    for fine in [by(&[], &order, Spread::Cuts(cuts)), by(&[0], &[], Spread::Even(61))] {
+        for count in [1, 2, 7, 100] {
+            let (coarse, overlaps) = fine.coarser(count);
+            // In another order, each row draws another place in its tie.
+            let shifted = concat_batches(&batch.schema(), [&batch.slice(1, 5999), &batch.slice(0, 1)]).unwrap();
+            let (by_fine, by_coarse) = (write(&batch, &fine, 1 << 20), write(&shifted, &coarse, 1 << 20));
+            for (bucket, overlap) in (0..fine.buckets()).zip(overlaps) {
+                assert!(overlap.len() <= 2);
+                let found = ids_in(&by_coarse, overlap);
+                assert!(ids_in(&by_fine, bucket..bucket + 1).iter().all(|id| found.contains(id)));
+            }
+        }
+    }
+}
+
+#[test]
+fn integers_of_every_width_and_count_come_back() {
+    let mut random = StdRng::seed_from_u64(3);
+    for (bits, count) in (0..=64).flat_map(|bits| [0, 1, 7, 8, 9, 100].map(|count| (bits, count))) {
+        let base: i64 = random.random::<i64>() >> 8;
+        let values: Vec<i64> =
+            (0..count).map(|_| base.wrapping_add(random.random::<u64>().unbounded_shr(64 - bits) as i64)).collect();
+        let (mut packed, mut unpacked) = (Vec::new(), vec![5]);
+        integers::pack(&mut packed, &values);
+        let mut cursor = integers::Cursor(&packed);
+        cursor.unpack(count, Some(&mut unpacked)).unwrap();
+        assert_eq!((&unpacked[1..], cursor.0), (&values[..], &[][..]));
+    }
+}
+
+#[test]
 fn the_census_weighs_bytes_and_names_the_hot_key() {
     let keys: Int64Array = (0..10_000).map(|row| if row % 100 == 0 { 42 } else { row + 100 }).collect();
     let texts: StringArray =

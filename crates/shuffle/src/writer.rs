@@ -117,7 +117,7 @@ impl<'a, W: Write> Writer<'a, W> {
         let columns = batch.columns().iter().map(Column::new).collect::<Result<Vec<_>, _>>()?;
         let sizes = RowSizes::new(&batch, &columns);
 
-        let mut run = Run { start: self.written, ..Run::default() };
+        let (run_start, mut bucket_ends) = (self.written, Vec::new());
         let (mut encoded, mut scratch, mut start) = (Vec::new(), Scratch::default(), 0);
         for (bucket, end) in ends.iter().map(|&end| end as usize).enumerate() {
             if start == end {
@@ -132,12 +132,12 @@ impl<'a, W: Write> Writer<'a, W> {
                     self.append(&mut encoded)?;
                 }
             }
-            let end = u32::try_from(self.written + encoded.len() as u64 - run.start);
-            run.ends.push(end.map_err(|_| ArrowError::MemoryError("a batch of rows is over 4 GiB".into()))?);
-            run.buckets.push(bucket as u16);
+            let end = u32::try_from(self.written + encoded.len() as u64 - run_start);
+            bucket_ends
+                .push((bucket, end.map_err(|_| ArrowError::MemoryError("a batch of rows is over 4 GiB".into()))?));
         }
         self.append(&mut encoded)?;
-        self.index.runs.push(run);
+        self.index.runs.push(Run::new(run_start, &bucket_ends));
         self.sample(&batch, &sizes, &ends)
     }
 

@@ -128,7 +128,7 @@ pub async fn run(worker: Arc<Worker>, Launch { attempt, errand, plan, task, memo
         let Computed { report, digest, is_durable } = engine.run(&plan, &task, context)?;
         drop(scratch);
         let mut held = (!is_durable).then(|| Held::open(output, None)).transpose().map_err(disk_failure)?;
-        let bytes = held.as_ref().map_or(0, |held| held.output.bytes());
+        let bytes = held.as_ref().map_or(0, |held| held.bytes);
         let compute_ms = began.elapsed().as_millis() as u64;
         let made = Made { product: Product { digest, input_digest, bytes, compute_ms }, report };
         if let Some(held) = &mut held {

@@ -1,7 +1,7 @@
 //! How a worker divides its `--memory`. No limit here depends on the size of the cluster.
 //!
 //! ```text
-//! | operators: a half | the program | staged input | chunks in flight, indexes of outputs, the allocator's slack |
+//! | operators: a half | the program | staged input | indexes of outputs | chunks in flight, the allocator's slack |
 //! ```
 
 use anyhow::ensure;
@@ -24,6 +24,8 @@ pub struct Budget {
     pub slot_memory: u64,
     /// What all attempts together may stage in memory. The rest goes to disk.
     pub staging_bytes: usize,
+    /// What the indexes of outputs may take in memory. The rest are read again for each request.
+    pub index_bytes: usize,
     /// How many fetches are in flight at once. Each holds a chunk.
     pub fetches: usize,
     /// How many requests are answered at once. Each holds a chunk.
@@ -53,6 +55,7 @@ impl Budget {
             slots,
             slot_memory,
             staging_bytes: (half.saturating_sub(PROGRAM_BYTES) / 2) as usize,
+            index_bytes: (half / 16) as usize,
             fetches: chunks.clamp(16, 64),
             answers: chunks.clamp(16, 128),
             pooled: ((half / (2 * MIB)) as usize).min(descriptor_limit() / 8).clamp(128, 1024),

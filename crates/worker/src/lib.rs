@@ -116,7 +116,10 @@ impl Worker {
             locations: watch::Sender::default(),
             folder: Folder::claim(&options.dir)
                 .with_context(|| format!("cannot use --dir {}", options.dir.display()))?,
-            shelf: Shelf::new(descriptor_limit().saturating_sub(RESERVED_DESCRIPTORS + budget.pooled + budget.idle())),
+            shelf: Shelf::new(
+                budget.index_bytes,
+                descriptor_limit().saturating_sub(RESERVED_DESCRIPTORS + budget.pooled + budget.idle()),
+            ),
             client: Client::new(budget.fetches, budget.pooled),
             slots: Slots::start(budget.slots)?,
             staging_bytes: Arc::new(Semaphore::new(budget.staging_bytes)),

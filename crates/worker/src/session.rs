@@ -410,16 +410,16 @@ impl Session {
     fn shelve(&self, task: TaskId, made: Made, held: Option<Held>) -> Result<Made, Failure> {
         let Some(held) = held else { return Ok(made) };
         let kept = self.worker.shelf.keep(task, held);
-        if kept.output.digest() == made.product.digest {
+        if kept.digest == made.product.digest {
             return Ok(made);
         }
-        kept.made.clone().ok_or_else(|| Failure::Transient("its output differs from a copy that is here".into()))
+        kept.made.clone().ok_or_else(|| Failure::Transient("its output differs from one that is here".into()))
     }
 
     fn handle_copy(&mut self, task: TaskId, copied: io::Result<Held>) {
         self.copies.remove(&task);
         match copied {
-            Ok(held) => self.tell(News::Copied { task, digest: self.worker.shelf.keep(task, held).output.digest() }),
+            Ok(held) => self.tell(News::Copied { task, digest: self.worker.shelf.keep(task, held).digest }),
             Err(error) => {
                 tracing::info!("cannot copy {task:?}: {error}");
                 if is_disk_full(&error) {

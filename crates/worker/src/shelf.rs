@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::RwLock;
 use reweave_protocol::fetch::{End, Part, Piece, Want};
 use reweave_scheduler::{Digest, JobId, TaskId};
-use reweave_shuffle::{Output, whole_blocks};
+use reweave_shuffle::{Corrupt, Output, whole_blocks};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::attempt::Made;
@@ -32,9 +32,12 @@ const NO_ACCESS_TIME: i32 = libc::O_NOATIME;
 const NO_ACCESS_TIME: i32 = 0;
 
 pub struct Held {
-    pub output: Output,
-    /// What was reported when it was made. A copy has none.
+    pub digest: Digest,
+    pub bytes: u64,
+    /// What was reported when it was made. A copy has none. This and the index are dropped if the shelf has no room.
     pub made: Option<Made>,
+    index: Option<Output>,
+    room: Option<OwnedSemaphorePermit>,
     kept: OnceLock<(File, OwnedSemaphorePermit)>,
     place: Place,
 }
@@ -42,28 +45,51 @@ pub struct Held {
 impl Held {
     /// Reads the file's index, so it blocks.
     pub fn open(place: Place, made: Option<Made>) -> io::Result<Self> {
-        Ok(Self { output: Output::open(&place.path)?, made, kept: OnceLock::new(), place })
+        let index = Output::open(&place.path)?;
+        let (digest, bytes) = (index.digest(), index.bytes());
+        Ok(Self { digest, bytes, made, index: Some(index), room: None, kept: OnceLock::new(), place })
+    }
+
+    fn spans(&self, part: &Part, reach: Reach, spans: &mut VecDeque<Range<u64>>) -> io::Result<()> {
+        match (part, &self.index) {
+            (Part::File, _) => spans.push_back(0..self.bytes),
+            (Part::Buckets(buckets), Some(index)) => spans.extend(index.spans(buckets.clone())),
+            (Part::Buckets(_), None) if reach == Reach::Cache => return Err(io::ErrorKind::WouldBlock.into()),
+            (Part::Buckets(buckets), None) => match Output::open(&self.place.path)? {
+                index if index.digest() == self.digest => spans.extend(index.spans(buckets.clone())),
+                _ => return Err(io::Error::other(Corrupt)),
+            },
+        }
+        Ok(())
     }
 }
 
 pub struct Shelf {
     outputs: RwLock<BTreeMap<TaskId, Arc<Held>>>,
+    room: Arc<Semaphore>,
     descriptors: Arc<Semaphore>,
     readers: Arc<Semaphore>,
 }
 
 impl Shelf {
-    /// `descriptors` is how many files it may keep open.
-    pub fn new(descriptors: usize) -> Self {
+    /// It may keep `room` bytes in memory, and `descriptors` files open.
+    pub fn new(room: usize, descriptors: usize) -> Self {
         Self {
             outputs: RwLock::default(),
+            room: Arc::new(Semaphore::new(room)),
             descriptors: Arc::new(Semaphore::new(descriptors.min(KEPT_DESCRIPTORS))),
             readers: Arc::new(Semaphore::new(READERS)),
         }
     }
 
     /// Shelves `held` unless the task has an output here already. Returns the one that stays.
-    pub fn keep(&self, task: TaskId, held: Held) -> Arc<Held> {
+    pub fn keep(&self, task: TaskId, mut held: Held) -> Arc<Held> {
+        let bytes =
+            held.index.as_ref().map_or(0, Output::index_bytes) + held.made.as_ref().map_or(0, |made| made.report.len());
+        held.room = self.room.clone().try_acquire_many_owned(bytes.try_into().unwrap_or(u32::MAX)).ok();
+        if held.room.is_none() {
+            (held.index, held.made) = (None, None);
+        }
         self.outputs.write().entry(task).or_insert_with(|| Arc::new(held)).clone()
     }
 
@@ -80,7 +106,7 @@ impl Shelf {
     }
 
     pub fn inventory(&self) -> Vec<(TaskId, Digest)> {
-        self.outputs.read().iter().map(|(task, held)| (*task, held.output.digest())).collect()
+        self.outputs.read().iter().map(|(task, held)| (*task, held.digest)).collect()
     }
 
     /// Begins to answer a request.
@@ -191,10 +217,7 @@ impl Cursor {
     /// Appends as much of a share as the chunk has room for.
     fn read_share(&mut self, held: &Held, part: &Part, reach: Reach, data: &mut Vec<u8>) -> io::Result<Option<End>> {
         if self.spans.is_empty() {
-            match part {
-                Part::Buckets(buckets) => self.spans.extend(held.output.spans(buckets.clone())),
-                Part::File => self.spans.push_back(0..held.output.bytes()),
-            }
+            held.spans(part, reach, &mut self.spans)?;
         }
         let mut opened = None;
         while let Some(span) = self.spans.front_mut() {
@@ -216,7 +239,7 @@ impl Cursor {
             }
             self.spans.pop_front();
         }
-        Ok(Some(End::Whole(held.output.digest())))
+        Ok(Some(End::Whole(held.digest)))
     }
 }
 

@@ -1,11 +1,17 @@
-//! The folder and the budget, by themselves.
+//! The folder, the shelf and the budget, by themselves.
 
 use std::fs;
+use std::sync::Arc;
 
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use bytesize::ByteSize;
+use reweave_protocol::fetch::{End, Part, Want};
+use reweave_scheduler::TaskId;
+use reweave_shuffle::{Routing, Spread, Writer};
 
 use crate::budget::{Budget, CHUNK_BYTES};
 use crate::folder::Folder;
+use crate::shelf::{Held, Shelf};
 
 #[test]
 fn a_worker_wipes_only_what_a_dead_worker_left() {
@@ -30,12 +36,42 @@ fn a_worker_wipes_only_what_a_dead_worker_left() {
     assert!(kept.exists() && users.iter().all(|path| path.exists()));
 }
 
+#[tokio::test]
+async fn a_shelf_without_room_reads_indexes_from_the_files_and_checks_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Folder::claim(dir.path()).unwrap();
+    let write = |path: &std::path::Path, rows| {
+        let routing = Routing { keys: vec![0], order: Vec::new(), spread: Spread::Even(100) };
+        let mut writer = Writer::new(fs::File::create(path).unwrap(), &routing, 1 << 20, 1 << 20, 0);
+        let column: ArrayRef = Arc::new(Int64Array::from_iter_values(0..rows));
+        writer.write(RecordBatch::try_from_iter([("n", column)]).unwrap()).unwrap();
+        writer.finish().unwrap();
+    };
+    let share = async |shelf: &Shelf| {
+        let want = Want { stage: 0, part: Part::Buckets(10..20), producers: vec![0] };
+        let chunk = shelf.read(0, &[want]).next().await.unwrap().unwrap();
+        (chunk.pieces[0].end, chunk.data)
+    };
+    let [(roomy, _), (full, path)] = [1 << 20, 0].map(|room| {
+        let (shelf, place) = (Shelf::new(room, 10), folder.place("output"));
+        let path = place.path.clone();
+        write(&path, 1000);
+        shelf.keep(TaskId { job: 0, stage: 0, index: 0 }, Held::open(place, None).unwrap());
+        (shelf, path)
+    });
+
+    assert!(!share(&roomy).await.1.is_empty());
+    assert_eq!(share(&full).await, share(&roomy).await);
+    write(&path, 2000);
+    assert_eq!(share(&full).await, (Some(End::Bad), Vec::new()));
+}
+
 #[test]
 fn the_shares_of_memory_never_add_up_to_more_than_there_is() {
     for (memory, slots) in [(256, 1), (512, 1), (512, 8), (4096, 1), (65_536, 32)] {
         let memory = ByteSize::mib(memory);
         let budget = Budget::new(memory, Some(slots)).unwrap();
-        let transport = budget.staging_bytes + (budget.fetches + budget.answers) * CHUNK_BYTES;
+        let transport = budget.staging_bytes + budget.index_bytes + (budget.fetches + budget.answers) * CHUNK_BYTES;
         assert!(budget.slot_memory * u64::from(slots) + transport as u64 <= memory.as_u64() * 7 / 8, "{budget:?}");
     }
     assert!(Budget::new(ByteSize::mib(512), Some(64)).unwrap_err().to_string().contains("--memory"));
