@@ -21,9 +21,9 @@ from harness import (
     reweave,
     wait_for,
 )
+from harness.clients import ENDLESS
 from harness.processes import environment
 
-ENDLESS = "SELECT max(md5(CAST(value AS VARCHAR))) AS x FROM generate_series(1, 1000000000000)"
 
 
 def copy(query, output):

@@ -11,9 +11,8 @@ import pyarrow as pa
 import pyarrow.flight
 import pytest
 from harness import Cluster, assert_same_rows, read_delta, wait_for
-from harness.clients import SLOW_TO_FINISH, TOKENS, flight, guarded_cluster, replace_the_worker_midway, write_catalog
+from harness.clients import ENDLESS, SLOW_TO_FINISH, TOKENS, flight, guarded_cluster, replace_the_worker_midway, write_catalog
 
-ENDLESS = "SELECT max(md5(CAST(value AS VARCHAR))) FROM range(1000000000000)"
 OPTION = "adbc.flight.sql.rpc.call_header.reweave-option-"
 
 
@@ -87,6 +86,16 @@ def test_errors_say_what_is_wrong(cursor):
         cursor.execute("SELECT ?", pa.table({"value": [1, 2]}))
 
 
+def test_explain_gives_the_stages_and_runs_nothing(cluster, cursor):
+    query = "SELECT hub_id, count(*) FROM scans WHERE event = {} GROUP BY 1"
+    cursor.execute(f"CREATE VIEW unused AS SELECT 1; /* why so slow? */ explain {query.format('?')};", ["EXPLAINED"])
+    drawn = cluster.command("explain", "-", input=query.format("'EXPLAINED'")).stdout
+    assert cursor.fetch_arrow_table()["plan"].to_pylist() == drawn.splitlines()
+    assert not [job for job in cluster.records("jobs") if "EXPLAINED" in job["script"]]
+    with pytest.raises(adbc.ProgrammingError, match="did you mean hub_id"):
+        cursor.execute("EXPLAIN SELECT hub FROM scans")
+
+
 def test_tables_and_their_columns_are_listed(cluster):
     def tables(**filters):
         catalogs = connection.adbc_get_objects(**filters).read_all().to_pylist()
@@ -135,6 +144,30 @@ def test_cancelling_in_the_driver_cancels_the_job(cluster, cursor):
         cursor.adbc_cancel()
         assert isinstance(query.exception(), adbc.Error)
     job_of(cluster, "by the driver", "cancelled")
+
+
+def test_a_query_that_nobody_waits_for_is_cancelled_even_by_a_successor(tmp_path):
+    with Cluster(tmp_path, workers=1, coordinators=2) as cluster, ThreadPoolExecutor() as background:
+        first, second = cluster.coordinators
+        with flight(cluster) as connection, connection.cursor() as cursor:
+            [ticket], _ = cursor.adbc_execute_partitions(f"{ENDLESS} -- awaited")
+            cursor.adbc_execute_partitions(f"{ENDLESS} -- inherited")
+        cluster.submit(f"{ENDLESS} -- by run")
+        for text in ("awaited", "inherited", "by run"):
+            job_of(cluster, text, "running")
+        cluster.processes[-1].kill()
+        first.process.kill()
+        wait_for(lambda: '"active"' in (cluster.get("/health") or ""), "the standby to take over")
+        with flight(cluster, node=second) as connection, connection.cursor() as cursor, connection.cursor() as other:
+            background.submit(cursor.adbc_read_partition, ticket)
+            other.adbc_execute_partitions(f"{ENDLESS} -- never fetched")
+            try:
+                for text in ("inherited", "never fetched"):
+                    assert "no client is waiting" in job_of(cluster, text, "cancelled")["error"]
+                for text in ("awaited", "by run"):
+                    job_of(cluster, text, "running")
+            finally:
+                second.process.kill()
 
 
 def test_the_protocol_s_own_cancel(cluster):

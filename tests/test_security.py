@@ -14,22 +14,10 @@ import adbc_driver_manager as adbc
 import pyarrow as pa
 import pyarrow.flight
 import pytest
-from harness import (
-    REWEAVE,
-    ROOT,
-    S3,
-    Cluster,
-    Process,
-    assert_same_rows,
-    free_address,
-    job_files,
-    read_delta,
-    reweave,
-    wait_for,
-)
-from harness.clients import TOKENS, as_user, flight, guarded_cluster, make_certificate
+from harness import S3, Cluster, assert_same_rows, job_files, read_delta
+from harness.clients import ENDLESS, TOKENS, as_user, flight, guarded_cluster, make_certificate
+from harness.processes import REWEAVE, ROOT, Process, free_address, reweave, wait_for
 
-ENDLESS = "SELECT max(md5(CAST(value AS VARCHAR))) FROM range(1000000000000)"
 METHODS = ["GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS"]
 
 

@@ -5,9 +5,8 @@ from collections import Counter
 import psutil
 import pytest
 from harness import Cluster, wait_for
-from harness.clients import as_user, flight, guarded_cluster
+from harness.clients import ENDLESS, as_user, flight, guarded_cluster
 
-ENDLESS = "SELECT max(md5(CAST(value AS VARCHAR))) FROM range(1000000000000)"
 FILES = 150
 SMALL_TASKS = {"task_bytes": 1}
 
@@ -75,6 +74,25 @@ def test_past_the_limit_jobs_queue_and_past_the_queue_they_are_refused(tmp_path)
         cluster.command("cancel", hog.id)
         assert [job.wait().rows["n"][0].as_py() for job in queued] == [0, 1]
         assert cluster.run("SELECT 2 AS n", id="refused", env=alice).rows["n"].to_pylist() == [2]
+
+
+def test_a_user_is_held_to_their_priority_and_their_part_of_the_queue(tmp_path):
+    with guarded_cluster(tmp_path, workers=1, slots=2, coordinator_arguments=["--max-per-user", 1]) as cluster:
+        for user, priority, code in [("alice", -1, 0), ("alice", 1, 2), ("bob", 1, 0), ("bob", 2, 2), ("admin", 9, 0)]:
+            result = cluster.run("SELECT 1", env=as_user(user), options={"priority": priority}, code=code)
+            assert ("may ask for priority" in result.stderr) == (code == 2)
+        urgent = {"adbc.flight.sql.rpc.call_header.reweave-option-priority": "1"}
+        with (
+            flight(cluster, "alice", **urgent) as connection,
+            connection.cursor() as cursor,
+            pytest.raises(Exception, match="may ask for priority 0"),
+        ):
+            cursor.execute("SELECT 1")
+
+        cluster.submit(ENDLESS, env=as_user("alice"))
+        wait_for(lambda: states(cluster)["running"], "the first job to start")
+        assert "full for alice" in cluster.run("SELECT 1", env=as_user("alice"), code=75).stderr
+        cluster.run("SELECT 1", env=as_user("bob"))
 
 
 VIEWS = "".join(f"CREATE VIEW v{n + 1} AS SELECT * FROM v{n} UNION ALL SELECT * FROM v{n};" for n in range(40))

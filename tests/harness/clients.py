@@ -9,6 +9,7 @@ from .cluster import Cluster
 from .processes import ROOT, wait_for
 
 TOKENS = {name: f"{name}-7f3a9c1e" for name in ("alice", "bob", "admin", "worker")}
+ENDLESS = "SELECT max(md5(CAST(value AS VARCHAR))) AS x FROM range(1000000000000)"
 # Nearly all of its work comes after a shuffle.
 SLOW_TO_FINISH = """
     SELECT hub_id, count(*), max(md5(repeat(scanner || CAST(delay_rank AS VARCHAR), 300)))
@@ -57,7 +58,7 @@ def make_certificate(folder):
 def guarded_cluster(folder, *, read=(), write=(), tls=False, env=None, **how):
     """A cluster for the users of `TOKENS`. Commands run as the admin, unless they are given `as_user`."""
     folder.mkdir(parents=True, exist_ok=True)
-    (folder / "users").write_text(f"alice {TOKENS['alice']}\nbob {TOKENS['bob']}\nadmin {TOKENS['admin']} admin\n")
+    (folder / "users").write_text("alice {alice}\nbob {bob} priority=1\nadmin {admin} admin\n".format(**TOKENS))
     settings = {
         "REWEAVE_USERS": str(folder / "users"),
         "REWEAVE_WORKER_TOKEN": TOKENS["worker"],

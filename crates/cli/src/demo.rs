@@ -9,11 +9,11 @@ use reweave_coordinator::{Coordinator, EventKind};
 use reweave_protocol::Client;
 use reweave_protocol::api::{Submission, new_job_id};
 
+use crate::interrupts::Interrupts;
 use crate::local::{self, LocalCluster};
 use crate::progress::Progress;
 use crate::rows::Format;
 use crate::run::{conclude, follow, print_rows};
-use crate::serve::Interrupts;
 use crate::usage;
 
 const NIGHTLY: &str = concat!(include_str!("../../../jobs/tables.sql"), include_str!("../../../jobs/nightly.sql"));
@@ -49,7 +49,7 @@ async fn show(scans: u64, cluster: &mut LocalCluster, client: &Client, interrupt
         script: script.into(),
         parameters: parameters.clone().into(),
         options: options.iter().map(|(name, value)| (name.to_string(), value.clone())).collect(),
-        folder: None,
+        ..Default::default()
     };
 
     eprintln!("1. Making {scans} parcel scans. One hub of 400 has 30% of them.");

@@ -1,100 +1,33 @@
-//! `reweave explain`: draws the stage graph as a tree, from the last stage down to the inputs.
+//! `reweave explain`: the stages that a script would run.
 
-use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::Result;
-use reweave_protocol::api::StageOutline;
-use reweave_storage::StorageOptions;
+use reweave_protocol::outline::draw;
 
-use crate::credentials::Credentials;
 use crate::inspect::{print_json, print_lines};
-use crate::progress::plural;
-use crate::run::Script;
-use crate::{local, usage};
+use crate::script::Script;
+use crate::target::Target;
+use crate::usage;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     script: Script,
-    /// Plan for this cluster, rather than for a local one
-    #[arg(long, env = "REWEAVE_COORDINATOR", value_name = "ADDR[,ADDR]", value_delimiter = ',')]
-    #[arg(value_parser = reweave_protocol::parse_address)]
-    coordinator: Vec<String>,
     /// Print one JSON object for each stage
     #[arg(long)]
     json: bool,
-    #[command(flatten, next_help_heading = "Local cluster")]
-    local: local::Options,
-    #[command(flatten, next_help_heading = "Storage of a local cluster")]
-    storage: StorageOptions,
     #[command(flatten)]
-    credentials: Credentials,
+    target: Target,
 }
 
-pub async fn explain(arguments: Arguments) -> Result<()> {
-    let (submission, _) = arguments.script.read(String::new())?;
-    let stages = if arguments.coordinator.is_empty() {
-        let stores = reweave_storage::Stores::new(&arguments.storage).map_err(usage)?;
-        reweave_coordinator::explain_alone(submission, stores, arguments.local.count()).await?
+pub async fn explain(Arguments { script, json, target }: Arguments) -> Result<()> {
+    let (submission, _) = script.read()?;
+    let stages = if target.coordinator.is_empty() {
+        let stores = reweave_storage::Stores::new(&target.storage).map_err(usage)?;
+        reweave_coordinator::explain_alone(submission, stores, target.local.count()).await?
     } else {
-        arguments.credentials.client(&arguments.coordinator, Duration::from_secs(2))?.explain(&submission).await?
+        target.credentials.client(&target.coordinator, Duration::from_secs(2))?.explain(&submission).await?
     };
-    if arguments.json { print_json(&stages) } else { print_lines(draw(&stages)) }
-}
-
-pub fn draw(stages: &[StageOutline]) -> Vec<String> {
-    let mut drawing = Drawing { stages, drawn: HashSet::new(), lines: Vec::new() };
-    let is_read = |stage: &StageOutline| stages.iter().any(|reader| reader.inputs.contains(&stage.stage));
-    stages.iter().rev().filter(|stage| !is_read(stage)).for_each(|stage| drawing.add(stage, "", ""));
-    drawing.lines
-}
-
-struct Drawing<'a> {
-    stages: &'a [StageOutline],
-    drawn: HashSet<u32>,
-    lines: Vec<String>,
-}
-
-impl Drawing<'_> {
-    /// `branch` comes before the stage's first line, and `margin` before the others.
-    fn add(&mut self, stage: &StageOutline, branch: &str, margin: &str) {
-        if !self.drawn.insert(stage.stage) {
-            return self.lines.push(format!("{branch}stage {} (above, and run once)", stage.stage));
-        }
-        self.lines.push(format!("{branch}stage {}: {} ({})", stage.stage, stage.title, plural(stage.tasks, "task")));
-        let inputs: Vec<_> = self.stages.iter().filter(|input| stage.inputs.contains(&input.stage)).collect();
-        let stem = if inputs.is_empty() { ' ' } else { '│' };
-        self.lines.extend(stage.operators.lines().map(|line| format!("{margin}{stem}   {line}")));
-        for (index, input) in inputs.iter().enumerate() {
-            let (branch, stem) = if index + 1 == inputs.len() { ("└─ ", "   ") } else { ("├─ ", "│  ") };
-            self.add(input, &format!("{margin}{branch}"), &format!("{margin}{stem}"));
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_stage_that_is_read_twice_is_drawn_once() {
-        let stage = |stage, title: &str, inputs: &[u32]| StageOutline {
-            stage,
-            title: title.into(),
-            tasks: 2,
-            inputs: inputs.into(),
-            operators: title.to_uppercase(),
-        };
-        let expected = [
-            "stage 2: join (2 tasks)",
-            "│   JOIN",
-            "├─ stage 0: scan (2 tasks)",
-            "│      SCAN",
-            "└─ stage 1: sum (2 tasks)",
-            "   │   SUM",
-            "   └─ stage 0 (above, and run once)",
-        ];
-        assert_eq!(draw(&[stage(0, "scan", &[]), stage(1, "sum", &[0]), stage(2, "join", &[0, 1])]), expected);
-    }
+    if json { print_json(&stages) } else { print_lines(draw(&stages)) }
 }

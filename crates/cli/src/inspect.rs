@@ -6,12 +6,11 @@ use std::time::Duration;
 use anyhow::Result;
 use bytesize::ByteSize;
 use reweave_protocol::Client;
-use reweave_protocol::api::{self, JobStatus, WorkerStatus, unix_ms};
+use reweave_protocol::api::{self, JobStatus, WorkerStatus, duration, unix_ms};
 use serde::Serialize;
 
 use crate::credentials::Credentials;
 use crate::progress::{elapsed_ms, stage_line, summary};
-use reweave_protocol::api::duration;
 
 #[derive(clap::Args)]
 pub struct Cluster {

@@ -99,7 +99,7 @@ impl LocalCluster {
         let mut environment: Vec<_> = std::env::vars_os().filter(|(name, _)| !is_foreign(name)).collect();
         environment.extend(coordinator.security.to_env().into_iter().map(|(name, value)| (name.into(), value.into())));
         let is_throwaway = coordinator.throwaway;
-        let coordinator = crate::serve::start_coordinator(coordinator).await?;
+        let coordinator = start_coordinator(coordinator).await?;
         if is_throwaway {
             coordinator.become_active().await?;
         }
@@ -160,6 +160,12 @@ impl LocalCluster {
         self.coordinator.finish(TIDYING_TIME).await;
         self.coordinator.stop();
     }
+}
+
+/// With the web page and Flight SQL on its port.
+pub async fn start_coordinator(options: reweave_coordinator::Options) -> Result<Coordinator> {
+    let edges = |it: &Coordinator| reweave_web::routes(it).merge(reweave_flight::routes(it));
+    reweave_coordinator::start(options, edges).await.map_err(crate::usage)
 }
 
 /// The child's side of the pipe.

@@ -6,12 +6,15 @@ mod demo;
 mod explain;
 mod generate;
 mod inspect;
+mod interrupts;
 mod local;
 mod progress;
 mod rows;
 mod run;
+mod script;
 mod serve;
 mod shell;
+mod target;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;

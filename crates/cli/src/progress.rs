@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
-use reweave_protocol::api::{JobState, JobStatus, StageStatus, duration, unix_ms};
+use reweave_protocol::api::{JobState, JobStatus, StageStatus, duration, plural, unix_ms};
 
 /// How often a log that nobody watches hears of an unfinished stage.
 const PLAIN_INTERVAL: Duration = Duration::from_secs(10);
@@ -138,10 +138,6 @@ pub fn summary(status: &JobStatus) -> Vec<String> {
 
 pub fn elapsed_ms(status: &JobStatus) -> u64 {
     status.ended_ms.unwrap_or_else(unix_ms).saturating_sub(status.submitted_ms)
-}
-
-pub fn plural(number: u64, noun: &str) -> String {
-    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
 
 fn count(number: u64) -> String {

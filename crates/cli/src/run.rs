@@ -10,65 +10,19 @@ use arrow::ipc::reader::StreamReader;
 use futures::{StreamExt, TryStreamExt, stream};
 use reweave_protocol::Client;
 use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, Submission};
-use reweave_storage::StorageOptions;
 
-use crate::credentials::Credentials;
-use crate::local::{self, LocalCluster};
+use crate::interrupts::Interrupts;
+use crate::local::LocalCluster;
 use crate::progress::{Progress, summary};
 use crate::rows::{Format, Printer};
-use crate::serve::Interrupts;
+use crate::script::Script;
+use crate::target::Target;
 use crate::usage;
-
-#[derive(clap::Args)]
-pub struct Script {
-    /// The files of the script, in order; - is standard input
-    #[arg(required = true, value_name = "FILE")]
-    files: Vec<PathBuf>,
-    /// Fills ${NAME} in the script
-    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = name_and_value)]
-    parameters: Vec<(String, String)>,
-    /// One of broadcast_limit, task_bytes, partitions, on_malformed and priority
-    #[arg(long = "option", value_name = "NAME=VALUE", value_parser = name_and_value)]
-    options: Vec<(String, String)>,
-}
-
-impl Script {
-    /// Also returns a note for errors, which count lines through all the files.
-    pub fn read(self, id: String) -> Result<(Submission, Option<String>)> {
-        let read = |file: &PathBuf| {
-            let text =
-                if file == "-" { std::io::read_to_string(std::io::stdin()) } else { std::fs::read_to_string(file) };
-            text.map_err(|error| usage(format!("cannot read {}: {error}", file.display())))
-        };
-        let texts = self.files.iter().map(read).collect::<Result<Vec<_>>>()?;
-        let first_lines =
-            texts.iter().scan(1, |next, text| Some(std::mem::replace(next, *next + text.split('\n').count())));
-        let starts =
-            self.files.iter().zip(first_lines).map(|(file, line)| format!("{} at line {line}", file.display()));
-        let note = (texts.len() > 1).then(|| format!("note: the script has {}", starts.collect::<Vec<_>>().join(", ")));
-        let submission = Submission {
-            id,
-            script: texts.join("\n"),
-            parameters: self.parameters.into_iter().collect(),
-            options: self.options.into_iter().collect(),
-            folder: std::env::current_dir().ok(),
-        };
-        Ok((submission, note))
-    }
-}
-
-pub fn name_and_value(text: &str) -> Result<(String, String), &'static str> {
-    text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("write it as NAME=VALUE")
-}
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     script: Script,
-    /// Run on this cluster, rather than on a local one that ends with the job
-    #[arg(long, env = "REWEAVE_COORDINATOR", value_name = "ADDR[,ADDR]", value_delimiter = ',')]
-    #[arg(value_parser = reweave_protocol::parse_address)]
-    coordinator: Vec<String>,
     /// The same id again attaches to that job or returns its result, and never runs it twice
     #[arg(long, env = "REWEAVE_JOB_ID", value_name = "ID")]
     job_id: Option<String>,
@@ -81,17 +35,14 @@ pub struct Arguments {
     /// How long to go on when no coordinator answers
     #[arg(long, env = "REWEAVE_PATIENCE", value_name = "TIME", default_value = "60s", value_parser = humantime::parse_duration)]
     patience: Duration,
-    #[command(flatten, next_help_heading = "Local cluster")]
-    local: local::Options,
-    #[command(flatten, next_help_heading = "Storage of a local cluster")]
-    storage: StorageOptions,
     #[command(flatten)]
-    credentials: Credentials,
+    target: Target,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { script, coordinator, job_id, events, format, patience, local, storage, credentials } = arguments;
-    let (submission, note) = script.read(job_id.unwrap_or_else(api::new_job_id))?;
+    let Arguments { script, job_id, events, format, patience, target } = arguments;
+    let (mut submission, note) = script.read()?;
+    submission.id = job_id.unwrap_or(submission.id);
     api::check_job_id(&submission.id)?;
     // Opened first, so that a wrong path is not found out after the job has committed.
     let create = |path: PathBuf| {
@@ -115,10 +66,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             () = interrupts.next() => bail!("interrupted"),
         }
     };
-    if !coordinator.is_empty() {
-        return run_on(&credentials.client(&coordinator, patience)?).await;
+    if !target.coordinator.is_empty() {
+        return run_on(&target.credentials.client(&target.coordinator, patience)?).await;
     }
-    let (mut cluster, client) = LocalCluster::private(&local, storage).await?;
+    let (mut cluster, client) = LocalCluster::private(&target.local, target.storage).await?;
     // Nobody would bring new workers. Cancelling, rather than leaving, lets a commit that has begun finish.
     let give_up = async {
         cluster.deserted().await;

@@ -3,12 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use reweave_coordinator::{Coordinator, Options};
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use reweave_coordinator::Options;
+use reweave_protocol::api::plural;
 
-use crate::local::{self, LocalCluster};
-use crate::progress::plural;
-use crate::usage;
+use crate::interrupts::Interrupts;
+use crate::local::{self, LocalCluster, start_coordinator};
 
 #[derive(clap::Args)]
 pub struct UpArguments {
@@ -25,10 +24,6 @@ pub struct WorkerArguments {
     pub end_with_parent: Option<PathBuf>,
     #[command(flatten)]
     pub options: reweave_worker::Options,
-}
-
-pub async fn start_coordinator(options: Options) -> Result<Coordinator> {
-    Coordinator::start(options, |it| reweave_web::routes(it).merge(reweave_flight::routes(it))).await.map_err(usage)
 }
 
 /// It has nothing to save when it is told to stop: the job log already holds all that anybody was told.
@@ -64,21 +59,4 @@ pub async fn up(UpArguments { local, coordinator }: UpArguments) -> Result<()> {
     cluster.coordinator.stop();
     cluster.stop().await;
     outcome
-}
-
-/// Ctrl-C, and the SIGTERM with which a scheduler such as Airflow stops a task.
-pub struct Interrupts([Signal; 2]);
-
-impl Interrupts {
-    pub fn listen() -> Result<Self> {
-        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
-    }
-
-    pub async fn next(&mut self) {
-        let [interrupt, terminate] = &mut self.0;
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    }
 }

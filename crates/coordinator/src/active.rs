@@ -18,13 +18,13 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::desk::{Desk, Outbox};
-use crate::handle::Process;
 use crate::history::History;
 use crate::ledger::Ledger;
 use crate::log::{LEASE_INTERVAL, Log, TAKEOVER_AFTER, Unreadable};
 use crate::options::CommitStep;
+use crate::probe;
+use crate::process::Process;
 use crate::record::{self, Outcome, Record};
-use crate::{driver, probe};
 
 /// Whoever needs both locks takes the desk's first.
 pub struct Active {
@@ -39,11 +39,12 @@ pub struct Active {
 }
 
 impl Active {
-    /// Replays the log, and carries on with what it holds. Nothing leaves until [`Active::write_log`] runs.
+    /// Replays the log, and takes up its workers. Nothing leaves until [`Active::write_log`] runs.
     pub async fn resume(process: Arc<Process>, log: &mut Log) -> Result<Arc<Active>> {
         let (term, floor, batches) = (log.term(), log.floor(), log.history());
         let restoring = tokio::spawn(async move {
-            let (history, (ledger, decisions)) = tokio::try_join!(History::open(&process), replay(batches))?;
+            let history = History::open(process.state.clone(), process.rows.clone());
+            let (history, (ledger, decisions)) = tokio::try_join!(history, replay(batches))?;
             let desk = tokio::task::block_in_place(|| Desk::restore(process.options.clone(), term, &ledger, decisions));
             let (desk, ledger, over) = (Mutex::new(desk), Mutex::new(ledger), process.stopped.child_token());
             let (has_mail, last_write) = (Notify::new(), Mutex::new(Instant::now()));
@@ -58,12 +59,11 @@ impl Active {
             };
         };
 
-        let jobs = active.ledger.lock().jobs.clone();
-        if !jobs.is_empty() {
+        let jobs = active.ledger.lock().jobs.len();
+        if jobs > 0 {
             active.decide(|desk| desk.record(Record::Resumed));
         }
-        tracing::info!(epoch = term.epoch, jobs = jobs.len(), "active");
-        jobs.into_iter().for_each(|(id, job)| driver::spawn(&active, id, job, None));
+        tracing::info!(epoch = term.epoch, jobs, "active");
         for (worker, _) in active.decide(|desk| desk.workers()) {
             active.probe(worker);
         }

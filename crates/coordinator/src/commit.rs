@@ -7,21 +7,23 @@
 use std::time::Duration;
 
 use reweave_protocol::api::Commit;
+use reweave_scheduler::JobId;
 use reweave_storage::show_location;
 use reweave_tables::{self as tables, Destination, WrittenFile};
 use tokio::time::{Sleep, sleep, timeout};
 
-use crate::driver::Driver;
+use crate::active::Active;
+use crate::ledger::{Job, prepared, wait_for};
 use crate::options::CommitStep;
 use crate::record::Outcome;
 
 /// How long an aborted attempt is given to stop writing. What it writes later is left to expire.
 const STRAYS_TIME: Duration = Duration::from_secs(10);
 
-pub async fn commit(driver: &Driver, destination: &Destination, tag: &str) -> Outcome {
-    let (options, stores) = (&driver.active.process.options, &driver.active.process.stores);
-    let files = files(driver);
-    let mut intent = driver.job.borrow().intent;
+pub async fn commit(active: &Active, id: JobId, job: &Job, destination: &Destination, tag: &str) -> Outcome {
+    let (options, stores) = (&active.process.options, &active.process.stores);
+    let files = files(job);
+    let mut intent = job.borrow().intent;
     let mut is_taken = false;
     let mut pause = pauses();
     loop {
@@ -42,8 +44,8 @@ pub async fn commit(driver: &Driver, destination: &Destination, tag: &str) -> Ou
                 Ok(next) => {
                     let version = next.max(intent.map_or(0, |taken| taken + 1));
                     options.crash_if_at(CommitStep::BeforeIntent);
-                    driver.active.decide(|desk| desk.intend(driver.id, version));
-                    intent = Some(driver.wait_for(|story| story.intent.filter(|&logged| logged == version)).await);
+                    active.decide(|desk| desk.intend(id, version));
+                    intent = Some(wait_for(job, |story| story.intent.filter(|&logged| logged == version)).await);
                     options.crash_if_at(CommitStep::AfterIntent);
                     is_taken = false;
                     continue;
@@ -53,24 +55,24 @@ pub async fn commit(driver: &Driver, destination: &Destination, tag: &str) -> Ou
             },
         };
         // After the intent the commit may have happened, or may yet, so reporting a failure could be a lie.
-        tracing::warn!(job = driver.job.borrow().status.id, "cannot commit yet: {error}");
-        driver.job.send_modify(|story| story.status.waiting_for = Some(format!("the output's storage: {error}")));
+        tracing::warn!(job = job.borrow().status.id, "cannot commit yet: {error}");
+        job.send_modify(|story| story.status.waiting_for = Some(format!("the output's storage: {error}")));
         pause().await;
     }
 }
 
 /// Deletes what an ended job wrote and did not commit, and whatever else in its table has expired. Anything that this
 /// misses is invisible to readers, and expires after a later job.
-pub async fn tidy(driver: &Driver) {
-    let (process, story) = (&driver.active.process, &driver.job);
-    let Some(tag) = story.borrow().settings.as_ref().map(|settings| settings.job_tag.clone()) else { return };
-    let Some(destination) = driver.prepared().ok().flatten().and_then(|it| it.destination().cloned()) else { return };
-    let (committed, has_strays) = (story.borrow().status.commit.is_some(), story.borrow().has_strays);
-    let keep = if committed { files(driver) } else { Vec::new() };
+pub async fn tidy(active: &Active, job: &Job) {
+    let process = &active.process;
+    let Some(tag) = job.borrow().settings.as_ref().map(|settings| settings.job_tag.clone()) else { return };
+    let Some(destination) = prepared(job).ok().flatten().and_then(|it| it.destination().cloned()) else { return };
+    let (committed, has_strays) = (job.borrow().status.commit.is_some(), job.borrow().has_strays);
+    let keep = if committed { files(job) } else { Vec::new() };
     let tidy = async {
         destination.clean_up(&tag, &keep, &process.stores).await?;
         if committed {
-            let jobs: Vec<_> = driver.active.ledger.lock().jobs.values().cloned().collect();
+            let jobs: Vec<_> = active.ledger.lock().jobs.values().cloned().collect();
             let tags: Vec<_> =
                 jobs.iter().filter_map(|job| Some(job.borrow().settings.as_ref()?.job_tag.clone())).collect();
             destination.expire(process.options.retention, &tags, &process.stores).await?;
@@ -82,12 +84,12 @@ pub async fn tidy(driver: &Driver) {
         Ok::<_, tables::Error>(())
     };
     if let Err(error) = tidy.await {
-        tracing::warn!(job = story.borrow().status.id, "cannot delete unused output files: {error}");
+        tracing::warn!(job = job.borrow().status.id, "cannot delete unused output files: {error}");
     }
 }
 
-fn files(driver: &Driver) -> Vec<WrittenFile> {
-    driver.job.borrow().results().flat_map(|report| report.files.iter().cloned()).collect()
+fn files(job: &Job) -> Vec<WrittenFile> {
+    job.borrow().results().flat_map(|report| report.files.iter().cloned()).collect()
 }
 
 /// Each call gives a longer pause than the last, up to a few seconds.

@@ -11,6 +11,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use reweave_planner::Settings;
+use reweave_protocol::User;
 use reweave_protocol::api::{JobState, Problem, ProblemKind, WorkerStatus, unix_ms};
 use reweave_protocol::control::{Hello, Term, ToWorker};
 use reweave_scheduler::{
@@ -20,8 +21,9 @@ use reweave_scheduler::{
 use tokio::sync::mpsc::UnboundedSender;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::Options;
 use crate::ledger::Ledger;
+use crate::options::Options;
+use crate::planning;
 use crate::record::{Batch, Identity, Outcome, PlannedStage, Record, Script, Ticket, workers_in};
 
 /// How long jobs wait for the rest of the expected workers, once the first has joined.
@@ -178,7 +180,18 @@ impl Desk {
 
 /// Jobs.
 impl Desk {
-    pub fn submit(&mut self, ticket: &Ticket) -> Result<JobId, Problem> {
+    pub fn submit(&mut self, ticket: &Ticket, user: &User) -> Result<JobId, Problem> {
+        let User { name, admin, highest_priority } = user;
+        if ticket.priority > *highest_priority {
+            let rule = format!("{name} may ask for priority {highest_priority} at most: an admin can allow more");
+            return Err(Problem::new(ProblemKind::Forbidden, rule));
+        }
+        if !admin && self.jobs.values().filter(|job| job.user == *name).count() >= self.options.max_per_user {
+            return Err(Problem::new(
+                ProblemKind::Busy,
+                format!("the queue of jobs is full for {name}: try again later"),
+            ));
+        }
         let waiting = self.jobs.len().saturating_sub(self.options.max_running.max(self.running().count()));
         let can_start =
             self.jobs.values().filter(|job| job.priority >= ticket.priority).count() < self.options.max_running;
@@ -230,10 +243,11 @@ impl Desk {
     }
 
     pub fn is_waiting_for_workers(&self) -> bool {
+        // A successor also expects the workers that it has inherited, or it would plan for the first one back.
+        let expected = || self.scheduler.workers().len().max(self.options.expected_workers as usize);
         let gathering = !self.gathered
             && self.first_joined.is_none_or(|first| self.now() < first + GATHERING_MS)
-            && self.workers.values().filter(|worker| worker.link.is_some()).count()
-                < self.options.expected_workers as usize;
+            && self.workers.values().filter(|worker| worker.link.is_some()).count() < expected();
         gathering || self.scheduler.is_waiting_for_workers()
     }
 
@@ -242,7 +256,7 @@ impl Desk {
         let workers = self.scheduler.workers();
         let connected = || workers.iter().filter(|worker| self.workers[&worker.id].link.is_some());
         let slot_memory = connected().map(|worker| self.workers[&worker.id].identity.slot_memory).min();
-        crate::driver::settings(options, connected().map(|worker| worker.slots).sum(), slot_memory)
+        planning::settings(options, connected().map(|worker| worker.slots).sum(), slot_memory)
     }
 
     /// The id of the job's stage with this fingerprint, if it has one.

@@ -1,36 +1,30 @@
 //! What can be asked of a coordinator. The JSON routes are one user of this, and other protocols may be added beside
 //! them.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
 use arrow::array::RecordBatch;
 use arrow::ipc::reader::StreamReader;
-use axum::Router;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::memory::InMemory;
+use reweave_protocol::User;
 use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus};
-use reweave_protocol::{Gate, User};
 use reweave_scheduler::JobId;
 use reweave_sql::{Catalog, Description};
-use reweave_storage::{Access, Slots, Stores, parse_location};
-use tokio::sync::{Semaphore, watch};
+use reweave_storage::{Slots, Stores};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
 
 use crate::active::Active;
 use crate::event::Event;
-use crate::history::Shelf;
-use crate::ledger::{Job, Story};
+use crate::ledger::{Job, wait_for};
 use crate::log::{Holder, Log, Unreadable};
-use crate::metrics::Counters;
+use crate::process::Process;
 use crate::record::{Outcome, Ticket};
-use crate::{Options, driver, routes, server};
+use crate::{driver, planning};
 
 /// How many ended jobs a listing shows.
 const LISTED_JOBS: usize = 200;
@@ -42,24 +36,6 @@ const NOTICEABLE_WAIT_MS: u64 = 900;
 pub struct Coordinator {
     pub(crate) process: Arc<Process>,
     role: watch::Sender<Role>,
-}
-
-/// What lasts from one term to the next.
-pub(crate) struct Process {
-    pub options: Arc<Options>,
-    pub address: SocketAddr,
-    pub gate: Gate,
-    pub stores: Arc<Stores>,
-    pub catalog: Arc<Catalog>,
-    pub state: Shelf,
-    pub rows: Shelf,
-    pub counters: Counters,
-    pub drivers: TaskTracker,
-    /// Scripts that are only explained or described take a thread each, and the queue of jobs does not count them.
-    pub previews: Semaphore,
-    /// Cancelled when no worker is left to write anything, and ended jobs should be put away at once.
-    pub closing: CancellationToken,
-    pub stopped: CancellationToken,
 }
 
 #[derive(Clone)]
@@ -76,54 +52,15 @@ enum Found {
 }
 
 impl Coordinator {
-    /// Starts serving, as a standby until it gets the job log.
-    ///
-    /// `more_routes` are served on the same port, over HTTP/1 and HTTP/2, to users only. Each of their requests has
-    /// the [`User`] among its extensions.
-    pub async fn start(options: Options, more_routes: impl FnOnce(&Self) -> Router) -> anyhow::Result<Self> {
-        let (gate, stores) = (options.security.load()?, Stores::new(&options.storage)?);
-        let is_confined = !(options.storage.allow_read.is_empty() && options.storage.allow_write.is_empty());
-        anyhow::ensure!(
-            is_confined || options.security.insecure || !gate.has_plain_users(),
-            "any user could read any file, even the others' tokens: give --allow-read and --allow-write, or --insecure"
-        );
-        let catalog = match &options.catalog {
-            Some(file) => {
-                let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
-                Catalog::parse(&text).map_err(|error| anyhow::anyhow!("{}: {error}", file.display()))?
-            }
-            None => Catalog::default(),
-        };
-        let location = options.state.as_deref().context("give --state: a folder or s3:// location for the job log")?;
-        let (store, root) = stores.open(&parse_location(location)?, Access::Internal)?;
-        let rows = Shelf { store, root };
-        let state =
-            if options.throwaway { Shelf { store: Arc::new(InMemory::new()), ..rows.clone() } } else { rows.clone() };
-        let listener = server::bind(&options.listen, &gate).await?;
-        let process = Arc::new(Process {
-            options: Arc::new(options),
-            address: listener.local_addr()?,
-            gate,
-            stores,
-            catalog: Arc::new(catalog),
-            state,
-            rows,
-            counters: Counters::default(),
-            drivers: TaskTracker::new(),
-            previews: Semaphore::new(64),
-            closing: CancellationToken::new(),
-            stopped: CancellationToken::new(),
-        });
-        tracing::info!("listening on {}", process.address);
-        let coordinator = Self { process: process.clone(), role: watch::Sender::new(Role::Standby) };
-        let router = routes::router(&coordinator, more_routes(&coordinator));
-        tokio::spawn(process.stopped.clone().run_until_cancelled_owned(server::serve(
-            listener,
-            process.clone(),
-            router,
-        )));
-        tokio::spawn(process.stopped.clone().run_until_cancelled_owned(coordinator.clone().take_turns()));
-        Ok(coordinator)
+    pub(crate) fn stand_by(process: Process) -> Self {
+        let coordinator = Self { process: Arc::new(process), role: watch::Sender::new(Role::Standby) };
+        coordinator.spawn(coordinator.clone().take_turns());
+        coordinator
+    }
+
+    /// Runs a task until the coordinator is stopped.
+    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.process.stopped.clone().run_until_cancelled_owned(task));
     }
 
     /// Stands by, serves until the log is lost, and stands by again.
@@ -138,6 +75,8 @@ impl Coordinator {
                 let mut log = Log::acquire(slots.clone(), me.clone(), has_served).await?;
                 let active = Active::resume(self.process.clone(), &mut log).await?;
                 let _over = active.over.clone().drop_guard();
+                let jobs = active.ledger.lock().jobs.clone();
+                jobs.into_iter().for_each(|(id, job)| driver::spawn(&active, id, job, None));
                 has_served = true;
                 self.role.send_replace(Role::Active(active.clone()));
                 active.write_log(&mut log).await
@@ -215,12 +154,13 @@ impl Coordinator {
             submission.id = api::new_job_id();
         }
         api::check_job_id(&submission.id)?;
-        let (priority, _) = driver::read_options(&submission)?;
+        let (priority, _) = planning::read_options(&submission)?;
         let (active, name) = (self.active()?, submission.id.clone());
-        let ticket = Ticket { name: name.clone(), user: user.name.clone(), priority, submitted_ms: api::unix_ms() };
+        let (submitted_ms, needs_waiter) = (api::unix_ms(), submission.needs_waiter);
+        let ticket = Ticket { name: name.clone(), user: user.name.clone(), priority, submitted_ms, needs_waiter };
         let opened = active.decide(|desk| match find(&active, &name) {
             Ok(_) => Ok(None),
-            Err(_) => desk.submit(&ticket).map(|id| Some((id, active.ledger.lock().open(id, &ticket).clone()))),
+            Err(_) => desk.submit(&ticket, user).map(|id| Some((id, active.ledger.lock().open(id, &ticket).clone()))),
         });
         if let Some((id, job)) = opened? {
             tracing::info!(job = name, user = user.name, "job submitted");
@@ -253,8 +193,8 @@ impl Coordinator {
     pub async fn wait(&self, name: &str, limit: Duration) -> Result<JobStatus, Problem> {
         let active = self.active()?;
         if let Found::Live(_, job) = find(&active, name)? {
-            let ended =
-                async { job.subscribe().wait_for(|story: &Story| story.status.state.has_ended()).await.is_ok() };
+            let _waiter = job.borrow().waiters.as_ref().filter(|_| !limit.is_zero()).map(watch::Sender::subscribe);
+            let ended = wait_for(&job, |story| story.status.state.has_ended().then_some(()));
             let _ = active.over.run_until_cancelled(timeout(limit, ended)).await.ok_or_else(standby)?;
         }
         self.status(name).await
@@ -337,15 +277,17 @@ impl Coordinator {
     pub async fn explain(&self, submission: Submission) -> Result<Vec<StageOutline>, Problem> {
         let cluster = self.active()?.decide(|desk| desk.settings(Default::default()));
         let _turn = self.process.previews.acquire().await;
-        driver::explain(submission, self.catalog().clone(), self.stores().clone(), cluster).await
+        planning::explain(submission, self.catalog().clone(), self.stores().clone(), cluster).await
     }
 
     /// What a script would take and give, without running it.
     pub async fn describe(&self, script: String) -> Result<Description, Problem> {
         let (catalog, stores) = (self.catalog().clone(), self.stores().clone());
         let _turn = self.process.previews.acquire().await;
-        driver::apart(async move || reweave_sql::describe(&script, &catalog, &stores).await.map_err(driver::rejected))
-            .await
+        planning::apart(async move || {
+            reweave_sql::describe(&script, &catalog, &stores).await.map_err(planning::rejected)
+        })
+        .await
     }
 }
 

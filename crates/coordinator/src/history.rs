@@ -24,7 +24,6 @@ use reweave_scheduler::JobId;
 use serde::{Deserialize, Serialize};
 
 use crate::event::{self, Event};
-use crate::handle::Process;
 use crate::ledger::Job;
 
 /// A folder of a store.
@@ -86,8 +85,7 @@ struct Entry {
 }
 
 impl History {
-    pub async fn open(process: &Process) -> Result<Self> {
-        let (shelf, rows) = (process.state.clone(), process.rows.clone());
+    pub async fn open(shelf: Shelf, rows: Shelf) -> Result<Self> {
         let names = shelf.list("jobs").await?.into_iter();
         let known = names.map(|(name, archived_ms)| (name, Entry { archived_ms, summary: None })).collect();
         Ok(Self { shelf, rows, known: Mutex::new(known), recent_parts: Mutex::default() })

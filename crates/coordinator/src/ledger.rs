@@ -12,6 +12,7 @@ use reweave_operators::{Report, Rows};
 use reweave_planner::{Finished, Settings};
 use reweave_protocol::api::{JobState, JobStatus, StageStatus};
 use reweave_scheduler::{self as scheduler, Ending, Evidence, Failure, JobId, StageId, TaskId, WorkerId};
+use reweave_sql::Prepared;
 use tokio::sync::watch;
 
 use crate::event::{Event, EventKind};
@@ -27,6 +28,22 @@ pub struct Ledger {
 /// Those who wait on a job are woken by every record but the scheduler's decisions, which are many.
 pub type Job = watch::Sender<Story>;
 
+pub async fn wait_for<T>(job: &Job, mut find: impl FnMut(&Story) -> Option<T>) -> T {
+    let mut found = None;
+    let is_found = |story: &Story| {
+        found = find(story);
+        found.is_some()
+    };
+    drop(job.subscribe().wait_for(is_found).await);
+    found.expect("the story stays open while it is borrowed")
+}
+
+/// The job's script with its inputs pinned, if it got that far.
+pub fn prepared(job: &Job) -> Result<Option<Prepared>> {
+    let script = job.borrow().script.clone();
+    script.map(|script| serde_json::from_slice(&script.prepared).context("a damaged script")).transpose()
+}
+
 /// One job so far.
 #[derive(Default)]
 pub struct Story {
@@ -34,6 +51,8 @@ pub struct Story {
     pub status: JobStatus,
     /// The slot that its records start in, once they are durable.
     pub first_slot: Option<u64>,
+    /// If the job needs a waiter, each request that waits for it holds a receiver.
+    pub waiters: Option<watch::Sender<()>>,
     pub script: Option<Arc<Script>>,
     pub settings: Option<Settings>,
     pub stages: Vec<StageStory>,
@@ -70,9 +89,10 @@ impl Ledger {
     /// Makes a job known, unless it is. This alone may come before its record, so that its client can wait on it.
     pub fn open(&mut self, id: JobId, ticket: &Ticket) -> &Job {
         self.jobs.entry(id).or_insert_with(|| {
-            let Ticket { name, user, priority, submitted_ms } = ticket.clone();
+            let Ticket { name, user, priority, submitted_ms, needs_waiter } = ticket.clone();
             watch::Sender::new(Story {
                 status: JobStatus { id: name, user, priority, submitted_ms, ..Default::default() },
+                waiters: needs_waiter.then(|| watch::Sender::new(())),
                 ..Default::default()
             })
         })

@@ -12,6 +12,9 @@
 //! A process is a standby until it gets the [`log`]. All that it does from then on belongs to one [`active::Active`],
 //! which is thrown away if the log is lost. Each job has a [`driver`], which takes it from wherever the ledger says it
 //! is to its end, so resuming a job is the same as running it.
+//!
+//! Each file uses only those after it: `server`, `routes`, `handle`, `driver`, `commit`, `link`, `active`, `process`,
+//! `desk`, `history`, `ledger`, `record`, and the rest, which stand alone.
 
 mod active;
 mod commit;
@@ -25,12 +28,15 @@ mod link;
 mod log;
 mod metrics;
 mod options;
+mod planning;
 mod probe;
+mod process;
 mod record;
 mod routes;
 mod server;
 
-pub use driver::explain_alone;
 pub use event::{Event, EventKind, PlannedRead, PlannedTask};
 pub use handle::Coordinator;
 pub use options::{DEFAULT_ADDRESS, Options};
+pub use planning::explain_alone;
+pub use server::start;

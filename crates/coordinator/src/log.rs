@@ -30,7 +30,7 @@ const SLOT_BYTES: usize = 4 << 20;
 const SLOTS_SPARED: u64 = 32;
 const PARALLEL_REQUESTS: usize = 64;
 /// Changes whenever an older coordinator's records can no longer be read.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Slot {

@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use reweave_protocol::api::JobState;
+use reweave_protocol::api::{JobState, WorkerStatus};
 use reweave_scheduler::{Reason, Record::*};
 
-use crate::Coordinator;
 use crate::record::{Outcome, Record};
 
 /// Since the process started.
@@ -39,21 +38,15 @@ impl Counters {
     }
 }
 
-pub fn render(coordinator: &Coordinator) -> String {
-    let (counters, active) = (&coordinator.process.counters, coordinator.active().ok());
-    let workers = coordinator.workers().unwrap_or_default();
+pub fn render(counters: &Counters, is_active: bool, workers: &[WorkerStatus], states: &[JobState]) -> String {
     let mut worker_states = BTreeMap::from([("ready", 0)]);
     workers.iter().for_each(|worker| *worker_states.entry(&worker.state).or_default() += 1);
-    let states: Vec<JobState> = match &active {
-        Some(active) => active.ledger.lock().jobs.values().map(|job| job.borrow().status.state).collect(),
-        None => Vec::new(),
-    };
     let live = [JobState::Preparing, JobState::Queued, JobState::Running, JobState::Committing];
     let live = live.map(|state| (state.name(), states.iter().filter(|&&other| other == state).count()));
     let ended = [("succeeded", &counters.succeeded), ("failed", &counters.failed), ("cancelled", &counters.cancelled)];
     let log_seconds = counters.log_microseconds.load(Relaxed) as f64 / 1e6;
     [
-        single("active", "Whether this coordinator is the active one.", u8::from(active.is_some())),
+        single("active", "Whether this coordinator is the active one.", u8::from(is_active)),
         by_state("workers", "Workers that are not lost.", worker_states),
         single("slots", "Slots of those workers.", workers.iter().map(|worker| worker.slots).sum::<u32>()),
         single("tasks_running", "Attempts on workers.", workers.iter().map(|worker| worker.running).sum::<u32>()),

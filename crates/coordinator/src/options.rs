@@ -29,6 +29,9 @@ pub struct Options {
     /// How many more may wait. Further ones are refused
     #[arg(long, env = "REWEAVE_MAX_QUEUED", value_name = "N", default_value_t = 256)]
     pub max_queued: usize,
+    /// How many jobs, running or waiting, one user who is not an admin may have. Further ones are refused
+    #[arg(long, env = "REWEAVE_MAX_PER_USER", value_name = "N", default_value_t = 48)]
+    pub max_per_user: usize,
     /// How long to keep ended jobs, their ids and rows, and output files that no version of their table needs
     #[arg(long, env = "REWEAVE_RETENTION", value_name = "TIME", default_value = "7days", value_parser = parse_duration)]
     pub retention: Duration,

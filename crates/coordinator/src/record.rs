@@ -44,6 +44,7 @@ pub struct Ticket {
     pub user: String,
     pub priority: i32,
     pub submitted_ms: u64,
+    pub needs_waiter: bool,
 }
 
 #[derive(Serialize, Deserialize)]

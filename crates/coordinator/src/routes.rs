@@ -19,8 +19,8 @@ use reweave_protocol::{User, control};
 use reweave_scheduler::JobId;
 use serde::Deserialize;
 
-use crate::handle::unavailable;
-use crate::{Coordinator, event, link, metrics};
+use crate::handle::{Coordinator, unavailable};
+use crate::{event, link, metrics};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const LARGEST_SCRIPT: usize = 16 << 20;
@@ -36,7 +36,7 @@ pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
     let rows_path = format!("{}/{{job}}/{{part}}", control::ROWS_PATH);
     Router::new()
         .route("/health", get(health))
-        .route("/metrics", get(async |State(coordinator): Here| metrics::render(&coordinator)))
+        .route("/metrics", get(metrics))
         .route("/api/jobs", get(jobs).post(submit))
         .route("/api/jobs/{job}", get(status))
         .route("/api/jobs/{job}/cancel", post(cancel))
@@ -87,6 +87,14 @@ fn is_from_another_site(coordinator: &Coordinator, request: &Request) -> bool {
 /// A standby is healthy too.
 async fn health(State(coordinator): Here) -> Json<serde_json::Value> {
     Json(serde_json::json!({ "role": if coordinator.active().is_ok() { "active" } else { "standby" } }))
+}
+
+async fn metrics(State(coordinator): Here) -> String {
+    let (active, workers) = (coordinator.active().ok(), coordinator.workers().unwrap_or_default());
+    let states =
+        active.as_ref().map(|it| it.ledger.lock().jobs.values().map(|job| job.borrow().status.state).collect());
+    let states: Vec<_> = states.unwrap_or_default();
+    metrics::render(&coordinator.process.counters, active.is_some(), &workers, &states)
 }
 
 async fn submit(

@@ -32,6 +32,7 @@ use tonic::{Code, Status, Streaming};
 use tonic_prost::ProstCodec;
 
 use crate::messages::*;
+use crate::query::Statement;
 
 /// A header such as `reweave-option-on_malformed: skip` does what `run --option` does.
 const OPTION_HEADER: &str = "reweave-option-";
@@ -40,7 +41,7 @@ const LARGEST_MESSAGE: usize = 16 << 20;
 type Result<T> = std::result::Result<T, Status>;
 type Replies<T> = BoxStream<'static, Result<T>>;
 
-/// For [`Coordinator::start`], which lets only users through to them.
+/// For [`reweave_coordinator::start`], which lets only users through to them.
 pub fn routes(coordinator: &Coordinator) -> Router {
     Router::new().route("/arrow.flight.protocol.FlightService/{method}", post(answer)).with_state(coordinator.clone())
 }
@@ -97,8 +98,11 @@ impl Call {
     async fn flight_info(&self, descriptor: Descriptor) -> Result<Replies<FlightInfo>> {
         let command: Any = decode(&descriptor.command)?;
         // A query's schema is left to its stream, so that its tables need not be listed twice.
-        let (ticket, schema) = match query::script_of(&command)? {
-            Some(script) => (Any::pack("TicketStatementQuery", Text { text: self.submit(script).await? }), None),
+        let (ticket, schema) = match Statement::of(&command).await? {
+            Some(Statement::Run(script)) => {
+                (Any::pack("TicketStatementQuery", Text { text: self.submit(script).await? }), None)
+            }
+            Some(Statement::Explain(_)) => (descriptor.command.clone(), None),
             None => (descriptor.command.clone(), Some(browse::schema(&command)?)),
         };
         Ok(one(FlightInfo {
@@ -113,8 +117,8 @@ impl Call {
 
     async fn schema(&self, descriptor: Descriptor) -> Result<Replies<Blob>> {
         let command: Any = decode(&descriptor.command)?;
-        let schema = match query::script_of(&command)? {
-            Some(script) => self.coordinator.describe(script).await.map_err(status)?.rows,
+        let schema = match Statement::of(&command).await? {
+            Some(statement) => self.describe(statement).await?.rows,
             None => browse::schema(&command)?,
         };
         Ok(one(Blob { bytes: ipc::schema_bytes(&schema)? }))
@@ -122,8 +126,9 @@ impl Call {
 
     async fn get(&self, ticket: Blob) -> Result<Replies<FlightData>> {
         let ticket: Any = decode(&ticket.bytes)?;
-        Ok(ipc::encode(match ticket.name() {
-            "TicketStatementQuery" => self.rows(&decode::<Text>(&ticket.value)?.text).await?,
+        Ok(ipc::encode(match (ticket.name(), Statement::of(&ticket).await?) {
+            (_, Some(Statement::Explain(script))) => one(self.explain(script).await?),
+            ("TicketStatementQuery", _) => self.rows(&decode::<Text>(&ticket.value)?.text).await?,
             _ => one(browse::answer(&ticket, &self.coordinator).await?),
         }))
     }

@@ -1,15 +1,17 @@
-//! Statements as jobs. A client that hangs up while it waits for one has cancelled it.
+//! Statements as jobs. A client that hangs up while it waits for one has cancelled it, as has one that never comes.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch};
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt};
 use prost::Message;
 use reweave_protocol::api::{JobState, JobStatus, Problem, ProblemKind, Submission};
+use reweave_protocol::outline;
+use reweave_sql::Description;
 use tokio::sync::oneshot;
 use tonic::Status;
 
@@ -39,13 +41,32 @@ impl Handle {
     }
 }
 
-/// The script that a command asks to run, if it asks for that.
-pub fn script_of(command: &Any) -> Result<Option<String>> {
-    Ok(match command.name() {
-        "CommandStatementQuery" => Some(decode::<Text>(&command.value)?.text),
-        "CommandPreparedStatementQuery" => Some(Handle::of(command)?.into_script()),
-        _ => None,
-    })
+pub enum Statement {
+    Run(String),
+    /// The script, without its EXPLAIN.
+    Explain(String),
+}
+
+impl Statement {
+    /// Nothing, if the command asks for something else.
+    pub async fn of(command: &Any) -> Result<Option<Self>> {
+        let script = match command.name() {
+            "CommandStatementQuery" => decode::<Text>(&command.value)?.text,
+            "CommandPreparedStatementQuery" => Handle::of(command)?.into_script(),
+            _ => return Ok(None),
+        };
+        Self::read(script).await.map(Some)
+    }
+
+    async fn read(script: String) -> Result<Self> {
+        let read = move || reweave_sql::explained_by(&script).map_or(Self::Run(script), Self::Explain);
+        tokio::task::spawn_blocking(read).await.map_err(internal)
+    }
+}
+
+/// An EXPLAIN gives a row for each line.
+fn plan_schema() -> SchemaRef {
+    Arc::new(Schema::new(vec![Field::new("plan", DataType::Utf8, false)]))
 }
 
 pub async fn bind(command: &Any, values: Vec<ScalarValue>) -> Result<Handle> {
@@ -55,8 +76,23 @@ pub async fn bind(command: &Any, values: Vec<ScalarValue>) -> Result<Handle> {
 }
 
 impl Call {
+    pub async fn describe(&self, statement: Statement) -> Result<Description> {
+        match statement {
+            Statement::Run(script) => self.coordinator.describe(script).await,
+            Statement::Explain(script) => {
+                self.coordinator.describe(script).await.map(|it| Description { rows: plan_schema(), ..it })
+            }
+        }
+        .map_err(status)
+    }
+
+    pub async fn explain(&self, script: String) -> Result<RecordBatch> {
+        let stages = self.coordinator.explain(self.submission(script)).await.map_err(status)?;
+        RecordBatch::try_new(plan_schema(), vec![Arc::new(StringArray::from(outline::draw(&stages)))]).map_err(internal)
+    }
+
     pub async fn prepare(&self, script: String) -> Result<PreparedStatement> {
-        let description = self.coordinator.describe(script.clone()).await.map_err(status)?;
+        let description = self.describe(Statement::read(script.clone()).await?).await?;
         // JDBC converts each value to its parameter's type, and could give only NULL for an unknown one.
         let or_text = |field: &Arc<Field>| match field.data_type() {
             DataType::Null => Arc::new(Field::new(field.name(), DataType::Utf8, true)),
@@ -72,8 +108,11 @@ impl Call {
 
     /// Returns the job's id.
     pub async fn submit(&self, script: String) -> Result<String> {
-        let submission = Submission { script, options: self.options.clone(), ..Default::default() };
-        Ok(self.coordinator.submit(submission, &self.user).await.map_err(status)?.id)
+        Ok(self.coordinator.submit(self.submission(script), &self.user).await.map_err(status)?.id)
+    }
+
+    fn submission(&self, script: String) -> Submission {
+        Submission { script, options: self.options.clone(), needs_waiter: true, ..Default::default() }
     }
 
     /// A SELECT's rows, or the number that a COPY wrote.

@@ -29,6 +29,8 @@ pub struct Submission {
     pub options: BTreeMap<String, String>,
     /// What relative paths in the script are relative to.
     pub folder: Option<PathBuf>,
+    /// Cancel the job if no request waits for it for some seconds. It is for clients that will not come back with the id.
+    pub needs_waiter: bool,
 }
 
 /// A job id that nobody has used.
@@ -239,4 +241,8 @@ pub fn duration(ms: u64) -> String {
         60_000..3_600_000 => format!("{}m {:02}s", ms / 60_000, ms / 1_000 % 60),
         _ => format!("{}h {:02}m", ms / 3_600_000, ms / 60_000 % 60),
     }
+}
+
+pub fn plural(number: u64, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }

@@ -6,6 +6,7 @@ pub mod control;
 pub mod fetch;
 pub mod frames;
 pub mod http;
+pub mod outline;
 mod security;
 #[cfg(test)]
 mod tests;

@@ -28,7 +28,7 @@ pub struct Security {
     /// The secret that workers show to the coordinator and to each other
     #[arg(long, env = "REWEAVE_WORKER_TOKEN", hide_env_values = true, value_name = "SECRET")]
     pub worker_token: Option<String>,
-    /// Who may use the cluster: one `name token` or `name token admin` a line
+    /// Who may use the cluster: one `name token` a line, which `admin` or `priority=N` may follow
     #[arg(long, env = "REWEAVE_USERS", value_name = "FILE")]
     pub users: Option<PathBuf>,
     /// Serve TLS with this PEM certificate chain
@@ -91,8 +91,23 @@ impl fmt::Debug for Security {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct User {
     pub name: String,
-    /// May see and cancel other users' jobs.
+    /// May fetch the rows of other users' jobs and cancel them, and has no limits of their own.
     pub admin: bool,
+    /// The most that their jobs may ask for.
+    pub highest_priority: i32,
+}
+
+impl User {
+    /// `rights` are the words after the token in the users file.
+    fn new(name: &str, rights: &[&str]) -> Option<Self> {
+        let (admin, highest_priority) = match rights {
+            [] => (false, 0),
+            ["admin"] => (true, i32::MAX),
+            [right] => (false, right.strip_prefix("priority=")?.parse().ok().filter(|&it| it >= 0)?),
+            _ => return None,
+        };
+        Some(Self { name: name.to_owned(), admin, highest_priority })
+    }
 }
 
 /// Loaded [`Security`] settings. Cheap to clone. The default lets everyone in, in the clear.
@@ -139,7 +154,7 @@ impl Gate {
 
     /// The user who bears `token`. Without a users file, everyone is one anonymous admin.
     pub fn identify(&self, token: Option<&str>) -> Option<User> {
-        let Some(users) = &self.users else { return Some(User { name: "anonymous".into(), admin: true }) };
+        let Some(users) = &self.users else { return User::new("anonymous", &["admin"]) };
         // Every token is compared, so that the time does not tell which one matched.
         users
             .iter()
@@ -202,13 +217,15 @@ fn read_users(path: &Path) -> anyhow::Result<Vec<(User, String)>> {
         if line.is_empty() || line.starts_with('#') {
             continue;
         }
-        let (name, token, admin) = match line.split_whitespace().collect::<Vec<_>>()[..] {
-            [name, token] if is_token(token) => (name, token, false),
-            [name, token, "admin"] if is_token(token) => (name, token, true),
-            _ => bail!("{}:{number}: expected `name token` or `name token admin`", path.display()),
+        let entry = match &line.split_whitespace().collect::<Vec<_>>()[..] {
+            [name, token, rights @ ..] if is_token(token) => User::new(name, rights).map(|user| (user, *token)),
+            _ => None,
+        };
+        let Some((user, token)) = entry else {
+            bail!("{}:{number}: expected `name token`, then `admin`, `priority=N` or nothing", path.display())
         };
         ensure!(users.iter().all(|(_, taken)| taken != token), "{}:{number}: two users share a token", path.display());
-        users.push((User { name: name.to_owned(), admin }, token.to_owned()));
+        users.push((user, token.to_owned()));
     }
     Ok(users)
 }

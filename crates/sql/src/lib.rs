@@ -45,7 +45,7 @@ pub use scan::{scanned_table, scans_text};
 use scope::{Pinned, Scope};
 use script::Script;
 use source::Source;
-pub use statements::{Declared, declared_by, split};
+pub use statements::{Declared, declared_by, explained_by, split};
 
 /// A script with everything that could change fixed: its parameters, its tables' files, and the time.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 
 use crate::Result;
 use crate::script::Script;
-use crate::source::Source;
+use crate::source::{Source, check_length};
 
 /// The statements that a semicolon has ended, and the unfinished one after them, which may be empty.
 pub fn split(text: &str) -> (Vec<&str>, &str) {
@@ -20,6 +21,19 @@ pub fn split(text: &str) -> (Vec<&str>, &str) {
         }
     }
     (statements, start.map_or("", |start| &text[start..]))
+}
+
+/// If the last statement is an EXPLAIN, the text with spaces in place of that word, so that errors keep their places.
+pub fn explained_by(text: &str) -> Option<String> {
+    check_length(text.len()).ok()?;
+    let mut tokens = Source::new(text.replace("${", "  ")).tokens().ok()?;
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    let first = tokens.rsplit(|token| token.token == Token::SemiColon).find_map(|statement| statement.first())?;
+    if !matches!(&first.token, Token::Word(word) if word.keyword == Keyword::EXPLAIN) {
+        return None;
+    }
+    let (start, end) = (offset(text, first.span.start), offset(text, first.span.end));
+    Some([&text[..start], &" ".repeat(end - start), &text[end..]].concat())
 }
 
 fn offset(text: &str, at: Location) -> usize {
@@ -48,4 +62,10 @@ fn only_a_semicolon_outside_quotes_and_comments_ends_a_statement() {
     assert_eq!(split(text), (vec!["SELECT 'é;' ;", "SELECT\n${n};"], "SELECT 3"));
     assert_eq!(split("SELECT 1; -- done"), (vec!["SELECT 1;"], ""));
     assert_eq!(split("SELECT ';"), (vec![], "SELECT ';"));
+}
+
+#[test]
+fn explain_is_found_only_as_the_first_word_of_the_last_statement() {
+    assert_eq!(explained_by("a; /* é */ explain(b); -- c").unwrap(), "a; /* é */        (b); -- c");
+    assert_eq!(["EXPLAIN a; b", "SELECT 'EXPLAIN'", "explained", ""].map(explained_by), [None, None, None, None]);
 }

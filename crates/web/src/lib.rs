@@ -52,7 +52,7 @@ const HEADERS: [(HeaderName, &str); 3] = [
 /// How many jobs' chronicles are kept, so that a refresh or a zoom reads only new events.
 const KEPT_JOBS: usize = 8;
 
-/// For [`Coordinator::start`], which checks the user, the host and the origin of each request.
+/// For [`reweave_coordinator::start`], which checks the user, the host and the origin of each request.
 pub fn routes(coordinator: &Coordinator) -> Router {
     let site = Arc::new(Site { coordinator: coordinator.clone(), recent: Mutex::default() });
     let router = Router::new().route("/web/jobs/{job}", get(job)).with_state(site);

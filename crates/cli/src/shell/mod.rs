@@ -4,25 +4,24 @@
 
 mod editor;
 
-use std::collections::BTreeMap;
 use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use clap::ValueEnum;
-use reweave_protocol::Client;
-use reweave_protocol::api::{self, JobState, JobStatus, Submission};
-use reweave_storage::StorageOptions;
+use reweave_protocol::api::{JobState, JobStatus, Submission};
+use reweave_protocol::{Client, outline};
 
-use crate::credentials::Credentials;
 use crate::inspect::print_lines;
-use crate::local::{self, LocalCluster};
+use crate::interrupts::Interrupts;
+use crate::local::LocalCluster;
 use crate::progress::Progress;
 use crate::rows::Format;
-use crate::run::{conclude, follow, name_and_value, print_rows};
-use crate::serve::Interrupts;
-use crate::{explain, usage};
+use crate::run::{conclude, follow, print_rows};
+use crate::script::{self, Settings};
+use crate::target::Target;
+use crate::usage;
 
 const HELP: &str = "\
 End each statement with a semicolon.
@@ -45,35 +44,21 @@ pub struct Arguments {
     /// Run these statements and exit
     #[arg(short, long, value_name = "QUERY", allow_hyphen_values = true)]
     command: Option<String>,
-    /// Fills ${NAME} in statements
-    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = name_and_value)]
-    parameters: Vec<(String, String)>,
-    /// As for `run`
-    #[arg(long = "option", value_name = "NAME=VALUE", value_parser = name_and_value)]
-    options: Vec<(String, String)>,
-    /// Run on this cluster, rather than on a local one that ends with the shell
-    #[arg(long, env = "REWEAVE_COORDINATOR", value_name = "ADDR[,ADDR]", value_delimiter = ',')]
-    #[arg(value_parser = reweave_protocol::parse_address)]
-    coordinator: Vec<String>,
+    #[command(flatten)]
+    settings: Settings,
     /// How to print rows
     #[arg(long, env = "REWEAVE_FORMAT", value_enum, default_value_t)]
     format: Format,
-    #[command(flatten, next_help_heading = "Local cluster")]
-    local: local::Options,
-    #[command(flatten, next_help_heading = "Storage of a local cluster")]
-    storage: StorageOptions,
     #[command(flatten)]
-    credentials: Credentials,
+    target: Target,
 }
 
 pub async fn sql(arguments: Arguments) -> Result<()> {
-    let Arguments { files, command, parameters, options, coordinator, format, local, storage, credentials } = arguments;
+    let Arguments { files, command, settings, format, target } = arguments;
     let converse = async |client| {
-        let (parameters, options) = (parameters.into_iter().collect(), options.into_iter().collect());
-        let mut session = Session { client, parameters, options, format, declarations: String::new() };
+        let mut session = Session { client, settings, format, declarations: String::new() };
         for file in files {
-            let text = std::fs::read_to_string(&file);
-            session.run_all(&text.map_err(|error| usage(format!("cannot read {}: {error}", file.display())))?).await?;
+            session.run_all(&script::read(&file)?).await?;
         }
         match command {
             Some(text) => session.run_all(&text).await,
@@ -81,10 +66,10 @@ pub async fn sql(arguments: Arguments) -> Result<()> {
             None => session.run_all(&std::io::read_to_string(std::io::stdin())?).await,
         }
     };
-    if !coordinator.is_empty() {
-        return converse(credentials.client(&coordinator, PATIENCE)?).await;
+    if !target.coordinator.is_empty() {
+        return converse(target.credentials.client(&target.coordinator, PATIENCE)?).await;
     }
-    let (mut cluster, client) = LocalCluster::private(&local, storage).await?;
+    let (mut cluster, client) = LocalCluster::private(&target.local, target.storage).await?;
     let outcome = tokio::select! {
         outcome = converse(client) => outcome,
         () = cluster.deserted() => Err(anyhow!("every local worker has exited")),
@@ -95,8 +80,7 @@ pub async fn sql(arguments: Arguments) -> Result<()> {
 
 struct Session {
     client: Client,
-    parameters: BTreeMap<String, String>,
-    options: BTreeMap<String, String>,
+    settings: Settings,
     format: Format,
     declarations: String,
 }
@@ -132,11 +116,11 @@ impl Session {
     async fn run(&mut self, statement: &str) -> Result<()> {
         // Made afresh, so that a Ctrl-C that was meant for an earlier statement cannot cancel this one.
         let mut interrupts = Interrupts::listen()?;
-        let (first_word, rest) = statement.split_once(char::is_whitespace).unwrap_or_default();
-        if first_word.eq_ignore_ascii_case("EXPLAIN") {
-            return print_lines(explain::draw(&self.client.explain(&self.submission(rest)).await?));
+        if let Some(query) = reweave_sql::explained_by(statement) {
+            return print_lines(outline::draw(&self.client.explain(&self.submission(&query)).await?));
         }
-        if let Some(declared) = reweave_sql::declared_by(statement, &self.parameters).map_err(usage)? {
+        let parameters = self.settings.parameters.iter().cloned().collect();
+        if let Some(declared) = reweave_sql::declared_by(statement, &parameters).map_err(usage)? {
             // Describing it finds a wrong path or column now, rather than in every later query.
             let check = self.submission(&format!("{statement}\n;DESCRIBE {}", declared.name));
             let status = self.follow(&check, &mut interrupts).await?;
@@ -161,15 +145,9 @@ impl Session {
 
     /// The declarations go in as a parameter, so that an error counts only the statement's own lines.
     fn submission(&self, statement: &str) -> Submission {
-        let mut parameters = self.parameters.clone();
-        parameters.insert("shell.declarations".into(), self.declarations.clone());
-        Submission {
-            id: api::new_job_id(),
-            script: format!("${{shell.declarations}}{statement}"),
-            parameters,
-            options: self.options.clone(),
-            folder: std::env::current_dir().ok(),
-        }
+        let mut submission = self.settings.submission(format!("${{shell.declarations}}{statement}"));
+        submission.parameters.insert("shell.declarations".into(), self.declarations.clone());
+        submission
     }
 }
 

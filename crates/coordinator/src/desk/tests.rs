@@ -3,6 +3,7 @@
 use tokio::sync::mpsc::unbounded_channel;
 
 use super::*;
+use crate::event::PlannedTask;
 
 const TERM: Term = Term { log: 7, epoch: 0 };
 
@@ -30,8 +31,9 @@ fn connect(desk: &mut Desk, hello: Hello) -> Result<WorkerId, String> {
 }
 
 fn submit(desk: &mut Desk, user: &str, priority: i32) -> Result<JobId, ProblemKind> {
-    let ticket = Ticket { name: String::new(), user: user.into(), priority, submitted_ms: 0 };
-    let id = desk.submit(&ticket).map_err(|problem| problem.kind)?;
+    let ticket = Ticket { name: String::new(), user: user.into(), priority, submitted_ms: 0, needs_waiter: false };
+    let user = User { name: user.into(), admin: user == "admin", highest_priority: 1 };
+    let id = desk.submit(&ticket, &user).map_err(|problem| problem.kind)?;
     desk.enqueue(id, Arc::new(Script { text: String::new(), options: Default::default(), prepared: Bytes::new() }));
     Ok(id)
 }
@@ -76,6 +78,44 @@ fn a_full_queue_does_not_keep_out_a_higher_priority() {
     let answers = [0, 0, 0, 1, 1].map(|priority| submit(&mut desk, "ann", priority));
     assert_eq!(answers, [Ok(0), Ok(1), Err(ProblemKind::Busy), Ok(2), Err(ProblemKind::Busy)]);
     assert_eq!(story(&mut desk), ["start 0", "start 2"]);
+}
+
+#[test]
+fn one_user_can_neither_fill_the_queue_nor_outrank_the_rest() {
+    let options = Options { max_per_user: 2, ..Default::default() };
+    let mut desk = Desk::restore(Arc::new(options), TERM, &Ledger::default(), Vec::new());
+    assert_eq!(submit(&mut desk, "ann", 2), Err(ProblemKind::Forbidden));
+    let answers = ["ann", "ann", "ann", "bob", "admin", "admin", "admin"].map(|user| submit(&mut desk, user, 1));
+    assert_eq!(answers, [Ok(0), Ok(1), Err(ProblemKind::Busy), Ok(2), Ok(3), Ok(4), Ok(5)]);
+    cancel(&mut desk, 0);
+    assert_eq!(submit(&mut desk, "ann", 0), Ok(6));
+}
+
+#[test]
+fn a_successor_plans_a_new_job_for_all_the_workers_that_it_inherits() {
+    let mut old = desk(2, 0);
+    let workers = || [hello("w1", 1, "a:1"), hello("w2", 1, "b:1")];
+    workers().into_iter().for_each(|hello| _ = connect(&mut old, hello));
+    let job = submit(&mut old, "ann", 0).unwrap();
+    let outline = (0..2).map(|task| PlannedTask { task, reads: Vec::new(), input_bytes: 1 }).collect();
+    let (title, plan, tasks, splits, bucket_bytes) = Default::default();
+    let stage = PlannedStage { fingerprint: 0, title, durable: false, plan, tasks, outline, splits, bucket_bytes };
+    old.add_stage(job, stage);
+
+    let (mut ledger, mut decisions) = (Ledger::default(), Vec::new());
+    for (time_ms, record) in old.outbox.records {
+        if let Record::Decision(decision, _) = &record {
+            decisions.push(decision.clone());
+        }
+        ledger.apply(0, time_ms, record).unwrap();
+    }
+    let mut new = Desk::restore(old.options, Term { epoch: 1, ..TERM }, &ledger, decisions);
+    let job = submit(&mut new, "bob", 0).unwrap();
+    let has_started = workers().map(|hello| {
+        connect(&mut new, hello).unwrap();
+        story(&mut new).contains(&format!("start {job}"))
+    });
+    assert_eq!(has_started, [false, true]);
 }
 
 #[test]

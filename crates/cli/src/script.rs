@@ -1,0 +1,63 @@
+//! From a command's arguments to the submission of a job.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use reweave_protocol::api::{self, Submission};
+
+use crate::usage;
+
+#[derive(clap::Args)]
+pub struct Script {
+    /// The files of the script, in order; - is standard input
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+impl Script {
+    /// Also returns a note for errors, which count lines through all the files.
+    pub fn read(self) -> Result<(Submission, Option<String>)> {
+        let texts = self.files.iter().map(|file| read(file)).collect::<Result<Vec<_>>>()?;
+        let first_lines =
+            texts.iter().scan(1, |next, text| Some(std::mem::replace(next, *next + text.split('\n').count())));
+        let starts =
+            self.files.iter().zip(first_lines).map(|(file, line)| format!("{} at line {line}", file.display()));
+        let note = (texts.len() > 1).then(|| format!("note: the script has {}", starts.collect::<Vec<_>>().join(", ")));
+        Ok((self.settings.submission(texts.join("\n")), note))
+    }
+}
+
+pub fn read(file: &Path) -> Result<String> {
+    let text = if file == "-" { std::io::read_to_string(std::io::stdin()) } else { std::fs::read_to_string(file) };
+    text.map_err(|error| usage(format!("cannot read {}: {error}", file.display())))
+}
+
+#[derive(clap::Args)]
+pub struct Settings {
+    /// Fills ${NAME} in the script
+    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = name_and_value)]
+    pub parameters: Vec<(String, String)>,
+    /// One of broadcast_limit, task_bytes, partitions, on_malformed and priority
+    #[arg(long = "option", value_name = "NAME=VALUE", value_parser = name_and_value)]
+    options: Vec<(String, String)>,
+}
+
+impl Settings {
+    /// Under a new id.
+    pub fn submission(&self, script: String) -> Submission {
+        Submission {
+            id: api::new_job_id(),
+            script,
+            parameters: self.parameters.iter().cloned().collect(),
+            options: self.options.iter().cloned().collect(),
+            folder: std::env::current_dir().ok(),
+            ..Default::default()
+        }
+    }
+}
+
+fn name_and_value(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("write it as NAME=VALUE")
+}

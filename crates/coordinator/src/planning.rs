@@ -1,0 +1,103 @@
+//! The way to SQL and the planner. A script may be as hard to plan as its author likes, so all of it runs [`apart`].
+
+use std::sync::Arc;
+
+use reweave_planner::Settings;
+use reweave_protocol::api::{Problem, ProblemKind, StageOutline, Submission};
+use reweave_sql::{Catalog, Prepared};
+use reweave_storage::Stores;
+use tokio::sync::oneshot;
+
+/// Planning recurses as deeply as the query nests. Only the pages that it touches cost memory.
+const PLANNING_STACK: usize = 256 << 20;
+/// What `explain` assumes while there are no workers to ask.
+const USUAL_SLOT_MEMORY: u64 = 2 << 30;
+
+/// Runs work on a thread of its own, so that it can hog a core or panic without harm to other jobs. Dropping the
+/// future stops the work at its next `await`.
+pub async fn apart<T: Send + 'static>(
+    work: impl AsyncFnOnce() -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
+    let (mut sender, receiver) = oneshot::channel();
+    let runtime = tokio::runtime::Handle::current();
+    let thread = std::thread::Builder::new().name("planner".into()).stack_size(PLANNING_STACK).spawn(move || {
+        let work = futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(async { work().await }));
+        runtime.block_on(async {
+            tokio::select! {
+                outcome = work => drop(sender.send(outcome)),
+                () = sender.closed() => {}
+            }
+        })
+    });
+    thread.map_err(failed)?;
+    receiver.await.map_err(failed)?.unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(failed(format!("planning panicked: {}", message.unwrap_or("no message"))))
+    })
+}
+
+pub fn failed(error: impl std::fmt::Display) -> Problem {
+    Problem::new(ProblemKind::Failed, format!("{error:#}"))
+}
+
+/// A submission's priority, and the options that are the planner's.
+pub fn read_options(submission: &Submission) -> Result<(i32, reweave_planner::Options), Problem> {
+    let (mut priority, mut options) = (0, reweave_planner::Options::default());
+    for (name, value) in &submission.options {
+        let outcome = match name.as_str() {
+            "priority" => value.parse().map(|it| priority = it).map_err(|_| "priority must be a whole number".into()),
+            _ => options.set(name, value),
+        };
+        outcome.map_err(|error: String| Problem::new(ProblemKind::BadRequest, error))?;
+    }
+    Ok((priority, options))
+}
+
+pub async fn prepare(
+    submission: &Submission,
+    catalog: &Catalog,
+    stores: &Arc<Stores>,
+) -> Result<(reweave_planner::Options, Prepared), Problem> {
+    let (_, options) = read_options(submission)?;
+    let Submission { script, parameters, folder, .. } = submission;
+    Ok((options, reweave_sql::prepare(script, parameters, folder.as_deref(), catalog, stores).await.map_err(rejected)?))
+}
+
+pub fn rejected(error: reweave_sql::Error) -> Problem {
+    Problem::new(if error.is_bad_script() { ProblemKind::BadRequest } else { ProblemKind::Failed }, error)
+}
+
+pub fn settings(options: reweave_planner::Options, slots: u32, slot_memory: Option<u64>) -> Settings {
+    let (slots, slot_memory) = (slots.max(1), slot_memory.unwrap_or(USUAL_SLOT_MEMORY));
+    Settings { options, slots, slot_memory, job_tag: format!("{:016x}", rand::random::<u64>()), seed: rand::random() }
+}
+
+pub async fn explain(
+    submission: Submission,
+    catalog: Arc<Catalog>,
+    stores: Arc<Stores>,
+    cluster: Settings,
+) -> Result<Vec<StageOutline>, Problem> {
+    apart(async move || {
+        let (options, prepared) = prepare(&submission, &catalog, &stores).await?;
+        let stages = reweave_planner::explain(&prepared, &Settings { options, ..cluster }).await.map_err(failed)?;
+        let outline = |it: reweave_planner::ExplainedStage| StageOutline {
+            stage: it.stage,
+            title: it.title,
+            tasks: it.tasks as u64,
+            inputs: it.inputs,
+            operators: it.operators,
+        };
+        Ok(stages.into_iter().map(outline).collect())
+    })
+    .await
+}
+
+/// The stages that a script would run on this many slots, found without a coordinator.
+pub async fn explain_alone(
+    submission: Submission,
+    stores: Arc<Stores>,
+    slots: u32,
+) -> Result<Vec<StageOutline>, Problem> {
+    explain(submission, Arc::default(), stores, settings(Default::default(), slots, None)).await
+}

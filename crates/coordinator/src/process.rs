@@ -1,0 +1,71 @@
+//! What lasts from one term of office to the next.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use object_store::memory::InMemory;
+use reweave_protocol::Gate;
+use reweave_sql::Catalog;
+use reweave_storage::{Access, Stores, parse_location};
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::history::Shelf;
+use crate::metrics::Counters;
+use crate::options::Options;
+
+pub struct Process {
+    pub options: Arc<Options>,
+    pub address: SocketAddr,
+    pub gate: Gate,
+    pub stores: Arc<Stores>,
+    pub catalog: Arc<Catalog>,
+    pub state: Shelf,
+    pub rows: Shelf,
+    pub counters: Counters,
+    pub drivers: TaskTracker,
+    /// Scripts that are only explained or described take a thread each, and the queue of jobs does not count them.
+    pub previews: Semaphore,
+    /// Cancelled when no worker is left to write anything, and ended jobs should be put away at once.
+    pub closing: CancellationToken,
+    pub stopped: CancellationToken,
+}
+
+impl Process {
+    pub fn new(options: Options, gate: Gate, address: SocketAddr) -> Result<Self> {
+        let is_confined = !(options.storage.allow_read.is_empty() && options.storage.allow_write.is_empty());
+        ensure!(
+            is_confined || options.security.insecure || !gate.has_plain_users(),
+            "any user could read any file, even the others' tokens: give --allow-read and --allow-write, or --insecure"
+        );
+        let catalog = match &options.catalog {
+            Some(file) => {
+                let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+                Catalog::parse(&text).map_err(|error| anyhow!("{}: {error}", file.display()))?
+            }
+            None => Catalog::default(),
+        };
+        let stores = Stores::new(&options.storage)?;
+        let location = options.state.as_deref().context("give --state: a folder or s3:// location for the job log")?;
+        let (store, root) = stores.open(&parse_location(location)?, Access::Internal)?;
+        let rows = Shelf { store, root };
+        let state =
+            if options.throwaway { Shelf { store: Arc::new(InMemory::new()), ..rows.clone() } } else { rows.clone() };
+        Ok(Self {
+            options: Arc::new(options),
+            address,
+            gate,
+            stores,
+            catalog: Arc::new(catalog),
+            state,
+            rows,
+            counters: Counters::default(),
+            drivers: TaskTracker::new(),
+            previews: Semaphore::new(64),
+            closing: CancellationToken::new(),
+            stopped: CancellationToken::new(),
+        })
+    }
+}
