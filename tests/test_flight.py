@@ -159,15 +159,15 @@ def test_a_query_that_nobody_waits_for_is_cancelled_even_by_a_successor(tmp_path
         first.process.kill()
         wait_for(lambda: '"active"' in (cluster.get("/health") or ""), "the standby to take over")
         with flight(cluster, node=second) as connection, connection.cursor() as cursor, connection.cursor() as other:
-            background.submit(cursor.adbc_read_partition, ticket)
-            other.adbc_execute_partitions(f"{ENDLESS} -- never fetched")
+            waiting = background.submit(cursor.adbc_read_partition, ticket)
             try:
+                other.adbc_execute_partitions(f"{ENDLESS} -- never fetched")
                 for text in ("inherited", "never fetched"):
                     assert "no client is waiting" in job_of(cluster, text, "cancelled")["error"]
-                for text in ("awaited", "by run"):
-                    job_of(cluster, text, "running")
+                job_of(cluster, "by run", "running")
             finally:
-                second.process.kill()
+                cluster.command("cancel", job_of(cluster, "awaited", "running")["id"])
+            assert "cancelled by anonymous" in str(waiting.exception())
 
 
 def test_the_protocol_s_own_cancel(cluster):

@@ -5,7 +5,11 @@
 //!
 //! Queueing ahead has two costs, each with a remedy. A task may sit behind a long one while another worker idles, so
 //! an idle worker takes it over. And a worker that always has its next task never has a free slot for a newcomer, so
-//! while jobs share the cluster a part of it is an *express lane*, where nothing is queued ahead.
+//! while jobs share the cluster a part of it is an *express lane*, where no large job queues ahead.
+//!
+//! Half of that lane is a *counter*, where small jobs go first whatever the priorities, and queue behind each other.
+//! Their tasks take hardly longer than an order does to pass the job log, so a slot given them one task at a time would
+//! mostly idle.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +30,10 @@ const SMALL_JOB_MS: Millis = 1_000;
 const RESERVATION_MS: Millis = 100;
 /// No slot is kept once small jobs hold more than one in this many.
 const ABUNDANT_ONE_IN: usize = 12;
+/// How many small tasks a slot at the counter is given at once.
+const COUNTER_DEPTH: u32 = 4;
+/// A task that has computed for this long may go on for any time, so nothing at the counter waits behind it.
+const BRIEF_MS: Millis = 250;
 /// After this many deaths a task gets no new company, so that an innocent one does not share the blame.
 const SUSPECT_DEATHS: u32 = 2;
 
@@ -36,6 +44,7 @@ pub(crate) struct Market {
     /// The slots of the workers in rotation, at the last survey.
     slots: usize,
     shared_until: Millis,
+    counter: Vec<WorkerId>,
     /// The small job for which a free slot is kept, and until when.
     reserved: Option<(JobId, Millis)>,
 }
@@ -53,12 +62,27 @@ pub(crate) type Crowded = (Reverse<Millis>, WorkerId);
 
 impl Scheduler {
     pub(crate) fn dispatch(&mut self) {
+        self.fill_counter(1);
+        self.fill_offers();
+        self.fill_counter(COUNTER_DEPTH);
+    }
+
+    fn fill_counter(&mut self, depth: u32) {
+        self.settle();
+        while let Some((ticket, worker)) = self.next_at_counter(depth) {
+            self.launch(ticket, worker);
+            self.settle();
+        }
+    }
+
+    fn fill_offers(&mut self) {
         let mut passed_over = Vec::new();
         loop {
             self.settle();
             let Some(best) = self.market.offers.first() else { return };
             let slot_is_free = best.level < FULL;
-            let Some(ticket) = self.next_ticket(slot_is_free, &passed_over) else {
+            let fits = |it: Ticket| !passed_over.contains(&it.task.job) && (slot_is_free || self.may_queue_ahead(it));
+            let Some(ticket) = self.next_ticket(fits) else {
                 if !(slot_is_free && !self.is_reserved() && self.take_back_a_waiting_task()) {
                     return;
                 }
@@ -79,11 +103,32 @@ impl Scheduler {
         }
     }
 
-    fn next_ticket(&self, slot_is_free: bool, passed_over: &[JobId]) -> Option<Ticket> {
+    /// Reruns and twins must mind where they go, so only first attempts come here.
+    fn next_at_counter(&self, depth: u32) -> Option<(Ticket, WorkerId)> {
+        let is_plain = |task: TaskId| self.is_small(task.job) && !self.is_suspect(task);
+        let is_ready = |task: TaskId| {
+            self.task(task).runs == 0
+                && self.task(task).attempts.is_empty()
+                && self.jobs[&task.job].blocker(task).is_none()
+        };
+        self.market.counter.first()?;
+        let ticket = self.next_ticket(|it| is_plain(it.task) && is_ready(it.task))?;
+        let has_room = |worker: &Worker| {
+            let is_brief = || !self.is_held_up(worker) && worker.attempts.iter().all(|it| is_plain(it.task));
+            worker.offer.is_some() || (worker.is_in_rotation() && worker.load < depth * worker.slots && is_brief())
+        };
+        let counter = self.market.counter.iter().filter_map(|id| Some((*id, self.workers.get(id)?)));
+        Some((ticket, counter.filter(|(_, worker)| has_room(worker)).min_by_key(|(_, worker)| worker.load)?.0))
+    }
+
+    fn is_held_up(&self, worker: &Worker) -> bool {
+        worker.computing >= worker.slots && self.now >= worker.last_start + BRIEF_MS
+    }
+
+    fn next_ticket(&self, fits: impl Fn(Ticket) -> bool) -> Option<Ticket> {
         let candidates: Vec<(&Job, Ticket)> = (self.jobs.values())
             .filter_map(|job| Some((job, *job.queue.first()?)))
-            .filter(|(_, ticket)| !passed_over.contains(&ticket.task.job))
-            .filter(|&(_, ticket)| slot_is_free || self.may_queue_ahead(ticket))
+            .filter(|&(_, ticket)| fits(ticket))
             .collect();
         if candidates.len() <= 1 {
             return candidates.first().map(|&(_, ticket)| ticket);
@@ -137,8 +182,11 @@ impl Scheduler {
     /// Then one of their own slots is soon free. And a crowd always has a reservation, so keeping to it would give
     /// every free slot to the crowd, whatever the shares.
     fn small_jobs_abound(&self) -> bool {
-        let held: u32 = self.jobs.iter().filter(|(id, _)| self.is_small(**id)).map(|(_, job)| job.active).sum();
-        held as usize > self.market.slots / ABUNDANT_ONE_IN
+        self.small_attempts() > self.market.slots / ABUNDANT_ONE_IN
+    }
+
+    fn small_attempts(&self) -> usize {
+        self.jobs.iter().filter(|(id, _)| self.is_small(**id)).map(|(_, job)| job.active as usize).sum()
     }
 
     fn has_plenty(&self, job: JobId) -> bool {
@@ -194,12 +242,15 @@ impl Scheduler {
         }
         let rotation: Vec<WorkerId> = self.rotation().collect();
         self.market.slots = rotation.iter().map(|worker| self.workers[worker].slots as usize).sum();
+        let eighths = rotation.chunks_exact(2 * EXPRESS_ONE_IN).filter(|_| self.is_shared());
+        self.market.counter = eighths.map(|workers| workers[0]).collect();
         for (position, worker) in rotation.into_iter().enumerate() {
             let express = self.is_shared() && position % EXPRESS_ONE_IN == 0;
             if self.workers[&worker].express != express {
                 self.worker_mut(worker).express = express;
             }
-            if express && !was_shared && self.workers[&worker].crowded.is_some() {
+            let state = &self.workers[&worker];
+            if express && state.crowded.is_some() && (!was_shared || self.is_held_up(state)) {
                 self.withdraw_unstarted(worker);
             }
         }

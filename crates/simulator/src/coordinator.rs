@@ -84,6 +84,9 @@ impl World<'_> {
                 Entry::Commit(job) => {
                     self.oracle.check_commit(job);
                     self.outcome.wall_ms.insert(job, self.now - self.setup.jobs[job as usize].submit_at);
+                    for (next, _) in (0..).zip(&self.setup.jobs).filter(|(_, next)| next.follows == Some(job)) {
+                        self.at(self.now, Alarm::Plan(next));
+                    }
                 }
                 Entry::Command(command) => {
                     if let Command::Record(Record::TaskLaunched { attempt, .. }) = &command
@@ -165,7 +168,9 @@ impl World<'_> {
         let spec = &self.setup.jobs[job as usize];
         if self.now < self.coordinator.paused_until {
             return self.at(self.coordinator.paused_until, Alarm::Plan(job));
-        } else if self.coordinator.ended.contains(&job) {
+        } else if self.coordinator.ended.contains(&job)
+            || spec.follows.is_some_and(|it| !self.outcome.wall_ms.contains_key(&it))
+        {
             return;
         }
         self.tell(Event::JobSubmitted { job, user: spec.user.clone(), priority: spec.priority });

@@ -116,7 +116,7 @@ fn job(random: &mut StdRng) -> Job {
         }
     }
     let (user, priority) = (pick(random, &["ann", "bob"]).into(), random.random_range(0..=1));
-    Job { user, priority, submit_at: random.random_range(0..5_000), stages }
+    Job { user, priority, submit_at: random.random_range(0..5_000), ..Job::new(stages) }
 }
 
 /// Reads up to two earlier stages, mostly the latest: whole, in slices, twice over, or for some tasks not at all.

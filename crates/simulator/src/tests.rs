@@ -89,3 +89,18 @@ fn the_nightly_job_goes_first_without_starving_forty_analysts() {
     assert!(wall_ms.remove(&0).unwrap() * 4 <= alone * 5);
     assert!(wall_ms.values().all(|&ms| ms < 2_000), "{wall_ms:?}");
 }
+
+#[test]
+fn forty_clients_that_never_pause_neither_slow_the_nightly_job_nor_wait_long() {
+    let nightly_job = Job { priority: 1, ..nightly(100_000_000, 144, 144) };
+    let ends = |jobs| run(&Setup { log_ms: 10, ..Setup::calm(16, jobs) }).unwrap().wall_ms;
+    let alone = ends(vec![nightly_job.clone()])[&0];
+    let follows = |id: u64| id.checked_sub(40).filter(|&earlier| earlier > 0);
+    let query = |id| Job { user: format!("client {}", id % 40), follows: follows(id), ..nightly(40_000, 1, 1) };
+    let ended = ends(std::iter::once(nightly_job).chain((1..1_000).map(query)).collect());
+
+    assert!(ended[&999] > ended[&0], "the clients must outlast the job");
+    assert!(ended[&0] * 4 <= alone * 5, "{} ms, against {alone} alone", ended[&0]);
+    let slowest = (1..1_000).map(|id| ended[&id] - follows(id).map_or(0, |earlier| ended[&earlier])).max();
+    assert!(slowest < Some(2_000), "{slowest:?}");
+}

@@ -14,6 +14,8 @@ pub struct Job {
     pub user: String,
     pub priority: i32,
     pub submit_at: Millis,
+    /// It also waits until this job has committed, as a client's next query does.
+    pub follows: Option<JobId>,
     /// The last is the result.
     pub stages: Vec<Stage>,
 }
@@ -40,7 +42,7 @@ pub enum Flaw {
 
 impl Job {
     pub fn new(stages: Vec<Stage>) -> Self {
-        Job { user: "nightly".into(), priority: 0, submit_at: 0, stages }
+        Job { user: "nightly".into(), priority: 0, submit_at: 0, follows: None, stages }
     }
 
     pub(crate) fn has(&self, flaw: Flaw) -> bool {
