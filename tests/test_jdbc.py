@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from harness import ROOT, read_delta, wait_for
-from harness.clients import SLOW_TO_FINISH, TOKENS, guarded_cluster, replace_the_worker_midway, write_catalog
+from harness.clients import ENDLESS, SLOW_TO_FINISH, TOKENS, guarded_cluster, replace_the_worker_midway, write_catalog
 
 DRIVER = "org.apache.arrow:flight-sql-jdbc-driver:18.3.0"
 
@@ -36,7 +36,8 @@ def cluster(tmp_path_factory, data):
 def start(driver, cluster, *arguments, login=f"user=alice&password={TOKENS['alice']}"):
     trust = f"useSystemTrustStore=false&tlsRootCerts={cluster.env['REWEAVE_TLS_CA']}"
     url = f"jdbc:arrow-flight-sql://{cluster.coordinator.address}/?{trust}&{login}"
-    java = ["java", "--add-opens=java.base/java.nio=ALL-UNNAMED", "-cp", driver, ROOT / "tests/jdbc/Client.java"]
+    java = ["java", "--add-opens=java.base/java.nio=ALL-UNNAMED", "-Dfile.encoding=UTF-8", "-Dstdout.encoding=UTF-8"]
+    java += ["-cp", driver, ROOT / "tests/jdbc/Client.java"]
     pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
     return subprocess.Popen([*java, url, *arguments], text=True, **pipes)
 
@@ -69,6 +70,12 @@ def test_a_prepared_statement(driver, cluster, data):
     assert rows(start(driver, cluster, "prepared", query)) == expected
 
 
+def test_explain(driver, cluster):
+    query = "SELECT hub_id, count(*) FROM scans GROUP BY 1"
+    drawn = cluster.command("explain", "-", input=query).stdout.splitlines()
+    assert rows(start(driver, cluster, "query", f"EXPLAIN {query}")) == [(line,) for line in drawn]
+
+
 def test_browsing(driver, cluster):
     assert rows(start(driver, cluster, "browse")) == [
         ("Reweave", '"'),
@@ -91,9 +98,7 @@ def test_cancelling(driver, cluster):
     def state():
         return next((job["state"] for job in cluster.records("jobs") if "md5" in job["script"]), None)
 
-    with start(
-        driver, cluster, "cancel", "SELECT max(md5(CAST(value AS VARCHAR))) FROM range(1000000000000)"
-    ) as client:
+    with start(driver, cluster, "cancel", ENDLESS) as client:
         wait_for(lambda: state() == "running", "the query to start")
         print(file=client.stdin, flush=True)
         wait_for(lambda: state() == "cancelled", "the query to be cancelled")

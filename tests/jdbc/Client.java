@@ -65,11 +65,10 @@ public class Client {
         query.setDaemon(true);
         query.start();
         System.in.read();
-        // The job runs from the moment it is submitted, but the driver can cancel only once it is waiting for rows.
-        while (query.isAlive() && !java.util.Arrays.toString(query.getStackTrace()).contains("DataQueue.next")) {
-            Thread.sleep(10);
+        // Until it waits for rows, the driver ignores a cancel and carries on, so no server could tell.
+        while (query.isAlive() && !Arrays.toString(query.getStackTrace()).contains("DataQueue.next")) {
+            Thread.sleep(1);
         }
-        Thread.sleep(2000);
         statement.cancel();
         System.in.readAllBytes();
     }
