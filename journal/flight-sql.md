@@ -10,6 +10,11 @@ cannot remember `CREATE VIEW`. The shell does that on its own side.
 **`GetFlightInfo` returns at once, and `DoGet` waits.** Both drivers cancel by dropping the call that they are in, so a
 dropped `DoGet` cancels the job. The schema travels only in the stream, which saves listing a table's files again.
 
+**A query that nobody waits for is cancelled after 10 s.** A dropped `DoGet` does not cover a client that never makes
+one, or whose call dies with the coordinator. We considered starting the job only at `DoGet`, which needs no timer, but a
+`COPY` whose count nobody fetches would then silently not run. A timer in the Flight server would be lost in a takeover.
+So the job's ticket in the log says that it needs a waiter, and its driver does the watching.
+
 **Our own messages, on `tonic` without its transport.** `arrow-flight` was the plan. It turns on features of `tower`
 and `tokio-stream`, which lie under DataFusion, for a server and a client that we would not use: the coordinator has its
 own listener. Its trait also answers `GetSchema` with "unimplemented". The messages that we need are a dozen small
@@ -24,3 +29,5 @@ and swapping touches one file.
 - With the 19 facts that seemed enough, 67 methods of JDBC's `DatabaseMetaData` threw `NullPointerException`. The test
   now calls every one that takes no arguments.
 - A bound text that held `${x}` was taken for a script's parameter.
+- The JDBC driver sends nothing for a cancel that comes before it has queued its `DoGet`, and then carries on. No server
+  can tell, so the test cancels as soon as the driver waits, and no sooner.

@@ -21,6 +21,36 @@ simulator's forty analysts arrive at a fixed rate, and had not shown it.
 | With the fix | pause 2 s on average | 5.79, 4.89, 5.56 | 5.67, 5.47, 5.50 | 0.99 | 0.71, 0.76, 0.64 |
 | With the fix | never pause | the same | 5.80, 6.28, 5.66 | 1.04 | 2.49, 2.54, 2.37 |
 
-Every answer was right, and none was refused. **Clients that never pause still miss the 2 s.** A sixth in place of a
+Every answer was right, and none was refused. Clients that never pause still missed the 2 s. A sixth in place of a
 twelfth was tried once, to trade some of the job's slack for them. It gave 1.65 x and 2.4 to 4.2 s, but the load had
 risen to 36, so that settles nothing.
+
+The transcript "No slot is kept for a small job while others of its kind hold some" fails without that fix.
+
+## A counter for small jobs
+
+**Where the time went.** Forty clients that never pause always have forty queries open, so a query takes forty times the
+interval at which they finish. The jobs' events agreed: on a crowded machine a query took 2.0 to 2.8 s on average, and
+1.8 to 2.0 s of that was the wait for its first slot. Preparing and planning took under 0.1 s. The queries had about three
+slots, one task at a time, and a slot idled from each task's end until the next order had passed the job log. A query
+has three to seven tasks, of 1 to 12 ms each.
+
+**Options**, in the simulator, which now has clients that wait for their answers: 16 workers, 100M scans, and queries of
+nine tasks and about 50 ms. Each cell has the job's time against its time alone, and the 99th percentile in seconds.
+
+| Policy | Log write of 5 ms | Of 10 ms | Of 30 ms |
+|---|---|---|---|
+| One small task a slot, by shares | 1.18, 2.23 | 1.20, 2.73 | 1.17, 4.78 |
+| Two a slot in the express lane, up to a count of attempts (not committed) | 1.14, 1.95 | 1.16, 2.26 | 1.13, 3.70 |
+| A counter of one worker in eight, two deep | 1.14, 1.94 | 1.16, 2.27 | 1.14, 3.63 |
+| Three deep | 1.15, 1.80 | 1.17, 1.95 | 1.15, 2.83 |
+| Four deep, which ships | 1.14, 1.75 | 1.16, 1.84 | 1.15, 2.40 |
+
+Two slots that are kept busy serve more queries than three that are not, and cost the job less. Raising the second
+policy's count did nothing: queued attempts count against the queries' share, so they never won another slot. Hence the
+counter is a set of workers, outside the shares. A task that turns out to be long has those behind it taken back after
+250 ms.
+
+**The limits.** An eighth of the cluster is all that a crowd is sure of beside an urgent job, so on eight workers the same
+crowd waits 2.9 s, and under eight there is no counter. The benchmark's clients and coordinator also share the workers'
+cores, which the simulator leaves out.

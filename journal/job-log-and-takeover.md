@@ -36,3 +36,6 @@ planner state is logged, and there is no recovery code that runs only after a cr
   sequence with a few reads, and lists only to start and to check its claim.
 - A coordinator that has been fenced waits for silence, even if its rival's port seems closed. Two that cannot reach
   each other would otherwise take turns for ever.
+
+**A successor waits for the workers that it inherits before it starts a queued job.** A job is planned for the slots that
+are connected when it starts, and that used to be the moment when the first worker came back. The wait ends after 10 s.

@@ -20,4 +20,6 @@ The last ships. The slot is kept for 100 ms at most, and only one at a time.
 **A wrong guess.** "Small" first meant only "has computed for less than a second", which is also true of the nightly job
 as it begins. A transcript caught it taking the slot ahead of the query. A job with a long queue is now never small.
 
+A crowd of queries needs more: see [the counter](forty-analysts.md#a-counter-for-small-jobs).
+
 **The limit.** Tasks are not preempted. The first query of a burst waits for a running task to end, however long.

@@ -25,7 +25,6 @@ from harness.clients import ENDLESS
 from harness.processes import environment
 
 
-
 def copy(query, output):
     return f"COPY ({query}) TO '{output}' STORED AS DELTA"
 
@@ -170,6 +169,24 @@ def test_the_same_id_gives_the_same_rows_or_the_same_error(cluster):
     script = "SELECT 1 / (value - 5) FROM generate_series(1, 9)"
     failed = cluster.run(script, code=1)
     assert cluster.run(script, id=failed.id, code=1).events == failed.events
+
+
+def test_old_jobs_their_rows_and_replaced_files_expire(tmp_path):
+    with Cluster(tmp_path, workers=1, coordinator_arguments=["--retention", "2s"]) as cluster:
+        output = tmp_path / "out"
+        cluster.run(copy("SELECT 1 AS n", output), id="reused")
+        [replaced] = output.glob("*.parquet")
+        cluster.run(copy("SELECT 2 AS n", output))
+        cluster.run("SELECT md5(CAST(value AS VARCHAR)) FROM range(200000)")
+        assert (cluster.state / "rows").exists()
+
+        def kept():
+            return [file for kind in ("jobs", "events", "results", "rows") for file in cluster.state.glob(f"{kind}/*")]
+
+        wait_for(lambda: not cluster.records("jobs") and not kept(), "the jobs to expire")
+        cluster.run(copy("SELECT 3 AS n", output), id="reused")
+        wait_for(lambda: not replaced.exists(), "the first version's file to expire")
+        assert read_delta(output)["n"].to_pylist() == [3]
 
 
 def test_no_coordinator_means_try_again(tmp_path):

@@ -11,7 +11,15 @@ import pyarrow as pa
 import pyarrow.flight
 import pytest
 from harness import Cluster, assert_same_rows, read_delta, wait_for
-from harness.clients import ENDLESS, SLOW_TO_FINISH, TOKENS, flight, guarded_cluster, replace_the_worker_midway, write_catalog
+from harness.clients import (
+    ENDLESS,
+    SLOW_TO_FINISH,
+    TOKENS,
+    flight,
+    guarded_cluster,
+    replace_the_worker_midway,
+    write_catalog,
+)
 
 OPTION = "adbc.flight.sql.rpc.call_header.reweave-option-"
 

@@ -95,6 +95,14 @@ def test_a_user_is_held_to_their_priority_and_their_part_of_the_queue(tmp_path):
         cluster.run("SELECT 1", env=as_user("bob"))
 
 
+def test_queries_do_not_push_a_named_job_off_the_list(tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.run("SELECT 1", id="last-night")
+        cluster.command("sql", "-c", "SELECT 1;" * 210)
+        wait_for(lambda: len(cluster.records("jobs")) <= 201, "the queries to be archived")
+        assert cluster.records("jobs")[-1]["id"] == "last-night"
+
+
 VIEWS = "".join(f"CREATE VIEW v{n + 1} AS SELECT * FROM v{n} UNION ALL SELECT * FROM v{n};" for n in range(40))
 CTES = ", ".join(f"v{n + 1} AS (SELECT * FROM v{n} UNION ALL SELECT * FROM v{n})" for n in range(40))
 HUGE = {

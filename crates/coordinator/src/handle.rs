@@ -26,7 +26,7 @@ use crate::process::Process;
 use crate::record::{Outcome, Ticket};
 use crate::{driver, planning};
 
-/// How many ended jobs a listing shows.
+/// How many ended jobs a listing shows of those that were given an id, and how many of the others.
 const LISTED_JOBS: usize = 200;
 /// A shorter wait is not worth telling of.
 const NOTICEABLE_WAIT_MS: u64 = 900;
@@ -223,7 +223,9 @@ impl Coordinator {
         let lacks_workers = active.decide(|desk| desk.is_waiting_for_workers());
         let summary = |job: &Job| with_reason_to_wait(job.borrow().status.clone(), lacks_workers);
         let mut jobs: Vec<_> = active.ledger.lock().jobs.values().map(summary).collect();
-        jobs.extend(active.history.newest(LISTED_JOBS).await);
+        // Apart, or a few minutes of queries would push last night's job off the list.
+        jobs.extend(active.history.newest(LISTED_JOBS, api::is_made_up).await);
+        jobs.extend(active.history.newest(LISTED_JOBS, |id| !api::is_made_up(id)).await);
         jobs.sort_by(|a, b| (b.submitted_ms, &b.id).cmp(&(a.submitted_ms, &a.id)));
         jobs.dedup_by(|a, b| a.id == b.id);
         Ok(jobs)

@@ -7,7 +7,6 @@
 //! | `results/NAME` | The list of a query's parts, with the small ones in it |
 //! | `rows/ID-PART` | A large part, stored by a worker while the job ran |
 
-use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::io::{BufReader, BufWriter};
 use std::sync::Arc;
@@ -15,6 +14,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
@@ -116,12 +116,14 @@ impl History {
         Ok(serde_json::from_slice(&self.shelf.get("jobs", name).await?)?)
     }
 
-    /// The newest jobs, without their stages.
-    pub async fn newest(&self, count: usize) -> Vec<JobStatus> {
-        let mut names: Vec<_> =
-            self.known.lock().iter().map(|(name, it)| (Reverse(it.archived_ms), name.clone())).collect();
-        names.sort_unstable();
-        let summary = async |(_, name): (Reverse<u64>, String)| {
+    /// The newest `count` of the jobs that `is_wanted` by name, without their stages.
+    pub async fn newest(&self, count: usize, is_wanted: impl Fn(&str) -> bool) -> Vec<JobStatus> {
+        let names: Vec<String> = {
+            let known = self.known.lock();
+            let wanted = known.iter().filter(|(name, _)| is_wanted(name));
+            wanted.k_largest_by_key(count, |(_, it)| it.archived_ms).map(|(name, _)| name.clone()).collect()
+        };
+        let summary = async |name: String| {
             if let Some(summary) = self.known.lock().get(&name)?.summary.clone() {
                 return Some(*summary);
             }
@@ -129,7 +131,7 @@ impl History {
             self.known.lock().get_mut(&name)?.summary = Some(Box::new(summary.clone()));
             Some(summary)
         };
-        let summaries: Vec<_> = names.into_iter().take(count).map(summary).collect();
+        let summaries: Vec<_> = names.into_iter().map(summary).collect();
         stream::iter(summaries).buffered(32).filter_map(std::future::ready).collect().await
     }
 

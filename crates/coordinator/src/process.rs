@@ -1,6 +1,7 @@
 //! What lasts from one term of office to the next.
 
 use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -49,7 +50,21 @@ impl Process {
         };
         let stores = Stores::new(&options.storage)?;
         let location = options.state.as_deref().context("give --state: a folder or s3:// location for the job log")?;
-        let (store, root) = stores.open(&parse_location(location)?, Access::Internal)?;
+        let location = parse_location(location)?;
+        if location.scheme() == "file"
+            && let Ok(folder) = location.to_file_path()
+        {
+            // It holds everybody's rows. If it cannot be made, the first write will say why.
+            let _ = std::fs::create_dir_all(folder.parent().unwrap_or(&folder));
+            let _ = std::fs::DirBuilder::new().mode(0o700).create(folder);
+        }
+        let users_file = options.security.users.iter().filter_map(|file| parse_location(file.to_str()?).ok());
+        for private in users_file.chain([location.clone()]).filter(|_| gate.has_plain_users()) {
+            if stores.open(&private, Access::Read).is_ok() {
+                tracing::warn!("every user can read {private}: move it outside --allow-read and --allow-write");
+            }
+        }
+        let (store, root) = stores.open(&location, Access::Internal)?;
         let rows = Shelf { store, root };
         let state =
             if options.throwaway { Shelf { store: Arc::new(InMemory::new()), ..rows.clone() } } else { rows.clone() };

@@ -64,8 +64,8 @@ async fn check(State(coordinator): Here, mut request: Request, next: Next) -> An
             return Err(Problem::new(ProblemKind::Unauthenticated, "this needs the worker token").into());
         }
     } else if path != "/health" {
-        let unknown = || Problem::new(ProblemKind::Unauthenticated, "this needs a user's token: give --token");
-        let user = gate.identify(token).ok_or_else(unknown)?;
+        let reason = if token.is_some() { "no user has this token" } else { "this needs a user's token: give --token" };
+        let user = gate.identify(token).ok_or_else(|| Problem::new(ProblemKind::Unauthenticated, reason))?;
         request.extensions_mut().insert(user);
     }
     Ok(next.run(request).await)

@@ -38,6 +38,11 @@ pub fn new_job_id() -> String {
     format!("{:012x}", rand::random::<u64>() >> 16)
 }
 
+/// Whether the id looks like one of [`new_job_id`]'s, rather than one that a user chose.
+pub fn is_made_up(id: &str) -> bool {
+    id.len() == 12 && id.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
+
 /// Checks that an id is fit for file names and addresses.
 pub fn check_job_id(id: &str) -> Result<(), Problem> {
     let plain = id.chars().all(|c| c.is_ascii_alphanumeric() || "._-:+=@".contains(c));

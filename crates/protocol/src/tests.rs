@@ -125,7 +125,8 @@ fn a_token_admits_only_its_bearer_and_is_never_printed() {
     assert!(gate.admits_worker(Some("sesame")) && gate.identify(Some("sesame")).is_none());
     assert!(!gate.admits_worker(Some("secret-a")));
 
-    let errors = ["ada secret-a root", "ada secret-a\nbob secret-a"].map(|text| with_users(text).unwrap_err());
+    let errors = ["ada secret-a priority=high", "ada secret-a\nbob secret-a", "ada secret-a root"]
+        .map(|text| with_users(text).unwrap_err());
     let printed = format!("{gate:?} {:#} {:#}", errors[0], errors[1]);
     assert!(!printed.contains("secret") && !printed.contains("sesame"), "{printed}");
 }

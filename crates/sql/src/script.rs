@@ -102,7 +102,9 @@ impl Script {
                 }
                 _ => return refuse(),
             },
-            Statement::Explain(_) => return plan_err!("use `reweave explain` to see how a script would run"),
+            Statement::Explain(_) => {
+                return plan_err!("use `reweave explain`, or a plain EXPLAIN in `reweave sql` or over Flight SQL");
+            }
             Statement::Reset(_) => return refuse(),
         };
         self.query = Some(Query { asks, output, place });

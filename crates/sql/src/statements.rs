@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 use crate::Result;
 use crate::script::Script;
@@ -23,13 +23,18 @@ pub fn split(text: &str) -> (Vec<&str>, &str) {
     (statements, start.map_or("", |start| &text[start..]))
 }
 
-/// If the last statement is an EXPLAIN, the text with spaces in place of that word, so that errors keep their places.
+/// If the last statement is a plain EXPLAIN, the text with spaces in place of that word, so that errors keep their places.
 pub fn explained_by(text: &str) -> Option<String> {
     check_length(text.len()).ok()?;
     let mut tokens = Source::new(text.replace("${", "  ")).tokens().ok()?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
-    let first = tokens.rsplit(|token| token.token == Token::SemiColon).find_map(|statement| statement.first())?;
-    if !matches!(&first.token, Token::Word(word) if word.keyword == Keyword::EXPLAIN) {
+    let last = tokens.rsplit(|token| token.token == Token::SemiColon).find(|statement| !statement.is_empty())?;
+    let keyword =
+        |token: &TokenWithSpan| if let Token::Word(word) = &token.token { word.keyword } else { Keyword::NoKeyword };
+    let [first, second, ..] = last else { return None };
+    if keyword(first) != Keyword::EXPLAIN
+        || [Keyword::ANALYZE, Keyword::VERBOSE, Keyword::FORMAT].contains(&keyword(second))
+    {
         return None;
     }
     let (start, end) = (offset(text, first.span.start), offset(text, first.span.end));
@@ -67,5 +72,8 @@ fn only_a_semicolon_outside_quotes_and_comments_ends_a_statement() {
 #[test]
 fn explain_is_found_only_as_the_first_word_of_the_last_statement() {
     assert_eq!(explained_by("a; /* é */ explain(b); -- c").unwrap(), "a; /* é */        (b); -- c");
-    assert_eq!(["EXPLAIN a; b", "SELECT 'EXPLAIN'", "explained", ""].map(explained_by), [None, None, None, None]);
+    assert_eq!(
+        ["EXPLAIN a; b", "SELECT 'EXPLAIN'", "explained a", "EXPLAIN ANALYZE a"].map(explained_by),
+        [None, None, None, None]
+    );
 }
