@@ -50,6 +50,7 @@ def main():
     option("--stress", type=int, default=100, metavar="N", help="workers of stress and soak (%(default)s)")
     option("--soak-minutes", type=float, default=60, help="(%(default)s)")
     option("--tpch-scale", type=float, default=10, help="(%(default)s)")
+    option("--peers", nargs="+", default=[], choices=["Ballista", "Spark"], help="for tpch; see engines.py")
     option("--only", metavar="REGEX", help="of the jobs, faults and queries in a benchmark, those whose name matches")
     option("--data", type=Path, default=ROOT / "target" / "benchmarks", help="keeps the inputs (target/benchmarks)")
     arguments = parser.parse_args()

@@ -1,14 +1,15 @@
-"""Analysts' queries on a running cluster, against DataFusion in this process."""
+"""Analysts' queries on a running cluster, against other engines."""
 
 import importlib.resources
 import math
+from contextlib import ExitStack
 from decimal import Decimal
 from functools import partial
 
-import datafusion
-from harness import Cluster, connect
+from harness import connect
 
-from .bench import print_table, stopwatch
+from .bench import print_table
+from .engines import ENGINES
 
 TPCH_TABLES = ["customer", "lineitem", "nation", "orders", "part", "partsupp", "region", "supplier"]
 SMALL_QUERIES = {
@@ -50,58 +51,58 @@ def assert_close_rows(expected, actual):
         assert all(same), f"{got}, not {wanted}"
 
 
-def compare(bench, folder, queries):
-    """The runs of each query on each engine. Reweave's time includes starting the client, but not the cluster."""
+def compare(bench, folder, queries, peers):
+    """The runs of each query on each engine, all of which have been started before."""
     db = connect(bench.cores)
-    alone = datafusion.SessionContext(datafusion.SessionConfig().with_target_partitions(bench.cores))
-    tables = []
-    for table in TPCH_TABLES:
-        db.execute(f"CREATE VIEW {table} AS FROM '{folder}/{table}/*.parquet'")
-        tables.append(f"CREATE EXTERNAL TABLE {table} STORED AS PARQUET LOCATION '{folder}/{table}/';\n")
-        alone.sql(tables[-1]).collect()
+    tables = {table: folder / table for table in TPCH_TABLES}
+    for table, files in tables.items():
+        db.execute(f"CREATE VIEW {table} AS FROM '{files}/*.parquet'")
 
-    def on_datafusion(query):
-        with stopwatch() as figures:
-            alone.sql(query).collect()
+    def checked(engine, query, expected):
+        figures, rows = engine(query)
+        assert_close_rows(expected, rows)
         return figures
 
-    def on_reweave(query, expected):
-        with stopwatch() as figures:
-            job = cluster.submit(query)
-            job.client.wait(patience_s=None)
-        assert_close_rows(expected, job.wait().rows)
-        return figures
-
-    with bench.scratch() as scratch:
-        (scratch / "catalog.sql").write_text("".join(tables))
-        catalog = ["--catalog", scratch / "catalog.sql"]
-        with Cluster(scratch, bench.cores, memory="4GiB", coordinator_arguments=catalog) as cluster:
-            return {
-                name: bench.take_turns(
-                    {
-                        "Reweave": partial(on_reweave, queries[name], db.sql(queries[name]).to_arrow_table()),
-                        "DataFusion": partial(on_datafusion, queries[name]),
-                    }
-                )
-                for name in bench.chosen(queries)
-            }
+    with bench.scratch() as scratch, ExitStack() as running:
+        engines = {
+            name: running.enter_context(ENGINES[name](scratch / name, tables, bench.cores))
+            for name in ["Reweave", "DataFusion", *peers]
+        }
+        results = {}
+        for name in bench.chosen(queries):
+            expected = db.sql(queries[name]).to_arrow_table()
+            runs = {engine: partial(checked, run, queries[name], expected) for engine, run in engines.items()}
+            results[name] = bench.take_turns(runs)
+        return results
 
 
 def tpch(bench):
-    """The 22 queries of TPC-H against single-process DataFusion. The limit for their total is 1.5 x."""
+    """The 22 queries of TPC-H. In total: at most 1.5 x single-process DataFusion, and faster than any --peers."""
     listed = duckdb_with_tpch(1).sql("SELECT query_nr, query FROM tpch_queries()").fetchall()
-    results = compare(bench, tpch_data(bench, bench.tpch_scale), {f"q{number:02}": query for number, query in listed})
-
-    def row(name, ours, theirs, ours_s, theirs_s):
-        return {"Query": name, "Reweave s": ours, "DataFusion s": theirs, "Ratio of medians": ours_s / theirs_s}
+    queries = {f"q{number:02}": query for number, query in listed}
+    results = compare(bench, tpch_data(bench, bench.tpch_scale), queries, bench.peers)
 
     rows = [
-        row(name, *(own.every("wall") for own in runs.values()), *(own.median("wall") for own in runs.values()))
+        {"Query": name, **{f"{engine} s": own.every("wall") for engine, own in runs.items()}}
         for name, runs in results.items()
     ]
-    totals = [sum(runs[engine].median("wall") for runs in results.values()) for engine in ("Reweave", "DataFusion")]
+    engines = next(iter(results.values()))
+
+    def total(engine, figure):
+        return sum(runs[engine].median(figure) for runs in results.values())
+
+    totals = [
+        {
+            "Sum of medians": engine,
+            "Wall s": total(engine, "wall"),
+            "CPU s": round(total(engine, "cpu")),
+            "Reweave / this, wall": total("Reweave", "wall") / total(engine, "wall"),
+        }
+        for engine in engines
+    ]
     print(f"Scale {bench.tpch_scale:g}.\n")
-    print_table([*rows, row("Sum of medians", *totals, *totals)])
+    print_table(rows)
+    print_table(totals)
 
 
 def latency(bench):
@@ -115,6 +116,6 @@ def latency(bench):
                     1000 * (runs["Reweave"].median("wall") - runs["DataFusion"].median("wall"))
                 ),
             }
-            for name, runs in compare(bench, tpch_data(bench, 0.1), SMALL_QUERIES).items()
+            for name, runs in compare(bench, tpch_data(bench, 0.1), SMALL_QUERIES, []).items()
         ]
     )

@@ -65,6 +65,8 @@ pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
         Operator::Project(lists) => project(inputs.remove(0), &lists, &input_schemas[0], output)?,
         Operator::Filter(predicate) => filter(inputs.remove(0), &predicate, &input_schemas[0], output)?,
         Operator::Number => number(inputs.remove(0), output),
+        Operator::Weave(sieve) => sieve.weave(inputs.remove(0), output),
+        Operator::Sift(sieve) => sieve.test(inputs.remove(0), inputs.remove(0), output)?,
         Operator::Limit { skip, fetch } => output.of_each(limit(inputs.remove(0), skip, fetch)),
         Operator::Sort { keys, fetch: Some(fetch) } => {
             let candidates = sort::candidates(inputs.remove(0), &input_schemas[0], &keys, fetch as usize, memory);

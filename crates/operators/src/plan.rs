@@ -10,7 +10,7 @@ use reweave_shuffle::{Census, Read, Routing, SortKey};
 use reweave_tables::{Destination, FilePart, Layout, SkippedLines, WrittenFile};
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, Expression, Join, Window};
+use crate::{Aggregate, Expression, Join, Sieve, Window};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StagePlan {
@@ -66,6 +66,10 @@ pub enum Operator {
         fetch: Option<u64>,
     },
     Join(Join),
+    /// Makes a sieve of its input's keys, or a part of one.
+    Weave(Sieve),
+    /// Appends whether each row passes the sieve that is its second input.
+    Sift(Sieve),
     Aggregate(Aggregate),
     /// Appends a column for each call. For a piece of a key, two more inputs give the summaries before and after it.
     Window(Window),
@@ -184,6 +188,8 @@ impl fmt::Display for Node {
             Operator::Limit { .. } => "limit",
             Operator::Sort { .. } => "sort",
             Operator::Join(_) => "join",
+            Operator::Weave(_) => "sieve",
+            Operator::Sift(_) => "sift",
             Operator::Aggregate(_) => "aggregate",
             Operator::Window(_) => "window",
             Operator::Summarize(_) => "summarize",

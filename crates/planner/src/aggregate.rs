@@ -21,6 +21,7 @@ use crate::columns::{Columns, column, literal, name_of, null};
 use crate::exchange::{by_hash, task_of};
 use crate::fragment::{Fragment, Strand, extend, first_bucket, node, project, reader};
 use crate::pieces::{Division, Pieces};
+use crate::sieve::Sifting;
 
 /// A guess at how much a partial aggregate shrinks its input.
 const SHRINKAGE: u64 = 8;
@@ -56,8 +57,8 @@ impl Term {
 }
 
 impl Planner<'_> {
-    pub(crate) async fn lower_aggregate(&self, plan: &logical_expr::Aggregate) -> Result<Fragment> {
-        let rows = self.lower(&plan.input).await?;
+    pub(crate) async fn lower_aggregate(&self, plan: &logical_expr::Aggregate, sieves: &[Sifting]) -> Result<Fragment> {
+        let rows = self.lower_sifted(&plan.input, sieves).await?;
         let calls: Vec<&AggregateFunction> = plan.aggr_expr.iter().map(aggregate_in).try_collect()?;
         let key_expressions = grouping_set_to_exprlist(&plan.group_expr)?;
         let sets = grouping_sets(&plan.group_expr, &key_expressions);

@@ -19,19 +19,27 @@ use crate::aggregate::distinct;
 use crate::columns::{Columns, column, columns_in, name_of, narrowed, null};
 use crate::exchange::{Exchange, Portion, by_hash, merge, task_of};
 use crate::fragment::{Fragment, Strand, extend, first_bucket, node, project, reader, select, whole, width_of};
+use crate::settings::BUCKETS_PER_TASK;
+use crate::sieve::{Sifting, position};
 use crate::{Planner, Split};
 
 /// A side whose estimate is within this factor of the limit is run first, in case its filters make it small.
 const MAY_SHRINK: u64 = 64;
 /// Making a row costs about this much less than shuffling one.
 const JOINED_BYTES_PER_READ_BYTE: f64 = 8.0;
+/// Putting a byte into a join's table costs about this much more than shuffling one that may yet be filtered out.
+const BUILD_COST: u64 = 8;
 const MOST_CELLS: u64 = 1_000_000;
 
 /// The slices of an oversized bucket's two sides.
 type Grid = [Vec<Portion>; 2];
 
 impl Planner<'_> {
-    pub(crate) async fn lower_join(&self, plan: &logical_expr::Join) -> Result<Fragment> {
+    pub(crate) async fn lower_join(
+        &self,
+        plan: &logical_expr::Join,
+        mut sieves: Vec<Vec<Sifting>>,
+    ) -> Result<Fragment> {
         if plan.null_aware {
             return not_impl_err!("this form of NOT IN cannot be spread over workers; write it with NOT EXISTS");
         }
@@ -47,8 +55,10 @@ impl Planner<'_> {
         let inputs = if swapped { [&plan.right, &plan.left] } else { [&plan.left, &plan.right] };
         let on =
             |side: usize| plan.on.iter().map(move |(left, right)| if (side == 0) != swapped { left } else { right });
-        let (left, right) = try_join!(self.lower(inputs[0]), self.lower(inputs[1]))?;
-        let widths = [left.types().len(), right.types().len()];
+        if swapped {
+            sieves.reverse();
+        }
+        let widths = inputs.map(|input| input.schema().fields().len());
 
         let mut condition = None;
         if let Some(filter) = &plan.filter {
@@ -59,38 +69,55 @@ impl Planner<'_> {
             condition =
                 Some(Condition { predicate: Expression::new(&narrowed(&predicate, &used)?)?, columns, first: 0 });
         }
-        let keyed = |side: usize, rows: Fragment| {
-            let mut columns = Columns::all(self, inputs[side].schema(), rows.types());
-            let keys = columns.add_all(on(side))?;
-            rows.project(columns.expressions).map(|rows| (rows, keys))
-        };
-        let ((left, left_keys), (right, right_keys)) = (keyed(0, left)?, keyed(1, right)?);
-        let after_left = left.types().len();
         let null_equals_null = plan.null_equality == NullEquality::NullEqualsNull;
-        let join = Join { kind, keys: [left_keys, right_keys], null_equals_null, condition, build: 1 };
-        let joined = self.join([left, right], join, &on(0).map(name_of).collect_vec()).await?;
+        let mut join = Join { kind, keys: Default::default(), null_equals_null, condition, build: 1 };
+        let keyed = |side: usize, rows: Fragment, join: &mut Join| {
+            let mut columns = Columns::all(self, inputs[side].schema(), rows.types());
+            join.keys[side] = columns.add_all(on(side))?;
+            rows.project(columns.expressions).map(|rows| if side == 1 { self.trim_right(rows, join) } else { rows })
+        };
+        let names = on(0).map(name_of).collect_vec();
+        let guesses = [self.guess(inputs[0], &sieves[0])?, self.guess(inputs[1], &sieves[1])?];
+        let joined = if let Some(side) = self.sifting_side(kind, guesses).filter(|_| !plan.on.is_empty()) {
+            let other = 1 - side;
+            let first = keyed(side, self.lower_sifted(inputs[side], &sieves[side]).await?, &mut join)?;
+            let total = first.bytes.saturating_add(guesses[other].unfiltered_bytes());
+            let routing = by_hash(join.keys[side].clone(), self.bucket_count(total, first.peak_bytes));
+            let first = self.exchange(first, routing, total).await?;
 
+            // A sieve sinks only by plain columns. Keys that are computed meet it here.
+            let mut sieve = self.weave(&first, guesses[side], guesses[other]).await?;
+            if let Some(keys) = on(other).map(|key| position(key, inputs[other].schema())).collect() {
+                sieves[other].extend(sieve.take().map(|sieve| sieve.of(keys)));
+            }
+            let rest = keyed(other, self.lower_sifted(inputs[other], &sieves[other]).await?, &mut join)?;
+            let rest = rest.sifted(&sieve.map(|sieve| sieve.of(join.keys[other].clone())))?;
+            self.join_to(first, side, rest, &join, &names).await?
+        } else {
+            let [left, right] = [0, 1].map(|side| self.lower_sifted(inputs[side], &sieves[side]));
+            let (left, right) = try_join!(left, right)?;
+            self.join([keyed(0, left, &mut join)?, keyed(1, right, &mut join)?], &join, &names).await?
+        };
+
+        // Computed keys follow their side's own columns.
+        let after_left = join.keys[0].iter().fold(widths[0], |width, key| width.max(key + 1));
         let more = if kind.gives_pairs() { widths[1] } else { usize::from(kind == JoinKind::Mark) };
         Ok(joined.select(&(0..widths[0]).chain(after_left..after_left + more).collect_vec()))
     }
 
-    pub(crate) async fn join(
-        &self,
-        [left, mut right]: [Fragment; 2],
-        mut join: Join,
-        names: &[String],
-    ) -> Result<Fragment> {
-        if !join.kind.gives_pairs() {
-            // Only the existence of a match counts, so the right side needs no other columns, and no duplicates.
-            let tested = join.condition.iter_mut().flat_map(|condition| &mut condition.columns[1]);
-            let mut used = join.keys[1].iter_mut().chain(tested).collect_vec();
-            let kept = used.iter().map(|column| **column).sorted().dedup().collect_vec();
-            used.iter_mut().for_each(|column| **column = kept.partition_point(|other| other < column));
-            right = right.select(&kept);
-            if join.condition.is_none() {
-                right = right.map(|rows| distinct(rows, Some(self.settings.flush_bytes())));
-            }
+    /// Where only the existence of a match counts, the right side needs no other columns, and no duplicates.
+    fn trim_right(&self, right: Fragment, join: &mut Join) -> Fragment {
+        if join.kind.gives_pairs() {
+            return right;
         }
+        let right = right.select(&narrow_right(join));
+        match join.condition {
+            None => right.map(|rows| distinct(rows, Some(self.settings.flush_bytes()))),
+            Some(_) => right,
+        }
+    }
+
+    pub(crate) async fn join(&self, [left, right]: [Fragment; 2], join: &Join, names: &[String]) -> Result<Fragment> {
         let total = left.bytes.saturating_add(right.bytes);
         let buckets = self.bucket_count(total, left.peak_bytes.max(right.peak_bytes));
         let shuffle = |side: usize, rows| self.exchange(rows, by_hash(join.keys[side].clone(), buckets), total);
@@ -99,23 +126,44 @@ impl Planner<'_> {
         let candidates = [1, 0].into_iter().filter(|&side| !join.kind.judges(side) && bytes[side] < limit * MAY_SHRINK);
         let Some(small) = candidates.min_by_key(|&side| bytes[side]) else {
             let (left, right) = try_join!(shuffle(0, left), shuffle(1, right))?;
-            return self.join_buckets([&left, &right], &join, names).await;
+            return self.join_buckets([&left, &right], join, names).await;
         };
         let (first, other) = if small == 0 { (left, right) } else { (right, left) };
-        let first = shuffle(small, first).await?;
-        if self.worth_broadcasting(&first, &other, &join) {
-            return Ok(broadcast(&first, other, Join { build: small, ..join }));
+        self.join_to(shuffle(small, first).await?, small, other, join, names).await
+    }
+
+    /// Finishes a join of which one `side` has been shuffled.
+    async fn join_to(
+        &self,
+        mut first: Exchange,
+        side: usize,
+        other: Fragment,
+        join: &Join,
+        names: &[String],
+    ) -> Result<Fragment> {
+        if !join.kind.judges(side) && self.worth_broadcasting(&first, &other, join) {
+            return Ok(broadcast(&first, other, Join { build: side, ..join.clone() }));
         }
-        let other = shuffle(1 - small, other).await?;
-        self.join_buckets(if small == 0 { [&first, &other] } else { [&other, &first] }, &join, names).await
+        let total = first.bytes.saturating_add(other.bytes);
+        let routing = |side: usize, buckets| by_hash(join.keys[side].clone(), buckets);
+        // The first side's buckets may have been chosen from a poor guess at the other.
+        let wanted = routing(side, self.bucket_count(total, first.peak_bytes.max(other.peak_bytes)));
+        if wanted.buckets() > first.routing.buckets() * BUCKETS_PER_TASK as u32 {
+            let slices = first.buckets().zip(first.bucket_bytes()).flat_map(|(bucket, bytes)| {
+                first.slices(bucket, bytes.div_ceil(self.settings.task_bytes(first.bytes)))
+            });
+            first = self.exchange(first.read_by(&slices.collect_vec()), wanted, total).await?;
+        }
+        let other = self.exchange(other, routing(1 - side, first.routing.buckets()), total).await?;
+        self.join_buckets(if side == 0 { [&first, &other] } else { [&other, &first] }, join, names).await
     }
 
     fn worth_broadcasting(&self, small: &Exchange, large: &Fragment, join: &Join) -> bool {
         let fits = small.bytes <= self.settings.broadcast_limit()
             && small.bytes + large.held_bytes <= self.settings.most_task_bytes();
         // Every task builds the whole table, where a shuffle would write and read the large side once.
-        let cheaper = small.bytes * (large.task_count() - 1)
-            <= large.bytes.saturating_mul(2).max(self.settings.broadcast_limit());
+        let cheaper =
+            small.bytes * (large.task_count() - 1) <= (large.bytes / BUILD_COST).max(self.settings.broadcast_limit());
         // Without keys every pair is tried, which may be work for more tasks than the large side has.
         let explodes = join.keys[0].is_empty() && small.rows > 1000;
         fits && cheaper && !explodes
@@ -259,6 +307,15 @@ impl Planner<'_> {
             if side == 0 { own.chain(mark).chain(padding).collect() } else { padding.chain(own).collect() };
         Ok(Some(Strand::new(project(judged, &[row?])?, tasks, whole)))
     }
+}
+
+/// Returns the columns of the right side that the join tests, and makes it expect only those.
+fn narrow_right(join: &mut Join) -> Vec<usize> {
+    let tested = join.condition.iter_mut().flat_map(|condition| &mut condition.columns[1]);
+    let used = join.keys[1].iter_mut().chain(tested).collect_vec();
+    let kept = used.iter().map(|column| **column).sorted().dedup().collect_vec();
+    used.into_iter().for_each(|column| *column = kept.partition_point(|other| other < column));
+    kept
 }
 
 /// The join that a grid's cells run, if they have anything to give. They judge a side only if the other is whole.

@@ -9,6 +9,7 @@
 //! | `lower` | Which of the modules below handles each logical operator |
 //! | `exchange` | How a stage's output is *sliced* by producer |
 //! | `pieces` | How it is cut by key and order: pilot, recut, merge |
+//! | `sieve` | Which side of a join runs first, so that its keys can thin the other |
 //! | `join`, `aggregate`, `window`, `limit` | What each operator does with a key that is too large for one task |
 //!
 //! Two invariants carry recovery:
@@ -26,6 +27,7 @@ mod limit;
 mod lower;
 mod pieces;
 mod settings;
+mod sieve;
 mod stage;
 mod subquery;
 #[cfg(test)]

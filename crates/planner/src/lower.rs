@@ -8,6 +8,7 @@ use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{EmptyRelation, LogicalPlan, TableScan, Unnest};
+use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
@@ -18,6 +19,7 @@ use reweave_tables::{FilePart, Table};
 
 use crate::Planner;
 use crate::fragment::{Fragment, Strand, node, whole};
+use crate::sieve::Sifting;
 
 /// How much smaller than a scan task its pilot is.
 const PILOT_SLIMNESS: u64 = 4;
@@ -25,38 +27,64 @@ const MOST_PILOT_FILES: usize = 16_384;
 
 impl Planner<'_> {
     pub(crate) fn lower<'a>(&'a self, plan: &'a LogicalPlan) -> BoxFuture<'a, Result<Fragment>> {
+        self.lower_sifted(plan, &[])
+    }
+
+    /// Hands each sieve to the inputs that can take it, and applies the others here.
+    pub(crate) fn lower_sifted<'a>(
+        &'a self,
+        plan: &'a LogicalPlan,
+        sieves: &'a [Sifting],
+    ) -> BoxFuture<'a, Result<Fragment>> {
         async move {
-            let rows = self.lower_operator(&self.with_subquery_values(plan).await?).await?;
-            Ok(if self.repeated.contains(plan) { self.share(rows).await?.0 } else { rows })
+            // A subplan that is used twice must stay the same for both uses.
+            let is_shared = self.repeated.contains(plan);
+            let inputs = 0..plan.inputs().len();
+            let sinks = |sieve: &&Sifting| !is_shared && inputs.clone().any(|input| sieve.below(plan, input).is_some());
+            let (sinking, staying): (Vec<_>, Vec<_>) = sieves.iter().partition(sinks);
+            let below = inputs.map(|input| sinking.iter().filter_map(|sieve| sieve.below(plan, input)).collect());
+
+            let rows = self.lower_operator(&self.with_subquery_values(plan).await?, below.collect()).await?;
+            if is_shared { self.share(rows).await?.0 } else { rows }.sifted(staying)
         }
         .boxed()
     }
 
-    /// Each arm is boxed, so that a deep plan needs little stack.
-    fn lower_operator<'a>(&'a self, plan: &'a LogicalPlan) -> BoxFuture<'a, Result<Fragment>> {
+    /// Takes the sieves for each input. Each arm is boxed, so that a deep plan needs little stack.
+    fn lower_operator<'a>(
+        &'a self,
+        plan: &'a LogicalPlan,
+        sieves: Vec<Vec<Sifting>>,
+    ) -> BoxFuture<'a, Result<Fragment>> {
         match plan {
             LogicalPlan::TableScan(scan) => self.lower_scan(scan).boxed(),
             LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_) => self.lower_constant(plan).boxed(),
-            LogicalPlan::SubqueryAlias(alias) => self.lower(&alias.input),
+            LogicalPlan::SubqueryAlias(alias) => {
+                Box::pin(async move { self.lower_sifted(&alias.input, &sieves[0]).await })
+            }
             LogicalPlan::Subquery(subquery) => self.lower(&subquery.subquery),
             LogicalPlan::Repartition(repartition) => self.lower(&repartition.input),
-            LogicalPlan::Projection(projection) => Box::pin(async {
+            LogicalPlan::Projection(projection) => Box::pin(async move {
                 let expressions =
                     projection.expr.iter().map(|expression| self.compile(expression, projection.input.schema()));
                 let expressions = expressions.try_collect()?;
-                self.lower(&projection.input).await?.project(expressions)
+                self.lower_sifted(&projection.input, &sieves[0]).await?.project(expressions)
             }),
-            LogicalPlan::Filter(filter) => Box::pin(async {
-                self.lower(&filter.input).await?.filter(&self.compile(&filter.predicate, filter.input.schema())?)
+            LogicalPlan::Filter(filter) => Box::pin(async move {
+                let predicate = self.compile(&filter.predicate, filter.input.schema())?;
+                self.lower_sifted(&filter.input, &sieves[0]).await?.filter(&predicate)
             }),
-            LogicalPlan::Union(union) => Box::pin(async {
-                let mut inputs = try_join_all(union.inputs.iter().map(|input| self.lower(input))).await?.into_iter();
+            LogicalPlan::Union(union) => Box::pin(async move {
+                let inputs = union.inputs.iter().zip(&sieves).map(|(input, sieves)| self.lower_sifted(input, sieves));
+                let mut inputs = try_join_all(inputs).await?.into_iter();
                 let first = inputs.next().ok_or_else(|| internal_datafusion_err!("a union of nothing"))?;
                 inputs.try_fold(first, Fragment::union)
             }),
             LogicalPlan::Unnest(unnest) => self.lower_unnest(unnest).boxed(),
-            LogicalPlan::Join(join) => self.lower_join(join).boxed(),
-            LogicalPlan::Aggregate(aggregate) => self.lower_aggregate(aggregate).boxed(),
+            LogicalPlan::Join(join) => self.lower_join(join, sieves).boxed(),
+            LogicalPlan::Aggregate(aggregate) => {
+                Box::pin(async move { self.lower_aggregate(aggregate, &sieves[0]).await })
+            }
             LogicalPlan::Window(window) => self.lower_window(window).boxed(),
             LogicalPlan::Sort(sort) => self.lower_sort(sort).boxed(),
             LogicalPlan::Limit(limit) => self.lower_limit(limit).boxed(),
@@ -81,13 +109,18 @@ impl Planner<'_> {
         Ok(scan.projection.iter().fold(all_columns, |rows, columns| rows.select(columns)))
     }
 
-    fn scan_files(&self, table: &Table, scan: &TableScan) -> Result<Fragment> {
-        let projection = &scan.projection.clone().unwrap_or_else(|| (0..table.schema.fields().len()).collect());
+    /// What a scan of files can skip them by.
+    pub(crate) fn predicate_of(&self, table: &Table, scan: &TableScan) -> Result<Option<PhysicalExprRef>> {
         let schema = DFSchema::try_from(table.schema.clone())?;
         let filter = conjunction(unnormalize_cols(scan.filters.iter().cloned()));
-        let predicate = filter.map(|filter| self.state.create_physical_expr(filter, &schema)).transpose()?;
+        filter.map(|filter| self.state.create_physical_expr(filter, &schema)).transpose()
+    }
+
+    fn scan_files(&self, table: &Table, scan: &TableScan) -> Result<Fragment> {
+        let projection = &scan.projection.clone().unwrap_or_else(|| (0..table.schema.fields().len()).collect());
+        let predicate = self.predicate_of(table, scan)?;
         let files = table.files_matching(predicate.as_ref());
-        let task_bytes = self.settings.scan_task_bytes(table.scan_bytes(&files));
+        let task_bytes = self.settings.scan_task_bytes(table.scan_bytes(&files), table.grain);
         let tasks_of = |files: &[_], bytes: u64| {
             let task = |files: Vec<FilePart>| Task {
                 bytes: files.iter().map(FilePart::bytes).sum(),

@@ -105,11 +105,14 @@ impl Settings {
         if self.options.task_bytes.is_some() && total <= tolerated { target } else { tolerated }
     }
 
-    /// What each task should read of `total` bytes of files. A scan holds nothing, so memory is no limit.
-    pub(crate) fn scan_task_bytes(&self, total: u64) -> u64 {
+    /// What each task should read of `total` bytes of files. A scan holds nothing, so memory is no limit. Tasks
+    /// that share a `grain` of a file may each have to decode all of it, so only a large one is divided.
+    pub(crate) fn scan_task_bytes(&self, total: u64, grain: u64) -> u64 {
         let most = good_task_bytes(total / SCAN_BYTES_PER_TASK_BYTE) * SCAN_BYTES_PER_TASK_BYTE;
         let most = most.min(MOST_SCAN_TASK_BYTES);
-        self.options.task_bytes.unwrap_or_else(|| self.even_share(total, most).max(LEAST_TASK_BYTES))
+        self.options
+            .task_bytes
+            .unwrap_or_else(|| self.even_share(total, most).max(LEAST_TASK_BYTES).max(grain.min(most / 2)))
     }
 
     /// Divides `total` into whole rounds of tasks, none above `most`.

@@ -107,7 +107,7 @@ impl Planner<'_> {
                 if let Some(all) = &all {
                     let keys = [columns.clone(), columns.clone()];
                     let join = Join { kind: JoinKind::Anti, keys, null_equals_null: true, condition: None, build: 1 };
-                    added = self.join([added, all.clone()], join, &[]).await?;
+                    added = self.join([added, all.clone()], &join, &[]).await?;
                 }
             }
             let (round, count) = self.share(added).await?;

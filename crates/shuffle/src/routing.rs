@@ -113,7 +113,7 @@ impl Routing {
         Ok(self.hashes(batch)?.enumerate().map(|(row, hash)| Point { hash, order: order(row) }).collect())
     }
 
-    fn hashes(&self, batch: &RecordBatch) -> Result<impl Iterator<Item = u32> + use<>, ArrowError> {
+    pub fn hashes(&self, batch: &RecordBatch) -> Result<impl Iterator<Item = u32> + use<>, ArrowError> {
         let mut hashes = vec![0; batch.num_rows()];
         for &key in &self.keys {
             let column = Column::new(&canonical(batch.column(key))?)?;

@@ -98,7 +98,7 @@ fn select(scan: &Scan, footer: &ArrowReaderMetadata, part: &FilePart) -> (Vec<us
     // Both neighbours of a cut move it alike, and by too little to pass the next cut.
     let snap = |cut: u64| {
         let nearest = edges.iter().copied().min_by_key(|edge| edge.abs_diff(cut));
-        nearest.filter(|edge| edge.abs_diff(cut) <= total / part.pieces / 4).unwrap_or(cut)
+        nearest.filter(|edge| edge.abs_diff(cut) <= total / part.pieces / 2).unwrap_or(cut)
     };
     let share = part.share_of(total);
     let (start, end) = (snap(share.start), snap(share.end));
@@ -208,7 +208,9 @@ pub(crate) async fn survey(mut fields: Vec<Field>, files: &mut [File], stores: &
     for file in files {
         file.scan_bytes = (file.size as f64 * expansion) as u64;
     }
-    Ok(Survey { fields, shares: bytes.iter().map(|bytes| bytes / total).collect() })
+    let groups = footers.iter().flat_map(|footer| footer.metadata().row_groups());
+    let grain = (groups.map(RowGroupMetaData::compressed_size).max().unwrap_or(0) as f64 * expansion) as u64;
+    Ok(Survey { fields, shares: bytes.iter().map(|bytes| bytes / total).collect(), grain })
 }
 
 /// About how large one of the file's columns is when decoded.

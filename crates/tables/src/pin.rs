@@ -18,6 +18,7 @@ pub(crate) struct Survey {
     pub fields: Vec<Field>,
     /// For each field, Arrow bytes for each byte scanned.
     pub shares: Vec<f64>,
+    pub grain: u64,
 }
 
 /// A file, and what its folders or its log say about its rows.
@@ -87,6 +88,7 @@ pub(crate) async fn pin(definition: &Definition, stores: &Stores) -> Result<Tabl
         schema,
         files,
         column_shares,
+        grain: survey.grain,
     })
 }
 

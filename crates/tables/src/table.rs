@@ -62,6 +62,9 @@ pub struct Table {
     pub files: Vec<File>,
     /// Estimated Arrow bytes of each column, for each byte scanned.
     pub(crate) column_shares: Vec<f64>,
+    /// The scanned bytes of the largest row group that was sampled. Text has none.
+    #[serde(default)]
+    pub grain: u64,
 }
 
 /// All that a reader must know of a table, apart from its files.
@@ -146,6 +149,13 @@ impl Table {
     pub fn decoded_bytes(&self, files: &[&File], projection: &[usize]) -> u64 {
         let share: f64 = projection.iter().map(|&column| self.column_shares[column]).sum();
         (self.scan_bytes(files) as f64 * share).ceil() as u64
+    }
+
+    /// An estimate, from the first column whose values all have one size.
+    pub fn rows(&self, files: &[&File]) -> f64 {
+        let widths = self.schema.fields().iter().map(|field| field.data_type().primitive_width());
+        let (column, width) = widths.enumerate().find_map(|(column, width)| Some((column, width?))).unwrap_or((0, 16));
+        self.decoded_bytes(files, &[column]) as f64 / width as f64
     }
 
     /// Tasks of at most `task_bytes`, in the order of the files. Only a file that cannot be split makes a larger

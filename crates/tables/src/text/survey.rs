@@ -96,7 +96,7 @@ pub(crate) async fn survey(
         file.is_splittable = !is_compressed && options.has_independent_lines();
         file.scan_bytes = (file.size as f64 * if is_compressed { expansion } else { 1.0 }).ceil() as u64;
     }
-    Ok(Survey { shares: shares(format, options, &fields, &heads)?, fields })
+    Ok(Survey { shares: shares(format, options, &fields, &heads)?, fields, grain: 0 })
 }
 
 fn shares(format: Format, options: &TextOptions, fields: &[Field], heads: &[Head]) -> Result<Vec<f64>> {

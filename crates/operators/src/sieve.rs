@@ -1,0 +1,87 @@
+//! A sieve: a Bloom filter of the keys of one side of a join, with which the other side drops rows early.
+//!
+//! It travels as rows of (position, word), so tasks can each make a part and a reader simply ORs them together.
+//!
+//! Invariant: the verdict is a function of the key, and is true for every key that went in.
+
+use std::iter::once_with;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array, UInt64Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::{DataType, UInt32Type, UInt64Type};
+use datafusion::common::Result;
+use reweave_shuffle::{Routing, Spread};
+use serde::{Deserialize, Serialize};
+
+use crate::batches::Batches;
+use crate::pipeline::Selection;
+
+/// Words with four scattered bits each. Looking one up is cheaper than making it.
+static PATTERNS: [u64; 256] = {
+    let (mut patterns, mut index, mut draw) = ([0u64; 256], 0, 1u64);
+    while index < patterns.len() {
+        draw = draw.wrapping_mul(0x5851_F42D_4C95_7F2D).wrapping_add(1);
+        patterns[index] |= 1 << (draw >> 58);
+        index += (patterns[index].count_ones() == 4) as usize;
+    }
+    patterns
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sieve {
+    pub keys: Vec<usize>,
+    pub words: u32,
+}
+
+impl Sieve {
+    pub const TYPES: [DataType; 2] = [DataType::UInt32, DataType::UInt64];
+
+    fn hashes(&self, rows: &RecordBatch) -> Result<Vec<u32>> {
+        let routing = Routing { keys: self.keys.clone(), order: Vec::new(), spread: Spread::Even(self.words) };
+        Ok(routing.hashes(rows)?.collect())
+    }
+
+    /// A key's word, and its bits there. Words are in the order of the shuffle's buckets, so tasks that read
+    /// different buckets make different words.
+    fn place(&self, hash: u32) -> (usize, u64) {
+        let position = (u64::from(hash) * u64::from(self.words)) >> 32;
+        (position as usize, PATTERNS[usize::from(hash as u8)].rotate_left(hash >> 8))
+    }
+
+    pub(crate) fn weave(self, rows: Batches, output: Selection) -> Batches {
+        Box::new(once_with(move || {
+            let mut words = vec![0; self.words as usize];
+            for batch in rows {
+                for hash in self.hashes(&batch?)? {
+                    let (position, bits) = self.place(hash);
+                    words[position] |= bits;
+                }
+            }
+            let (positions, words): (Vec<u32>, Vec<u64>) = (0..).zip(words).filter(|&(_, word)| word != 0).unzip();
+            let columns: [ArrayRef; 2] = [Arc::new(UInt32Array::from(positions)), Arc::new(UInt64Array::from(words))];
+            output.build(columns[0].len(), |index| Ok(columns[index].clone()))
+        }))
+    }
+
+    pub(crate) fn test(self, rows: Batches, woven: Batches, output: Selection) -> Result<Batches> {
+        let mut words = vec![0; self.words as usize];
+        for part in woven {
+            let part = part?;
+            let positions = part.column(0).as_primitive::<UInt32Type>().values();
+            for (&position, word) in positions.iter().zip(part.column(1).as_primitive::<UInt64Type>().values()) {
+                words[position as usize] |= word;
+            }
+        }
+        Ok(Box::new(rows.map(move |batch| {
+            let batch = batch?;
+            let hashes = self.hashes(&batch)?;
+            let passed = BooleanBuffer::collect_bool(hashes.len(), |row| {
+                let (position, bits) = self.place(hashes[row]);
+                bits & !words[position] == 0
+            });
+            let passed: ArrayRef = Arc::new(BooleanArray::new(passed, None));
+            output.build(batch.num_rows(), |index| Ok(batch.columns().get(index).unwrap_or(&passed).clone()))
+        })))
+    }
+}

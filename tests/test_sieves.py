@@ -1,0 +1,103 @@
+"""The keys of a filtered side of a join thin the other side early, and change no answer.
+
+FUZZ_SEEDS=1000:2000 tries other random queries.
+"""
+
+import os
+from random import Random
+
+import pytest
+from answers import Tables, fuzz
+
+SEEDS = range(*map(int, os.environ.get("FUZZ_SEEDS", "0:30").split(":")))
+TASK_BYTES = 2000
+KEYS = ["i", "s", "f", "o", "v"]
+COLUMNS = ["id", *KEYS]
+
+
+@pytest.fixture(scope="module")
+def tables(tmp_path_factory):
+    random, tables = Random(0), Tables(tmp_path_factory.mktemp("tables"))
+    for name, rows in {"t": 400, "u": 120, "few": 60}.items():
+        tables.add(name, fuzz.table(random, rows, 0.1))
+    return tables
+
+
+def rows_shuffled(result):
+    return sum(task["rows_out"] for task in result.events.of("task_finished"))
+
+
+def has_sifted(result):
+    return any("sift" in stage["title"] for stage in result.events.stages().values())
+
+
+@pytest.mark.parametrize(
+    "other",
+    [
+        "t",
+        "(SELECT id, count(*) FROM t GROUP BY id)",
+        "(SELECT a.id, b.v FROM t a LEFT JOIN t b ON a.id = b.id)",
+        "(SELECT id FROM t UNION ALL SELECT id FROM t WHERE v <> 0)",
+        "(SELECT id + 1 AS id FROM t)",
+    ],
+)
+def test_rows_that_cannot_match_are_not_shuffled(cluster, tables, other):
+    query = f"SELECT * FROM (SELECT id FROM few WHERE v > 80) kept LEFT JOIN {other} other ON kept.id = other.id"
+    assert rows_shuffled(tables.check(cluster, query, task_bytes=TASK_BYTES)) < 100
+
+
+@pytest.mark.parametrize(
+    "other",
+    [
+        pytest.param("SELECT u.v FROM t LEFT JOIN u ON t.id = u.id", id="padded"),
+        pytest.param("SELECT u.v FROM t FULL JOIN u ON t.id = u.id", id="both padded"),
+        pytest.param("SELECT v, count(*) FROM t GROUP BY ROLLUP (v)", id="totals"),
+        pytest.param("SELECT max(v) AS v FROM t GROUP BY o", id="aggregated"),
+        pytest.param("SELECT v, rank() OVER (ORDER BY id) FROM t", id="ranked"),
+        pytest.param("SELECT v FROM t ORDER BY id LIMIT 200", id="limited"),
+    ],
+)
+def test_a_sieve_stops_where_dropping_a_row_would_change_another(cluster, tables, other):
+    kept = "SELECT v FROM few WHERE v > 80 OR v IS NULL AND id < 20"
+    query = f"SELECT * FROM ({kept}) kept LEFT JOIN ({other}) other ON kept.v IS NOT DISTINCT FROM other.v"
+    assert has_sifted(tables.check(cluster, query, task_bytes=TASK_BYTES))
+
+
+def relation(random, depth):
+    """A query with the `COLUMNS`."""
+    listed = ", ".join(COLUMNS)
+    if depth == 0:
+        table = random.choice(["t", "t", "u", "few"])
+        test = random.choice(["true", "true", "id % 11 = 0", "v > 80", "v IS NULL OR v < -90", "id < 0"])
+        return f"SELECT {listed} FROM {table} WHERE {test}"
+
+    left, right = relation(random, depth - 1), relation(random, random.randrange(depth))
+    keys = random.choice([["id"], ["id"], ["i"], ["s"], ["f"], ["v"], ["i", "s"], ["id", "o"]])
+    equals = random.choice(["=", "=", "IS NOT DISTINCT FROM"])
+    on = " AND ".join(f"(l.{key} {equals} r.{key})" for key in keys)
+    on = random.choice([on, on, on, "l.v = r.o", "l.i = r.id"])
+    mixed = ", ".join(f"{random.choice('lr')}.{column} AS {column}" for column in COLUMNS)
+    kind = random.choice(["INNER", "INNER", "LEFT", "RIGHT", "FULL"])
+    join = f"SELECT {mixed} FROM ({left}) l {kind} JOIN ({right}) r ON {on} AND (l.id + r.id) % 2 = 0"
+    exists = f"{random.choice(['', '', 'NOT '])}EXISTS (SELECT 1 FROM ({right}) r WHERE {on})"
+    grouped = ", ".join(column if column in keys else f"max({column}) AS {column}" for column in COLUMNS)
+    return random.choice(
+        [
+            join,
+            join,
+            join,
+            f"SELECT {listed} FROM ({left}) l WHERE {exists}",
+            f"SELECT {listed} FROM ({left}) l WHERE v > 50 OR {exists}",
+            f"SELECT {grouped} FROM ({left}) l GROUP BY {', '.join(keys)}",
+            f"({left}) UNION ALL ({right})",
+        ]
+    )
+
+
+def test_random_trees_of_joins(cluster, tables):
+    sifted = 0
+    for seed in SEEDS:
+        query = f"SELECT id, i, s, o, v FROM ({relation(Random(seed), 3)}) whole"
+        print(f"seed {seed}: {query}")
+        sifted += has_sifted(tables.check(cluster, query, task_bytes=TASK_BYTES))
+    assert sifted >= len(SEEDS) / 4
