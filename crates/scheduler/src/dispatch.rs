@@ -15,7 +15,6 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::graph::{Job, Ticket, Urgency};
-use crate::health::Worker;
 use crate::*;
 
 /// The `level` of a worker that has a task for each slot.
@@ -113,15 +112,16 @@ impl Scheduler {
         };
         self.market.counter.first()?;
         let ticket = self.next_ticket(|it| is_plain(it.task) && is_ready(it.task))?;
-        let has_room = |worker: &Worker| {
-            let is_brief = || !self.is_held_up(worker) && worker.attempts.iter().all(|it| is_plain(it.task));
-            worker.offer.is_some() || (worker.is_in_rotation() && worker.load < depth * worker.slots && is_brief())
+        let has_room = |id: &WorkerId| {
+            let Some(worker) = self.workers.get(id).filter(|worker| worker.is_in_rotation()) else { return false };
+            let is_brief = || !self.is_held_up(*id) && worker.attempts.iter().all(|it| is_plain(it.task));
+            worker.offer.is_some() || (worker.load < depth * worker.slots && is_brief())
         };
-        let counter = self.market.counter.iter().filter_map(|id| Some((*id, self.workers.get(id)?)));
-        Some((ticket, counter.filter(|(_, worker)| has_room(worker)).min_by_key(|(_, worker)| worker.load)?.0))
+        Some((ticket, self.market.counter.iter().copied().filter(has_room).min_by_key(|id| self.workers[id].load)?))
     }
 
-    fn is_held_up(&self, worker: &Worker) -> bool {
+    fn is_held_up(&self, worker: WorkerId) -> bool {
+        let worker = &self.workers[&worker];
         worker.computing >= worker.slots && self.now >= worker.last_start + BRIEF_MS
     }
 
@@ -163,8 +163,10 @@ impl Scheduler {
         let kept = self.market.offers.first().filter(|offer| must_leave_one && offer.level < FULL);
         let offers = self.market.offers.iter().take_while(|offer| offer.level < limit).filter(|it| Some(*it) != kept);
         let least_memory = self.least_memory(ticket.task);
-        let suits = |worker: &Worker| worker.memory >= least_memory && !worker.attempts.iter().any(clashes);
-        offers.map(|offer| offer.worker).find(|worker| suits(&self.workers[worker]))
+        offers.map(|offer| offer.worker).find(|id| {
+            let worker = &self.workers[id];
+            worker.memory >= least_memory && !worker.attempts.iter().any(clashes)
+        })
     }
 
     /// A task that outgrew a worker goes to one that has what it asked for, or else to the largest.
@@ -249,8 +251,7 @@ impl Scheduler {
             if self.workers[&worker].express != express {
                 self.worker_mut(worker).express = express;
             }
-            let state = &self.workers[&worker];
-            if express && state.crowded.is_some() && (!was_shared || self.is_held_up(state)) {
+            if express && self.workers[&worker].crowded.is_some() && (!was_shared || self.is_held_up(worker)) {
                 self.withdraw_unstarted(worker);
             }
         }
