@@ -2,6 +2,7 @@
 
 import shutil
 
+import duckdb
 import pytest
 from harness import JOBS, S3, Cluster, Dataset, assert_same_rows, job_files, read_delta, run_local
 
@@ -36,6 +37,25 @@ def test_from_a_folder(cluster, data, tmp_path, job, options):
         assert (
             max(len(stage["tasks"]) for stage in result.events.stages().values() if stage["tasks"][0]["reads"]) >= 200
         )
+
+
+def test_tiny_shares_go_in_two_hops(cluster, tmp_path):
+    query = """
+        WITH t AS (SELECT n AS id, n % 3 * (n % 50) AS k, n % 2 * n AS o FROM range(100000) AS numbers(n)),
+        ranked AS (SELECT a.o, rank() OVER (PARTITION BY a.k ORDER BY b.o) AS r FROM t a JOIN t b USING (id))
+        SELECT id, sum(r)::BIGINT AS ranks FROM ranked JOIN t ON ranked.o = t.id GROUP BY id"""
+    script = f"COPY ({query}) TO '{tmp_path / 'out'}' STORED AS DELTA"
+    result = cluster.run(script, options={"broadcast_limit": 0, "task_bytes": 5000})
+    assert_same_rows(duckdb.sql(query), read_delta(tmp_path / "out"))
+
+    stages = result.events.stages()
+    assert max(len(stage["tasks"]) for stage in stages.values()) < 2000, "a join of unknown size became a grid"
+    relays = [number for number, stage in stages.items() if "relay" in stage["title"]][-2:]
+    assert len(relays) >= 2, "both the window's cuts and the join's hashes"
+    for relay in relays:
+        reads = [read for stage in stages.values() for task in stage["tasks"] for read in task["reads"]]
+        shares = sum(len(range(*read["producers"])) for read in reads if read["stage"] == relay)
+        assert shares < len(stages[relay]["tasks"]) ** 2 / 2
 
 
 @pytest.mark.parametrize("job", JOBS)

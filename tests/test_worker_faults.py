@@ -225,6 +225,19 @@ def test_a_host_that_vanishes_under_2000_reducers_causes_no_storm(tmp_path, data
     assert all(report["retries"] <= 10 for report in reports)
 
 
+def test_a_loss_after_a_shuffle_in_two_hops_redoes_what_was_lost(tmp_path, data):
+    def relay_is_read():
+        relays = [number for number, stage in trial.events.stages().items() if stage["title"].startswith("relay")]
+        return relays and trial.events.of("task_finished", stage=relays[0] + 1)
+
+    with Trial(tmp_path, data, options={"partitions": 400}) as trial:
+        trial.start()
+        trial.advance_until(relay_is_read, "the second hop to be read")
+        catalog.kill(trial)
+        events = trial.finish().events
+    assert any(events.stages()[rerun["stage"]]["title"].startswith("relay") for rerun in events.reruns())
+
+
 @namespaces
 def test_a_full_disk_takes_a_worker_out_of_rotation(tmp_path, data):
     with Trial(tmp_path, data, namespaces=True) as trial:

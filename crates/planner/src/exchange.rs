@@ -246,19 +246,22 @@ impl Planner<'_> {
     async fn exchange_in_two_hops(&self, fragment: Fragment, routing: Routing, total: u64) -> Result<Exchange> {
         let fan_out = routing.buckets().isqrt();
         let (coarse, overlaps) = routing.coarser(fan_out);
-        let coarse = self.hop(fragment, coarse, fan_out, total).await?;
+        let (relay, starts) = self.relay(&self.hop(fragment, coarse, fan_out, total).await?);
+        let writers = |coarse: &Range<u32>| starts[coarse.start as usize]..starts[coarse.end as usize];
+        let fine = self.hop(relay, routing, fan_out, total).await?;
+        Ok(Exchange { writers: overlaps.iter().map(writers).collect(), ..fine })
+    }
 
-        let forced = self.settings.forced_buckets(coarse.bytes, coarse.peak_bytes).unwrap_or(1);
-        let target = self.settings.task_bytes(coarse.bytes).min(coarse.bytes.div_ceil(forced.into())).max(1);
+    /// Even tasks that only read an exchange, so that it can be routed anew; and where each bucket's begin and end.
+    pub(crate) fn relay(&self, from: &Exchange) -> (Fragment, Vec<u32>) {
+        let forced = self.settings.forced_buckets(from.bytes, from.peak_bytes).unwrap_or(1);
+        let target = self.settings.task_bytes(from.bytes).min(from.bytes.div_ceil(forced.into())).max(1);
         let (mut slices, mut starts) = (Vec::new(), vec![0]);
-        for (bucket, bytes) in coarse.buckets().zip(coarse.bucket_bytes()) {
-            slices.extend(coarse.slices(bucket, bytes.div_ceil(target)));
+        for (bucket, bytes) in from.buckets().zip(from.bucket_bytes()) {
+            slices.extend(from.slices(bucket, bytes.div_ceil(target)));
             starts.push(slices.len() as u32);
         }
-        let writers =
-            overlaps.iter().map(|coarse| starts[coarse.start as usize]..starts[coarse.end as usize]).collect();
-        let fine = self.hop(coarse.read_by(&slices).step("relay"), routing, fan_out, total).await?;
-        Ok(Exchange { writers, ..fine })
+        (from.read_by(&slices).step("relay"), starts)
     }
 
     async fn hop(&self, fragment: Fragment, routing: Routing, fan_out: u32, total: u64) -> Result<Exchange> {

@@ -170,6 +170,8 @@ impl Planner<'_> {
     }
 
     async fn join_buckets(&self, sides: [&Exchange; 2], join: &Join, names: &[String]) -> Result<Fragment> {
+        let rehashed = self.rehash(sides).await?;
+        let sides = rehashed.as_ref().map_or(sides, |sides| sides.each_ref());
         let total = sides[0].bytes + sides[1].bytes;
         let target = self.settings.task_bytes(total);
         let forced = self.settings.forced_buckets(total, sides[0].peak_bytes.max(sides[1].peak_bytes)).is_some();
@@ -217,6 +219,20 @@ impl Planner<'_> {
         let peak_bytes = sides[0].peak_bytes.max(sides[1].peak_bytes);
         Ok(Fragment { splits, bucket_bytes, peak_bytes, ..Fragment::new(strands, rows.saturating_mul(width)) }
             .step("join"))
+    }
+
+    /// Shuffles both sides again if the guess at their size was so low that even the usual bucket would become a grid,
+    /// whose cost is the square of its size.
+    async fn rehash(&self, sides: [&Exchange; 2]) -> Result<Option<[Exchange; 2]>> {
+        let (total, routing) = (sides[0].bytes + sides[1].bytes, &sides[0].routing);
+        let usual = sides[0].bytes.min(sides[1].bytes) / u64::from(routing.buckets());
+        let buckets = self.bucket_count(total, sides[0].peak_bytes.max(sides[1].peak_bytes));
+        if routing.keys.is_empty() || usual <= self.settings.task_bytes(total) || buckets < 2 * routing.buckets() {
+            return Ok(None);
+        }
+        let again =
+            |side: &Exchange| self.exchange(self.relay(side).0, by_hash(side.routing.keys.clone(), buckets), total);
+        Ok(Some(try_join!(again(sides[0]), again(sides[1]))?.into()))
     }
 
     /// Slices the bucket if it is too much work for one task.

@@ -121,9 +121,11 @@ impl Settings {
         total.div_ceil(slots * total.div_ceil(slots * most).max(TASKS_PER_SLOT))
     }
 
-    /// The `partitions` option, if it applies to a shuffle of `bytes` in a job that has moved `peak` at once.
+    /// The `partitions` option, if it applies to a shuffle of `bytes` in a job that has moved `peak` at once, and
+    /// asks for more tasks than there would be anyway.
     pub(crate) fn forced_buckets(&self, bytes: u64, peak: u64) -> Option<u32> {
-        self.options.partitions.filter(|_| bytes >= MIB && bytes >= peak / 4)
+        let is_more = |count: &u32| u64::from(*count) > bytes / self.task_bytes(bytes);
+        self.options.partitions.filter(|count| bytes >= MIB && bytes >= peak / 4 && is_more(count))
     }
 
     pub(crate) fn buckets(&self, bytes: u64) -> u32 {
