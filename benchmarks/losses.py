@@ -7,6 +7,7 @@ run's duration. A replacement joins 10 s after each loss. CPU is the kernel's co
 import contextlib
 import heapq
 import itertools
+import os
 import random
 import signal
 import sys
@@ -20,6 +21,7 @@ from harness import Cluster, assert_same_rows, job_files, read_delta
 from .bench import NO_BROADCAST, Runs, peak_mib, print_table
 
 NOTICE_S = 3
+SOAK_PERIODS = 12
 
 
 class Run:
@@ -239,6 +241,30 @@ def crowd(bench):
     print_table(rows)
 
 
+def holdings(cluster):
+    """What a cluster holds between jobs. A figure that keeps growing is a leak."""
+
+    def disk_mib(folder):
+        sizes = []
+        for parent, _, names in os.walk(folder):
+            for name in names:
+                with contextlib.suppress(FileNotFoundError):
+                    sizes.append(os.path.getsize(os.path.join(parent, name)))
+        return sum(sizes) / 2**20
+
+    nodes = [node for node in cluster.workers.values() if node.running]
+    workers = [psutil.Process(node.process.pid) for node in nodes]
+    coordinator = psutil.Process(cluster.coordinator.process.pid)
+    return {
+        "Coordinator's MiB": coordinator.memory_info().rss >> 20,
+        "Its open files": coordinator.num_fds(),
+        "State MiB": disk_mib(cluster.state),
+        "Largest worker's MiB": max(worker.memory_info().rss for worker in workers) >> 20,
+        "Most open files": max(worker.num_fds() for worker in workers),
+        "Workers' folders, MiB": sum(disk_mib(node.folder) for node in nodes),
+    }
+
+
 def soak(bench):
     """Nightly jobs back to back on one cluster that loses 5% of its workers an hour."""
     say_how_workers_are_lost()
@@ -248,17 +274,21 @@ def soak(bench):
     with Run(bench, bench.stress, victims, memory="512MiB") as run:
         for victim, seconds in victims.items():
             run.after(seconds, run.lose, victim)
-        rows, end = [], time.monotonic() + duration_s
-        while time.monotonic() < end:
-            figures = run.job()
-            rows.append(
-                {
-                    "Job": len(rows) + 1,
-                    "Lost so far": figures["struck"],
-                    "Wall s": figures["wall"],
-                    "Workers' CPU s": figures["cpu"],
-                    "Reruns": figures["reruns"],
-                    "Coordinator's peak MiB": round(peak_mib(run.cluster.coordinator.process)),
-                }
-            )
+        rows, start = [], time.monotonic()
+        for period in range(1, SOAK_PERIODS + 1):
+            jobs = Runs([run.job()])
+            while time.monotonic() < start + duration_s * period / SOAK_PERIODS:
+                jobs.append(run.job())
+            row = {
+                "Minute": round((time.monotonic() - start) / 60),
+                "Jobs": len(jobs),
+                "Lost so far": run.struck,
+                "Reruns": sum(job["reruns"] for job in jobs),
+                "Median wall s": jobs.median("wall"),
+                "Median CPU s": jobs.median("cpu"),
+            }
+            # Workers delete a job's files just after its client has heard of the commit.
+            time.sleep(1)
+            rows.append(row | holdings(run.cluster))
+            print(rows[-1], file=sys.stderr)
     print_table(rows)
