@@ -106,6 +106,14 @@ def test_on_a_local_cluster_with_little_memory(tmp_path, job):
     check(data, job, result, tmp_path / "out")
 
 
+def test_a_worker_that_is_short_of_memory_gives_up_huge_pages(data, tmp_path):
+    """With them it grows past its limit, though only after dozens of jobs."""
+    with Cluster(tmp_path, workers=1, memory="128MiB") as cluster:
+        cluster.run(job_files("plain"), parameters={"input": data.folder, "output": tmp_path / "out"})
+        with open(f"/proc/{cluster.workers['w1'].process.pid}/status") as status:
+            assert "THP_enabled:\t0\n" in list(status)
+
+
 def test_jobs_side_by_side_do_not_mix(cluster, data, tmp_path):
     jobs = {
         (job, options): cluster.submit(

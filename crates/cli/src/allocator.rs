@@ -42,9 +42,12 @@ fn before_allocating(bytes: usize) {
     }
     UNCHECKED_BYTES.store(0, Relaxed);
     let size = resident_bytes().unwrap_or(limit).saturating_add(bytes);
-    // SAFETY: both calls may be made from any thread, and this one is not inside mimalloc.
+    // SAFETY: these calls may be made from any thread, and this one is not inside mimalloc.
     unsafe {
         if size > limit / 2 && !IS_SHORT.swap(true, Relaxed) {
+            // A huge page is resident whole for one small block in it, which in time doubles a worker's size.
+            #[cfg(target_os = "linux")]
+            libc::prctl(libc::PR_SET_THP_DISABLE, 1usize, 0usize, 0usize, 0usize);
             mi_collect(true);
             mi_option_set(PURGE_DELAY_MS, 0);
         } else if size < limit / 4 && IS_SHORT.swap(false, Relaxed) {
