@@ -21,6 +21,7 @@ BENCHMARKS = [
     jobs.memory,
     jobs.scaling,
     losses.faults,
+    losses.predictions,
     losses.stress,
     losses.crowd,
     operators.operators,
@@ -33,7 +34,7 @@ ON_REQUEST = [losses.soak]
 
 def main():
     known = {benchmark.__name__: benchmark for benchmark in BENCHMARKS + ON_REQUEST}
-    listing = "\n".join(f"  {name:10} {benchmark.__doc__.splitlines()[0]}" for name, benchmark in known.items())
+    listing = "\n".join(f"  {name:11} {benchmark.__doc__.splitlines()[0]}" for name, benchmark in known.items())
     parser = argparse.ArgumentParser(
         "benchmarks/run",
         description=__doc__,

@@ -7,9 +7,13 @@ run's duration. A replacement joins 10 s after each loss. CPU is the kernel's co
 import contextlib
 import heapq
 import itertools
+import json
 import os
 import random
+import shutil
 import signal
+import statistics
+import subprocess
 import sys
 import time
 
@@ -17,11 +21,14 @@ import psutil
 from faults import Lineage, Network
 from faults.catalog import REPLACEMENT_S
 from harness import Cluster, assert_same_rows, job_files, read_delta
+from harness.processes import PROGRAMS
 
 from .bench import NO_BROADCAST, Runs, peak_mib, print_table
 
 NOTICE_S = 3
 SOAK_PERIODS = 12
+# Where `faults` leaves what `predictions` needs.
+LAST_FAULTS = "last-faults"
 
 
 class Run:
@@ -74,7 +81,7 @@ class Run:
             "struck": self.struck,
         }
 
-        events = job.wait().events
+        events = self.events = job.wait().events
         assert_same_rows(self.expected, read_delta(self.scratch / "out"))
         assert not (violations := Lineage(events).violations()), violations[:3]
         figures["tasks"] = sum(len(stage["tasks"]) for stage in events.stages().values())
@@ -156,13 +163,20 @@ def faults(bench):
         with Run(bench, bench.cores, victims, coordinators=1 + ("standby" in name), memory="4GiB") as run:
             for victim, seconds in victims.items():
                 run.after(seconds, FAULTS[name][0], run, victim)
-            return run.job()
+            figures = run.job()
+            if name == "None":
+                (kept / f"calm-{seed}.jsonl").write_text("".join(f"{json.dumps(event)}\n" for event in run.events))
+            return figures | {"times_ms": [round(seconds * 1000) for seconds in victims.values()]}
 
+    kept = bench.data / LAST_FAULTS
+    shutil.rmtree(kept, ignore_errors=True)
+    kept.mkdir()
     runs = {name: Runs() for name in ["None", *names]}
     for seed in range(bench.seeds):
         runs["None"].append(run("None"))
         for name in names:
             runs[name].append(run(name, seed, runs["None"].median("wall")))
+    (kept / "runs.json").write_text(json.dumps(runs))
 
     calm_s, calm_cpu_s = runs["None"].median("wall"), runs["None"].median("cpu")
     rows = []
@@ -186,6 +200,39 @@ def faults(bench):
             row["Worst CPU / calm (limit)"] = f"{cpu:.2f} ({most_cpu})"
             row["Met"] = "not shown: the job ended first" if not own.worst("struck") else "yes" if met else "**no**"
         rows.append(row)
+    print_table(rows)
+
+
+SIMULATED = {"None": "killed", "Silent loss": "silent", "Process killed": "killed", "SIGTERM, gone 3 s later": "notice"}
+
+
+def predictions(bench):
+    """The simulator against the last run of `faults`. It sees the calm runs' events, and the times of the losses."""
+    kept = bench.data / LAST_FAULTS
+    assert (kept / "runs.json").exists(), "run `faults` first"
+    measured, rows = json.loads((kept / "runs.json").read_text()), []
+    for name in [name for name in SIMULATED if name in measured]:
+        lines = "".join(f"{SIMULATED[name]} {' '.join(map(str, run['times_ms']))}\n" for run in measured[name])
+        by_calm_run = [
+            subprocess.check_output([PROGRAMS / "simulate", "predict", "local", events], input=lines, text=True)
+            for events in kept.glob("calm-*.jsonl")
+        ]
+        predicted = [
+            statistics.mean(int(line.split()[0]) for line in of_seed) / 1000
+            for of_seed in zip(*map(str.splitlines, by_calm_run))
+        ]
+        walls = [run["wall"] for run in measured[name]]
+        mean, worst = sum(predicted) / sum(walls), max(predicted) / max(walls)
+        rows.append(
+            {
+                "Fault": name,
+                "Predicted wall s": ", ".join(f"{wall:.2f}" for wall in predicted),
+                "Measured": ", ".join(f"{wall:.2f}" for wall in walls),
+                "Mean / mean": mean,
+                "Worst / worst": worst,
+                "Within 20%": "yes" if max(abs(mean - 1), abs(worst - 1)) <= 0.2 else "**no**",
+            }
+        )
     print_table(rows)
 
 

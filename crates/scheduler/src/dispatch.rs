@@ -88,10 +88,10 @@ impl Scheduler {
                 passed_over.clear();
                 continue;
             };
-            // In a chain of reruns, each fetches what it can while the one before it computes.
+            // A task whose input is being redone fetches the rest meanwhile, before more of it can be lost.
             let may_wait_on = |worker: &WorkerId| {
                 let has_room = self.workers[worker].attempts.len() < 3 * self.workers[worker].slots as usize;
-                has_room && self.task(ticket.task).runs > 0 && !self.is_suspect(ticket.task)
+                has_room && !self.is_suspect(ticket.task)
             };
             let blocker = self.jobs[&ticket.task.job].blocker(ticket.task);
             match (self.place(ticket).filter(|worker| blocker.is_none() || may_wait_on(worker)), blocker) {
@@ -224,12 +224,14 @@ impl Scheduler {
         self.order(worker, Order::Launch { attempt, rank, memory: self.task(task).setbacks.needed_memory });
     }
 
+    /// A task that moves must fetch anew, which with hundreds of sources can take longer than the wait that it spares.
     fn take_back_a_waiting_task(&mut self) -> bool {
-        let Some(&(_, worker)) = self.market.crowded.first() else { return false };
-        let waiting = self.unstarted(worker).find(|(_, attempt)| !attempt.blocked);
-        let (attempt, _) = waiting.expect("a crowded worker has a task that waits");
-        self.withdraw(attempt);
-        true
+        let worth_moving = |&(Reverse(last_start), worker): &Crowded| {
+            let (attempt, _) = self.unstarted(worker).find(|(_, attempt)| !attempt.blocked)?;
+            let pace = &self.stage(attempt.task).pace;
+            (pace.mean_ms().max(self.now - last_start) * pace.fetches >= pace.fetch_ms).then_some(attempt)
+        };
+        self.market.crowded.iter().find_map(worth_moving).map(|attempt| self.withdraw(attempt)).is_some()
     }
 
     fn is_shared(&self) -> bool {

@@ -67,12 +67,15 @@ pub(crate) struct Stage {
     pub table: Table,
 }
 
-/// Totals over a stage's finished attempts.
+/// Totals over a stage's attempts.
 #[derive(Default)]
 pub(crate) struct Pace {
     pub attempts: u64,
     pub input_bytes: u64,
     pub compute_ms: Millis,
+    /// Over the attempts whose wait for their input is known.
+    pub fetches: u64,
+    pub fetch_ms: Millis,
 }
 
 #[derive(Default)]
@@ -116,6 +119,8 @@ pub(crate) struct Attempt {
     /// `None` while it fetches or waits for a slot.
     pub run: Option<u32>,
 
+    /// When it was launched, if a slot was free for it, so that it has only its input to wait for.
+    pub fetching_since: Option<Millis>,
     pub started_at: Millis,
     /// It waits for an output that cannot be read now, so it does not count against its worker or its job.
     pub blocked: bool,

@@ -30,6 +30,10 @@ impl Scheduler {
                 let now = self.now;
                 let started = self.attempt_mut(attempt);
                 (started.run, started.started_at) = (Some(run), now);
+                if let Some(since) = started.fetching_since {
+                    let pace = &mut self.stage_mut(attempt.task).pace;
+                    (pace.fetches, pace.fetch_ms) = (pace.fetches + 1, pace.fetch_ms + now - since);
+                }
                 self.task_mut(attempt.task).runs = run;
                 self.stage_mut(attempt.task).progress.reruns += u32::from(run > 1);
                 let worker = self.worker_mut(worker);
@@ -105,12 +109,14 @@ impl Scheduler {
     }
 
     fn add_attempt(&mut self, id: AttemptId, worker: WorkerId) {
+        let fetching_since = self.workers.get(&worker).filter(|it| it.load < it.slots).map(|_| self.now);
         let task = self.task_mut(id.task);
         task.launches = id.number;
         task.attempts.push(Attempt {
             number: id.number,
             worker,
             run: None,
+            fetching_since,
             started_at: 0,
             blocked: false,
             slow: false,

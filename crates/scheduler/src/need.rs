@@ -62,18 +62,17 @@ impl Scheduler {
         if let Some(blocker) = blocker {
             self.wait_for(id, blocker);
         }
-        let urgency =
-            if !must_run || self.now < self.task(id).retry_at || (blocker.is_some() && self.task(id).runs == 0) {
-                None
-            } else if !hopeful.is_empty() {
-                (deserves_twin && attempts.len() == 1).then_some(Urgency::Spare)
-            } else if self.stage(id).has_readers {
-                Some(Urgency::Blocking)
-            } else if attempts.is_empty() && self.task(id).holders.is_empty() {
-                Some(Urgency::Ordinary)
-            } else {
-                Some(Urgency::Spare)
-            };
+        let urgency = if !must_run || self.now < self.task(id).retry_at {
+            None
+        } else if !hopeful.is_empty() {
+            (deserves_twin && attempts.len() == 1).then_some(Urgency::Spare)
+        } else if self.stage(id).has_readers {
+            Some(Urgency::Blocking)
+        } else if attempts.is_empty() && self.task(id).holders.is_empty() {
+            Some(Urgency::Ordinary)
+        } else {
+            Some(Urgency::Spare)
+        };
         self.set_queued(id, urgency);
     }
 

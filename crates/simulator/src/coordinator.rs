@@ -106,8 +106,9 @@ impl World<'_> {
     fn carry_out(&mut self, command: Command) {
         match command {
             Command::StageFinished { job, stage } => {
+                let next = self.setup.jobs[job as usize].stages.get(stage as usize + 1);
                 self.coordinator.finished_once.insert((job, stage));
-                self.at(self.now + 2, Alarm::Plan(job));
+                self.at(self.now + next.map_or(2, |next| next.planning_ms), Alarm::Plan(job));
             }
             Command::Record(record) => {
                 match record {
@@ -163,7 +164,7 @@ impl World<'_> {
         }
     }
 
-    /// Submits each stage once its inputs have finished, and commits after the last.
+    /// Submits each stage once those that it awaits have finished, and commits after the last.
     pub fn plan(&mut self, job: JobId) {
         let spec = &self.setup.jobs[job as usize];
         if self.now < self.coordinator.paused_until {
@@ -175,8 +176,7 @@ impl World<'_> {
         }
         self.tell(Event::JobSubmitted { job, user: spec.user.clone(), priority: spec.priority });
         for (stage, next) in (0..).zip(&spec.stages) {
-            let mut inputs = next.shape.tasks.iter().flat_map(|task| &task.dependencies);
-            if !inputs.all(|input| self.coordinator.finished_once.contains(&(job, input.stage))) {
+            if !next.awaits.iter().all(|&awaited| self.coordinator.finished_once.contains(&(job, awaited))) {
                 return;
             }
             self.tell(Event::StagePlanned { job, stage, shape: next.shape.clone() });

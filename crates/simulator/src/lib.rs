@@ -5,12 +5,14 @@
 //! task really fetched, so a wrong read shows in the result. The `oracle` sees each record and order as it becomes
 //! durable, and shares no logic with the scheduler. `plant-bugs.py` shows that it catches what it should.
 //!
-//! Left out: what the scheduler has no part in, which is the fencing of the job log, the Delta commit, and memory.
+//! Left out: what the scheduler has no part in, which is the fencing of the job log and the Delta commit.
 
 mod coordinator;
 mod faults;
 mod fetch;
+mod memory;
 mod oracle;
+pub mod replay;
 pub mod seeds;
 mod worker;
 pub mod workload;
@@ -33,11 +35,15 @@ pub struct Setup {
     pub config: Config,
     pub workers: u32,
     pub slots: u32,
+    /// Each worker's `--memory`.
+    pub memory_bytes: u64,
     /// A job's id is its position.
     pub jobs: Vec<Job>,
     pub faults: Vec<(Millis, Fault)>,
     /// What one worker can fetch.
     pub bytes_per_ms: u64,
+    /// What a fetch takes for each source that it asks, whatever the bytes.
+    pub request_us: u64,
     /// How long a batch takes to reach the job log.
     pub log_ms: Millis,
     /// Whether messages are now and then very late, or doubled.
@@ -57,9 +63,11 @@ impl Setup {
             config: Config::default(),
             workers,
             slots: 1,
+            memory_bytes: 4 << 30,
             jobs,
             faults: Vec::new(),
             bytes_per_ms: 100_000,
+            request_us: 0,
             log_ms: 5,
             rough_network: false,
             whole_stage_reruns: false,
@@ -79,6 +87,8 @@ pub struct Outcome {
     pub moves: u64,
     pub shuffle_bytes: u64,
     pub copied_bytes: u64,
+    /// The most that any worker took.
+    pub peak_memory_bytes: u64,
     pub source_reports: u64,
     pub events: u64,
     pub orders: u64,

@@ -3,13 +3,15 @@
 use std::process::ExitCode;
 
 use reweave_scheduler::{Copies, Reason};
-use reweave_simulator::{Fault, Outcome, Setup, Violation, run, seeds, workload};
+use reweave_simulator::{Fault, Outcome, Setup, Violation, replay, run, seeds, workload};
 
 const USAGE: &str = "\
 usage: simulate seeds FROM TO   check the promises on small random runs
        simulate trace SEED      print everything that happens in one of them
        simulate compare         compare ways to recover, at the real size
-       simulate local           predict the Local run, with 3 of 16 workers lost";
+       simulate predict local|wide EVENTS
+                                replay a real job's events, on one machine or on many, once for each line of the
+                                input. A line is `silent`, `killed` or `notice`, and the times of the losses in ms";
 
 fn main() -> ExitCode {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
@@ -23,7 +25,7 @@ fn main() -> ExitCode {
         }
         (Some("trace"), &[seed]) => println!("{:?}", run(&Setup { trace: true, ..seeds::setup(seed) })),
         (Some("compare"), []) => compare(),
-        (Some("local"), []) => local(),
+        (Some("predict"), []) if arguments.len() == 3 => predict(&arguments[1], &arguments[2]),
         _ => {
             eprintln!("{USAGE}");
             return ExitCode::from(2);
@@ -37,7 +39,8 @@ fn compare() {
     let calm = run(&with_copies(&base, Copies::None)).expect("a calm run ends");
     let calm_ms = calm.wall_ms[&0];
     println!("Calm, without copies: {} s and {:.1} core-hours.", calm_ms / 1_000, calm.cpu_ms as f64 / 3.6e6);
-    print_heading();
+    println!("\n| 5 seeds | Mean wall | Worst wall | Worst CPU | Most outputs redone | Bytes copied |");
+    println!("|---|---|---|---|---|---|");
     let policies = [
         ("whole-stage rerun", Setup { whole_stage_reruns: true, ..with_copies(&base, Copies::None) }),
         ("lineage alone", with_copies(&base, Copies::None)),
@@ -56,12 +59,25 @@ fn compare() {
     }
 }
 
-fn local() {
-    let calm = run(&workload::local()).expect("a calm run ends");
-    println!("Calm: {} ms, and {} ms of CPU.", calm.wall_ms[&0], calm.cpu_ms);
-    print_heading();
-    for (name, loss) in [("silent", Fault::Vanish), ("killed", Fault::Kill), ("3 s notice", Fault::Drain(3_000))] {
-        print_row(name, &calm, |seed| workload::local().with_losses(seed, 3, 0..calm.wall_ms[&0], loss.clone()));
+/// Prints each run's wall time and CPU in milliseconds, and the percentage of its bytes that were copied.
+fn predict(place: &str, events: &str) {
+    let events = std::fs::read_to_string(events).expect("the events can be read");
+    let calm = match place {
+        "local" => replay::on_one_machine(&events),
+        "wide" => replay::on_many_machines(&events),
+        _ => panic!("{USAGE}"),
+    };
+    for (seed, line) in (0..).zip(std::io::stdin().lines().map_while(Result::ok)) {
+        let mut words = line.split_whitespace();
+        let loss = match words.next() {
+            Some("silent") => Fault::Vanish,
+            Some("killed") => Fault::Kill,
+            Some("notice") => Fault::Drain(3_000),
+            _ => panic!("{USAGE}"),
+        };
+        let times = words.map(|word| word.parse().expect("a time is a whole number"));
+        let outcome = run(&Setup { seed, ..calm.clone() }.with_losses_at(times, loss)).expect("the promises hold");
+        println!("{} {} {}", outcome.wall_ms[&0], outcome.cpu_ms, 100 * outcome.copied_bytes / outcome.shuffle_bytes);
     }
 }
 
@@ -69,11 +85,6 @@ fn with_copies(setup: &Setup, copies: Copies) -> Setup {
     let mut setup = setup.clone();
     setup.config.copies = copies;
     setup
-}
-
-fn print_heading() {
-    println!("\n| 5 seeds | Mean wall | Worst wall | Worst CPU | Most outputs redone | Bytes copied |");
-    println!("|---|---|---|---|---|---|");
 }
 
 fn print_row(name: &str, calm: &Outcome, setup: impl Fn(u64) -> Setup + Sync) {

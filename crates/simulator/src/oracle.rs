@@ -43,6 +43,8 @@ struct Task {
     /// Each live attempt's worker, and whether it has started.
     attempts: BTreeMap<u32, (WorkerId, bool)>,
     last_attempt: u32,
+    /// Whether the scheduler stopped the one attempt that was computing it, with nothing to take its place.
+    abandoned: bool,
 }
 
 impl<'a> Oracle<'a> {
@@ -133,7 +135,7 @@ impl<'a> Oracle<'a> {
         &mut self.tasks[id.job as usize][id.stage as usize][id.index as usize]
     }
 
-    fn require(&mut self, holds: bool, promise: &str, subject: impl std::fmt::Debug) {
+    pub fn require(&mut self, holds: bool, promise: &str, subject: impl std::fmt::Debug) {
         if !holds && self.broken.is_none() {
             self.broken = Some(format!("{promise}: {subject:?}"));
         }
@@ -174,6 +176,9 @@ impl<'a> Oracle<'a> {
                 self.require((run == 1) == (reason == Reason::First), "only a first run is called so", record);
                 let has_excuse = run == 1 || self.failed.contains(&attempt.task) || !self.nothing_is_excused();
                 self.require(has_excuse, "no false deaths: a task ran twice", record);
+                let was_abandoned = std::mem::take(&mut self.task_mut(attempt.task).abandoned);
+                let starts_over = was_abandoned && reason != Reason::InputChanged;
+                self.require(!starts_over, "precise: stopped a sound attempt and began again", record);
                 let job = &self.setup.jobs[attempt.task.job as usize];
                 self.require(
                     reason != Reason::InputChanged
@@ -186,16 +191,22 @@ impl<'a> Oracle<'a> {
             Record::TaskFinished { attempt, worker, product, .. } => {
                 let task = self.task_mut(attempt.task);
                 task.attempts.remove(&attempt.number);
-                task.maker = worker;
+                (task.maker, task.abandoned) = (worker, false);
                 let old = task.result.replace(product);
                 if !self.setup.stage(attempt.task).shape.durable {
                     outcome.shuffle_bytes += if old.is_none() { product.bytes } else { 0 };
                     self.add_holder(attempt.task, worker);
                 }
             }
-            Record::AttemptEnded { attempt, run, ref ending, .. } => {
+            Record::AttemptEnded { attempt, run, worker, ref ending } => {
                 outcome.moves += u64::from(run.is_none() && *ending == Ending::Withdrawn);
-                self.task_mut(attempt.task).attempts.remove(&attempt.number);
+                let is_waste = run.is_some()
+                    && *ending == Ending::Withdrawn
+                    && !self.doubted.contains(&worker)
+                    && !self.is_at_hand(attempt.task, &BTreeSet::new());
+                let task = self.task_mut(attempt.task);
+                task.attempts.remove(&attempt.number);
+                task.abandoned |= is_waste && task.attempts.values().all(|(_, started)| !started);
             }
             Record::InputChanged { task } => self.task_mut(task).result = None,
             Record::OutputCopied { task, worker, bytes } => {

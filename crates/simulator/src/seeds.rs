@@ -40,6 +40,8 @@ pub fn setup(seed: u64) -> Setup {
     let mut setup = Setup::calm(random.random_range(1..=8), jobs);
     setup.seed = seed;
     setup.slots = random.random_range(1..=3);
+    // The largest task reads 720 MB, and a planner would give it a slot to match.
+    setup.memory_bytes = u64::from(setup.slots) * (12 << 30);
     setup.log_ms = pick(random, &[1, 20, 200]);
     setup.rough_network = random.random();
     setup.config.wait_out_silence = random.random_bool(0.1);
@@ -139,7 +141,10 @@ fn stage(random: &mut StdRng, earlier: &[Stage], durable: bool) -> Stage {
         // One task in ten is large, and rightly slow.
         let compute_ms = random.random_range(scale_ms..2 * scale_ms) * if random.random_bool(0.1) { 6 } else { 1 };
         let output_bytes = pick(random, &[1_000, 10_000_000]);
-        (TaskShape { dependencies, input_bytes: compute_ms * 20_000 }, Work { compute_ms, output_bytes, flaw: None })
+        (
+            TaskShape { dependencies, input_bytes: compute_ms * 20_000 },
+            Work { compute_ms, output_bytes, ..Work::default() },
+        )
     };
     Stage::new(durable, tasks.map(task))
 }

@@ -1,6 +1,6 @@
-use reweave_scheduler::{Millis, Reason};
+use reweave_scheduler::*;
 
-use crate::workload::{local, nightly, real_size};
+use crate::workload::{Stage, Work, local, nightly, real_size};
 use crate::*;
 
 fn starts(outcome: &Outcome, reason: Reason) -> u64 {
@@ -46,6 +46,59 @@ fn thirty_losses_an_hour_add_at_most_a_tenth_at_the_real_size() {
     assert!((1..=losses * 600).contains(&stormy.source_reports), "{stormy:?}");
     assert!(starts(&stormy, Reason::Interrupted) <= losses, "{stormy:?}");
     assert_eq!(starts(&stormy, Reason::Failed) + starts(&stormy, Reason::InputChanged), 0);
+}
+
+/// The oracle adds that nothing is redone but what the lost worker had.
+#[test]
+fn a_host_that_vanishes_under_2000_reducers_causes_no_storm() {
+    let task = |dependencies| {
+        (TaskShape { dependencies, input_bytes: 20_000_000 }, Work { compute_ms: 500, ..Work::default() })
+    };
+    let maps = Stage::new(false, (0..1_000).map(|_| task(Vec::new())));
+    let reducers = Stage::new(true, (0..2_000).map(|_| task(vec![Dependency { stage: 0, producers: 0..1_000 }])));
+    let mut setup =
+        Setup { slots: 10, ..Setup::calm(100, vec![Job { submit_at: 100, ..Job::new(vec![maps, reducers]) }]) };
+    setup.config.copies = Copies::None;
+    // Each worker has made 10 outputs, and its 20 reducers have begun to fetch.
+    setup.faults.push((700, Fault::Vanish));
+    let outcome = run(&setup).unwrap();
+
+    assert_eq!(outcome.starts, [(Reason::First, 3_000), (Reason::OutputLost, 10)].into());
+    assert_eq!(outcome.source_reports, 99);
+    assert_eq!(outcome.moves, 20, "only the lost worker's reducers fetch again");
+}
+
+#[test]
+fn tasks_that_fail_together_are_not_retried_together() {
+    let mut scheduler = Scheduler::new(Config::default(), 0);
+    let shape =
+        Stage::new(true, (0..200).map(|_| (TaskShape { dependencies: Vec::new(), input_bytes: 1 }, Work::default())))
+            .shape;
+    let launches = |commands: Vec<Command>| {
+        let launch = |command| match command {
+            Command::Record(Record::TaskLaunched { attempt, worker }) => Some((worker, attempt)),
+            _ => None,
+        };
+        commands.into_iter().filter_map(launch).collect::<Vec<_>>()
+    };
+    for worker in 0..200 {
+        scheduler.step(0, Event::Connected { worker, slots: 1, memory: 1 << 30, inventory: Inventory::default() });
+    }
+    scheduler.step(0, Event::JobSubmitted { job: 0, user: "ann".into(), priority: 0 });
+    for (worker, attempt) in launches(scheduler.step(0, Event::StagePlanned { job: 0, stage: 0, shape })) {
+        let failure = News::Failed(attempt, Failure::Transient("slow down".into()));
+        assert_eq!(launches(scheduler.step(0, Event::News(worker, failure))), []);
+    }
+    let retries: Vec<usize> =
+        (1..=10).map(|tick| launches(scheduler.step(tick * TICK_MS, Event::Tick)).len()).collect();
+    assert!(retries.iter().sum::<usize>() == 200 && retries.iter().all(|&at_once| at_once < 150), "{retries:?}");
+}
+
+#[test]
+fn tasks_too_large_for_their_workers_are_noticed() {
+    let with_pieces = |pieces| run(&Setup::calm(16, vec![nightly(2_000_000_000, 320, pieces)]));
+    assert!(with_pieces(160).unwrap().peak_memory_bytes > 1 << 30);
+    assert!(with_pieces(32).unwrap_err().to_string().starts_with("memory"));
 }
 
 #[test]

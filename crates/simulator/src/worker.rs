@@ -8,7 +8,7 @@ use rand::Rng;
 use reweave_scheduler::*;
 
 use crate::fetch::{TableId, Want};
-use crate::workload::Flaw;
+use crate::workload::{Flaw, Work};
 use crate::world::{Alarm, COORDINATOR, Down, Link, PULSE_MS, Up, World};
 
 /// A worker gives up a connection on which it has heard nothing for this long.
@@ -47,7 +47,7 @@ pub struct Worker {
     pub reported: BTreeSet<WorkerId>,
     copies: Vec<(Millis, TaskId, WorkerId)>,
     network_free_at: Millis,
-    /// CPU that copies took, by which the next task is late.
+    /// What copies and contention took, by which the next task is late.
     debt_ms: Millis,
 }
 
@@ -145,14 +145,15 @@ impl World<'_> {
         }
         self.fetch(id);
         self.fill_slots(id);
+        self.check_memory(id);
     }
 
     fn obey(&mut self, id: WorkerId, order: Order) {
         match order {
             Order::Launch { attempt, rank, .. } => {
                 let shape = self.setup.shape(attempt.task);
-                let due = self.transfer(id, if shape.dependencies.is_empty() { 0 } else { shape.input_bytes });
                 let wants = self.wants(id, attempt.task);
+                let due = self.transfer(id, if wants.is_empty() { 0 } else { shape.input_bytes }, wants.len());
                 self.worker(id)
                     .attempts
                     .insert(attempt, Attempt { rank, due, wants, input_digest: 0, started_at: None });
@@ -160,7 +161,7 @@ impl World<'_> {
             Order::Abort(attempt) => _ = self.stop(id, attempt),
             Order::Locations { job, stage, changes } => self.relocate(id, job, stage, changes),
             Order::Copy { task, from } => {
-                let due = self.transfer(id, self.setup.work(task).output_bytes);
+                let due = self.transfer(id, self.setup.work(task).output_bytes, 1);
                 self.worker(id).copies.push((due, task, from));
             }
             Order::Drop(task) => {
@@ -173,11 +174,12 @@ impl World<'_> {
     }
 
     /// Transfers take turns. Returns when this one ends.
-    fn transfer(&mut self, id: WorkerId, bytes: u64) -> Millis {
+    fn transfer(&mut self, id: WorkerId, bytes: u64, sources: usize) -> Millis {
         if bytes == 0 {
             return self.now;
         }
-        let due = self.now.max(self.worker(id).network_free_at) + bytes / self.setup.bytes_per_ms;
+        let takes_ms = bytes / self.setup.bytes_per_ms + sources as u64 * self.setup.request_us / 1_000;
+        let due = self.now.max(self.worker(id).network_free_at) + takes_ms;
         self.worker(id).network_free_at = due;
         self.at(due, Alarm::Wake(id));
         due
@@ -193,6 +195,7 @@ impl World<'_> {
             let next = ready.min_by_key(|(_, attempt)| attempt.rank).filter(|_| computing < self.setup.slots as usize);
             let Some((&next, _)) = next else { return };
             let compute_ms = self.setup.work(next.task).compute_ms;
+            self.worker(id).debt_ms += self.contention_ms(next.task);
             if self.worker(id).debt_ms > compute_ms {
                 self.oracle.excuse_slowness(id);
             }
@@ -202,6 +205,18 @@ impl World<'_> {
             self.say(id, News::Computing(next));
             self.at(due, Alarm::Wake(id));
         }
+    }
+
+    /// What workers share is divided among those that have work, and a task never runs faster than it would alone. So
+    /// on one machine the survivors take over much of a lost worker's core.
+    fn contention_ms(&self, task: TaskId) -> Millis {
+        let Work { compute_ms, contention_ms, .. } = self.setup.work(task);
+        if contention_ms == 0 {
+            return 0;
+        }
+        let has_work = |worker: &&Worker| worker.attempts.values().any(|attempt| attempt.wants.is_empty());
+        let busy = self.workers.iter().filter(has_work).count() as u64;
+        ((compute_ms + contention_ms) * busy / u64::from(self.setup.workers)).saturating_sub(compute_ms)
     }
 
     fn complete(&mut self, id: WorkerId, attempt: AttemptId) {
@@ -262,6 +277,7 @@ impl World<'_> {
         let worker = self.worker(id);
         worker.disk.retain(|task, _| !has_ended(task.job));
         worker.copies.retain(|(_, task, _)| !has_ended(task.job));
+        worker.tables.retain(|&(job, _), _| !has_ended(job));
         worker.deletions += 1;
     }
 

@@ -1,5 +1,6 @@
 //! Jobs as the simulator sees them: the shapes that the scheduler gets, and what each task really costs.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,6 +9,9 @@ use rand::{Rng, SeedableRng};
 use reweave_scheduler::*;
 
 use crate::{Fault, Setup};
+
+/// Sizes here are of packed bytes, as they are fetched and staged. Unpacked, the nightly job's are three times as large.
+pub(crate) const PACKING: u64 = 3;
 
 #[derive(Clone)]
 pub struct Job {
@@ -24,11 +28,16 @@ pub struct Job {
 pub struct Stage {
     pub shape: Arc<StageShape>,
     pub work: Vec<Work>,
+    /// The stages that the planner waits for before it adds this one: its inputs, and any sample of them.
+    pub awaits: BTreeSet<StageId>,
+    pub planning_ms: Millis,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Work {
     pub compute_ms: Millis,
+    /// How much longer it takes when all the first workers compute, since they share a store or a machine.
+    pub contention_ms: Millis,
     pub output_bytes: u64,
     pub flaw: Option<Flaw>,
 }
@@ -52,8 +61,9 @@ impl Job {
 
 impl Stage {
     pub fn new(durable: bool, tasks: impl Iterator<Item = (TaskShape, Work)>) -> Self {
-        let (tasks, work) = tasks.unzip();
-        Stage { shape: Arc::new(StageShape { tasks, durable }), work }
+        let (tasks, work): (Vec<TaskShape>, _) = tasks.unzip();
+        let awaits = tasks.iter().flat_map(|task| &task.dependencies).map(|input| input.stage).collect();
+        Stage { shape: Arc::new(StageShape { tasks, durable }), work, awaits, planning_ms: 2 }
     }
 }
 
@@ -70,14 +80,15 @@ impl Setup {
         self.stage(task).work[task.index as usize]
     }
 
-    /// Adds losses at times drawn evenly from `during`. Each victim is replaced 10 s later.
-    pub fn with_losses(mut self, seed: u64, count: usize, during: Range<Millis>, loss: Fault) -> Self {
+    /// Adds losses at times drawn evenly from `during`.
+    pub fn with_losses(self, seed: u64, count: usize, during: Range<Millis>, loss: Fault) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        self.seed = seed;
-        for _ in 0..count {
-            let time = random.random_range(during.clone());
-            self.faults.extend([(time, loss.clone()), (time + 10_000, Fault::Join)]);
-        }
+        Setup { seed, ..self }.with_losses_at((0..count).map(|_| random.random_range(during.clone())), loss)
+    }
+
+    /// Each victim is replaced 10 s later.
+    pub fn with_losses_at(mut self, times: impl Iterator<Item = Millis>, loss: Fault) -> Self {
+        self.faults.extend(times.flat_map(|time| [(time, loss.clone()), (time + 10_000, Fault::Join)]));
         self
     }
 }
@@ -126,11 +137,14 @@ pub fn nightly(scans: u64, maps: u32, pieces: u32) -> Job {
             let shape = TaskShape { dependencies, input_bytes: (scans * cost.input_bytes) as u64 };
             // Size explains a task's time only in part.
             let compute_ms = (scans * cost.cpu_ns / 1e6 * random.random_range(0.85..1.15)) as Millis;
-            (shape, Work { compute_ms, output_bytes: (scans * cost.output_bytes) as u64, flaw: None })
+            (shape, Work { compute_ms, output_bytes: (scans * cost.output_bytes) as u64, ..Work::default() })
         };
         Stage::new(cost.output_bytes == 0.0, (0..cost.tasks).map(task))
     });
-    Job::new(stages.collect())
+    let mut job = Job::new(stages.collect());
+    // The join is cut by what its sample shows.
+    job.stages[3].awaits.insert(2);
+    job
 }
 
 /// 40 TB on 600 one-core workers, with the job log in an object store.

@@ -98,3 +98,40 @@ impl Drop for Need {
 pub fn backoff(retries: u32) -> Duration {
     LONGEST_PAUSE.min(FIRST_PAUSE * (1 << retries.min(16))).mul_f64(rand::random_range(0.5..1.0))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use tokio::time::Instant;
+
+    use super::*;
+
+    /// When one worker tries again, in the ten seconds after its 20 readers all failed to reach a source.
+    async fn retries_ms() -> Vec<u128> {
+        let (source, began) = (Source::new(0, "dark".into(), Events::channel().0), Instant::now());
+        let (refusal, times) = (std::io::ErrorKind::ConnectionRefused.into(), Mutex::new(Vec::new()));
+        let reader = |_| async {
+            source.failed(false, &refusal);
+            while let Some(_head) = source.wait_in_line().await {
+                times.lock().push(began.elapsed().as_millis());
+                source.failed(true, &refusal);
+            }
+        };
+        let _ = tokio::time::timeout(Duration::from_secs(10), futures::future::join_all((0..20).map(reader))).await;
+        times.into_inner()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn workers_that_lose_a_source_together_retry_seldom_and_not_together() {
+        let workers = futures::future::join_all((0..1_000).map(|_| retries_ms())).await;
+        assert!(workers.iter().all(|retries| (10..30).contains(&retries.len())));
+
+        let mut per_hundredth = BTreeMap::<u128, u32>::new();
+        for time_ms in workers.iter().flatten().filter(|&&time_ms| time_ms > 500) {
+            *per_hundredth.entry(time_ms / 10).or_default() += 1;
+        }
+        // In step, they would all come at once.
+        assert!(per_hundredth.values().all(|&retries| retries < 150), "{per_hundredth:?}");
+    }
+}
