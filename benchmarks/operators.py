@@ -1,16 +1,20 @@
 """One query for each kind of operator, on a table in which one key has 30% of the rows, and on its uniform twin.
 
 Each query is folded into a checksum that depends on every row's result, so that the answer is small but exact.
+DuckDB takes minutes over those answers, so they are kept beside the tables.
 """
 
+import hashlib
 from functools import partial
 
 import deltalake
+import pyarrow.parquet
 from harness import assert_same_rows, connect
 
 from .bench import NO_BROADCAST, print_table
 
 KEYS = 10_000
+TABLES = ["facts", "keys"]
 
 
 def make_tables(folder, rows, hot_share, threads):
@@ -49,6 +53,7 @@ def window(expression, where="true"):
 
 
 BY_TIME, IN_ORDER = "PARTITION BY key ORDER BY time", "PARTITION BY key ORDER BY time, id"
+WRITTEN = "amount + 1000 * part"
 QUERIES = {
     "inner join": join("facts JOIN keys USING (key)"),
     "left join": join("facts LEFT JOIN keys USING (key)"),
@@ -84,6 +89,14 @@ QUERIES = {
     "sort with LIMIT": "SELECT * FROM facts ORDER BY key, time, id LIMIT 1000",
     "partitioned write": "SELECT id, amount, key % 100 AS part FROM facts",
 }
+# What DuckDB is asked, where it is not the query itself.
+REFERENCES = {
+    # DuckDB tries every pair for an outer join with such a condition, but hashes an inner one.
+    "join with a condition": join(
+        "facts LEFT JOIN (SELECT id, weight FROM facts JOIN keys USING (key) WHERE (amount + weight) % 3 = 0) USING (id)"
+    ),
+    "partitioned write": checksum(WRITTEN, f"({QUERIES['partitioned write']})"),
+}
 
 
 def operators(bench):
@@ -95,12 +108,13 @@ def operators(bench):
         )
         for twin, share in (("uniform", 0), ("skewed", 0.3))
     }
+    for folder in folders.values():
+        for file in folder.rglob("*.parquet"):
+            file.read_bytes()  # Into the page cache.
     rows = []
     for name in bench.chosen(QUERIES):
         query = QUERIES[name].format(half=bench.scans // 2)
-        runs = bench.take_turns(
-            {twin: runner(bench, folder, query, "write" in name) for twin, folder in folders.items()}
-        )
+        runs = bench.take_turns({twin: runner(bench, folder, name, query) for twin, folder in folders.items()})
         ratio, share = runs["skewed"].median("wall") / runs["uniform"].median("wall"), runs["skewed"].worst("share")
         rows.append(
             {
@@ -115,21 +129,31 @@ def operators(bench):
     print_table(rows)
 
 
-def runner(bench, folder, query, writes):
-    db, tables = connect(bench.cores), ""
-    for table in ("facts", "keys"):
-        db.execute(f"CREATE VIEW {table} AS FROM '{folder}/{table}/*.parquet'")
-        tables += f"CREATE EXTERNAL TABLE {table} STORED AS PARQUET LOCATION '{folder}/{table}/';"
-    written = partial(checksum, "amount + 1000 * part")
-    expected = db.sql(written(f"({query})") if writes else query).to_arrow_table()
+def answer(folder, query, threads):
+    """DuckDB's, kept under the query's text and in the tables' folder, so that a change to either asks again."""
+    kept = folder / f"answer-{hashlib.sha256(query.encode()).hexdigest()[:16]}.parquet"
+    if not kept.exists():
+        db = connect(threads)
+        for table in TABLES:
+            db.execute(f"CREATE VIEW {table} AS FROM '{folder}/{table}/*.parquet'")
+        pyarrow.parquet.write_table(db.sql(query).to_arrow_table(), kept.with_suffix(".partial"))
+        kept.with_suffix(".partial").rename(kept)
+    return pyarrow.parquet.read_table(kept)
+
+
+def runner(bench, folder, name, query):
+    tables = "".join(f"CREATE EXTERNAL TABLE {it} STORED AS PARQUET LOCATION '{folder}/{it}/';" for it in TABLES)
+    expected, writes = answer(folder, REFERENCES.get(name, query), bench.cores), "write" in name
+
+    def read_back(table):
+        files = f"read_parquet({deltalake.DeltaTable(table).file_uris()}, hive_partitioning = true)"
+        return connect(bench.cores).sql(checksum(WRITTEN, files)).to_arrow_table()
 
     def run():
         with bench.scratch() as scratch:
             statement = f"COPY ({query}) TO '{scratch}/out' STORED AS DELTA PARTITIONED BY (part)" if writes else query
             figures, result = bench.run_local(scratch, tables + statement, options=NO_BROADCAST)
-            if writes:
-                db.register("written", deltalake.DeltaTable(scratch / "out").to_pyarrow_dataset())
-            assert_same_rows(expected, db.sql(written("written")) if writes else result.rows)
+            assert_same_rows(expected, read_back(scratch / "out") if writes else result.rows)
         stages = result.events.stages()
         finished = result.events.of("task_finished")
         sizes = [event["rows_in"] for event in finished if stages[event["stage"]]["tasks"][event["task"]]["reads"]]

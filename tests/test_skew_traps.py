@@ -15,8 +15,6 @@ from faults import Trial, catalog
 
 TINY = {"broadcast_limit": 0, "task_bytes": 400}
 PIECE_ROWS = 100
-HUB_ROWS = 1000
-LEAST_ROW_BYTES = 8
 MAX = 2**63 - 1
 
 
@@ -28,23 +26,15 @@ def hub(folder, rows=1500, *, key="0", order="i * 7 % 101", value="i % 13", **ho
     return tables.add("u", "SELECT i AS id, nullif(i, 35) AS k FROM range(-20, 40) r(i)")
 
 
-def check_split(cluster, tables, query, *, most_rows=HUB_ROWS // 4, **how):
-    """The answer is right, and the hot key really was cut small: no task reads more than one piece's rows.
+def check_split(cluster, tables, query, **how):
+    """The answer is right, and the hot key really was cut small: no task reads over 100 rows from a shuffle.
 
-    Some tasks also read notes about other pieces, which are summaries or a join's matches. Their rows are not counted
-    apart, so such a task's piece is judged by its planned size, and `most_rows` bounds it together with its notes.
+    That counts what it reads about other pieces too, which is a window's summaries or a join's matches.
     """
     result = tables.check(cluster, query, **TINY | how)
     assert splits(result), "nothing was split"
     assert max(split["rows"] / split["pieces"] for split in splits(result)) <= PIECE_ROWS
-    stages = result.events.stages()
-    for end in result.events.of("task_finished"):
-        task = stages[end["stage"]]["tasks"][end["task"]]
-        sources = [stages[read["stage"]]["title"] for read in task["reads"]]
-        if any("summarize pieces" in title or "match" in title for title in sources):
-            assert task["input_bytes"] <= PIECE_ROWS * LEAST_ROW_BYTES and end["rows_in"] <= most_rows, end
-        elif sources:
-            assert end["rows_in"] <= PIECE_ROWS, end
+    assert largest_task(result) <= PIECE_ROWS
     return result
 
 
@@ -75,6 +65,21 @@ def test_04_lag_and_lead_cross_many_pieces(cluster, tmp_path, call):
     tables = hub(tmp_path, 1800, value="CASE WHEN i NOT BETWEEN 300 AND 900 THEN i END")
     result = tables.check(cluster, windows(call, over="PARTITION BY k ORDER BY id"), **TINY)
     assert max(split["pieces"] for split in splits(result)) >= 1200 / PIECE_ROWS
+    if "1000" in call:
+        assert re.search(r"k = 0 .* a wide sliding frame, lag or lead makes each read", result.stderr)
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "lag(v, 15) OVER (PARTITION BY k ORDER BY id)",
+        "lead(v, 15 IGNORE NULLS) OVER (PARTITION BY k ORDER BY id)",
+        "sum(v) OVER (PARTITION BY k ORDER BY id ROWS BETWEEN 10 PRECEDING AND 5 FOLLOWING)",
+        "min(v) OVER (ORDER BY id DESC RANGE BETWEEN 15 PRECEDING AND 1 PRECEDING)",
+    ],
+)
+def test_04_a_frame_as_wide_as_a_piece_costs_a_piece_only_its_neighbours(cluster, tmp_path, call):
+    check_split(cluster, hub(tmp_path, value="CASE WHEN i NOT BETWEEN 300 AND 900 THEN i END"), f"SELECT id, {call} FROM t")
 
 
 @pytest.mark.parametrize("direction", ["ASC NULLS LAST", "DESC NULLS LAST", "DESC NULLS FIRST"])
@@ -113,8 +118,7 @@ def test_06_no_carry_leaks_into_the_cold_keys_around_the_hub(cluster, tmp_path):
     ],
 )
 def test_07_a_row_that_meets_many_cells_is_padded_or_kept_once(cluster, tmp_path, query):
-    # A row may be noted as matched by each cell in its line of the grid: a dozen rows by some 32 cells.
-    check_split(cluster, hub(tmp_path, 450), query, most_rows=400)
+    check_split(cluster, hub(tmp_path, 450), query)
 
 
 @pytest.mark.parametrize(
@@ -139,7 +143,7 @@ def test_08_one_null_in_any_slice_empties_not_in(cluster, tmp_path):
 
 def test_09_a_join_that_multiplies_the_hub_is_divided_before_it_runs(cluster, tmp_path):
     query = "SELECT count(*), sum(a.v * b.v) FROM t a JOIN t b ON a.k = b.k"
-    result = check_split(cluster, hub(tmp_path, 600), query, most_rows=PIECE_ROWS)
+    result = check_split(cluster, hub(tmp_path, 600), query)
     assert re.search(r"k = 0 .* gives about [12]e5 rows", result.stderr)
     split = max(splits(result), key=lambda split: split["pieces"])
     assert result.events.index(split) < result.events.index(result.events.of("task_started", stage=split["stage"])[0])
@@ -213,6 +217,14 @@ def test_13_unique_keys_before_the_hub_do_not_stop_it_from_shrinking(cluster, tm
     assert largest_task(result) < 130_000
 
 
+def test_13_the_final_aggregate_splits_if_the_hub_cannot_shrink(cluster, tmp_path):
+    # Each map has one row of the hub, so no partial aggregate can help.
+    rows = "SELECT CASE WHEN i < 300 THEN i ELSE -1 END AS k, i AS v FROM range(700) r(i)"
+    tables = Tables(tmp_path).add("t", rows, rows_per_file=1)
+    result = check_split(cluster, tables, "SELECT k, count(*), sum(v), min(v) FROM t GROUP BY k")
+    assert "k = -1 held" in result.stderr
+
+
 @pytest.mark.parametrize("rows", [1500, 1502])
 def test_14_the_middle_rows_of_a_median_lie_in_different_pieces(cluster, tmp_path, rows):
     tables = hub(tmp_path, rows, value="CASE WHEN i % 4 > 0 THEN i * i END")
@@ -257,6 +269,12 @@ def test_17_of_two_attempts_at_a_piece_one_is_visible(tmp_path):
 
 
 def test_18_the_description_of_a_shuffle_does_not_grow_with_maps_times_buckets(cluster, tmp_path):
-    result = check_split(cluster, hub(tmp_path, 15_000, rows_per_file=500), windows("rank()"), most_rows=15_000)
+    result = check_split(cluster, hub(tmp_path, 15_000, rows_per_file=500), windows("rank()"))
     tasks = [task for stage in result.events.stages().values() for task in stage["tasks"]]
     assert len(tasks) > 500 and max(len(task["reads"]) for task in tasks) <= 5
+
+
+def test_each_of_fifty_warm_keys_is_named(cluster, tmp_path):
+    tables = Tables(tmp_path).add("t", "SELECT i AS id, i % 50 AS k, i AS o FROM range(30000) r(i)", rows_per_file=5000)
+    result = tables.check(cluster, windows("rank()"), task_bytes=8000)
+    assert {split["key"] for split in splits(result)} == {f"k = {key}" for key in range(50)}

@@ -75,6 +75,9 @@ pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
         Operator::Aggregate(aggregate) if matches!(aggregate.emit, Emit::Partial { .. }) => {
             aggregate.open(inputs.remove(0), &input_schemas[0], output, memory)?
         }
+        Operator::Leaders { window, most, chunk_bytes } => {
+            output.of_each(window.leaders(inputs.remove(0), input_schemas[0].clone(), most, chunk_bytes, memory))
+        }
         _ => open_holder(&node.operator, inputs, input_schemas, output, sources),
     };
 
@@ -120,7 +123,7 @@ fn open_holder(
             Operator::Aggregate(it) => return it.clone().open(inputs.remove(0), &schemas[0], output, memory),
             Operator::Sort { keys, .. } => sort::sort(inputs.remove(0), &schemas[0], keys, usize::MAX, &output, memory),
             Operator::Window(window) => window.evaluate(inputs, schemas, output, memory),
-            Operator::Summarize(window) => window.summarize(inputs.remove(0), &schemas[0], output, memory),
+            Operator::Summarize(window) => window.summarize(inputs, schemas, output, memory),
             other => Err(internal_datafusion_err!("{other:?} holds no rows")),
         };
         Ok(Box::new(std::iter::once(whole)) as Batches)

@@ -71,10 +71,16 @@ pub enum Operator {
     /// Appends whether each row passes the sieve that is its second input.
     Sift(Sieve),
     Aggregate(Aggregate),
-    /// Appends a column for each call. For a piece of a key, two more inputs give the summaries before and after it.
+    /// Appends a column for each call. For a piece of a key, more inputs give the summaries before and after it.
     Window(Window),
-    /// What other pieces of a key need to know of this one.
+    /// What other pieces of a key need to know of this one. It takes the same inputs, and so can condense summaries.
     Summarize(Window),
+    /// Drops rows whose rank, by the window's one call, is sure to be above `most`. It holds a chunk at a time.
+    Leaders {
+        window: Window,
+        most: i64,
+        chunk_bytes: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -193,6 +199,7 @@ impl fmt::Display for Node {
             Operator::Aggregate(_) => "aggregate",
             Operator::Window(_) => "window",
             Operator::Summarize(_) => "summarize",
+            Operator::Leaders { .. } => "top rows",
         };
         match &self.inputs[..] {
             [] => f.write_str(name),

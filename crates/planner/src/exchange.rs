@@ -7,12 +7,15 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
 use itertools::Itertools;
-use reweave_operators::{Sink, Task};
+use reweave_operators::{Node, Sink, Task};
 use reweave_shuffle::{Read, Routing, Sample, Spread};
 
 use crate::fragment::{Fragment, Strand, reader, whole};
 use crate::settings::BUCKETS_PER_TASK;
 use crate::{Finished, Planner, Split};
+
+/// The most tasks whose small outputs one task puts together.
+const FAN_IN: usize = 64;
 
 pub struct Exchange {
     finished: Arc<Finished>,
@@ -100,6 +103,23 @@ impl Exchange {
         self.portion(self.buckets())
     }
 
+    /// All that these producers wrote.
+    pub fn written_by(&self, producers: Range<u32>) -> Portion {
+        let bytes = producers.clone().map(|producer| self.finished.reports[producer as usize].census.bytes).sum();
+        Portion { read: Read::new(self.finished.stage, producers, self.buckets()), bytes }
+    }
+
+    /// Groups neighbouring producers, so that each group wrote at most `bytes`, or has only two.
+    pub fn groups(&self, producers: Range<u32>, bytes: u64) -> Vec<Range<u32>> {
+        let has_room = |group: &Range<u32>| {
+            group.len() < 2 || group.len() < FAN_IN && self.written_by(group.start..group.end + 1).bytes <= bytes
+        };
+        let singles = producers.map(|producer| producer..producer + 1);
+        singles
+            .coalesce(|group, next| if has_room(&group) { Ok(group.start..next.end) } else { Err((group, next)) })
+            .collect()
+    }
+
     pub fn bucket_bytes(&self) -> Vec<u64> {
         self.buckets().map(|bucket| self.portion(bucket..bucket + 1).bytes).collect()
     }
@@ -184,6 +204,7 @@ impl Exchange {
             share,
             key,
             joined_rows: None,
+            frame_bytes: None,
             unsplit_for: None,
         }
     }
@@ -277,6 +298,17 @@ impl Planner<'_> {
         self.exchange(fragment, by_hash(Vec::new(), 1), total).await
     }
 
+    /// Runs and stores a stage whose output tells tasks about each other: summaries, or a join's matches.
+    pub(crate) async fn note(&self, step: &'static str, work: Vec<(Node, Vec<Task>)>) -> Result<Exchange> {
+        let strands = work.into_iter().map(|(node, tasks)| Strand::new(node, tasks, whole)).collect();
+        let (fragment, routing) = (Fragment::new(strands, 0).step(step), by_hash(Vec::new(), 1));
+        let (types, producers) = (fragment.types().to_vec(), 0..fragment.task_count() as u32);
+        // Their readers go by the exact totals, so the census needs next to no samples.
+        let (run_bytes, sample_bytes) = (self.settings.run_bytes(1), self.settings.slot_memory);
+        let sink = |_| Sink::Shuffle { routing: routing.clone(), run_bytes, sample_bytes };
+        Ok(Exchange::new(self.run(fragment, "shuffle", sink).await?, producers, types, routing, 0))
+    }
+
     /// What was stored, in even slices and in order.
     pub(crate) fn even_slices(&self, stored: &Exchange) -> Vec<Portion> {
         stored.slices(0, stored.bytes.div_ceil(self.settings.task_bytes(stored.bytes)))
@@ -286,6 +318,12 @@ impl Planner<'_> {
     pub(crate) fn bucket_count(&self, bytes: u64, peak: u64) -> u32 {
         self.settings.forced_buckets(bytes, peak).unwrap_or_else(|| self.settings.buckets(bytes))
     }
+}
+
+/// Ranges of these lengths, end to end: where each list of tasks is in a stage that runs them all.
+pub fn end_to_end(lengths: impl IntoIterator<Item = usize>) -> Vec<Range<u32>> {
+    let ends = lengths.into_iter().scan(0, |end, length| Some(std::mem::replace(end, *end + length as u32)..*end));
+    ends.collect()
 }
 
 /// Merges neighbours into even groups of at most about `target`, and returns the groups' positions.

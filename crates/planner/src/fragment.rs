@@ -5,10 +5,11 @@ use datafusion::common::Result;
 use datafusion::physical_expr::PhysicalExprRef;
 use itertools::Itertools;
 use reweave_operators::{Expression, Node, Operator, Task, schema_of};
-use reweave_shuffle::typical_width;
+use reweave_shuffle::{Read, typical_width};
 
 use crate::Split;
 use crate::columns::{column, columns_in, narrowed, position_of};
+use crate::settings::BUCKETS_PER_TASK;
 
 /// A pilot runs a slimmed copy of one task in this many.
 const PILOT_STRIDE: usize = 8;
@@ -84,6 +85,15 @@ pub fn first_bucket(task: &mut Task) -> f64 {
     let count = task.reads[0].buckets.len();
     task.reads.iter_mut().for_each(|read| read.buckets.end = read.buckets.start + 1);
     count as f64
+}
+
+/// For a task that treats each row of one of its reads alone. It keeps the first of that read's producers.
+pub fn first_producers(task: &mut Task, read: usize) -> f64 {
+    let Read { producers, rows, .. } = &mut task.reads[read];
+    let (all, is_part) = (producers.len() as u32, *rows != (0..u64::MAX));
+    let kept = if is_part { all } else { all.div_ceil(BUCKETS_PER_TASK as u32) };
+    producers.end = producers.start + kept;
+    f64::from(all.max(1)) / f64::from(kept.max(1))
 }
 
 pub fn node(operator: Operator, inputs: Vec<Node>, types: Vec<DataType>) -> Node {

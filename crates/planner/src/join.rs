@@ -6,6 +6,7 @@
 //! positions of the rows that it matched, and one task for each slice gives the *verdicts*.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{JoinType, NullEquality, Result, not_impl_err, plan_err};
@@ -13,12 +14,13 @@ use datafusion::logical_expr;
 use futures::try_join;
 use itertools::Itertools;
 use reweave_operators::{Condition, Expression, Join, JoinKind, Node, Operator, Task};
-use reweave_shuffle::Read;
 
 use crate::aggregate::distinct;
 use crate::columns::{Columns, column, columns_in, name_of, narrowed, null};
-use crate::exchange::{Exchange, Portion, by_hash, merge, task_of};
-use crate::fragment::{Fragment, Strand, extend, first_bucket, node, project, reader, select, whole, width_of};
+use crate::exchange::{Exchange, Portion, by_hash, end_to_end, merge, task_of};
+use crate::fragment::{
+    Fragment, Strand, extend, first_bucket, first_producers, node, project, reader, select, whole, width_of,
+};
 use crate::settings::BUCKETS_PER_TASK;
 use crate::sieve::{Sifting, position};
 use crate::{Planner, Split};
@@ -205,7 +207,11 @@ impl Planner<'_> {
         let strand = |((kind, build, in_grid), tasks)| {
             let join = Join { kind, build, ..join.clone() };
             let node = join_node(sides.map(|side| reader(&side.types)), join, in_grid);
-            if in_grid { Strand::new(node, tasks, whole) } else { Strand::new(node, tasks, first_bucket) }
+            match in_grid {
+                false => Strand::new(node, tasks, first_bucket),
+                true if kind.judges(build) => Strand::new(node, tasks, whole),
+                true => Strand::new(node, tasks, |task| first_producers(task, 1 - build)),
+            }
         };
         let mut strands = tasks.into_iter().map(strand).collect_vec();
         let (left, right) = try_join!(self.verdicts(sides, &grids, join, 0), self.verdicts(sides, &grids, join, 1))?;
@@ -295,22 +301,17 @@ impl Planner<'_> {
         let (types, width) = (&sides[side].types, sides[side].types.len());
         let numbered = extend(reader(types), Operator::Number, &[DataType::Int64]);
 
-        let matching =
+        let mut matching =
             Join { kind: JoinKind::Semi, build: 1, ..if side == 0 { join.clone() } else { join.mirrored() } };
-        let matched = select(join_node([numbered.clone(), reader(&sides[other].types)], matching, true), &[width]);
+        let others = select(reader(&sides[other].types), &narrow_right(&mut matching));
+        let matched = select(join_node([numbered.clone(), others], matching, true), &[width]);
         let cells = grids.iter().flat_map(|grid| grid[side].iter().cartesian_product(&grid[other]));
-        let cells = Strand::new(matched, cells.map(|(judged, other)| task_of([judged, other])).collect(), whole);
-        let positions =
-            self.store(Fragment::new(vec![cells], sides[side].bytes).step("match")).await?.everything().read;
+        let cells = cells.map(|(judged, other)| task_of([judged, other])).collect();
+        let lines = end_to_end(grids.iter().flat_map(|grid| grid[side].iter().map(|_| grid[other].len())));
+        let matches = self.without_many_repeats(self.note("match", vec![(matched, cells)]).await?, lines).await?;
 
-        let (mut tasks, mut first) = (Vec::new(), 0);
-        for (slice, cells) in
-            grids.iter().flat_map(|grid| grid[side].iter().map(|slice| (slice, grid[other].len() as u32)))
-        {
-            let read = Read { producers: first..first + cells, ..positions.clone() };
-            tasks.push(task_of([slice, &Portion { read, bytes: 0 }]));
-            first += cells;
-        }
+        let slices = grids.iter().flat_map(|grid| &grid[side]);
+        let tasks = slices.zip(&matches).map(|(slice, matches)| task_of([slice, matches])).collect();
         let kind = if join.kind.gives_pairs() { JoinKind::Anti } else { join.kind };
         let by_position =
             Join { kind, keys: [vec![width], vec![0]], null_equals_null: false, condition: None, build: 1 };
@@ -322,6 +323,19 @@ impl Planner<'_> {
         let row: Result<_> =
             if side == 0 { own.chain(mark).chain(padding).collect() } else { padding.chain(own).collect() };
         Ok(Some(Strand::new(project(judged, &[row?])?, tasks, whole)))
+    }
+
+    /// Every cell in a line of the grid may have matched the same rows. Merges what they noted until each line has
+    /// little enough for one task.
+    async fn without_many_repeats(&self, mut matches: Exchange, mut lines: Vec<Range<u32>>) -> Result<Vec<Portion>> {
+        let task_bytes = self.settings.task_bytes(matches.bytes);
+        while lines.iter().any(|line| line.len() > 2 && matches.written_by(line.clone()).bytes > task_bytes) {
+            let groups = lines.into_iter().map(|line| matches.groups(line, task_bytes)).collect_vec();
+            lines = end_to_end(groups.iter().map(Vec::len));
+            let tasks = groups.into_iter().flatten().map(|group| task_of([&matches.written_by(group)])).collect();
+            matches = self.note("merge matches", vec![(distinct(reader(&matches.types), None), tasks)]).await?;
+        }
+        Ok(lines.into_iter().map(|line| matches.written_by(line)).collect())
     }
 }
 

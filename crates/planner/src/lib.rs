@@ -9,6 +9,7 @@
 //! | `lower` | Which of the modules below handles each logical operator |
 //! | `exchange` | How a stage's output is *sliced* by producer |
 //! | `pieces` | How it is cut by key and order: pilot, recut, merge |
+//! | `carry` | How each piece of a window's key learns of the others |
 //! | `sieve` | Which side of a join runs first, so that its keys can thin the other |
 //! | `join`, `aggregate`, `window`, `limit` | What each operator does with a key that is too large for one task |
 //!
@@ -18,6 +19,7 @@
 //!   the planner again, and a subplan that is used twice runs once.
 
 mod aggregate;
+mod carry;
 mod columns;
 mod exchange;
 mod explain;

@@ -2,7 +2,7 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, not_impl_err};
-use datafusion::logical_expr::{self, FetchType, Operator as Comparison, SkipType};
+use datafusion::logical_expr::{self, FetchType, LogicalPlan, Operator as Comparison, SkipType};
 use datafusion::physical_expr::expressions::BinaryExpr;
 use reweave_operators::{Bound, Frame, Operator, Units, Window, WindowCall, WindowFunction};
 
@@ -10,9 +10,11 @@ use crate::Planner;
 use crate::columns::{Columns, column, literal};
 use crate::fragment::{Fragment, extend, width_of};
 use crate::pieces::Division;
+use crate::window::evaluating;
 
 impl Planner<'_> {
-    pub(crate) async fn lower_sort(&self, plan: &logical_expr::Sort) -> Result<Fragment> {
+    /// Leaves out the first `skip` of the rows that the sort fetches.
+    pub(crate) async fn lower_sort(&self, plan: &logical_expr::Sort, skip: u64) -> Result<Fragment> {
         let rows = self.lower(&plan.input).await?;
         let width = rows.types().len();
         let mut columns = Columns::all(self, plan.input.schema(), rows.types());
@@ -28,7 +30,7 @@ impl Planner<'_> {
         }
         let division = Division { keys: Vec::new(), key_names: Vec::new(), order: order.clone(), whole_keys_for: None };
         let sorted = self.divide(rows, &division).await?.read().map(sort).step("sort").truncate(width);
-        self.limit(Fragment { ordered: true, ..sorted }, 0, fetch).await
+        self.limit(Fragment { ordered: true, ..sorted }, skip, fetch.map(|end| end - skip)).await
     }
 
     pub(crate) async fn lower_limit(&self, plan: &logical_expr::Limit) -> Result<Fragment> {
@@ -36,6 +38,14 @@ impl Planner<'_> {
         else {
             return not_impl_err!("LIMIT and OFFSET must be constants");
         };
+        // The sort below has been told where the limit ends, and need not count its rows a second time.
+        if let LogicalPlan::Sort(sort) = &*plan.input
+            && sort.fetch == fetch.map(|fetch| fetch.saturating_add(skip))
+            && !self.repeated.contains(&plan.input)
+            && let LogicalPlan::Sort(sort) = self.with_subquery_values(&plan.input).await?
+        {
+            return self.lower_sort(&sort, skip as u64).await;
+        }
         self.limit(self.lower(&plan.input).await?, skip as u64, fetch.map(|fetch| fetch as u64)).await
     }
 
@@ -69,8 +79,10 @@ impl Planner<'_> {
         };
         let window = Window { keys: Vec::new(), order: Vec::new(), calls: vec![call] };
         let splits = vec![stored.split(0..1, slices.len(), &[])];
-        let mut strands = self.evaluate_window(&[slices], &stored.types, &window, &[DataType::Int64]).await?;
-        strands.retain(|strand| !strand.tasks.is_empty());
+        let chains = [slices];
+        let carries =
+            self.carries(&chains, &stored.types, &window).await?.expect("counts are never too large to carry");
+        let strands = evaluating(&window, &chains, &carries, &stored.types, &[DataType::Int64])?;
         let mut rows = Fragment { ordered, splits, ..stored.fragment(strands).step("limit") };
         for (comparison, bound) in [(Comparison::Gt, skip), (Comparison::LtEq, end.unwrap_or(u64::MAX))] {
             let bound = literal(i64::try_from(bound).unwrap_or(i64::MAX));

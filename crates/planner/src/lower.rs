@@ -7,7 +7,7 @@ use datafusion::common::{DFSchema, Result, internal_datafusion_err, not_impl_err
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
 use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{EmptyRelation, LogicalPlan, TableScan, Unnest};
+use datafusion::logical_expr::{EmptyRelation, Filter, LogicalPlan, TableScan, Unnest};
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::FutureExt;
@@ -70,10 +70,7 @@ impl Planner<'_> {
                 let expressions = expressions.try_collect()?;
                 self.lower_sifted(&projection.input, &sieves[0]).await?.project(expressions)
             }),
-            LogicalPlan::Filter(filter) => Box::pin(async move {
-                let predicate = self.compile(&filter.predicate, filter.input.schema())?;
-                self.lower_sifted(&filter.input, &sieves[0]).await?.filter(&predicate)
-            }),
+            LogicalPlan::Filter(filter) => Box::pin(async move { self.lower_filter(filter, &sieves[0]).await }),
             LogicalPlan::Union(union) => Box::pin(async move {
                 let inputs = union.inputs.iter().zip(&sieves).map(|(input, sieves)| self.lower_sifted(input, sieves));
                 let mut inputs = try_join_all(inputs).await?.into_iter();
@@ -85,12 +82,33 @@ impl Planner<'_> {
             LogicalPlan::Aggregate(aggregate) => {
                 Box::pin(async move { self.lower_aggregate(aggregate, &sieves[0]).await })
             }
-            LogicalPlan::Window(window) => self.lower_window(window).boxed(),
-            LogicalPlan::Sort(sort) => self.lower_sort(sort).boxed(),
+            LogicalPlan::Window(window) => self.lower_window(window, None).boxed(),
+            LogicalPlan::Sort(sort) => self.lower_sort(sort, 0).boxed(),
             LogicalPlan::Limit(limit) => self.lower_limit(limit).boxed(),
             LogicalPlan::RecursiveQuery(query) => self.lower_recursion(query).boxed(),
             other => Box::pin(async { not_impl_err!("a job cannot contain {}", other.display()) }),
         }
+    }
+
+    /// A window that is directly below, but for a choice of columns, is told of the filter.
+    async fn lower_filter(&self, filter: &Filter, sieves: &[Sifting]) -> Result<Fragment> {
+        let below = match &*filter.input {
+            LogicalPlan::Projection(only) if only.expr.iter().all(|it| it.try_as_col().is_some()) => &only.input,
+            _ => &filter.input,
+        };
+        let is_shared = self.repeated.contains(below) || self.repeated.contains(&filter.input);
+        let rows = if matches!(**below, LogicalPlan::Window(_)) && !is_shared {
+            let LogicalPlan::Window(window) = self.with_subquery_values(below).await? else { unreachable!() };
+            let columns = filter.input.schema().columns();
+            let columns: Vec<_> = columns.iter().map(|column| window.schema.index_of_column(column)).try_collect()?;
+            self.lower_window(&window, Some(&filter.predicate))
+                .await?
+                .select(&columns)
+                .sifted(sieves.iter().collect())?
+        } else {
+            self.lower_sifted(&filter.input, sieves).await?
+        };
+        rows.filter(&self.compile(&filter.predicate, filter.input.schema())?)
     }
 
     async fn lower_scan(&self, scan: &TableScan) -> Result<Fragment> {

@@ -16,7 +16,7 @@ use itertools::Itertools;
 use reweave_operators::Sink;
 use reweave_shuffle::{Cut, MAX_BUCKETS, Point, Routing, SortKey, Spread};
 
-use crate::exchange::{Exchange, Portion, merge, task_of};
+use crate::exchange::{Exchange, Portion, end_to_end, merge, task_of};
 use crate::fragment::{Fragment, Strand, reader, whole};
 use crate::settings::BUCKETS_PER_TASK;
 use crate::{Planner, Split};
@@ -36,7 +36,8 @@ pub struct Pieces {
     pub exchange: Arc<Exchange>,
     pub chains: Vec<Chain>,
     pub was_recut: bool,
-    splits: Vec<Split>,
+    /// One for each hot key, in the order of their chains.
+    pub splits: Vec<Split>,
 }
 
 impl Pieces {
@@ -181,19 +182,18 @@ impl Planner<'_> {
             return Ok(buckets);
         }
 
-        let counts = strands.iter().map(|strand| strand.tasks.len() as u32).collect_vec();
+        let producers = end_to_end(strands.iter().map(|strand| strand.tasks.len()));
         let sink = |strand: usize| self.shuffle_sink(&routings[strand], routings[strand].buckets(), exchange.bytes);
         let finished = self.run(exchange.fragment(strands), "recut", sink).await?;
-        let (mut finer, mut first) = (positions.into_iter().zip(routings).zip(counts).peekable(), 0);
+        let mut finer = positions.into_iter().zip(routings).zip(producers).peekable();
         let mut all = Vec::new();
         for (position, bucket) in buckets.into_iter().enumerate() {
-            let Some(((_, routing), count)) = finer.next_if(|((other, _), _)| *other == position) else {
+            let Some(((_, routing), producers)) = finer.next_if(|((other, _), _)| *other == position) else {
                 all.push(bucket);
                 continue;
             };
-            let recut = Exchange::new(finished.clone(), first..first + count, exchange.types.clone(), routing, 0);
+            let recut = Exchange::new(finished.clone(), producers, exchange.types.clone(), routing, 0);
             all.extend(stretches(&Arc::new(recut), bucket.continues));
-            first += count;
         }
         Ok(all)
     }
@@ -205,15 +205,27 @@ impl Planner<'_> {
             return Ok(None);
         };
         let split = keys.exchange.split(keys.buckets.clone(), 1, &division.key_names);
-        if keys.bytes > limit {
-            let (key, size, limit) =
-                (split.key.as_deref().unwrap_or("the input"), ByteSize(keys.bytes), ByteSize(limit));
-            return plan_err!(
-                "{key} has {size} of rows, and {reason} needs them all in one task, which can hold {limit}; \
-                 filter those rows out, or give workers more --memory"
-            );
-        }
+        self.check_key_fits(&split, keys.bytes, reason)?;
         Ok(Some(Split { unsplit_for: Some(reason.clone()), ..split }))
+    }
+
+    /// Fails unless each key that was split could also run as one task.
+    pub(crate) fn check_keys_fit(&self, pieces: &Pieces, reason: &str) -> Result<()> {
+        let sizes = pieces.chains.iter().filter(|chain| chain.len() > 1).map(|chain| task_of(chain).bytes);
+        let largest = sizes.zip(&pieces.splits).max_by_key(|(bytes, _)| *bytes);
+        largest.map_or(Ok(()), |(bytes, split)| self.check_key_fits(split, bytes, reason))
+    }
+
+    fn check_key_fits(&self, split: &Split, bytes: u64, reason: &str) -> Result<()> {
+        let (size, limit) = (ByteSize(bytes), ByteSize(self.settings.most_held_bytes()));
+        if size <= limit {
+            return Ok(());
+        }
+        let key = split.key.as_deref().unwrap_or("the input");
+        plan_err!(
+            "{key} has {size} of rows, and {reason} needs them all in one task, which can hold {limit}; \
+             filter those rows out, or give workers more --memory"
+        )
     }
 
     /// Brings the rows of each output partition together, so that files are few and large.

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use bytesize::ByteSize;
 use datafusion::common::{Result, internal_datafusion_err};
 use reweave_operators::{Branch, Report, Sink, StagePlan, Task};
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,8 @@ pub struct Split {
     pub key: Option<String>,
     /// For a join, roughly how many rows the key will give, where that is many more than it reads.
     pub joined_rows: Option<f64>,
+    /// For a window, the most that a piece reads of the others, where a sliding frame makes that more than a task.
+    pub frame_bytes: Option<u64>,
     /// If it stayed in one piece, what needed it so.
     pub unsplit_for: Option<String>,
 }
@@ -71,6 +74,9 @@ impl fmt::Display for Split {
         match &self.unsplit_for {
             Some(reason) => write!(f, "and ran as one task, since {reason} needs a whole key")?,
             None => write!(f, "split into {pieces} pieces")?,
+        }
+        if let Some(size) = self.frame_bytes.map(ByteSize) {
+            write!(f, "; a wide sliding frame, lag or lead makes each read up to {size} of the others")?;
         }
         self.joined_rows.map_or(Ok(()), |rows| write!(f, "; joining it gives about {rows:.0e} rows"))
     }

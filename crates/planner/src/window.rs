@@ -1,23 +1,30 @@
 //! Windows. A hot key's pieces are read twice: once to summarize them, and once to evaluate each between the
 //! summaries of the others. `reweave_operators::Window` explains why that is enough.
 
+use std::iter::once;
+
 use datafusion::arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::common::{DFSchema, Result, ScalarValue, internal_err};
+use datafusion::logical_expr::Operator::{Eq as Equal, Lt, LtEq};
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunction as LogicalCall};
-use datafusion::logical_expr::{self, Expr, LogicalPlan, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{
+    self, BinaryExpr, Expr, LogicalPlan, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
+};
 use itertools::Itertools;
 use reweave_operators::{Bound, Expression, Frame, Function, Operator, Units, Window, WindowCall, WindowFunction};
-use reweave_shuffle::Read;
 
 use crate::Planner;
 use crate::aggregate::is_algebraic;
+use crate::carry::Carry;
 use crate::columns::{Columns, name_of};
-use crate::exchange::{Portion, task_of};
-use crate::fragment::{Fragment, Strand, extend, node, reader, select, whole, width_of};
+use crate::exchange::task_of;
+use crate::fragment::{Fragment, Strand, extend, reader, whole, width_of};
 use crate::pieces::{Chain, Division};
 
 impl Planner<'_> {
-    pub(crate) async fn lower_window(&self, plan: &logical_expr::Window) -> Result<Fragment> {
+    /// `filter` is one that the result will have to pass. It is not applied here, but may spare work.
+    pub(crate) async fn lower_window(&self, plan: &logical_expr::Window, filter: Option<&Expr>) -> Result<Fragment> {
         let (input, calls) = sharing_a_sort(plan)?;
         let rows = self.lower(input).await?;
         let width = rows.types().len();
@@ -28,62 +35,82 @@ impl Planner<'_> {
         let window =
             Window { keys, order, calls: calls.iter().map(|call| lower_call(call, &mut columns)).try_collect()? };
         let results = plan.schema.fields()[width..].iter().map(|field| field.data_type().clone()).collect_vec();
-        let rows = rows.project(columns.expressions)?;
+        let mut rows = rows.project(columns.expressions)?;
         let computed = rows.types().len();
+        if let Some((call, most)) = filter.and_then(|filter| top_rows(filter, &window, &plan.schema)) {
+            let window = Window { calls: vec![window.calls[call].clone()], ..window.clone() };
+            let leaders = Operator::Leaders { window, most, chunk_bytes: self.settings.flush_bytes() };
+            rows = rows.map(|rows| extend(rows, leaders.clone(), &[]));
+        }
 
         let whole_keys_for = window.calls.iter().find_map(|call| match &call.function {
             WindowFunction::WholeKey(function) => Some(format!("this use of {} as a window function", function.name)),
             _ => None,
         });
         let key_names = leader.partition_by.iter().map(name_of).collect();
-        let division = Division { keys: window.keys.clone(), key_names, order: window.order.clone(), whole_keys_for };
         let working = Operator::Window(window.clone()).working_bytes_per_row();
         let settings = self.settings.for_rows(width_of(rows.types()), working as u64);
-        let pieces = Planner { settings: &settings, ..self.clone() }.divide(rows, &division).await?;
-        let strands = self.evaluate_window(&pieces.chains, &pieces.exchange.types, &window, &results).await?;
+        let divider = Planner { settings: &settings, ..self.clone() };
+        let mut division =
+            Division { keys: window.keys.clone(), key_names, order: window.order.clone(), whole_keys_for };
+        let (mut pieces, carries) = loop {
+            let pieces = divider.divide(rows.clone(), &division).await?;
+            if let Some(carries) = self.carries(&pieces.chains, &pieces.exchange.types, &window).await? {
+                break (pieces, carries);
+            }
+            let reason = "a sliding frame, lag or lead that is wider than a task";
+            divider.check_keys_fit(&pieces, reason)?;
+            division.whole_keys_for = Some(reason.to_owned());
+            rows.splits.clear();
+        };
+        let (task_bytes, mut sizes) = (settings.task_bytes(pieces.exchange.bytes), carries.iter().map(task_of));
+        for split in pieces.splits.iter_mut().filter(|_| window.slides()) {
+            let widest = sizes.by_ref().take(split.pieces as usize).map(|carry| carry.bytes).max();
+            split.frame_bytes = widest.filter(|&bytes| bytes > task_bytes);
+        }
+        let strands = evaluating(&window, &pieces.chains, &carries, &pieces.exchange.types, &results)?;
         let mut rows = pieces.fragment(strands).step("window");
         rows.bytes += pieces.exchange.rows * width_of(&results);
         Ok(rows.select(&(0..width).chain(computed..computed + results.len()).collect_vec()))
     }
+}
 
-    /// Returns the tasks for whole keys, and those for pieces. Either list may be empty.
-    pub(crate) async fn evaluate_window(
-        &self,
-        chains: &[Chain],
-        types: &[DataType],
-        window: &Window,
-        results: &[DataType],
-    ) -> Result<Vec<Strand>> {
-        let (whole_keys, hot): (Vec<&Chain>, Vec<&Chain>) = chains.iter().partition(|chain| chain.len() == 1);
-        let alone = extend(reader(types), Operator::Window(window.clone()), results);
-        let mut strands = vec![Strand::new(alone.clone(), whole_keys.into_iter().map(task_of).collect(), whole)];
-        if hot.is_empty() {
-            return Ok(strands);
-        }
+/// The tasks for whole keys, if there are any, and then those for pieces.
+pub fn evaluating(
+    window: &Window,
+    chains: &[Chain],
+    carries: &[Carry],
+    types: &[DataType],
+    results: &[DataType],
+) -> Result<Vec<Strand>> {
+    let (whole_keys, hot): (Vec<&Chain>, Vec<&Chain>) = chains.iter().partition(|chain| chain.len() == 1);
+    let alone = extend(reader(types), Operator::Window(window.clone()), results);
+    let mut between = alone.clone();
+    between.inputs.extend(vec![reader(&window.summary_types(types)?); 4]);
+    let pieces = hot.into_iter().flatten().zip(carries).map(|(piece, carry)| task_of(once(piece).chain(carry)));
+    let work = [(alone, whole_keys.into_iter().map(task_of).collect_vec()), (between, pieces.collect())];
+    Ok(work
+        .into_iter()
+        .filter(|(_, tasks)| !tasks.is_empty())
+        .map(|(node, tasks)| Strand::new(node, tasks, whole))
+        .collect())
+}
 
-        let mut narrow = window.clone();
-        let used = narrow.columns_mut().map(|column| *column).sorted().dedup().collect_vec();
-        narrow.columns_mut().for_each(|column| *column = used.partition_point(|other| other < column));
-        let summary_types = window.summary_types(types)?;
-        let summarize = node(Operator::Summarize(narrow), vec![select(reader(types), &used)], summary_types.clone());
-        let tasks = hot.iter().copied().flatten().map(|piece| task_of([piece])).collect();
-        let summaries = Fragment::new(vec![Strand::new(summarize, tasks, whole)], 0).step("summarize pieces");
-        let summaries = self.store(summaries).await?.everything().read;
-
-        let (mut tasks, mut first) = (Vec::new(), 0);
-        for chain in hot {
-            let end = first + chain.len() as u32;
-            let of = |producers| Portion { read: Read { producers, ..summaries.clone() }, bytes: 0 };
-            tasks.extend(
-                chain.iter().zip(first..).map(|(piece, own)| task_of([piece, &of(first..own), &of(own + 1..end)])),
-            );
-            first = end;
-        }
-        let mut between = alone;
-        between.inputs.extend([reader(&summary_types), reader(&summary_types)]);
-        strands.push(Strand::new(between, tasks, whole));
-        Ok(strands)
+/// If the filter keeps only the first rows of each key, and no call looks at later ones: which call counts those
+/// rows, and how far. The calls' results are the last columns of `schema`.
+fn top_rows(filter: &Expr, window: &Window, schema: &DFSchema) -> Option<(usize, i64)> {
+    use WindowFunction::{DenseRank, Rank, RowNumber};
+    if !window.calls.iter().all(|call| call.ordered && matches!(call.function, RowNumber | Rank | DenseRank)) {
+        return None;
     }
+    split_conjunction(filter).into_iter().find_map(|term| {
+        let Expr::BinaryExpr(BinaryExpr { left, op: LtEq | Lt | Equal, right }) = term else { return None };
+        let (Expr::Column(rank), Expr::Literal(ScalarValue::Int64(Some(most)), _)) = (&**left, &**right) else {
+            return None;
+        };
+        let call = (schema.maybe_index_of_column(rank)? + window.calls.len()).checked_sub(schema.fields().len())?;
+        Some((call, *most))
+    })
 }
 
 /// The window's calls, after those of the windows directly below it that the same sort can serve.

@@ -22,7 +22,8 @@ use crate::{Point, Routing, block};
 const MAX_BLOCK_BYTES: u64 = 1 << 20;
 /// Encoded blocks go to the file while they are still in the processor's cache.
 const WRITE_BYTES: usize = 256 << 10;
-const NAMED_KEYS: usize = 4;
+/// Few names beside the samples, yet enough for each of fifty warm keys to be named by some producer.
+const SAMPLES_PER_NAME: usize = 8;
 const MAX_NAME_CHARS: usize = 60;
 
 /// One row, standing for `bytes` and `rows` of those around it.
@@ -184,7 +185,7 @@ impl<'a, W: Write> Writer<'a, W> {
         let options = FormatOptions::new().with_null("NULL");
         let formatters = keys.columns().iter().map(|column| ArrayFormatter::try_new(column, &options));
         let formatters = formatters.collect::<Result<Vec<_>, _>>()?;
-        for &(hash, (_, row)) in commonest.iter().take(NAMED_KEYS) {
+        for &(hash, (_, row)) in commonest.iter().take((keys.num_rows() / SAMPLES_PER_NAME).clamp(4, 64)) {
             let values: Vec<String> = formatters.iter().map(|column| column.value(row).to_string()).collect();
             self.census.key_names.push((hash, values.join(", ").chars().take(MAX_NAME_CHARS).collect()));
         }

@@ -13,8 +13,8 @@ use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_plan::windows::create_window_expr;
 
 use super::frames::frames;
-use super::ranges::{self, Carries};
-use super::sorted::{Sorted, by_source};
+use super::ranges;
+use super::sorted::{Carries, Sorted};
 use super::{Bound, Units, WindowCall, WindowFunction};
 use crate::Function;
 use crate::expression::{column, schema_of};
@@ -30,7 +30,6 @@ struct Standing {
 
 impl WindowCall {
     pub(super) fn evaluate(&self, sorted: &Sorted, own: &RecordBatch, carries: Carries) -> Result<ArrayRef> {
-        let argument = || by_source(own.column(self.arguments[0]), carries.map(|both| both.map(|carry| &carry[0])));
         Ok(match &self.function {
             WindowFunction::RowNumber => self.by_standing::<Int64Type>(sorted, |at| at.row as i64 + 1),
             WindowFunction::Rank => self.by_standing::<Int64Type>(sorted, |at| at.peers.start as i64 + 1),
@@ -43,7 +42,7 @@ impl WindowCall {
             }
             WindowFunction::Ntile(tiles) => self.by_standing::<Int64Type>(sorted, |at| tile(at, *tiles) as i64 + 1),
             WindowFunction::Shift { by, default, ignore_nulls } => {
-                let values = argument()?;
+                let values = self.argument(own, carries)?;
                 let sources = shifted(&Candidates::new(sorted, &values, *ignore_nulls && *by != 0), *by);
                 let (found, default) = (take(&values, &sources, None)?, default.value()?);
                 if default.is_null() {
@@ -52,7 +51,7 @@ impl WindowCall {
                 zip(&is_null(&sources)?, &default.cast_to(found.data_type())?.to_scalar()?, &found)?
             }
             WindowFunction::Edge { last, ignore_nulls } => {
-                let values = argument()?;
+                let values = self.argument(own, carries)?;
                 let candidates = Candidates::new(sorted, &values, *ignore_nulls);
                 let sources = frames(self, sorted)?.into_iter().flat_map(|shared| {
                     let rows = shared.frame.start as usize..shared.frame.end as usize;

@@ -14,9 +14,13 @@
 //! Then each piece evaluates the window over the summaries before it, its own rows and the summaries after it, and
 //! keeps the results for its own rows. So there is one evaluator, in which a row has a weight, and no function has
 //! code of its own for the carry. Whole keys are the case with no summaries.
+//!
+//! A summary of neighbouring summaries is a summary of all their pieces, and no larger than one piece's would be.
+//! That keeps what a piece reads small, however many pieces there are.
 
 mod frames;
 mod functions;
+mod leaders;
 mod ranges;
 mod sorted;
 mod summary;
@@ -34,7 +38,7 @@ use crate::batches::Batches;
 use crate::memory::Memory;
 use crate::pipeline::{Selection, collect};
 use crate::{Expression, Function};
-use sorted::Sorted;
+use sorted::{Carries, Sorted};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Window {
@@ -122,6 +126,39 @@ impl Window {
         self.keys.iter().map(|&key| SortKey::ascending(key)).chain(self.order.iter().copied())
     }
 
+    /// Whether some call looks a given distance from each row.
+    pub fn slides(&self) -> bool {
+        self.calls.iter().any(|call| matches!(call.function, WindowFunction::Shift { .. }) || call.frame.slides())
+    }
+
+    /// The window as far as the pieces on one side can tell. Later ones do not look forwards into a summary, nor earlier
+    /// ones backwards, so a summary for one side alone can leave out the rows at its other end.
+    pub fn seen_from(&self, later: bool) -> Self {
+        let mut window = self.clone();
+        for call in &mut window.calls {
+            if let WindowFunction::Shift { by, .. } = &mut call.function {
+                *by = if later { (*by).min(0) } else { (*by).max(0) };
+            }
+            for bound in [&mut call.frame.start, &mut call.frame.end] {
+                if matches!((&bound, later), (Bound::Following(_), true) | (Bound::Preceding(_), false)) {
+                    *bound = Bound::Current;
+                }
+            }
+        }
+        window
+    }
+
+    /// For each call, its columns of the summaries.
+    fn carries<'a>(&self, own: &RecordBatch, summaries: &'a Summaries) -> Result<Vec<Carries<'a>>> {
+        let mut columns = 0..self.sort_keys().count();
+        let next = |call: &WindowCall| {
+            let width = call.carried_types(|column| own.column(column).data_type().clone())?.len();
+            columns = columns.end..columns.end + width;
+            Ok(summaries.as_ref().map(|both| both.each_ref().map(|summary| &summary.columns()[columns.clone()])))
+        };
+        self.calls.iter().map(next).collect()
+    }
+
     pub(crate) fn evaluate(
         &self,
         inputs: Vec<Batches>,
@@ -129,21 +166,11 @@ impl Window {
         output: Selection,
         memory: Memory,
     ) -> Result<RecordBatch> {
-        let mut inputs = inputs.into_iter().zip(schemas);
-        let mut next = |what| inputs.next().map(|(input, schema)| collect(input, schema, memory, what)).transpose();
-        let rows = next("the input of a window")?.expect("a window has an input");
-        let too_wide = "a sliding window frame that reaches over many tasks";
-        let summaries = next(too_wide)?.zip(next(too_wide)?).map(|(before, after)| [before, after]);
-
+        let (rows, summaries) = gather(inputs, schemas, memory)?;
         let sorted = Sorted::new(self, &rows, summaries.as_ref())?;
-        let mut carried = self.sort_keys().count();
         let mut results = Vec::new();
-        for call in &self.calls {
-            let width = call.carried_types(|column| rows.column(column).data_type().clone())?.len();
-            let carries =
-                summaries.as_ref().map(|both| both.each_ref().map(|summary| &summary.columns()[carried..][..width]));
+        for (call, carries) in self.calls.iter().zip(self.carries(&rows, &summaries)?) {
             results.push(sorted.own_only(call.evaluate(&sorted, &rows, carries)?)?);
-            carried += width;
         }
 
         let order = UInt32Array::from(sorted.into_own_order());
@@ -159,7 +186,30 @@ impl Window {
     }
 }
 
+impl Frame {
+    fn slides(&self) -> bool {
+        [&self.start, &self.end].iter().any(|bound| matches!(bound, Bound::Preceding(_) | Bound::Following(_)))
+    }
+}
+
+/// Of what comes before a piece, and of what comes after it.
+type Summaries = Option<[RecordBatch; 2]>;
+
+/// The first input is a piece's own rows. Any others are summaries, in order: half before those rows, half after.
+fn gather(mut inputs: Vec<Batches>, schemas: &[SchemaRef], memory: Memory) -> Result<(RecordBatch, Summaries)> {
+    let rows = collect(inputs.remove(0), &schemas[0], memory, "the input of a window")?;
+    let Some(schema) = schemas.get(1) else { return Ok((rows, None)) };
+    let after = inputs.split_off(inputs.len() / 2);
+    let side = |inputs: Vec<Batches>| collect(inputs.into_iter().flatten(), schema, memory, "a sliding window frame");
+    Ok((rows, Some([side(inputs)?, side(after)?])))
+}
+
 impl WindowCall {
+    /// The first argument, for all sources.
+    fn argument(&self, own: &RecordBatch, carries: Carries) -> Result<ArrayRef> {
+        sorted::by_source(own.column(self.arguments[0]), carries.map(|both| both.map(|carry| &carry[0])))
+    }
+
     fn carried_types(&self, type_of: impl Fn(usize) -> DataType) -> Result<Vec<DataType>> {
         match &self.function {
             WindowFunction::Shift { .. } | WindowFunction::Edge { .. } => Ok(vec![type_of(self.arguments[0])]),

@@ -9,17 +9,14 @@ use std::ops::Range;
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::{take, take_arrays};
 use datafusion::common::Result;
-use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
+use datafusion::logical_expr::EmitTo;
 
 use super::WindowCall;
 use super::frames::Shared;
-use super::sorted::Sorted;
+use super::sorted::{Carries, Sorted};
 use crate::Function;
 use crate::aggregate::true_rows;
 use crate::batches::BATCH_ROWS;
-
-/// The states of the summaries before and after.
-pub type Carries<'a> = Option<[&'a [ArrayRef]; 2]>;
 
 /// The aggregate of each row's frame.
 pub fn aggregate(
@@ -42,23 +39,16 @@ pub fn aggregate(
     let unit_of_row = number_units(&starts_unit);
     let unit_count = unit_of_row[sorted.len()] as usize;
 
-    let accumulator = function.sparse_accumulators()?;
-    let mut units = accumulator()?;
-    let unit_of_source = by_source(&unit_of_row, sorted);
-    fill_units(&mut *units, unit_count, call, own, &unit_of_source[sorted.own_sources.clone()])?;
-    if let Some([before, after]) = carries {
-        units.merge_batch(before, &widened(&unit_of_source[..sorted.own_sources.start]), unit_count)?;
-        units.merge_batch(after, &widened(&unit_of_source[sorted.own_sources.end..]), unit_count)?;
-    }
+    let mut level = unit_states(function, call, &by_source(&unit_of_row, sorted), unit_count, own, carries)?;
     let mut spans: Vec<Range<u32>> = frames
         .iter()
         .map(|shared| unit_of_row[shared.frame.start as usize]..unit_of_row[shared.frame.end as usize])
         .collect();
-    drop((unit_of_row, unit_of_source));
+    drop(unit_of_row);
 
     // A frame may be empty.
-    let mut results = accumulator()?;
-    let (mut level, mut width) = (units.state(EmitTo::All)?, unit_count);
+    let accumulator = function.sparse_accumulators()?;
+    let (mut results, mut width) = (accumulator()?, unit_count);
     loop {
         for chunk in (0..spans.len()).step_by(BATCH_ROWS) {
             let (mut nodes, mut owners) = (Vec::new(), Vec::new());
@@ -112,21 +102,29 @@ pub fn by_source(unit_of_row: &[u32], sorted: &Sorted) -> Vec<u32> {
     unit_of_source
 }
 
-/// Adds each of the rows to its unit, of which there are `count`.
-pub fn fill_units(
-    units: &mut dyn GroupsAccumulator,
-    count: usize,
+/// The state of each unit, of which there are `count`.
+pub fn unit_states(
+    function: &Function,
     call: &WindowCall,
-    rows: &RecordBatch,
-    unit_of: &[u32],
-) -> Result<()> {
-    for (start, unit_of) in (0..).step_by(BATCH_ROWS).zip(unit_of.chunks(BATCH_ROWS)) {
-        let rows = rows.slice(start, unit_of.len());
+    unit_of_source: &[u32],
+    count: usize,
+    own: &RecordBatch,
+    carries: Carries,
+) -> Result<Vec<ArrayRef>> {
+    let mut units = function.sparse_accumulators()?()?;
+    let (units_before, rest) = unit_of_source.split_at(carries.map_or(0, |[before, _]| before[0].len()));
+    let (own_units, units_after) = rest.split_at(own.num_rows());
+    for (start, unit_of) in (0..).step_by(BATCH_ROWS).zip(own_units.chunks(BATCH_ROWS)) {
+        let rows = own.slice(start, unit_of.len());
         let values: Vec<ArrayRef> = call.arguments.iter().map(|&column| rows.column(column).clone()).collect();
         let filter = call.filter.map(|column| true_rows(rows.column(column)));
         units.update_batch(&values, &widened(unit_of), filter.as_ref(), count)?;
     }
-    Ok(())
+    if let Some([before, after]) = carries {
+        units.merge_batch(before, &widened(units_before), count)?;
+        units.merge_batch(after, &widened(units_after), count)?;
+    }
+    units.state(EmitTo::All)
 }
 
 fn widened(units: &[u32]) -> Vec<usize> {

@@ -15,6 +15,9 @@ use super::Window;
 use crate::pipeline::joined;
 use crate::sort::sorted_order;
 
+/// One call's columns of the summaries before and after.
+pub type Carries<'a> = Option<[&'a [ArrayRef]; 2]>;
+
 pub struct Sorted {
     pub source_of_row: UInt32Array,
     pub own_sources: Range<usize>,
@@ -51,11 +54,7 @@ impl Sorted {
         let own_sources = before..before + own.num_rows();
         let rows = own_sources.end + after;
 
-        let mut columns = Vec::new();
-        for (index, key) in window.sort_keys().enumerate() {
-            let carried = summaries.map(|both| both.each_ref().map(|summary| summary.column(index)));
-            columns.push((by_source(own.column(key.column), carried)?, key.options()));
-        }
+        let mut columns = sort_columns(window, own, summaries).collect::<Result<Vec<_>>>()?;
         let order = sorted_order(&columns, rows)?;
         let key_starts = starts(&order.shared_columns, window.keys.len());
         let peer_starts = starts(&order.shared_columns, columns.len());
@@ -155,6 +154,18 @@ impl Sorted {
         order.iter_mut().for_each(|source| *source -= own.start);
         order
     }
+}
+
+/// The keys and then the order, for all sources.
+pub fn sort_columns(
+    window: &Window,
+    own: &RecordBatch,
+    summaries: Option<&[RecordBatch; 2]>,
+) -> impl Iterator<Item = Result<(ArrayRef, SortOptions)>> {
+    window.sort_keys().enumerate().map(move |(index, key)| {
+        let carried = summaries.map(|both| both.each_ref().map(|summary| summary.column(index)));
+        Ok((by_source(own.column(key.column), carried)?, key.options()))
+    })
 }
 
 /// One column for all sources.

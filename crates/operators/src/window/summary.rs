@@ -1,5 +1,7 @@
-//! Collapses a piece into *segments*, keeping apart only what a row in another piece can tell apart.
+//! Collapses a piece, or the summaries of several, into *segments*, keeping apart only what a row in another piece
+//! can tell apart.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, UInt32Array};
@@ -7,17 +9,16 @@ use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::take;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
-use datafusion::logical_expr::EmitTo;
 use itertools::Itertools;
 
 use super::frames::Edge;
 use super::functions::Candidates;
-use super::ranges::{by_source, fill_units, number_units};
-use super::sorted::Sorted;
-use super::{Bound, Units, Window, WindowCall, WindowFunction};
+use super::ranges::{by_source, number_units, unit_states};
+use super::sorted::{self, Carries, Sorted};
+use super::{Bound, Units, Window, WindowCall, WindowFunction, gather};
 use crate::batches::Batches;
 use crate::memory::Memory;
-use crate::pipeline::{Selection, collect};
+use crate::pipeline::Selection;
 use crate::sort::extremes;
 
 /// A piece's segments, in order.
@@ -35,30 +36,31 @@ struct Segments {
 impl Window {
     pub(crate) fn summarize(
         &self,
-        input: Batches,
-        schema: &SchemaRef,
+        inputs: Vec<Batches>,
+        schemas: &[SchemaRef],
         output: Selection,
         memory: Memory,
     ) -> Result<RecordBatch> {
-        let rows = collect(input, schema, memory, "the input of a window")?;
-        if rows.num_rows() == 0 {
+        let (rows, summaries) = gather(inputs, schemas, memory)?;
+        if summaries.iter().flatten().chain([&rows]).all(|batch| batch.num_rows() == 0) {
             return Ok(RecordBatch::new_empty(output.schema));
         }
-        let segments = match self.segments_without_sorting(&rows)? {
+        let carries = self.carries(&rows, &summaries)?;
+        let unsorted = if summaries.is_none() { self.segments_without_sorting(&rows)? } else { None };
+        let segments = match unsorted {
             Some(segments) => segments,
-            None => self.segments(&rows)?,
+            None => self.segments(&Sorted::new(self, &rows, summaries.as_ref())?, &rows, &carries)?,
         };
 
-        let count = segments.rows.len();
-        let shown = self.sort_keys().map(|key| take(rows.column(key.column), &segments.shown, None));
-        let mut columns: Vec<ArrayRef> = shown.try_collect()?;
-        for (call, picks) in self.calls.iter().zip(&segments.picks) {
+        let (count, mut columns) = (segments.rows.len(), Vec::<ArrayRef>::new());
+        for values in sorted::sort_columns(self, &rows, summaries.as_ref()) {
+            columns.push(take(&values?.0, &segments.shown, None)?);
+        }
+        for ((call, picks), carries) in self.calls.iter().zip(&segments.picks).zip(carries) {
             if let Some(picks) = picks {
-                columns.push(take(rows.column(call.arguments[0]), picks, None)?);
+                columns.push(take(&call.argument(&rows, carries)?, picks, None)?);
             } else if let WindowFunction::Aggregate(function) = &call.function {
-                let mut states = function.sparse_accumulators()?()?;
-                fill_units(&mut *states, count, call, &rows, &segments.of_source)?;
-                columns.extend(states.state(EmitTo::All)?);
+                columns.extend(unit_states(function, call, &segments.of_source, count, &rows, carries)?);
             }
         }
         columns.extend([segments.rows, segments.further_groups].map(|counts| Arc::new(Int64Array::from(counts)) as _));
@@ -69,9 +71,7 @@ impl Window {
     fn segments_without_sorting(&self, rows: &RecordBatch) -> Result<Option<Segments>> {
         let is_short_sighted = |call: &WindowCall| match call.function {
             WindowFunction::DenseRank | WindowFunction::Shift { .. } | WindowFunction::Edge { .. } => false,
-            _ => [&call.frame.start, &call.frame.end]
-                .iter()
-                .all(|bound| matches!(bound, Bound::Unbounded | Bound::Current)),
+            _ => !call.frame.slides(),
         };
         if !self.calls.iter().all(is_short_sighted) {
             return Ok(None);
@@ -97,36 +97,33 @@ impl Window {
         Ok(Some(Segments { rows: rows.collect(), of_source, shown, further_groups, picks }))
     }
 
-    fn segments(&self, rows: &RecordBatch) -> Result<Segments> {
-        let sorted = Sorted::new(self, rows, None)?;
-        let starts = self.segment_starts(&sorted, rows)?;
+    fn segments(&self, sorted: &Sorted, rows: &RecordBatch, carries: &[Carries]) -> Result<Segments> {
+        let starts = self.segment_starts(sorted, rows, carries)?;
         let segments =
             starts.iter().positions(|&starts| starts).tuple_windows().map(|(start, end)| start..end).collect_vec();
         let shown: UInt32Array = segments.iter().map(|segment| sorted.source(segment.start) as u32).collect();
-        let picks = |call: &WindowCall| match call.function {
-            WindowFunction::Shift { .. } => Some(shown.clone()),
+        let picks = |(call, &carries): (&WindowCall, &Carries)| match call.function {
+            WindowFunction::Shift { .. } => Ok(Some(shown.clone())),
             WindowFunction::Edge { last, ignore_nulls } => {
-                let candidates = Candidates::new(&sorted, rows.column(call.arguments[0]), ignore_nulls);
-                Some(segments.iter().map(|segment| candidates.edge_of(segment.clone(), last)).collect())
+                let candidates = Candidates::new(sorted, &call.argument(rows, carries)?, ignore_nulls);
+                Ok(Some(segments.iter().map(|segment| candidates.edge_of(segment.clone(), last)).collect()))
             }
-            _ => None,
+            _ => Ok(None),
         };
-        let groups_up_to =
-            |row: usize| sorted.group_starts(true).partition_point(|&start| start as usize <= row) as i64;
-        Ok(Segments {
-            of_source: by_source(&number_units(&starts), &sorted),
-            rows: segments.iter().map(|segment| segment.len() as i64).collect(),
-            further_groups: segments
-                .iter()
-                .map(|segment| groups_up_to(segment.end - 1) - groups_up_to(segment.start))
-                .collect(),
-            picks: self.calls.iter().map(picks).collect(),
-            shown,
-        })
+        let groups_up_to = |row: usize| sorted.group_starts(true).partition_point(|&start| start as usize <= row);
+        let mut before = sorted.counter();
+        let weigh = |segment: &Range<usize>| {
+            let ((rows_before, hidden_before), (rows, hidden)) = (before(segment.start), before(segment.end));
+            let groups = groups_up_to(segment.end - 1) - groups_up_to(segment.start);
+            ((rows - rows_before) as i64, groups as i64 + (hidden - hidden_before) as i64)
+        };
+        let picks = self.calls.iter().zip(carries).map(picks).collect::<Result<_>>()?;
+        let (rows, further_groups) = segments.iter().map(weigh).unzip();
+        Ok(Segments { of_source: by_source(&number_units(&starts), sorted), shown, rows, further_groups, picks })
     }
 
     /// A flag for each row, and one for the end.
-    fn segment_starts(&self, sorted: &Sorted, rows: &RecordBatch) -> Result<Vec<bool>> {
+    fn segment_starts(&self, sorted: &Sorted, rows: &RecordBatch, carries: &[Carries]) -> Result<Vec<bool>> {
         let mut starts = vec![false; sorted.len() + 1];
         // A key's first and last peers may go on in the next piece.
         sorted.for_each_group(true, |peers| {
@@ -135,10 +132,10 @@ impl Window {
                 starts[peers.rows.end] = true;
             }
         });
-        for call in &self.calls {
+        for (call, &carries) in self.calls.iter().zip(carries) {
             match &call.function {
                 WindowFunction::Shift { by, ignore_nulls, .. } => {
-                    let candidates = Candidates::new(sorted, rows.column(call.arguments[0]), *ignore_nulls);
+                    let candidates = Candidates::new(sorted, &call.argument(rows, carries)?, *ignore_nulls);
                     expose_to_shift(&mut starts, sorted, &candidates, *by);
                 }
                 WindowFunction::Edge { .. } | WindowFunction::Aggregate(_) => {
@@ -176,7 +173,7 @@ fn expose_to_frames(starts: &mut [bool], sorted: &Sorted, call: &WindowCall) -> 
             Bound::Unbounded | Bound::Current => continue,
         };
         let edge = Edge::new(bound, call.frame.units, forwards, sorted)?;
-        let reached = |key: &std::ops::Range<usize>| match forwards {
+        let reached = |key: &Range<usize>| match forwards {
             true => key.start..=edge.from(key.start, key),
             false => edge.from(key.end - 1, key)..=key.end,
         };

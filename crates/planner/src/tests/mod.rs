@@ -5,7 +5,7 @@ mod runner;
 mod scale;
 
 use datafusion::prelude::{CsvReadOptions, SessionContext};
-use runner::{answer, lines};
+use runner::{answer, answer_within, lines};
 
 /// Key 1 has 40% of the rows and NULL 10%; a third of the rows tie on `o`.
 fn skewed_table(rows: u64) -> String {
@@ -166,4 +166,51 @@ async fn a_key_that_cannot_split_and_cannot_fit_fails_early_by_name() {
     let query = "SELECT value % 2 * (value % 100) AS k, array_agg(value) FROM range(5000000) GROUP BY 1";
     let error = answer(query, "").await.err().unwrap();
     assert!(error.contains("= 0 has") && error.contains("array_agg needs them all"), "{error}");
+}
+
+/// One key of `rows` rows, with memory for tasks of 8,192 rows. The count of wrong results comes back.
+async fn slide(rows: u64, frame: u64) -> Result<(Vec<String>, Vec<crate::Stage>), String> {
+    let query = format!(
+        "SELECT count(*) FILTER (WHERE n <> least(id, {frame}) + 1) FROM (
+             SELECT id, count(id) OVER (PARTITION BY k ORDER BY id ROWS {frame} PRECEDING) AS n
+             FROM (SELECT value AS id, value / {rows} AS k FROM range({rows})))"
+    );
+    answer_within(1 << 20, &query, "").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frame_of_half_a_task_splits_however_many_pieces_there_are() {
+    let (wrong, stages) = slide(200_000, 4000).await.unwrap();
+    assert_eq!(wrong, ["0"]);
+    assert!(stages.iter().flat_map(|stage| &stage.splits).any(|split| split.pieces >= 20));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frame_too_wide_to_split_runs_as_one_task_or_fails_early_by_name() {
+    let (wrong, stages) = slide(20_000, 15_000).await.unwrap();
+    let splits = stages.iter().flat_map(|stage| &stage.splits).map(ToString::to_string).collect::<Vec<_>>();
+    assert_eq!(wrong, ["0"]);
+    assert!(splits.iter().any(|split| split.starts_with("k = 0") && split.contains("one task, since a sliding frame")));
+
+    let error = slide(100_000, 15_000).await.err().unwrap();
+    assert!(error.contains("k = 0 has") && error.contains("sliding frame"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_leaders_of_a_key_are_shuffled() {
+    let ranked = |calls: &str, filter: &str| {
+        format!("SELECT * FROM (SELECT k, o, {calls} FROM t WINDOW w AS (PARTITION BY k ORDER BY o)) WHERE {filter}")
+    };
+    let calls = "row_number() OVER w AS n, rank() OVER w AS r, dense_rank() OVER w AS d";
+    for filter in ["n <= 2", "r = 1", "d < 3 AND o > 1", "n = 1 OR o = 50", "o <= 3"] {
+        check(&ranked(calls, filter)).await;
+    }
+    check(&ranked("rank() OVER w AS r, count(*) OVER (PARTITION BY k), cume_dist() OVER w", "r <= 1")).await;
+
+    let query =
+        "SELECT value FROM (SELECT value, rank() OVER (PARTITION BY value % 3 ORDER BY value) AS r FROM range(9000))
+                 WHERE r <= 2";
+    let (rows, stages) = answer(query, "").await.unwrap();
+    assert_eq!(rows.len(), 6);
+    assert!(stages.last().unwrap().tasks.iter().map(|task| task.bytes).sum::<u64>() <= 6 * 16);
 }

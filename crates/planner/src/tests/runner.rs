@@ -16,8 +16,6 @@ use reweave_storage::Stores;
 
 use crate::{Finished, Options, Runner, Settings, Stage, drive};
 
-const MEMORY: u64 = 64 << 20;
-
 pub fn settings(options: &str, slots: u32, slot_memory: u64) -> Settings {
     let mut settings = Settings { options: Options::default(), slots, slot_memory, job_tag: "test".into(), seed: 1 };
     for (name, value) in options.split_whitespace().filter_map(|option| option.split_once('=')) {
@@ -32,11 +30,20 @@ pub async fn prepared(script: &str, stores: &Arc<Stores>) -> reweave_sql::Prepar
 
 /// The rows as text, and the stages that made them.
 pub async fn answer(script: &str, options: &str) -> Result<(Vec<String>, Vec<Stage>), String> {
+    answer_within(64 << 20, script, options).await
+}
+
+pub async fn answer_within(memory: u64, script: &str, options: &str) -> Result<(Vec<String>, Vec<Stage>), String> {
     let (folder, stores) = (tempfile::tempdir().unwrap(), Stores::new(&Default::default()).unwrap());
     let prepared = prepared(script, &stores).await;
-    let runner =
-        InProcess { folder: folder.path().to_owned(), stores, stages: Mutex::default(), outputs: Mutex::default() };
-    let outcome = drive(&prepared, &settings(options, 4, MEMORY), &runner).await.map_err(|error| error.to_string())?;
+    let runner = InProcess {
+        folder: folder.path().to_owned(),
+        stores,
+        memory,
+        stages: Mutex::default(),
+        outputs: Mutex::default(),
+    };
+    let outcome = drive(&prepared, &settings(options, 4, memory), &runner).await.map_err(|error| error.to_string())?;
 
     let stages = runner.stages.into_inner().unwrap();
     let parts =
@@ -59,6 +66,7 @@ pub fn lines(batches: &[RecordBatch]) -> Vec<String> {
 struct InProcess {
     folder: PathBuf,
     stores: Arc<Stores>,
+    memory: u64,
     stages: Mutex<Vec<(Stage, Arc<Finished>)>>,
     outputs: Mutex<HashMap<(u32, u32), (Output, Bytes)>>,
 }
@@ -97,7 +105,7 @@ impl InProcess {
             attempt_tag: format!("rows-{stage}-{index}"),
             output: folder.join(format!("{stage}-{index}")),
             scratch: folder.clone(),
-            memory: MEMORY,
+            memory: self.memory,
             must_make_do: false,
             stores: self.stores.clone(),
             cancel: Default::default(),
