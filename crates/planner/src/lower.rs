@@ -101,10 +101,7 @@ impl Planner<'_> {
             let LogicalPlan::Window(window) = self.with_subquery_values(below).await? else { unreachable!() };
             let columns = filter.input.schema().columns();
             let columns: Vec<_> = columns.iter().map(|column| window.schema.index_of_column(column)).try_collect()?;
-            self.lower_window(&window, Some(&filter.predicate))
-                .await?
-                .select(&columns)
-                .sifted(sieves.iter().collect())?
+            self.lower_window(&window, Some(&filter.predicate)).await?.select(&columns).sifted(sieves)?
         } else {
             self.lower_sifted(&filter.input, sieves).await?
         };
