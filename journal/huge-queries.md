@@ -23,8 +23,15 @@ tried 13 on workers of 512 MiB. Eight took a process past 2 GiB, and two more ha
 
 **Choice.** The limits. All those queries now end, with every process under 1 GiB (the chains are cut to fit in a script,
 and the aggregates to 150 million rows). They stop mistakes, and not
-an attacker who has a token: nested `replace` calls still multiply, for one. A task that does kill workers is stopped by
+an attacker who has a token. A task that does kill workers is stopped by
 the scheduler's count of deaths.
+
+**Then a budget.** A limit for each call of seven functions left out all that multiplies without a count: nested
+`replace`, `s || s` through a chain of views, and many calls that are each just under the limit. Now every function
+that can grow draws on one budget for its thread (`budget.rs`). Weak references tell which earlier results are still
+held, which needs no help from the allocator. The forecast for `replace` assumes a match at every byte, and would
+refuse honest queries on long texts. At first a batch that it ruled out was computed in halves. That went
+when projections learned to try again with fewer rows, which does the same. Nested `coalesce` doubles the plan at each level, and is now weighed so.
 
 **Found alongside**, by `tests/test_security.py`: a table that the query did not use could carry a secret key into the
 job log, and a coordinator with users but no prefixes would start, though any user could then read the file of tokens.

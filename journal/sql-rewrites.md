@@ -29,14 +29,34 @@ by hand, all against DuckDB:
 | `NOT (x IN (...) AND x IN (...))` kept NULLs | The lists are intersected | No two are merged: see below |
 | `sum(v)` beside `sum(v::double)` was a duplicate name | Names leave out casts and brackets | Such arguments are named in full |
 | `CAST(price AS INT) = 1` missed 1.25 | The cast is moved to the constant, by the optimizer and again by pruning | Casts that drop digits, and TRY_CAST, are sealed in a function |
-| `later - earlier > INTERVAL '1' DAY` was never true | Intervals are compared field by field | Comparisons go by length. Sorts, groups, `min` and `max` of intervals that mix units still go by field |
-| `date + INTERVAL '1' HOUR` was the same date | The result is a date | A timestamp, if the interval is a literal with hours |
+| `later - earlier > INTERVAL '1' DAY` was never true | Intervals are compared field by field | They go by length |
+| `date + INTERVAL '1' HOUR` was the same date | The result is a date | A timestamp, unless the interval is a literal without hours |
 | `lag(v, k)` failed in a worker, and `lag(v, NULL)` was `v` | The offset is read once, and NULL as 0 | Refused, like a default that is not constant |
 
 The fuzzer's first design killed a worker a few times a second. On a loaded machine a worker then lived for less time
 than a job took, and one job of 300 tasks needed 52 s. It now kills at most one worker in each case. Of 2,100 further cases
 on fresh seeds one differed, and there DuckDB was wrong (`mark_join`, seed 1038: `NULL <> 'a'` satisfied an EXISTS), so
 the reference now runs without the optimizer rule at fault.
+
+**Everyday SQL.** We then ran some 750 short queries, written as an analyst would, and 30 sets of awkward files, on
+both engines. The rule that came of it: where DataFusion differs from both DuckDB and PostgreSQL, it is mended; where
+those two disagree, as on `7 / 2` and on NULLs under DESC, it stays, and `docs/writing-jobs.md` says so. The worst:
+
+| Symptom | Now |
+|---|---|
+| `TABLESAMPLE` and `WITH ROLLUP` were ignored, and `FROM t` alone had no columns | The first two are refused |
+| `k ^ 2` was XOR | A power. `xor` is a function, which the simplifier cannot fold wrongly |
+| `AT TIME ZONE` only labelled the instant, and `extract(hour FROM later - earlier)` could be 730 | As in both |
+| Casts to integers, quotients of decimals and their averages were cut off | Casts round, and the others are doubles |
+| `TIMESTAMP` ended in 2262, so `'9999-12-31'` was an error | It counts microseconds |
+| A column of seconds equalled a constant with half a second more | The cast is sealed, beside such a constant only |
+| A CSV file with bare carriage returns had no rows | An error |
+
+Making intervals canonical, as floats are, would have been shorter, but `max` would then turn 40 days into a month and
+10 days, which is another date when added to one. So lengths are compared, and a group shows one of its own values.
+Guarding each rule that copies an expression against `random()` has no end, and DuckDB itself draws twice for `IN` and
+`coalesce`. Each draw becomes a column before the optimizer runs. For the average of decimals we add their digits as
+doubles, which is exact up to 2^53 and needs no accumulator of ours.
 
 **NOT IN.** A null-aware anti join shares a flag between all partitions. The stage planner could have carried that flag
 between machines, but that would mend only an uncorrelated NOT IN at the top of a WHERE. Splitting every IN into

@@ -105,7 +105,31 @@ def test_queries_do_not_push_a_named_job_off_the_list(tmp_path):
 
 VIEWS = "".join(f"CREATE VIEW v{n + 1} AS SELECT * FROM v{n} UNION ALL SELECT * FROM v{n};" for n in range(40))
 CTES = ", ".join(f"v{n + 1} AS (SELECT * FROM v{n} UNION ALL SELECT * FROM v{n})" for n in range(40))
+TEXT = "CAST(value AS VARCHAR)"
+
+
+def nested(template, innermost, depth):
+    for _ in range(depth):
+        innermost = template.format(innermost)
+    return innermost
+
+
+def doubled(value, first):
+    """Forty WITH queries, each of which makes `value` of the `s` before it."""
+    steps = "".join(f", v{n + 1} AS (SELECT {value} AS s FROM v{n})" for n in range(40))
+    return f"WITH v0 AS (SELECT {first} AS s FROM range(10000)){steps} SELECT count(DISTINCT s) FROM v40"
+
+
+REPLACE = "replace({}, '1', '1111111111111111')"
 HUGE = {
+    "nested replace": f"SELECT max({nested(REPLACE, TEXT, 12)}) FROM range(10000)",
+    "nested replace of a constant": "SELECT " + nested(REPLACE, "'1'", 12),
+    "nested regexp_replace": "SELECT " + nested("regexp_replace({}, '', '1111111111111111', 'g')", "'1'", 12),
+    "nested coalesce": f"SELECT {nested('coalesce({}, value + 1)', 'nullif(value, 1)', 30)} FROM range(3)",
+    "text that doubles": doubled("s || s", TEXT),
+    "a constant that doubles": doubled("concat(s, s)", "'a'"),
+    "lists that double": doubled("s || s", "[value]"),
+    "many constants": "SELECT " + ", ".join(f"repeat('a', {900_000 + n})" for n in range(2000)),
     "one long value": "SELECT length(repeat(CAST(value AS VARCHAR), 2000000000)) FROM range(3)",
     "a batch of long values": "SELECT max(repeat(CAST(value AS VARCHAR), 50000)) FROM range(100000)",
     "a batch of long lists": "SELECT max(cardinality(range(value, 1000000))) FROM range(100000)",

@@ -21,9 +21,8 @@ def benchmarks(tmp_path_factory):
 
 def check(cluster, benchmark, number, **options):
     result = cluster.query(benchmark.script(number), options=options)
-    # An average of decimals is a double to DuckDB, and to DataFusion a decimal with four more places.
     # So is a quotient, and TPC-DS 58 multiplies one by 100.
-    assert_close_rows(benchmark.answer(number), result.rows, ordered=True, decimals=4 if number == 58 else 5)
+    assert_close_rows(benchmark.answer(number), result.rows, ordered=True)
     return result
 
 

@@ -1,11 +1,12 @@
 //! Prints a query's rows as they arrive, in bounded memory.
 
 use std::io::{BufWriter, Stdout, Write};
+use std::sync::Arc;
 
 use anyhow::Result;
-use arrow::array::RecordBatch;
+use arrow::array::{Array, ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
-use arrow::util::display::FormatOptions;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
 use arrow::util::pretty::pretty_format_batches_with_options;
 use arrow::{csv, ipc, json};
 
@@ -33,6 +34,22 @@ pub enum Printer {
     Arrow(ipc::writer::StreamWriter<Out>),
 }
 
+/// CSV has no lists or structs, so they become text.
+fn flattened(batch: &RecordBatch) -> Result<RecordBatch> {
+    let mut columns = Vec::new();
+    for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+        let column: ArrayRef = if column.data_type().is_nested() {
+            let shown = ArrayFormatter::try_new(column, &FormatOptions::new().with_null("NULL"))?;
+            let texts = (0..column.len()).map(|row| column.is_valid(row).then(|| shown.value(row).to_string()));
+            Arc::new(texts.collect::<StringArray>())
+        } else {
+            column.clone()
+        };
+        columns.push((field.name(), column));
+    }
+    Ok(if columns.is_empty() { batch.clone() } else { RecordBatch::try_from_iter(columns)? })
+}
+
 impl Printer {
     pub fn new(format: Format, schema: SchemaRef) -> Result<Self> {
         let out = BufWriter::with_capacity(1 << 16, std::io::stdout());
@@ -42,7 +59,7 @@ impl Printer {
             Format::Table => Self::Table { waiting: vec![header], rows: 0 },
             Format::Csv => {
                 let mut writer = csv::Writer::new(out);
-                writer.write(&header)?;
+                writer.write(&flattened(&header)?)?;
                 Self::Csv(writer)
             }
             Format::Json => Self::Json(json::WriterBuilder::new().with_explicit_nulls(true).build(out)),
@@ -60,7 +77,7 @@ impl Printer {
                 *rows += batch.num_rows();
                 waiting.push(batch);
             }
-            Self::Csv(writer) => writer.write(&batch)?,
+            Self::Csv(writer) => writer.write(&flattened(&batch)?)?,
             Self::Json(writer) => writer.write(&batch)?,
             Self::Arrow(writer) => writer.write(&batch)?,
         }

@@ -21,7 +21,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::physical_expr_common::datum::apply;
 
-use crate::precision;
+use crate::{bounded, numbers, precision, texts};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Operation {
@@ -60,8 +60,8 @@ pub fn functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
     [Add, Subtract, Multiply, Divide, Remainder, Negate].into_iter().map(|operation| Arc::new(operation.function()))
 }
 
-/// Replaces integer operators by checked functions, and has the results of wide decimal ones checked. It runs once
-/// types are known, and before constants are folded.
+/// Replaces integer operators by checked functions, and has the results of wide decimal ones checked, and bounds what can
+/// grow. It runs once types are known, and before constants are folded.
 #[derive(Debug)]
 pub struct CheckArithmetic;
 
@@ -92,13 +92,27 @@ fn check(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
                 Transformed::yes(operation.function().call(vec![*left, *right]))
             }
             Some(_) if precision::may_overflow(&left.get_type(schema)?, op, &right.get_type(schema)?)? => {
-                Transformed::yes(precision::function().call(vec![Expr::BinaryExpr(BinaryExpr { left, op, right })]))
+                Transformed::yes(precision::CHECKED.call([Expr::BinaryExpr(BinaryExpr { left, op, right })]))
             }
+            None if let Some(function) = function_for(op) => Transformed::yes(function.call(vec![*left, *right])),
             _ => Transformed::no(Expr::BinaryExpr(BinaryExpr { left, op, right })),
         },
+        // Syntax such as `[a, b]` is planned with DataFusion's own function, not with the one that has its name here.
+        Expr::ScalarFunction(call) if let Some(function) = bounded::bound(&call.func) => {
+            Transformed::yes(function.call(call.args))
+        }
         Expr::Negative(operand) if is_integer(&operand)? => Transformed::yes(Negate.function().call(vec![*operand])),
         other => Transformed::no(other),
     })
+}
+
+fn function_for(operator: Operator) -> Option<Arc<ScalarUDF>> {
+    match operator {
+        Operator::BitwiseShiftLeft => Some(numbers::SHIFT_LEFT.function()),
+        Operator::BitwiseShiftRight => Some(numbers::SHIFT_RIGHT.function()),
+        Operator::StringConcat => bounded::bound(&texts::CONCATENATE.function()),
+        _ => None,
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]

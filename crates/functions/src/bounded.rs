@@ -1,98 +1,128 @@
-//! The functions that make a value as long as a number says, such as `repeat`, with a limit on what one call makes.
+//! The functions whose result can be much larger than an argument, held to the thread's [budget](crate::budget).
 //!
-//! A function allocates its whole result before any operator can count it, and the coordinator calls it too, to fold
-//! constants. So the size is foreseen from the arguments.
+//! A function allocates its whole result before anything can count it, so its size is foreseen from the arguments.
+//! The forecast may be far too high. That costs only shorter batches, unless a single row is refused.
 
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Float64Array};
 use datafusion::arrow::compute::{cast, kernels::length::length};
 use datafusion::arrow::datatypes::{DataType, FieldRef, Float64Type, IntervalMonthDayNanoType, TimeUnit};
-use datafusion::common::{Result, exec_err};
-use datafusion::execution::{FunctionRegistry, SessionState};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{
-    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 
-const MIB: f64 = (1 << 20) as f64;
-const BATCH_BYTES: f64 = 128.0 * MIB;
-/// A constant is copied into every plan, and into the job log.
-const CONSTANT_BYTES: f64 = MIB;
+use crate::budget;
+use crate::simple::are_constants;
 
-pub fn functions(state: &SessionState) -> Result<Vec<Arc<ScalarUDF>>> {
-    let names = ["repeat", "lpad", "rpad", "array_repeat", "array_resize", "range", "generate_series"];
-    names.into_iter().map(|name| Ok(Arc::new(Bounded(state.udf(name)?).into()))).collect()
+/// How a result's size follows from the arguments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Growth {
+    /// Their sizes added up, times this.
+    Sum(u8),
+    /// This argument may be put in at every byte of the first.
+    AtEveryByte(usize),
+    /// The first is put between all the others.
+    Between,
+    /// The second counts copies of this one, if it is given.
+    Copies(usize),
+    Series,
+}
+
+fn growth(name: &str) -> Option<Growth> {
+    Some(match name {
+        "concatenate" | "concat" | "overlay" | "make_array" | "array_concat" | "array_append" | "array_prepend" => {
+            Growth::Sum(1)
+        }
+        "array_union" | "array_replace" | "arrays_zip" => Growth::Sum(1),
+        "encode" | "translate" | "string_to_array" | "to_char" => Growth::Sum(5),
+        "replace" | "regexp_replace" | "array_replace_n" | "array_replace_all" => Growth::AtEveryByte(2),
+        "array_to_string" => Growth::AtEveryByte(1),
+        "concat_ws" => Growth::Between,
+        "repeat" | "array_repeat" => Growth::Copies(0),
+        "lpad" | "rpad" | "array_resize" => Growth::Copies(2),
+        "range" | "generate_series" => Growth::Series,
+        _ => return None,
+    })
+}
+
+/// `function` with its bound, if it needs one and has none yet.
+pub fn bound(function: &Arc<ScalarUDF>) -> Option<Arc<ScalarUDF>> {
+    let growth = growth(function.name()).filter(|_| !function.inner().is::<Bounded>())?;
+    Some(Arc::new(Bounded { inner: function.clone(), growth }.into()))
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Bounded(Arc<ScalarUDF>);
+struct Bounded {
+    inner: Arc<ScalarUDF>,
+    growth: Growth,
+}
 
 impl ScalarUDFImpl for Bounded {
-    fn name(&self) -> &str {
-        self.0.name()
-    }
-
-    fn aliases(&self) -> &[String] {
-        self.0.aliases()
-    }
-
-    fn signature(&self) -> &Signature {
-        self.0.signature()
-    }
+    forward_to_inner!();
 
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
-        self.0.coerce_types(types)
-    }
-
-    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
-        self.0.return_type(types)
-    }
-
-    fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
-        self.0.return_field_from_args(arguments)
+        self.inner.coerce_types(types)
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let is_constant = call.args.iter().all(|argument| matches!(argument, ColumnarValue::Scalar(_)));
-        let (rows, limit) = if is_constant { (1, CONSTANT_BYTES) } else { (call.number_rows, BATCH_BYTES) };
-        let bytes = self.foresee(&call.args, rows)?;
-        if bytes > limit {
-            let (name, asked, limit) = (self.name(), (bytes / MIB).ceil(), limit / MIB);
-            return exec_err!("{name} would need {asked} MiB of memory for {rows} row(s), and may use {limit}");
+        let is_constant = are_constants(&call.args);
+        let rows = if is_constant { 1 } else { call.number_rows };
+        budget::demand(self.name(), self.foresee(&call.args, rows)? as usize)?;
+        let result = self.inner.invoke_with_args(ScalarFunctionArgs { number_rows: rows, ..call })?.into_array(rows)?;
+        if is_constant {
+            budget::count_constant(self.name(), bytes_of(&result)? as usize)?;
+            return Ok(ScalarValue::try_from_array(&result, 0)?.into());
         }
-        self.0.invoke_with_args(call)
+        budget::count_result(&result);
+        Ok(result.into())
     }
 }
 
 impl Bounded {
-    /// Roughly how many bytes the result will have.
+    /// Roughly the most bytes that the result can have.
     fn foresee(&self, arguments: &[ColumnarValue], rows: usize) -> Result<f64> {
-        let column = |index: usize, read: fn(&ArrayRef) -> Result<Float64Array>| {
-            let values = match &arguments[index] {
-                ColumnarValue::Array(array) => read(array)?,
-                ColumnarValue::Scalar(value) => read(&value.to_array()?)?,
+        let mut sizes = vec![0.0; rows];
+        // A NULL counts as 0, and an argument that is not given changes nothing.
+        let mut take = |index: usize, read: fn(&ArrayRef) -> Result<Float64Array>, combine: fn(f64, f64) -> f64| {
+            let values = match arguments.get(index) {
+                Some(ColumnarValue::Array(array)) => read(array)?,
+                Some(ColumnarValue::Scalar(value)) => read(&value.to_array()?)?,
+                None => return Ok(()),
             };
-            Result::<Vec<_>>::Ok(values.iter().cycle().take(rows).map(|value| value.unwrap_or(f64::NAN)).collect())
+            let values = values.iter().map(Option::unwrap_or_default).cycle();
+            sizes.iter_mut().zip(values).for_each(|(size, value)| *size = combine(*size, value));
+            Result::<()>::Ok(())
         };
-        let pairwise = |left: Vec<f64>, right: Vec<f64>, combine: fn(f64, f64) -> f64| -> Vec<f64> {
-            left.into_iter().zip(right).map(|(left, right)| combine(left, right)).collect()
-        };
-        let every_row = |number| vec![number; rows];
-        let (counts, widths) = match (self.name(), arguments.len()) {
-            ("lpad" | "rpad", _) => (column(1, numbers)?, every_row(1.0)),
-            ("repeat" | "array_repeat", _) => (column(1, numbers)?, column(0, widths)?),
-            ("array_resize", 3) => (column(1, numbers)?, column(2, widths)?),
-            ("array_resize", _) => (column(1, numbers)?, every_row(8.0)),
-            (_, 1) => (column(0, numbers)?, every_row(8.0)),
-            (_, given) => {
-                let spans = pairwise(column(0, numbers)?, column(1, numbers)?, |start, end| end - start);
-                let steps = if given == 3 { column(2, numbers)? } else { every_row(1.0) };
-                (pairwise(spans, steps, |span, step| span / step), every_row(8.0))
+        let (add, multiply) = (|size, more| size + more, |size, factor: f64| size * factor.max(1.0));
+        let factor = match self.growth {
+            Growth::Sum(factor) => {
+                (0..arguments.len()).try_for_each(|index| take(index, widths, add)).map(|()| factor.into())?
+            }
+            Growth::AtEveryByte(index) => {
+                take(0, widths, |_, width| width + 1.0)?;
+                take(index, widths, multiply)?;
+                2.0
+            }
+            Growth::Between => {
+                (1..arguments.len()).try_for_each(|index| take(0, widths, add).and(take(index, widths, add)))?;
+                1.0
+            }
+            Growth::Copies(index) => {
+                take(1, numbers, add)?;
+                take(index, widths, multiply)?;
+                if index < arguments.len() { 1.0 } else { 8.0 }
+            }
+            Growth::Series => {
+                take(0, numbers, add)?;
+                take(1, numbers, |start, end| end - start)?;
+                take(2, numbers, |span, step| span / step)?;
+                8.0
             }
         };
-        // Nulls, negative counts and steps of zero make nothing.
-        let sizes = pairwise(counts, widths, |count, width| count * width);
-        Ok(sizes.into_iter().filter(|size| size.is_finite() && *size > 0.0).sum())
+        // Negative counts and steps of zero make nothing.
+        Ok(factor * sizes.into_iter().filter(|size| size.is_finite() && *size > 0.0).sum::<f64>())
     }
 }
 
@@ -117,9 +147,17 @@ fn numbers(array: &ArrayRef) -> Result<Float64Array> {
 
 /// The bytes of each value, or their average where a value has no length of its own.
 fn widths(array: &ArrayRef) -> Result<Float64Array> {
+    let average = |values: &ArrayRef| Result::<f64>::Ok((bytes_of(values)? / values.len().max(1) as f64).max(1.0));
+    if let Some(lists) = array.as_list_opt::<i32>() {
+        let item = average(lists.values())?;
+        return Ok(numbers(&length(array)?)?.unary(|items| items * item));
+    }
     if array.data_type().is_string() {
         return numbers(&length(array)?);
     }
-    let average = array.to_data().get_slice_memory_size()? as f64 / array.len().max(1) as f64;
-    Ok(Float64Array::from_value(average.max(1.0), array.len()))
+    Ok(Float64Array::from_value(average(array)?, array.len()))
+}
+
+fn bytes_of(array: &ArrayRef) -> Result<f64> {
+    Ok(array.to_data().get_slice_memory_size()? as f64)
 }

@@ -1,13 +1,14 @@
-//! `min` and `max` that are right for every float.
+//! `min` and `max` that are right for every float and interval.
 //!
 //! DataFusion's grouped versions start from the largest finite float, so the `max` of -inf is -1.8e308, and they let
 //! the order of the rows decide whether a NaN wins. Here NaN is the greatest float, as it is in a sort.
+//! [Intervals](crate::intervals) go by their length.
 
 use std::cmp::Ordering;
 use std::sync::Arc;
 
 use datafusion::arrow::array::ArrowNativeTypeOp;
-use datafusion::arrow::datatypes::{ArrowPrimitiveType, DataType, Float32Type, Float64Type};
+use datafusion::arrow::datatypes::{ArrowPrimitiveType, DataType, Float32Type, Float64Type, IntervalMonthDayNanoType};
 use datafusion::common::Result;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::function::AccumulatorArgs;
@@ -16,6 +17,8 @@ use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, ReversedUDAF, Signature,
 };
 use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
+
+use crate::intervals::{self, INTERVAL};
 
 pub fn functions() -> [Arc<AggregateUDF>; 2] {
     [(min_udaf(), Ordering::Less), (max_udaf(), Ordering::Greater)]
@@ -29,10 +32,13 @@ struct Extreme {
 }
 
 impl Extreme {
-    fn of_floats<T: ArrowPrimitiveType + Send>(&self) -> Box<dyn GroupsAccumulator> {
+    fn by<T: ArrowPrimitiveType + Send>(
+        &self,
+        compare: impl Fn(&T::Native, &T::Native) -> Ordering + Send + Sync + 'static,
+    ) -> Box<dyn GroupsAccumulator> {
         let wins = self.wins;
         let keep_winner = move |best: &mut T::Native, value: T::Native| {
-            if value.compare(*best) == wins {
+            if compare(&value, best) == wins {
                 *best = value;
             }
         };
@@ -44,8 +50,9 @@ impl Extreme {
 impl AggregateUDFImpl for Extreme {
     fn create_groups_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
         match arguments.return_type() {
-            DataType::Float32 => Ok(self.of_floats::<Float32Type>()),
-            DataType::Float64 => Ok(self.of_floats::<Float64Type>()),
+            DataType::Float32 => Ok(self.by::<Float32Type>(f32::total_cmp)),
+            DataType::Float64 => Ok(self.by::<Float64Type>(f64::total_cmp)),
+            &INTERVAL => Ok(self.by::<IntervalMonthDayNanoType>(intervals::compare)),
             _ => self.built_in.create_groups_accumulator(arguments),
         }
     }
@@ -66,6 +73,7 @@ impl AggregateUDFImpl for Extreme {
         self.built_in.return_type(arguments)
     }
 
+    /// Tasks use only the grouped accumulator.
     fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         self.built_in.accumulator(arguments)
     }
@@ -75,7 +83,7 @@ impl AggregateUDFImpl for Extreme {
     }
 
     fn groups_accumulator_supported(&self, arguments: AccumulatorArgs) -> bool {
-        self.built_in.groups_accumulator_supported(arguments)
+        *arguments.return_type() == INTERVAL || self.built_in.groups_accumulator_supported(arguments)
     }
 
     fn reverse_expr(&self) -> ReversedUDAF {

@@ -1,21 +1,54 @@
-//! DataFusion's SQL functions, with ours over those that would wrap a number or fail to repeat.
+//! DataFusion's SQL functions, with ours over those that would be wrong, fail to repeat, or exhaust memory.
 //!
 //! Plans name their functions, and both the coordinator and the workers resolve those names in [`session_state`]. So
 //! a function that is replaced here is replaced everywhere.
 
+/// The methods in which a wrapper of one of DataFusion's functions is that function.
+macro_rules! forward_to_inner {
+    () => {
+        fn name(&self) -> &str {
+            self.inner.name()
+        }
+
+        fn aliases(&self) -> &[String] {
+            self.inner.aliases()
+        }
+
+        fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
+            self.inner.schema_name(arguments)
+        }
+
+        fn signature(&self) -> &Signature {
+            self.inner.signature()
+        }
+
+        fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+            self.inner.return_type(types)
+        }
+
+        fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
+            self.inner.return_field_from_args(arguments)
+        }
+    };
+}
+
 mod arithmetic;
 mod bounded;
-mod canonical_float;
-mod canonical_interval;
-mod epoch_ms;
+pub mod budget;
 mod extremes;
+pub mod intervals;
 mod markers;
+mod mended;
+pub mod numbers;
 mod precision;
 mod random;
 mod ranks;
+mod simple;
 mod sum;
 #[cfg(test)]
 mod tests;
+pub mod texts;
+pub mod times;
 
 use std::sync::{Arc, LazyLock};
 
@@ -23,10 +56,9 @@ use datafusion::error::Result;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::prelude::SessionConfig;
 
-pub use canonical_float::canonical_float;
-pub use canonical_interval::canonical_interval;
-pub use markers::Marker;
+pub use markers::{Marker, OF_ONE_ROW};
 pub use random::seed_this_thread;
+pub use simple::Simple;
 
 /// The functions and options that every process plans and runs with. Built once; each call is a cheap copy.
 pub fn session_state() -> SessionState {
@@ -39,9 +71,15 @@ fn build() -> Result<SessionState> {
         .with_config(config()?)
         .with_analyzer_rule(Arc::new(arithmetic::CheckArithmetic))
         .build();
-    let scalars = arithmetic::functions().chain(random::functions()).chain(bounded::functions(&state)?);
-    let scalars = scalars.chain([canonical_interval::function(), Marker::Sealed.function()]);
-    for function in scalars.chain([epoch_ms::function(), canonical_float::function(), precision::function()]) {
+    let simple =
+        [&numbers::ALL[..], &intervals::ALL, &texts::ALL, &times::ALL, &[precision::CHECKED, OF_ONE_ROW]].concat();
+    let markers = [Marker::Sealed, Marker::SpelledOut].map(Marker::function);
+    let ours = simple.into_iter().map(Simple::function).chain(markers);
+    for function in ours.chain(arithmetic::functions()).chain(random::functions()) {
+        state.register_udf(function)?;
+    }
+    let wrap = |function| bounded::bound(function).or_else(|| mended::mend(function));
+    for function in state.scalar_functions().values().filter_map(wrap).collect::<Vec<_>>() {
         state.register_udf(function)?;
     }
     for function in ranks::functions() {
@@ -61,6 +99,8 @@ fn config() -> Result<SessionConfig> {
         ("optimizer.enable_round_robin_repartition", "false"),
         // A dynamic filter is filled through shared memory, which another process would wait on for ever.
         ("optimizer.enable_dynamic_filter_pushdown", "false"),
+        // Without a zone, `now()` would not be an instant.
+        ("execution.time_zone", times::UTC),
         // A slice of a view array drags all of its buffers through a shuffle.
         ("sql_parser.map_string_types_to_utf8view", "false"),
         ("execution.parquet.schema_force_view_types", "false"),

@@ -1,12 +1,27 @@
-//! Functions that return their argument, and only change how DataFusion plans it.
+//! Functions that return their argument, and only change how DataFusion plans it, or check it.
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, FieldRef};
-use datafusion::common::Result;
+use datafusion::arrow::array::AsArray;
+use datafusion::arrow::compute::max;
+use datafusion::arrow::datatypes::{DataType, FieldRef, Int64Type};
+use datafusion::common::{Result, exec_err};
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+
+use crate::simple::{Naming, Simple, as_first};
+
+/// A subquery's value, given with the number of rows that it had.
+pub const OF_ONE_ROW: Simple = Simple {
+    name: "of_one_row",
+    naming: Naming::Call,
+    result: as_first,
+    body: |values, _| match values.last().and_then(|counts| max(counts.as_primitive_opt::<Int64Type>()?)) {
+        Some(2..) => exec_err!("a subquery that is used as a value gave more than one row"),
+        _ => Ok(values[0].clone()),
+    },
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]

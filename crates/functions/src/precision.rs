@@ -3,21 +3,18 @@
 //! Arrow widens a result's type to hold every outcome, until it reaches the widest. From there on it notices only an
 //! overflow of the integer underneath, which has room for a part of one more digit. Those results are checked here.
 
-use std::sync::Arc;
-
-use datafusion::arrow::array::{Array, ArrowNativeTypeOp, AsArray};
+use datafusion::arrow::array::{Array, ArrayRef, ArrowNativeTypeOp, AsArray};
 use datafusion::arrow::datatypes::{
-    DataType, Decimal32Type, Decimal64Type, Decimal128Type, Decimal256Type, DecimalType, Field, FieldRef,
+    DataType, Decimal32Type, Decimal64Type, Decimal128Type, Decimal256Type, DecimalType,
 };
 use datafusion::common::{Result, exec_err};
+use datafusion::logical_expr::Operator;
 use datafusion::logical_expr::type_coercion::binary::BinaryTypeCoercer;
-use datafusion::logical_expr::{
-    ColumnarValue, Expr, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
-};
 
-pub fn function() -> Arc<ScalarUDF> {
-    Arc::new(CheckedPrecision(Signature::any(1, Volatility::Immutable)).into())
-}
+use crate::simple::{Naming, Simple, as_first};
+
+pub const CHECKED: Simple =
+    Simple { name: "checked_precision", naming: Naming::Argument, result: as_first, body: check };
 
 /// Whether these are decimals, and some of their values give a result that is too long for its type.
 pub fn may_overflow(left: &DataType, operator: Operator, right: &DataType) -> Result<bool> {
@@ -52,47 +49,13 @@ fn fits<T: DecimalType>(values: &dyn Array, digits: u8) -> bool {
         || values.iter().flatten().all(|value| range.contains(&value))
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct CheckedPrecision(Signature);
-
-impl ScalarUDFImpl for CheckedPrecision {
-    fn name(&self) -> &str {
-        "checked_precision"
-    }
-
-    fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
-        Ok(arguments[0].schema_name().to_string())
-    }
-
-    fn signature(&self) -> &Signature {
-        &self.0
-    }
-
-    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
-        Ok(arguments[0].clone())
-    }
-
-    fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
-        let field = &arguments.arg_fields[0];
-        Ok(Arc::new(Field::new(self.name(), field.data_type().clone(), field.is_nullable())))
-    }
-
-    fn is_strict(&self) -> bool {
-        true
-    }
-
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let values = call.args[0].to_array(1)?;
-        let all_fit = match *values.data_type() {
-            DataType::Decimal32(digits, _) => fits::<Decimal32Type>(&values, digits),
-            DataType::Decimal64(digits, _) => fits::<Decimal64Type>(&values, digits),
-            DataType::Decimal128(digits, _) => fits::<Decimal128Type>(&values, digits),
-            DataType::Decimal256(digits, _) => fits::<Decimal256Type>(&values, digits),
-            _ => true,
-        };
-        if !all_fit {
-            return exec_err!("Arithmetic overflow: a result does not fit in {}", values.data_type());
-        }
-        Ok(call.args[0].clone())
-    }
+fn check(values: &[ArrayRef], result: &DataType) -> Result<ArrayRef> {
+    let all_fit = match *result {
+        DataType::Decimal32(digits, _) => fits::<Decimal32Type>(&values[0], digits),
+        DataType::Decimal64(digits, _) => fits::<Decimal64Type>(&values[0], digits),
+        DataType::Decimal128(digits, _) => fits::<Decimal128Type>(&values[0], digits),
+        DataType::Decimal256(digits, _) => fits::<Decimal256Type>(&values[0], digits),
+        _ => true,
+    };
+    if all_fit { Ok(values[0].clone()) } else { exec_err!("Arithmetic overflow: a result does not fit in {result}") }
 }

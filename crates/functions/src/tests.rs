@@ -149,6 +149,16 @@ async fn epoch_ms_goes_both_ways() {
 }
 
 #[tokio::test]
+async fn results_count_against_the_budget_while_they_are_held() {
+    budget::limit_this_thread(5 << 20);
+    let query = |value: fn(&str) -> String| {
+        format!("SELECT {} FROM t", ["'a'", "'b'", "'c'"].map(|text| value(&format!("repeat({text}, x)"))).join(", "))
+    };
+    assert!(column(&query(|long| format!("length({long})")), vec![2 << 20]).await.is_ok());
+    assert!(column(&query(str::to_owned), vec![2 << 20]).await.unwrap_err().to_string().contains("MiB of memory"));
+}
+
+#[tokio::test]
 async fn randomness_follows_the_seed() {
     let draw = async |seed| {
         seed_this_thread(seed);

@@ -116,6 +116,7 @@ impl Pace {
                 || (BATCH_BYTES / STEP_GROWTH * batch.num_rows() / bytes_of(&batch).max(1)).min(FIRST_STEP_ROWS);
             let allowed = self.step_rows.unwrap_or_else(first).clamp(1, self.most_rows);
             let rows = allowed.min(batch.num_rows());
+            reweave_functions::budget::forget_results();
             match work(&batch.slice(0, rows)) {
                 Err(error) if is_overrun(&error) && rows > 1 => (self.rest, self.most_rows) = (Some(batch), rows / 2),
                 Err(error) => return Err(error),

@@ -83,6 +83,7 @@ fn compute(plan: &StagePlan, task: &Task, context: &mut Context) -> Result<Repor
 
     let planned = if context.must_make_do { plan.memory.min(context.memory) } else { plan.memory };
     let memory = Memory { planned, actual: context.memory };
+    reweave_functions::budget::limit_this_thread(planned as usize / 4);
     let reads: Vec<_> = task.reads.iter().cloned().zip(std::mem::take(&mut context.staged)).collect();
     let mut sources = Sources {
         files: task.files.clone(),

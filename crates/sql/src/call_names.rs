@@ -8,6 +8,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr, RawWindowExpr};
 use datafusion::logical_expr::{BinaryExpr, Expr};
 use reweave_functions::Marker;
+use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
 
 #[derive(Debug)]
 pub struct SpellOut;
@@ -44,6 +45,9 @@ fn is_left_out_of_names(part: &Expr) -> bool {
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => [left, right]
             .iter()
             .any(|operand| matches!(&***operand, Expr::BinaryExpr(inner) if inner.op.precedence() < op.precedence())),
+        Expr::ScalarFunction(call) if DECIMAL_AS_DOUBLE.is_called_by(part) => {
+            matches!(call.args[..], [Expr::BinaryExpr(_)])
+        }
         _ => false,
     }
 }

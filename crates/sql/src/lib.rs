@@ -9,12 +9,10 @@
 
 mod call_names;
 mod catalog;
-mod dates;
 mod error;
 mod information_schema;
 mod path_table;
 mod placeholders;
-mod precedence;
 mod rewrite;
 mod scan;
 mod scope;
@@ -22,17 +20,20 @@ mod script;
 mod size;
 mod source;
 mod statements;
+mod syntax;
 #[cfg(test)]
 mod tests;
+mod typing;
 mod using;
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use chrono::{DateTime, Utc};
+use chrono::{DateTime, SubsecRound, Utc};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
+use reweave_functions::budget::folding_constants;
 use reweave_storage::{Stores, parse_location};
 use reweave_tables::Destination;
 use serde::{Deserialize, Serialize};
@@ -69,7 +70,8 @@ pub async fn prepare(
     stores: &Arc<Stores>,
 ) -> Result<Prepared> {
     let script = Script::parse(Source::fill(script, parameters)?)?;
-    let now = Utc::now();
+    // A finer time could not be compared with a column of milliseconds in the files' statistics.
+    let now = Utc::now().trunc_subsecs(3);
     let state = state_at(now);
     let scope = Scope::new(&catalog.script, &script, &state);
     let tables = scope.pin(folder, stores).await?;
@@ -112,7 +114,8 @@ impl Prepared {
 
 fn optimized_plan(scope: &Scope, tables: &Pinned) -> Result<LogicalPlan> {
     let plan = placeholders::refuse_unbound(scope.plan_query(tables)?);
-    plan.and_then(|plan| rewrite::optimize(plan, scope.state)).map_err(|error| scope.explain(&error))
+    plan.and_then(|plan| folding_constants(|| rewrite::optimize(plan, scope.state)))
+        .map_err(|error| scope.explain(&error))
 }
 
 fn state_at(now: DateTime<Utc>) -> SessionState {

@@ -8,17 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::arrow::datatypes::{DataType, SchemaRef, TimeUnit};
 use datafusion::catalog::{TableFunctionArgs, cte_worktable::CteWorkTable, view::ViewTable};
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::{DFSchema, DataFusionError, Result as DataFusionResult, TableReference, plan_err};
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
 use datafusion::execution::context::SQLOptions;
-use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner};
+use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{
-    AggregateUDF, DdlStatement, Expr, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, WindowUDF,
+    AggregateUDF, DdlStatement, Expr, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, WindowUDF, lit,
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::parser::Statement;
@@ -32,7 +32,8 @@ use crate::error::{explain, suggest};
 use crate::scan::PinnedTable;
 use crate::script::{Asks, Declaration, Script, column_name};
 use crate::source::Place;
-use crate::{Error, Listing, Result, call_names, dates, information_schema, path_table, using};
+use crate::typing::Typing;
+use crate::{Error, Listing, Result, call_names, information_schema, path_table, rewrite, syntax, using};
 
 /// The tables that a query reaches, by [`Meaning::key`].
 pub type Pinned = BTreeMap<String, Arc<Table>>;
@@ -182,8 +183,7 @@ impl<'a> Scope<'a> {
 
     /// A plan's types are final only once they have been coerced.
     pub fn schema_of(&self, plan: LogicalPlan) -> DataFusionResult<SchemaRef> {
-        let plan = self.state.analyzer().execute_and_check(plan, self.state.config_options(), |_, _| {})?;
-        Ok(plan.schema().inner().clone())
+        Ok(rewrite::analyze(plan, self.state)?.schema().inner().clone())
     }
 
     pub fn explain(&self, error: &DataFusionError) -> Error {
@@ -212,8 +212,10 @@ impl Viewpoint<'_> {
         if let Statement::Statement(sql) = statement {
             using::refuse_merged_columns(sql)?;
         }
+        let mut statement = statement.clone();
+        syntax::mend(&mut statement)?;
         let options = ParserOptions::from(&self.options().sql_parser).with_collect_spans(true);
-        SqlToRel::new_with_options(self, options).statement_to_plan(statement.clone())
+        SqlToRel::new_with_options(self, options).statement_to_plan(statement)
     }
 
     fn plan_view(&self, index: usize) -> DataFusionResult<LogicalPlan> {
@@ -274,6 +276,13 @@ impl ContextProvider for Viewpoint<'_> {
         let now = state.execution_props().query_execution_start_time;
         let simplifier = ExprSimplifier::new(SimplifyContext::builder().with_query_execution_start_time(now).build());
         let fold = |argument| simplifier.simplify(simplifier.coerce(argument, &DFSchema::empty())?);
+        // A series of timestamps is made only in nanoseconds.
+        let fold = |argument| match fold(argument)? {
+            Expr::Literal(time, _) if let DataType::Timestamp(_, zone) = time.data_type() => {
+                time.cast_to(&DataType::Timestamp(TimeUnit::Nanosecond, zone)).map(lit)
+            }
+            other => Ok(other),
+        };
         let arguments = arguments.into_iter().map(fold).collect::<DataFusionResult<Vec<_>>>()?;
         Ok(provider_as_source(function.create_table_provider_with_args(TableFunctionArgs::new(&arguments, state))?))
     }
@@ -284,10 +293,14 @@ impl ContextProvider for Viewpoint<'_> {
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
         static PLANNERS: LazyLock<Vec<Arc<dyn ExprPlanner>>> = LazyLock::new(|| {
-            let ours: [Arc<dyn ExprPlanner>; 2] = [Arc::new(call_names::SpellOut), Arc::new(dates::KeepHours)];
+            let ours: [Arc<dyn ExprPlanner>; 2] = [Arc::new(call_names::SpellOut), Arc::new(Typing)];
             [&ours, reweave_functions::session_state().expr_planners()].concat()
         });
         &PLANNERS
+    }
+
+    fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
+        Some(Arc::new(Typing))
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {

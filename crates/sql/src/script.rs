@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use crate::error::explain;
 use crate::size::Scale;
 use crate::source::{Place, SECRET, Source};
-use crate::{Result, placeholders, precedence};
+use crate::{Result, placeholders};
 
 #[derive(Debug, Default)]
 pub struct Script {
@@ -144,13 +144,7 @@ fn refuse<T>() -> DataFusionResult<T> {
 
 fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
     let mut statements = DFParserBuilder::new(tokens.to_vec()).build()?.parse_statements()?;
-    let mut statement = statements.pop_front().map_or_else(refuse, Ok)?;
-    match &mut statement {
-        Statement::Statement(sql) => precedence::mend(sql),
-        Statement::CopyTo(CopyToStatement { source: CopyToSource::Query(query), .. }) => precedence::mend(query),
-        _ => {}
-    }
-    Ok(statement)
+    statements.pop_front().map_or_else(refuse, Ok)
 }
 
 /// Without places, since it is not in the script.

@@ -27,7 +27,8 @@ pub struct Scale {
     /// The size at which each open query began.
     starts: Vec<usize>,
     size: usize,
-    depth: usize,
+    /// For each open expression, how many times planning writes out its operands.
+    copies: Vec<usize>,
 }
 
 impl Scale {
@@ -54,9 +55,11 @@ impl Scale {
     }
 
     fn add(&mut self, size: usize) -> ControlFlow<&'static str> {
-        self.size += size;
+        self.size += size * self.copies.last().unwrap_or(&1);
         if self.size > LARGEST {
-            return ControlFlow::Break("this is too large to plan, once its views and WITH queries are written out");
+            return ControlFlow::Break(
+                "this is too large to plan, once its views, WITH queries and nested coalesces are written out",
+            );
         }
         ControlFlow::Continue(())
     }
@@ -96,16 +99,26 @@ impl Visitor for Scale {
         self.add(self.named.get(&key(name)).copied().unwrap_or(SELECT))
     }
 
-    fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<Self::Break> {
-        self.depth += 1;
-        if self.depth > DEEPEST {
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Self::Break> {
+        if self.copies.len() >= DEEPEST {
             return ControlFlow::Break("this expression has too long a chain of operators; try IN (...) or a join");
         }
-        self.add(1)
+        self.add(1)?;
+        let copies = self.copies.last().unwrap_or(&1);
+        self.copies.push(if doubles_operands(expr) { 2 * copies } else { *copies });
+        ControlFlow::Continue(())
     }
 
     fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<Self::Break> {
-        self.depth -= 1;
+        self.copies.pop();
         ControlFlow::Continue(())
+    }
+}
+
+/// `coalesce(a, b)` becomes `CASE WHEN a IS NOT NULL THEN a ELSE b END`, and BETWEEN two comparisons.
+fn doubles_operands(expr: &Expr) -> bool {
+    match expr {
+        Expr::Function(call) => matches!(key(&call.name).as_str(), "coalesce" | "ifnull" | "nvl"),
+        _ => matches!(expr, Expr::Between { .. }),
     }
 }

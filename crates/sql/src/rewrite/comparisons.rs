@@ -1,16 +1,17 @@
-//! Two kinds of comparison that DataFusion gets wrong, mended before it folds any.
-//!
-//! It moves a cast from a column to the constant beside it, so that `CAST(price AS INT) = 1` becomes `price = 1.00`.
-//! And it compares intervals field by field, not by their length.
+//! DataFusion moves a cast from a column to the constant beside it, even if either then loses digits. So
+//! `CAST(price AS DECIMAL(5, 1)) = 1.2` becomes `price = 1.20`, and `second >= '10:00:00.5'` becomes `>= '10:00:00'`.
+//! Such casts are sealed before it folds any.
 
-use datafusion::arrow::datatypes::{DataType, IntervalUnit};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator};
+use datafusion::common::tree_node::Transformed;
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::OptimizerConfig;
-use reweave_functions::{Marker, canonical_interval};
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use reweave_functions::Marker;
 
-use super::rewrite_expressions;
+use super::{compared_parts, rewrite_expressions};
 
 pub fn seal_lossy_casts(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     rewrite_expressions(node, |part, schema| {
@@ -35,20 +36,27 @@ fn scale(data_type: &DataType) -> Option<i8> {
     }
 }
 
-pub fn measure_intervals(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    use Operator::*;
-    rewrite_expressions(node, |part, schema| match &part {
-        Expr::BinaryExpr(BinaryExpr {
-            op: Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom,
-            ..
-        })
-        | Expr::Between(_)
-        | Expr::InList(_) => part.map_children(|operand| {
-            Ok(match operand.get_type(schema)? {
-                DataType::Interval(IntervalUnit::MonthDayNano) => Transformed::yes(canonical_interval(operand)),
-                _ => Transformed::no(operand),
-            })
-        }),
-        _ => Ok(Transformed::no(part)),
+/// A cast that is sealed cannot prune files, so a timestamp's is sealed only beside a constant that is too fine for it.
+pub fn seal_coarse_timestamps(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    rewrite_expressions(node, |mut part, schema| {
+        let mut operands = compared_parts(&mut part);
+        for index in 0..operands.len() {
+            if let Expr::Cast(cast) = &*operands[index]
+                && cast.expr.any_column_refs()
+                && let coarse @ DataType::Timestamp(..) = cast.expr.get_type(schema)?
+                && operands.iter().any(|other| !other.any_column_refs() && is_too_fine(other, &coarse, config))
+            {
+                *operands[index] = Marker::Sealed.around(std::mem::take(operands[index]));
+            }
+        }
+        Ok(Transformed::yes(part))
     })
+}
+
+fn is_too_fine(constant: &Expr, coarse: &DataType, config: &dyn OptimizerConfig) -> bool {
+    let context = SimplifyContext::builder().with_query_execution_start_time(config.query_execution_start_time());
+    let Ok(Expr::Literal(value, _)) = ExprSimplifier::new(context.build()).simplify(constant.clone()) else {
+        return false;
+    };
+    value.cast_to(coarse).and_then(|cut| cut.cast_to(&value.data_type())).is_ok_and(|cut| cut != value)
 }

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Aggregate, BinaryExpr, Case, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::OptimizerConfig;
-use reweave_functions::canonical_float;
+use reweave_functions::numbers::CANONICAL_FLOAT;
 
-use super::{columns_of, fresh_column, project_as, rewrite_expressions};
+use super::{columns_of, compared_parts, fresh_column, group_keys, project_as, rewrite_expressions};
 
 pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     if node.inputs().is_empty() {
@@ -20,6 +20,7 @@ pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result
     }
     let schema = merge_schema(&node.inputs());
     let mut node = rewrite_expressions(node, |mut expr, schema| {
+        compared_arguments(&mut expr).iter_mut().try_for_each(|part| wrap(part, schema))?;
         compared_parts(&mut expr).into_iter().try_for_each(|part| wrap(part, schema))?;
         Ok(Transformed::yes(expr))
     })?
@@ -29,7 +30,7 @@ pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result
             for key in join.on.iter_mut().flat_map(|(left, right)| [left, right]) {
                 if key.get_type(&schema)?.is_floating() {
                     // The key is computed beside the column that it comes from, so it needs a name of its own.
-                    *key = canonical_float(std::mem::take(key)).alias(fresh_column("key", config).name);
+                    *key = CANONICAL_FLOAT.call([std::mem::take(key)]).alias(fresh_column("key", config).name);
                 }
             }
         }
@@ -40,35 +41,17 @@ pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result
     Ok(Transformed::yes(node))
 }
 
-fn compared_parts(expr: &mut Expr) -> Vec<&mut Expr> {
-    use Operator::*;
+/// Those of the functions that compare their arguments, and may return one.
+fn compared_arguments(expr: &mut Expr) -> &mut [Expr] {
     match expr {
-        Expr::BinaryExpr(BinaryExpr {
-            left,
-            op: Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom,
-            right,
-        }) => {
-            vec![left, right]
+        Expr::ScalarFunction(call) if matches!(call.func.name(), "greatest" | "least" | "nullif") => &mut call.args,
+        Expr::AggregateFunction(call) if call.params.distinct || compares_arguments(call.func.name()) => {
+            &mut call.params.args
         }
-        Expr::InList(test) => std::iter::once(&mut *test.expr).chain(&mut test.list).collect(),
-        Expr::ScalarFunction(call) if matches!(call.func.name(), "greatest" | "least" | "nullif") => {
-            call.args.iter_mut().collect()
+        Expr::WindowFunction(call) if call.params.distinct || compares_arguments(call.fun.name()) => {
+            &mut call.params.args
         }
-        Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => std::iter::once(&mut **value)
-            .chain(when_then_expr.iter_mut().map(|(candidate, _)| &mut **candidate))
-            .collect(),
-        Expr::AggregateFunction(call) => {
-            let compares = call.params.distinct || compares_arguments(call.func.name());
-            let arguments = call.params.args.iter_mut().filter(|_| compares);
-            arguments.chain(call.params.order_by.iter_mut().map(|order| &mut order.expr)).collect()
-        }
-        Expr::WindowFunction(call) => {
-            let compares = call.params.distinct || compares_arguments(call.fun.name());
-            let arguments = call.params.args.iter_mut().filter(|_| compares);
-            let order = call.params.order_by.iter_mut().map(|order| &mut order.expr);
-            arguments.chain(&mut call.params.partition_by).chain(order).collect()
-        }
-        _ => Vec::new(),
+        _ => &mut [],
     }
 }
 
@@ -89,7 +72,7 @@ fn wrap(value: &mut Expr, schema: &DFSchema) -> Result<()> {
         Expr::Literal(ScalarValue::Float32(Some(float)), _) => {
             *float = if float.is_nan() { f32::NAN } else { *float + 0.0 }
         }
-        _ => *value = canonical_float(std::mem::take(value)),
+        _ => *value = CANONICAL_FLOAT.call([std::mem::take(value)]),
     }
     Ok(())
 }
@@ -97,12 +80,7 @@ fn wrap(value: &mut Expr, schema: &DFSchema) -> Result<()> {
 /// A key in a grouping set cannot have an alias, so keys that are columns are replaced below the aggregate.
 fn wrap_groups(aggregate: &mut Aggregate, schema: &DFSchema) -> Result<()> {
     let mut columns: Vec<_> = columns_of(schema).collect();
-    let keys = aggregate.group_expr.iter_mut().flat_map(|group| match group {
-        Expr::GroupingSet(GroupingSet::Rollup(keys) | GroupingSet::Cube(keys)) => keys.iter_mut().collect(),
-        Expr::GroupingSet(GroupingSet::GroupingSets(sets)) => sets.iter_mut().flatten().collect(),
-        key => vec![key],
-    });
-    for key in keys {
+    for key in group_keys(aggregate) {
         match key {
             Expr::Column(_) => {
                 columns.iter_mut().filter(|column| *column == key).try_for_each(|column| wrap(column, schema))?

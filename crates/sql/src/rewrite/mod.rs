@@ -1,13 +1,18 @@
 //! DataFusion's optimizer, between rewrites of our own. They have two aims: to correct answers that DataFusion gets
 //! wrong, and to leave only operators that can be split across machines.
 //!
-//! All of them run on coerced plans, and none changes the name or type of a column.
+//! All but two run on coerced plans, and none changes the name or type of a column.
 
+mod averages;
+mod casts;
 mod comparisons;
+mod draws;
 mod floats;
 mod grand_totals;
 mod guards;
 mod in_lists;
+mod intervals;
+mod lookups;
 mod lost_nulls;
 mod multisets;
 mod null_safe_joins;
@@ -25,25 +30,38 @@ use datafusion::common::{Column, DFSchema, Result};
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::{
+    Aggregate, BinaryExpr, Case, Expr, GroupingSet, LogicalPlan, LogicalPlanBuilder, Operator,
+};
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
 type Rewrite = fn(LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
 
+/// Coerces types, after which they are final.
+pub fn analyze(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+    let plan = plan.transform_up_with_subqueries(|node| intervals::order_windows_by_numbers(node, state))?;
+    let plan = plan.data.transform_up_with_subqueries(|node| lookups::as_aggregates(node, state))?;
+    state.analyzer().execute_and_check(plan.data, state.config_options(), |_, _| {})
+}
+
 pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     let everywhere =
         |plan: LogicalPlan, rewrite: Rewrite| plan.transform_up_with_subqueries(|node| rewrite(node, state)).data();
-    let mut plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})?;
+    let mut plan = analyze(plan, state)?;
     // These must see the query as it was written.
     for rewrite in [
+        draws::draw_once,
+        averages::add_whole_numbers,
+        casts::mend,
         multisets::count_copies,
         subqueries::account_for_nulls,
         guards::guard_arguments,
         lost_nulls::keep_nulls,
         comparisons::seal_lossy_casts,
-        comparisons::measure_intervals,
+        comparisons::seal_coarse_timestamps,
+        intervals::in_expressions,
     ] {
         plan = everywhere(plan, rewrite)?;
     }
@@ -57,7 +75,8 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
     }
     let tidy =
         Optimizer::with_rules(vec![Arc::new(ExtractEquijoinPredicate::new()), Arc::new(OptimizeProjections::new())]);
-    everywhere(tidy.optimize(plan, state, |_, _| {})?, floats::make_canonical)
+    plan = everywhere(tidy.optimize(plan, state, |_, _| {})?, intervals::in_keys)?;
+    everywhere(plan, floats::make_canonical)
 }
 
 fn optimizer() -> Optimizer {
@@ -111,6 +130,37 @@ fn rewrite_expressions(
     node.map_expressions(|expr| {
         let name = names.save(&expr);
         Ok(expr.transform_up(|part| rewrite(part, &schema))?.update_data(|expr| name.restore(expr)))
+    })
+}
+
+fn compares(operator: Operator) -> bool {
+    use Operator::*;
+    matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
+}
+
+/// The values that `expr` only compares, sorts or hashes.
+fn compared_parts(expr: &mut Expr) -> Vec<&mut Expr> {
+    match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if compares(*op) => vec![left, right],
+        Expr::Between(test) => vec![&mut test.expr, &mut test.low, &mut test.high],
+        Expr::InList(test) => std::iter::once(&mut *test.expr).chain(&mut test.list).collect(),
+        Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => std::iter::once(&mut **value)
+            .chain(when_then_expr.iter_mut().map(|(candidate, _)| &mut **candidate))
+            .collect(),
+        Expr::AggregateFunction(call) => call.params.order_by.iter_mut().map(|order| &mut order.expr).collect(),
+        Expr::WindowFunction(call) => {
+            let order = call.params.order_by.iter_mut().map(|order| &mut order.expr);
+            call.params.partition_by.iter_mut().chain(order).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn group_keys(aggregate: &mut Aggregate) -> impl Iterator<Item = &mut Expr> {
+    aggregate.group_expr.iter_mut().flat_map(|group| match group {
+        Expr::GroupingSet(GroupingSet::Rollup(keys) | GroupingSet::Cube(keys)) => keys.iter_mut().collect(),
+        Expr::GroupingSet(GroupingSet::GroupingSets(sets)) => sets.iter_mut().flatten().collect(),
+        key => vec![key],
     })
 }
 

@@ -76,6 +76,14 @@ fn rewrite_test(test: Expr, schema: &DFSchema, null: Null) -> Result<Transformed
         let only = Expr::ScalarSubquery(subquery);
         return Ok(Transformed::yes(if negated { value.not_eq(only) } else { (*value).eq(only) }));
     }
+    // DataFusion trips over a column that is named for an expression which an earlier step has computed.
+    let subquery = match subquery.subquery.schema().columns().remove(0) {
+        column if column.relation.is_none() && !is_correlated(&subquery) => like(
+            &subquery,
+            LogicalPlanBuilder::from(subquery.subquery.clone()).project([Expr::Column(column).alias("__value")])?,
+        )?,
+        _ => subquery,
+    };
     let mut result = Expr::InSubquery(InSubquery::new(value.clone(), subquery.clone(), false));
     let meets_null = value.nullable(schema)? || subquery.subquery.schema().field(0).is_nullable();
     if meets_null && (negated || null == Null::Matters) {

@@ -224,3 +224,37 @@ fn joins_find_their_keys_under_or_and_in_any_order() {
     let plan = plan("SELECT 1 FROM t, t s, u WHERE (t.k = u.k AND t.x = 1 OR t.k = u.k AND y = 3) AND s.x = u.y");
     assert!(!plan.contains("Cross Join"), "{plan}");
 }
+
+#[test]
+fn a_draw_is_made_once_for_each_row() {
+    let coin = "floor(random() * 2)";
+    for impossible in [
+        "random() BETWEEN 0.6 AND 0.4".to_owned(),
+        format!("{coin} NOT IN (0, 1)"),
+        format!("coalesce(nullif({coin}, 0), 5) IS NULL"),
+        format!("{coin} NOT IN (SELECT k - 1 FROM u WHERE k IS NOT NULL)"),
+    ] {
+        check(&format!("SELECT count(*) FROM range(200) WHERE {impossible}"), "0");
+        check(&format!("SELECT DISTINCT {impossible} FROM range(200)"), "false");
+    }
+    check("SELECT count(*) FROM range(200) JOIN t ON value % 2 = k AND random() BETWEEN 0.6 AND 0.4", "0");
+    // Were it drawn for each row of t, all of a group would stay or go together.
+    let sample = "SELECT count(*) AS n FROM t, range(200) WHERE random() < 0.5 GROUP BY k, x";
+    check(&format!("SELECT count(*), max(n) < 200 FROM ({sample})"), "8 true");
+}
+
+#[test]
+fn what_would_be_ignored_or_wrong_is_refused() {
+    for (query, remedy) in [
+        ("SELECT * FROM t TABLESAMPLE (1 PERCENT)", "random()"),
+        ("SELECT k FROM t GROUP BY k WITH ROLLUP", "ROLLUP (...)"),
+        ("SELECT * ILIKE 'k' FROM t", "name the columns"),
+        ("SELECT * FROM range(3) WITH ORDINALITY", "row_number"),
+        ("SELECT to_char(DATE '2027-01-04', 'YYYY-MM')", "%Y"),
+        ("SELECT * FROM t LEFT JOIN u ON random() BETWEEN 0.1 AND 0.2", "subquery"),
+        ("SELECT sum(DISTINCT INTERVAL '1' DAY * x) FROM t", "SELECT DISTINCT"),
+        ("SELECT [INTERVAL '1' DAY] = [INTERVAL '24' HOUR]", "cannot be compared"),
+    ] {
+        assert!(error_of(&format!("{TABLES} {query}")).contains(remedy), "{query}");
+    }
+}

@@ -15,6 +15,7 @@ use arrow::compute::cast_with_options;
 use arrow::compute::kernels::cast_utils::{Parser, parse_decimal, string_to_datetime, string_to_time_nanoseconds};
 use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Field, TimeUnit};
 use arrow::error::ArrowError;
+use chrono::{DateTime, TimeZone};
 
 use crate::types::strictly;
 use crate::{Error, Result};
@@ -155,7 +156,7 @@ impl Column {
             Kind::Date => Date32Type::parse(trimmed)?.into(),
             Kind::Time(unit) => in_unit(0, string_to_time_nanoseconds(trimmed).ok()?, unit)?,
             Kind::Timestamp { unit, .. } => {
-                let time = string_to_datetime(&self.zone, trimmed).ok()?;
+                let time = timestamp(&self.zone, trimmed)?;
                 in_unit(time.timestamp(), time.timestamp_subsec_nanos().into(), unit)?
             }
             Kind::List | Kind::Map | Kind::Struct => return None,
@@ -240,6 +241,12 @@ pub(super) fn in_unit(seconds: i64, nanoseconds: i64, unit: TimeUnit) -> Option<
         TimeUnit::Millisecond => seconds.checked_mul(1_000)?.checked_add(nanoseconds / 1_000_000),
         TimeUnit::Second => Some(seconds),
     }
+}
+
+/// Also without seconds, as in `2027-01-04 10:30`.
+pub(super) fn timestamp<Zone: TimeZone>(zone: &Zone, text: &str) -> Option<DateTime<Zone>> {
+    let with_seconds = || string_to_datetime(zone, &format!("{text}:00")).ok();
+    string_to_datetime(zone, text).ok().or_else(|| (text.len() == 16).then(with_seconds)?)
 }
 
 /// Also `3.0` and `1e6`, as long as a float holds them exactly.

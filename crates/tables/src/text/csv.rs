@@ -33,6 +33,12 @@ impl Csv {
             other => return other,
         };
         if std::mem::take(&mut self.awaits_header) {
+            // The whole file would pass for its header.
+            if self.texts().zip(&self.fields).any(|(name, (_, is_quoted))| !is_quoted && name.contains('\r')) {
+                return Record::BadHeader(
+                    "its lines end in a carriage return alone; convert them to line feeds".into(),
+                );
+            }
             let expected = || columns.iter().map(|column| column.field.name().as_str());
             if self.options.checks_header && !self.column_names().iter().eq(expected()) {
                 let expected = expected().collect::<Vec<_>>().join(", ");

@@ -2,13 +2,13 @@
 //!
 //! A wrong guess cannot give a wrong value. What does not fit its column is a malformed line when it is read.
 
-use arrow::compute::kernels::cast_utils::{Parser, string_to_datetime};
+use arrow::compute::kernels::cast_utils::Parser;
 use arrow::datatypes::{DataType, Date32Type, Field, TimeUnit};
 use futures::future::join_all;
 use reweave_storage::Stores;
 use serde_json::Value;
 
-use super::column::Column;
+use super::column::{Column, timestamp};
 use super::csv::Csv;
 use super::decompress::Compression;
 use super::lines::{Lines, expected_compression};
@@ -221,7 +221,7 @@ impl Guess {
     fn of_string(text: &str) -> Guess {
         match text.as_bytes() {
             [_, _, _, _, b'-', _, _, b'-', _, _] if Date32Type::parse(text).is_some() => Guess::Date,
-            _ if string_to_datetime(&chrono::Utc, text).is_ok() => Guess::Timestamp,
+            _ if timestamp(&chrono::Utc, text).is_some() => Guess::Timestamp,
             _ => Guess::Text,
         }
     }

@@ -1,0 +1,116 @@
+//! Intervals by their length, with months of 30 days and days of 24 hours, as in PostgreSQL and DuckDB.
+//!
+//! Arrow compares months, then days, then the rest, so to it 48 hours are less than a day. An interval is never
+//! replaced by another of its length, since 30 days after a date are not always a month after it.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray};
+use datafusion::arrow::compute::try_binary;
+use datafusion::arrow::datatypes::{
+    DataType, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
+    TimeUnit,
+};
+use datafusion::arrow::error::ArrowError;
+use datafusion::common::Result;
+
+use crate::simple::{Naming, Simple, cast};
+
+pub(crate) const ALL: [Simple; 5] = [INTERVAL_LENGTH, AS_INTERVAL, SCALE_INTERVAL, LONGEST, SHORTEST];
+
+pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+const DAY: i128 = 86_400_000_000_000;
+
+fn length(interval: IntervalMonthDayNano) -> i128 {
+    (i128::from(interval.months) * 30 + i128::from(interval.days)) * DAY + i128::from(interval.nanoseconds)
+}
+
+/// Intervals of one length are ordered by their fields, so that the order of the rows does not choose between them.
+pub(crate) fn compare(left: &IntervalMonthDayNano, right: &IntervalMonthDayNano) -> Ordering {
+    (length(*left), left).cmp(&(length(*right), right))
+}
+
+/// In nanoseconds.
+pub const INTERVAL_LENGTH: Simple = Simple {
+    name: "interval_length",
+    naming: Naming::Argument,
+    result: |_| Some(DataType::Decimal128(38, 0)),
+    body: |values, result| {
+        Ok(Arc::new(intervals(&values[0])?.unary::<_, Decimal128Type>(length).with_data_type(result.clone())))
+    },
+};
+
+/// The difference of two timestamps as days and a rest. Arrow has it as one count, whose hours go beyond 23.
+pub const AS_INTERVAL: Simple = Simple {
+    name: "as_interval",
+    naming: Naming::Argument,
+    result: |_| Some(INTERVAL),
+    body: |values, _| Ok(Arc::new(intervals(&values[0])?)),
+};
+
+fn intervals(values: &ArrayRef) -> Result<IntervalMonthDayNanoArray> {
+    let tick: i128 = match values.data_type() {
+        DataType::Duration(TimeUnit::Second) => 1_000_000_000,
+        DataType::Duration(TimeUnit::Millisecond) => 1_000_000,
+        DataType::Duration(TimeUnit::Microsecond) => 1_000,
+        DataType::Duration(TimeUnit::Nanosecond) => 1,
+        _ => return Ok(cast(values, &INTERVAL)?.as_primitive().clone()),
+    };
+    let ticks = cast(values, &DataType::Int64)?;
+    Ok(ticks.as_primitive::<Int64Type>().try_unary(|ticks| {
+        let length = i128::from(ticks) * tick;
+        interval(0, length / DAY, length % DAY)
+    })?)
+}
+
+fn interval(months: i128, days: i128, nanoseconds: i128) -> Result<IntervalMonthDayNano, ArrowError> {
+    match (months.try_into(), days.try_into(), nanoseconds.try_into()) {
+        (Ok(months), Ok(days), Ok(nanoseconds)) => Ok(IntervalMonthDayNano::new(months, days, nanoseconds)),
+        _ => Err(ArrowError::ArithmeticOverflow("an interval is too long".into())),
+    }
+}
+
+/// An interval times a number. A fraction of a month becomes days, and one of a day becomes time.
+pub const SCALE_INTERVAL: Simple = Simple {
+    name: "scale_interval",
+    naming: Naming::Infix("*"),
+    result: |arguments| (arguments.len() == 2).then_some(INTERVAL),
+    body: |values, _| {
+        let factors = cast(&values[1], &DataType::Float64)?;
+        let factors = factors.as_primitive::<Float64Type>();
+        Ok(Arc::new(try_binary::<_, _, _, IntervalMonthDayNanoType>(&intervals(&values[0])?, factors, scale)?))
+    },
+};
+
+fn scale(given: IntervalMonthDayNano, factor: f64) -> Result<IntervalMonthDayNano, ArrowError> {
+    if !factor.is_finite() {
+        return Err(ArrowError::ComputeError(format!("an interval cannot be multiplied by {factor}")));
+    }
+    let months = f64::from(given.months) * factor;
+    let days = f64::from(given.days) * factor + months.fract() * 30.0;
+    // Rounding to what timestamps hold hides the error of a factor such as a third.
+    let microseconds = ((given.nanoseconds as f64 * factor + days.fract() * DAY as f64) / 1e3).round();
+    interval(months as i128, days as i128, (microseconds as i128).saturating_mul(1_000))
+}
+
+/// `greatest` and `least`.
+pub const LONGEST: Simple = Simple {
+    name: "longest",
+    naming: Naming::Call,
+    result: |_| Some(INTERVAL),
+    body: |values, _| pick(values, Ordering::Greater),
+};
+pub const SHORTEST: Simple = Simple { name: "shortest", body: |values, _| pick(values, Ordering::Less), ..LONGEST };
+
+fn pick(values: &[ArrayRef], wins: Ordering) -> Result<ArrayRef> {
+    let mut best = vec![None; values[0].len()];
+    for candidates in values {
+        for (best, candidate) in best.iter_mut().zip(&intervals(candidates)?) {
+            if candidate.is_some_and(|candidate| best.is_none_or(|best| compare(&candidate, &best) == wins)) {
+                *best = candidate;
+            }
+        }
+    }
+    Ok(Arc::new(IntervalMonthDayNanoArray::from(best)))
+}

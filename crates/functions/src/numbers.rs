@@ -1,0 +1,151 @@
+//! Floats, decimals and bits, where DataFusion's functions or Arrow's casts differ from DuckDB's.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray};
+use datafusion::arrow::compute::try_binary;
+use datafusion::arrow::datatypes::DataType::{self, Decimal128, Float32, Float64, Int64, Null};
+use datafusion::arrow::datatypes::{Decimal128Type, Float32Type, Float64Type};
+use datafusion::arrow::error::ArrowError;
+use datafusion::common::Result;
+
+use crate::simple::{Naming, Simple, as_first, cast};
+
+pub(crate) const ALL: [Simple; 9] =
+    [CANONICAL_FLOAT, NEAREST_WHOLE, CEIL, FLOOR, DECIMAL_AS_DOUBLE, UNSCALED, SHIFT_LEFT, SHIFT_RIGHT, XOR];
+
+/// One representation for each float that SQL regards as one value: 0.0 for -0.0, and a single NaN. Arrow compares,
+/// sorts and hashes floats by their bits, and `inf - inf` has other bits than `'NaN'::double`.
+pub const CANONICAL_FLOAT: Simple = Simple {
+    name: "canonical_float",
+    naming: Naming::Argument,
+    result: as_first,
+    // Adding zero changes nothing but -0.0.
+    body: |values, result| match result {
+        Float32 => {
+            let floats = values[0].as_primitive::<Float32Type>();
+            Ok(Arc::new(floats.unary::<_, Float32Type>(|x| if x.is_nan() { f32::NAN } else { x + 0.0 })))
+        }
+        _ => map_floats(&values[0], result, |x| if x.is_nan() { f64::NAN } else { x + 0.0 }),
+    },
+};
+
+/// For a cast to an integer. A float's half goes to the even number, and a decimal's away from zero.
+pub const NEAREST_WHOLE: Simple = Simple {
+    name: "nearest_whole",
+    naming: Naming::Argument,
+    result: whole_type,
+    body: |values, result| round(&values[0], result, f64::round_ties_even, |x, one| x / one + x % one / (one / 2)),
+};
+
+// DataFusion's keep a decimal's scale, which leaves no room for the 10 that 9.99 becomes.
+const CEIL: Simple = Simple {
+    name: "ceil",
+    naming: Naming::Call,
+    result: whole_type,
+    body: |values, result| round(&values[0], result, f64::ceil, |x, one| -(-x).div_euclid(one)),
+};
+
+const FLOOR: Simple = Simple {
+    name: "floor",
+    naming: Naming::Call,
+    result: whole_type,
+    body: |values, result| round(&values[0], result, f64::floor, i128::div_euclid),
+};
+
+fn whole_type(arguments: &[DataType]) -> Option<DataType> {
+    match *arguments {
+        [Decimal128(digits, scale)] => Some(Decimal128(digits, scale.min(0))),
+        [Float32] => Some(Float32),
+        [ref other] => (other.is_numeric() || *other == Null).then_some(Float64),
+        _ => None,
+    }
+}
+
+/// `decimal` is given a decimal's digits, and those of 1 at its scale.
+fn round(
+    values: &ArrayRef,
+    result: &DataType,
+    float: fn(f64) -> f64,
+    decimal: fn(i128, i128) -> i128,
+) -> Result<ArrayRef> {
+    match *values.data_type() {
+        Decimal128(_, ..=0) => Ok(values.clone()),
+        Decimal128(_, scale) => {
+            let (decimals, one) = (values.as_primitive::<Decimal128Type>(), 10_i128.pow(scale as u32));
+            Ok(Arc::new(decimals.unary::<_, Decimal128Type>(|x| decimal(x, one)).with_data_type(result.clone())))
+        }
+        _ => map_floats(values, result, float),
+    }
+}
+
+fn map_floats(values: &ArrayRef, result: &DataType, change: impl Fn(f64) -> f64) -> Result<ArrayRef> {
+    let changed = cast(values, &Float64)?.as_primitive::<Float64Type>().unary::<_, Float64Type>(change);
+    cast(&(Arc::new(changed) as ArrayRef), result)
+}
+
+/// A cast that leaves other types alone, for where the argument's type is not yet known.
+pub const DECIMAL_AS_DOUBLE: Simple = Simple {
+    name: "decimal_as_double",
+    naming: Naming::Argument,
+    result: |arguments| as_first(arguments).map(|given| if given.is_decimal() { Float64 } else { given }),
+    body: |values, result| cast(&values[0], result),
+};
+
+/// A decimal's digits as a double: 125.0 for 1.25. Unlike fractions, such numbers add up without rounding.
+pub const UNSCALED: Simple = Simple {
+    name: "unscaled",
+    naming: Naming::Argument,
+    result: |arguments| matches!(arguments, [Decimal128(..)]).then_some(Float64),
+    body: |values, _| Ok(Arc::new(values[0].as_primitive::<Decimal128Type>().unary::<_, Float64Type>(|x| x as f64))),
+};
+
+/// Fails if a bit would be lost, where Arrow's wraps.
+pub(crate) const SHIFT_LEFT: Simple = Simple {
+    name: "checked_shift_left",
+    naming: Naming::Infix("<<"),
+    result: bits_type,
+    body: |values, result| {
+        combine_bits(values, result, |value, by| match (value, by) {
+            (0, 0..) => Some(0),
+            (0.., 0..64) => Some(value << by),
+            _ => None,
+        })
+    },
+};
+
+pub(crate) const SHIFT_RIGHT: Simple = Simple {
+    name: "checked_shift_right",
+    naming: Naming::Infix(">>"),
+    result: bits_type,
+    body: |values, result| {
+        combine_bits(values, result, |value, by| Some(if (0..64).contains(&by) { value >> by } else { 0 }))
+    },
+};
+
+/// A function, because DataFusion folds the operator's `x ^ x` to 0 even where x is NULL.
+const XOR: Simple = Simple {
+    name: "xor",
+    naming: Naming::Call,
+    result: bits_type,
+    body: |values, result| combine_bits(values, result, |left, right| Some(left ^ right)),
+};
+
+fn bits_type(arguments: &[DataType]) -> Option<DataType> {
+    let are_integers = arguments.iter().all(|given| given.is_integer() || *given == Null);
+    let [left, right] = arguments else { return None };
+    are_integers.then(|| if left == right && *left != Null { left.clone() } else { Int64 })
+}
+
+/// Works in 128 bits, which hold every integer type shifted by its width.
+fn combine_bits(values: &[ArrayRef], result: &DataType, combine: fn(i128, i128) -> Option<i128>) -> Result<ArrayRef> {
+    let (left, right) = (cast(&values[0], &Decimal128(38, 0))?, cast(&values[1], &Decimal128(38, 0))?);
+    let (left, right) = (left.as_primitive::<Decimal128Type>(), right.as_primitive::<Decimal128Type>());
+    let bits = 8 * result.primitive_width().unwrap_or(8) as u32 - u32::from(result.is_signed_integer());
+    let combined = try_binary::<_, _, _, Decimal128Type>(left, right, |left, right| {
+        let fitting = combine(left, right).filter(|&value| value < 1 << bits);
+        fitting
+            .ok_or_else(|| ArrowError::ArithmeticOverflow(format!("{left} cannot be shifted by {right} in {result}")))
+    })?;
+    cast(&(Arc::new(combined.with_data_type(Decimal128(38, 0))) as ArrayRef), result)
+}

@@ -1,0 +1,115 @@
+//! The shape of most of our scalar functions: one rule for the result's type, and one function from arrays to an array.
+
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, LazyLock};
+
+use datafusion::arrow::array::ArrayRef;
+use datafusion::arrow::compute::{CastOptions, cast_with_options};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+
+/// A function that gives NULL only where an argument is NULL. Its arguments are not coerced.
+#[derive(Clone, Copy, Debug)]
+pub struct Simple {
+    pub(crate) name: &'static str,
+    pub(crate) naming: Naming,
+    /// `None` if it does not take these types.
+    pub(crate) result: fn(&[DataType]) -> Option<DataType>,
+    /// Is given the result's type too.
+    pub(crate) body: fn(&[ArrayRef], &DataType) -> Result<ArrayRef>,
+}
+
+/// What a call's column is named. A rewrite must not change that, because a grouping set finds its columns by name
+/// and cannot hold an alias.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Naming {
+    Call,
+    /// For a function that a rewrite puts around a value.
+    Argument,
+    /// For one that it puts in place of an operator.
+    Infix(&'static str),
+}
+
+impl Simple {
+    pub fn call(self, arguments: impl Into<Vec<Expr>>) -> Expr {
+        self.function().call(arguments.into())
+    }
+
+    pub fn is_called_by(self, expr: &Expr) -> bool {
+        matches!(expr, Expr::ScalarFunction(call) if call.name() == self.name)
+    }
+
+    pub(crate) fn function(self) -> Arc<ScalarUDF> {
+        Arc::new(self.into())
+    }
+}
+
+impl PartialEq for Simple {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Simple {}
+
+impl Hash for Simple {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.name.hash(state);
+    }
+}
+
+impl ScalarUDFImpl for Simple {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
+        let names: Vec<_> = arguments.iter().map(|argument| argument.schema_name().to_string()).collect();
+        Ok(match self.naming {
+            Naming::Call => format!("{}({})", self.name, names.join(",")),
+            Naming::Argument => names.concat(),
+            Naming::Infix(operator) => names.join(&format!(" {operator} ")),
+        })
+    }
+
+    fn signature(&self) -> &Signature {
+        static ANY: LazyLock<Signature> = LazyLock::new(|| Signature::variadic_any(Volatility::Immutable));
+        &ANY
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        let given = || arguments.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
+        (self.result)(arguments).map_or_else(|| plan_err!("{} does not take ({})", self.name, given()), Ok)
+    }
+
+    fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
+        let fields = arguments.arg_fields;
+        let types: Vec<_> = fields.iter().map(|field| field.data_type().clone()).collect();
+        Ok(Arc::new(Field::new(self.name, self.return_type(&types)?, fields.iter().any(|field| field.is_nullable()))))
+    }
+
+    fn is_strict(&self) -> bool {
+        self.naming != Naming::Call
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let result = (self.body)(&ColumnarValue::values_to_arrays(&call.args)?, call.return_type())?;
+        Ok(if are_constants(&call.args) { ScalarValue::try_from_array(&result, 0)?.into() } else { result.into() })
+    }
+}
+
+pub(crate) fn are_constants(arguments: &[ColumnarValue]) -> bool {
+    arguments.iter().all(|argument| matches!(argument, ColumnarValue::Scalar(_)))
+}
+
+pub(crate) fn as_first(arguments: &[DataType]) -> Option<DataType> {
+    arguments.first().cloned()
+}
+
+/// Fails where Arrow would otherwise put a NULL.
+pub(crate) fn cast(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    Ok(cast_with_options(values, to, &CastOptions { safe: false, ..CastOptions::default() })?)
+}

@@ -1,0 +1,64 @@
+//! Casts to and from text, where Arrow's write or accept other spellings than DuckDB's and PostgreSQL's.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, AsArray, StringArray};
+use datafusion::arrow::compute::kernels::concat_elements::concat_elements_dyn;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::Result;
+
+use crate::simple::{Naming, Simple, as_first, cast};
+
+pub(crate) const ALL: [Simple; 4] = [TIME_AS_TEXT, WITH_SECONDS, WITHOUT_FRACTION, CONCATENATE];
+
+/// `2027-01-04 10:30:15.5`, where Arrow writes `2027-01-04T10:30:15.500`.
+pub const TIME_AS_TEXT: Simple = respelling("time_as_text", |values, _| {
+    respell(&values[0], |text| {
+        let (time, zone) = text.strip_suffix('Z').map_or((text, ""), |time| (time, "+00"));
+        let has_fraction =
+            time.rsplit_once('.').is_some_and(|(_, last)| last.bytes().all(|byte| byte.is_ascii_digit()));
+        let time = if has_fraction { time.trim_end_matches('0') } else { time };
+        (time.replacen('T', " ", 1) + zone).into()
+    })
+});
+
+/// Arrow does not read `2027-01-04 10:30`.
+pub const WITH_SECONDS: Simple = respelling("with_seconds", |values, _| {
+    respell(&values[0], |text| match text.as_bytes() {
+        [.., b' ' | b'T', _, _, b':', _, _] if text.len() == 16 => format!("{text}:00").into(),
+        _ => text.into(),
+    })
+});
+
+/// Arrow does not read `12.0` or `12.5` as an integer.
+pub const WITHOUT_FRACTION: Simple = respelling("without_fraction", |values, _| {
+    if values[0].as_string_opt::<i32>().is_some_and(|texts| !texts.values().contains(&b'.')) {
+        return Ok(values[0].clone());
+    }
+    respell(&values[0], |text| rounded(text.trim()).map_or(text.into(), |whole| whole.to_string().into()))
+});
+
+/// A half goes away from zero.
+fn rounded(text: &str) -> Option<i128> {
+    let (whole, fraction) = text.split_once('.').filter(|(_, last)| last.bytes().all(|byte| byte.is_ascii_digit()))?;
+    let carry = i128::from(fraction >= "5");
+    whole.parse::<i128>().ok()?.checked_add(if whole.starts_with('-') { -carry } else { carry })
+}
+
+const fn respelling(name: &'static str, body: fn(&[ArrayRef], &DataType) -> Result<ArrayRef>) -> Simple {
+    Simple { name, naming: Naming::Argument, result: |_| Some(DataType::Utf8), body }
+}
+
+fn respell(values: &ArrayRef, change: fn(&str) -> Cow<str>) -> Result<ArrayRef> {
+    let texts = cast(values, &DataType::Utf8)?;
+    Ok(Arc::new(texts.as_string::<i32>().iter().map(|text| text.map(change)).collect::<StringArray>()))
+}
+
+/// `||` as a function, so that it can be [bounded](crate::bounded).
+pub(crate) const CONCATENATE: Simple = Simple {
+    name: "concatenate",
+    naming: Naming::Infix("||"),
+    result: as_first,
+    body: |values, _| Ok(concat_elements_dyn(&values[0], &values[values.len() - 1])?),
+};

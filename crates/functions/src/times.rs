@@ -1,0 +1,124 @@
+//! Dates and timestamps as DuckDB and PostgreSQL have them. The session's time zone is always UTC.
+
+use std::sync::Arc;
+
+use chrono::{Datelike, NaiveDateTime, Offset, TimeDelta, TimeZone};
+use datafusion::arrow::array::temporal_conversions::as_datetime;
+use datafusion::arrow::array::timezone::Tz;
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, TimestampMicrosecondArray};
+use datafusion::arrow::compute::kernels::numeric::sub;
+use datafusion::arrow::datatypes::{DataType, Int64Type, TimeUnit, TimestampMicrosecondType};
+use datafusion::common::{Result, exec_datafusion_err, exec_err};
+
+use crate::simple::{Naming, Simple, cast};
+
+pub(crate) const ALL: [Simple; 3] = [EPOCH_MS, DATE_DIFF, TIMEZONE];
+
+/// SQL's TIMESTAMP. DataFusion's counts nanoseconds, and so ends in 2262, but files are fond of the year 9999.
+pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+pub const UTC: &str = "UTC";
+const MILLISECONDS: DataType = DataType::Timestamp(TimeUnit::Millisecond, None);
+
+fn is_time(given: &DataType) -> bool {
+    matches!(given, DataType::Timestamp(..) | DataType::Date32 | DataType::Date64 | DataType::Null)
+}
+
+/// A timestamp or date as milliseconds since 1970, or such a count as a timestamp.
+const EPOCH_MS: Simple = Simple {
+    name: "epoch_ms",
+    naming: Naming::Call,
+    result: |arguments| match arguments {
+        [integer] if integer.is_integer() => Some(MILLISECONDS),
+        [time] => is_time(time).then_some(DataType::Int64),
+        _ => None,
+    },
+    body: |values, result| {
+        let ticks = || Result::<_>::Ok(cast(&values[0], &DataType::Int64)?.as_primitive::<Int64Type>().clone());
+        match values[0].data_type() {
+            DataType::Timestamp(TimeUnit::Microsecond, _) => {
+                Ok(Arc::new(ticks()?.unary::<_, Int64Type>(|ticks| ticks / 1_000)))
+            }
+            DataType::Timestamp(TimeUnit::Nanosecond, _) => {
+                Ok(Arc::new(ticks()?.unary::<_, Int64Type>(|ticks| ticks / 1_000_000)))
+            }
+            _ => cast(&cast(&values[0], &MILLISECONDS)?, result),
+        }
+    },
+};
+
+/// `date_diff(part, from, to)`: how many boundaries of such periods lie between.
+const DATE_DIFF: Simple = Simple {
+    name: "date_diff",
+    naming: Naming::Call,
+    result: |arguments| {
+        let [part, times @ ..] = arguments else { return None };
+        let are_times = times.len() == 2 && times.iter().all(|time| is_time(time) || time.is_string());
+        (part.is_string() && are_times).then_some(DataType::Int64)
+    },
+    body: |values, _| {
+        let periods = |times| by_row::<Int64Array>(&values[0], times, periods_until);
+        Ok(sub(&periods(&values[2])?, &periods(&values[1])?)?)
+    },
+};
+
+fn periods_until(part: &str, time: NaiveDateTime) -> Result<i64> {
+    let months = i64::from(time.year()) * 12 + i64::from(time.month0());
+    let microseconds = time.and_utc().timestamp_micros();
+    Ok(match part.to_ascii_lowercase().trim_end_matches('s') {
+        "year" => months.div_euclid(12),
+        "quarter" => months.div_euclid(3),
+        "month" => months,
+        "day" => microseconds.div_euclid(86_400_000_000),
+        "hour" => microseconds.div_euclid(3_600_000_000),
+        "minute" => microseconds.div_euclid(60_000_000),
+        "second" => microseconds.div_euclid(1_000_000),
+        "millisecond" => microseconds.div_euclid(1_000),
+        _ => {
+            return exec_err!(
+                "date_diff counts in year, quarter, month, day, hour, minute, second or millisecond, not {part}"
+            );
+        }
+    })
+}
+
+/// `time AT TIME ZONE zone`: what the clocks there show at an instant, or the instant at which they show a time.
+const TIMEZONE: Simple = Simple {
+    name: "timezone",
+    naming: Naming::Call,
+    result: |arguments| match arguments {
+        [zone, DataType::Timestamp(_, Some(_))] if zone.is_string() => Some(TIMESTAMP),
+        [zone, time] if zone.is_string() && is_time(time) => {
+            Some(DataType::Timestamp(TimeUnit::Microsecond, Some(UTC.into())))
+        }
+        _ => None,
+    },
+    body: |values, result| {
+        let shifted: TimestampMicrosecondArray = by_row(&values[0], &values[1], |zone, time| {
+            let zone: Tz = zone.parse()?;
+            let shifted =
+                if *result == TIMESTAMP { zone.from_utc_datetime(&time).naive_local() } else { instant_of(time, zone) };
+            Ok(shifted.and_utc().timestamp_micros())
+        })?;
+        Ok(Arc::new(shifted.with_data_type(result.clone())))
+    },
+};
+
+/// A time that the clocks show twice is the later instant. One that they skip is read as if they had not.
+fn instant_of(shown: NaiveDateTime, zone: Tz) -> NaiveDateTime {
+    let the_day_before = || zone.offset_from_utc_datetime(&(shown - TimeDelta::days(1)));
+    shown - zone.offset_from_local_datetime(&shown).latest().unwrap_or_else(the_day_before).fix()
+}
+
+fn by_row<A: FromIterator<Option<i64>>>(
+    texts: &ArrayRef,
+    times: &ArrayRef,
+    compute: impl Fn(&str, NaiveDateTime) -> Result<i64>,
+) -> Result<A> {
+    let (texts, times) = (cast(texts, &DataType::Utf8)?, cast(times, &TIMESTAMP)?);
+    let one = |(text, microseconds)| {
+        let time = as_datetime::<TimestampMicrosecondType>(microseconds);
+        compute(text, time.ok_or_else(|| exec_datafusion_err!("a timestamp is out of range"))?)
+    };
+    let rows = texts.as_string::<i32>().iter().zip(times.as_primitive::<TimestampMicrosecondType>());
+    rows.map(|(text, time)| text.zip(time).map(one).transpose()).collect()
+}

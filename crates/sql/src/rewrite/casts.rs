@@ -1,0 +1,80 @@
+//! Casts, written or implied, that give what DuckDB's and PostgreSQL's give. Arrow's cut off a fraction where those
+//! round, and spell times in another way. Each such cast stays, and is handed a value that it gets right.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, TryCast, lit};
+use datafusion::optimizer::OptimizerConfig;
+use reweave_functions::intervals::AS_INTERVAL;
+use reweave_functions::numbers::NEAREST_WHOLE;
+use reweave_functions::texts::{TIME_AS_TEXT, WITH_SECONDS, WITHOUT_FRACTION};
+
+use super::rewrite_expressions;
+
+pub fn mend(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    rewrite_expressions(node, |mut part, schema| {
+        match &mut part {
+            Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
+                **expr = prepared(std::mem::take(expr), field.data_type(), schema)?
+            }
+            Expr::ScalarFunction(call) if call.name() == "date_part" => {
+                if let [_, value] = &mut call.args[..]
+                    && matches!(value.get_type(schema)?, DataType::Duration(_))
+                {
+                    *value = AS_INTERVAL.call([std::mem::take(value)]);
+                }
+            }
+            Expr::BinaryExpr(BinaryExpr { op, .. }) if super::compares(*op) => return in_microseconds(part, schema),
+            Expr::Between(_) | Expr::InList(_) => return in_microseconds(part, schema),
+            _ => return Ok(Transformed::no(part)),
+        }
+        Ok(Transformed::yes(part))
+    })
+}
+
+fn prepared(value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
+    let value = match value {
+        // 1.005 rounds as it is written, not as the double just below it.
+        Expr::Literal(ScalarValue::Float64(Some(float)), _) if to.is_integer() || to.is_decimal() => {
+            lit(float.to_string())
+        }
+        other => other,
+    };
+    let from = value.get_type(schema)?;
+    Ok(match (&from, to) {
+        (DataType::Decimal128(_, 1..), _) if to.is_integer() => NEAREST_WHOLE.call([value]),
+        _ if from.is_floating() && to.is_integer() => NEAREST_WHOLE.call([value]),
+        _ if from.is_string() && to.is_integer() => WITHOUT_FRACTION.call([value]),
+        (_, DataType::Timestamp(..)) if from.is_string() => WITH_SECONDS.call([value]),
+        (DataType::Timestamp(..) | DataType::Time64(_), _) if to.is_string() => TIME_AS_TEXT.call([value]),
+        (DataType::Duration(_), DataType::Interval(_)) => AS_INTERVAL.call([value]),
+        _ => value,
+    })
+}
+
+/// DataFusion compares a timestamp with a date or with text in nanoseconds, which fails for '9999-12-31'.
+fn in_microseconds(comparison: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let in_nanoseconds =
+        |value: &Expr| matches!(value.get_type(schema), Ok(DataType::Timestamp(TimeUnit::Nanosecond, _)));
+    let mut are_all_widened = true;
+    comparison.apply_children(|operand| {
+        are_all_widened &=
+            matches!(operand, Expr::Cast(cast) if in_nanoseconds(operand) && !in_nanoseconds(&cast.expr));
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if !are_all_widened {
+        return Ok(Transformed::no(comparison));
+    }
+    comparison.map_children(|mut operand| {
+        if let Expr::Cast(Cast { field, .. }) = &mut operand
+            && let DataType::Timestamp(_, zone) = field.data_type()
+        {
+            *field =
+                Arc::new((**field).clone().with_data_type(DataType::Timestamp(TimeUnit::Microsecond, zone.clone())));
+        }
+        Ok(Transformed::yes(operand))
+    })
+}

@@ -1,0 +1,56 @@
+//! Each `random()` or `uuid()` that was written is drawn once for each row.
+//!
+//! The optimizer copies expressions, as when BETWEEN becomes two comparisons, and it moves a condition that names no
+//! column below joins and groups. So before it runs, each draw becomes a column of a projection under its node.
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::plan_err;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder};
+use datafusion::optimizer::OptimizerConfig;
+
+use super::{columns_of, fresh_column, project_as, rewrite_expressions};
+
+pub fn draw_once(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let schema = node.schema().clone();
+    let input = match (&node, &node.inputs()[..]) {
+        (LogicalPlan::Join(join), _) if join.filter.as_ref().is_some_and(Expr::is_volatile) => {
+            let mut join = join.clone();
+            let Some(condition) = join.filter.take().filter(|_| join.join_type == JoinType::Inner) else {
+                return plan_err!("only an inner join may have random() in its condition; draw it in a subquery");
+            };
+            return draw_once(LogicalPlanBuilder::new(LogicalPlan::Join(join)).filter(condition)?.build()?, config);
+        }
+        // The keys of a grouping set are found by name, and LIMIT's numbers cannot be columns.
+        (LogicalPlan::Aggregate(total), _)
+            if matches!(total.group_expr[..], [Expr::GroupingSet(_)]) && total.group_expr[0].is_volatile() =>
+        {
+            None
+        }
+        (LogicalPlan::Limit(_), _) => None,
+        (_, &[input]) if node.expressions().iter().any(Expr::is_volatile) => Some(input.clone()),
+        _ => None,
+    };
+    let Some(input) = input else { return Ok(Transformed::no(node)) };
+    let mut columns: Vec<_> = columns_of(input.schema()).collect();
+    let node = rewrite_expressions(node, |part, _| {
+        if !part.is_volatile_node() {
+            return Ok(Transformed::no(part));
+        }
+        let drawn = fresh_column("draw", config);
+        columns.push(part.alias(&drawn.name));
+        Ok(Transformed::yes(Expr::Column(drawn)))
+    })?;
+    let mut with_draws = Some(LogicalPlanBuilder::new(input).project(columns)?.build()?);
+    let node = node
+        .data
+        .map_children(|old| Ok(Transformed::yes(with_draws.take().unwrap_or(old))))?
+        .data
+        .recompute_schema()?;
+    if node.schema().fields().len() == schema.fields().len() {
+        return Ok(Transformed::yes(node));
+    }
+    project_as(LogicalPlanBuilder::from(Arc::new(node)), columns_of(&schema).collect(), &schema)
+}

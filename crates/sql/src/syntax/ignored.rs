@@ -1,0 +1,55 @@
+//! Refuses the clauses that DataFusion parses and then ignores, which would answer another question than was asked.
+
+use datafusion::common::{Result, plan_err};
+use datafusion::sql::sqlparser::ast::{
+    Expr, FunctionArgumentClause, FunctionArguments, GroupByExpr, Select, SelectItem, TableFactor,
+};
+
+use super::{plain_arguments, text_of};
+
+pub fn in_select(select: &Select) -> Result<()> {
+    let (GroupByExpr::All(modifiers) | GroupByExpr::Expressions(_, modifiers)) = &select.group_by;
+    if let Some(modifier) = modifiers.first() {
+        return plan_err!("GROUP BY ... {modifier} is not supported; write GROUP BY ROLLUP (...) or CUBE (...)");
+    }
+    for item in &select.projection {
+        if let SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) = item
+            && options.opt_ilike.is_some()
+        {
+            return plan_err!("* ILIKE is not supported; name the columns");
+        }
+    }
+    Ok(())
+}
+
+pub fn in_table(table: &TableFactor) -> Result<()> {
+    match table {
+        TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => {
+            plan_err!("TABLESAMPLE is not supported; write WHERE random() < 0.01 for a hundredth of the rows")
+        }
+        TableFactor::Table { with_ordinality: true, .. } => {
+            plan_err!("WITH ORDINALITY is not supported; number the rows with row_number()")
+        }
+        TableFactor::Table { partitions, .. } if !partitions.is_empty() => {
+            plan_err!("PARTITION is not supported after a table; filter by the partition's column")
+        }
+        _ => Ok(()),
+    }
+}
+
+pub fn in_expression(expr: &mut Expr) -> Result<()> {
+    let Expr::Function(call) = expr else { return Ok(()) };
+    if let FunctionArguments::List(list) = &call.args
+        && let Some(clause) = list.clauses.iter().find(|clause| matches!(clause, FunctionArgumentClause::Having(_)))
+    {
+        return plan_err!("{clause} is not supported inside a call");
+    }
+    // PostgreSQL's 'YYYY-MM' would come out as it stands.
+    if call.name.to_string().eq_ignore_ascii_case("to_char")
+        && let [_, format] = &mut plain_arguments(&mut call.args)[..]
+        && text_of(format).is_some_and(|format| format.contains(['Y', 'M', 'D', 'H']) && !format.contains('%'))
+    {
+        return plan_err!("the format of to_char is written as for strftime, such as '%Y-%m-%d %H:%M'");
+    }
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! Mends the syntax tree before DataFusion plans it: what its parser misreads, what its planner would ignore without
+//! a word, and what it knows only under another spelling.
+//!
+//! No step copies a part of the tree, so the size that was checked stays true, and `random()` is still drawn once.
+
+mod ignored;
+mod names;
+mod precedence;
+mod spellings;
+
+use std::ops::ControlFlow;
+
+use datafusion::common::{DataFusionError, Result};
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast::{
+    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Select, TableFactor, Value, VisitMut, VisitorMut,
+    visit_expressions_mut,
+};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::Tokenizer;
+
+pub fn mend(statement: &mut Statement) -> Result<()> {
+    let Statement::Statement(sql) = statement else { return Ok(()) };
+    each_expression(sql, precedence::mend);
+    sql.visit(&mut Mend).break_value().map_or(Ok(()), Err)
+}
+
+struct Mend;
+
+type Flow = ControlFlow<DataFusionError>;
+
+fn flow(outcome: Result<()>) -> Flow {
+    outcome.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}
+
+impl VisitorMut for Mend {
+    type Break = DataFusionError;
+
+    fn post_visit_query(&mut self, query: &mut Query) -> Flow {
+        spellings::in_query(query);
+        names::tell_apart(&mut query.body, &mut query.order_by);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> Flow {
+        spellings::in_select(select);
+        flow(ignored::in_select(select))
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> Flow {
+        flow(ignored::in_table(table))
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> Flow {
+        spellings::in_expression(expr);
+        flow(ignored::in_expression(expr))
+    }
+}
+
+/// Leaves first.
+fn each_expression(tree: &mut impl VisitMut, mut change: impl FnMut(&mut Expr)) {
+    let _ = visit_expressions_mut(tree, |expr| {
+        change(expr);
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+fn take(expr: &mut Expr) -> Expr {
+    std::mem::replace(expr, Expr::value(Value::Null))
+}
+
+/// The expression `template`, with `values` moved to where it has `$1`, `$2` and so on, once each.
+fn fill<'a>(template: &str, values: impl IntoIterator<Item = &'a mut Expr>) -> Expr {
+    let mut values: Vec<Expr> = values.into_iter().map(take).collect();
+    // Bare tokens have no places, which errors would take for places in the script.
+    let tokens = Tokenizer::new(&GenericDialect, template).tokenize().expect("a template is SQL");
+    let mut filled = Parser::new(&GenericDialect).with_tokens(tokens).parse_expr().expect("a template is SQL");
+    each_expression(&mut filled, |part| {
+        if let Expr::Value(value) = part
+            && let Value::Placeholder(name) = &value.value
+        {
+            *part = take(&mut values[name[1..].parse::<usize>().expect("a template has numbered places") - 1]);
+        }
+    });
+    filled
+}
+
+/// Those of a call's arguments that are plain values.
+fn plain_arguments(arguments: &mut FunctionArguments) -> Vec<&mut Expr> {
+    let FunctionArguments::List(list) = arguments else { return Vec::new() };
+    let values = list.args.iter_mut().filter_map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+        _ => None,
+    });
+    values.collect()
+}
+
+fn text_of(expr: &mut Expr) -> Option<&mut String> {
+    let Expr::Value(value) = expr else { return None };
+    if let Value::SingleQuotedString(text) = &mut value.value { Some(text) } else { None }
+}

@@ -1,0 +1,111 @@
+//! Gives different names to the columns of one SELECT, as in `SELECT k, k` or `GROUP BY day::date, day::time`.
+//!
+//! DataFusion finds columns by name, and leaves casts and brackets out of names. Only what would clash is changed.
+
+use std::collections::{HashMap, HashSet};
+
+use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Ident, OrderBy, Select, SelectItem, SetExpr, WindowType};
+
+use super::{each_expression, fill, take};
+
+pub fn tell_apart(body: &mut SetExpr, order: &mut Option<OrderBy>) {
+    match body {
+        SetExpr::Select(select) => {
+            spell_out_keys(select, order);
+            alias_items(select);
+        }
+        SetExpr::SetOperation { left, right, .. } => {
+            [left, right].into_iter().for_each(|side| tell_apart(side, &mut None))
+        }
+        _ => {}
+    }
+}
+
+/// About what DataFusion would name it.
+fn name_of(expr: &Expr) -> String {
+    let mut bare = expr.clone();
+    each_expression(&mut bare, |part| match part {
+        Expr::Cast { expr: inner, .. } | Expr::Nested(inner) => *part = take(inner),
+        Expr::TypedString(typed) => *part = Expr::Value(typed.value.clone()),
+        _ => {}
+    });
+    bare.to_string().to_lowercase()
+}
+
+fn alias_items(select: &mut Select) {
+    let has_star =
+        select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(all) if all.to_string().is_empty()));
+    let is_column = |expr: &Expr| matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+    let mut items: Vec<_> = select.projection.iter_mut().collect();
+    // A column keeps its name, and a cast of it gives way.
+    items.sort_by_key(|item| !matches!(item, SelectItem::UnnamedExpr(expr) if is_column(expr)));
+    let mut uses = HashMap::new();
+    for item in items {
+        let SelectItem::UnnamedExpr(expr) = item else { continue };
+        if let Expr::CompoundIdentifier(parts) = expr {
+            uses.entry(parts[parts.len() - 1].to_string().to_lowercase()).or_insert(0);
+        }
+        let name = name_of(expr);
+        let is_in_star = has_star && (is_column(expr) || matches!(expr, Expr::Cast { expr, .. } if is_column(expr)));
+        let earlier = uses.entry(name).and_modify(|uses| *uses += 1).or_insert(usize::from(is_in_star));
+        if *earlier > 0 {
+            let alias = match expr {
+                Expr::Identifier(column) => Ident { value: format!("{}_{earlier}", column.value), ..column.clone() },
+                _ => Ident::with_quote('"', format!("{expr}_{earlier}")),
+            };
+            *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
+        }
+    }
+}
+
+/// The keys of groups and windows cannot have aliases, so those that clash are named in full, wherever they recur.
+fn spell_out_keys(select: &mut Select, order: &mut Option<OrderBy>) {
+    let mut by_name: HashMap<String, HashSet<Expr>> = HashMap::new();
+    for key in group_keys(select).into_iter().chain(window_keys(select)) {
+        by_name.entry(name_of(&key)).or_default().insert(key);
+    }
+    let mut clashing: HashSet<Expr> = by_name.into_values().filter(|keys| keys.len() > 1).flatten().collect();
+    clashing.retain(|key| matches!(key, Expr::Cast { .. } | Expr::BinaryOp { .. }));
+    if clashing.is_empty() {
+        return;
+    }
+    let spell_out = |part: &mut Expr| {
+        if clashing.contains(part) {
+            *part = fill("spelled_out($1)", [&mut *part]);
+        }
+    };
+    each_expression(&mut select.projection, spell_out);
+    each_expression(&mut select.group_by, spell_out);
+    each_expression(&mut select.having, spell_out);
+    each_expression(&mut select.named_window, spell_out);
+    each_expression(&mut select.qualify, spell_out);
+    each_expression(order, spell_out);
+}
+
+fn group_keys(select: &Select) -> Vec<Expr> {
+    let items = select.projection.iter().enumerate().filter_map(|(index, item)| match item {
+        SelectItem::UnnamedExpr(expr) => Some((expr, index + 1, None)),
+        SelectItem::ExprWithAlias { expr, alias } => Some((expr, index + 1, Some(alias))),
+        _ => None,
+    });
+    let GroupByExpr::Expressions(keys, _) = &select.group_by else {
+        return items.map(|(expr, ..)| expr.clone()).collect();
+    };
+    let written: HashSet<String> = keys.iter().map(ToString::to_string).collect();
+    let meant = items.filter(|(_, place, alias)| {
+        written.contains(&place.to_string()) || alias.is_some_and(|alias| written.contains(&alias.to_string()))
+    });
+    meant.map(|(expr, ..)| expr).chain(keys).cloned().collect()
+}
+
+fn window_keys(select: &mut Select) -> Vec<Expr> {
+    let mut keys = Vec::new();
+    each_expression(&mut select.projection, |part| {
+        if let Expr::Function(call) = part
+            && let Some(WindowType::WindowSpec(window)) = &call.over
+        {
+            keys.extend(window.partition_by.iter().chain(window.order_by.iter().map(|order| &order.expr)).cloned());
+        }
+    });
+    keys
+}

@@ -1,0 +1,155 @@
+//! What the standard, PostgreSQL or DuckDB spell in one way, and DataFusion only in another.
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, Function, Ident, JoinOperator, LimitClause, ObjectName, OrderByExpr, OrderByKind, Query,
+    Select, SelectFlavor, SelectItem, SetExpr, Value, ValueWithSpan,
+};
+
+use super::{fill, plain_arguments, text_of};
+
+pub fn in_query(query: &mut Query) {
+    fetch_as_limit(query);
+    order_by_all(query);
+}
+
+fn fetch_as_limit(query: &mut Query) {
+    let none = LimitClause::LimitOffset { limit: None, offset: None, limit_by: Vec::new() };
+    if query.fetch.as_ref().is_some_and(|fetch| !fetch.with_ties && !fetch.percent)
+        && let LimitClause::LimitOffset { limit: limit @ None, .. } = query.limit_clause.get_or_insert(none)
+    {
+        *limit = query.fetch.take().map(|fetch| fetch.quantity.unwrap_or_else(|| number(1)));
+    }
+}
+
+fn order_by_all(query: &mut Query) {
+    if let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by)
+        && let OrderByKind::Expressions(keys) = &mut order.kind
+        && let [key @ OrderByExpr { expr: Expr::Identifier(name), .. }] = &keys[..]
+        && name.quote_style.is_none()
+        && name.value.eq_ignore_ascii_case("all")
+    {
+        let is_one_column =
+            |item: &SelectItem| matches!(item, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. });
+        if select.projection.iter().all(is_one_column) {
+            *keys =
+                (1..=select.projection.len()).map(|place| OrderByExpr { expr: number(place), ..key.clone() }).collect();
+        } else {
+            order.kind = OrderByKind::All(key.options);
+        }
+    }
+}
+
+fn number(value: usize) -> Expr {
+    Expr::value(Value::Number(value.to_string(), false))
+}
+
+pub fn in_select(select: &mut Select) {
+    // DataFusion would select no columns.
+    if select.flavor == SelectFlavor::FromFirstNoSelect {
+        select.projection = vec![SelectItem::Wildcard(Default::default())];
+    }
+    for join in select.from.iter_mut().flat_map(|tables| &mut tables.joins) {
+        match &join.join_operator {
+            JoinOperator::Semi(on) => join.join_operator = JoinOperator::LeftSemi(on.clone()),
+            JoinOperator::Anti(on) => join.join_operator = JoinOperator::LeftAnti(on.clone()),
+            _ => {}
+        }
+    }
+}
+
+pub fn in_expression(expr: &mut Expr) {
+    match expr {
+        // DataFusion's is XOR.
+        Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right } => {
+            *expr = fill("power($1, $2)", [&mut **left, right])
+        }
+        Expr::BinaryOp { op: op @ BinaryOperator::DuckIntegerDivide, .. } => *op = BinaryOperator::Divide,
+        // DataFusion's only labels the instant with the zone.
+        Expr::AtTimeZone { timestamp, time_zone } => *expr = fill("timezone($1, $2)", [&mut **time_zone, timestamp]),
+        Expr::Like { pattern, escape_char, .. } | Expr::ILike { pattern, escape_char, .. } => {
+            escape_by_backslash(pattern, escape_char)
+        }
+        Expr::Interval(interval) => match (&mut *interval.value, &interval.leading_field) {
+            (count @ Expr::Nested(_), Some(unit)) => *expr = fill(&format!("(INTERVAL '1' {unit} * $1)"), [count]),
+            // In a window's frame it must be in quotes.
+            (Expr::Value(count), Some(_)) if let Value::Number(digits, _) = &count.value => {
+                count.value = Value::SingleQuotedString(digits.clone())
+            }
+            _ => {}
+        },
+        Expr::Function(call) => {
+            if let Some(other) = in_call(call) {
+                *expr = other;
+            }
+        }
+        _ => {}
+    }
+}
+
+fn escape_by_backslash(pattern: &mut Expr, escape: &mut Option<ValueWithSpan>) {
+    let (Some(pattern), Some(Value::SingleQuotedString(mark))) =
+        (text_of(pattern), escape.as_ref().map(|it| &it.value))
+    else {
+        return;
+    };
+    let Ok(mark) = mark.parse::<char>() else { return };
+    let (mut respelled, mut letters) = (String::new(), pattern.chars());
+    while let Some(letter) = letters.next() {
+        match letter {
+            _ if letter == mark => respelled.extend(['\\'].into_iter().chain(letters.next())),
+            '\\' => respelled.push_str(r"\\"),
+            _ => respelled.push(letter),
+        }
+    }
+    (*pattern, *escape) = (respelled, None);
+}
+
+/// Renames the call, or returns what stands for it.
+fn in_call(call: &mut Function) -> Option<Expr> {
+    let Ident { value, span, .. } = call.name.0.last()?.as_ident()?.clone();
+    let name = value.to_lowercase();
+    if let Some(known) = synonym(&name) {
+        call.name = ObjectName::from(Ident::with_span(span, known));
+        return None;
+    }
+    let mut arguments = plain_arguments(&mut call.args);
+    if let ("count_if", [test]) = (name.as_str(), &mut arguments[..]) {
+        **test = fill("CASE WHEN $1 THEN 1 END", [&mut **test]);
+        call.name = ObjectName::from(Ident::with_span(span, "count"));
+        return None;
+    }
+    Some(fill(&definition(&name, arguments.len())?, arguments))
+}
+
+fn synonym(name: &str) -> Option<&'static str> {
+    Some(match name {
+        // DataFusion's own turn dates into text, and decimals into floats.
+        "ifnull" | "nvl" => "coalesce",
+        "ceiling" => "ceil",
+        "datediff" => "date_diff",
+        "list" => "array_agg",
+        "regexp_matches" => "regexp_like",
+        "sign" => "signum",
+        "variance" => "var_samp",
+        _ => return None,
+    })
+}
+
+fn definition(name: &str, arguments: usize) -> Option<String> {
+    let template = match (name, arguments) {
+        ("year" | "quarter" | "month" | "week" | "day" | "hour" | "minute" | "second" | "epoch" | "isodow", 1) => {
+            return Some(format!("date_part('{name}', $1)"));
+        }
+        ("dayofweek", 1) => "date_part('dow', $1)",
+        ("dayofyear", 1) => "date_part('doy', $1)",
+        ("dayname", 1) => "to_char($1, '%A')",
+        ("monthname", 1) => "to_char($1, '%B')",
+        ("date", 1) => "CAST($1 AS DATE)",
+        ("last_day", 1) => "CAST(date_trunc('month', $1) + INTERVAL '1 month -1 day' AS DATE)",
+        ("strftime", 2) => "to_char(CAST($1 AS TIMESTAMP), $2)",
+        ("if", 3) => "CASE WHEN $1 THEN $2 ELSE $3 END",
+        ("mod", 2) => "(($1) % ($2))",
+        _ => return None,
+    };
+    Some(template.into())
+}

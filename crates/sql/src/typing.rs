@@ -1,0 +1,127 @@
+//! The types of times and of arithmetic, where DataFusion's would lose hours, years or digits. Ours are DuckDB's.
+//!
+//! These are steps of the SQL planner, because a later rewrite may not change a column's type.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::planner::{
+    ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr, TypePlanner,
+};
+use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, TimezoneInfo};
+use reweave_functions::intervals::SCALE_INTERVAL;
+use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
+use reweave_functions::times::{TIMESTAMP, UTC};
+
+#[derive(Debug)]
+pub struct Typing;
+
+impl TypePlanner for Typing {
+    fn plan_type_field(&self, written: &ast::DataType) -> Result<Option<FieldRef>> {
+        let data_type = match written {
+            ast::DataType::Timestamp(None, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => {
+                DataType::Timestamp(TimeUnit::Microsecond, Some(UTC.into()))
+            }
+            ast::DataType::Timestamp(None, _) | ast::DataType::Datetime(None) => TIMESTAMP,
+            _ => return Ok(None),
+        };
+        Ok(Some(Arc::new(Field::new("", data_type, true))))
+    }
+}
+
+impl ExprPlanner for Typing {
+    fn plan_binary_op(&self, operation: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        use BinaryOperator::{Divide, Minus, Multiply, Plus, StringConcat};
+        if !matches!(operation.op, Plus | Minus | Multiply | Divide | StringConcat) {
+            return Ok(PlannerResult::Original(operation));
+        }
+        let (Ok(left_type), Ok(right_type)) = (operation.left.get_type(schema), operation.right.get_type(schema))
+        else {
+            return Ok(PlannerResult::Original(operation));
+        };
+        let RawBinaryExpr { op, mut left, mut right } = operation;
+        let scaled = |span, factor| Ok(PlannerResult::Planned(SCALE_INTERVAL.call([span, factor])));
+        match op {
+            Multiply if is_span(&left_type) && right_type.is_numeric() => return scaled(left, right),
+            Multiply if left_type.is_numeric() && is_span(&right_type) => return scaled(right, left),
+            Divide if is_span(&left_type) && right_type.is_numeric() => {
+                return scaled(left, lit(1.0) / cast(right, DataType::Float64));
+            }
+            // A quotient of decimals would be cut off four digits after the dividend's last.
+            Divide if may_be_decimal(&left, &left_type) || may_be_decimal(&right, &right_type) => {
+                (left, right) = (DECIMAL_AS_DOUBLE.call([left]), DECIMAL_AS_DOUBLE.call([right]))
+            }
+            // A date plus an interval would be a date.
+            Plus | Minus if is_date(&left_type) && may_have_hours(&right, &right_type) => left = cast(left, TIMESTAMP),
+            Plus if is_date(&right_type) && may_have_hours(&left, &left_type) => right = cast(right, TIMESTAMP),
+            StringConcat if is_number_or_time(&left_type) && is_number_or_time(&right_type) => {
+                left = cast(left, DataType::Utf8)
+            }
+            Plus | Minus | Multiply => (left, right) = (exactly(left, &right_type), exactly(right, &left_type)),
+            _ => {}
+        }
+        Ok(PlannerResult::Original(RawBinaryExpr { op, left, right }))
+    }
+
+    fn plan_aggregate(&self, mut call: RawAggregateExpr) -> Result<PlannerResult<RawAggregateExpr>> {
+        call.args = averaged_as_doubles(call.func.name(), call.args);
+        Ok(PlannerResult::Original(call))
+    }
+
+    fn plan_window(&self, mut call: RawWindowExpr) -> Result<PlannerResult<RawWindowExpr>> {
+        call.args = averaged_as_doubles(call.func_def.name(), call.args);
+        Ok(PlannerResult::Original(call))
+    }
+}
+
+/// Until types are coerced, a CASE has that of its first branch.
+fn may_be_decimal(value: &Expr, data_type: &DataType) -> bool {
+    let has_case = || value.exists(|part| Ok(matches!(part, Expr::Case(_)))).unwrap_or(false);
+    data_type.is_decimal() || data_type.is_integer() && has_case()
+}
+
+fn is_span(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Interval(_) | DataType::Duration(_))
+}
+
+fn is_date(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Date32 | DataType::Date64)
+}
+
+fn is_number_or_time(data_type: &DataType) -> bool {
+    data_type.is_numeric() || data_type.is_temporal()
+}
+
+fn may_have_hours(value: &Expr, data_type: &DataType) -> bool {
+    match value {
+        Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(interval)), _) => interval.nanoseconds != 0,
+        _ => is_span(data_type),
+    }
+}
+
+/// In `price * 0.07`, the constant is a decimal if the price is one, so that the product is exact.
+fn exactly(value: Expr, beside: &DataType) -> Expr {
+    let (Expr::Literal(ScalarValue::Float64(Some(float)), _), DataType::Decimal128(_, other_scale)) = (&value, beside)
+    else {
+        return value;
+    };
+    let text = float.to_string();
+    let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
+    let (precision, scale) = (whole.trim_start_matches('-').len() + fraction.len(), fraction.len());
+    match format!("{whole}{fraction}").parse() {
+        // Beyond these, a double may not be what was written, and a product would have little room before its point.
+        Ok(digits) if precision <= 15 && scale as i8 + other_scale <= 18 => {
+            lit(ScalarValue::Decimal128(Some(digits), precision as u8, scale as i8))
+        }
+        _ => value,
+    }
+}
+
+/// An average is a quotient too. [`crate::rewrite`] later has its sum taken without rounding.
+fn averaged_as_doubles(function: &str, arguments: Vec<Expr>) -> Vec<Expr> {
+    let as_double = |argument| if function == "avg" { DECIMAL_AS_DOUBLE.call([argument]) } else { argument };
+    arguments.into_iter().map(as_double).collect()
+}

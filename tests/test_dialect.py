@@ -1,0 +1,167 @@
+"""Everyday SQL on which DataFusion differs from DuckDB, by its answer or by an error, and Reweave does not."""
+
+from datetime import UTC, date, datetime, timedelta
+
+import pyarrow as pa
+import pytest
+from answers import Tables, assert_close_rows
+
+ROWS = """
+SELECT id::BIGINT AS id, k::BIGINT AS k, f::DOUBLE AS f, d::DECIMAL(5, 2) AS d, s, ts::DATE AS dt, ts::TIMESTAMP AS ts
+FROM (VALUES
+    (1, 1, 1.5, 1.25, '12.0', '2020-01-31 10:30:15.123456'),
+    (2, 2, 2.5, 2.50, '-1.5', '2020-02-29 23:59:59'),
+    (3, 7, -0.6, -3.55, 'a_%', '1969-12-31 23:59:59.5'),
+    (4, NULL, NULL, NULL, NULL, NULL),
+    (5, 10, 1234.567, 999.99, 'a\\b', '2020-03-08 02:30:00'),
+    (6, 0, 2.4, 0.10, '7', '2020-11-01 01:30:00')
+) v (id, k, f, d, s, ts)"""
+VIEW = """
+CREATE VIEW t AS SELECT *, CASE id WHEN 1 THEN INTERVAL '48 hours' WHEN 2 THEN INTERVAL '2 days'
+    WHEN 3 THEN INTERVAL '1 month' WHEN 5 THEN INTERVAL '40 days' WHEN 6 THEN INTERVAL '-90 minutes' END AS span
+FROM stored;
+CREATE VIEW u AS SELECT *, id // 2 AS half FROM stored;"""
+
+
+@pytest.fixture(scope="module")
+def tables(tmp_path_factory):
+    tables = Tables(tmp_path_factory.mktemp("tables")).add("stored", ROWS, rows_per_file=2)
+    tables.db.execute(f"SET TimeZone = 'UTC'; {VIEW}")
+    tables.declarations += VIEW
+    return tables
+
+
+def comparable(rows):
+    """The engines may differ in giving a date or its midnight, and in which of two equal intervals they show."""
+
+    def plain(value):
+        if isinstance(value, pa.MonthDayNano):
+            return timedelta(days=30 * value.months + value.days, microseconds=value.nanoseconds // 1000)
+        if isinstance(value, datetime):
+            return value.astimezone(UTC) if value.tzinfo else value
+        return datetime(value.year, value.month, value.day) if isinstance(value, date) else value
+
+    columns = [pa.array([plain(value) for value in column.to_pylist()]) for column in rows.columns]
+    return pa.table(columns, names=rows.column_names)
+
+
+def check(cluster, tables, query, ordered=False):
+    rows = cluster.query(tables.declarations + query, options={"task_bytes": 100, "broadcast_limit": 0}).rows
+    assert_close_rows(comparable(tables.answer(query)), comparable(rows), ordered=ordered)
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        "f::INT, f::FLOAT::BIGINT, d::INT, TRY_CAST(d AS TINYINT), 2.5::INT, (-2.5)::INT, 1.005::DECIMAL(4, 2)",
+        "TRY_CAST(s AS INT)",
+        "ceil(d), floor(d), ceil(f), floor(k), ceil(9.99::DECIMAL(3, 2)), floor(-9.99::DECIMAL(3, 2))",
+        "d / 3, 1 / d, d * 0.07 > 0.0875, (d - 0.07)::VARCHAR",
+        "k ^ k, 1 + k ^ 2 * 3, xor(k, k), xor(k, 5)",
+        "k << 2, 0 << 70, -k >> 1, k >> 65, k >> -1",
+        "k + 1 || 'a' || k * 2, k || k",
+        "array_has([1, NULL], k), list_contains([1, NULL], 2)",
+        "s LIKE '%!_!%' ESCAPE '!', s LIKE 'a\\b' ESCAPE '!'",
+        "ts::VARCHAR, ts::TIME::VARCHAR, 'at ' || ts::TIMESTAMPTZ",
+        "ts < '9999-12-31', ts < DATE '9999-12-31', ts BETWEEN '1500-01-01' AND '2020-01-31 10:31'",
+        "coalesce(dt, '2000-01-01'), ifnull(ts, '9999-12-31'), greatest(dt, '2020-02-01')",
+        "ts AT TIME ZONE 'America/New_York', ts AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Tokyo'",
+        "extract(hour FROM ts - TIMESTAMP '2020-01-01'), extract(epoch FROM ts - TIMESTAMP '2020-01-01')",
+        "dt + span, span + dt, dt - span, dt + (ts - TIMESTAMP '2020-01-01')",
+        "dt + INTERVAL (k) HOUR, ts + k * INTERVAL '1' MONTH, ts + span / 4",
+        "nullif(span, INTERVAL '2 days')",
+        "CASE span WHEN INTERVAL '2 days' THEN 1 END",
+        "rank() OVER (ORDER BY span), count(*) OVER (PARTITION BY span), max(span) OVER (ORDER BY id)",
+        "rank() OVER (ORDER BY ts - dt), rank() OVER (ORDER BY ts::TIME)",
+        "avg(d) OVER (ORDER BY id ROWS 2 PRECEDING), sum(k) OVER (ORDER BY dt RANGE INTERVAL 30 DAYS PRECEDING)",
+        "count(*) OVER (PARTITION BY f::INT), count(*) OVER (PARTITION BY f)",
+        "year(dt), hour(ts), dayofweek(dt), dayname(dt), monthname(ts), last_day(ts), date(ts), strftime(dt, '%Y %H')",
+        "date_diff('month', ts, DATE '2021-01-01'), datediff('day', dt, ts), date_diff('hour', ts, DATE '2021-01-01')",
+        "if(k > 1, 'a', 'b'), mod(k + 1, 3), k // 2, sign(f)",
+        "k, k::DOUBLE, k, k + id * 2, (k + id) * 2, 1, 1",
+    ],
+)
+def test_values(cluster, tables, values):
+    check(cluster, tables, f"SELECT id, {values} FROM t ORDER BY id", ordered=True)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT DATE '2021-01-31' + max(span), min(span), count(DISTINCT span) FROM t",
+        "SELECT span, count(*), min(dt + span) FROM t GROUP BY ROLLUP (span)",
+        "SELECT DATE '2021-01-31' + span FROM (SELECT DISTINCT span FROM t)",
+        "SELECT a.id, b.id AS other FROM t a JOIN t b USING (span)",
+        "SELECT id FROM t WHERE span IN (SELECT INTERVAL '2 days')",
+        "SELECT avg(d), avg(DISTINCT d), avg(d * 2) FILTER (WHERE k > 0), avg(k), count_if(k > 1) FROM t",
+        "SELECT avg(d) = max(d) FROM (SELECT 0.1::DECIMAL(3, 2) AS d FROM t)",
+        "SELECT ts::DATE, ts::TIME AS clock, count(*) FROM t GROUP BY 1, clock HAVING ts::DATE IS NOT NULL",
+        "SELECT f::INT AS a, f::VARCHAR AS b, count(*) FROM t GROUP BY ALL",
+        "SELECT id FROM (SELECT id, ts::TIMESTAMP(0) AS z FROM t WHERE id = 2 LIMIT 1) WHERE z >= '2020-02-29 23:59:59.5'",
+        "SELECT sum(CASE WHEN k > 1 THEN 0 ELSE d END) / 7, sum((d + 1) / 2), sum(d + 1 / 2::DECIMAL) FROM t",
+        "SELECT id, k IN (SELECT k + 1 FROM t WHERE k > 0 GROUP BY 1) FROM t",
+        "SELECT * FROM generate_series(TIMESTAMP '2020-01-01', TIMESTAMP '2020-01-03', INTERVAL 1 DAY)",
+        "SELECT id, (SELECT s FROM u WHERE u.id = t.k) FROM t",
+        "SELECT id, (SELECT s FROM u WHERE u.half = t.id) FROM t WHERE id > 2",
+        "SELECT id, (SELECT k FROM u WHERE u.half = t.k ORDER BY id DESC LIMIT 1) FROM t",
+        "SELECT id FROM t WHERE (SELECT k + 1 AS n FROM u WHERE u.half = t.k ORDER BY n LIMIT 1) = 3",
+        "SELECT t.k, k::DOUBLE FROM t",
+        "SELECT k, * FROM stored",
+        "FROM stored",
+        "SELECT t.id FROM t ANTI JOIN stored ON t.id = stored.k",
+    ],
+)
+def test_queries(cluster, tables, query):
+    check(cluster, tables, query)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM t ORDER BY span, id",
+        "SELECT k % 2, id FROM t ORDER BY ALL",
+        "SELECT id FROM t ORDER BY id OFFSET 1 ROWS FETCH FIRST 2 ROWS ONLY",
+    ],
+)
+def test_orders(cluster, tables, query):
+    check(cluster, tables, query, ordered=True)
+
+
+def test_a_lookup_that_finds_two_rows_fails(cluster, tables):
+    query = "SELECT (SELECT s FROM u WHERE u.half = t.id) FROM t"
+    assert "more than one row" in cluster.run(tables.declarations + query, code=1).stderr
+
+
+def test_the_greatest_interval_is_the_longest(cluster):
+    """DuckDB's `greatest` and `least` go field by field too, so the answers are PostgreSQL's."""
+    spans = "INTERVAL '1 month', NULL, INTERVAL '35 days', INTERVAL '744 hours'"
+    rows = cluster.query(f"SELECT greatest({spans}) AS most, least({spans}) AS fewest").rows
+    assert rows.to_pylist() == [{"most": (0, 35, 0), "fewest": (1, 0, 0)}]
+
+
+def test_a_declared_timestamp_reaches_the_year_9999(cluster, tmp_path):
+    (tmp_path / "t.csv").write_text("until\n9999-12-31 23:59:59\n2027-01-04 10:30\n")
+    script = f"CREATE EXTERNAL TABLE t (until TIMESTAMP) STORED AS CSV LOCATION '{tmp_path}/t.csv'; SELECT * FROM t"
+    assert cluster.query(script).rows["until"].to_pylist() == [
+        datetime(9999, 12, 31, 23, 59, 59),
+        datetime(2027, 1, 4, 10, 30),
+    ]
+
+
+def test_lines_that_end_in_carriage_returns_do_not_pass_for_a_header(cluster, tmp_path):
+    (tmp_path / "t.csv").write_bytes(b"a,b\r1,2\r3,4\r")
+    assert "carriage return" in cluster.run(f"SELECT * FROM '{tmp_path}/t.csv'", code=1).stderr
+
+
+def test_a_list_is_printed_as_csv(cluster):
+    assert cluster.run("SELECT [1, NULL] AS l", arguments=["--format", "csv"]).stdout == b'l\n"[1, NULL]"\n'
+
+
+def test_a_replacement_that_could_be_huge_but_is_not_is_made(cluster):
+    value = "replace(repeat('a', 1000) || value, 'a7777', repeat('b', 10000))"
+    assert cluster.query(f"SELECT max(length({value})) AS n FROM range(10000)").rows["n"].to_pylist() == [10_999]
+
+
+@pytest.mark.parametrize("value", ["k << 62", "-k << 1", "k << 64", "k::INT << 30::INT"])
+def test_a_shift_does_not_wrap(cluster, tables, value):
+    assert "overflow" in cluster.run(f"{tables.declarations}SELECT {value} FROM t", code=1).stderr
