@@ -5,11 +5,7 @@ use std::net::{Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
-use arrow::ipc::reader::StreamReader;
 use bytes::Bytes;
-use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt, stream};
 use reweave_protocol::User;
 use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus};
 use reweave_scheduler::JobId;
@@ -258,22 +254,6 @@ impl Coordinator {
             }
         };
         active.history.rows(id, &rows).await.map_err(unavailable)
-    }
-
-    /// All of a finished query's rows, in order, read a few parts ahead. The first batch is empty, and has the schema.
-    pub fn rows(&self, status: &JobStatus, user: &User) -> BoxStream<'static, Result<RecordBatch, Problem>> {
-        let (coordinator, name, user) = (self.clone(), status.id.clone(), user.clone());
-        let read = move |part| {
-            let (coordinator, name, user) = (coordinator.clone(), name.clone(), user.clone());
-            async move {
-                let damaged = |error| Problem::new(ProblemKind::Failed, error);
-                let bytes = coordinator.rows_part(&name, part, &user).await?;
-                let reader = StreamReader::try_new(std::io::Cursor::new(bytes), None).map_err(damaged)?;
-                let header = (part == 0).then(|| Ok(RecordBatch::new_empty(reader.schema())));
-                Ok(stream::iter(header.into_iter().chain(reader)).map_err(damaged))
-            }
-        };
-        stream::iter(0..status.row_parts).map(read).buffered(2).try_flatten().boxed()
     }
 
     pub async fn explain(&self, submission: Submission) -> Result<Vec<StageOutline>, Problem> {

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::ipc::reader::StreamReader;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use reweave_protocol::api::{JobState, JobStatus, Problem, ProblemKind, Submission};
 use reweave_protocol::outline;
@@ -119,10 +120,25 @@ impl Call {
     pub async fn rows(&self, job: &str) -> Result<Replies<RecordBatch>> {
         let job = self.wait_for_success(job).await?;
         let Some(commit) = &job.commit else {
-            return Ok(self.coordinator.rows(&job, &self.user).map_err(status).boxed());
+            return Ok(self.read_parts(job));
         };
         let count: ArrayRef = Arc::new(Int64Array::from(vec![commit.rows as i64]));
         Ok(one(RecordBatch::try_from_iter([("count", count)]).map_err(internal)?))
+    }
+
+    /// In order, and a part ahead. The first batch is empty, and has the schema.
+    fn read_parts(&self, job: JobStatus) -> Replies<RecordBatch> {
+        let (coordinator, user) = (self.coordinator.clone(), self.user.clone());
+        let read = move |part| {
+            let (coordinator, name, user) = (coordinator.clone(), job.id.clone(), user.clone());
+            async move {
+                let bytes = coordinator.rows_part(&name, part, &user).await.map_err(status)?;
+                let reader = StreamReader::try_new(std::io::Cursor::new(bytes), None).map_err(internal)?;
+                let header = (part == 0).then(|| Ok(RecordBatch::new_empty(reader.schema())));
+                Result::Ok(stream::iter(header.into_iter().chain(reader)).map_err(internal))
+            }
+        };
+        stream::iter(0..job.row_parts).map(read).buffered(2).try_flatten().boxed()
     }
 
     pub async fn update(&self, script: String) -> Result<Number> {
