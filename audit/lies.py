@@ -13,7 +13,7 @@ def rerun(job, finish, reason="output_lost"):
 
 def strike(record, job, story, how, nodes):
     hits = [{"how": how, "node": node, "from": 0, "at": 0} for node in nodes]
-    record["rounds"][job["round"]] |= {"story": story, "hits": hits}
+    record["rounds"][job["round"]] |= {"faults": [{"story": story}], "hits": hits}
 
 
 def torn_read(record, job):

@@ -8,15 +8,14 @@ import random
 import subprocess
 import sys
 import tempfile
-from collections import Counter
 from pathlib import Path
 
-import lies
 import workload
-from faults import STORIES
+from faults import STORIES, Faults
 from machines import ISOLATE, Namespaces
-from promises import PROMISES, faulted, of_kind, violations
+from promises import struck_by
 from recorder import Recorder
+from report import report
 
 
 def parse():
@@ -51,48 +50,10 @@ def record_cluster(arguments):
     for story in itertools.islice(itertools.cycle(stories), first, first + share):
         recorder.play(story)
         hung = any(call["code"] == "hung" for job in record["jobs"] for call in job["calls"])
-        if hung or sum(faulted(job, record["rounds"][job["round"]]) for job in record["jobs"]) >= share:
+        if hung or sum(bool(struck_by(job, record["rounds"][job["round"]])) for job in record["jobs"]) >= share:
             break
-    (folder / "record.json").write_text(json.dumps(recorder.finish() | {"flaky_store": flaky_store}))
-
-
-def report(out):
-    """Prints the tables, and returns the number of faulted jobs and whether all was well."""
-    reference = workload.Reference(out / "input")
-    struck, reruns, totals, found, caught = Counter(), Counter(), Counter(), [], {}
-    for path in sorted(out.glob("cluster*/record.json")):
-        record, rows = json.loads(path.read_text()), path.parent / "rows"
-
-        def differences(job, rows=rows):
-            return reference.differences(job, rows / f"{job['id']}.parquet")
-
-        found += [
-            (promise, f"{path.parent.name}/{job}", what) for promise, job, what in violations(record, differences)
-        ]
-        caught = caught or lies.plant(record, reference, rows)
-        totals.update({"jobs": len(record["jobs"]), "commits": len(record["versions"]), "reads": len(record["reads"])})
-        for job in record["jobs"]:
-            round = record["rounds"][job["round"]]
-            struck[round["story"]] += faulted(job, round)
-            reruns[round["story"]] += sum(event["reason"] != "first" for event in of_kind(job, "task_started"))
-            totals["calls of run"] += len(job["calls"])
-            totals["jobs cancelled or failed"] += job["calls"][-1]["code"] == 1
-
-    print("| Promise | Kinds of fault | Faulted jobs | Jobs or tables in violation |\n|---|---|---|---|")
-    for promise, tests in PROMISES.items():
-        counts = [count for story, count in struck.items() if count and tests(story)]
-        print(f"| {promise} | {len(counts)} | {sum(counts)} | {len({job for p, job, _ in found if p == promise})} |")
-    print("\n| Fault | Jobs struck while running | Tasks run again |\n|---|---|---|")
-    for story in STORIES:
-        print(f"| {story.replace('_', ' ').capitalize()} | {struck[story]} | {reruns[story]} |")
-    print("\nIn all: " + ", ".join(f"{count} {name}" for name, count in totals.items()))
-    missed = [name for name, was_caught in caught.items() if not was_caught]
-    print(f"Planted lies caught: {len(caught) - len(missed)} of {len(caught)}", *missed)
-    for (promise, job), group in itertools.groupby(sorted(found), lambda violation: violation[:2]):
-        first, *more = group
-        print(f"VIOLATION of {promise} in {job}: {first[2]}" + (f" (and {len(more)} more)" if more else ""))
-    print(f"Records: {out}")
-    return struck.total(), not found and not missed
+    Faults(machines, recorder.random, None, None).both_coordinators_killed()
+    (folder / "record.json").write_text(json.dumps(recorder.revisit() | {"flaky_store": flaky_store}))
 
 
 def main():

@@ -4,10 +4,13 @@ Which reruns were allowed is worked out from the lineage in the events and from 
 event's `reason` is believed only where it accuses the engine, or names an error that the store was told to make.
 """
 
+import json
+import math
 from collections import Counter, defaultdict
 
 LOSSES = {"gone", "cut", "disk"}
 SINGLE_LOSS = ("worker_killed", "worker_back_with_empty_disk", "worker_back_with_old_disk", "host_vanishes")
+SINGLE_LOSS += ("worker_loses_power", "machine_destroyed")
 
 # Each promise, and the faults that put it to the test.
 PROMISES = {
@@ -27,10 +30,23 @@ def of_kind(job, *kinds):
     return [event for event in job["events"] if event["event"] in kinds]
 
 
-def faulted(job, round):
-    """Whether a fault is known to have struck between the job's first event and its last."""
-    times = [event["time_ms"] / 1000 for event in job["events"]]
-    return round["confirmed"] and bool(times) and any(times[0] < hit["at"] < times[-1] for hit in round["hits"])
+def missing(events, others):
+    known = set(map(json.dumps, others))
+    return [event for event in events if json.dumps(event) not in known]
+
+
+def struck_by(job, round):
+    """The kinds of fault that are known to have struck between the job's first event and its last."""
+    times = [event["time_ms"] / 1000 for event in job["events"]] or [0]
+    return {
+        fault["story"]
+        for fault in round["faults"]
+        if fault["confirmed"] and any(times[0] < hit["from"] and hit["at"] < times[-1] for hit in fault["hits"])
+    }
+
+
+def single_loss(round):
+    return len(round["faults"]) == 1 and round["faults"][0]["story"] in SINGLE_LOSS
 
 
 def violations(record, differences):
@@ -43,7 +59,7 @@ def violations(record, differences):
         round = record["rounds"][job["round"]]
         versions = [entry["version"] for entry in record["versions"] if job["id"] in entry["jobs"]]
         found = [*check_outcome(job, versions), *check_reruns(job, round, record["flaky_store"])]
-        found += check_workers(job, record["rounds"])
+        found += check_workers(job, round)
         answered = versions or any(call["code"] == 0 and not job["table"] for call in job["calls"])
         if answered and job["query"] != "doomed" and (wrong := differences(job)):
             found.append(("1. Exact", f"{job['query']} is off by {wrong} rows"))
@@ -89,19 +105,16 @@ def check_outcome(job, versions):
             yield "3. Once", f"exit code 0 and versions {claimed}, but a reader found {versions}, or found it late"
     elif len({call["digest"] for call in successes}) > 1:
         yield "8. The coordinator may die", "the same id gave other rows later"
-    if forgotten := [event for event in job["told"] if event not in job["events"]]:
+    if forgotten := missing(job["told"], job["events"]):
         yield "8. The coordinator may die", f"{len(forgotten)} events were told, then forgotten: {forgotten[0]}"
 
 
-def check_workers(job, rounds):
-    round = rounds[job["round"]]
-    # News of a worker that is really gone may come a round late.
-    recent = [hit for earlier in rounds[max(job["round"] - 1, 0) : job["round"] + 1] for hit in earlier["hits"]]
-    ended = {hit["node"] for hit in recent if hit["how"] in ("gone", "drained")}
+def check_workers(job, round):
+    ended = {hit["node"] for hit in round["earlier"] + round["hits"] if hit["how"] in ("gone", "drained")}
     for event in of_kind(job, "worker_lost"):
         if event["worker"] not in ended:
             yield "5. No false deaths", f"{event['worker']} was declared lost: {event['evidence']}"
-    if round["story"] in SINGLE_LOSS:
+    if single_loss(round):
         reports = Counter((event["worker"], event["source"]) for event in of_kind(job, "source_reported"))
         yield from (("6. No storms", f"{a} reported {b} {n} times") for (a, b), n in reports.items() if n > 1)
 
@@ -110,7 +123,7 @@ class Lineage:
     """What the events so far say of each task, which is a pair (stage, task)."""
 
     def __init__(self):
-        self.readers = defaultdict(set)
+        self.reads = defaultdict(list)
         self.durable = set()
         self.holders = {}
         self.last_start = {}
@@ -124,8 +137,7 @@ class Lineage:
                     self.durable.add(event["stage"])
                 for reader in event["tasks"]:
                     for read in reader["reads"]:
-                        for producer in range(*read["producers"]):
-                            self.readers[read["stage"], producer].add((event["stage"], reader["task"]))
+                        self.reads[read["stage"]].append((range(*read["producers"]), (event["stage"], reader["task"])))
             case "task_started":
                 self.last_start[task] = event
                 self.finished_at.pop(task, None)
@@ -137,15 +149,22 @@ class Lineage:
             case "output_dropped":
                 self.holders.get(task, set()).discard(event["worker"])
 
+    def readers(self, task):
+        return {reader for producers, reader in self.reads[task[0]] if task[1] in producers}
+
     def lost(self, task, victims):
         return task[0] not in self.durable and self.holders[task] <= victims
 
     def needed(self, task, victims, whole):
-        """Whether a task that has still to run reads it. `whole` knows the readers that are planned later, too."""
-        return not whole.readers[task] or any(
-            reader not in self.finished_at or (self.lost(reader, victims) and self.needed(reader, victims, whole))
-            for reader in whole.readers[task]
-        )
+        """Whether an unfinished task reads it, maybe by way of lost ones. `whole` knows those planned later, too."""
+        seen, pending = {task}, [task]
+        while pending:
+            readers = whole.readers(pending.pop())
+            if not readers or not readers <= self.finished_at.keys():
+                return True
+            pending += [reader for reader in readers - seen if self.lost(reader, victims)]
+            seen |= readers
+        return False
 
 
 def check_reruns(job, round, flaky_store):
@@ -164,16 +183,18 @@ def check_reruns(job, round, flaky_store):
         if event["event"] == "task_started" and (previous := now.last_start.get(task)):
             hits = [hit for hit in round["hits"] if hit["from"] * 1000 <= event["time_ms"] + 1]
             victims = {hit["node"] for hit in hits if hit["how"] in LOSSES}
+            # A fault that was over before the previous attempt began cannot have harmed it.
+            hits = [hit for hit in hits if hit.get("felt_until", math.inf) * 1000 >= previous["time_ms"]]
             rerun = f"stage {task[0]} task {task[1]} ran again ({event['reason']})"
             if event["reason"] == "input_changed":
                 yield "4. Precise", rerun
             elif task in now.finished_at:
                 recomputed[task] += 1
-                if not now.lost(task, victims):
+                if not now.lost(task, {hit["node"] for hit in hits if hit["how"] in LOSSES}):
                     yield promise, f"{rerun} though its output was safe, with {sorted(now.holders[task])}"
                 elif not now.needed(task, victims, whole):
                     yield promise, f"{rerun} though nothing needed it"
-                elif recomputed[task] > 1 and round["story"] in SINGLE_LOSS:
+                elif recomputed[task] > 1 and single_loss(round):
                     yield "6. No storms", f"{rerun} a second time"
             elif not interrupted(previous, event, hits, flaky_store):
                 yield promise, f"{rerun} though nothing interrupted it on {previous['worker']}"
@@ -183,7 +204,8 @@ def check_reruns(job, round, flaky_store):
 def interrupted(previous, start, hits, flaky_store):
     """Whether there was cause to start a task again whose previous attempt had not finished."""
     on_its_worker = {hit["how"] for hit in hits if hit["node"] == previous["worker"]}
-    if on_its_worker & LOSSES or (start["reason"] == "failed" and flaky_store):
+    store_erred = flaky_store or any(hit["how"] == "store" for hit in hits)
+    if on_its_worker & LOSSES or (start["reason"] == "failed" and store_erred):
         return True
     if start["reason"] == "speculative":
         return start["time_ms"] - previous["time_ms"] >= 5000 and "stalled" not in on_its_worker

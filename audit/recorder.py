@@ -1,7 +1,7 @@
 """Plays rounds against one cluster, and writes down what its clients sent and got back. It judges nothing.
 
-In a round four jobs run at once, and one fault strikes when the first job has come a random way. Two of the jobs write
-the same table, which a reader polls. One is a SELECT. The fourth is cancelled, doomed, or has a troubled client.
+In a round four jobs run at once. Two of them write the same table, which a reader polls. One is a SELECT. The fourth is
+cancelled, doomed, or has a troubled client.
 """
 
 import json
@@ -16,6 +16,7 @@ import workload
 from deltalake import DeltaTable
 from deltalake.exceptions import TableNotFoundError
 from faults import Faults
+from promises import missing
 
 DEADLINE = 150  # Seconds for a client: the longest fault, then the grace and the longest wait that is documented.
 TWISTS = ["cancel", "cancel", "client_sigterm", "client_killed", "twin_clients", "impatient", "doomed"]
@@ -26,10 +27,11 @@ def json_lines(text):
 
 
 class Recorder:
-    def __init__(self, machines, folder, random):
-        self.machines, self.folder, self.random = machines, folder, random
+    def __init__(self, machines, folder, random, prefix="", scale=1, options=()):
+        self.machines, self.folder, self.random, self.prefix, self.scale = machines, folder, random, prefix, scale
+        self.options = options
         self.record = {"rounds": [], "jobs": [], "reads": [], "versions": []}
-        (folder / "rows").mkdir()
+        (folder / "rows").mkdir(parents=True, exist_ok=True)
 
     def _ask(self, *arguments):
         command = self.machines.client(*arguments, "--patience=60s")
@@ -118,32 +120,27 @@ class Recorder:
         job["query"] = "doomed" if twist == "doomed" else random.choice([*workload.QUERIES, *workload.CONDITIONS])
         job["salt"], job["twist_at"] = random.randrange(101), self._moment()
         job["options"] = [
-            f"task_bytes={random.choice([40, 80, 160])}KiB",
+            f"task_bytes={random.choice([40, 80, 160]) * self.scale}KiB",
             f"broadcast_limit={random.choice([0, 1])}MiB",
+            *self.options,
         ]
         return job
 
     def _moment(self, at_commit=0.3):
         return "commit" if self.random.random() < at_commit else self.random.randrange(8, 60)
 
-    def play(self, story):
+    def round(self, meanwhile=lambda first_job: {}):
+        """Runs four jobs to their end. What `meanwhile` returns is kept as the account of the round."""
         number = len(self.record["rounds"])
-        table = f"t{number // 3}"
-        jobs = [self._job(f"r{number}a", table), self._job(f"r{number}b", table), self._job(f"r{number}c", None)]
-        jobs.append(self._job(f"r{number}d", table, self.random.choice(TWISTS)))
-        moment = self._moment(0.4 if "coordinator" in story else 0.1)
-        self._ask("workers")
-        active = self.machines.active() or self.machines.coordinators[0]
+        name, table = f"{self.prefix}r{number}", f"{self.prefix}t{number // 3}"
+        jobs = [self._job(f"{name}a", table), self._job(f"{name}b", table), self._job(f"{name}c", None)]
+        jobs.append(self._job(f"{name}d", table, self.random.choice(TWISTS)))
         stop = threading.Event()
         with ThreadPoolExecutor(5) as pool:
             reader = pool.submit(self._poll, table, stop)
             try:
                 clients = [pool.submit(self._run, job) for job in jobs]
-                self._await(jobs[0], moment)
-                holders = [event["worker"] for event in jobs[0]["told"] if event["event"] == "task_finished"]
-                faults = Faults(self.machines, self.random, (holders or self.machines.workers)[-1], active)
-                getattr(faults, story)()
-                healed = time.time()
+                account = meanwhile(jobs[0])
                 for client in clients:
                     client.result()
             finally:
@@ -151,18 +148,35 @@ class Recorder:
             reader.result()
         for job in jobs:
             job["events"] = self._events(job)
-        died = [node for node in self.machines.nodes if not self.machines.alive(node)]
-        for node in died:
-            self.machines.start(node)
         self.record["jobs"] += jobs
-        self.record["rounds"].append(
-            {"story": story, "moment": moment, "hits": faults.hits, "confirmed": faults.confirmed}
-            | {"healed": healed, "died": died}
-        )
+        self.record["rounds"].append(account)
+        return account
 
-    def finish(self):
-        """Restarts both coordinators, asks for every id again with another script, and reads every table's history."""
-        Faults(self.machines, self.random, None, None).both_coordinators_killed()
+    def play(self, story):
+        """A round in which the fault `story` strikes when the first job has come a random way."""
+        self._ask("workers")
+        active = self.machines.active() or self.machines.coordinators[0]
+        # News of a worker that is really gone may come a round late.
+        earlier = [hit for round in self.record["rounds"][-1:] for hit in round["hits"]]
+
+        def strike(job):
+            self._await(job, self._moment(0.4 if "coordinator" in story else 0.1))
+            holders = [event["worker"] for event in job["told"] if event["event"] == "task_finished"]
+            faults = Faults(self.machines, self.random, (holders or self.machines.workers)[-1], active)
+            getattr(faults, story)()
+            fault = {"story": story, "hits": faults.hits, "confirmed": faults.confirmed}
+            return {"faults": [fault], "hits": faults.hits, "earlier": earlier}
+
+        round = self.round(strike)
+        round["died"] = [node for node in self.machines.nodes if not self.machines.alive(node)]
+        for node in round["died"]:
+            self.machines.start(node)
+
+    def revisit(self):
+        """Once all coordinators have restarted: submits every id with another script, and reads each table's history."""
+        for job in self.record["jobs"]:
+            job["told"] += missing(job["events"], job["told"])
+            job["events"] = self._events(job)
         with ThreadPoolExecutor(4) as pool:
             ended = [job for job in self.record["jobs"] if job["calls"][-1]["code"] != "hung"]
             list(pool.map(lambda job: self._call(job, script=workload.script(job | {"id": "impostor"})), ended))

@@ -76,7 +76,7 @@ CONDITIONS = {
 }
 
 
-def generate(folder, seed):
+def generate(folder, seed, scale=1):
     def draw(name, below):
         return f"CAST(hash(id, '{name}', {seed}) % {below} AS BIGINT)"
 
@@ -87,7 +87,7 @@ def generate(folder, seed):
             CASE WHEN {draw("c", 100)} < 35 THEN 3 WHEN {draw("c", 100)} < 95 THEN {draw("d", 3300)} END AS item,
             {draw("e", 4)} AS quantity, {draw("f", 50000)} - 900 AS cents, {draw("g", 6000)} AS minute,
             CASE WHEN {draw("h", 9)} > 0 THEN 'né ' || {draw("i", 8000)} END AS note
-        FROM range(40000) t(id);
+        FROM range({40000 * scale}) t(id);
         CREATE TABLE items AS SELECT id + 2 AS item, 'm' || {draw("j", 25)} AS maker, 1 + {draw("k", 40)} AS weight
         FROM range(3000) t(id);
         CREATE TABLE refunds AS SELECT id, item, cents // 2 AS cents FROM sales WHERE {draw("l", 9)} = 0""")
