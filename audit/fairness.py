@@ -20,7 +20,7 @@ from machines import KEYS
 from recorder import json_lines
 
 WORKERS, SLOTS, FILES = 6, 4, 1200
-USERS = ["ada", "bo", "cy"]
+USERS = {"ada": "priority=1", "bo": "priority=1", "cy": ""}
 SCRIPT = """CREATE EXTERNAL TABLE t (n BIGINT) STORED AS CSV LOCATION 's3://input/'; SELECT sum(n) AS n FROM t;"""
 ANSWER = f"n\n{sum(range(FILES))}\n"
 
@@ -44,7 +44,7 @@ class Cluster(contextlib.AbstractContextManager):
     def __init__(self, arguments, inputs, *flags):
         self.reweave, self.processes = arguments.reweave, {}
         self.folder = Path(tempfile.mkdtemp(dir=inputs.parent))
-        (self.folder / "users").write_text("".join(f"{user} {user * 16}\n" for user in USERS))
+        (self.folder / "users").write_text("".join(f"{user} {user * 16} {USERS[user]}\n" for user in USERS))
         store, coordinators = free_address(), [free_address(), free_address()]
         self.addresses = f"--coordinator={','.join(coordinators)}"
         common = [f"--s3-endpoint=http://{store}", "--allow-read=s3://input", f"--worker-token={'w' * 32}"]
@@ -176,6 +176,7 @@ def check_owner(cluster, victim):
     return {
         "another user cancelled it": cancel.returncode == 0 or call.result().stdout != ANSWER,
         "another user fetched its rows": cluster.run("mine", "bo").stdout != "",
+        "a priority was taken without a grant": cluster.run("greedy", "cy", priority=1).returncode == 0,
     }
 
 

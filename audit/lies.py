@@ -80,11 +80,12 @@ LIES += [false_death, storm, hang, work_forgotten_at_takeover]
 def plant(record, reference, rows):
     """Returns whether each lie was caught, by its name."""
     caught = {}
-    honest = set(violations(record, lambda job: 0))
     committed = [job for job in record["jobs"] if job["table"] and job["calls"][-1]["code"] == 0]
+    record = record | {"jobs": [min(committed, key=lambda job: len(job["events"]))]}
+    honest = set(violations(record, lambda job: 0))
     for lie in LIES:
         forged = copy.deepcopy(record)
-        promise, words = lie(forged, forged["jobs"][record["jobs"].index(committed[0])])
+        promise, words = lie(forged, forged["jobs"][0])
         new = set(violations(forged, lambda job: 0)) - honest
         caught[lie.__name__] = any(found == promise and words in what for found, _, what in new)
     for job in {job["query"]: job for job in committed}.values():
