@@ -51,6 +51,10 @@ policy's count did nothing: queued attempts count against the queries' share, so
 counter is a set of workers, outside the shares. A task that turns out to be long has those behind it taken back after
 250 ms.
 
+**On real processes**, in turns, with 100M scans and a load of 150 to 220 from other work on the 32 cores, the 99th
+percentile was 15.1, 11.6 and 8.9 s without the counter, and 8.9, 7.7 and 6.2 s with it. The job kept 11.7 to 11.9 slots
+computing without it, and 11.0 to 12.4 with it. That shows the direction only, and says nothing of either limit.
+
 **The limits.** An eighth of the cluster is all that a crowd is sure of beside an urgent job, so on eight workers the same
 crowd waits 2.9 s, and under eight there is no counter. The benchmark's clients and coordinator also share the workers'
 cores, which the simulator leaves out.
