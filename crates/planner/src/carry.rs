@@ -8,7 +8,7 @@
 //!  1 2 3 | 4 5 6 | 7 8 9 | 10 11 12        piece 8 reads (1 to 6), 7, 9 and (10 to 12)
 //! ```
 //!
-//! A condensed summary is as large as the frame, so the work is linear, and no task reads more than a few frames.
+//! A condensed summary is no larger than the frame, so the work is linear, and no task reads more than a few frames.
 
 use std::ops::Range;
 
@@ -22,6 +22,9 @@ use crate::Planner;
 use crate::exchange::{Exchange, Portion, end_to_end, task_of};
 use crate::fragment::{node, reader, select};
 use crate::pieces::Chain;
+
+/// A piece's group should add little to its work. But reading this much costs less than a task to condense it.
+const SLIGHT_BYTES: u64 = 32 << 10;
 
 /// Summaries of what is far before a piece, near before it, near after it and far after it.
 pub type Carry = [Portion; 4];
@@ -57,7 +60,7 @@ impl Planner<'_> {
         let summarize = node(Operator::Summarize(narrow.clone()), vec![rows.clone()], types.clone());
         let summaries = self.note("summarize pieces", vec![(summarize, tasks)]).await?;
 
-        let group_bytes = (2 * task_bytes).min(self.settings.most_task_bytes());
+        let group_bytes = (task_bytes / 4).max(SLIGHT_BYTES.min(2 * task_bytes));
         let carrier = Carrier { planner: self, window: narrow, rows, types, group_bytes };
         let Some(carries) = carrier.among(&summaries, end_to_end(keys.iter().map(|key| key.len()))).await? else {
             return Ok(None);

@@ -184,11 +184,11 @@ impl Exchange {
         }
     }
 
-    /// Describes the division of these buckets. They go by the name of their largest key if it is most of them.
+    /// Describes the division of these buckets. They go by the name of their largest key if it is a third of them.
     pub fn split(&self, buckets: Range<u32>, pieces: usize, names: &[String]) -> Split {
         let all = self.samples(buckets.clone()).fold(KeySize::default(), |size, (_, sample)| size.with(sample));
         let (hash, largest) = self.largest_key(buckets);
-        let key = (largest.bytes >= all.bytes / 2.0).then(|| self.key_name(hash, names)).flatten();
+        let key = (largest.bytes >= all.bytes / 3.0).then(|| self.key_name(hash, names)).flatten();
         let rows = if key.is_some() { largest.rows } else { all.rows };
         self.split_of(key, rows, pieces)
     }

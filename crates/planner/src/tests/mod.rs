@@ -168,7 +168,7 @@ async fn a_key_that_cannot_split_and_cannot_fit_fails_early_by_name() {
     assert!(error.contains("= 0 has") && error.contains("array_agg needs them all"), "{error}");
 }
 
-/// One key of `rows` rows, with memory for tasks of 8,192 rows. The count of wrong results comes back.
+/// One key of `rows` rows, with memory for tasks of at most 8,192 rows. The count of wrong results comes back.
 async fn slide(rows: u64, frame: u64) -> Result<(Vec<String>, Vec<crate::Stage>), String> {
     let query = format!(
         "SELECT count(*) FILTER (WHERE n <> least(id, {frame}) + 1) FROM (
@@ -187,7 +187,7 @@ async fn a_frame_of_half_a_task_splits_however_many_pieces_there_are() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_frame_too_wide_to_split_runs_as_one_task_or_fails_early_by_name() {
-    let (wrong, stages) = slide(20_000, 15_000).await.unwrap();
+    let (wrong, stages) = slide(13_000, 12_000).await.unwrap();
     let splits = stages.iter().flat_map(|stage| &stage.splits).map(ToString::to_string).collect::<Vec<_>>();
     assert_eq!(wrong, ["0"]);
     assert!(splits.iter().any(|split| split.starts_with("k = 0") && split.contains("one task, since a sliding frame")));
