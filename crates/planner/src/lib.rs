@@ -60,7 +60,14 @@ pub enum Error {
     #[error(transparent)]
     Script(#[from] reweave_sql::Error),
     #[error("{}", .0.find_root().message())]
-    Plan(#[from] DataFusionError),
+    Plan(DataFusionError),
+}
+
+/// Not as a source, which would say the same again to whoever prints the chain.
+impl From<DataFusionError> for Error {
+    fn from(error: DataFusionError) -> Self {
+        Self::Plan(error)
+    }
 }
 
 #[derive(Clone)]

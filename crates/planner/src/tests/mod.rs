@@ -193,7 +193,7 @@ async fn a_frame_too_wide_to_split_runs_as_one_task_or_fails_early_by_name() {
     assert!(splits.iter().any(|split| split.starts_with("k = 0") && split.contains("one task, since a sliding frame")));
 
     let error = slide(100_000, 15_000).await.err().unwrap();
-    assert!(error.contains("k = 0 has") && error.contains("sliding frame"), "{error}");
+    assert!(error.contains("k = 0 has") && error.matches("sliding frame").count() == 1, "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -43,7 +43,8 @@ pub async fn answer_within(memory: u64, script: &str, options: &str) -> Result<(
         stages: Mutex::default(),
         outputs: Mutex::default(),
     };
-    let outcome = drive(&prepared, &settings(options, 4, memory), &runner).await.map_err(|error| error.to_string())?;
+    let outcome =
+        drive(&prepared, &settings(options, 4, memory), &runner).await.map_err(|error| with_causes(&error))?;
 
     let stages = runner.stages.into_inner().unwrap();
     let parts =
@@ -54,6 +55,10 @@ pub async fn answer_within(memory: u64, script: &str, options: &str) -> Result<(
     let batches = parts.flat_map(|part| StreamReader::try_new(std::io::Cursor::new(part), None).unwrap());
     let rows = lines(&batches.map(Result::unwrap).collect_vec());
     Ok((rows, stages.into_iter().map(|(stage, _)| stage).collect()))
+}
+
+fn with_causes(error: &dyn std::error::Error) -> String {
+    std::iter::successors(Some(error), |error| error.source()).join(": ")
 }
 
 pub fn lines(batches: &[RecordBatch]) -> Vec<String> {
