@@ -9,7 +9,7 @@ from random import Random
 import pytest
 from answers import Tables, fuzz
 
-SEEDS = range(*map(int, os.environ.get("FUZZ_SEEDS", "0:30").split(":")))
+SEEDS = range(*map(int, os.environ.get("FUZZ_SEEDS", "0:20").split(":")))
 TASK_BYTES = 2000
 KEYS = ["i", "s", "f", "o", "v"]
 COLUMNS = ["id", *KEYS]

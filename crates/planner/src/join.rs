@@ -21,12 +21,11 @@ use crate::exchange::{Exchange, Portion, by_hash, end_to_end, merge, task_of};
 use crate::fragment::{
     Fragment, Strand, extend, first_bucket, first_producers, node, project, reader, select, whole, width_of,
 };
-use crate::settings::BUCKETS_PER_TASK;
-use crate::sieve::{Sifting, position};
+use crate::sieve::{Guess, Sifting, position};
 use crate::{Planner, Split};
 
 /// A side whose estimate is within this factor of the limit is run first, in case its filters make it small.
-const MAY_SHRINK: u64 = 64;
+pub const MAY_SHRINK: u64 = 64;
 /// Making a row costs about this much less than shuffling one.
 const JOINED_BYTES_PER_READ_BYTE: f64 = 8.0;
 /// Putting a byte into a join's table costs about this much more than shuffling one that may yet be filtered out.
@@ -80,19 +79,28 @@ impl Planner<'_> {
         };
         let names = on(0).map(name_of).collect_vec();
         let guesses = [self.guess(inputs[0], &sieves[0])?, self.guess(inputs[1], &sieves[1])?];
-        let joined = if let Some(side) = self.sifting_side(kind, guesses).filter(|_| !plan.on.is_empty()) {
+        let sifting = self.sifting_side(kind, guesses).filter(|_| !plan.on.is_empty());
+        let joined = if let Some(side) = sifting.or_else(|| self.tiny_side(kind, guesses)) {
             let other = 1 - side;
-            let first = keyed(side, self.lower_sifted(inputs[side], &sieves[side]).await?, &mut join)?;
-            let total = first.bytes.saturating_add(guesses[other].unfiltered_bytes());
-            let routing = by_hash(join.keys[side].clone(), self.bucket_count(total, first.peak_bytes));
-            let first = self.exchange(first, routing, total).await?;
-
-            // A sieve sinks only by plain columns. Keys that are computed meet it here.
-            let mut sieve = self.weave(&first, guesses[side], guesses[other]).await?;
-            if let Some(keys) = on(other).map(|key| position(key, inputs[other].schema())).collect() {
-                sieves[other].extend(sieve.take().map(|sieve| sieve.of(keys)));
-            }
-            let rest = keyed(other, self.lower_sifted(inputs[other], &sieves[other]).await?, &mut join)?;
+            let (mut for_other, mut sieve) = (sieves[other].clone(), None);
+            let first = async {
+                let rows = keyed(side, self.lower_sifted(inputs[side], &sieves[side]).await?, &mut join)?;
+                let total = rows.bytes.saturating_add(guesses[other].unfiltered_bytes());
+                let routing = by_hash(join.keys[side].clone(), self.bucket_count(total, rows.peak_bytes));
+                self.exchange(rows, routing, total).await
+            };
+            let (first, rest) = if sifting.is_some() {
+                let first = first.await?;
+                sieve = self.weave(&first, guesses[side], guesses[other]).await?;
+                // A sieve sinks only by plain columns. Keys that are computed meet it below.
+                if let Some(keys) = on(other).map(|key| position(key, inputs[other].schema())).collect() {
+                    for_other.extend(sieve.take().map(|sieve| sieve.of(keys)));
+                }
+                (first, self.lower_sifted(inputs[other], &for_other).await?)
+            } else {
+                try_join!(first, self.lower_sifted(inputs[other], &for_other))?
+            };
+            let rest = keyed(other, rest, &mut join)?;
             let rest = rest.sifted(&sieve.map(|sieve| sieve.of(join.keys[other].clone())))?;
             self.join_to(first, side, rest, &join, &names).await?
         } else {
@@ -105,6 +113,14 @@ impl Planner<'_> {
         let after_left = join.keys[0].iter().fold(widths[0], |width, key| width.max(key + 1));
         let more = if kind.gives_pairs() { widths[1] } else { usize::from(kind == JoinKind::Mark) };
         Ok(joined.select(&(0..widths[0]).chain(after_left..after_left + more).collect_vec()))
+    }
+
+    /// A side that is almost sure to be broadcast need not wait until the other has been planned, which may take stages.
+    fn tiny_side(&self, kind: JoinKind, guesses: [Guess; 2]) -> Option<usize> {
+        let bytes = guesses.map(|guess| guess.unfiltered_bytes());
+        let (side, most) =
+            (usize::from(bytes[1] <= bytes[0]), self.settings.broadcast_limit().min(self.settings.task_bytes(0)));
+        ((1..=most).contains(&bytes[side]) && !kind.judges(side)).then_some(side)
     }
 
     /// Where only the existence of a match counts, the right side needs no other columns, and no duplicates.
@@ -137,7 +153,7 @@ impl Planner<'_> {
     /// Finishes a join of which one `side` has been shuffled.
     async fn join_to(
         &self,
-        mut first: Exchange,
+        first: Exchange,
         side: usize,
         other: Fragment,
         join: &Join,
@@ -146,17 +162,9 @@ impl Planner<'_> {
         if !join.kind.judges(side) && self.worth_broadcasting(&first, &other, join) {
             return Ok(broadcast(&first, other, Join { build: side, ..join.clone() }));
         }
-        let total = first.bytes.saturating_add(other.bytes);
-        let routing = |side: usize, buckets| by_hash(join.keys[side].clone(), buckets);
-        // The first side's buckets may have been chosen from a poor guess at the other.
-        let wanted = routing(side, self.bucket_count(total, first.peak_bytes.max(other.peak_bytes)));
-        if wanted.buckets() > first.routing.buckets() * BUCKETS_PER_TASK as u32 {
-            let slices = first.buckets().zip(first.bucket_bytes()).flat_map(|(bucket, bytes)| {
-                first.slices(bucket, bytes.div_ceil(self.settings.task_bytes(first.bytes)))
-            });
-            first = self.exchange(first.read_by(&slices.collect_vec()), wanted, total).await?;
-        }
-        let other = self.exchange(other, routing(1 - side, first.routing.buckets()), total).await?;
+        let (routing, total) =
+            (by_hash(join.keys[1 - side].clone(), first.routing.buckets()), first.bytes.saturating_add(other.bytes));
+        let other = self.exchange(other, routing, total).await?;
         self.join_buckets(if side == 0 { [&first, &other] } else { [&other, &first] }, join, names).await
     }
 

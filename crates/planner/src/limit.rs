@@ -4,11 +4,11 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::{self, FetchType, LogicalPlan, Operator as Comparison, SkipType};
 use datafusion::physical_expr::expressions::BinaryExpr;
-use reweave_operators::{Bound, Frame, Operator, Units, Window, WindowCall, WindowFunction};
+use reweave_operators::{Bound, Frame, Node, Operator, Units, Window, WindowCall, WindowFunction};
 
 use crate::Planner;
 use crate::columns::{Columns, column, literal};
-use crate::fragment::{Fragment, extend, width_of};
+use crate::fragment::{Fragment, Strand, extend, whole, width_of};
 use crate::pieces::Division;
 use crate::window::evaluating;
 
@@ -29,7 +29,17 @@ impl Planner<'_> {
             rows = Fragment { bytes, ..rows.map(sort).step("top rows") };
         }
         let division = Division { keys: Vec::new(), key_names: Vec::new(), order: order.clone(), whole_keys_for: None };
-        let sorted = self.divide(rows, &division).await?.read().map(sort).step("sort").truncate(width);
+        if let [strand] = &mut rows.strands[..]
+            && strand.tasks.len() == 1
+            && rows.bytes <= self.settings.task_bytes(0)
+            && !may_multiply(&strand.node)
+        {
+            // The rows are together already, and few.
+            *strand = Strand::new(strand.node.clone(), strand.tasks.clone(), whole);
+        } else {
+            rows = self.divide(rows, &division).await?.read();
+        }
+        let sorted = rows.map(sort).step("sort").truncate(width);
         self.limit(Fragment { ordered: true, ..sorted }, skip, fetch.map(|end| end - skip)).await
     }
 
@@ -91,4 +101,9 @@ impl Planner<'_> {
         }
         Ok(rows.truncate(stored.types.len()))
     }
+}
+
+/// Whether it can give many more rows than its size was guessed from.
+fn may_multiply(node: &Node) -> bool {
+    matches!(node.operator, Operator::Join(_) | Operator::DataFusion(_)) || node.inputs.iter().any(may_multiply)
 }

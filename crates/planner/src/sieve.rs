@@ -21,6 +21,7 @@ use crate::Planner;
 use crate::columns::column;
 use crate::exchange::{Exchange, merge};
 use crate::fragment::{Fragment, Strand, node, reader, select};
+use crate::join::MAY_SHRINK;
 
 /// A guess at what a filter keeps.
 const FILTER_SHARE: f64 = 0.25;
@@ -96,21 +97,17 @@ impl Planner<'_> {
         let cost = |guess: Guess| (guess.unfiltered_bytes() > limit, guess.unfiltered_rows * guess.share.powi(2));
         let side = usize::from(cost(guesses[1]) <= cost(guesses[0]));
         let (first, other) = (guesses[side], guesses[1 - side]);
-        let may_be_small = first.unfiltered_rows * first.share < (self.most_keys() * 8) as f64;
+        let may_be_small = first.unfiltered_bytes() as f64 * first.share < (limit * MAY_SHRINK) as f64;
         let other_is_large = other.unfiltered_bytes() > self.settings.task_bytes(0);
         let other_may_lose_rows = kind == JoinKind::Semi || !kind.judges(1 - side);
         (first.share <= MOST_SHARE && may_be_small && other_is_large && other_may_lose_rows).then_some(side)
     }
 
-    fn most_keys(&self) -> u64 {
-        self.settings.broadcast_limit() / 8
-    }
-
     /// A sieve of the keys by which `side` was routed, if it turned out selective enough. It tests no columns yet.
     pub(crate) async fn weave(&self, side: &Exchange, own: Guess, other: Guess) -> Result<Option<Sifting>> {
         let share = side.rows as f64 / own.unfiltered_rows.max(1.0);
-        let pays = side.rows * LEAST_BYTES_PER_KEY <= other.unfiltered_bytes() / u64::from(self.settings.slots.max(1));
-        if share > MOST_SHARE || side.rows > self.most_keys() || !pays {
+        let for_each_slot = other.unfiltered_bytes() / u64::from(self.settings.slots.max(1));
+        if share > MOST_SHARE || side.rows * LEAST_BYTES_PER_KEY > for_each_slot.min(self.settings.broadcast_limit()) {
             return Ok(None);
         }
         let words = (side.rows / KEYS_PER_WORD).max(side.rows.clamp(1, CACHED_WORDS)) as u32;

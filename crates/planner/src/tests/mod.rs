@@ -4,7 +4,11 @@
 mod runner;
 mod scale;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use datafusion::prelude::{CsvReadOptions, SessionContext};
+use futures::FutureExt;
 use runner::{answer, answer_within, lines};
 
 /// Key 1 has 40% of the rows and NULL 10%; a third of the rows tie on `o`.
@@ -213,4 +217,36 @@ async fn only_the_leaders_of_a_key_are_shuffled() {
     let (rows, stages) = answer(query, "").await.unwrap();
     assert_eq!(rows.len(), 6);
     assert!(stages.last().unwrap().tasks.iter().map(|task| task.bytes).sum::<u64>() <= 6 * 16);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_few_groups_are_sorted_where_they_are_merged() {
+    let (_, stages) = answer("SELECT value % 7, count(*) FROM range(100) GROUP BY 1 ORDER BY 1", "").await.unwrap();
+    assert_eq!(stages.last().unwrap().title, "merge, sort, return");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_tables_are_read_side_by_side() {
+    struct NeverFinishes(AtomicUsize);
+
+    #[async_trait::async_trait]
+    impl crate::Runner for NeverFinishes {
+        async fn run(&self, _: crate::Stage) -> Arc<crate::Finished> {
+            self.0.fetch_add(1, Ordering::Relaxed);
+            std::future::pending().await
+        }
+    }
+
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("t.csv");
+    std::fs::write(&path, skewed_table(50)).unwrap();
+    let script = format!(
+        "CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{}';
+         SELECT t.* FROM t LEFT JOIN t a ON t.k = a.id LEFT JOIN t b ON t.o = b.v",
+        path.display()
+    );
+    let prepared = runner::prepared(&script, &reweave_storage::Stores::new(&Default::default()).unwrap()).await;
+    let started = NeverFinishes(0.into());
+    assert!(crate::drive(&prepared, &runner::settings("", 4, 1 << 30), &started).now_or_never().is_none());
+    assert_eq!(started.0.into_inner(), 2);
 }
