@@ -36,6 +36,7 @@ mostly serve the test.
 With 30 losses in 42 s, seed 1's join finished 35 of 1,627 tasks in its first 8 s, and 1,389 in 4 s once there was a gap
 in the losses. Every task needs every worker's output, and a silent loss takes 3 s to notice. The cost is wall time
 (66 to 80 s against 41), not CPU (4% at most). At the real rate, one loss in two minutes, the waits do not overlap.
+[What could be won](waiting-out-a-storm-of-losses.md) has its own entry.
 
 ## Our own mistakes
 

@@ -22,3 +22,15 @@ on a loaded machine, so the CPU figures are rough.
 large blocks. A thread that polled would cost a thousand idle workers half a core, and could still be late.
 
 A worker with room pays nothing. One that is short of it pays up to a third more CPU, which is the right way round.
+
+**Huge pages, found by the soak.** Single jobs stayed within the limit, but after 20 minutes of jobs an idle 512 MiB
+worker held 532 MiB, most of it in huge pages. One small block that lives on keeps all 2 MiB of such a page. Peak MiB of
+the larger of two workers, over nightly jobs on 2M scans:
+
+| Huge pages | 1 job | 5 | 13 | 25 |
+|---|---|---|---|---|
+| Always (0ab7b69) | 279 | 432 | 485 | 539 |
+| Never | 192 | 253 | 261 | 270 |
+| **Until the worker is first short of memory** (3a24a22) | 258 | 268 | 268 | 281 |
+
+The last keeps them for workers with room.

@@ -20,25 +20,29 @@ second run looked unprovoked; the oracle now excuses exactly the tasks that real
 tasks once storage had erred. In one seed a lone worker, ten times too slow, was still making progress at the deadline
 of an hour; a seed with a slow worker now has an hour plus ten times its work.
 
-**Planted bugs.** `crates/simulator/plant-bugs.py` plants each in a copy of the scheduler. At 7fa87c0:
+**Planted bugs.** `crates/simulator/plant-bugs.py` plants each in a copy of the scheduler. At 20226f5:
 
 | Bug | Seeds of 10000 that catch it |
 |---|---|
-| readers of a replaced version are kept | 359 (exact) |
-| only direct readers of a replaced version are redone | 93 (exact) |
-| a reader's proof of its input is not checked | 314 (exact), 7 (precise) |
-| every lost output is redone | 1382 (precise) |
-| a stalled worker is treated as a silent one | 2753 (precise) |
-| the coordinator blames workers for its own pause | 165 (no false deaths), 5 (precise) |
-| waiting readers keep their worker's room | 200 (it ends) |
-| partial partitions are ignored | 426 (it ends) |
+| readers of a replaced version are kept | 349 (exact) |
+| only direct readers of a replaced version are redone | 84 (exact) |
+| a reader's proof of its input is not checked | 312 (exact), 7 (precise) |
+| every lost output is redone | 1375 (precise) |
+| a started rerun is stopped when its last reader ends | 8 (precise) |
+| a stalled worker is treated as a silent one | 2750 (precise) |
+| the coordinator blames workers for its own pause | 166 (no false deaths), 4 (precise) |
+| waiting readers keep their worker's room | 210 (it ends) |
+| waiting readers pile up on a worker | 460 (memory) |
+| partial partitions are ignored | 429 (it ends) |
 | a draining worker leaves too early | 484 (drain) |
-| a reconnected worker is not sent locations again | 683 (protocol), 101 (it ends) |
-| a successor does not wait for workers | 613 (precise) |
-| speculation ignores input size | 3439 (precise) |
+| a reconnected worker is not sent locations again | 657 (protocol), 96 (it ends) |
+| a successor does not wait for workers | 615 (precise) |
+| speculation ignores input size | 3416 (precise) |
 
 The third was missed at first. With ordered connections no fault made a reader fetch the wrong version, so the proof
-was never needed. The simulator now has a fault that does.
+was never needed. The simulator now has a fault that does. The fifth was a real bug, which the audit found and the
+oracle had passed: each start had a lost output to excuse it. Now a task may not start again after the scheduler itself
+stopped its only sound attempt.
 
 **Task costs** are from the events of one real run of the nightly job: 100 million scans, 16 workers, no broadcast.
 
@@ -51,20 +55,50 @@ was never needed. The simulator now has a fault that does.
 | Merge the groups | 64 | 20 ns | 0.47 |
 | The other five | 63 | 10 ns | 0.16 |
 
-The 100 MB/s of a worker's network is the workload's figure, and the spread of task times is a guess. Memory, disk
-reads and the CPU that fetching takes are not modelled: that run's tasks used 124 s of CPU, and all its processes 143 s.
+The 100 MB/s of a worker's network is the workload's figure, and the spread of task times is a guess. Disk reads are not
+modelled. This table serves the real size, where there is no run to replay.
 
-**The Local run, predicted and then measured.** The predictions are `simulate local` at cd8c667, made before any real
-run on a quiet machine. The measurements are `benchmarks/run faults` at daf3cdf.
+**Memory.** One worker with `--memory 4GiB` ran the nightly job on 20 million scans, at 0ab7b69:
+
+| Largest join task, unpacked | 17 MiB | 66 | 137 | 258 |
+|---|---|---|---|---|
+| The worker's peak | 639 MiB | 842 | 1,093 | 1,371 |
+
+That is about 590 MiB, and 3 bytes for each unpacked byte or 9 for each packed one, of which two tasks' staged input
+makes 2. [`memory.rs`](../crates/simulator/src/memory.rs) adds these up whenever a worker acts. The real worker spills
+staged input, so the sum breaks only for tasks that are too large. What the scheduler can get wrong is how many tasks
+stage their input on one worker. We first guessed a bound of four a slot from one stage, and 5 of 10,000 seeds reached
+five, which is what the rules allow: three that wait for a lost output, and two that do not. Repeated losses could in
+principle add more; none of 110,000 seeds did.
+
+**The Local run, predicted and then measured.** The first predictions, at cd8c667, came from the table above, before any
+real run on a quiet machine. The measurements are `benchmarks/run faults` at daf3cdf.
 
 | 3 of 16 lost | Predicted wall: mean, worst of 5 | Measured | Prediction over measurement |
 |---|---|---|---|
-| None | 8.6 s | 8.1 s (median) | 1.06 |
+| None | 8.6 s | 8.1 s (median), 7.8 s (mean) | 1.06 |
 | Silently | 14.0, 17.2 s | 13.7, 15.9 s | 1.02, 1.08 |
 | Killed | 10.9, 11.7 s | 8.9, 10.7 s | 1.22, 1.10 |
 | With 3 s of notice | 9.7, 10.1 s | 7.9, 8.8 s | 1.23, 1.15 |
 
-The worst runs are within 20%. Two means are just outside: the engine got faster after the costs were taken.
+Two means missed 20%. We blamed costs that had aged, which was half of it. The other half is that sixteen workers on
+sixteen cores want about 1.2 cores each, with their fetching and serving. So a lost worker's core is not lost: the
+runs with notice kept 14.5 cores busy, as many as the calm ones. Against the same measurements and their times of loss:
+
+| Predicted mean over measured | Silently | Killed | With notice |
+|---|---|---|---|
+| A calm run of 9.0 s, and a core for each worker | 1.09 | 1.26 | 1.24 |
+| A calm run as long as the measured ones | 1.04 | 1.17 | 1.11 |
+| And survivors share the freed cores | 1.00 | 1.04 | 0.98 |
+
+This explains the miss, but is no prediction: those runs' events were not kept, so the tasks are a later run's, scaled.
+
+**Replay.** Since 32754c6 the simulator [takes a job from a calm run's events](../crates/simulator/src/replay.rs). A
+task's CPU is its own, and the rest of its time shrinks as fewer workers are busy. `benchmarks/run faults predictions`
+makes the comparison afresh. Its first run (20226f5: 20 million scans, one of six workers lost, three seeds, on an
+overloaded machine) gave 0.88 to 0.95 of the measured means. On the two calm runs of 600 real machines (28.1 and 27.8 s), with the scheduler of that
+day, replay gave 25.9 and 28.3 s. With 30 silent losses it gave 40.4 and 40.6 s, where 44.6 and 44.5 were measured. The
+cost of a request there, 1 ms, was read off those same calm runs.
 
 **The scheduler's own cost.** With 425,000 tasks, 1,000 workers and 30 losses, at 7fa87c0, it took 1.4 million events
 and gave 600,000 orders. A profile put 28% of that run's 33 s of CPU in the scheduler, or about 7 µs an event.
