@@ -55,7 +55,8 @@ def test_02_one_order_value_covers_many_pieces(cluster, tmp_path):
 
 def test_03_identical_rows_are_numbered_one_to_n(cluster, tmp_path):
     tables = Tables(tmp_path).add("t", "SELECT 1 AS k, 1 AS o FROM range(1500)")
-    check_split(cluster, tables, "SELECT row_number() OVER (PARTITION BY k ORDER BY o) FROM t")
+    # These rows are half as wide as the other traps'.
+    check_split(cluster, tables, "SELECT row_number() OVER (PARTITION BY k ORDER BY o) FROM t", task_bytes=200)
 
 
 @pytest.mark.parametrize(
