@@ -12,13 +12,14 @@ from pathlib import Path
 
 from harness import ROOT
 
-from . import jobs, losses, operators, queries, sharing
+from . import jobs, losses, operators, overruns, queries, sharing
 from .bench import Bench
 
 BENCHMARKS = [
     jobs.local,
     jobs.skew,
     jobs.memory,
+    overruns.overruns,
     jobs.scaling,
     losses.faults,
     losses.predictions,

@@ -11,7 +11,7 @@ hash of every row.
 |---|---|
 | Arrival order of blocks | A reader decodes in producer order, and batches end where blocks say |
 | Partial aggregates that flush under memory pressure, or give up | Our own operator, which flushes at a size written in the plan |
-| Spilling | No operator spills. The planner sizes tasks to the smallest worker |
+| Spilling | The limit is written in the plan, and is not the worker's own: see [overruns](answering-an-overrun.md) |
 | Hash sets behind `count(DISTINCT)` | DISTINCT is a grouping of its own |
 | Unstable sorts | Ours is stable |
 | `random()`, `uuid()` | Seeded by the stage's content and the task's index |
@@ -20,6 +20,5 @@ hash of every row.
 The planner's tests run every task twice and compare digests. What still differs (`array_agg(DISTINCT ...)` keeps a
 hash set inside DataFusion) is caught by the digest, and its readers are redone.
 
-**What it costs.** Without spilling, a key that cannot be split and does not fit is an error, raised before the task
-runs and naming the key. And a worker that joins mid-job with less memory than any at the start may be handed a task
-that it cannot hold.
+**What it costs.** A worker with more memory than was planned spills as early as the others, and one with less must
+hand back a task that it could have finished by spilling sooner.

@@ -1,7 +1,7 @@
 //! Keeps batches small in bytes as well as in rows.
 //!
 //! A row can be a megabyte, and an operator can repeat it or widen it. So what each operator gives is
-//! [divided](divided), and an operator that may give much more than it takes is fed at a [`Pace`].
+//! [sliced](at_most), and an operator that may give much more than it takes is fed at a [`Pace`].
 //!
 //! Invariant: where a batch ends depends on the rows alone.
 
@@ -57,15 +57,15 @@ fn bytes_in(array: &dyn Array, rows: Range<usize>) -> usize {
     count * size_of::<i32>() + contents
 }
 
-/// The same rows in slices that keep to both limits, or that have one row.
-pub(crate) fn divided(mut input: Batches) -> Batches {
+/// The same rows in slices that keep to `most_rows` and to a batch's bytes, or that have one row.
+pub(crate) fn at_most(most_rows: usize, mut input: Batches) -> Batches {
     let mut waiting: Vec<RecordBatch> = Vec::new();
     Box::new(iter::from_fn(move || {
         let batch = waiting.pop().map(Ok).or_else(|| input.next())?;
         Some(batch.map(|mut batch| {
-            while batch.num_rows() > BATCH_ROWS || batch.num_rows() > 1 && bytes_of(&batch) > BATCH_BYTES {
+            while batch.num_rows() > most_rows || batch.num_rows() > 1 && bytes_of(&batch) > BATCH_BYTES {
                 let rows = batch.num_rows();
-                let kept = if rows > BATCH_ROWS { BATCH_ROWS } else { rows / 2 };
+                let kept = if rows > most_rows { most_rows } else { rows / 2 };
                 waiting.push(batch.slice(kept, rows - kept));
                 batch = batch.slice(0, kept);
             }

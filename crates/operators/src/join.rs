@@ -12,7 +12,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::Expression;
-use crate::batches::{Batches, bytes_of, rows_that_fit};
+use crate::batches::{Batches, at_most, bytes_of, rows_that_fit};
 use crate::expression::{column, schema_of};
 use crate::memory::Memory;
 use crate::pipeline::{Selection, as_plan, execute};
@@ -94,7 +94,9 @@ impl Join {
         let batch_rows = rows_that_fit(&seen[0]).min(rows_that_fit(&seen[1]));
         let mut plans = Vec::new();
         for ((seen, rest), schema) in seen.into_iter().zip(inputs).zip(schemas) {
-            plans.push(as_plan(schema.clone(), Box::new(seen.into_iter().map(Ok).chain(rest)))?);
+            // A nested loop pairs a row with a whole batch at once, whatever it is told.
+            let batches = at_most(batch_rows, Box::new(seen.into_iter().map(Ok).chain(rest)));
+            plans.push(as_plan(schema.clone(), batches)?);
         }
         let swapped = build == 1;
         let kind = if swapped { self.join_type().swap() } else { self.join_type() };

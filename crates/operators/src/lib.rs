@@ -20,6 +20,8 @@ mod sieve;
 mod sink;
 mod sort;
 mod task;
+#[cfg(test)]
+mod tests;
 mod window;
 
 pub use aggregate::{Aggregate, Call, Emit, Feed};

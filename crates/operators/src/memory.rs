@@ -17,7 +17,7 @@ use arrow::datatypes::SchemaRef;
 use bytesize::ByteSize;
 use datafusion::common::{DataFusionError, Result, exec_datafusion_err};
 use itertools::Itertools;
-use reweave_shuffle::{Census, Cut, Output, Point, Reader, Routing, Spread, Writer};
+use reweave_shuffle::{Census, Cut, MAX_SAMPLED_ORDER_BYTES, Output, Point, Reader, Routing, Spread, Writer};
 
 use crate::Error;
 use crate::batches::{Batches, bytes_of, is_overrun, later};
@@ -113,8 +113,8 @@ impl Divisible {
                 Some((start, _)) => {
                     let name = names.iter().find(|(hash, _)| *hash == start.point.hash).map(|(_, name)| name);
                     let key = name.map_or("one key".to_owned(), |name| format!("the key ({name})"));
-                    let operator = self.clone();
-                    self.memory.indivisible(move |memory| (operator.open)(inputs, memory, true), key)
+                    let (operator, all_equal) = (self.clone(), start.point.order.len() < MAX_SAMPLED_ORDER_BYTES);
+                    self.memory.indivisible(move |memory| (operator.open)(inputs, memory, all_equal), key)
                 }
                 None => self.clone().run(inputs),
             }
@@ -145,9 +145,13 @@ fn cuts(census: &Census, parts: u64) -> Vec<Cut> {
     marks.dedup_with_count().flat_map(around).dedup().collect()
 }
 
-/// The cut that ends the rows at this point.
+/// The cut that ends the rows at this point, and those whose order it is the start of.
 fn after(point: &Point) -> Cut {
-    Cut { point: Point { hash: point.hash, order: [&*point.order, &[0]].concat().into() }, tie: 0 }
+    let order = match point.order.iter().rposition(|&byte| byte < u8::MAX) {
+        Some(last) => [&point.order[..last], &[point.order[last] + 1]].concat(),
+        None => [&*point.order, &[0]].concat(),
+    };
+    Cut { point: Point { hash: point.hash, order: order.into() }, tie: 0 }
 }
 
 /// An input that can be read again from its start, until it has ended once.

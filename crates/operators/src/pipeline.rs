@@ -19,7 +19,7 @@ use reweave_storage::Stores;
 use reweave_tables::{FilePart, Scan, SkippedLines};
 use tokio_util::sync::CancellationToken;
 
-use crate::batches::{BATCH_BYTES, BATCH_ROWS, Batches, Pace, bytes_of, divided, later, rows_that_fit};
+use crate::batches::{BATCH_BYTES, BATCH_ROWS, Batches, Pace, at_most, bytes_of, later, rows_that_fit};
 use crate::expression::{DATAFUSION, evaluate, schema_of};
 use crate::memory::{Divisible, Memory};
 use crate::{Emit, Expression, Node, Operator, sort};
@@ -47,7 +47,7 @@ pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
             let predicate = predicate.map(|predicate| predicate.bind(&layout.schema)).transpose()?;
             let projection: Vec<usize> = node.columns.iter().copied().sorted().dedup().collect();
             let output = output.among(&projection);
-            let scan = Scan { layout, projection, predicate, skip_malformed };
+            let scan = Scan { layout, projection, predicate, skip_malformed, memory: memory.actual as usize / 2 };
             let (files, stores) = (std::mem::take(&mut sources.files), sources.stores.clone());
             output.of_each(from_stream(reweave_tables::read(scan, files, stores, sources.skipped_lines.clone())))
         }
@@ -82,7 +82,7 @@ pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
     };
 
     let (cancel, rows_in) = (sources.cancel.clone(), node.inputs.is_empty().then(|| sources.rows_in.clone()));
-    Ok(Box::new(divided(batches).map(move |batch| {
+    Ok(Box::new(at_most(BATCH_ROWS, batches).map(move |batch| {
         if cancel.is_cancelled() {
             return Err(internal_datafusion_err!("cancelled"));
         }

@@ -205,7 +205,8 @@ impl Planner<'_> {
             return Ok(None);
         };
         let split = keys.exchange.split(keys.buckets.clone(), 1, &division.key_names);
-        self.check_key_fits(&split, keys.bytes, reason)?;
+        // The task can take the other keys apart by itself.
+        self.check_key_fits(&split, keys.exchange.largest_key(keys.buckets.clone()).1.bytes as u64, reason)?;
         Ok(Some(Split { unsplit_for: Some(reason.clone()), ..split }))
     }
 

@@ -33,7 +33,7 @@ pub use output::Output;
 pub use reader::{Reader, Staged};
 pub use routing::{Cut, MAX_BUCKETS, Point, Routing, SortKey, Spread};
 use serde::{Deserialize, Serialize};
-pub use writer::{Census, Sample, Writer};
+pub use writer::{Census, MAX_SAMPLED_ORDER_BYTES, Sample, Writer};
 
 /// Some of the rows that a stage wrote: these buckets of these producers, in producer order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

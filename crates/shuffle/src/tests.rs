@@ -213,3 +213,10 @@ fn damage_is_always_noticed_and_never_panics() {
         let _ = read(damaged, &batch, 0..u64::MAX);
     }
 }
+
+#[test]
+fn a_census_keeps_only_the_start_of_a_wide_row() {
+    let rows = batch_of(vec![Arc::new(StringArray::from(vec!["x".repeat(2 * MAX_SAMPLED_ORDER_BYTES)]))]);
+    let census = write(&rows, &by(&[0], &[SortKey::ascending(0)], Spread::Even(1)), 1000).census;
+    assert_eq!(census.samples[0].point.order.len(), MAX_SAMPLED_ORDER_BYTES);
+}

@@ -8,7 +8,7 @@ use std::io::Write;
 use std::ops::Range;
 
 use arrow::array::{Array, RecordBatch, UInt32Array};
-use arrow::compute::{concat_batches, take_record_batch};
+use arrow::compute::take_record_batch;
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,8 @@ use crate::{Point, Routing, block};
 const MAX_BLOCK_BYTES: u64 = 1 << 20;
 /// Encoded blocks go to the file while they are still in the processor's cache.
 const WRITE_BYTES: usize = 256 << 10;
+/// Or the census of wide rows would be as large as they are. Rows that agree in this much are never cut apart.
+pub const MAX_SAMPLED_ORDER_BYTES: usize = 16 << 10;
 /// Few names beside the samples, yet enough for each of fifty warm keys to be named by some producer.
 const SAMPLES_PER_NAME: usize = 8;
 const MAX_NAME_CHARS: usize = 60;
@@ -61,7 +63,8 @@ pub struct Writer<'a, W> {
     written: u64,
     index: Index,
     census: Census,
-    sampled_keys: Vec<RecordBatch>,
+    /// By hash: how often each was sampled, and its name.
+    sampled_keys: BTreeMap<u32, (u32, String)>,
 }
 
 impl<'a, W: Write> Writer<'a, W> {
@@ -81,7 +84,7 @@ impl<'a, W: Write> Writer<'a, W> {
             written: 0,
             index: Index::default(),
             census: Census::default(),
-            sampled_keys: Vec::new(),
+            sampled_keys: BTreeMap::new(),
         }
     }
 
@@ -101,7 +104,10 @@ impl<'a, W: Write> Writer<'a, W> {
     /// Returns the census, the digest and the size of the file.
     pub fn finish(mut self) -> Result<(Census, u64, u64), ArrowError> {
         self.write_run()?;
-        self.name_keys()?;
+        let mut commonest: Vec<_> = self.sampled_keys.into_iter().collect();
+        commonest.sort_by_key(|&(_, (count, _))| std::cmp::Reverse(count));
+        let named = (self.census.samples.len() / SAMPLES_PER_NAME).clamp(4, 64);
+        self.census.key_names = commonest.into_iter().take(named).map(|(hash, (_, name))| (hash, name)).collect();
         let (digest, index_bytes) = self.index.append_to(&mut self.file)?;
         Ok((self.census, digest, self.written + index_bytes))
     }
@@ -156,12 +162,22 @@ impl<'a, W: Write> Writer<'a, W> {
 
         let routing = self.router.routing;
         let picked = take_rows(batch, sampled.iter().map(|&(row, _)| row as u32).collect())?;
-        for ((row, bytes), point) in sampled.into_iter().zip(routing.points(&picked)?) {
+        let options = FormatOptions::new().with_null("NULL");
+        let keys = routing.keys.iter().map(|&key| ArrayFormatter::try_new(picked.column(key), &options));
+        let keys = keys.collect::<Result<Vec<_>, _>>()?;
+        for (index, ((row, bytes), mut point)) in sampled.into_iter().zip(routing.points(&picked)?).enumerate() {
+            if point.order.len() > MAX_SAMPLED_ORDER_BYTES {
+                point.order = point.order[..MAX_SAMPLED_ORDER_BYTES].into();
+            }
+            if !keys.is_empty() {
+                let values = || keys.iter().map(|key| key.value(index).to_string()).collect::<Vec<_>>().join(", ");
+                let name = || (0, values().chars().take(MAX_NAME_CHARS).collect());
+                self.sampled_keys.entry(point.hash).or_insert_with(name).0 += 1;
+            }
             let bucket = bucket_ends.partition_point(|&end| end as usize <= row) as u16;
             let rows = bytes / (sizes.before(row + 1) - sizes.before(row)) as f32;
             self.census.samples.push(Sample { bucket, point, bytes, rows });
         }
-        self.sampled_keys.push(picked.project(&routing.keys)?);
         Ok(())
     }
 
@@ -169,26 +185,6 @@ impl<'a, W: Write> Writer<'a, W> {
         self.file.write_all(encoded)?;
         self.written += encoded.len() as u64;
         encoded.clear();
-        Ok(())
-    }
-
-    fn name_keys(&mut self) -> Result<(), ArrowError> {
-        let Some(first) = self.sampled_keys.first().filter(|keys| keys.num_columns() > 0) else { return Ok(()) };
-        let keys = concat_batches(&first.schema(), &self.sampled_keys)?;
-        let mut counts = BTreeMap::new();
-        for (row, sample) in self.census.samples.iter().enumerate() {
-            counts.entry(sample.point.hash).or_insert((0u32, row)).0 += 1;
-        }
-        let mut commonest: Vec<_> = counts.into_iter().collect();
-        commonest.sort_by_key(|&(_, (count, _))| std::cmp::Reverse(count));
-
-        let options = FormatOptions::new().with_null("NULL");
-        let formatters = keys.columns().iter().map(|column| ArrayFormatter::try_new(column, &options));
-        let formatters = formatters.collect::<Result<Vec<_>, _>>()?;
-        for &(hash, (_, row)) in commonest.iter().take((keys.num_rows() / SAMPLES_PER_NAME).clamp(4, 64)) {
-            let values: Vec<String> = formatters.iter().map(|column| column.value(row).to_string()).collect();
-            self.census.key_names.push((hash, values.join(", ").chars().take(MAX_NAME_CHARS).collect()));
-        }
         Ok(())
     }
 }

@@ -9,6 +9,8 @@ use std::sync::Arc;
 
 use reweave_scheduler::*;
 
+const MEMORY: u64 = 1 << 30;
+
 #[test]
 fn the_scheduler_does_what_the_transcripts_say() {
     for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/scenarios")).unwrap() {
@@ -115,6 +117,7 @@ impl Player {
                 let failure = match kind {
                     "transiently" => Failure::Transient("503".into()),
                     "disk-full" => Failure::DiskFull,
+                    "for-memory" => Failure::NeedsMemory(MEMORY),
                     _ => Failure::Query(kind.into()),
                 };
                 self.start(attempt);
@@ -129,12 +132,13 @@ impl Player {
 
     fn worker_acts(&mut self, id: WorkerId, words: &[&str]) {
         let event = match *words {
-            ["joins" | "reconnects"] => {
+            ["joins" | "reconnects", ref size @ ..] => {
+                let memory = if size == ["small"] { MEMORY / 2 } else { MEMORY };
                 self.talking.insert(id);
                 Event::Connected {
                     worker: id,
                     slots: 1,
-                    memory: 0,
+                    memory,
                     inventory: self.inventories.entry(id).or_default().clone(),
                 }
             }

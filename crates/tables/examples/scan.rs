@@ -52,6 +52,7 @@ async fn main() -> Result<()> {
             projection: projection.clone(),
             predicate: None,
             skip_malformed: false,
+            memory: usize::MAX,
         };
         let batches = read(scan, table.divide(&files, u64::MAX).concat(), stores.clone(), Arc::default());
         lines = batches.try_fold(0, async |lines, batch| Ok(lines + batch.num_rows())).await?;

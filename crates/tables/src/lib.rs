@@ -14,6 +14,7 @@ mod error;
 mod fetch;
 mod listing;
 mod output;
+mod pages;
 mod partitions;
 mod pin;
 mod scan;

@@ -28,6 +28,9 @@ pub struct Scan {
     /// Over the layout's schema. It only prunes: rows that fail it may still come.
     pub predicate: Option<Arc<dyn PhysicalExpr>>,
     pub skip_malformed: bool,
+    /// What reading may hold. It changes how a file is fetched, but not the batches. With little, the stream may
+    /// block, so it must not be polled on the thread that runs the stores.
+    pub memory: usize,
 }
 
 /// Some rows of a file.

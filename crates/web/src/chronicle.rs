@@ -233,6 +233,7 @@ impl Chronicle {
             (Reason::InputChanged, _) => "One of its inputs came out differently when it ran again.".into(),
             (Reason::Speculative, _) => format!("Attempt {number} on {name} was slow for its input, so this raced it."),
             (Reason::Failed, _) => match blamed.stopped.as_deref().unwrap_or("failed") {
+                "needs_memory" => format!("Attempt {number} needed more memory than a slot of {name} has."),
                 "disk_full" => format!("Attempt {number} filled the disk of {name}."),
                 cause => format!("Attempt {number} on {name} {cause}"),
             },

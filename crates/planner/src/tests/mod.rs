@@ -1,6 +1,7 @@
 //! Plans and runs queries in this process, with pieces of a few rows, and compares with plain DataFusion.
 //! Every task runs twice, and must give the same bytes.
 
+mod memory;
 mod runner;
 mod scale;
 

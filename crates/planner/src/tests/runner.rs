@@ -16,6 +16,8 @@ use reweave_storage::Stores;
 
 use crate::{Finished, Options, Runner, Settings, Stage, drive};
 
+const MEMORY: u64 = 64 << 20;
+
 pub fn settings(options: &str, slots: u32, slot_memory: u64) -> Settings {
     let mut settings = Settings { options: Options::default(), slots, slot_memory, job_tag: "test".into(), seed: 1 };
     for (name, value) in options.split_whitespace().filter_map(|option| option.split_once('=')) {
@@ -30,10 +32,19 @@ pub async fn prepared(script: &str, stores: &Arc<Stores>) -> reweave_sql::Prepar
 
 /// The rows as text, and the stages that made them.
 pub async fn answer(script: &str, options: &str) -> Result<(Vec<String>, Vec<Stage>), String> {
-    answer_within(64 << 20, script, options).await
+    answer_within(MEMORY, script, options).await
 }
 
 pub async fn answer_within(memory: u64, script: &str, options: &str) -> Result<(Vec<String>, Vec<Stage>), String> {
+    run(script, &settings(options, 4, memory), memory).await.map(|(rows, stages, _)| (rows, stages))
+}
+
+/// The rows from tasks that have this `memory` and were planned for more, and whether any of them spilled.
+pub async fn answer_squeezed(memory: u64, script: &str) -> Result<(Vec<String>, bool), String> {
+    run(script, &settings("", 4, MEMORY), memory).await.map(|(rows, _, spilled)| (rows, spilled))
+}
+
+async fn run(script: &str, settings: &Settings, memory: u64) -> Result<(Vec<String>, Vec<Stage>, bool), String> {
     let (folder, stores) = (tempfile::tempdir().unwrap(), Stores::new(&Default::default()).unwrap());
     let prepared = prepared(script, &stores).await;
     let runner = InProcess {
@@ -43,8 +54,7 @@ pub async fn answer_within(memory: u64, script: &str, options: &str) -> Result<(
         stages: Mutex::default(),
         outputs: Mutex::default(),
     };
-    let outcome =
-        drive(&prepared, &settings(options, 4, memory), &runner).await.map_err(|error| with_causes(&error))?;
+    let outcome = drive(&prepared, settings, &runner).await.map_err(|error| with_causes(&error))?;
 
     let stages = runner.stages.into_inner().unwrap();
     let parts =
@@ -54,7 +64,7 @@ pub async fn answer_within(memory: u64, script: &str, options: &str) -> Result<(
         });
     let batches = parts.flat_map(|part| StreamReader::try_new(std::io::Cursor::new(part), None).unwrap());
     let rows = lines(&batches.map(Result::unwrap).collect_vec());
-    Ok((rows, stages.into_iter().map(|(stage, _)| stage).collect()))
+    Ok((rows, stages.into_iter().map(|(stage, _)| stage).collect(), folder.path().join("scratch").exists()))
 }
 
 fn with_causes(error: &dyn std::error::Error) -> String {
@@ -95,7 +105,8 @@ impl Runner for InProcess {
             };
             stage.tasks.iter().zip(0..).map(twice).collect()
         };
-        let reports = std::thread::scope(|threads| threads.spawn(run_all).join().unwrap());
+        let reports = std::thread::scope(|threads| threads.spawn(run_all).join());
+        let reports = reports.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         stages.push((stage, Arc::new(Finished { stage: id, reports })));
         stages[id as usize].1.clone()
     }
@@ -109,9 +120,9 @@ impl InProcess {
             index,
             attempt_tag: format!("rows-{stage}-{index}"),
             output: folder.join(format!("{stage}-{index}")),
-            scratch: folder.clone(),
+            scratch: folder.join("scratch"),
             memory: self.memory,
-            must_make_do: false,
+            must_make_do: true,
             stores: self.stores.clone(),
             cancel: Default::default(),
             store_rows: Box::new(move |name, rows| {

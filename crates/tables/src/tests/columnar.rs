@@ -1,10 +1,11 @@
 //! Parquet files, and Delta tables that other programs wrote.
 
 use parquet::arrow::ArrowWriter;
-use parquet::file::properties::WriterProperties;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use serde_json::{Value, json};
 
 use super::*;
+use crate::scan::BATCH_BYTES;
 
 pub(super) fn parquet(batch: &RecordBatch, group_rows: usize) -> Vec<u8> {
     let properties = WriterProperties::builder()
@@ -30,6 +31,37 @@ async fn pieces_of_any_size_hold_each_row_once() {
             let nothing = How { projection: Some(Vec::new()), ..in_tasks_of(task_bytes) };
             assert_eq!(place.rows(&table, nothing).await.len(), 1000);
         }
+    }
+}
+
+#[tokio::test]
+async fn a_dictionary_of_long_words_gives_short_batches() {
+    let place = Place::new();
+    let rows = batch("s Utf8", &format!(r#"{{"s":"{}"}}"#, "x".repeat(BATCH_BYTES / 100)).repeat(250));
+    // Without statistics, nothing in the footer says how large the column is.
+    let properties = WriterProperties::builder().set_statistics_enabled(EnabledStatistics::None).build();
+    let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), Some(properties)).unwrap();
+    writer.write(&rows).unwrap();
+    place.put("a.parquet", writer.into_inner().unwrap());
+    let table = place.table(Format::Parquet, "a.parquet", "").await;
+    let (batches, _) = place.scan(&table, How::default()).await.unwrap();
+    assert_eq!(batches.iter().map(RecordBatch::num_rows).collect::<Vec<_>>(), [100, 100, 50]);
+    assert_eq!(batches[2].column(0), rows.slice(200, 50).column(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn little_memory_changes_no_batch() {
+    let place = Place::new();
+    let line = |n| format!(r#"{{"n":{n},"s":"word {}","l":[{n},null],"f":0.{n}}}"#, n % 7);
+    let rows = batch("n Int64; s Utf8; l List(Int64); f Float64", &(0..30_000).map(line).collect::<String>());
+    let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), None).unwrap();
+    writer.write(&rows).unwrap();
+    place.put("a.parquet", writer.into_inner().unwrap());
+    let table = place.table(Format::Parquet, "a.parquet", "").await;
+    for projection in [vec![], vec![1], vec![0, 1, 2, 3]] {
+        let how = |memory| How { memory, projection: Some(projection.clone()), ..in_tasks_of(800_000) };
+        let (roomy, tight) = (place.scan(&table, how(None)).await, place.scan(&table, how(Some(1))).await);
+        assert!(roomy.unwrap() == tight.unwrap(), "{projection:?}");
     }
 }
 

@@ -30,6 +30,7 @@ struct Place {
 #[derive(Clone, Default)]
 struct How {
     task_bytes: Option<u64>,
+    memory: Option<usize>,
     projection: Option<Vec<usize>>,
     predicate: Option<Arc<dyn PhysicalExpr>>,
     skip_malformed: bool,
@@ -79,6 +80,7 @@ impl Place {
             projection,
             predicate: how.predicate,
             skip_malformed: how.skip_malformed,
+            memory: how.memory.unwrap_or(usize::MAX),
         };
         let (mut batches, skipped) = (Vec::new(), Arc::<Mutex<_>>::default());
         for parts in table.divide(&files, how.task_bytes.unwrap_or(u64::MAX / 2)) {
