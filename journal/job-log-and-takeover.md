@@ -39,3 +39,8 @@ planner state is logged, and there is no recovery code that runs only after a cr
 
 **A successor waits for the workers that it inherits before it starts a queued job.** A job is planned for the slots that
 are connected when it starts, and that used to be the moment when the first worker came back. The wait ends after 10 s.
+
+**Seeing that the holder has died.** The audit found takeovers of over 5 s, where a refused connection should make them
+immediate. A holder on `0.0.0.0` was sought by its host's name, which need not resolve, and two machines of one name took
+each other for a restart. It now logs the addresses of its interfaces. A coordinator that had been deposed ignored
+refusals for good, lest two take turns for ever. It now believes them once it has seen the port open.

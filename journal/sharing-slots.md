@@ -22,4 +22,16 @@ as it begins. A transcript caught it taking the slot ahead of the query. A job w
 
 A crowd of queries needs more: see [the counter](forty-analysts.md#a-counter-for-small-jobs).
 
+**Large jobs kept unequal shares.** The audit found one user 25% ahead of an equal one for as long as both ran. Dispatch
+evened out attempts, but one that is queued ahead holds no slot, and a freed place goes back to the job that freed it.
+Counting only running tasks would lose sight of what has just been launched, and charging each job for its past would
+favour every newcomer. So a job's *lead* sums how far it is above its due, and counts as attempts
+([`shares.rs`](../crates/scheduler/src/shares.rs)). It is zero unless two large jobs contend. The worst job's error in
+the simulator, in slots of 24:
+
+| | Two priorities | Three users | Five jobs against one | Tasks of 0.2 s against 2 s | Tasks of 20 s |
+|---|---|---|---|---|---|
+| Without leads | 0.73 | 0.46 | 0.56 | 5.38 | 0.08 |
+| With | 0.06 | 0.05 | 0.17 | 0.27 | 0.01 |
+
 **The limit.** Tasks are not preempted. The first query of a burst waits for a running task to end, however long.

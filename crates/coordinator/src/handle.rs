@@ -16,8 +16,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::active::Active;
 use crate::event::Event;
+use crate::holder::Holder;
 use crate::ledger::{Job, wait_for};
-use crate::log::{Holder, Log, Unreadable};
+use crate::log::{Log, Unreadable};
 use crate::process::Process;
 use crate::record::{Outcome, Ticket};
 use crate::{driver, planning};
@@ -63,8 +64,7 @@ impl Coordinator {
     async fn take_turns(self) {
         let Process { state, address, .. } = &*self.process;
         let slots = Arc::new(Slots::new(state.store.clone(), state.root.clone().join("log")));
-        let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().to_owned();
-        let me = Holder { host, address: address.to_string() };
+        let me = Holder::here(*address);
         let mut has_served = false;
         loop {
             let term = async {

@@ -23,6 +23,7 @@ mod driver;
 mod event;
 mod handle;
 mod history;
+mod holder;
 mod ledger;
 mod link;
 mod log;

@@ -14,8 +14,9 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use reweave_protocol::control::Term;
 use reweave_storage::Slots;
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
+
+use crate::holder::Holder;
 
 /// An idle holder writes an empty slot this often.
 pub const LEASE_INTERVAL: Duration = Duration::from_millis(1500);
@@ -53,31 +54,6 @@ enum Content {
 #[error("slot {0} of the job log is damaged, or from another version of Reweave")]
 pub struct Unreadable(pub u64);
 
-/// Where a coordinator listens.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holder {
-    pub host: String,
-    pub address: String,
-}
-
-impl Holder {
-    /// Whether it is plain to `me` that this process has ended. A wrong guess costs a takeover, and nothing more.
-    async fn is_gone(&self, me: &Holder) -> bool {
-        if self == me {
-            return true;
-        }
-        let Ok(address) = self.address.parse::<std::net::SocketAddr>() else { return false };
-        let target = match (address.ip().is_unspecified(), address.ip().is_loopback()) {
-            (false, false) => self.address.clone(),
-            _ if self.host == me.host => self.address.clone(),
-            (true, _) => format!("{}:{}", self.host, address.port()),
-            (_, true) => return false,
-        };
-        let outcome = timeout(WATCH_INTERVAL, TcpStream::connect(target)).await;
-        matches!(outcome, Ok(Err(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused)
-    }
-}
-
 /// The right to append, until somebody else claims it.
 pub struct Log {
     slots: Arc<Slots>,
@@ -92,8 +68,9 @@ pub struct Log {
 
 impl Log {
     /// Waits as a standby until the holder is gone or silent, then takes its place. A coordinator that has just been
-    /// fenced passes `patient`, and waits for silence: two that each think the other gone must not take turns for ever.
-    pub async fn acquire(slots: Arc<Slots>, me: Holder, patient: bool) -> Result<Log> {
+    /// fenced passes `patient`, and believes a refusal only after it has seen that port open: two that each think the
+    /// other gone must not take turns for ever.
+    pub async fn acquire(slots: Arc<Slots>, me: Holder, mut patient: bool) -> Result<Log> {
         loop {
             let Some(mut last) = slots.list().await?.into_iter().max() else {
                 match Self::claim(&slots, 0, &me, rand::random(), 0).await? {
@@ -104,7 +81,9 @@ impl Log {
             // A long job leaves too many slots to list them each time. Listing again mends any wrong turn from here.
             let mut since = Instant::now();
             while let Some(slot) = read(&slots, last).await? {
-                if since.elapsed() >= TAKEOVER_AFTER || (!patient && slot.holder.is_gone(&me).await) {
+                let listens = slot.holder.listens(&me).await;
+                patient &= listens != Some(true);
+                if since.elapsed() >= TAKEOVER_AFTER || (!patient && listens == Some(false)) {
                     match Self::claim(&slots, last + 1, &me, slot.log, slot.floor).await? {
                         Some(log) => return Ok(log),
                         None => break,

@@ -133,17 +133,16 @@ impl Scheduler {
         if candidates.len() <= 1 {
             return candidates.first().map(|&(_, ticket)| ticket);
         }
-        let mut by_priority = BTreeMap::<i32, u32>::new();
-        let mut by_user = BTreeMap::<(i32, &str), u32>::new();
+        let mut by_priority = BTreeMap::<i32, f64>::new();
+        let mut by_user = BTreeMap::<(i32, &str), f64>::new();
         for job in self.jobs.values() {
-            *by_priority.entry(job.priority).or_default() += job.active;
-            *by_user.entry((job.priority, &job.user)).or_default() += job.active;
+            *by_priority.entry(job.priority).or_default() += job.share();
+            *by_user.entry((job.priority, &job.user)).or_default() += job.share();
         }
         let share = |job: &Job| {
-            let weight = self.config.priority_weight.powi(job.priority.clamp(-8, 8));
+            let of_priority = by_priority[&job.priority] / self.weight(job.priority);
             // Floats that are not negative sort as their bits do.
-            let of_priority = (f64::from(by_priority[&job.priority]) / weight).to_bits();
-            (of_priority, by_user[&(job.priority, job.user.as_str())], job.active, job.turn)
+            ([of_priority, by_user[&(job.priority, job.user.as_str())], job.share()].map(f64::to_bits), job.turn)
         };
         candidates.into_iter().min_by_key(|(job, _)| share(job)).map(|(_, ticket)| ticket)
     }
@@ -177,7 +176,7 @@ impl Scheduler {
         }
     }
 
-    fn is_small(&self, job: JobId) -> bool {
+    pub(crate) fn is_small(&self, job: JobId) -> bool {
         self.jobs[&job].compute_ms <= SMALL_JOB_MS && !self.has_plenty(job)
     }
 

@@ -24,8 +24,10 @@ pub(crate) struct Job {
 
     /// The tasks that should be launched, most urgent first.
     pub queue: BTreeSet<Ticket>,
-    /// Its share of the cluster: the attempts that are not blocked.
+    /// The attempts that are not blocked.
     pub active: u32,
+    /// How far it is ahead of its due, in attempts: see `shares`.
+    pub lead: f64,
     /// Of jobs with equal shares, the one with the lowest goes first.
     pub turn: u64,
 }

@@ -4,9 +4,9 @@
 //! socket, so the same code runs in the coordinator and in the simulator.
 //!
 //! Read `need` first: it holds the one rule of recovery. `graph` and `ledger` keep the facts that the rule works on,
-//! `health` and `partitions` say which workers count, and `dispatch` hands out what the rule queued. `attempts`,
-//! `outputs` and `locations` deal with what comes of it. The tests are in `reweave-simulator`, whose `scenarios`
-//! show all of this at work.
+//! `health` and `partitions` say which workers count, and `dispatch` hands out what the rule queued, by the jobs'
+//! `shares`. `attempts`, `outputs` and `locations` deal with what comes of it. The tests are in `reweave-simulator`,
+//! whose `scenarios` show all of this at work.
 //!
 //! # What the coordinator around it must do
 //!
@@ -32,6 +32,7 @@ mod locations;
 mod need;
 mod outputs;
 mod partitions;
+mod shares;
 mod sums;
 mod vocabulary;
 
@@ -56,6 +57,7 @@ pub struct Scheduler {
     workers: BTreeMap<WorkerId, health::Worker>,
     market: dispatch::Market,
     launches: u64,
+    launches_at_last_tick: u64,
     retries: BTreeSet<(Millis, TaskId)>,
     copies: BTreeMap<TaskId, outputs::Transfer>,
     last_receiver: WorkerId,
@@ -153,6 +155,7 @@ impl Scheduler {
         }
         self.settle();
         self.survey();
+        self.update_leads();
         self.publish_all();
     }
 

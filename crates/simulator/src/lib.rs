@@ -82,6 +82,8 @@ pub struct Outcome {
     /// From submission to commit, for the jobs that committed.
     pub wall_ms: BTreeMap<JobId, Millis>,
     pub cpu_ms: Millis,
+    /// For how long each job held slots, until the first of them committed.
+    pub contended_ms: BTreeMap<JobId, Millis>,
     pub starts: BTreeMap<Reason, u64>,
     /// Attempts that were taken back while they waited for a worker in trouble or for a slot.
     pub moves: u64,

@@ -131,6 +131,42 @@ fn a_slow_worker_does_not_hold_up_the_job() {
 }
 
 #[test]
+fn busy_jobs_hold_the_slots_that_they_are_due() {
+    // Each job's user and priority, how long its tasks take, and how many of the 24 slots it is due.
+    let crowds: [&[(&str, i32, u64, f64)]; 5] = [
+        &[("ada", 1, 150, 22.15), ("bo", 0, 150, 1.85)],
+        &[("ada", 0, 150, 4.0), ("ada", 0, 150, 4.0), ("bo", 0, 150, 8.0), ("cy", 0, 150, 8.0)],
+        &[[("ada", 0, 150, 2.4); 5].as_slice(), &[("bo", 0, 150, 12.0)]].concat(),
+        &[("ada", 0, 200, 12.0), ("bo", 0, 2_000, 12.0)],
+        &[("ada", 0, 20_000, 8.0), ("bo", 0, 20_000, 8.0), ("cy", 0, 20_000, 8.0)],
+    ];
+    let mut errors = Vec::new();
+    for crowd in crowds {
+        let longest = crowd.iter().map(|job| job.2).max().unwrap();
+        let job = |&(user, priority, task_ms, due): &(&str, i32, u64, f64)| {
+            // The first job ends first, and the others contend until it has.
+            let surplus = if user == "ada" { 1.0 } else { 1.5 };
+            let tasks = (300.0 * due * surplus) as u64 * longest / task_ms;
+            let work = |index| Work {
+                contention_ms: 0,
+                compute_ms: task_ms + index * 7 % (task_ms / 10),
+                output_bytes: 0,
+                flaw: None,
+            };
+            let task = |index| (TaskShape { dependencies: Vec::new(), input_bytes: 1 }, work(index));
+            Job { user: user.into(), priority, ..Job::new(vec![Stage::new(true, (0..tasks).map(task))]) }
+        };
+        let held = run(&Setup { slots: 4, deadline_ms: 10_000_000, ..Setup::calm(6, crowd.iter().map(job).collect()) })
+            .unwrap()
+            .contended_ms;
+        let slot_ms = held.values().sum::<Millis>() as f64 / 24.0;
+        let error = held.values().zip(crowd).map(|(&ms, job)| (ms as f64 / slot_ms - job.3).abs());
+        errors.push(error.fold(0.0, f64::max));
+    }
+    assert!(errors.iter().all(|&slots| slots < 0.4), "off by {errors:.2?} slots");
+}
+
+#[test]
 fn the_nightly_job_goes_first_without_starving_forty_analysts() {
     let nightly_job = Job { priority: 1, ..nightly(300_000_000, 288, 144) };
     let alone = run(&Setup::calm(16, vec![nightly_job.clone()])).unwrap().wall_ms[&0];

@@ -264,8 +264,13 @@ impl World<'_> {
     }
 
     fn stop(&mut self, id: WorkerId, attempt: AttemptId) -> Option<Attempt> {
+        let job = attempt.task.job;
         let attempt = self.worker(id).attempts.remove(&attempt)?;
-        self.outcome.cpu_ms += attempt.started_at.map_or(0, |start| self.now.saturating_sub(start));
+        let held_ms = attempt.started_at.map_or(0, |start| self.now.saturating_sub(start));
+        self.outcome.cpu_ms += held_ms;
+        if self.outcome.wall_ms.is_empty() {
+            *self.outcome.contended_ms.entry(job).or_default() += held_ms;
+        }
         Some(attempt)
     }
 

@@ -10,7 +10,7 @@ fn store() -> Arc<Slots> {
 
 /// Each is on another machine's loopback, so nobody can tell that it is gone.
 fn holder(host: &str) -> Holder {
-    Holder { host: host.into(), address: "127.0.0.1:1".into() }
+    Holder { host: host.into(), addresses: "127.0.0.1:1".into() }
 }
 
 async fn acquire(slots: &Arc<Slots>, host: &str) -> Log {
@@ -103,4 +103,23 @@ async fn a_batch_of_several_slots_counts_whole_or_not_at_all() {
     slots.delete(torn + 1).await.unwrap();
     acquire(&slots, "b").await.append("next".into(), Some(start)).await.unwrap();
     assert!(batches(&acquire(&slots, "c").await).await == [large, b"next".to_vec()]);
+}
+
+#[tokio::test]
+async fn a_deposed_holder_believes_a_refusal_once_it_has_seen_the_port_open() {
+    let slots = store();
+    let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let successor = Holder { addresses: port.local_addr().unwrap().to_string(), ..holder("a") };
+    let mut log = Log::acquire(slots.clone(), successor, false).await.unwrap();
+    let deposed = tokio::spawn(Log::acquire(slots.clone(), holder("a"), true));
+    let _knock = timeout(TAKEOVER_AFTER, port.accept()).await.expect("it never tried the port");
+    drop(port);
+    // The lease is renewed, so only the refusal can end it.
+    let renew = async {
+        while log.append(Bytes::new(), None).await.is_ok() {
+            sleep(WATCH_INTERVAL / 5).await
+        }
+    };
+    timeout(10 * TAKEOVER_AFTER, renew).await.expect("it never took over");
+    deposed.abort();
 }
