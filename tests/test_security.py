@@ -300,6 +300,10 @@ def test_a_job_with_tls_on_every_link(tmp_path, data):
             trusting.wrap_socket(connect(node), server_hostname="127.0.0.1").close()
         other_authority = make_certificate(tmp_path / "other")["REWEAVE_TLS_CA"]
         assert "certificate" in cluster.command("jobs", "--tls-ca", other_authority, check=False).stderr
+        misnamed = cluster.command("jobs", "--tls-name", "elsewhere", check=False)
+        assert misnamed.returncode == 2 and "--tls-name" in misnamed.stderr
+        plain = reweave("jobs", "--coordinator", cluster.coordinators[0].address, check=False)
+        assert plain.returncode == 2 and "give --tls-ca" in plain.stderr
 
 
 def test_secrets_appear_nowhere(tmp_path):

@@ -23,6 +23,8 @@ pub struct Credentials {
 impl Credentials {
     pub fn client(&self, coordinators: &[String], patience: Duration) -> Result<Client> {
         let security = Security { tls_ca: self.tls_ca.clone(), tls_name: self.tls_name.clone(), ..Default::default() };
-        Ok(Client::new(coordinators.to_vec(), security.load().map_err(crate::usage)?, self.token.clone(), patience))
+        let client =
+            Client::new(coordinators.to_vec(), security.load().map_err(crate::usage)?, self.token.clone(), patience);
+        Ok(client.telling(|words| say!("{words}")))
     }
 }

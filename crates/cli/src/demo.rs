@@ -52,13 +52,13 @@ async fn show(scans: u64, cluster: &mut LocalCluster, client: &Client, interrupt
         ..Default::default()
     };
 
-    eprintln!("1. Making {scans} parcel scans. One hub of 400 has 30% of them.");
+    say!("1. Making {scans} parcel scans. One hub of 400 has 30% of them.");
     let making = tokio::task::spawn_blocking(move || {
         reweave_generator::generate(&input, &reweave_generator::Options::new(scans))
     });
     making.await?.map_err(usage)?;
 
-    eprintln!("\n2. Running jobs/nightly.sql on 4 workers, and killing one that holds output which the job needs.\n");
+    say!("\n2. Running jobs/nightly.sql on 4 workers, and killing one that holds output which the job needs.\n");
     // Tasks are as small beside this data as the usual ones are beside a real night's, so the hot hub must be split.
     let nightly = submission(NIGHTLY, &[("broadcast_limit", "0".into()), ("task_bytes", (2 * scans).to_string())]);
     let coordinator = cluster.coordinator.clone();
@@ -75,7 +75,7 @@ async fn show(scans: u64, cluster: &mut LocalCluster, client: &Client, interrupt
         bail!("the job was over before a worker could be killed: try more --scans");
     }
 
-    eprintln!("\n3. The routes that bring the most of their hub's latest scans, read back from the Delta table:\n");
+    say!("\n3. The routes that bring the most of their hub's latest scans, read back from the Delta table:\n");
     let mut report = client.submit(&submission(REPORT, &[])).await?;
     while !report.state.has_ended() {
         report = client.status(&report.id, Duration::from_secs(1)).await?;

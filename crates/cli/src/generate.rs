@@ -12,7 +12,7 @@ pub struct Arguments {
     /// The folder to write scans/ and parcels/ in
     dir: PathBuf,
     /// How many scans to make; each is about 200 bytes before compression and 31 after
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = |text: &str| text.parse::<u64>().map_err(|_| "write it in digits, such as 1000000"))]
     scans: u64,
     /// The same seed and size give the same files
     #[arg(long, default_value_t = 0)]
@@ -40,6 +40,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let start = Instant::now();
     let written = reweave_generator::generate(&dir, &Options { scans, seed, uniform, hot_hub, malformed, shard })?;
     let size = ByteSize(written.bytes).display().si();
-    eprintln!("wrote {} files ({size}) to {} in {:.1?}", written.files, dir.display(), start.elapsed());
+    say!("wrote {} files ({size}) to {} in {:.1?}", written.files, dir.display(), start.elapsed());
     Ok(())
 }

@@ -89,6 +89,7 @@ impl LocalCluster {
         folder: TempDir,
         mut coordinator: reweave_coordinator::Options,
     ) -> Result<Self> {
+        options.memory.map(reweave_worker::check_memory).transpose().map_err(crate::usage)?;
         coordinator.state.get_or_insert_with(|| folder.path().join("state").display().to_string());
         coordinator.expected_workers = options.count();
         let mut arguments = coordinator.storage.to_args();

@@ -1,5 +1,13 @@
 //! The reweave command. Progress and logs go to stderr, and results to stdout.
 
+/// As `eprintln!`, but without a panic once nobody reads, which would turn a commit into exit code 101.
+macro_rules! say {
+    ($($words:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stderr(), $($words)*);
+    }};
+}
+
 mod allocator;
 mod credentials;
 mod demo;
@@ -124,7 +132,10 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if is_closed_pipe(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            say!("error: {error:#}");
+            if error.downcast_ref().is_some_and(|problem: &Problem| problem.kind == ProblemKind::NotFound) {
+                say!("note: `reweave jobs` lists the jobs that the cluster knows");
+            }
             ExitCode::from(exit_code(&error))
         }
     }

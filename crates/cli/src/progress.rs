@@ -44,8 +44,8 @@ impl Progress {
 
     pub fn say(&self, words: &str) {
         match &self.terminal {
-            Some(terminal) => terminal.suspend(|| eprintln!("{words}")),
-            None => eprintln!("{words}"),
+            Some(terminal) => terminal.suspend(|| say!("{words}")),
+            None => say!("{words}"),
         }
     }
 
@@ -53,7 +53,8 @@ impl Progress {
     pub fn waiting_for(&mut self, what: Option<&str>) {
         if self.waiting_for.as_deref() != what {
             self.waiting_for = what.map(str::to_owned);
-            what.inspect(|what| self.say(&format!("waiting for {what}")));
+            let advice = if what == Some("workers") { ": `reweave worker --coordinator ADDR` starts one" } else { "" };
+            what.inspect(|what| self.say(&format!("waiting for {what}{advice}")));
         }
     }
 
@@ -77,7 +78,7 @@ impl Progress {
                 bar.set_message(stage_line(stage));
             } else if just_finished || (!line.finished && line.printed.elapsed() >= PLAIN_INTERVAL) {
                 line.printed = Instant::now();
-                eprintln!("{}", stage_line(stage));
+                say!("{}", stage_line(stage));
             }
         }
     }
@@ -88,7 +89,7 @@ impl Drop for Progress {
     fn drop(&mut self) {
         self.lines.iter().flat_map(|line| &line.bar).for_each(ProgressBar::abandon);
         if self.terminal.is_some() && !self.lines.is_empty() {
-            eprintln!();
+            say!("");
         }
     }
 }
@@ -107,6 +108,7 @@ pub fn stage_line(stage: &StageStatus) -> String {
 /// What happened that the user should know of, then how the job stands.
 pub fn summary(status: &JobStatus) -> Vec<String> {
     let mut lines: Vec<String> = status.stages.iter().flat_map(|stage| stage.splits.clone()).collect();
+    lines.extend(status.notices.iter().map(|notice| format!("note: {notice}")));
     if status.skipped_lines > 0 {
         lines.push(format!("skipped {}", plural(status.skipped_lines, "malformed line")));
     }

@@ -26,10 +26,9 @@ pub enum Format {
 
 type Out = BufWriter<Stdout>;
 
-#[expect(clippy::large_enum_variant, reason = "there is only ever one")]
 pub enum Printer {
     Table { waiting: Vec<RecordBatch>, rows: usize },
-    Csv(csv::Writer<Out>),
+    Csv,
     Json(json::LineDelimitedWriter<Out>),
     Arrow(ipc::writer::StreamWriter<Out>),
 }
@@ -58,9 +57,8 @@ impl Printer {
         Ok(match format {
             Format::Table => Self::Table { waiting: vec![header], rows: 0 },
             Format::Csv => {
-                let mut writer = csv::Writer::new(out);
-                writer.write(&flattened(&header)?)?;
-                Self::Csv(writer)
+                print_csv(&header, true)?;
+                Self::Csv
             }
             Format::Json => Self::Json(json::WriterBuilder::new().with_explicit_nulls(true).build(out)),
             Format::Arrow => Self::Arrow(ipc::writer::StreamWriter::try_new(out, &schema)?),
@@ -77,7 +75,7 @@ impl Printer {
                 *rows += batch.num_rows();
                 waiting.push(batch);
             }
-            Self::Csv(writer) => writer.write(&flattened(&batch)?)?,
+            Self::Csv => print_csv(&batch, false)?,
             Self::Json(writer) => writer.write(&batch)?,
             Self::Arrow(writer) => writer.write(&batch)?,
         }
@@ -87,12 +85,19 @@ impl Printer {
     pub fn finish(self) -> Result<()> {
         match self {
             Self::Table { waiting, .. } => print_table(&waiting)?,
-            Self::Csv(writer) => writer.into_inner().flush()?,
+            Self::Csv => {}
             Self::Json(writer) => writer.into_inner().flush()?,
             Self::Arrow(writer) => writer.into_inner()?.flush()?,
         }
         Ok(())
     }
+}
+
+/// By way of a buffer, since the CSV writer would hide that the pipe has closed.
+fn print_csv(batch: &RecordBatch, with_header: bool) -> Result<()> {
+    let mut text = Vec::new();
+    csv::WriterBuilder::new().with_header(with_header).build(&mut text).write(&flattened(batch)?)?;
+    Ok(std::io::stdout().write_all(&text)?)
 }
 
 fn print_table(batches: &[RecordBatch]) -> Result<()> {

@@ -58,7 +58,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         if let Some(mut file) = events {
             let save = async { anyhow::Ok(std::io::Write::write_all(&mut file, &client.events(&status.id).await?)?) };
             // The exit code must go on telling whether the job committed.
-            let _ = save.await.inspect_err(|error| eprintln!("warning: cannot save the events: {error:#}"));
+            let _ = save.await.inspect_err(|error| say!("warning: cannot save the events: {error:#}"));
         }
         conclude(&status)?;
         tokio::select! {
@@ -66,14 +66,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             () = interrupts.next() => bail!("interrupted"),
         }
     };
-    if !target.coordinator.is_empty() {
-        return run_on(&target.credentials.client(&target.coordinator, patience)?).await;
+    if let Some(client) = target.remote(patience)? {
+        return run_on(&client).await;
     }
     let (mut cluster, client) = LocalCluster::private(&target.local, target.storage).await?;
     // Nobody would bring new workers. Cancelling, rather than leaving, lets a commit that has begun finish.
     let give_up = async {
         cluster.deserted().await;
-        eprintln!("every local worker has exited");
+        say!("every local worker has exited");
         while matches!(client.cancel(&submission.id).await, Err(Problem { kind: ProblemKind::NotFound, .. })) {}
         std::future::pending().await
     };
@@ -95,10 +95,22 @@ pub async fn follow(
     let id = &submission.id;
     let unknown = format!("the outcome of job {id} is unknown: try again with --job-id {id}");
     let outcome = async {
+        let submit = async {
+            let status = client.submit(submission).await?;
+            // Nobody else knows an id that was made up, so there only our own request was repeated.
+            if status.is_repeat && !api::is_made_up(id) {
+                progress.say(&already_submitted(&status, submission));
+            }
+            wait(client, submission, status, &mut progress).await
+        };
         tokio::select! {
-            status = submit_and_wait(client, submission, &mut progress) => return status,
-            () = interrupts.next() => progress.say("cancelling"),
+            status = submit => return status,
+            () = interrupts.next() => {}
         }
+        if !client.has_connected() {
+            return Err(Problem::new(ProblemKind::Unavailable, "interrupted before any coordinator was reached"));
+        }
+        progress.say("cancelling");
         let cancel = async {
             loop {
                 // The submission may still be on its way, and must not start the job after all.
@@ -108,7 +120,7 @@ pub async fn follow(
                     Err(Problem { kind: ProblemKind::Failed, message }) => progress.say(&message),
                     other => drop(other?),
                 }
-                return submit_and_wait(client, submission, &mut progress).await;
+                return wait(client, submission, client.submit(submission).await?, &mut progress).await;
             }
         };
         tokio::select! {
@@ -122,12 +134,21 @@ pub async fn follow(
     })
 }
 
-async fn submit_and_wait(
+fn already_submitted(status: &JobStatus, submission: &Submission) -> String {
+    let is_same = reweave_sql::filled(&submission.script, &submission.parameters).is_ok_and(|it| it == status.script);
+    let which = if is_same || status.script.is_empty() { "" } else { ", with another script" };
+    let (id, age) = (&status.id, api::duration(api::unix_ms().saturating_sub(status.submitted_ms)));
+    format!(
+        "note: job {id} was already submitted {age} ago{which}, and this is its outcome. To run anew, use a new --job-id"
+    )
+}
+
+async fn wait(
     client: &Client,
     submission: &Submission,
+    mut status: JobStatus,
     progress: &mut Progress,
 ) -> Result<JobStatus, Problem> {
-    let mut status = client.submit(submission).await?;
     loop {
         progress.show(&status);
         if status.state.has_ended() {
@@ -156,7 +177,7 @@ pub fn conclude(status: &JobStatus) -> Result<()> {
     if status.bad_script {
         return Err(usage(error));
     }
-    summary(status).iter().for_each(|line| eprintln!("{line}"));
+    summary(status).iter().for_each(|line| say!("{line}"));
     if status.state != JobState::Succeeded {
         bail!("{error}");
     }

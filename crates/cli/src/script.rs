@@ -25,13 +25,16 @@ impl Script {
         let starts =
             self.files.iter().zip(first_lines).map(|(file, line)| format!("{} at line {line}", file.display()));
         let note = (texts.len() > 1).then(|| format!("note: the script has {}", starts.collect::<Vec<_>>().join(", ")));
+        self.settings.warn_of_unused(&texts.concat());
         Ok((self.settings.submission(texts.join("\n")), note))
     }
 }
 
 pub fn read(file: &Path) -> Result<String> {
     let text = if file == "-" { std::io::read_to_string(std::io::stdin()) } else { std::fs::read_to_string(file) };
-    text.map_err(|error| usage(format!("cannot read {}: {error}", file.display())))
+    let is_query = file.to_string_lossy().contains(char::is_whitespace) && !file.exists();
+    let advice = if is_query { "; to run a query, write `reweave sql -c QUERY`" } else { "" };
+    text.map_err(|error| usage(format!("cannot read {}: {error}{advice}", file.display())))
 }
 
 #[derive(clap::Args)]
@@ -45,6 +48,12 @@ pub struct Settings {
 }
 
 impl Settings {
+    pub fn warn_of_unused(&self, script: &str) {
+        for (name, _) in self.parameters.iter().filter(|(name, _)| !script.contains(&format!("${{{name}}}"))) {
+            say!("warning: --set {name} fills nothing: the script has no ${{{name}}}");
+        }
+    }
+
     /// Under a new id.
     pub fn submission(&self, script: String) -> Submission {
         Submission {

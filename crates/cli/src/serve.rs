@@ -49,8 +49,8 @@ pub async fn up(UpArguments { local, coordinator }: UpArguments) -> Result<()> {
     let scheme = if coordinator.security.tls_cert.is_some() { "https" } else { "http" };
     let cluster = LocalCluster::start(&local, local.make_folder()?, coordinator).await?;
     let (workers, address) = (plural(local.count().into(), "worker"), cluster.coordinator.local_address());
-    eprintln!("{workers} started. Run a job with `reweave run --coordinator {address} FILE`.");
-    eprintln!("Watch it at {scheme}://{address}/, and stop the cluster with Ctrl-C.");
+    say!("{workers} started. Run a job with `reweave run --coordinator {address} FILE`.");
+    say!("Watch it at {scheme}://{address}/, and stop the cluster with Ctrl-C.");
     let outcome = tokio::select! {
         error = cluster.coordinator.failure() => Err(error),
         () = interrupts.next() => Ok(()),

@@ -1,5 +1,9 @@
 //! Where a script goes: to a cluster that is running, or to a local one that ends with the command.
 
+use std::time::Duration;
+
+use anyhow::Result;
+use reweave_protocol::Client;
 use reweave_storage::StorageOptions;
 
 use crate::credentials::Credentials;
@@ -17,4 +21,17 @@ pub struct Target {
     pub storage: StorageOptions,
     #[command(flatten)]
     pub credentials: Credentials,
+}
+
+impl Target {
+    /// A client of the cluster that is running, if one was named.
+    pub fn remote(&self, patience: Duration) -> Result<Option<Client>> {
+        if self.coordinator.is_empty() {
+            return Ok(None);
+        }
+        if self.local.workers.is_some() || self.local.memory.is_some() {
+            say!("warning: --workers and --memory are for a local cluster, and do nothing beside --coordinator");
+        }
+        self.credentials.client(&self.coordinator, patience).map(Some)
+    }
 }

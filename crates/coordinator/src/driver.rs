@@ -59,6 +59,7 @@ impl Driver {
                 Some(submission) => driver.enqueue(submission).await?,
                 None => ledger::prepared(&driver.job).map_err(failed)?.expect("a successor keeps only prepared jobs"),
             };
+            driver.job.send_modify(|story| story.status.notices = prepared.notices());
             let settings = wait_for(&driver.job, |story| story.settings.clone()).await;
             driver.compute(&prepared, &settings).await.map_err(failed)?;
             Ok((prepared.destination().cloned(), settings.job_tag))

@@ -80,7 +80,10 @@ impl Coordinator {
             let Err(error) = term.await;
             let is_denied = error.downcast_ref().is_some_and(|error: &reweave_storage::Error| !error.is_transient());
             if !has_served && (is_denied || error.is::<Unreadable>()) {
-                self.role.send_replace(Role::Failed(format!("cannot use the state: {error:#}")));
+                self.role.send_replace(Role::Failed(format!(
+                    "cannot use the state: {}",
+                    reweave_storage::describe(&*error)
+                )));
                 return;
             }
             self.role.send_replace(Role::Standby);
@@ -158,11 +161,12 @@ impl Coordinator {
             Ok(_) => Ok(None),
             Err(_) => desk.submit(&ticket, user).map(|id| Some((id, active.ledger.lock().open(id, &ticket).clone()))),
         });
+        let is_repeat = matches!(opened, Ok(None));
         if let Some((id, job)) = opened? {
             tracing::info!(job = name, user = user.name, "job submitted");
             driver::spawn(&active, id, job, Some(submission));
         }
-        self.own_status(&name, user).await
+        Ok(JobStatus { is_repeat, ..self.own_status(&name, user).await? })
     }
 
     /// Fails unless the user owns the job, or is an admin.
@@ -179,7 +183,10 @@ impl Coordinator {
         match find(&active, name)? {
             Found::Past => active.history.status(name).await.map_err(unavailable),
             Found::Live(_, job) => {
-                let status = job.borrow().full_status();
+                let mut status = job.borrow().full_status();
+                if status.state == JobState::Preparing && api::unix_ms() >= status.submitted_ms + NOTICEABLE_WAIT_MS {
+                    status.waiting_for = self.stores().awaited();
+                }
                 Ok(with_reason_to_wait(status, active.decide(|desk| desk.is_waiting_for_workers())))
             }
         }

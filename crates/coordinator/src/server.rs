@@ -37,7 +37,7 @@ pub async fn start(options: Options, more_routes: impl FnOnce(&Coordinator) -> R
 }
 
 async fn bind(address: &str, gate: &Gate) -> Result<TcpListener> {
-    let context = || format!("cannot listen on {address}");
+    let context = || format!("cannot listen on {address} (--listen takes HOST:PORT, with a port that is free)");
     let resolved = lookup_host(address).await.with_context(context)?.next().with_context(context)?;
     gate.check_coordinator_listener(resolved)?;
     let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;

@@ -49,6 +49,9 @@ mod sum;
 mod tests;
 pub mod texts;
 pub mod times;
+mod wording;
+
+pub use wording::reword;
 
 use std::sync::{Arc, LazyLock};
 

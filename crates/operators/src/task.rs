@@ -127,7 +127,7 @@ fn by_remedy(error: &DataFusionError) -> Error {
         Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Error::DiskFull,
         Some(_) => Error::Transient(message),
         None if reweave_tables::is_transient(error) => Error::Transient(message),
-        None => Error::Query(message),
+        None => Error::Query(reweave_functions::reword(&message)),
     }
 }
 

@@ -101,6 +101,10 @@ pub struct JobStatus {
     pub ended_ms: Option<u64>,
     /// Why a live job is not moving, in words.
     pub waiting_for: Option<String>,
+    /// What the user should know of how the input is read.
+    pub notices: Vec<String>,
+    /// In the answer to a submission: the id was in use, so nothing new was started.
+    pub is_repeat: bool,
     pub error: Option<String>,
     /// Whether the error is in the script, rather than in the data or the cluster.
     pub bad_script: bool,

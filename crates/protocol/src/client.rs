@@ -3,7 +3,7 @@
 //! Every request is safe to repeat, so a coordinator that fails, hangs or stands by is answered in one way: ask the
 //! next.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,14 +15,16 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Gate;
 use crate::api::{JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus};
+use crate::{Gate, http};
 
 /// A coordinator that sends nothing for this long, beyond what it was asked to wait, is taken for stalled.
 const SILENCE: Duration = Duration::from_secs(6);
 const CONNECT_TIME: Duration = Duration::from_secs(3);
 /// Explaining lists every input file first.
 const EXPLAIN_TIME: Duration = Duration::from_secs(600);
+/// A shorter wait is not worth telling of.
+const NOTICEABLE_WAIT: Duration = Duration::from_secs(2);
 
 pub struct Client {
     gate: Gate,
@@ -31,12 +33,41 @@ pub struct Client {
     /// Which address answered last.
     active: AtomicUsize,
     patience: Duration,
+    has_connected: AtomicBool,
+    was_answered: AtomicBool,
+    tell: fn(&str),
+}
+
+/// Why an address gave no answer.
+struct Obstacle {
+    reason: String,
+    is_mismatch: bool,
 }
 
 impl Client {
     /// A request fails as [`ProblemKind::Unavailable`] once no coordinator has answered it for `patience`.
     pub fn new(addresses: Vec<String>, gate: Gate, token: Option<String>, patience: Duration) -> Self {
-        Self { gate, token, addresses, active: AtomicUsize::new(0), patience }
+        let (has_connected, was_answered) = Default::default();
+        Self {
+            gate,
+            token,
+            addresses,
+            active: AtomicUsize::new(0),
+            patience,
+            has_connected,
+            was_answered,
+            tell: |_| {},
+        }
+    }
+
+    /// `tell` hears once of each request that has to wait for a coordinator.
+    pub fn telling(self, tell: fn(&str)) -> Self {
+        Self { tell, ..self }
+    }
+
+    /// Until it has, no request can have reached anybody.
+    pub fn has_connected(&self) -> bool {
+        self.has_connected.load(Relaxed)
     }
 
     pub async fn submit(&self, submission: &Submission) -> Result<JobStatus, Problem> {
@@ -81,8 +112,11 @@ impl Client {
 
     async fn request(&self, method: Method, path: &str, wait: Duration, body: Bytes) -> Result<Vec<u8>, Problem> {
         let began = Instant::now();
+        let mut has_told = false;
         loop {
             let mut complaints = Vec::new();
+            // Once a job may be running, its outcome is unknown rather than the usage wrong.
+            let mut is_hopeless = !self.was_answered.load(Relaxed);
             for index in (self.active.load(Relaxed)..).take(self.addresses.len()).map(|i| i % self.addresses.len()) {
                 let address = &self.addresses[index];
                 let mut request = Request::builder().method(&method).uri(format!("/api/{path}")).header(HOST, address);
@@ -92,26 +126,45 @@ impl Client {
                 let request = request.header(CONTENT_TYPE, "application/json").body(Full::new(body.clone()));
                 let request = request.map_err(|error| Problem::new(ProblemKind::BadRequest, error))?;
                 match self.exchange(address, request, wait).await {
-                    Err(Problem { kind: ProblemKind::Unavailable, message }) => {
-                        complaints.push(format!("{address}: {message}"))
+                    Err(Obstacle { reason, is_mismatch }) => {
+                        is_hopeless &= is_mismatch;
+                        complaints.push(format!("{address}: {reason}"))
                     }
-                    answer => {
+                    Ok(answer) => {
+                        self.was_answered.store(true, Relaxed);
                         self.active.store(index, Relaxed);
                         return answer;
                     }
                 }
             }
+            let complaints = complaints.join("; ");
+            if is_hopeless {
+                return Err(Problem::new(ProblemKind::BadRequest, format!("cannot talk to {complaints}")));
+            }
             if began.elapsed() >= self.patience {
-                let message = format!("no coordinator answers ({})", complaints.join("; "));
-                return Err(Problem::new(ProblemKind::Unavailable, message));
+                let advice =
+                    if self.has_connected() { "" } else { "; check --coordinator, or start one with `reweave up`" };
+                return Err(Problem::new(
+                    ProblemKind::Unavailable,
+                    format!("no coordinator answers ({complaints}){advice}"),
+                ));
+            }
+            if began.elapsed() >= NOTICEABLE_WAIT && !std::mem::replace(&mut has_told, true) {
+                (self.tell)(&format!("waiting for a coordinator ({complaints})"));
             }
             let pause = (began.elapsed() / 4).clamp(Duration::from_millis(5), Duration::from_millis(300));
             sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
         }
     }
 
-    async fn exchange(&self, address: &str, request: Request<Full<Bytes>>, wait: Duration) -> Result<Vec<u8>, Problem> {
+    async fn exchange(
+        &self,
+        address: &str,
+        request: Request<Full<Bytes>>,
+        wait: Duration,
+    ) -> Result<Result<Vec<u8>, Problem>, Obstacle> {
         let stream = TokioIo::new(within(CONNECT_TIME, self.gate.connect(address)).await?);
+        self.has_connected.store(true, Relaxed);
         let (mut sender, connection) = within(SILENCE, hyper::client::conn::http1::handshake(stream)).await?;
         let _connection = AbortOnDropHandle::new(tokio::spawn(connection));
         let mut response = within(wait + SILENCE, sender.send_request(request)).await?;
@@ -119,20 +172,31 @@ impl Client {
         while let Some(frame) = within(SILENCE, async { response.frame().await.transpose() }).await? {
             body.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
         }
-        match response.status() {
-            StatusCode::OK => Ok(body),
-            status => Err(serde_json::from_slice(&body).unwrap_or_else(|_| {
-                // It comes from a proxy, or from something that is not a coordinator.
-                let kind = if status.is_client_error() { ProblemKind::BadRequest } else { ProblemKind::Unavailable };
-                Problem::new(kind, format!("{address} answered {status}"))
-            })),
+        let status = response.status();
+        if status == StatusCode::OK {
+            return Ok(Ok(body));
+        }
+        let problem = serde_json::from_slice(&body).unwrap_or_else(|_| {
+            // It comes from a proxy, or from something that is not a coordinator.
+            let kind = if status.is_client_error() { ProblemKind::BadRequest } else { ProblemKind::Unavailable };
+            Problem::new(kind, format!("{address} answered {status}"))
+        });
+        match problem.kind {
+            ProblemKind::Unavailable => Err(Obstacle { reason: problem.message, is_mismatch: false }),
+            _ => Ok(Err(problem)),
         }
     }
 }
 
-async fn within<T>(limit: Duration, step: impl Future<Output = Result<T, impl ToString>>) -> Result<T, Problem> {
-    let outcome = timeout(limit, step).await.map_err(|_| Problem::new(ProblemKind::Unavailable, "timed out"))?;
-    outcome.map_err(|error| Problem::new(ProblemKind::Unavailable, error))
+async fn within<T>(
+    limit: Duration,
+    step: impl Future<Output = Result<T, impl Into<http::Error>>>,
+) -> Result<T, Obstacle> {
+    let outcome =
+        timeout(limit, step).await.map_err(|_| Obstacle { reason: "timed out".into(), is_mismatch: false })?;
+    outcome
+        .map_err(Into::into)
+        .map_err(|error| Obstacle { reason: error.to_string(), is_mismatch: error.is_mismatch() })
 }
 
 fn json(submission: &Submission) -> Result<Bytes, Problem> {

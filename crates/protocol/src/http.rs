@@ -23,6 +23,9 @@ const PROTOCOL: &str = "reweave";
 /// Inventories and plans are the largest messages, at a few MiB.
 const FRAME_LIMIT: usize = 256 << 20;
 
+/// What a TLS alert looks like to a client that expects HTTP.
+const NOT_HTTP: &str = "it does not answer in plain HTTP; if it uses TLS, give --tls-ca";
+
 /// The worker's end of the control connection.
 pub type WorkerEnd = Frames<TokioIo<Upgraded>, ToWorker, FromWorker>;
 /// The coordinator's end of the control connection.
@@ -36,10 +39,18 @@ pub enum Error {
     Unauthorized,
     #[error("it answered {0}")]
     Status(StatusCode),
-    #[error(transparent)]
+    #[error("{}", if .0.is_parse() { NOT_HTTP.to_owned() } else { .0.to_string() })]
     Http(#[from] hyper::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+impl Error {
+    /// Whether the two ends disagree about TLS, which no wait will mend.
+    pub(crate) fn is_mismatch(&self) -> bool {
+        matches!(self, Error::Http(error) if error.is_parse())
+            || matches!(self, Error::Io(error) if error.kind() == io::ErrorKind::InvalidData)
+    }
 }
 
 /// Opens a control connection. The caller sets the deadline.

@@ -183,7 +183,7 @@ impl Gate {
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
         let name = self.settings.tls_name.as_deref().unwrap_or(host).to_owned();
         let name = ServerName::try_from(name).map_err(io::Error::other)?;
-        Ok(Either::Right(Box::new(connector.connect(name, tcp).await?.into())))
+        Ok(Either::Right(Box::new(connector.connect(name, tcp).await.map_err(with_tls_advice)?.into())))
     }
 
     /// Waits for the peer's TLS handshake, if there is to be one. The caller sets the deadline.
@@ -198,6 +198,18 @@ impl fmt::Debug for Gate {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         self.settings.fmt(formatter)
     }
+}
+
+fn with_tls_advice(error: io::Error) -> io::Error {
+    use tokio_rustls::rustls::CertificateError::{NotValidForName, NotValidForNameContext};
+    use tokio_rustls::rustls::Error::{InvalidCertificate, InvalidMessage};
+    let advice = match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(InvalidCertificate(NotValidForName | NotValidForNameContext { .. })) => "give its name as --tls-name",
+        Some(InvalidCertificate(_)) => "check --tls-ca",
+        Some(InvalidMessage(_)) => "it does not speak TLS, so leave out --tls-ca",
+        _ => return error,
+    };
+    io::Error::new(io::ErrorKind::InvalidData, format!("{error}; {advice}"))
 }
 
 /// Takes the same time wherever two tokens of one length differ.

@@ -52,12 +52,19 @@ pub(crate) fn explain(error: &DataFusionError, source: &Source, statement: Place
         DataFusionError::SchemaError(schema, _) => match &**schema {
             SchemaError::FieldNotFound { field, valid_fields } => {
                 let hint = suggest(&field.name, valid_fields.iter().map(|column| column.name.as_str()));
-                (format!("there is no column named {field}{hint}"), source.find_word(&field.name, statement))
+                let is_quoted = field.relation.is_none() && source.text.contains(&format!("\"{}\"", field.name));
+                let quotes =
+                    if is_quoted { format!(" (text takes single quotes: '{}')", field.name) } else { String::new() };
+                (format!("there is no column named {field}{quotes}{hint}"), source.find_word(&field.name, statement))
             }
             SchemaError::AmbiguousReference { field } => (schema.to_string(), source.find_word(&field.name, statement)),
             other => (other.to_string(), None),
         },
-        other => (other.message().into_owned(), None),
+        other => {
+            let message = reweave_functions::reword(&other.message());
+            let place = message.split_once(" cannot take (").and_then(|(name, _)| source.find_word(name, statement));
+            (message, place)
+        }
     };
     source.error_at(innermost_place(error).or(place).unwrap_or(statement), message)
 }

@@ -87,10 +87,20 @@ pub async fn prepare(
     Ok(Prepared { catalog, script: script.source, tables, now, destination, plan: Some(plan) })
 }
 
+/// What [`Prepared::text`] would be.
+pub fn filled(script: &str, parameters: &BTreeMap<String, String>) -> Result<String> {
+    Ok(Source::fill(script, parameters)?.text)
+}
+
 impl Prepared {
     /// The script, with its `${names}` filled.
     pub fn text(&self) -> &str {
         &self.script.text
+    }
+
+    /// What the user should know of how the tables are read.
+    pub fn notices(&self) -> Vec<String> {
+        self.tables.values().flat_map(|table| table.notices.clone()).collect()
     }
 
     /// Where a COPY writes. A SELECT has none.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::TryStreamExt;
 use itertools::Itertools;
 use object_store::ObjectStoreExt;
-use reweave_storage::{Access, Stores, expand_braces, parse_location};
+use reweave_storage::{Access, Stores, describe, expand_braces, parse_location};
 use reweave_tables::{Definition, Error, Format};
 
 use crate::Result;
@@ -28,12 +28,17 @@ async fn inspect_folder(location: &str, stores: &Stores) -> Result<(Format, Vec<
     let first = expand_braces(location)?.into_iter().next().unwrap_or_default();
     let (store, folder) = stores.open(&parse_location(&first)?, Access::Read)?;
     if store.head(&folder).await.is_ok_and(|file| file.size > 0) {
-        let remedy = "declare it with CREATE EXTERNAL TABLE name STORED AS CSV LOCATION '...'";
+        let declare = "declare it with CREATE EXTERNAL TABLE name STORED AS CSV LOCATION '...'";
+        let remedy = match location.rsplit('.').next() {
+            Some("zip" | "bz2" | "xz" | "7z" | "tar") => "unpack it first".to_owned(),
+            Some("tsv") => format!(r"{declare} OPTIONS ('delimiter' '\t')"),
+            _ => declare.to_owned(),
+        };
         return Err(Error::Data(format!("{location} does not end in .json, .csv or .parquet; {remedy}")).into());
     }
     let unreadable = |error| match reweave_storage::is_transient(&error) {
-        true => Error::Transient(format!("{location}: {error}")),
-        false => Error::Data(format!("{location}: {error}")),
+        true => Error::Transient(format!("{location}: {}", describe(&error))),
+        false => Error::Data(format!("{location}: {}", describe(&error))),
     };
     if store.list(Some(&folder.clone().join("_delta_log"))).try_next().await.map_err(unreadable)?.is_some() {
         return Ok((Format::Delta, Vec::new()));

@@ -11,6 +11,7 @@ mod options;
 mod s3;
 #[cfg(test)]
 mod tests;
+mod wording;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ pub use braces::expand_braces;
 pub use create::{Slots, create_if_absent};
 pub use location::{absolute_location, parse_location, show_location, url_of};
 pub use options::StorageOptions;
+pub use wording::describe;
 
 use folder::Folders;
 use location::Allowed;
@@ -35,8 +37,8 @@ pub enum Error {
     /// A location or an option that makes no sense.
     #[error("{0}")]
     Invalid(String),
-    #[error("{0} is outside the locations that this cluster is allowed to {1}")]
-    Forbidden(String, &'static str),
+    #[error("{0} is outside the locations that this cluster is allowed to {1}, which are: {2}")]
+    Forbidden(String, &'static str, String),
     #[error(transparent)]
     Store(#[from] object_store::Error),
 }
@@ -103,6 +105,11 @@ impl Stores {
             None => Arc::new(Folders::new(allowed)),
         };
         Ok((store, path))
+    }
+
+    /// The server that requests are being retried on, if any, and why.
+    pub fn awaited(&self) -> Option<String> {
+        self.buckets.awaited()
     }
 
     /// The I/O runtime. A request spawned on it makes progress while its caller computes.

@@ -14,6 +14,7 @@ use crate::{Error, Result};
 pub fn parse_location(text: &str) -> Result<Url> {
     let (root, path) = match text.split_once("://") {
         None if text.is_empty() => return Err(Error::Invalid("the location is empty".into())),
+        None if text.starts_with("~/") => return Err(Error::Invalid(format!("{text}: write the home folder in full"))),
         None => {
             let path = std::path::absolute(text).map_err(|error| Error::Invalid(format!("{text}: {error}")))?;
             ("file:///".to_owned(), path.to_string_lossy().into_owned())
@@ -43,7 +44,11 @@ pub fn parse_location(text: &str) -> Result<Url> {
 
 /// Puts `folder` before a relative path, and leaves braces for later.
 pub fn absolute_location(text: &str, folder: &std::path::Path) -> String {
-    if text.is_empty() || text.contains("://") { text.to_owned() } else { folder.join(text).display().to_string() }
+    if text.is_empty() || text.contains("://") || text.starts_with("~/") {
+        text.to_owned()
+    } else {
+        folder.join(text).display().to_string()
+    }
 }
 
 /// The URL of `path` in the same store as `neighbour`.
@@ -95,6 +100,7 @@ pub(crate) enum Allowed {
 impl Allowed {
     pub fn check(&self, bucket: Option<&str>, path: &Path) -> Result<()> {
         let Allowed::Under { prefixes, verb } = self else { return Ok(()) };
+        let listed = || prefixes.iter().map(show_location).reduce(|a, b| format!("{a}, {b}")).unwrap_or("none".into());
         let mut prefixes = prefixes.iter().filter(|url| url.host_str() == bucket).filter_map(|url| path_of(url).ok());
         let is_allowed = match bucket {
             Some(_) => prefixes.any(|prefix| path.prefix_matches(&prefix)),
@@ -102,7 +108,7 @@ impl Allowed {
                 prefixes.any(|prefix| resolve_links(&on_disk(&prefix)).is_some_and(|prefix| real.starts_with(prefix)))
             }),
         };
-        is_allowed.then_some(()).ok_or_else(|| Error::Forbidden(show(bucket, path), verb))
+        is_allowed.then_some(()).ok_or_else(|| Error::Forbidden(show(bucket, path), verb, listed()))
     }
 }
 

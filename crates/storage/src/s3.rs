@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
@@ -16,11 +16,13 @@ use tokio::runtime::Handle;
 
 use crate::Result;
 use crate::options::ANY_BUCKET;
+use crate::wording::awaited;
 
 /// Reads are small ranges, so a silent server is given up on soon. An upload may be a whole Parquet file.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 const UPLOAD_BYTES: usize = 1 << 20;
+const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 
 pub(crate) struct Buckets {
     endpoints: HashMap<String, String>,
@@ -30,7 +32,15 @@ pub(crate) struct Buckets {
 
 impl Buckets {
     pub fn new(endpoints: HashMap<String, String>, runtime: Handle) -> Buckets {
-        Buckets { endpoints, client: SharedClient { runtime, clients: Arc::default() }, opened: Mutex::default() }
+        Buckets {
+            endpoints,
+            client: SharedClient { runtime, clients: Arc::default(), last_failure: Arc::default() },
+            opened: Mutex::default(),
+        }
+    }
+
+    pub fn awaited(&self) -> Option<String> {
+        self.client.last_failure.lock().clone().filter(|(time, _)| time.elapsed() < 2 * LONGEST_BACKOFF).map(|it| it.1)
     }
 
     pub fn open(&self, bucket: &str) -> Result<Arc<dyn ObjectStore>> {
@@ -39,7 +49,7 @@ impl Buckets {
             return Ok(store.clone());
         }
         // About half a minute of jittered retries, after which the caller has its own remedy.
-        let backoff = BackoffConfig { max_backoff: Duration::from_secs(5), base: 3.0, ..BackoffConfig::default() };
+        let backoff = BackoffConfig { max_backoff: LONGEST_BACKOFF, base: 3.0, ..BackoffConfig::default() };
         let mut builder = AmazonS3Builder::from_env()
             .with_bucket_name(bucket)
             .with_allow_http(true)
@@ -72,6 +82,7 @@ struct SharedClient {
     runtime: Handle,
     /// For ordinary requests, and for uploads.
     clients: Arc<[OnceLock<Result<HttpClient, String>>; 2]>,
+    last_failure: Arc<Mutex<Option<(Instant, String)>>>,
 }
 
 impl HttpConnector for SharedClient {
@@ -94,7 +105,9 @@ impl HttpService for SharedClient {
         });
         let client =
             client.clone().map_err(|why| HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(why)))?;
-        let response = client.execute(request).await?;
+        let server = request.uri().authority().map(ToString::to_string).unwrap_or_default();
+        let remember = |error: &HttpError| *self.last_failure.lock() = Some((Instant::now(), awaited(&server, error)));
+        let response = client.execute(request).await.inspect_err(remember)?;
         if !response.status().is_client_error() {
             return Ok(response);
         }

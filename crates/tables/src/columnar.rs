@@ -253,7 +253,7 @@ pub(crate) async fn survey(mut fields: Vec<Field>, files: &mut [File], stores: &
     }
     let groups = footers.iter().flat_map(|footer| footer.metadata().row_groups());
     let grain = (groups.map(RowGroupMetaData::compressed_size).max().unwrap_or(0) as f64 * expansion) as u64;
-    Ok(Survey { fields, shares: bytes.iter().map(|bytes| bytes / total).collect(), grain })
+    Ok(Survey { notices: Vec::new(), fields, shares: bytes.iter().map(|bytes| bytes / total).collect(), grain })
 }
 
 /// About how large one of the file's columns is when decoded.

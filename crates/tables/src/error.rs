@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use datafusion::error::DataFusionError;
-use reweave_storage::show_location;
+use reweave_storage::{describe, show_location};
 use url::Url;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -36,7 +36,7 @@ impl Error {
 
     /// Wraps a library's error, and keeps the kind of whatever caused it.
     pub(crate) fn caused(url: &Url, error: &(dyn std::error::Error + 'static)) -> Error {
-        let message = format!("{}: {error}", show_location(url));
+        let message = format!("{}: {}", show_location(url), describe(error));
         if has_transient_cause(error) { Error::Transient(message) } else { Error::Data(message) }
     }
 }
@@ -45,8 +45,8 @@ impl From<reweave_storage::Error> for Error {
     fn from(error: reweave_storage::Error) -> Error {
         match error {
             reweave_storage::Error::Invalid(message) => Error::Script(message),
-            error if error.is_transient() => Error::Transient(error.to_string()),
-            error => Error::Data(error.to_string()),
+            error if error.is_transient() => Error::Transient(describe(&error)),
+            error => Error::Data(describe(&error)),
         }
     }
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use reweave_storage::Stores;
+use reweave_storage::{Stores, show_location};
 use url::Url;
 
 use crate::listing::{self, Listed};
@@ -19,6 +19,7 @@ pub(crate) struct Survey {
     /// For each field, Arrow bytes for each byte scanned.
     pub shares: Vec<f64>,
     pub grain: u64,
+    pub notices: Vec<String>,
 }
 
 /// A file, and what its folders or its log say about its rows.
@@ -89,6 +90,7 @@ pub(crate) async fn pin(definition: &Definition, stores: &Stores) -> Result<Tabl
         files,
         column_shares,
         grain: survey.grain,
+        notices: survey.notices.iter().map(|notice| format!("{}: {notice}", show_location(location))).collect(),
     })
 }
 

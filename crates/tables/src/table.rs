@@ -65,6 +65,9 @@ pub struct Table {
     /// The scanned bytes of the largest row group that was sampled. Text has none.
     #[serde(default)]
     pub grain: u64,
+    /// Where the inferred columns are probably not what the user expects.
+    #[serde(default)]
+    pub notices: Vec<String>,
 }
 
 /// All that a reader must know of a table, apart from its files.

@@ -47,7 +47,8 @@ impl Budget {
         let slot_memory = half / u64::from(slots);
         ensure!(
             slot_memory >= LEAST_SLOT_BYTES,
-            "--memory {memory} is too little for {slots} slot(s): each needs {}",
+            "--memory {memory} is too little for {}: each needs {}. Write the size with a unit, such as 4GiB",
+            reweave_protocol::api::plural(slots.into(), "slot"),
             ByteSize(2 * LEAST_SLOT_BYTES)
         );
         let chunks = (half / 16) as usize / CHUNK_BYTES;

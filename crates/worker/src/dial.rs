@@ -9,6 +9,7 @@ use anyhow::bail;
 use futures::stream::{FuturesUnordered, SplitStream};
 use futures::{SinkExt, StreamExt};
 use reweave_protocol::Gate;
+use reweave_protocol::api::{Problem, ProblemKind};
 use reweave_protocol::control::{FromWorker, ToWorker};
 use reweave_protocol::http::{self, WorkerEnd};
 use tokio::sync::mpsc;
@@ -71,7 +72,9 @@ async fn dial_one(gate: &Gate, address: &str, is_shunned: bool) -> anyhow::Resul
     loop {
         let obstacle = match timeout(DEADLINE, http::open_control(gate, address)).await {
             Ok(Ok(connection)) => return Ok(Link::new(address.to_owned(), connection)),
-            Ok(Err(error @ http::Error::Unauthorized)) => bail!("cannot join {address}: {error}"),
+            Ok(Err(error @ http::Error::Unauthorized)) => {
+                bail!(Problem::new(ProblemKind::Unauthenticated, format!("cannot join {address}: {error}")))
+            }
             Ok(Err(error)) => error.to_string(),
             Err(_) => "it does not answer".to_owned(),
         };

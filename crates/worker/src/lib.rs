@@ -37,6 +37,7 @@ use std::time::Duration;
 use anyhow::Context;
 use parking_lot::RwLock;
 use reweave_protocol::Gate;
+use reweave_protocol::api::{Problem, ProblemKind};
 use reweave_storage::Stores;
 use tokio::net::{TcpListener, TcpSocket, UdpSocket, lookup_host};
 use tokio::signal::unix::{SignalKind, signal};
@@ -63,7 +64,7 @@ const DISK_WRITERS: usize = 4;
 /// Works until it is interrupted, or has drained after a SIGTERM. A second SIGTERM ends it at once.
 pub async fn run(options: Options) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let (worker, events) = Worker::new(&options, Arc::new(Operators))?;
+    let (worker, events) = Worker::new(&options, Arc::new(Operators)).map_err(bad_usage)?;
     let stopped = async {
         terminate.recv().await;
         tracing::info!("draining; another SIGTERM ends the worker at once");
@@ -77,6 +78,15 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     };
     worker.folder.vacate().unwrap_or_else(|error| tracing::warn!("cannot empty the worker's folder: {error}"));
     outcome
+}
+
+fn bad_usage(error: anyhow::Error) -> Problem {
+    Problem::new(ProblemKind::BadRequest, format!("{error:#}"))
+}
+
+/// Fails if a worker could not run one task in this much.
+pub fn check_memory(memory: bytesize::ByteSize) -> anyhow::Result<()> {
+    Budget::new(memory, Some(1)).map(drop)
 }
 
 /// What the parts of a worker share.
@@ -143,9 +153,12 @@ impl Worker {
 }
 
 async fn work(worker: Arc<Worker>, events: mpsc::UnboundedReceiver<Event>, options: &Options) -> anyhow::Result<()> {
-    let listener = listen(&options.listen).await.with_context(|| format!("cannot listen on {}", options.listen))?;
+    let listener = listen(&options.listen)
+        .await
+        .with_context(|| format!("cannot listen on {}", options.listen))
+        .map_err(bad_usage)?;
     let bound = listener.local_addr()?;
-    worker.gate.check_worker_listener(bound)?;
+    worker.gate.check_worker_listener(bound).map_err(bad_usage)?;
     let address = match &options.advertise {
         Some(address) => address.clone(),
         None => reachable_at(bound, &options.coordinator).await.to_string(),

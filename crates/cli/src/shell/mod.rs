@@ -55,10 +55,14 @@ pub struct Arguments {
 
 pub async fn sql(arguments: Arguments) -> Result<()> {
     let Arguments { files, command, settings, format, target } = arguments;
+    let texts = files.iter().map(|file| script::read(file)).collect::<Result<Vec<_>>>()?;
+    if let Some(command) = &command {
+        settings.warn_of_unused(&(texts.concat() + command));
+    }
     let converse = async |client| {
         let mut session = Session { client, settings, format, declarations: String::new() };
-        for file in files {
-            session.run_all(&script::read(&file)?).await?;
+        for text in &texts {
+            session.run_all(text).await?;
         }
         match command {
             Some(text) => session.run_all(&text).await,
@@ -66,8 +70,8 @@ pub async fn sql(arguments: Arguments) -> Result<()> {
             None => session.run_all(&std::io::read_to_string(std::io::stdin())?).await,
         }
     };
-    if !target.coordinator.is_empty() {
-        return converse(target.credentials.client(&target.coordinator, PATIENCE)?).await;
+    if let Some(client) = target.remote(PATIENCE)? {
+        return converse(client).await;
     }
     let (mut cluster, client) = LocalCluster::private(&target.local, target.storage).await?;
     let outcome = tokio::select! {
@@ -98,7 +102,7 @@ impl Session {
                 _ => print_lines(vec![HELP.to_owned()]),
             };
             if let Err(error) = outcome {
-                eprintln!("error: {error:#}");
+                say!("error: {error:#}");
             }
         }
         Ok(())

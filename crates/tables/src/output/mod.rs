@@ -59,7 +59,10 @@ impl Destination {
                     job_of(file).is_none() && !is_hidden(name) && !is_commit && !is_marker
                 };
                 if let Some(file) = files.iter().find(is_foreign) {
-                    let problem = format!("it is not a Delta table, and not empty: it holds /{}", file.location);
+                    let problem = format!(
+                        "it is not a Delta table, and not empty: it holds /{}; write to a new folder",
+                        file.location
+                    );
                     return Err(Error::about(location, problem));
                 }
             }

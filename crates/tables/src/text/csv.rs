@@ -39,12 +39,7 @@ impl Csv {
                     "its lines end in a carriage return alone; convert them to line feeds".into(),
                 );
             }
-            let expected = || columns.iter().map(|column| column.field.name().as_str());
-            if self.options.checks_header && !self.column_names().iter().eq(expected()) {
-                let expected = expected().collect::<Vec<_>>().join(", ");
-                return Record::BadHeader(format!("the header differs from the table's, which is {expected}"));
-            }
-            return Record::Ignored(length);
+            return self.check_header(columns).map_or_else(Record::BadHeader, |()| Record::Ignored(length));
         }
         if self.is_blank() && columns.len() > 1 {
             return Record::Ignored(length);
@@ -53,6 +48,28 @@ impl Csv {
             Ok(()) => Record::Row(length),
             Err(problem) => Record::Malformed(length, problem),
         }
+    }
+
+    /// Declared columns may rename the header's. But the same names in another order are a mistake.
+    fn check_header(&self, columns: &[Column]) -> Result<(), String> {
+        let header = self.column_names();
+        let expected: Vec<String> = columns.iter().map(|column| column.field.name().clone()).collect();
+        if self.options.checks_header && header != expected {
+            let remedy = "leave this file out, or give it a table of its own";
+            return Err(format!("the header differs from the table's, which is {}; {remedy}", expected.join(", ")));
+        }
+        let [mut ours, mut theirs] =
+            [&expected, &header].map(|it| it.iter().map(|name| name.to_lowercase()).collect::<Vec<_>>());
+        let differs = ours != theirs;
+        ours.sort();
+        theirs.sort();
+        if differs && ours == theirs {
+            return Err(format!(
+                "columns are matched by position, so declare them in the header's order: {}",
+                header.join(", ")
+            ));
+        }
+        Ok(())
     }
 
     fn push(&self, columns: &mut [Column]) -> Result<(), String> {

@@ -32,7 +32,7 @@ impl Compression {
             [0xfd, b'7', b'z', b'X', b'Z', ..]
             | [b'B', b'Z', b'h', _, b'1', b'A', b'Y', b'&', ..]
             | [b'P', b'K', 3, 4, ..]
-            | [0x04, 0x22, 0x4d, 0x18, ..] => Err("it is compressed, but not with gzip or zstd"),
+            | [0x04, 0x22, 0x4d, 0x18, ..] => Err("it is compressed, but not with gzip or zstd: unpack it first"),
             [b'P', b'A', b'R', b'1', 0x15, ..] => Err("it is a Parquet file"),
             _ => Ok(None),
         }

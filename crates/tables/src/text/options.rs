@@ -42,9 +42,10 @@ impl TextOptions {
         };
         for (key, value) in given {
             let name = key.to_ascii_lowercase();
-            let set = options.set(format, name.strip_prefix("format.").unwrap_or(&name), value);
+            let name = name.strip_prefix("format.").unwrap_or(&name);
+            let set = options.set(format, name, value);
             // The value is not repeated: under an unknown name it may be a credential.
-            set.map_err(|problem| Error::Script(format!("the option '{key}' {problem}")))?;
+            set.map_err(|problem| Error::Script(format!("the option '{name}' {problem}")))?;
         }
         Ok(options)
     }
@@ -79,7 +80,14 @@ impl TextOptions {
             }
             // A Parquet file says how it is compressed.
             (Parquet, "compression") => {}
-            _ => return Err("is not known for this format"),
+            (Csv, _) => {
+                return Err(
+                    "is not known for this format, which takes has_header, delimiter, quote, escape, comment, \
+                    null_value, null_regex, newlines_in_values, truncated_rows, compression and schema_infer_max_rec",
+                );
+            }
+            (Json, _) => return Err("is not known for this format, which takes compression and schema_infer_max_rec"),
+            _ => return Err("is not known for this format, which needs none"),
         }
         Ok(())
     }

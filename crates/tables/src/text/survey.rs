@@ -2,6 +2,8 @@
 //!
 //! A wrong guess cannot give a wrong value. What does not fit its column is a malformed line when it is read.
 
+use std::collections::BTreeMap;
+
 use arrow::compute::kernels::cast_utils::Parser;
 use arrow::datatypes::{DataType, Date32Type, Field, TimeUnit};
 use futures::future::join_all;
@@ -26,6 +28,8 @@ const TEXT_BYTES_FOR_EXPANSION: u64 = 1 << 20;
 const USUAL_EXPANSION: f64 = 5.0;
 /// An object with more keys than this is data in its keys, and stays text.
 const MOST_NESTED_FIELDS: usize = 256;
+/// How other programs write a missing value. Each may also be meant as text, so we only point it out.
+const NULL_WORDS: [&str; 7] = ["NA", "N/A", "NULL", "null", "None", r"\N", "-"];
 
 struct Head {
     text: Vec<u8>,
@@ -82,9 +86,11 @@ pub(crate) async fn survey(
     if format == Format::Csv {
         options.newlines_in_values |= heads.iter().any(|head| has_values_that_span_lines(head, options));
     }
+    let mut notices = Vec::new();
     if fields.is_empty() {
         options.checks_header = true;
-        let guesses = if format == Format::Csv { infer_csv(&heads, options) } else { infer_json(&heads, options) };
+        let guesses =
+            if format == Format::Csv { infer_csv(&heads, options, &mut notices) } else { infer_json(&heads, options) };
         fields = Guess::fields(&guesses);
     }
 
@@ -96,7 +102,7 @@ pub(crate) async fn survey(
         file.is_splittable = !is_compressed && options.has_independent_lines();
         file.scan_bytes = (file.size as f64 * if is_compressed { expansion } else { 1.0 }).ceil() as u64;
     }
-    Ok(Survey { shares: shares(format, options, &fields, &heads)?, fields, grain: 0 })
+    Ok(Survey { shares: shares(format, options, &fields, &heads)?, fields, grain: 0, notices })
 }
 
 fn shares(format: Format, options: &TextOptions, fields: &[Field], heads: &[Head]) -> Result<Vec<f64>> {
@@ -148,8 +154,9 @@ fn has_values_that_span_lines(head: &Head, options: &TextOptions) -> bool {
     is_flawless && spans_lines
 }
 
-fn infer_csv(heads: &[Head], options: &TextOptions) -> Vec<(String, Guess)> {
+fn infer_csv(heads: &[Head], options: &TextOptions, notices: &mut Vec<String>) -> Vec<(String, Guess)> {
     let mut columns: Vec<(String, Guess)> = Vec::new();
+    let mut null_words = BTreeMap::new();
     for head in heads {
         let mut records = 0;
         each_csv_record(head, options, |csv, record| {
@@ -162,12 +169,32 @@ fn infer_csv(heads: &[Head], options: &TextOptions) -> Vec<(String, Guess)> {
             records += 1;
             let is_whole = width == columns.len() || options.truncated_rows;
             if is_whole && (records > 1 || !options.has_header) && records <= options.inference_records {
-                for ((_, guess), value) in columns.iter_mut().zip(csv.values()) {
-                    let value = value.filter(|value| !value.is_empty());
-                    *guess = std::mem::take(guess).or(value.map_or(Guess::Unknown, Guess::of_text));
+                for (index, ((_, guess), value)) in columns.iter_mut().zip(csv.values()).enumerate() {
+                    let Some(value) = value.filter(|value| !value.is_empty()) else { continue };
+                    match NULL_WORDS.into_iter().find(|&word| word == value) {
+                        Some(word) => _ = null_words.insert(index, word),
+                        None => *guess = std::mem::take(guess).or(Guess::of_text(value)),
+                    }
                 }
             }
         });
+    }
+    let mut spoiled = BTreeMap::<&str, Vec<String>>::new();
+    for (index, word) in null_words {
+        let (name, guess) = &mut columns[index];
+        if !matches!(std::mem::replace(guess, Guess::Text), Guess::Text | Guess::Unknown) {
+            spoiled.entry(word).or_default().push(name.clone());
+        }
+    }
+    let remedy = |option, value| format!("use CREATE EXTERNAL TABLE with OPTIONS ('{option}' '{value}')");
+    for (word, names) in spoiled {
+        let (names, remedy) = (names.join(", "), remedy("null_value", word));
+        notices.push(format!("{word} makes text of {names}; if it means a missing value, {remedy}"));
+    }
+    if let [(name, _)] = &columns[..]
+        && let Some((_, delimiter)) = [(';', ";"), ('\t', r"\t"), ('|', "|")].iter().find(|it| name.contains(it.0))
+    {
+        notices.push(format!("it is read as one column; if it has more, {}", remedy("delimiter", delimiter)));
     }
     columns
 }

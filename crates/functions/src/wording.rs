@@ -1,0 +1,29 @@
+//! Says DataFusion's commonest errors in a user's words: what is wrong, and what to do next.
+//!
+//! They are told apart only by their text. One that is not recognized is passed on as it is.
+
+use regex::Regex;
+
+const MISSING_VALUES: &str =
+    "If a CSV file writes missing values as a word, declare it with OPTIONS ('null_value' '...')";
+
+pub fn reword(message: &str) -> String {
+    let no_signature = r"(?s).*No function matches the given name and argument types '(\w+)\((.*?)\)'\. .*?casts\.";
+    let rules = [
+        (no_signature, "$1 cannot take ($2): check its arguments, or CAST them".to_owned()),
+        (
+            r"(?s)^((?:sum|avg) cannot take \(Utf8\w*\)).*",
+            format!("$1: it needs numbers, not text, so CAST it. {MISSING_VALUES}"),
+        ),
+        (r"^Cast error: (Cannot cast string .*)", format!("$1; TRY_CAST gives NULL instead. {MISSING_VALUES}")),
+        (r"^Divide by zero error$", "$0; x / NULLIF(y, 0) gives NULL instead".to_owned()),
+        (
+            r#"(?s)^(.* must be in GROUP BY or an aggregate function): While expanding wildcard, column "(.*?)" must appear.*"#,
+            "$1: add $2 to GROUP BY, or write min($2)".to_owned(),
+        ),
+        (r"\n?This issue was likely caused by a bug in DataFusion's code.*?/issues", String::new()),
+    ];
+    rules.iter().fold(message.to_owned(), |message, (pattern, words)| {
+        Regex::new(pattern).expect("a valid pattern").replace(&message, words).into_owned()
+    })
+}

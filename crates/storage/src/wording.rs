@@ -1,0 +1,65 @@
+//! Says a store's errors in a user's words: what is wrong, and what to do next.
+//!
+//! The client library keeps its causes private, so its messages are all there is to go by. One that is not recognized
+//! is passed on as it is.
+
+/// Without credentials, the client asks this address for the machine's.
+const METADATA_SERVICE: &str = "169.254.169.254";
+const NO_CREDENTIALS: &str = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY (~/.aws/credentials is not read)";
+const ADVICE: [(&str, &str); 5] = [
+    ("InvalidAccessKeyId", "check AWS_ACCESS_KEY_ID"),
+    ("SignatureDoesNotMatch", "check AWS_SECRET_ACCESS_KEY and AWS_REGION"),
+    ("ExpiredToken", "renew AWS_SESSION_TOKEN"),
+    ("AccessDenied", "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to keys that may use it"),
+    ("NoSuchBucket", "check the bucket's name and --s3-endpoint"),
+];
+const NOISE: [&str; 6] = [
+    "Generic S3 error: ",
+    "Generic Storage error: ",
+    "Generic LocalFileSystem error: ",
+    "Error performing list request: ",
+    "Unable to walk dir: ",
+    "IO error for operation on ",
+];
+
+pub fn describe(error: &dyn std::error::Error) -> String {
+    let message = error.to_string();
+    if message.contains(&format!("http://{METADATA_SERVICE}/")) {
+        return format!("there are no credentials: {NO_CREDENTIALS}");
+    }
+    if let Some((_, answer)) = message.split_once("status code: ")
+        && let Some((_, advice)) = ADVICE.iter().find(|(code, _)| answer.contains(code))
+    {
+        return format!("the store answered {answer}; {advice}");
+    }
+    NOISE.iter().fold(message, |message, noise| message.replace(noise, ""))
+}
+
+/// What a request that failed is waiting for, while it is retried.
+pub(crate) fn awaited(server: &str, error: &(dyn std::error::Error + 'static)) -> String {
+    let cause = std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error);
+    match server {
+        METADATA_SERVICE => format!("this machine's AWS credentials; if it has none, {NO_CREDENTIALS}"),
+        _ => format!("the store at {server}: {cause}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn errors_lose_their_noise_and_gain_advice() {
+        let describe =
+            |store, text: &str| super::describe(&object_store::Error::Generic { store, source: text.into() });
+        let refusal =
+            "Error performing GET http://s/b in 1ms - Server returned non-2xx status code: 404 Not Found: NoSuchBucket";
+        assert_eq!(
+            describe("S3", refusal),
+            "the store answered 404 Not Found: NoSuchBucket; check the bucket's name and --s3-endpoint"
+        );
+        assert!(
+            describe("S3", "Error performing PUT http://169.254.169.254/latest/api/token")
+                .starts_with("there are no credentials")
+        );
+        assert_eq!(describe("Storage", "/etc/x: Permission denied"), "/etc/x: Permission denied");
+    }
+}
