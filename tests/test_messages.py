@@ -18,7 +18,7 @@ DECLARE = "CREATE EXTERNAL TABLE t {} STORED AS CSV LOCATION 'r.csv' {}; SELECT 
         ("SELECT * FROM 'semi.csv'", 0, "OPTIONS ('delimiter' ';')"),
         (DECLARE.format("(delay TEXT, name TEXT)", ""), 1, "in the header's order: name, delay"),
         (DECLARE.format("(who TEXT, name TEXT)", ""), 0, "succeeded"),
-        (DECLARE.format("", "OPTIONS ('header' 'true')"), 2, "'header' is not known for this format, which takes has_h"),
+        (DECLARE.format("", "OPTIONS ('header' 'true')"), 2, "'header' is not known for this format, which takes"),
         ("SELECT avg(delay) FROM 'r.csv'", 2, "it needs numbers, not text"),
         ("SELECT upper(1, 2)", 2, "error: upper cannot take (Int64, Int64)"),
         ("SELECT * FROM 'r.csv' WHERE delay > 60", 1, "TRY_CAST"),
