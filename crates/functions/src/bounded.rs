@@ -1,14 +1,14 @@
 //! The functions whose result can be much larger than an argument, held to the thread's [budget](crate::budget).
 //!
 //! A function allocates its whole result before anything can count it, so its size is foreseen from the arguments.
-//! The forecast may be far too high. That costs only shorter batches, unless a single row is refused.
+//! The forecast may be far too high. That costs only shorter batches, unless the rows are huge.
 
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Float64Array};
 use datafusion::arrow::compute::{cast, kernels::length::length};
 use datafusion::arrow::datatypes::{DataType, FieldRef, Float64Type, IntervalMonthDayNanoType, TimeUnit};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
@@ -69,7 +69,13 @@ impl ScalarUDFImpl for Bounded {
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let is_constant = are_constants(&call.args);
         let rows = if is_constant { 1 } else { call.number_rows };
-        budget::demand(self.name(), self.foresee(&call.args, rows)? as usize)?;
+        let bytes = self.foresee(&call.args, rows)? as usize;
+        // Counts that ask for megabytes in every row are a mistake, and shorter batches would spend hours on it.
+        let is_mistake = matches!(self.growth, Growth::Copies(_) | Growth::Series) && bytes > rows << 20;
+        match budget::demand(self.name(), bytes) {
+            Err(refusal) if is_mistake => return exec_err!("{}", refusal.message()),
+            outcome => outcome?,
+        }
         let result = self.inner.invoke_with_args(ScalarFunctionArgs { number_rows: rows, ..call })?.into_array(rows)?;
         if is_constant {
             budget::count_constant(self.name(), bytes_of(&result)? as usize)?;
