@@ -2,10 +2,12 @@
 
 import importlib.resources
 import math
+import sys
 from contextlib import ExitStack
 from decimal import Decimal
 from functools import partial
 
+import adbc_driver_manager
 from harness import connect
 
 from .bench import print_table
@@ -59,7 +61,12 @@ def compare(bench, folder, queries, peers):
         db.execute(f"CREATE VIEW {table} AS FROM '{files}/*.parquet'")
 
     def checked(engine, query, expected):
-        figures, rows = engine(query)
+        try:
+            figures, rows = engines[engine](query)
+        except adbc_driver_manager.Error as error:
+            # Ballista cannot plan every query.
+            print(f"{engine} failed: {error}", file=sys.stderr)
+            return {"wall": math.nan, "cpu": math.nan}
         assert_close_rows(expected, rows)
         return figures
 
@@ -71,7 +78,7 @@ def compare(bench, folder, queries, peers):
         results = {}
         for name in bench.chosen(queries):
             expected = db.sql(queries[name]).to_arrow_table()
-            runs = {engine: partial(checked, run, queries[name], expected) for engine, run in engines.items()}
+            runs = {engine: partial(checked, engine, queries[name], expected) for engine in engines}
             results[name] = bench.take_turns(runs)
         return results
 
@@ -86,23 +93,24 @@ def tpch(bench):
         {"Query": name, **{f"{engine} s": own.every("wall") for engine, own in runs.items()}}
         for name, runs in results.items()
     ]
-    engines = next(iter(results.values()))
 
-    def total(engine, figure):
-        return sum(runs[engine].median(figure) for runs in results.values())
+    def totals(engine):
+        answered = [runs for runs in results.values() if not any(math.isnan(run["wall"]) for run in runs[engine])]
 
-    totals = [
-        {
+        def total(engine, figure):
+            return sum(runs[engine].median(figure) for runs in answered)
+
+        return {
             "Sum of medians": engine,
+            "Queries answered": len(answered),
             "Wall s": total(engine, "wall"),
             "CPU s": round(total(engine, "cpu")),
-            "Reweave / this, wall": total("Reweave", "wall") / total(engine, "wall"),
+            "Reweave / this, wall, on those": total("Reweave", "wall") / (total(engine, "wall") or math.nan),
         }
-        for engine in engines
-    ]
+
     print(f"Scale {bench.tpch_scale:g}.\n")
     print_table(rows)
-    print_table(totals)
+    print_table([totals(engine) for engine in next(iter(results.values()))])
 
 
 def latency(bench):

@@ -5,8 +5,8 @@ a load of 90 to 140 on 32 cores, so wall times meant little. The figures are CPU
 workers, from one run each, and they moved by up to a fifth between runs. Each stage's rows and CPU came from the job's
 events, and the rest from `perf`.
 
-At 0ab7b69 the 22 queries took 301 s, and DataFusion 244 s. After the three changes below they took 146 s beside its
-232 s. They went in together, so each is judged here by the stages that it changed.
+At 0ab7b69 the 22 queries took 301 s, and DataFusion 244 s. After the three changes below they took 153 s, and 146 s beside
+its 232 s when each query ran twice; the figures "after" are of that second kind. They went in together, so each is judged here by the stages that it changed.
 
 ## 1. Rows were moved and joined, only to be dropped by a later join
 
@@ -52,6 +52,13 @@ A small table was cut into 64 tasks however few row groups it had, and a task th
 to decompress all of it. Scans now get whole row groups, unless those are large. The scan of `part` went from 64 tasks
 and 0.55 s to 17 and 0.39 s in query 2, and that of `customer` from 64 and 2.8 s to 13 and 1.1 s in query 10, where it
 is also sifted.
+
+## 4. Stages waited for no reason
+
+A small table was read only once the other side of its join had been planned, so the tables of a star were read one
+after another. A side that is guessed to be tiny now runs at once. And a few rows that one task had merged were
+shuffled to another to be sorted; they are now sorted where they are, which saves most queries a stage. Neither was
+timed: the machine's noise was larger than a stage.
 
 ## What is left
 
