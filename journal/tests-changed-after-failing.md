@@ -40,3 +40,7 @@ Both cost time and memory, not answers.
   them, more than the hub's 307.
 - `lag` and `lead` read as many neighbouring rows as their offset. In trap 4, with an offset of 1,000, a task read all
   1,230 rows of the hub. That trap has never had a bound on a task.
+
+**Not yet reviewed.** The huge query "a batch of long lists" used to be refused at once. Expressions are now fed a few
+rows at a time, so it ran, and had not made its 95 billion values when the test gave up. It now has 500 rows, not
+100,000. As one batch they would still take 4 GB, four times the limit that the test holds each process to.
