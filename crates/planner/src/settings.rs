@@ -135,8 +135,10 @@ impl Settings {
     /// Whether a shuffle's cost would be in its number of shares, and not in its bytes.
     /// A writer that fills its buffer several times leaves each reader a share each time.
     pub(crate) fn shares_are_tiny(&self, bytes: u64, writers: u64, readers: u32) -> bool {
-        let shares = writers.max(bytes / self.run_bytes(readers)).saturating_mul(readers.into());
-        shares >= MANY_SHARES && bytes / shares < TINY_SHARE_BYTES
+        let writers = writers.max(bytes / self.run_bytes(readers));
+        let shares = writers.saturating_mul(readers.into());
+        let in_two_hops = (writers + 2 * u64::from(readers)) * u64::from(readers.isqrt());
+        shares >= MANY_SHARES.max(2 * in_two_hops) && bytes / shares < TINY_SHARE_BYTES
     }
 
     /// The stride of a census: 256 samples a task size it within 6%. A huge shuffle makes do with fewer.
