@@ -39,6 +39,13 @@ def test_from_a_folder(cluster, data, tmp_path, job, options):
         )
 
 
+@pytest.mark.parametrize(("operator", "term"), [("||", "(n + {})::VARCHAR"), ("+", "n * {}")], ids=["text", "sum"])
+def test_an_expression_may_nest_over_a_hundred_deep(cluster, tmp_path, operator, term):
+    query = f"SELECT {operator.join(map(term.format, range(120)))} AS long FROM range(10) AS numbers(n)"
+    cluster.run(f"COPY ({query}) TO '{tmp_path / 'out'}' STORED AS DELTA")
+    assert_same_rows(duckdb.sql(query), read_delta(tmp_path / "out"))
+
+
 def test_tiny_shares_go_in_two_hops(cluster, tmp_path):
     query = """
         WITH t AS (SELECT n AS id, n % 3 * (n % 50) AS k, n % 2 * n AS o FROM range(100000) AS numbers(n)),

@@ -11,13 +11,10 @@ use datafusion::logical_expr::{GroupsAccumulator, WindowFunctionDefinition};
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_expr::{GroupsAccumulatorAdapter, PhysicalExpr, PhysicalSortExpr};
-use datafusion_proto::physical_plan::DefaultPhysicalExtensionCodec;
-use datafusion_proto::physical_plan::from_proto::parse_physical_expr;
-use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
-use datafusion_proto::protobuf::PhysicalExprNode;
-use prost::Message;
 use reweave_shuffle::SortKey;
 use serde::{Deserialize, Serialize};
+
+use crate::sealed::{seal, unseal};
 
 pub(crate) static DATAFUSION: LazyLock<Arc<TaskContext>> =
     LazyLock::new(|| reweave_functions::session_state().task_ctx());
@@ -41,7 +38,7 @@ pub struct Expression(Bytes);
 
 impl Expression {
     pub fn new(expression: &Arc<dyn PhysicalExpr>) -> Result<Self> {
-        Ok(Self(serialize_physical_expr(expression, &DefaultPhysicalExtensionCodec {})?.encode_to_vec().into()))
+        Ok(Self(seal(expression)?.into()))
     }
 
     pub fn constant(value: ScalarValue) -> Result<Self> {
@@ -49,8 +46,7 @@ impl Expression {
     }
 
     pub(crate) fn bind(&self, input: &Schema) -> Result<Arc<dyn PhysicalExpr>> {
-        let node = PhysicalExprNode::decode(&*self.0).map_err(|error| internal_datafusion_err!("{error}"))?;
-        parse_physical_expr(&node, &DATAFUSION, input, &DefaultPhysicalExtensionCodec {})
+        unseal(&self.0, input, &DATAFUSION)
     }
 
     pub(crate) fn value(&self) -> Result<ScalarValue> {

@@ -16,6 +16,7 @@ mod join;
 mod memory;
 mod pipeline;
 mod plan;
+mod sealed;
 mod sieve;
 mod sink;
 mod sort;
