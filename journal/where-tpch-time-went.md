@@ -60,6 +60,16 @@ after another. A side that is guessed to be tiny now runs at once. And a few row
 shuffled to another to be sorted; they are now sorted where they are, which saves most queries a stage. Neither was
 timed: the machine's noise was larger than a stage.
 
+## The peers
+
+One round at 58ea7f0, at a load of 30 to 70, which was stopped after query 19. Ballista 55.0 cannot plan query 16 at
+this scale (its `NOT IN` must fit one task), and that query is missing from its sums.
+
+| Queries 1 to 19 | Reweave | DataFusion 55.0 | Ballista 55.0 | Spark 4.3 |
+|---|---|---|---|---|
+| Wall s | 25.4 | 44.6 | 55.2 | 270.9 |
+| CPU s | 134 | 195 | 225 | 1,714 |
+
 ## What is left
 
 Reading Parquet: Snappy alone is 13% of the samples, and copying and clearing its buffers about as much again. Decoding
