@@ -245,9 +245,8 @@ pub fn by_hash(keys: Vec<usize>, buckets: u32) -> Routing {
 
 impl Planner<'_> {
     /// `total` is what the readers of the output are expected to read in all, which sets how fine its census is.
-    /// Each task writes to about `fan_out` of the buckets.
-    pub(crate) fn shuffle_sink(&self, routing: &Routing, fan_out: u32, total: u64) -> Sink {
-        let (run_bytes, sample_bytes) = (self.settings.run_bytes(fan_out), self.settings.sample_bytes(total));
+    pub(crate) fn shuffle_sink(&self, routing: &Routing, total: u64) -> Sink {
+        let (run_bytes, sample_bytes) = (self.settings.run_bytes(routing.buckets()), self.settings.sample_bytes(total));
         Sink::Shuffle { routing: routing.clone(), run_bytes, sample_bytes }
     }
 
@@ -258,25 +257,23 @@ impl Planner<'_> {
         let readers = forced.unwrap_or(buckets / BUCKETS_PER_TASK as u32);
         match self.settings.shares_are_tiny(fragment.bytes, fragment.task_count(), readers) {
             true => self.exchange_in_two_hops(fragment, routing, total).await,
-            false => self.hop(fragment, routing, buckets, total).await,
+            false => self.hop(fragment, routing, total).await,
         }
     }
 
     /// Routes the rows to a few coarse buckets, and then each of those to its own part of the wanted ones. That moves
     /// every row twice, but a task then writes to only the square root of the buckets, and a reader has few producers.
     async fn exchange_in_two_hops(&self, fragment: Fragment, routing: Routing, total: u64) -> Result<Exchange> {
-        let fan_out = routing.buckets().isqrt();
-        let (coarse, overlaps) = routing.coarser(fan_out);
-        let (relay, starts) = self.relay(&self.hop(fragment, coarse, fan_out, total).await?);
+        let (coarse, overlaps) = routing.coarser(routing.buckets().isqrt());
+        let (relay, starts) = self.relay(&self.hop(fragment, coarse, total).await?);
         let writers = |coarse: &Range<u32>| starts[coarse.start as usize]..starts[coarse.end as usize];
-        let fine = self.hop(relay, routing, fan_out, total).await?;
+        let fine = self.hop(relay, routing, total).await?;
         Ok(Exchange { writers: overlaps.iter().map(writers).collect(), ..fine })
     }
 
     /// Even tasks that only read an exchange, so that it can be routed anew; and where each bucket's begin and end.
     pub(crate) fn relay(&self, from: &Exchange) -> (Fragment, Vec<u32>) {
-        let forced = self.settings.forced_buckets(from.bytes, from.peak_bytes).unwrap_or(1);
-        let target = self.settings.task_bytes(from.bytes).min(from.bytes.div_ceil(forced.into())).max(1);
+        let target = self.settings.task_bytes(from.bytes);
         let (mut slices, mut starts) = (Vec::new(), vec![0]);
         for (bucket, bytes) in from.buckets().zip(from.bucket_bytes()) {
             slices.extend(from.slices(bucket, bytes.div_ceil(target)));
@@ -285,9 +282,9 @@ impl Planner<'_> {
         (from.read_by(&slices).step("relay"), starts)
     }
 
-    async fn hop(&self, fragment: Fragment, routing: Routing, fan_out: u32, total: u64) -> Result<Exchange> {
+    async fn hop(&self, fragment: Fragment, routing: Routing, total: u64) -> Result<Exchange> {
         let (types, peak) = (fragment.types().to_vec(), fragment.peak_bytes);
-        let (producers, sink) = (0..fragment.task_count() as u32, self.shuffle_sink(&routing, fan_out, total));
+        let (producers, sink) = (0..fragment.task_count() as u32, self.shuffle_sink(&routing, total));
         let finished = self.run(fragment, "shuffle", |_| sink.clone()).await?;
         Ok(Exchange::new(finished, producers, types, routing, peak))
     }

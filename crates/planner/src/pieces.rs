@@ -183,7 +183,7 @@ impl Planner<'_> {
         }
 
         let producers = end_to_end(strands.iter().map(|strand| strand.tasks.len()));
-        let sink = |strand: usize| self.shuffle_sink(&routings[strand], routings[strand].buckets(), exchange.bytes);
+        let sink = |strand: usize| self.shuffle_sink(&routings[strand], exchange.bytes);
         let finished = self.run(exchange.fragment(strands), "recut", sink).await?;
         let mut finer = positions.into_iter().zip(routings).zip(producers).peekable();
         let mut all = Vec::new();
