@@ -114,7 +114,9 @@ def round_of(job, faults):
         for fault in faults
         if any(hit["from"] <= times[-1] and times[0] <= hit["felt_until"] for hit in fault["hits"])
     ]
-    return {"faults": felt, "hits": [hit for fault in felt for hit in fault["hits"]], "earlier": [], "died": []}
+    # A blow to the standby excuses nothing.
+    hits = [hit for fault in felt for hit in fault["hits"] if fault["confirmed"] or hit["how"] != "coordinator"]
+    return {"faults": felt, "hits": hits, "earlier": [], "died": []}
 
 
 def judge(out, faults_file, flaky_store):

@@ -31,16 +31,29 @@ the commit of this note).
 | TPC-DS 58 to three places | Yes. A quotient with six places, times 100, has four | **No.** It is four |
 | TPC-DS 2 in tiny tasks: any pilot was exempt | Yes. A pilot may be one task of a stage that is divided | **No.** A pilot may now be no larger than a task of a later stage |
 
+## Since 0ab7b69
+
+| Change | Was the old test wrong? | Was the new one as strict? |
+|---|---|---|
+| Six transcripts launch a reader earlier | Yes. They recorded the rule that a reader waits for its redone input, and now it fetches meanwhile | Yes: they are still compared line by line, with the same reruns. In scenario 2 of `other-engines.txt` the early attempt is aborted before it starts, since its input changed, so the third finishes |
+| Staged input: five tasks a slot, not four | Yes. Four was a guess that nothing promises, and the rules allow three that wait beside two that do not | Yes. Without the scheduler's limit, 102 of 2,000 seeds break it, and a transcript pins the three. With the deeper queue for short tasks, 60,000 new seeds keep it. The rules do not prove it: repeated losses could add more |
+| When the host vanishes under 2,000 simulated reducers, and what they read | Yes. Its exact counts hold only while all the victim's reducers are fetching | Yes. Over 7 moments and 4 sizes, no run redid more than the victim's 10 outputs and 20 reducers, or had more than 99 reports. One run broke the bound on memory, with ten tasks of 60 MB in 4 GiB |
+| The teardown of the abandoned Flight query | Only its clean-up changed | Yes. The awaited query must outlive one that was abandoned later, and end by the test's own cancel |
+| JDBC cancels once the driver asks for rows | Yes. Before that the driver sends nothing | Stricter: a further wait of 2 s is gone |
+| A frame too wide to split: 13,000 rows, not 20,000 | Yes. The planner now counts a window's working space, and the guide states the lower limit | **No.** Nothing tried the sizes that were given up. From 14,000 to 24,000 rows, each must now be right or be refused by name |
+| Trap 3 in tasks of 200 bytes | In part. Its rows are half as wide, so at 400 bytes the largest task is close to the new bound of 100 rows: 88 to 96 in 40 runs | **No.** The first workload was gone. It is back beside the new one, with a bound of 200 rows where it had 250 |
+| Two hops, with real processes | Yes. The planner's test did not reach two relays | **No.** Any two relays would do. Now one must feed the window and one the join |
+| `greatest` and `least` of intervals, by hand | Yes. DuckDB says that 35 days are more than a month, yet gives the month as the greatest | Yes |
+| Lookups correlate on plain columns | No. A subquery that matches on an expression of its own columns is refused | Not a fault, but a gap: of 15 queries tried, 12 were refused and none was wrong. The guide now says so |
+| "A batch of long lists" at 500 rows | No. It showed that a mistaken count ran for hours | **No.** The engine refuses such counts again (5000006), and the 100,000 rows are back |
+| The audit's rule on takeovers | It missed a violation | Stricter |
+| The audit does not count a fault that hit the standby | Yes. It tests nothing | **No.** Such a fault still excused reruns, and now does not. The three runs on real machines were judged before this |
+| The audit of fairness grants priorities | Yes. A priority now needs a grant | Stricter: a user without one must be refused |
+
+No other assertion was weakened. TPC-H and TPC-DS are now compared to nine places, and every task of a split trap is held
+to 100 rows, summaries and matches included.
+
 ## What the bounds leave open
 
-Both cost time and memory, not answers.
-
-- Where both sides of a join are hot and it has an extra condition, a row is noted as matched once by each cell that
-  matches it. The planner does not count those notes in a task's size. In trap 7 a piece of 11 rows read 344 rows with
-  them, more than the hub's 307.
-- `lag` and `lead` read as many neighbouring rows as their offset. In trap 4, with an offset of 1,000, a task read all
-  1,230 rows of the hub. That trap has never had a bound on a task.
-
-**Not yet reviewed.** The huge query "a batch of long lists" used to be refused at once. Expressions are now fed a few
-rows at a time, so it ran, and had not made its 95 billion values when the test gave up. It now has 500 rows, not
-100,000. As one batch they would still take 4 GB, four times the limit that the test holds each process to.
+`lag` and `lead` read as many neighbouring rows as their offset. In trap 4, with an offset of 1,000, a task read all
+1,230 rows of the hub. That costs time and memory, not answers, and `run` says so. Offsets of 15 are held to the bound.

@@ -58,10 +58,10 @@ def test_tiny_shares_go_in_two_hops(cluster, tmp_path):
     stages = result.events.stages()
     assert max(len(stage["tasks"]) for stage in stages.values()) < 2000, "a join of unknown size became a grid"
     relays = [number for number, stage in stages.items() if "relay" in stage["title"]][-2:]
-    assert len(relays) >= 2, "both the window's cuts and the join's hashes"
-    for relay in relays:
-        reads = [read for stage in stages.values() for task in stage["tasks"] for read in task["reads"]]
-        shares = sum(len(range(*read["producers"])) for read in reads if read["stage"] == relay)
+    reads = [(stage["title"], read) for stage in stages.values() for task in stage["tasks"] for read in task["reads"]]
+    for relay, reader in zip(relays, ["window", "join"], strict=True):
+        assert any(reader in title for title, read in reads if read["stage"] == relay)
+        shares = sum(len(range(*read["producers"])) for _, read in reads if read["stage"] == relay)
         assert shares < len(stages[relay]["tasks"]) ** 2 / 2
 
 

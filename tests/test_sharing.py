@@ -132,7 +132,7 @@ HUGE = {
     "many constants": "SELECT " + ", ".join(f"repeat('a', {900_000 + n})" for n in range(2000)),
     "one long value": "SELECT length(repeat(CAST(value AS VARCHAR), 2000000000)) FROM range(3)",
     "a batch of long values": "SELECT max(repeat(CAST(value AS VARCHAR), 50000)) FROM range(100000)",
-    "a batch of long lists": "SELECT max(cardinality(range(value, 1000000))) FROM range(500)",
+    "a batch of long lists": "SELECT max(cardinality(range(value, 1000000))) FROM range(100000)",
     "one large group": "SELECT cardinality(array_agg(value)) FROM range(150000000)",
     "one long text": "SELECT length(string_agg(CAST(value AS VARCHAR), ',')) FROM range(150000000)",
     "a long constant": "SELECT " + ", ".join(f"repeat('{n}', 2000000000)" for n in range(10)),

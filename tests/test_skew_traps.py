@@ -55,8 +55,10 @@ def test_02_one_order_value_covers_many_pieces(cluster, tmp_path):
 
 def test_03_identical_rows_are_numbered_one_to_n(cluster, tmp_path):
     tables = Tables(tmp_path).add("t", "SELECT 1 AS k, 1 AS o FROM range(1500)")
-    # These rows are half as wide as the other traps'.
-    check_split(cluster, tables, "SELECT row_number() OVER (PARTITION BY k ORDER BY o) FROM t", task_bytes=200)
+    query = "SELECT row_number() OVER (PARTITION BY k ORDER BY o) FROM t"
+    # These rows are half as wide as the other traps', so a task of the usual size has twice as many.
+    check_split(cluster, tables, query, task_bytes=200)
+    assert largest_task(tables.check(cluster, query, **TINY)) <= 2 * PIECE_ROWS
 
 
 @pytest.mark.parametrize(

@@ -21,7 +21,6 @@ def benchmarks(tmp_path_factory):
 
 def check(cluster, benchmark, number, **options):
     result = cluster.query(benchmark.script(number), options=options)
-    # So is a quotient, and TPC-DS 58 multiplies one by 100.
     assert_close_rows(benchmark.answer(number), result.rows, ordered=True)
     return result
 

@@ -171,11 +171,7 @@ impl Coordinator {
 
     /// Fails unless the user owns the job, or is an admin.
     pub async fn own_status(&self, name: &str, user: &User) -> Result<JobStatus, Problem> {
-        let status = self.status(name).await?;
-        if user.admin || status.user == user.name {
-            return Ok(status);
-        }
-        Err(Problem::new(ProblemKind::Forbidden, format!("job {} belongs to {}", status.id, status.user)))
+        owned_by(user, self.status(name).await?)
     }
 
     pub async fn status(&self, name: &str) -> Result<JobStatus, Problem> {
@@ -250,10 +246,15 @@ impl Coordinator {
     /// One of a finished query's [`JobStatus::row_parts`], as an Arrow IPC stream. Part 0 has only the schema.
     pub async fn rows_part(&self, name: &str, part: u32, user: &User) -> Result<Bytes, Problem> {
         let active = self.active()?;
-        if part >= self.own_status(name, user).await?.row_parts {
+        let found = find(&active, name)?;
+        let status = match &found {
+            Found::Live(_, job) => job.borrow().status.clone(),
+            Found::Past => active.history.summary(name).await.map_err(unavailable)?,
+        };
+        if part >= owned_by(user, status)?.row_parts {
             return Err(Problem::new(ProblemKind::NotFound, format!("job {name} has no part {part} of rows")));
         }
-        let (id, rows) = match find(&active, name)? {
+        let (id, rows) = match found {
             Found::Live(id, job) => (id, job.borrow().rows[part as usize].clone()),
             Found::Past => {
                 let past = active.history.parts(name).await.map_err(unavailable)?;
@@ -287,6 +288,13 @@ fn find(active: &Active, name: &str) -> Result<Found, Problem> {
     }
     let unknown = || Problem::new(ProblemKind::NotFound, format!("there is no job {name}"));
     active.history.has(name).then_some(Found::Past).ok_or_else(unknown)
+}
+
+fn owned_by(user: &User, status: JobStatus) -> Result<JobStatus, Problem> {
+    if user.admin || status.user == user.name {
+        return Ok(status);
+    }
+    Err(Problem::new(ProblemKind::Forbidden, format!("job {} belongs to {}", status.id, status.user)))
 }
 
 fn with_reason_to_wait(mut status: JobStatus, lacks_workers: bool) -> JobStatus {

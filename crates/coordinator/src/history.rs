@@ -7,7 +7,7 @@
 //! | `results/NAME` | The list of a query's parts, with the small ones in it |
 //! | `rows/ID-PART` | A large part, stored by a worker while the job ran |
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io::{BufReader, BufWriter};
 use std::sync::Arc;
 
@@ -25,6 +25,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::event::{self, Event};
 use crate::ledger::Job;
+
+/// How many clients can fetch their rows side by side, without a list of parts being read again for each part.
+const RECENT_RESULTS: usize = 8;
 
 /// A folder of a store.
 #[derive(Clone)]
@@ -74,13 +77,13 @@ pub struct History {
     shelf: Shelf,
     rows: Shelf,
     known: Mutex<HashMap<String, Entry>>,
-    /// The parts that were asked for last. A client asks for them once for each part.
-    recent_parts: Mutex<Option<(String, Arc<Parts>)>>,
+    /// The lists of parts that were asked for last, the latest first.
+    recent_parts: Mutex<VecDeque<(String, Arc<Parts>)>>,
 }
 
 struct Entry {
     archived_ms: u64,
-    /// The status without stages, if a listing has needed it.
+    /// The status without stages, once it has been asked for.
     summary: Option<Box<JobStatus>>,
 }
 
@@ -116,6 +119,16 @@ impl History {
         Ok(serde_json::from_slice(&self.shelf.get("jobs", name).await?)?)
     }
 
+    /// The status without its stages, which is read from the store only once.
+    pub async fn summary(&self, name: &str) -> Result<JobStatus> {
+        if let Some(summary) = self.known.lock().get(name).and_then(|entry| entry.summary.clone()) {
+            return Ok(*summary);
+        }
+        let summary = JobStatus { stages: Vec::new(), ..self.status(name).await? };
+        self.known.lock().entry(name.to_owned()).and_modify(|entry| entry.summary = Some(Box::new(summary.clone())));
+        Ok(summary)
+    }
+
     /// The newest `count` of the jobs that `is_wanted` by name, without their stages.
     pub async fn newest(&self, count: usize, is_wanted: impl Fn(&str) -> bool) -> Vec<JobStatus> {
         let names: Vec<String> = {
@@ -123,14 +136,7 @@ impl History {
             let wanted = known.iter().filter(|(name, _)| is_wanted(name));
             wanted.k_largest_by_key(count, |(_, it)| it.archived_ms).map(|(name, _)| name.clone()).collect()
         };
-        let summary = async |name: String| {
-            if let Some(summary) = self.known.lock().get(&name)?.summary.clone() {
-                return Some(*summary);
-            }
-            let summary = JobStatus { stages: Vec::new(), ..self.status(&name).await.ok()? };
-            self.known.lock().get_mut(&name)?.summary = Some(Box::new(summary.clone()));
-            Some(summary)
-        };
+        let summary = async |name: String| self.summary(&name).await.ok();
         let summaries: Vec<_> = names.into_iter().map(summary).collect();
         stream::iter(summaries).buffered(32).filter_map(std::future::ready).collect().await
     }
@@ -145,11 +151,15 @@ impl History {
     }
 
     pub async fn parts(&self, name: &str) -> Result<Arc<Parts>> {
-        if let Some((_, parts)) = self.recent_parts.lock().as_ref().filter(|(recent, _)| recent == name) {
-            return Ok(parts.clone());
-        }
-        let parts: Arc<Parts> = postcard::from_bytes(&self.shelf.get("results", name).await?)?;
-        *self.recent_parts.lock() = Some((name.to_owned(), parts.clone()));
+        let known = self.recent_parts.lock().iter().find(|(job, _)| job == name).map(|(_, parts)| parts.clone());
+        let parts = match known {
+            Some(parts) => parts,
+            None => postcard::from_bytes(&self.shelf.get("results", name).await?)?,
+        };
+        let mut recent = self.recent_parts.lock();
+        recent.retain(|(job, _)| job != name);
+        recent.push_front((name.to_owned(), parts.clone()));
+        recent.truncate(RECENT_RESULTS);
         Ok(parts)
     }
 
@@ -178,7 +188,7 @@ impl History {
             // Its name is free only once its files are gone, or a new job's files could go with them.
             let rest = tokio::try_join!(self.shelf.delete("events", &name), self.shelf.delete("results", &name));
             self.known.lock().remove(&name);
-            self.recent_parts.lock().take();
+            self.recent_parts.lock().retain(|(job, _)| *job != name);
             rest?;
         }
         for (name, written_ms) in self.rows.list("rows").await? {
@@ -188,5 +198,33 @@ impl History {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn clients_that_fetch_side_by_side_do_not_read_the_store_for_each_part() {
+        let shelf = Shelf { store: Arc::new(InMemory::new()), root: Path::default() };
+        let history = History::open(shelf.clone(), shelf.clone()).await.unwrap();
+        let jobs = [(0, "a"), (1, "b"), (2, "c")];
+        for (id, name) in jobs {
+            let job = Job::default();
+            job.send_modify(|story| (story.status.id, story.rows) = (name.into(), vec![Rows::Inline(name.into())]));
+            history.add(id, &job).await.unwrap();
+        }
+        for _ in 0..2 {
+            for (id, name) in jobs {
+                assert_eq!(history.summary(name).await.unwrap().id, name);
+                assert_eq!(history.parts(name).await.unwrap().job, id);
+                tokio::try_join!(shelf.delete("jobs", name), shelf.delete("results", name)).unwrap();
+            }
+        }
+        history.expire(u64::MAX, &[]).await.unwrap();
+        assert!(history.parts("a").await.is_err() && history.summary("a").await.is_err());
     }
 }

@@ -197,6 +197,13 @@ async fn a_frame_too_wide_to_split_runs_as_one_task_or_fails_early_by_name() {
     assert_eq!(wrong, ["0"]);
     assert!(splits.iter().any(|split| split.starts_with("k = 0") && split.contains("one task, since a sliding frame")));
 
+    // On either side of the limit, a key that is let through must also fit.
+    for rows in (14_000..=24_000).step_by(2000) {
+        match slide(rows, 12_000).await {
+            Ok((wrong, _)) => assert_eq!(wrong, ["0"]),
+            Err(error) => assert!(error.contains("k = 0 has") && error.contains("sliding frame"), "{rows}: {error}"),
+        }
+    }
     let error = slide(100_000, 15_000).await.err().unwrap();
     assert!(error.contains("k = 0 has") && error.matches("sliding frame").count() == 1, "{error}");
 }
