@@ -58,6 +58,12 @@ Guarding each rule that copies an expression against `random()` has no end, and 
 `coalesce`. Each draw becomes a column before the optimizer runs. For the average of decimals we add their digits as
 doubles, which is exact up to 2^53 and needs no accumulator of ours.
 
+**A `WITH` query that is used twice.** DataFusion copies it, and fits each copy to its use. With `random()`, the halves
+`r < 0.5` and `r >= 0.5` of 400 rows came to 396 and to 408. A top ten with ties, read once with fewer columns, had
+eleven members. Storing every such query whole would keep filters and sieves out of those that have only one answer. So
+only one that draws, or has a `LIMIT`, `DISTINCT ON`, `row_number` or `ntile`, is optimized alone and stored. The
+opposite was wrong too: two samples written alike became one stage, and so one sample. Each draw now carries a label.
+
 **NOT IN.** A null-aware anti join shares a flag between all partitions. The stage planner could have carried that flag
 between machines, but that would mend only an uncorrelated NOT IN at the top of a WHERE. Splitting every IN into
 "matched" and "unknown" mends it under OR, in projections and when correlated, and leaves only joins that split

@@ -154,6 +154,33 @@ def test_now_is_one_instant_and_random_differs_between_tasks(cluster, tables):
 
 
 @pytest.mark.parametrize(
+    "named",
+    [
+        "SELECT id, s, random() AS n FROM t",
+        "SELECT id, s, x AS n FROM t WHERE random() < 0.5",
+        "SELECT id, s, x AS n FROM t ORDER BY random() LIMIT 50",
+        "SELECT id, s, ntile(4) OVER (ORDER BY k) AS n FROM t",
+        "SELECT id % 97 AS id, max(s || s) AS s, count(*) AS n FROM t GROUP BY 1 ORDER BY n LIMIT 10",
+    ],
+    ids=["draws", "sample", "shuffled", "tied tiles", "tied top"],
+)
+def test_every_use_of_a_named_query_sees_the_same_rows(cluster, tables, named):
+    uses = "SELECT id, n FROM again WHERE s <> 'none' EXCEPT SELECT id, n FROM named"
+    query = f"WITH named AS ({named}), again AS (FROM named) SELECT count(*) FROM ({uses})"
+    tables.check(cluster, query, reference="SELECT 0", **SPREAD)
+
+
+def test_samples_that_are_written_alike_differ(cluster, tables):
+    sample = "(SELECT id, random() AS r FROM t)"
+    query = f"SELECT count(*) FROM {sample} a JOIN {sample} b ON a.id = b.id AND a.r = b.r"
+    tables.check(cluster, query, reference="SELECT 0", **SPREAD)
+
+
+def test_a_remainder_of_decimals_is_exact(cluster, tables):
+    tables.check(cluster, "SELECT id FROM t WHERE CAST(id / 100.0 AS DECIMAL(5, 2)) % 0.05 = 0")
+
+
+@pytest.mark.parametrize(
     "query",
     [
         "SELECT count(*) FROM t WHERE false",

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use datafusion::arrow::array::{ArrayRef, Float64Array, StringArray};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
-use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
+use datafusion::logical_expr::{
+    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -20,7 +22,10 @@ pub fn seed_this_thread(seed: u64) {
 }
 
 pub fn functions() -> [Arc<ScalarUDF>; 2] {
-    let seeded = |draws| ScalarUDF::from(Seeded { draws, signature: Signature::nullary(Volatility::Volatile) });
+    // A rewrite may pass a label, which only tells one call from another.
+    let arguments = vec![TypeSignature::Nullary, TypeSignature::Exact(vec![DataType::Binary])];
+    let signature = Signature::one_of(arguments, Volatility::Volatile);
+    let seeded = |draws| ScalarUDF::from(Seeded { draws, signature: signature.clone() });
     [Arc::new(seeded(Draws::Fractions).with_aliases(["rand"])), Arc::new(seeded(Draws::Uuids))]
 }
 

@@ -34,8 +34,8 @@ impl TypePlanner for Typing {
 
 impl ExprPlanner for Typing {
     fn plan_binary_op(&self, operation: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
-        use BinaryOperator::{Divide, Minus, Multiply, Plus, StringConcat};
-        if !matches!(operation.op, Plus | Minus | Multiply | Divide | StringConcat) {
+        use BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus, StringConcat};
+        if !matches!(operation.op, Plus | Minus | Multiply | Divide | Modulo | StringConcat) {
             return Ok(PlannerResult::Original(operation));
         }
         let (Ok(left_type), Ok(right_type)) = (operation.left.get_type(schema), operation.right.get_type(schema))
@@ -60,7 +60,9 @@ impl ExprPlanner for Typing {
             StringConcat if is_number_or_time(&left_type) && is_number_or_time(&right_type) => {
                 left = cast(left, DataType::Utf8)
             }
-            Plus | Minus | Multiply => (left, right) = (exactly(left, &right_type), exactly(right, &left_type)),
+            Plus | Minus | Multiply | Modulo => {
+                (left, right) = (exactly(left, &right_type), exactly(right, &left_type))
+            }
             _ => {}
         }
         Ok(PlannerResult::Original(RawBinaryExpr { op, left, right }))

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::common::plan_err;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, lit};
 use datafusion::optimizer::OptimizerConfig;
 
 use super::{columns_of, fresh_column, project_as, rewrite_expressions};
@@ -36,11 +36,13 @@ pub fn draw_once(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Tran
     let Some(input) = input else { return Ok(Transformed::no(node)) };
     let mut columns: Vec<_> = columns_of(input.schema()).collect();
     let node = rewrite_expressions(node, |part, _| {
-        if !part.is_volatile_node() {
-            return Ok(Transformed::no(part));
-        }
+        let call = match part {
+            Expr::ScalarFunction(call) if part.is_volatile_node() => call,
+            other => return Ok(Transformed::no(other)),
+        };
         let drawn = fresh_column("draw", config);
-        columns.push(part.alias(&drawn.name));
+        // Equal stages run once, so two samples that were written alike must differ in something.
+        columns.push(call.func.call(vec![lit(drawn.name.as_bytes())]).alias(&drawn.name));
         Ok(Transformed::yes(Expr::Column(drawn)))
     })?;
     let mut with_draws = Some(LogicalPlanBuilder::new(input).project(columns)?.build()?);

@@ -17,6 +17,7 @@ mod lost_nulls;
 mod multisets;
 mod null_safe_joins;
 mod percentiles;
+mod single_results;
 mod subqueries;
 #[cfg(test)]
 mod tests;
@@ -25,7 +26,7 @@ mod window_arguments;
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -36,6 +37,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
+pub use single_results::optimize;
 
 type Rewrite = fn(LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
 
@@ -46,7 +48,7 @@ pub fn analyze(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     state.analyzer().execute_and_check(plan.data, state.config_options(), |_, _| {})
 }
 
-pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+fn optimize_whole(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     let everywhere =
         |plan: LogicalPlan, rewrite: Rewrite| plan.transform_up_with_subqueries(|node| rewrite(node, state)).data();
     let mut plan = analyze(plan, state)?;
@@ -131,6 +133,12 @@ fn rewrite_expressions(
         let name = names.save(&expr);
         Ok(expr.transform_up(|part| rewrite(part, &schema))?.update_data(|expr| name.restore(expr)))
     })
+}
+
+/// Looks into subqueries too.
+fn any_step(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> Result<bool>) -> Result<bool> {
+    let stop_if = |found| if found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue };
+    Ok(plan.apply_with_subqueries(|step| test(step).map(stop_if))? == TreeNodeRecursion::Stop)
 }
 
 fn compares(operator: Operator) -> bool {

@@ -3,7 +3,7 @@
 //! The pieces of a split window exchange small summaries, and these functions have none. Aggregates and joins can
 //! both be split, at the price of reading the input twice.
 
-use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, NullEquality, Result};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::{
@@ -13,12 +13,12 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 
-use super::{columns_of, fresh_column, percentiles, project_as};
+use super::{any_step, columns_of, fresh_column, percentiles, project_as};
 
 pub fn aggregate_and_join(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Window(window) = &node else { return Ok(Transformed::no(node)) };
     let aggregates: Vec<_> = window.window_expr.iter().map(as_aggregate).collect();
-    if aggregates.iter().all(Option::is_none) || !reads_the_same_twice(&node)? {
+    if aggregates.iter().all(Option::is_none) || any_step(&node, may_vary)? {
         return Ok(Transformed::no(node));
     }
     let input = LogicalPlanBuilder::from(window.input.clone());
@@ -73,10 +73,6 @@ fn as_aggregate(expr: &Expr) -> Option<(Vec<Expr>, Expr)> {
     })
 }
 
-fn reads_the_same_twice(plan: &LogicalPlan) -> Result<bool> {
-    let search = plan.apply_with_subqueries(|node| {
-        let may_vary = matches!(node, LogicalPlan::Limit(_)) || node.expressions().iter().any(Expr::is_volatile);
-        Ok(if may_vary { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-    })?;
-    Ok(search != TreeNodeRecursion::Stop)
+fn may_vary(step: &LogicalPlan) -> Result<bool> {
+    Ok(matches!(step, LogicalPlan::Limit(_)) || step.expressions().iter().any(Expr::is_volatile))
 }
