@@ -61,7 +61,8 @@ doubles, which is exact up to 2^53 and needs no accumulator of ours.
 **A `WITH` query that is used twice.** DataFusion copies it, and fits each copy to its use. With `random()`, the halves
 `r < 0.5` and `r >= 0.5` of 400 rows came to 396 and to 408. A top ten with ties, read once with fewer columns, had
 eleven members. Storing every such query whole would keep filters and sieves out of those that have only one answer. So
-only one that draws, or has a `LIMIT`, `DISTINCT ON`, `row_number` or `ntile`, is optimized alone and stored. The
+only one that draws, or chooses among ties as `LIMIT` and `row_number` do, is optimized alone and stored. So is such an
+input of `count(DISTINCT x) OVER (...)`, which is read twice: over `ntile` with ties, 308 rows of 400 came through. The
 opposite was wrong too: two samples written alike became one stage, and so one sample. Each draw now carries a label.
 
 **NOT IN.** A null-aware anti join shares a flag between all partitions. The stage planner could have carried that flag

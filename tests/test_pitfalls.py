@@ -170,6 +170,12 @@ def test_every_use_of_a_named_query_sees_the_same_rows(cluster, tables, named):
     tables.check(cluster, query, reference="SELECT 0", **SPREAD)
 
 
+def test_a_window_that_reads_its_input_twice_loses_no_tied_row(cluster, tables):
+    tiles = "SELECT *, ntile(9) OVER (ORDER BY k) AS tile FROM t"
+    counted = f"SELECT s, x, count(DISTINCT id) OVER (PARTITION BY id, tile) AS n FROM ({tiles})"
+    tables.check(cluster, f"SELECT sum(n), max(s), max(x) FROM ({counted})", **SPREAD)
+
+
 def test_samples_that_are_written_alike_differ(cluster, tables):
     sample = "(SELECT id, random() AS r FROM t)"
     query = f"SELECT count(*) FROM {sample} a JOIN {sample} b ON a.id = b.id AND a.r = b.r"

@@ -26,7 +26,7 @@ mod window_arguments;
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -37,7 +37,6 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
-pub use single_results::optimize;
 
 type Rewrite = fn(LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
 
@@ -48,9 +47,10 @@ pub fn analyze(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     state.analyzer().execute_and_check(plan.data, state.config_options(), |_, _| {})
 }
 
-fn optimize_whole(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
-    let everywhere =
-        |plan: LogicalPlan, rewrite: Rewrite| plan.transform_up_with_subqueries(|node| rewrite(node, state)).data();
+pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+    if let Some(part) = single_results::named_twice(&plan)? {
+        return single_results::apart(&part, plan, state, optimize);
+    }
     let mut plan = analyze(plan, state)?;
     // These must see the query as it was written.
     for rewrite in [
@@ -65,20 +65,31 @@ fn optimize_whole(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan
         comparisons::seal_coarse_timestamps,
         intervals::in_expressions,
     ] {
-        plan = everywhere(plan, rewrite)?;
+        plan = everywhere(plan, rewrite, state)?;
     }
     subqueries::refuse_unsound_joins(&plan)?;
     plan = optimizer().optimize(plan, state, |_, _| {})?;
     subqueries::refuse_leftovers(&plan)?;
     window_arguments::refuse_variables(&plan)?;
-    // These want filters pushed down and constants folded.
+    finish(plan, state)
+}
+
+/// The rewrites that want filters pushed down and constants folded.
+fn finish(mut plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+    if let Some(part) = whole_partitions::varying_input(&plan)? {
+        return single_results::apart(&part, plan, state, finish);
+    }
     for rewrite in [whole_partitions::aggregate_and_join, percentiles::by_position, guards::guard_divisions] {
-        plan = everywhere(plan, rewrite)?;
+        plan = everywhere(plan, rewrite, state)?;
     }
     let tidy =
         Optimizer::with_rules(vec![Arc::new(ExtractEquijoinPredicate::new()), Arc::new(OptimizeProjections::new())]);
-    plan = everywhere(tidy.optimize(plan, state, |_, _| {})?, intervals::in_keys)?;
-    everywhere(plan, floats::make_canonical)
+    plan = everywhere(tidy.optimize(plan, state, |_, _| {})?, intervals::in_keys, state)?;
+    everywhere(plan, floats::make_canonical, state)
+}
+
+fn everywhere(plan: LogicalPlan, rewrite: Rewrite, state: &SessionState) -> Result<LogicalPlan> {
+    plan.transform_up_with_subqueries(|node| rewrite(node, state)).data()
 }
 
 fn optimizer() -> Optimizer {
@@ -133,12 +144,6 @@ fn rewrite_expressions(
         let name = names.save(&expr);
         Ok(expr.transform_up(|part| rewrite(part, &schema))?.update_data(|expr| name.restore(expr)))
     })
-}
-
-/// Looks into subqueries too.
-fn any_step(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> Result<bool>) -> Result<bool> {
-    let stop_if = |found| if found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue };
-    Ok(plan.apply_with_subqueries(|step| test(step).map(stop_if))? == TreeNodeRecursion::Stop)
 }
 
 fn compares(operator: Operator) -> bool {

@@ -1,7 +1,7 @@
-//! A named query that could give other rows each time, and is used more than once, gives all its uses the same rows.
+//! A part of a query that could give other rows each time, and is used more than once, gives all its uses the same.
 //!
 //! `WITH` is planned by copying, and the optimizer fits each copy to its use. Two copies of a random sample would then
-//! be two samples, and two of a top ten could settle a tie differently. So such a query is optimized alone, while an
+//! be two samples, and two of a top ten could settle a tie differently. So such a part is optimized alone, while an
 //! empty table stands in for it. Its copies are then equal, and the stage planner runs equal plans once.
 
 use std::collections::HashSet;
@@ -12,22 +12,27 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, LogicalPlanBuilder, SubqueryAlias};
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, LogicalPlanBuilder};
 
-use super::{any_step, columns_of, fresh_column, optimize_whole};
+use super::{columns_of, fresh_column, project_as};
 
-pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
-    let Some(named) = first_to_share(&plan)? else { return optimize_whole(plan, state) };
+/// Runs `optimize` on `part`, and on the rest of the plan.
+pub fn apart(
+    part: &LogicalPlan,
+    plan: LogicalPlan,
+    state: &SessionState,
+    optimize: fn(LogicalPlan, &SessionState) -> Result<LogicalPlan>,
+) -> Result<LogicalPlan> {
     let name = fresh_column("once", state).name;
-    let result = optimize_whole(named.input.as_ref().clone(), state)?;
+    let result = optimize(part.clone(), state)?;
+    // A table's columns need names that differ without their qualifiers.
+    let numbered = columns_of(result.schema()).zip(0..).map(|(column, place)| column.alias(format!("{name}_{place}")));
+    let result = LogicalPlanBuilder::new(result.clone()).project(numbered)?.alias(name.as_str())?;
     let table = provider_as_source(Arc::new(EmptyTable::new(result.schema().inner().clone())));
-    let stand_in = LogicalPlanBuilder::scan(name.as_str(), table, None)?.alias(named.alias.clone())?.build()?;
-    let result = LogicalPlanBuilder::new(result).alias(name.as_str())?;
+    let table = LogicalPlanBuilder::scan(name.as_str(), table, None)?;
+    let stand_in = project_as(table, columns_of(result.schema()).collect(), part.schema())?.data;
 
-    let hide = |node| match node {
-        LogicalPlan::SubqueryAlias(copy) if copy == named => Ok(Transformed::yes(stand_in.clone())),
-        other => Ok(Transformed::no(other)),
-    };
+    let hide = |node| Ok(if node == *part { Transformed::yes(stand_in.clone()) } else { Transformed::no(node) });
     let restore = |node| match node {
         LogicalPlan::TableScan(scan) if scan.table_name.table() == name => {
             result.clone().project(columns_of(&scan.projected_schema))?.build().map(Transformed::yes)
@@ -37,36 +42,51 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
     optimize(plan.transform_up_with_subqueries(hide).data()?, state)?.transform_up_with_subqueries(restore).data()
 }
 
-/// One with no other inside it. What is repeated only because a larger one is does not count, so that a ranking stays
-/// with the filter on its ranks.
-fn first_to_share(plan: &LogicalPlan) -> Result<Option<SubqueryAlias>> {
+/// A named query that may vary and is used twice, with no other inside it. What is repeated only because a larger one
+/// is does not count, so that a ranking stays with the filter on its ranks.
+pub fn named_twice(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     let (mut seen, mut repeated) = (HashSet::new(), Vec::new());
-    plan.apply_with_subqueries(|node| match node {
-        LogicalPlan::SubqueryAlias(named)
-            if !seen.insert(named.clone())
-                && any_step(node, draws_or_chooses)?
-                && node.all_out_ref_exprs().is_empty() =>
-        {
-            repeated.push(named.clone());
-            Ok(TreeNodeRecursion::Jump)
+    plan.apply_with_subqueries(|node| {
+        let is_second_use = matches!(node, LogicalPlan::SubqueryAlias(_)) && !seen.insert(node.clone());
+        if is_second_use && may_vary(node)? && node.all_out_ref_exprs().is_empty() {
+            repeated.push(node.clone());
+            return Ok(TreeNodeRecursion::Jump);
         }
-        _ => Ok(TreeNodeRecursion::Continue),
+        Ok(TreeNodeRecursion::Continue)
     })?;
-    let is_repeated = |step: &LogicalPlan| Ok(matches!(step, LogicalPlan::SubqueryAlias(it) if repeated.contains(it)));
     for named in &repeated {
-        if !any_step(&named.input, is_repeated)? {
+        if find_step(named, |step| Ok(step != named && repeated.contains(step)))?.is_none() {
             return Ok(Some(named.clone()));
         }
     }
     Ok(None)
 }
 
-/// A choice is among rows that may be tied.
-fn draws_or_chooses(step: &LogicalPlan) -> Result<bool> {
+/// Whether some step draws, or chooses among rows that may be tied.
+pub fn may_vary(plan: &LogicalPlan) -> Result<bool> {
+    let chooses =
+        |function: &str| matches!(function, "row_number" | "ntile" | "lag" | "lead") || function.ends_with("_value");
     let varies = |part: &Expr| match part {
-        Expr::WindowFunction(call) => Ok(matches!(call.fun.name(), "row_number" | "ntile")),
+        Expr::WindowFunction(call) => Ok(chooses(call.fun.name())),
+        Expr::AggregateFunction(call) => Ok(chooses(call.func.name())),
         _ => Ok(part.is_volatile_node()),
     };
-    let chooses = matches!(step, LogicalPlan::Limit(_) | LogicalPlan::Distinct(Distinct::On(_)));
-    step.expressions().iter().try_fold(chooses, |found, expression| Ok(found || expression.exists(varies)?))
+    let step_varies = |step: &LogicalPlan| {
+        let cuts_off = matches!(step, LogicalPlan::Limit(_) | LogicalPlan::Distinct(Distinct::On(_)));
+        step.expressions().iter().try_fold(cuts_off, |found, expression| Ok(found || expression.exists(varies)?))
+    };
+    Ok(find_step(plan, step_varies)?.is_some())
+}
+
+/// Looks into subqueries too.
+pub fn find_step(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> Result<bool>) -> Result<Option<LogicalPlan>> {
+    let mut found = None;
+    plan.apply_with_subqueries(|step| {
+        if !test(step)? {
+            return Ok(TreeNodeRecursion::Continue);
+        }
+        found = Some(step.clone());
+        Ok(TreeNodeRecursion::Stop)
+    })?;
+    Ok(found)
 }

@@ -13,12 +13,24 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 
-use super::{any_step, columns_of, fresh_column, percentiles, project_as};
+use super::single_results::{find_step, may_vary};
+use super::{columns_of, fresh_column, percentiles, project_as};
+
+/// An input that would be read twice, and might not give the same rows.
+pub fn varying_input(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    let window = find_step(plan, |step| match step {
+        LogicalPlan::Window(window) if window.window_expr.iter().any(|call| as_aggregate(call).is_some()) => {
+            may_vary(&window.input)
+        }
+        _ => Ok(false),
+    })?;
+    Ok(window.map(|window| window.inputs()[0].clone()))
+}
 
 pub fn aggregate_and_join(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Window(window) = &node else { return Ok(Transformed::no(node)) };
     let aggregates: Vec<_> = window.window_expr.iter().map(as_aggregate).collect();
-    if aggregates.iter().all(Option::is_none) || any_step(&node, may_vary)? {
+    if aggregates.iter().all(Option::is_none) || window.window_expr.iter().any(Expr::is_volatile) {
         return Ok(Transformed::no(node));
     }
     let input = LogicalPlanBuilder::from(window.input.clone());
@@ -71,8 +83,4 @@ fn as_aggregate(expr: &Expr) -> Option<(Vec<Expr>, Expr)> {
         );
         (params.partition_by, Expr::AggregateFunction(call))
     })
-}
-
-fn may_vary(step: &LogicalPlan) -> Result<bool> {
-    Ok(matches!(step, LogicalPlan::Limit(_)) || step.expressions().iter().any(Expr::is_volatile))
 }
