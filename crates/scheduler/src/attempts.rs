@@ -60,7 +60,6 @@ impl Scheduler {
         let was_finished = self.stage(id).is_finished();
         self.record(Record::TaskFinished { attempt, run, worker, product });
         self.worker_mut(worker).failures = 0;
-        self.worker_mut(worker).last_compute_ms = Some(product.compute_ms);
         if !was_finished && self.stage(id).is_finished() {
             self.commands.push(Command::StageFinished { job: id.job, stage: id.stage });
             self.reserve_slot(id.job);

@@ -33,9 +33,6 @@ const ABUNDANT_ONE_IN: usize = 12;
 const COUNTER_DEPTH: u32 = 4;
 /// A task that has computed for this long may go on for any time, so nothing at the counter waits behind it.
 const BRIEF_MS: Millis = 250;
-/// A task this short ends before the next has been ordered and fetched, so a slot that runs such tasks is given more.
-const HASTY_MS: Millis = 50;
-const HASTY_DEPTH: u32 = 4;
 /// After this many deaths a task gets no new company, so that an innocent one does not share the blame.
 const SUSPECT_DEATHS: u32 = 2;
 
@@ -267,19 +264,9 @@ impl Scheduler {
         let is_on_trial =
             |id: &AttemptId| self.is_suspect(id.task) && self.find_attempt(*id).is_some_and(|it| !it.blocked);
         let has_suspect = worker.attempts.iter().any(is_on_trial);
-        let is_hasty = worker.last_compute_ms.is_some_and(|ms| ms < HASTY_MS)
-            && !self.is_shared()
-            && worker.attempts.len() == worker.load as usize;
-        let depth = if worker.express {
-            1
-        } else if is_hasty {
-            HASTY_DEPTH
-        } else {
-            2
-        };
         let worker = self.workers.get_mut(&id).expect("the worker is known");
         let level = worker.load * FULL / worker.slots;
-        if !has_suspect && level < depth * FULL {
+        if !has_suspect && level < if worker.express { FULL } else { 2 * FULL } {
             worker.offer = Some(Offer { level, last_launch: worker.last_launch, worker: id });
         }
         if worker.computing >= worker.slots && worker.load > worker.computing {

@@ -58,8 +58,6 @@ pub(crate) struct Worker {
     pub express: bool,
     pub last_launch: u64,
     pub last_start: Millis,
-    /// What the task that it last finished took to compute.
-    pub last_compute_ms: Option<Millis>,
     pub offer: Option<Offer>,
     pub crowded: Option<Crowded>,
 }

@@ -1,0 +1,42 @@
+# Tiny shares: a shuffle in two hops
+
+## The problem
+
+A *share* is what one writer leaves for one reader. Deep with `partitions=10000` has 10,000 of each in its second
+shuffle, and reads it twice: 200 million shares of 180 bytes. It took 2.3 times the usual run's CPU (`722aa1d`), where
+1.25 is allowed. The same happens without the option when memory caps tasks: 2 TB on 512 MiB workers.
+
+The stages' own figures showed that the cost was in two places. Finding, reading and sending shares took 1,340 s more
+than usual. But *computing* took 360 s more as well, in writing and decoding blocks of 15 rows, and the whole allowance
+was 337 s.
+
+## Options
+
+1. **Read ahead, or merge files, on the worker that holds them.** That saves system calls but leaves the 100 million
+   blocks, so by the figures above it could not be enough. Not built.
+2. **A format without blocks for small shares.** A share would still need its digest, its checksum and its place in
+   producer order, 300 million times. It would also be a second format. Not built.
+3. **Two hops.** Route to √n coarse buckets. Then a *relay* stage reads each of those, and routes it to its own √n of
+   the wanted buckets. Every row moves once more, but the product is gone: no task writes to more than about 100
+   buckets, and no reader has more than 100 producers.
+
+The third needs nothing new in the worker or the scheduler. A relay is an ordinary stage, with lineage like any other.
+
+## Results
+
+RESULTS
+
+## What to know
+
+- **Which producers a reader needs follows from the cuts, not from the census.** We first meant to have each task report
+  the buckets that it had filled. But then a rerun that differed could put rows where nobody looks, and estimates must
+  never affect answers.
+- **A coarse cut never divides a tie.** A row's place in a tie is drawn from its position, which the relay changes.
+- The planner takes two hops when a share would be under 2 KiB, there would be 100,000 of them, and two hops would
+  halve their number. The last condition came late: the small side of the join, with 23 writers, was relayed for nothing.
+- **The test found another fault.** Its tables come from `range()`, whose size is not known, so a join got one bucket,
+  and slicing both sides of that made 614,400 tasks. When the usual bucket of the *smaller* side turns out larger than a
+  task, both sides now go through a relay to the right number of buckets: 801 tasks.
+- Packing integers with constant shifts, and searching only the cuts that a batch spans, were done for the relay and help
+  every shuffle. In a small benchmark on a busy machine, writing went from 108 to 92 ns a row for a relay and from 209 to
+  172 for 6,000 cuts, and reading from 7.4 and 12.7 to 6.1 and 6.7.
