@@ -1,7 +1,7 @@
 # What 600 real machines showed
 
-Every run is in [Benchmarks at scale](../docs/benchmarks-at-scale.md). The answers were right from the first run, even
-with 20 hosts that could not reach some of their peers. Three things were slow, and one is fixed.
+The runs are in [Benchmarks at scale](../docs/benchmarks-at-scale.md) as of `0ab7b69`. The answers were right from the first run, even
+with 20 hosts that could not reach some of their peers. Three things were slow, and two are mended.
 
 ## A connection for each fetch: fixed
 
@@ -22,14 +22,10 @@ The builds differ in other commits too, and five hosts were replaced between the
 The gain is where it was expected, though: the scan was no faster. The tunnels of this network make packets dear, so a
 real one should gain less.
 
-## Tiny shares: not fixed
+## Tiny shares
 
-With `partitions=10000` on 300 GB, a share is 180 bytes and costs a system call. The job took 2.3 times the CPU, against
-a target of 1.25. The changes between `fa4cbc2` and `722aa1d` had brought it from 4,009 s to 3,052 s.
-
-A buffer that reads ahead in each output should save most of the calls on 5 workers, which ask for buckets nearly in
-order. We did not build it: 600 workers ask out of order, and the real job's shares are about 10 KB or more, so it would
-mostly serve the test.
+With `partitions=10000` on 300 GB, a share was 180 bytes and the job took 2.3 times the CPU. Such shuffles now go
+[in two hops](shuffles-in-two-hops.md).
 
 ## Losses hold up every reader: not fixed
 
@@ -43,3 +39,4 @@ in the losses. Every task needs every worker's output, and a silent loss takes 3
 - Deep's late loss was first set by the clock. Two runs shared the stores, the scan took 419 s and not 243, and the loss
   fell inside it. We ran it again, with the loss timed from the start of the window stage.
 - One core of storage for ten workers is too little: in Wide the scan waits for the stores at every size.
+- Our first projection to 40 TB counted 5,700 tasks a stage, from packed bytes. The planner sizes by unpacked ones: 28,000.

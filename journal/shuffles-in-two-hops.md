@@ -24,7 +24,20 @@ The third needs nothing new in the worker or the scheduler. A relay is an ordina
 
 ## Results
 
-RESULTS
+Deep with `partitions=10000`, against the usual run on the same five machines. [Every run](../docs/benchmarks-at-scale.md).
+
+| Build | Wall | Workers' CPU | Seconds after the scan |
+|---|---|---|---|
+| One hop (`722aa1d`), on other machines than its usual run | 2.0 × | 2.3 × | 774 |
+| Two hops, with 10,000 relay tasks (`20226f5`) | 1.31, 1.55 × | 1.28, 1.37 × | 236, 227 |
+| And four short tasks to a slot in place of two (`5f498f9`) | 1.33, 1.32 × | 1.34, 1.16 × | 250, 219 |
+| And relay tasks of the usual size, 690 of them (`6ea0bb3`) | 1.34, 1.24, 1.35 × | 1.34, 1.13, 1.23 × | 219, 207, 246 |
+
+**The limit of 1.25 is still missed.** The relay alone is a sixth of the usual run.
+
+- **A wrong guess:** the machines were a sixth idle in these stages, and we blamed the wait for the next order. A deeper
+  queue changed nothing that we could measure, and was removed (`704d61f`).
+- The relay is a part of the shuffle, so `partitions` no longer applies to it: 10,000 tasks still write, and 10,000 read.
 
 ## What to know
 
