@@ -2,7 +2,7 @@
 
 **The problem.** Each worker is given its next task early, so that it can fetch meanwhile. A busy cluster then never
 has a free slot, and a query's task would always land behind a long one. So while several jobs are live, one worker in
-four has nothing queued ahead, and a job with few tasks takes only free slots.
+four has nothing queued ahead, and a small job takes only free slots.
 
 That was enough for a simulated query of five stages. When the simulated job was given the nine stages of the real
 plan, the test of forty analysts failed: the query waited for a slot again at every stage.
@@ -35,3 +35,11 @@ the simulator, in slots of 24:
 | With | 0.06 | 0.05 | 0.17 | 0.27 | 0.01 |
 
 **The limit.** Tasks are not preempted. The first query of a burst waits for a running task to end, however long.
+
+## The last tasks of a stage
+
+At first any job took only free slots once it had fewer tasks in the queue than the cluster has slots. But beside a job
+that queues ahead, only the express lane ever has a free one. So a user whose jobs were near the end of a stage held 8
+slots of 24 where 12 were due, and no lead could mend that. A [review of the test](tests-changed-after-failing.md#the-simulators-test-of-fair-shares)
+found it. Now only a small job waits for a free slot. In the simulator, the nightly job beside forty clients that never
+pause went from 1.16 to 1.12 times its time alone, and their slowest query stayed at 1.9 s.

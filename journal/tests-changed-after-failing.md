@@ -53,6 +53,25 @@ the commit of this note).
 No other assertion was weakened. TPC-H and TPC-DS are now compared to nine places, and every task of a split trap is held
 to 100 rows, summaries and matches included.
 
+## The simulator's test of fair shares
+
+`busy_jobs_hold_the_slots_that_they_are_due` was made longer after it failed, until each job had 300 tasks for each slot
+that it is due. That was before its first commit (e126239), so the first length is not known. The reviewer tried
+several, and planted 13 bugs in `shares.rs`.
+
+**The short test was not wrong, and the long one was less strict.** An average over a long run hides an error that is
+made only once:
+
+| Tasks for each slot | 30 | 60 | 100 | 300 |
+|---|---|---|---|---|
+| Five jobs against one: the worst job's error in slots, of which 0.4 were allowed | 1.58 | 0.71 | 0.46 | 0.17 |
+| The same, once [the scheduler was mended](sharing-slots.md#the-last-tasks-of-a-stage) | 0.15 | 0.11 | 0.05 | 0.02 |
+
+The test now runs all four lengths. At 300 it allows 0.15 slots, and the old 0.4 only where tasks differ tenfold in
+length. It catches 11 of the planted bugs, where it caught 9: it had missed leads that grow 4 and 10 times too slowly.
+Of the two that pass, steering by the clock was no less fair on these jobs. The other takes away the bound on a lead,
+which only a job that cannot use its due would reach.
+
 ## What the bounds leave open
 
 `lag` and `lead` read as many neighbouring rows as their offset. In trap 4, with an offset of 1,000, a task read all

@@ -147,12 +147,13 @@ impl Scheduler {
         candidates.into_iter().min_by_key(|(job, _)| share(job)).map(|(_, ticket)| ticket)
     }
 
-    /// On a shared cluster, a job with little left does better to wait for whichever slot is free first.
+    /// On a shared cluster, a small job does better to wait for whichever slot is free first. A large one must not,
+    /// even with little left: its rivals queue ahead, so only the express lane ever has a free slot.
     fn may_queue_ahead(&self, ticket: Ticket) -> bool {
-        let has_plenty = self.has_plenty(ticket.task.job);
+        let is_query = self.is_shared() && self.is_small(ticket.task.job);
         // An idle worker would take back a task that it is too small for, again and again.
         let is_choosy = self.is_suspect(ticket.task) || self.task(ticket.task).setbacks.needed_memory > 0;
-        ticket.urgency != Urgency::Spare && !is_choosy && (has_plenty || !self.is_shared())
+        ticket.urgency != Urgency::Spare && !is_choosy && !is_query
     }
 
     fn place(&self, ticket: Ticket) -> Option<WorkerId> {
@@ -177,7 +178,7 @@ impl Scheduler {
     }
 
     pub(crate) fn is_small(&self, job: JobId) -> bool {
-        self.jobs[&job].compute_ms <= SMALL_JOB_MS && !self.has_plenty(job)
+        self.jobs[&job].compute_ms <= SMALL_JOB_MS && self.jobs[&job].queue.len() <= self.market.slots
     }
 
     /// Then one of their own slots is soon free. And a crowd always has a reservation, so keeping to it would give
@@ -188,10 +189,6 @@ impl Scheduler {
 
     fn small_attempts(&self) -> usize {
         self.jobs.iter().filter(|(id, _)| self.is_small(**id)).map(|(_, job)| job.active as usize).sum()
-    }
-
-    fn has_plenty(&self, job: JobId) -> bool {
-        self.jobs[&job].queue.len() > self.market.slots
     }
 
     /// Called when a stage has finished. Long tasks would take the slot in the moment before the next is planned.

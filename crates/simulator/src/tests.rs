@@ -140,30 +140,34 @@ fn busy_jobs_hold_the_slots_that_they_are_due() {
         &[("ada", 0, 200, 12.0), ("bo", 0, 2_000, 12.0)],
         &[("ada", 0, 20_000, 8.0), ("bo", 0, 20_000, 8.0), ("cy", 0, 20_000, 8.0)],
     ];
-    let mut errors = Vec::new();
-    for crowd in crowds {
-        let longest = crowd.iter().map(|job| job.2).max().unwrap();
-        let job = |&(user, priority, task_ms, due): &(&str, i32, u64, f64)| {
-            // The first job ends first, and the others contend until it has.
-            let surplus = if user == "ada" { 1.0 } else { 1.5 };
-            let tasks = (300.0 * due * surplus) as u64 * longest / task_ms;
-            let work = |index| Work {
-                contention_ms: 0,
-                compute_ms: task_ms + index * 7 % (task_ms / 10),
-                output_bytes: 0,
-                flaw: None,
+    // A long run shows a small, lasting error. It hides one at the start or the end, which a short run shows.
+    for rounds in [30.0, 60.0, 100.0, 300.0] {
+        for crowd in crowds {
+            let longest = crowd.iter().map(|job| job.2).max().unwrap();
+            let job = |&(user, priority, task_ms, due): &(&str, i32, u64, f64)| {
+                // The first job ends first, and the others contend until it has.
+                let surplus = if user == "ada" { 1.0 } else { 1.5 };
+                let tasks = (rounds * due * surplus) as u64 * longest / task_ms;
+                let work = |index| Work {
+                    contention_ms: 0,
+                    compute_ms: task_ms + index * 7 % (task_ms / 10),
+                    output_bytes: 0,
+                    flaw: None,
+                };
+                let task = |index| (TaskShape { dependencies: Vec::new(), input_bytes: 1 }, work(index));
+                Job { user: user.into(), priority, ..Job::new(vec![Stage::new(true, (0..tasks).map(task))]) }
             };
-            let task = |index| (TaskShape { dependencies: Vec::new(), input_bytes: 1 }, work(index));
-            Job { user: user.into(), priority, ..Job::new(vec![Stage::new(true, (0..tasks).map(task))]) }
-        };
-        let held = run(&Setup { slots: 4, deadline_ms: 10_000_000, ..Setup::calm(6, crowd.iter().map(job).collect()) })
-            .unwrap()
-            .contended_ms;
-        let slot_ms = held.values().sum::<Millis>() as f64 / 24.0;
-        let error = held.values().zip(crowd).map(|(&ms, job)| (ms as f64 / slot_ms - job.3).abs());
-        errors.push(error.fold(0.0, f64::max));
+            let setup = Setup { slots: 4, deadline_ms: 10_000_000, ..Setup::calm(6, crowd.iter().map(job).collect()) };
+            let held = run(&setup).unwrap().contended_ms;
+            let slot_ms = held.values().sum::<Millis>() as f64 / 24.0;
+            let errors = held.values().zip(crowd).map(|(&ms, job)| (ms as f64 / slot_ms - job.3).abs());
+            let error = errors.fold(0.0, f64::max);
+            // A slot that a long task has taken cannot be had back for many short ones.
+            let lasting = if crowd.iter().all(|job| job.2 == longest) { 0.1 } else { 0.35 };
+            assert_eq!(held.len(), crowd.len(), "a job starved: {crowd:?}");
+            assert!(error < lasting + 15.0 / rounds, "off by {error:.2} slots over {rounds} rounds: {crowd:?}");
+        }
     }
-    assert!(errors.iter().all(|&slots| slots < 0.4), "off by {errors:.2?} slots");
 }
 
 #[test]
