@@ -11,6 +11,7 @@ use datafusion::logical_expr::{GroupsAccumulator, WindowFunctionDefinition};
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_expr::{GroupsAccumulatorAdapter, PhysicalExpr, PhysicalSortExpr};
+use itertools::Itertools;
 use reweave_shuffle::SortKey;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,14 @@ pub fn schema_of<'a>(types: impl IntoIterator<Item = &'a DataType>) -> SchemaRef
 
 pub(crate) fn column(index: usize) -> Arc<dyn PhysicalExpr> {
     Arc::new(Column::new(&format!("c{index}"), index))
+}
+
+/// Returns the distinct columns, in order, and renumbers each as if the input had only those.
+pub(crate) fn narrow<'a>(columns: impl Iterator<Item = &'a mut usize>) -> Vec<usize> {
+    let columns = columns.collect_vec();
+    let kept = columns.iter().map(|column| **column).sorted().dedup().collect_vec();
+    columns.into_iter().for_each(|column| *column = kept.partition_point(|other| other < column));
+    kept
 }
 
 pub(crate) fn evaluate(expression: &Arc<dyn PhysicalExpr>, batch: &RecordBatch) -> Result<ArrayRef> {

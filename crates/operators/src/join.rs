@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Expression;
 use crate::batches::{Batches, at_most, bytes_of, rows_that_fit};
-use crate::expression::{column, schema_of};
+use crate::expression::{column, narrow, schema_of};
 use crate::memory::Memory;
 use crate::pipeline::{Selection, as_plan, execute};
 
@@ -76,6 +76,12 @@ impl Join {
             condition.first = 1 - condition.first;
         }
         mirrored
+    }
+
+    /// Returns the columns of the right side that the join tests, and makes it expect only those.
+    pub fn narrow_right(&mut self) -> Vec<usize> {
+        let tested = self.condition.iter_mut().flat_map(|condition| &mut condition.columns[1]);
+        narrow(self.keys[1].iter_mut().chain(tested))
     }
 
     pub(crate) fn open(

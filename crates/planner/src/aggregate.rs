@@ -13,13 +13,14 @@ use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{self, AggregateUDF, Expr, GroupingSet, lit};
 use datafusion::physical_expr::PhysicalExprRef;
 use itertools::Itertools;
-use reweave_operators::{Aggregate, Call, Emit, Feed, Function, Node, Operator};
+use reweave_operators::{Aggregate, Call, Emit, Feed, Function, Operator};
 use reweave_shuffle::SortKey;
 
 use crate::Planner;
 use crate::columns::{Columns, column, literal, name_of, null};
 use crate::exchange::{by_hash, task_of};
-use crate::fragment::{Fragment, Strand, extend, first_bucket, node, project, reader};
+use crate::fragment::{Fragment, Strand, first_bucket};
+use crate::nodes::{aggregate_node, extend, project, reader};
 use crate::pieces::{Division, Pieces};
 use crate::sieve::Sifting;
 
@@ -304,25 +305,4 @@ fn merging(aggregate: &Aggregate, emit: Emit) -> Result<Aggregate> {
         Ok(Call { function: call.function.clone(), feed: Feed::States(states.clone().collect()) })
     };
     Ok(Aggregate { keys, calls: aggregate.calls.iter().map(merge).collect::<Result<_>>()?, emit })
-}
-
-fn aggregate_node(input: Node, aggregate: &Aggregate) -> Result<Node> {
-    let mut types = aggregate.keys.iter().map(|&key| input.types[key].clone()).collect_vec();
-    for call in &aggregate.calls {
-        match aggregate.emit {
-            Emit::Values => types.push(call.function.result_type()?),
-            _ => types.extend(call.function.state_types()?),
-        }
-    }
-    Ok(node(Operator::Aggregate(aggregate.clone()), vec![input], types))
-}
-
-/// Drops repeated rows within a task: all of them, or those that it meets before a flush.
-pub fn distinct(input: Node, flush_bytes: Option<u64>) -> Node {
-    if input.types.is_empty() {
-        return extend(input, Operator::Limit { skip: 0, fetch: Some(1) }, &[]);
-    }
-    let emit = flush_bytes.map_or(Emit::Values, |flush_bytes| Emit::Partial { flush_bytes });
-    let aggregate = Aggregate { keys: (0..input.types.len()).collect(), calls: Vec::new(), emit };
-    extend(input, Operator::Aggregate(aggregate), &[])
 }

@@ -20,7 +20,7 @@ use reweave_shuffle::Read;
 
 use crate::Planner;
 use crate::exchange::{Exchange, Portion, end_to_end, task_of};
-use crate::fragment::{node, reader, select};
+use crate::nodes::{node, reader, select};
 use crate::pieces::Chain;
 
 /// A piece's group should add little to its work. But reading this much costs less than a task to condense it.
@@ -54,8 +54,7 @@ impl Planner<'_> {
         let tasks = keys.iter().copied().flatten().map(|piece| task_of([piece])).collect_vec();
         let task_bytes = self.settings.task_bytes(tasks.iter().map(|task| task.bytes).sum());
         let mut narrow = window.clone();
-        let used = narrow.columns_mut().map(|column| *column).sorted().dedup().collect_vec();
-        narrow.columns_mut().for_each(|column| *column = used.partition_point(|other| other < column));
+        let used = narrow.narrow();
         let (rows, types) = (select(reader(types), &used), window.summary_types(types)?);
         let summarize = node(Operator::Summarize(narrow.clone()), vec![rows.clone()], types.clone());
         let summaries = self.note("summarize pieces", vec![(summarize, tasks)]).await?;

@@ -10,7 +10,8 @@ use itertools::Itertools;
 use reweave_operators::{Node, Sink, Task};
 use reweave_shuffle::{Read, Routing, Sample, Spread};
 
-use crate::fragment::{Fragment, Strand, reader, whole};
+use crate::fragment::{Fragment, Strand, whole};
+use crate::nodes::reader;
 use crate::settings::BUCKETS_PER_TASK;
 use crate::{Finished, Planner, Split};
 
@@ -197,16 +198,7 @@ impl Exchange {
         let (source, share) = (self.finished.stage, (rows / self.rows.max(1) as f64).min(1.0));
         // A float with all its digits may come back from JSON with the last one changed.
         let share = (share * 1e6).round() / 1e6;
-        Split {
-            source,
-            pieces: pieces as u32,
-            rows: rows.round() as u64,
-            share,
-            key,
-            joined_rows: None,
-            frame_bytes: None,
-            unsplit_for: None,
-        }
+        Split { source, pieces: pieces as u32, rows: rows.round() as u64, share, key, ..Split::default() }
     }
 
     /// Goes on from here with these tasks.
@@ -218,9 +210,13 @@ impl Exchange {
         }
     }
 
+    /// A task for each portion, which only reads it.
+    pub fn strand(&self, portions: &[Portion]) -> Strand {
+        Strand::new(reader(&self.types), portions.iter().map(|portion| task_of([portion])).collect(), whole)
+    }
+
     pub fn read_by(&self, portions: &[Portion]) -> Fragment {
-        let tasks = portions.iter().map(|portion| task_of([portion])).collect();
-        self.fragment(vec![Strand::new(reader(&self.types), tasks, whole)])
+        self.fragment(vec![self.strand(portions)])
     }
 }
 

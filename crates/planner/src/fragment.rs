@@ -4,11 +4,12 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::physical_expr::PhysicalExprRef;
 use itertools::Itertools;
-use reweave_operators::{Expression, Node, Operator, Task, schema_of};
-use reweave_shuffle::{Read, typical_width};
+use reweave_operators::{Expression, Node, Operator, Task};
+use reweave_shuffle::Read;
 
 use crate::Split;
-use crate::columns::{column, columns_in, narrowed, position_of};
+use crate::columns::column;
+use crate::nodes::{extend, node, project, select, width_of};
 use crate::settings::BUCKETS_PER_TASK;
 
 /// A pilot runs a slimmed copy of one task in this many.
@@ -94,44 +95,6 @@ pub fn first_producers(task: &mut Task, read: usize) -> f64 {
     let kept = if is_part { all } else { all.div_ceil(BUCKETS_PER_TASK as u32) };
     producers.end = producers.start + kept;
     f64::from(all.max(1)) / f64::from(kept.max(1))
-}
-
-pub fn node(operator: Operator, inputs: Vec<Node>, types: Vec<DataType>) -> Node {
-    Node { operator, inputs, columns: (0..types.len()).collect(), types }
-}
-
-pub fn reader(stored: &[DataType]) -> Node {
-    node(Operator::Read { stored: stored.to_vec() }, Vec::new(), stored.to_vec())
-}
-
-/// An operator that gives its input's columns, and then those `added`.
-pub fn extend(input: Node, operator: Operator, added: &[DataType]) -> Node {
-    let types = [&input.types, added].concat();
-    node(operator, vec![input], types)
-}
-
-pub fn select(input: Node, columns: &[usize]) -> Node {
-    let types = columns.iter().map(|&column| input.types[column].clone()).collect();
-    Node { columns: columns.iter().map(|&column| input.columns[column]).collect(), types, ..input }
-}
-
-/// Gives each list of expressions for each row. The lists must agree in their types.
-pub fn project(input: Node, lists: &[Vec<PhysicalExprRef>]) -> Result<Node> {
-    if let [list] = lists
-        && let Some(columns) = list.iter().map(position_of).collect::<Option<Vec<_>>>()
-    {
-        return Ok(select(input, &columns));
-    }
-    let schema = schema_of(&input.types);
-    let types = lists[0].iter().map(|expression| expression.data_type(&schema)).try_collect()?;
-    let used = columns_in(lists.iter().flatten());
-    let encode = |list: &Vec<_>| list.iter().map(|expression| Expression::new(&narrowed(expression, &used)?)).collect();
-    let lists = lists.iter().map(encode).collect::<Result<_>>()?;
-    Ok(node(Operator::Project(lists), vec![select(input, &used)], types))
-}
-
-pub fn width_of(types: &[DataType]) -> u64 {
-    types.iter().map(typical_width).sum::<u64>().max(1)
 }
 
 impl Fragment {

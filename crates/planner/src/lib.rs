@@ -10,7 +10,7 @@
 //! | `exchange` | How a stage's output is *sliced* by producer |
 //! | `pieces` | How it is cut by key and order: pilot, recut, merge |
 //! | `carry` | How each piece of a window's key learns of the others |
-//! | `sieve` | Which side of a join runs first, so that its keys can thin the other |
+//! | `guess`, `sieve` | How large a side of a join may be, and how its keys thin the other |
 //! | `join`, `aggregate`, `window`, `limit` | What each operator does with a key that is too large for one task |
 //!
 //! Two invariants carry recovery:
@@ -24,9 +24,11 @@ mod columns;
 mod exchange;
 mod explain;
 mod fragment;
+mod guess;
 mod join;
 mod limit;
 mod lower;
+mod nodes;
 mod pieces;
 mod settings;
 mod sieve;

@@ -8,7 +8,8 @@ use reweave_operators::{Bound, Frame, Node, Operator, Units, Window, WindowCall,
 
 use crate::Planner;
 use crate::columns::{Columns, column, literal};
-use crate::fragment::{Fragment, Strand, extend, whole, width_of};
+use crate::fragment::{Fragment, Strand, whole};
+use crate::nodes::{extend, width_of};
 use crate::pieces::Division;
 use crate::window::evaluating;
 

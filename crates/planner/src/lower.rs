@@ -18,7 +18,8 @@ use reweave_sql::scanned_table;
 use reweave_tables::{FilePart, Table};
 
 use crate::Planner;
-use crate::fragment::{Fragment, Strand, node, whole};
+use crate::fragment::{Fragment, Strand, whole};
+use crate::nodes::node;
 use crate::sieve::Sifting;
 
 /// How much smaller than a scan task its pilot is.

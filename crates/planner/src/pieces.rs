@@ -17,7 +17,7 @@ use reweave_operators::Sink;
 use reweave_shuffle::{Cut, MAX_BUCKETS, Point, Routing, SortKey, Spread};
 
 use crate::exchange::{Exchange, Portion, end_to_end, merge, task_of};
-use crate::fragment::{Fragment, Strand, reader, whole};
+use crate::fragment::{Fragment, Strand};
 use crate::settings::BUCKETS_PER_TASK;
 use crate::{Planner, Split};
 
@@ -87,7 +87,8 @@ impl Planner<'_> {
         let mut pilot = Fragment { splits: Vec::new(), ..fragment.clone() };
         let mut scales = Vec::new();
         for strand in &mut pilot.strands {
-            strand.tasks = strand.pilots.drain(..).map(|(task, scale)| (scales.push(scale), task).1).collect();
+            scales.extend(strand.pilots.iter().map(|(_, scale)| *scale));
+            strand.tasks = strand.pilots.drain(..).map(|(task, _)| task).collect();
         }
         let stride = |total| match self.settings.forced_buckets(total, fragment.peak_bytes) {
             Some(buckets) => self.settings.sample_bytes(total).min(total / u64::from(buckets) / 16),
@@ -124,7 +125,7 @@ impl Planner<'_> {
             let pieces =
                 if forced { key.to_vec() } else { merged(key, self.settings.tolerated_bytes(exchange.bytes, 112)) };
             if let [whole] = &pieces[..] {
-                splits.extend(self.check_whole_key(whole, target, division)?);
+                splits.extend(self.unsplit_key(whole, target, division)?);
                 whole_keys.push(whole.clone());
                 continue;
             }
@@ -169,12 +170,7 @@ impl Planner<'_> {
                 // The bucket is a part of one key, and a cut between keys would break its chain.
                 cuts.retain(Cut::is_inside_key);
             }
-            let slices = exchange.slices(bucket.buckets.start, bucket.bytes.div_ceil(target));
-            strands.push(Strand::new(
-                reader(&exchange.types),
-                slices.iter().map(|slice| task_of([slice])).collect(),
-                whole,
-            ));
+            strands.push(exchange.strand(&exchange.slices(bucket.buckets.start, bucket.bytes.div_ceil(target))));
             routings.push(Routing { spread: Spread::Cuts(cuts), ..exchange.routing.clone() });
             positions.push(position);
         }
@@ -199,7 +195,7 @@ impl Planner<'_> {
     }
 
     /// Names a key that is too large and cannot be split, and fails now if no task could hold it.
-    fn check_whole_key(&self, keys: &Stretch, target: u64, division: &Division) -> Result<Option<Split>> {
+    fn unsplit_key(&self, keys: &Stretch, target: u64, division: &Division) -> Result<Option<Split>> {
         let limit = self.settings.most_held_bytes();
         let Some(reason) = division.whole_keys_for.as_ref().filter(|_| keys.bytes > limit.min(2 * target)) else {
             return Ok(None);
@@ -211,7 +207,7 @@ impl Planner<'_> {
     }
 
     /// Fails unless each key that was split could also run as one task.
-    pub(crate) fn check_keys_fit(&self, pieces: &Pieces, reason: &str) -> Result<()> {
+    pub(crate) fn check_hot_keys_fit(&self, pieces: &Pieces, reason: &str) -> Result<()> {
         let sizes = pieces.chains.iter().filter(|chain| chain.len() > 1).map(|chain| task_of(chain).bytes);
         let largest = sizes.zip(&pieces.splits).max_by_key(|(bytes, _)| *bytes);
         largest.map_or(Ok(()), |(bytes, split)| self.check_key_fits(split, bytes, reason))

@@ -13,20 +13,18 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, JoinType, Result};
 use datafusion::logical_expr::{Expr, Join, LogicalPlan};
 use itertools::Itertools;
-use reweave_operators::{JoinKind, Node, Operator, Sieve};
-use reweave_shuffle::{Read, typical_width};
-use reweave_sql::scanned_table;
+use reweave_operators::{Node, Operator, Sieve};
+use reweave_shuffle::Read;
 
 use crate::Planner;
 use crate::columns::column;
 use crate::exchange::{Exchange, merge};
-use crate::fragment::{Fragment, Strand, node, reader, select};
-use crate::join::MAY_SHRINK;
+use crate::fragment::{Fragment, Strand};
+use crate::guess::Guess;
+use crate::nodes::{node, reader, select};
 
-/// A guess at what a filter keeps.
-const FILTER_SHARE: f64 = 0.25;
 /// A side that kept more than this of its table is likely to match too much of the other.
-const MOST_SHARE: f64 = 0.6;
+pub const MOST_SHARE: f64 = 0.6;
 /// Every task reads the whole sieve, so each slot must have this much to sift for each key.
 const LEAST_BYTES_PER_KEY: u64 = 8;
 /// Each task weaves a sieve of this many bytes of rows by itself, sooner than wait for a stage to do it.
@@ -50,59 +48,7 @@ struct Woven {
     share: f64,
 }
 
-/// The size of a plan before any of it has run, taking each join to follow a foreign key.
-#[derive(Clone, Copy)]
-pub struct Guess {
-    unfiltered_rows: f64,
-    share: f64,
-    width: f64,
-}
-
-impl Guess {
-    pub fn unfiltered_bytes(&self) -> u64 {
-        (self.unfiltered_rows * self.width) as u64
-    }
-}
-
 impl Planner<'_> {
-    pub(crate) fn guess(&self, plan: &LogicalPlan, sieves: &[Sifting]) -> Result<Guess> {
-        let inputs: Vec<Guess> = plan.inputs().into_iter().map(|input| self.guess(input, &[])).try_collect()?;
-        let (unfiltered_rows, share) = match (plan, &inputs[..]) {
-            (LogicalPlan::TableScan(scan), _) => match scanned_table(scan) {
-                Some(table) => (table.rows(&table.files_matching(self.predicate_of(table, scan)?.as_ref())), 1.0),
-                None => (0.0, 1.0),
-            },
-            (LogicalPlan::Filter(_), [input]) => (input.unfiltered_rows, input.share * FILTER_SHARE),
-            (LogicalPlan::Aggregate(aggregate), _) if aggregate.group_expr.is_empty() => (1.0, 1.0),
-            (LogicalPlan::Join(join), [left, right]) => match join.join_type {
-                JoinType::Inner => (left.unfiltered_rows.max(right.unfiltered_rows), left.share * right.share),
-                JoinType::LeftSemi => (left.unfiltered_rows, left.share * right.share),
-                JoinType::Left | JoinType::LeftAnti | JoinType::LeftMark => (left.unfiltered_rows, left.share),
-                _ => (left.unfiltered_rows.max(right.unfiltered_rows), 1.0),
-            },
-            _ => {
-                let rows = inputs.iter().map(|input| input.unfiltered_rows).sum();
-                (rows, inputs.iter().map(|input| input.share).reduce(f64::max).unwrap_or(1.0))
-            }
-        };
-        let width: u64 = plan.schema().fields().iter().map(|field| typical_width(field.data_type())).sum();
-        let share = sieves.iter().fold(share, |share, sieve| share * sieve.woven.share);
-        Ok(Guess { unfiltered_rows, share, width: width as f64 })
-    }
-
-    /// The side to run before the other is even planned, if a sieve may come of it.
-    pub(crate) fn sifting_side(&self, kind: JoinKind, guesses: [Guess; 2]) -> Option<usize> {
-        let limit = self.settings.broadcast_limit();
-        // A share counts twice: it makes its own side small, and then the other.
-        let cost = |guess: Guess| (guess.unfiltered_bytes() > limit, guess.unfiltered_rows * guess.share.powi(2));
-        let side = usize::from(cost(guesses[1]) <= cost(guesses[0]));
-        let (first, other) = (guesses[side], guesses[1 - side]);
-        let may_be_small = first.unfiltered_bytes() as f64 * first.share < (limit * MAY_SHRINK) as f64;
-        let other_is_large = other.unfiltered_bytes() > self.settings.task_bytes(0);
-        let other_may_lose_rows = kind == JoinKind::Semi || !kind.judges(1 - side);
-        (first.share <= MOST_SHARE && may_be_small && other_is_large && other_may_lose_rows).then_some(side)
-    }
-
     /// A sieve of the keys by which `side` was routed, if it turned out selective enough. It tests no columns yet.
     pub(crate) async fn weave(&self, side: &Exchange, own: Guess, other: Guess) -> Result<Option<Sifting>> {
         let share = side.rows as f64 / own.unfiltered_rows.max(1.0);
@@ -131,6 +77,10 @@ impl Planner<'_> {
 impl Sifting {
     pub fn of(&self, keys: Vec<usize>) -> Self {
         Self { keys, woven: self.woven.clone() }
+    }
+
+    pub fn share(&self) -> f64 {
+        self.woven.share
     }
 
     /// The same test on the columns of one of the plan's inputs, if dropping rows there changes no row that passes.
@@ -168,7 +118,7 @@ fn source_in_join(join: &Join, input: usize, column: usize) -> Option<usize> {
 }
 
 /// Where the column is, if the expression is only a column.
-pub fn position(expression: &Expr, schema: &DFSchema) -> Option<usize> {
+fn position(expression: &Expr, schema: &DFSchema) -> Option<usize> {
     match expression {
         Expr::Alias(alias) => position(&alias.expr, schema),
         Expr::Column(column) => schema.maybe_index_of_column(column),

@@ -44,7 +44,7 @@ pub struct Finished {
 }
 
 /// A partition that was too large for one task.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Split {
     /// The stage that wrote it.
     pub source: u32,

@@ -19,7 +19,8 @@ use crate::aggregate::is_algebraic;
 use crate::carry::Carry;
 use crate::columns::{Columns, name_of};
 use crate::exchange::task_of;
-use crate::fragment::{Fragment, Strand, extend, reader, whole, width_of};
+use crate::fragment::{Fragment, Strand, whole};
+use crate::nodes::{extend, reader, width_of};
 use crate::pieces::{Chain, Division};
 
 impl Planner<'_> {
@@ -59,7 +60,7 @@ impl Planner<'_> {
                 break (pieces, carries);
             }
             let reason = "a sliding frame, lag or lead that is wider than a task";
-            divider.check_keys_fit(&pieces, reason)?;
+            divider.check_hot_keys_fit(&pieces, reason)?;
             division.whole_keys_for = Some(reason.to_owned());
             rows.splits.clear();
         };

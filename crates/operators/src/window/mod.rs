@@ -35,6 +35,7 @@ use reweave_shuffle::SortKey;
 use serde::{Deserialize, Serialize};
 
 use crate::batches::Batches;
+use crate::expression::narrow;
 use crate::memory::Memory;
 use crate::pipeline::{Selection, collect};
 use crate::{Expression, Function};
@@ -105,10 +106,10 @@ pub enum Bound {
 }
 
 impl Window {
-    /// The input columns that the window looks at, which are all that a summary needs to read.
-    pub fn columns_mut(&mut self) -> impl Iterator<Item = &mut usize> {
+    /// Returns the columns that the window looks at, which are all that a summary needs, and makes it expect only those.
+    pub fn narrow(&mut self) -> Vec<usize> {
         let arguments = self.calls.iter_mut().flat_map(|call| call.arguments.iter_mut().chain(&mut call.filter));
-        self.keys.iter_mut().chain(self.order.iter_mut().map(|key| &mut key.column)).chain(arguments)
+        narrow(self.keys.iter_mut().chain(self.order.iter_mut().map(|key| &mut key.column)).chain(arguments))
     }
 
     /// A summary's columns: the keys, the order, what each call carries, and then how many rows and how many further

@@ -1,0 +1,92 @@
+//! Joins two sides that have been shuffled alike. Neighbouring buckets share a task, and an oversized one is a grid.
+
+use std::collections::BTreeMap;
+
+use datafusion::common::Result;
+use futures::try_join;
+use itertools::Itertools;
+use reweave_operators::{Join, JoinKind, Task};
+
+use super::grid::{Grid, kind_in_cells};
+use crate::exchange::{Exchange, Portion, by_hash, merge, task_of};
+use crate::fragment::{Fragment, Strand, first_bucket, first_producers, whole};
+use crate::nodes::{join_node, reader, width_of};
+use crate::{Planner, Split};
+
+/// What tasks must agree in to run the same operators.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Shape {
+    kind: JoinKind,
+    build: usize,
+    in_grid: bool,
+}
+
+impl Planner<'_> {
+    pub(super) async fn join_buckets(&self, sides: [&Exchange; 2], join: &Join, names: &[String]) -> Result<Fragment> {
+        let rehashed = self.rehash(sides).await?;
+        let sides = rehashed.as_ref().map_or(sides, |sides| sides.each_ref());
+        let (total, peak_bytes) = (sides[0].bytes + sides[1].bytes, sides[0].peak_bytes.max(sides[1].peak_bytes));
+        let target = self.settings.task_bytes(total);
+        let forced = self.settings.forced_buckets(total, peak_bytes).is_some();
+        let [left, right] = sides.map(Exchange::bucket_bytes);
+        let bucket_bytes = left.iter().zip(right).map(|(left, right)| left + right).collect_vec();
+        let grids: Vec<_> =
+            sides[0].buckets().map(|bucket| self.grid(sides, bucket, join, target, names)).try_collect()?;
+
+        let mut tasks = BTreeMap::<Shape, Vec<Task>>::new();
+        let mut add = |kind, in_grid, portions: [&Portion; 2]| {
+            let build = usize::from(portions[1].bytes <= portions[0].bytes);
+            tasks.entry(Shape { kind, build, in_grid }).or_default().push(task_of(portions));
+        };
+        let ordinary = grids.iter().positions(Option::is_none).collect_vec();
+        for neighbours in ordinary.chunk_by(|bucket, next| !forced && bucket + 1 == *next) {
+            let first = neighbours[0];
+            for group in merge(&bucket_bytes[first..][..neighbours.len()], target) {
+                let buckets = (first + group.start) as u32..(first + group.end) as u32;
+                add(join.kind, false, sides.map(|side| side.portion(buckets.clone())).each_ref());
+            }
+        }
+        let (grids, splits): (Vec<Grid>, Vec<Split>) = grids.into_iter().flatten().unzip();
+        for grid in &grids {
+            if let Some(kind) = kind_in_cells(join.kind, grid) {
+                grid[0].iter().cartesian_product(&grid[1]).for_each(|(left, right)| add(kind, true, [left, right]));
+            }
+        }
+
+        let mut strands = tasks.into_iter().map(|(shape, tasks)| shape.strand(sides, join, tasks)).collect_vec();
+        let (left, right) = try_join!(self.verdicts(sides, &grids, join, 0), self.verdicts(sides, &grids, join, 1))?;
+        strands.extend(left.into_iter().chain(right));
+
+        let joined_rows: f64 = splits.iter().filter_map(|split| split.joined_rows).sum();
+        let rows =
+            if join.kind.gives_pairs() { sides[0].rows.max(sides[1].rows) + joined_rows as u64 } else { sides[0].rows };
+        let bytes = rows.saturating_mul(width_of(&strands[0].node.types));
+        Ok(Fragment { splits, bucket_bytes, peak_bytes, ..Fragment::new(strands, bytes) }.step("join"))
+    }
+
+    /// Shuffles both sides again if the guess at their size was so low that even the usual bucket would become a grid,
+    /// whose cost is the square of its size.
+    async fn rehash(&self, sides: [&Exchange; 2]) -> Result<Option<[Exchange; 2]>> {
+        let (total, routing) = (sides[0].bytes + sides[1].bytes, &sides[0].routing);
+        let usual = sides[0].bytes.min(sides[1].bytes) / u64::from(routing.buckets());
+        let buckets = self.bucket_count(total, sides[0].peak_bytes.max(sides[1].peak_bytes));
+        if routing.keys.is_empty() || usual <= self.settings.task_bytes(total) || buckets < 2 * routing.buckets() {
+            return Ok(None);
+        }
+        let again =
+            |side: &Exchange| self.exchange(self.relay(side).0, by_hash(side.routing.keys.clone(), buckets), total);
+        Ok(Some(try_join!(again(sides[0]), again(sides[1]))?.into()))
+    }
+}
+
+impl Shape {
+    fn strand(self, sides: [&Exchange; 2], join: &Join, tasks: Vec<Task>) -> Strand {
+        let Self { kind, build, in_grid } = self;
+        let node = join_node(sides.map(|side| reader(&side.types)), Join { kind, build, ..join.clone() }, in_grid);
+        match in_grid {
+            false => Strand::new(node, tasks, first_bucket),
+            true if kind.judges(build) => Strand::new(node, tasks, whole),
+            true => Strand::new(node, tasks, |task| first_producers(task, 1 - build)),
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! Joins: which side runs first, and whether it is then broadcast or joined [bucket by bucket](buckets).
+//!
+//! A side runs first if it may turn out small. Its real size then decides, so a wrong guess costs only some waiting.
+
+mod buckets;
+mod grid;
+
+use datafusion::common::{JoinType, NullEquality, Result, not_impl_err};
+use datafusion::logical_expr::{self, Expr, LogicalPlan};
+use datafusion::physical_expr::PhysicalExprRef;
+use futures::try_join;
+use itertools::Itertools;
+use reweave_operators::{Condition, Expression, Join, JoinKind};
+
+use crate::Planner;
+use crate::columns::{Columns, columns_in, name_of, narrowed, position_of};
+use crate::exchange::{Exchange, by_hash};
+use crate::fragment::{Fragment, Strand};
+use crate::guess::Guess;
+use crate::nodes::{distinct, join_node, reader};
+use crate::sieve::{MOST_SHARE, Sifting};
+
+/// A side whose estimate is within this factor of the limit is run first, in case its filters make it small.
+const MAY_SHRINK: u64 = 64;
+/// Putting a byte into a join's table costs about this much more than shuffling one that may yet be filtered out.
+const BUILD_COST: u64 = 8;
+
+/// A side of a join, before it has been planned.
+struct Input<'a> {
+    plan: &'a LogicalPlan,
+    sieves: Vec<Sifting>,
+    guess: Guess,
+    /// What the join reads of it: its own columns, and then any keys that must be computed.
+    expressions: Vec<PhysicalExprRef>,
+    /// Whether all that counts is which keys it has.
+    is_set: bool,
+}
+
+impl Planner<'_> {
+    pub(crate) async fn lower_join(&self, plan: &logical_expr::Join, sieves: Vec<Vec<Sifting>>) -> Result<Fragment> {
+        let (join, inputs, names) = self.read_join(plan, sieves)?;
+        let guesses = inputs.each_ref().map(|input| input.guess);
+        let joined = if let Some(side) = self.sifting_side(&join, guesses) {
+            let first = self.shuffle_input(&inputs, side, &join).await?;
+            let sieve = self.weave(&first, guesses[side], guesses[1 - side]).await?;
+            let other = self.lower_input(&inputs[1 - side], sieve.map(|it| it.of(join.keys[1 - side].clone()))).await?;
+            self.join_to(first, side, other, &join, &names).await?
+        } else if let Some(side) = self.tiny_side(&join, guesses) {
+            let (first, other) =
+                try_join!(self.shuffle_input(&inputs, side, &join), self.lower_input(&inputs[1 - side], None))?;
+            self.join_to(first, side, other, &join, &names).await?
+        } else {
+            let sides = try_join!(self.lower_input(&inputs[0], None), self.lower_input(&inputs[1], None))?;
+            self.join(sides.into(), &join, &names).await?
+        };
+
+        // Leaves out the keys that were computed.
+        let [left, right] = inputs.each_ref().map(|input| input.plan.schema().fields().len());
+        let added = if join.kind.gives_pairs() { right } else { usize::from(join.kind == JoinKind::Mark) };
+        Ok(joined.select(&(0..left).chain((inputs[0].expressions.len()..).take(added)).collect_vec()))
+    }
+
+    /// The join by positions, its inputs, and its keys' names. One that gives the rows of its right side is mirrored.
+    fn read_join<'a>(
+        &self,
+        plan: &'a logical_expr::Join,
+        sieves: Vec<Vec<Sifting>>,
+    ) -> Result<(Join, [Input<'a>; 2], Vec<String>)> {
+        if plan.null_aware {
+            return not_impl_err!("this form of NOT IN cannot be spread over workers; write it with NOT EXISTS");
+        }
+        let (kind, order) = match plan.join_type {
+            JoinType::Inner => (JoinKind::Inner, [0, 1]),
+            JoinType::Left => (JoinKind::Left, [0, 1]),
+            JoinType::Right => (JoinKind::Right, [0, 1]),
+            JoinType::Full => (JoinKind::Full, [0, 1]),
+            JoinType::LeftSemi => (JoinKind::Semi, [0, 1]),
+            JoinType::LeftAnti => (JoinKind::Anti, [0, 1]),
+            JoinType::LeftMark => (JoinKind::Mark, [0, 1]),
+            JoinType::RightSemi => (JoinKind::Semi, [1, 0]),
+            JoinType::RightAnti => (JoinKind::Anti, [1, 0]),
+            JoinType::RightMark => (JoinKind::Mark, [1, 0]),
+        };
+        let plans = order.map(|side| &**[&plan.left, &plan.right][side]);
+        let on = order.map(|side| plan.on.iter().map(|(left, right)| [left, right][side]).collect_vec());
+        let input = |side: usize| -> Result<(Vec<usize>, Input)> {
+            let (plan, sieves) = (plans[side], sieves[order[side]].clone());
+            let types = plan.schema().fields().iter().map(|field| field.data_type().clone()).collect_vec();
+            let mut columns = Columns::all(self, plan.schema(), &types);
+            let keys = columns.add_all(on[side].iter().copied())?;
+            let guess = sieves.iter().map(Sifting::share).fold(self.guess(plan)?, Guess::thinned);
+            Ok((keys, Input { plan, sieves, guess, expressions: columns.expressions, is_set: false }))
+        };
+        let ((left_keys, left), (right_keys, mut right)) = (input(0)?, input(1)?);
+        let mut join = Join {
+            kind,
+            keys: [left_keys, right_keys],
+            null_equals_null: plan.null_equality == NullEquality::NullEqualsNull,
+            condition: plan.filter.as_ref().map(|filter| self.condition(filter, plans)).transpose()?,
+            build: 1,
+        };
+        // Where only the existence of a match counts, the right side needs no other columns.
+        if !kind.gives_pairs() {
+            right.expressions = join.narrow_right().into_iter().map(|kept| right.expressions[kept].clone()).collect();
+            right.is_set = join.condition.is_none();
+        }
+        Ok((join, [left, right], on[0].iter().copied().map(name_of).collect()))
+    }
+
+    fn condition(&self, filter: &Expr, [left, right]: [&LogicalPlan; 2]) -> Result<Condition> {
+        let predicate = self.compile(filter, &left.schema().join(right.schema())?)?;
+        let (used, width) = (columns_in([&predicate]), left.schema().fields().len());
+        let (left, right) = used.split_at(used.partition_point(|&index| index < width));
+        let columns = [left.to_vec(), right.iter().map(|index| index - width).collect()];
+        Ok(Condition { predicate: Expression::new(&narrowed(&predicate, &used)?)?, columns, first: 0 })
+    }
+
+    /// The side to run before the other is even planned, if a sieve may come of it.
+    fn sifting_side(&self, join: &Join, guesses: [Guess; 2]) -> Option<usize> {
+        let limit = self.settings.broadcast_limit();
+        // A share counts twice: it makes its own side small, and then the other.
+        let cost = |guess: Guess| (guess.unfiltered_bytes() > limit, guess.unfiltered_rows * guess.share.powi(2));
+        let side = usize::from(cost(guesses[1]) <= cost(guesses[0]));
+        let (first, other) = (guesses[side], guesses[1 - side]);
+        let is_selective = first.share <= MOST_SHARE && !join.keys[0].is_empty();
+        let may_be_small = first.unfiltered_bytes() as f64 * first.share < (limit * MAY_SHRINK) as f64;
+        let other_is_large = other.unfiltered_bytes() > self.settings.task_bytes(0);
+        let other_may_lose_rows = join.kind == JoinKind::Semi || !join.kind.judges(1 - side);
+        (is_selective && may_be_small && other_is_large && other_may_lose_rows).then_some(side)
+    }
+
+    /// A side that is almost sure to be broadcast need not wait until the other has been planned, which may take stages.
+    fn tiny_side(&self, join: &Join, guesses: [Guess; 2]) -> Option<usize> {
+        let bytes = guesses.map(|guess| guess.unfiltered_bytes());
+        let side = usize::from(bytes[1] <= bytes[0]);
+        let most = self.settings.broadcast_limit().min(self.settings.task_bytes(0));
+        ((1..=most).contains(&bytes[side]) && !join.kind.judges(side)).then_some(side)
+    }
+
+    /// `sieve` tests the input's `expressions`. It sinks into the plan only if those that it tests are plain columns.
+    async fn lower_input(&self, input: &Input<'_>, sieve: Option<Sifting>) -> Result<Fragment> {
+        let sunk = sieve.as_ref().and_then(|sieve| {
+            Some(sieve.of(sieve.keys.iter().map(|&key| position_of(&input.expressions[key])).collect::<Option<_>>()?))
+        });
+        let staying = sieve.filter(|_| sunk.is_none());
+        let sieves = input.sieves.iter().cloned().chain(sunk).collect_vec();
+        let mut rows = self.lower_sifted(input.plan, &sieves).await?.project(input.expressions.clone())?;
+        if input.is_set {
+            rows = rows.map(|rows| distinct(rows, Some(self.settings.flush_bytes())));
+        }
+        rows.sifted(&staying)
+    }
+
+    /// Shuffles one side while only a guess is known of the other.
+    async fn shuffle_input(&self, inputs: &[Input<'_>; 2], side: usize, join: &Join) -> Result<Exchange> {
+        let rows = self.lower_input(&inputs[side], None).await?;
+        let total = rows.bytes.saturating_add(inputs[1 - side].guess.unfiltered_bytes());
+        let routing = by_hash(join.keys[side].clone(), self.bucket_count(total, rows.peak_bytes));
+        self.exchange(rows, routing, total).await
+    }
+
+    /// Joins two sides that have both been planned.
+    pub(crate) async fn join(&self, [left, right]: [Fragment; 2], join: &Join, names: &[String]) -> Result<Fragment> {
+        let total = left.bytes.saturating_add(right.bytes);
+        let buckets = self.bucket_count(total, left.peak_bytes.max(right.peak_bytes));
+        let shuffle = |side: usize, rows| self.exchange(rows, by_hash(join.keys[side].clone(), buckets), total);
+
+        let (bytes, limit) = ([left.bytes, right.bytes], self.settings.broadcast_limit());
+        let candidates = [1, 0].into_iter().filter(|&side| !join.kind.judges(side) && bytes[side] < limit * MAY_SHRINK);
+        let Some(small) = candidates.min_by_key(|&side| bytes[side]) else {
+            let (left, right) = try_join!(shuffle(0, left), shuffle(1, right))?;
+            return self.join_buckets([&left, &right], join, names).await;
+        };
+        let (first, other) = if small == 0 { (left, right) } else { (right, left) };
+        self.join_to(shuffle(small, first).await?, small, other, join, names).await
+    }
+
+    /// Finishes a join of which one `side` has been shuffled.
+    async fn join_to(
+        &self,
+        first: Exchange,
+        side: usize,
+        other: Fragment,
+        join: &Join,
+        names: &[String],
+    ) -> Result<Fragment> {
+        if !join.kind.judges(side) && self.worth_broadcasting(&first, &other, join) {
+            return Ok(broadcast(&first, other, Join { build: side, ..join.clone() }));
+        }
+        let (routing, total) =
+            (by_hash(join.keys[1 - side].clone(), first.routing.buckets()), first.bytes.saturating_add(other.bytes));
+        let other = self.exchange(other, routing, total).await?;
+        self.join_buckets(if side == 0 { [&first, &other] } else { [&other, &first] }, join, names).await
+    }
+
+    fn worth_broadcasting(&self, small: &Exchange, large: &Fragment, join: &Join) -> bool {
+        let fits = small.bytes <= self.settings.broadcast_limit()
+            && small.bytes + large.held_bytes <= self.settings.most_task_bytes();
+        // Every task builds the whole table, where a shuffle would write and read the large side once.
+        let cheaper =
+            small.bytes * (large.task_count() - 1) <= (large.bytes / BUILD_COST).max(self.settings.broadcast_limit());
+        // Without keys every pair is tried, which may be work for more tasks than the large side has.
+        let explodes = join.keys[0].is_empty() && small.rows > 1000;
+        fits && cheaper && !explodes
+    }
+}
+
+fn broadcast(small: &Exchange, mut large: Fragment, join: Join) -> Fragment {
+    let all = small.everything().read;
+    for task in large.strands.iter_mut().flat_map(Strand::all_tasks) {
+        task.reads.insert(if join.build == 0 { 0 } else { task.reads.len() }, all.clone());
+    }
+    large.held_bytes += small.bytes;
+    large.ordered = false;
+    if join.keys[0].is_empty() && join.kind.gives_pairs() {
+        large.bytes = large.bytes.saturating_mul(small.rows.max(1));
+    }
+    let sides = |rows| if join.build == 0 { [reader(&small.types), rows] } else { [rows, reader(&small.types)] };
+    large.map(|rows| join_node(sides(rows), join.clone(), false)).step("join")
+}
