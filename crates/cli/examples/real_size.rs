@@ -1,5 +1,6 @@
 //! The real size without the data: a real coordinator, with its planner, job log and sockets, against stand-in workers
-//! that finish every task at once. The coordinator is killed half-way through the last stage, when its log is longest.
+//! that finish every task at once. The coordinator is killed half-way through the stage that reads the maps, when its
+//! log is long and every output is needed.
 //!
 //! ```text
 //! cargo build --release --workspace --bins --examples && target/release/examples/real_size
@@ -25,6 +26,7 @@ use reweave_scheduler::{AttemptId, Inventory, News, Order, Product, TaskId, inpu
 use reweave_shuffle::{Census, Point, Sample, Spread};
 use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
+use tokio::task::JoinHandle;
 use tokio::time::{interval, sleep};
 
 /// The files are holes, each as large as the most that one task reads.
@@ -45,11 +47,14 @@ struct Arguments {
     maps: u32,
     #[arg(long, default_value_t = 10_000)]
     pieces: u32,
+    /// Kill this many workers at once, in place of the coordinator
+    #[arg(long, default_value_t = 0)]
+    lose: usize,
 }
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Arguments { workers, maps, pieces } = Arguments::parse();
+    let Arguments { workers, maps, pieces, lose } = Arguments::parse();
     let folder = tempfile::tempdir()?;
     std::fs::create_dir(folder.path().join("input"))?;
     for number in 0..maps {
@@ -60,9 +65,8 @@ async fn main() -> Result<()> {
     let mut coordinator = start_coordinator(&address, folder.path())?;
 
     let began = Instant::now();
-    for number in 0..workers {
-        tokio::spawn(StandIn::start(format!("w{number}")).await?.work(address.clone()));
-    }
+    let stand_ins: Vec<_> =
+        (0..workers).map(|number| tokio::spawn(StandIn::live(format!("w{number}"), address.clone()))).collect();
     while client.workers().await?.len() < workers {
         sleep(Duration::from_millis(10)).await;
     }
@@ -80,17 +84,22 @@ async fn main() -> Result<()> {
     wait_until(&client, is_half_way).await?;
     println!("first coordinator, after {:.1?}: {}", began.elapsed(), usage(&coordinator)?);
 
-    coordinator.kill().await?;
     let killed = Instant::now();
-    let coordinator = start_coordinator(&address, folder.path())?;
+    if lose > 0 {
+        stand_ins[..lose].iter().for_each(JoinHandle::abort);
+        wait_until(&client, |status| status.lost_workers.len() == lose).await?;
+    } else {
+        coordinator.kill().await?;
+        coordinator = start_coordinator(&address, folder.path())?;
+    }
     let finished = |status: &JobStatus| status.stages.iter().map(|stage| stage.finished).sum::<u32>();
     let before = finished(&wait_until(&client, |_| true).await?);
     wait_until(&client, |status| finished(status) > before).await?;
     println!("tasks finish again {:.1?} after the kill", killed.elapsed());
 
     let status = wait_until(&client, |_| false).await?;
-    println!("second coordinator, after {:.1?}: {}", killed.elapsed(), usage(&coordinator)?);
-    ensure!(status.resumed == 1, "the job was over before the coordinator was killed");
+    println!("last coordinator, {:.1?} after the kill: {}", killed.elapsed(), usage(&coordinator)?);
+    ensure!(status.resumed == 1 || !status.lost_workers.is_empty(), "the job was over before the kill");
     for stage in &status.stages {
         let seconds = (stage.finished_ms.unwrap_or_default() - stage.planned_ms) as f64 / 1e3;
         println!(
@@ -140,16 +149,18 @@ struct StandIn {
 }
 
 impl StandIn {
-    async fn start(name: String) -> Result<Self> {
-        let listener = TcpListener::bind("127.0.0.1:0").await?;
-        let address = listener.local_addr()?.to_string();
-        tokio::spawn(async move {
+    /// Its port is open to probes for as long as this runs.
+    async fn live(name: String, coordinator: String) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
+        let address = listener.local_addr().expect("it is bound").to_string();
+        let hold_probes = async {
             let mut probes = Vec::new();
             while let Ok(probe) = listener.accept().await {
                 probes.push(probe);
             }
-        });
-        Ok(Self { name, address, term: None, outputs: BTreeMap::new(), unlogged: BTreeMap::new() })
+        };
+        let stand_in = Self { name, address, term: None, outputs: BTreeMap::new(), unlogged: BTreeMap::new() };
+        tokio::join!(hold_probes, stand_in.work(coordinator));
     }
 
     async fn work(mut self, coordinator: String) {

@@ -70,6 +70,7 @@ pub struct Scheduler {
     stale_workers: BTreeSet<WorkerId>,
     output_went_missing: bool,
     last_pass: Option<Millis>,
+    reviews: u64,
     doomed: BTreeMap<JobId, String>,
     commands: Vec<Command>,
 }
@@ -216,6 +217,11 @@ impl Scheduler {
             outputs: worker.outputs.len() as u32,
         };
         self.workers.iter().map(status).collect()
+    }
+
+    /// How often it has looked at a task. That is most of its work, and tests hold it in proportion to the tasks.
+    pub fn reviews(&self) -> u64 {
+        self.reviews
     }
 
     /// Whether no worker can take work.

@@ -35,6 +35,7 @@ impl Scheduler {
     }
 
     fn review(&mut self, id: TaskId) {
+        self.reviews += 1;
         let durable = self.stage(id).shape.durable;
         let is_missing =
             if durable { self.task(id).product.is_none() } else { self.review_output(id) == Reach::Doubtful };
@@ -113,10 +114,8 @@ impl Scheduler {
         let job = self.jobs.get_mut(&id.job).expect("the job is live");
         for Dependency { stage, producers } in &shape.tasks[id.index as usize].dependencies {
             let input = &mut job.stages[*stage as usize];
-            if input.demand.change(producers, hungry) {
-                let affected = input.missing.range(producers.clone());
-                self.stale_tasks.extend(affected.map(|&index| TaskId { job: id.job, stage: *stage, index }));
-            }
+            let affected = input.demand.change(producers, hungry, &input.missing);
+            self.stale_tasks.extend(affected.into_iter().map(|index| TaskId { job: id.job, stage: *stage, index }));
         }
     }
 

@@ -1,6 +1,6 @@
 //! Sums over ranges of tasks in logarithmic time, so that nothing costs producers times readers.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// A Fenwick tree. Its arithmetic wraps.
@@ -36,32 +36,68 @@ impl Sums {
 }
 
 /// Which of a stage's outputs some reader has still to fetch.
-pub(crate) struct Demand {
-    /// Most readers share a range, so only its first and its last change anything.
-    readers: BTreeMap<(u32, u32), u32>,
-    /// One up where a range starts, and one down where it ends.
-    steps: Sums,
+///
+/// It is a segment tree: node 1 spans every output, and nodes `2n` and `2n + 1` each span half of what `n` does.
+pub(crate) struct Demand(Vec<Node>);
+
+#[derive(Clone, Copy, Default)]
+struct Node {
+    /// The readers that want all of its span, and not all of its parent's.
+    readers: u32,
+    /// Whether those and the readers below leave nothing of its span unwanted.
+    is_covered: bool,
 }
 
 impl Demand {
     pub fn new(len: usize) -> Self {
-        Demand { readers: BTreeMap::new(), steps: Sums::new(len) }
+        Demand(vec![Node::default(); 2 * len.next_power_of_two()])
     }
 
     pub fn covers(&self, producer: u32) -> bool {
-        self.steps.before(producer + 1) != 0
+        let leaf = self.0.len() / 2 + producer as usize;
+        (0..=leaf.ilog2()).any(|levels_up| self.0[leaf >> levels_up].readers > 0)
     }
 
-    /// Adds or removes a reader, and says whether [`Demand::covers`] may have changed.
-    pub fn change(&mut self, range: &Range<u32>, adding: bool) -> bool {
-        let readers = self.readers.entry((range.start, range.end)).or_default();
-        *readers = if adding { *readers + 1 } else { *readers - 1 };
-        let changed = *readers == u32::from(adding);
-        if changed {
-            let step = if adding { 1 } else { u64::MAX };
-            self.steps.add(range.start, step);
-            self.steps.add(range.end, step.wrapping_neg());
+    /// Adds or removes a reader. Returns those of the `missing` outputs that no other reader wants, since only their
+    /// need has changed.
+    pub fn change(&mut self, range: &Range<u32>, adding: bool, missing: &BTreeSet<u32>) -> Vec<u32> {
+        let mut affected = Vec::new();
+        if !adding {
+            self.count(1, range, -1);
         }
-        changed
+        self.find_unwanted(1, range, missing, &mut affected);
+        if adding {
+            self.count(1, range, 1);
+        }
+        affected
+    }
+
+    /// The part of the range that is in the node's span, and whether that is all of the span.
+    fn overlap(&self, node: usize, range: &Range<u32>) -> Option<(Range<u32>, bool)> {
+        let leaves = self.0.len() / 2;
+        let width = leaves >> node.ilog2();
+        let start = (node * width - leaves) as u32;
+        let part = range.start.max(start)..range.end.min(start + width as u32);
+        (!part.is_empty()).then(|| (part.clone(), part.len() == width))
+    }
+
+    fn count(&mut self, node: usize, range: &Range<u32>, change: i32) {
+        let (left, right) = (2 * node, 2 * node + 1);
+        match self.overlap(node, range) {
+            None => return,
+            Some((_, true)) => self.0[node].readers = self.0[node].readers.wrapping_add_signed(change),
+            Some((_, false)) => [left, right].into_iter().for_each(|half| self.count(half, range, change)),
+        }
+        let is_covered = |half: usize| self.0.get(half).is_some_and(|half| half.is_covered);
+        self.0[node].is_covered = self.0[node].readers > 0 || (is_covered(left) && is_covered(right));
+    }
+
+    fn find_unwanted(&self, node: usize, range: &Range<u32>, among: &BTreeSet<u32>, found: &mut Vec<u32>) {
+        let Some((part, _)) = self.overlap(node, range).filter(|_| !self.0[node].is_covered) else { return };
+        match among.range(part).next() {
+            None => {}
+            Some(&output) if 2 * node >= self.0.len() => found.push(output),
+            Some(_) => (2 * node..=2 * node + 1).for_each(|half| self.find_unwanted(half, range, among, found)),
+        }
     }
 }

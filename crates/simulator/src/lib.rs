@@ -94,6 +94,8 @@ pub struct Outcome {
     pub source_reports: u64,
     pub events: u64,
     pub orders: u64,
+    /// By the last coordinator: see `Scheduler::reviews`.
+    pub reviews: u64,
 }
 
 #[derive(Debug)]

@@ -68,6 +68,29 @@ fn a_host_that_vanishes_under_2000_reducers_causes_no_storm() {
     assert_eq!(outcome.moves, 20, "only the lost worker's reducers fetch again");
 }
 
+/// Slices of a bucket each read their own range of producers, and a takeover or a mass loss leaves many of those
+/// missing at once. The work must not become readers times missing outputs.
+#[test]
+fn a_takeover_or_thirty_losses_cost_a_few_looks_at_each_task() {
+    let (maps, readers) = (20_000, 2_000);
+    let task = |dependencies, index: u32| {
+        let work = Work { compute_ms: 100 + u64::from(index) * 7 % 100, ..Work::default() };
+        (TaskShape { dependencies, input_bytes: 1 }, work)
+    };
+    let slice = |index: u32| if index % 2 == 0 { 0..maps / 2 + index } else { maps / 2 + index - 1..maps };
+    let stages = vec![
+        Stage::new(false, (0..maps).map(|index| task(Vec::new(), index))),
+        Stage::new(true, (0..readers).map(|index| task(vec![Dependency { stage: 0, producers: slice(index) }], index))),
+    ];
+    let calm = Setup::calm(200, vec![Job::new(stages)]);
+    let half_way = run(&calm).unwrap().wall_ms[&0] - 800;
+    for faults in [vec![Fault::CrashCoordinator(1_000)], vec![Fault::Kill; 30], vec![Fault::Vanish; 30]] {
+        let setup = Setup { faults: faults.iter().map(|fault| (half_way, fault.clone())).collect(), ..calm.clone() };
+        let each = run(&setup).unwrap().reviews / u64::from(maps + readers);
+        assert!(each < 6, "{each} reviews a task after {:?}", faults[0]);
+    }
+}
+
 #[test]
 fn tasks_that_fail_together_are_not_retried_together() {
     let mut scheduler = Scheduler::new(Config::default(), 0);

@@ -111,7 +111,7 @@ impl<'a> World<'a> {
                 return Err(Violation::NeverEnded);
             }
         }
-        Ok(self.outcome)
+        Ok(Outcome { reviews: self.coordinator.scheduler.map_or(0, |it| it.reviews()), ..self.outcome })
     }
 
     fn is_tidy(&self) -> bool {
