@@ -134,3 +134,18 @@ def print_table(rows):
         for cells in lines:
             print("|", " | ".join(f"{cell:.2f}" if isinstance(cell, float) else str(cell) for cell in cells), "|")
         print(flush=True)
+
+
+def print_peaks(heading, runs, limit_mib):
+    """For runs with the figures `wall` and `peak`."""
+    print_table(
+        [
+            {
+                heading: name,
+                "Wall s, each run": own.every("wall", 1),
+                "Peak MiB, each run": own.every("peak", 0),
+                "Within the limit": "yes" if own.worst("peak") <= limit_mib else "**no**",
+            }
+            for name, own in runs.items()
+        ]
+    )

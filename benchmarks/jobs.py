@@ -6,7 +6,7 @@ from functools import partial
 
 from harness import JOBS, Cluster, assert_same_rows, job_files, read_delta
 
-from .bench import NO_BROADCAST, peak_mib, print_table, stopwatch
+from .bench import NO_BROADCAST, peak_mib, print_peaks, print_table, stopwatch
 
 MEMORY_MIB = 512
 
@@ -86,17 +86,7 @@ def memory(bench):
 
     cases = bench.chosen(["uniform nightly", "skewed nightly", "skewed late-scans"])
     runs = bench.take_turns({case: partial(run, *case.split()) for case in cases})
-    print_table(
-        [
-            {
-                "Data and job": case,
-                "Wall s, each run": own.every("wall", 1),
-                "Peak MiB, each run": own.every("peak", 0),
-                "Within the limit": "yes" if own.worst("peak") <= MEMORY_MIB else "**no**",
-            }
-            for case, own in runs.items()
-        ]
-    )
+    print_peaks("Data and job", runs, MEMORY_MIB)
 
 
 def scaling(bench):

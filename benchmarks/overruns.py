@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from harness import Cluster, assert_same_rows, connect
 
-from .bench import peak_mib, print_table, stopwatch
+from .bench import peak_mib, print_peaks, stopwatch
 
 MEMORY_MIB = 256
 
@@ -68,14 +68,4 @@ def overruns(bench):
             return {"wall": figures["wall"], "peak": peak_mib(cluster.workers["w1"].process)}
 
     runs = bench.take_turns({name: partial(run, QUERIES[name]) for name in bench.chosen(QUERIES)})
-    print_table(
-        [
-            {
-                "Query": name,
-                "Wall s, each run": own.every("wall", 1),
-                "Peak MiB, each run": own.every("peak", 0),
-                "Within the limit": "yes" if own.worst("peak") <= MEMORY_MIB else "**no**",
-            }
-            for name, own in runs.items()
-        ]
-    )
+    print_peaks("Query", runs, MEMORY_MIB)

@@ -1,6 +1,5 @@
 """Analysts' queries on a running cluster, against other engines."""
 
-import importlib.resources
 import math
 import sys
 from contextlib import ExitStack
@@ -8,6 +7,7 @@ from decimal import Decimal
 from functools import partial
 
 import adbc_driver_manager
+from answers.tpc import connect_with
 from harness import connect
 
 from .bench import print_table
@@ -23,16 +23,9 @@ SMALL_QUERIES = {
 }
 
 
-def duckdb_with_tpch(threads):
-    db = connect(threads)
-    (extension,) = importlib.resources.files("duckdb_extension_tpch").glob("**/tpch.duckdb_extension")
-    db.execute(f"LOAD '{extension}'")
-    return db
-
-
 def tpch_data(bench, scale):
     def make(folder):
-        db = duckdb_with_tpch(bench.cores)
+        db = connect_with("tpch", bench.cores)
         db.execute(f"CALL dbgen(sf = {scale})")
         for table in TPCH_TABLES:
             db.execute(f"COPY {table} TO '{folder}/{table}' (FORMAT parquet, FILE_SIZE_BYTES '256MB')")
@@ -85,7 +78,7 @@ def compare(bench, folder, queries, peers):
 
 def tpch(bench):
     """The 22 queries of TPC-H. In total: at most 1.5 x single-process DataFusion, and faster than any --peers."""
-    listed = duckdb_with_tpch(1).sql("SELECT query_nr, query FROM tpch_queries()").fetchall()
+    listed = connect_with("tpch", 1).sql("SELECT query_nr, query FROM tpch_queries()").fetchall()
     queries = {f"q{number:02}": query for number, query in listed}
     results = compare(bench, tpch_data(bench, bench.tpch_scale), queries, bench.peers)
 

@@ -19,6 +19,11 @@ needed. A job small enough for a test ends in about a second, and the tests shar
 instant as a worker before the last fault. The benchmarks make up for that: they strike by the clock, pause nothing,
 and check their events with the same judge.
 
+**The observer must keep up.** At first each turn parsed and replayed all of the job's events. In trap 11, with 330
+turns, that came to 2.6 million events and 58 of the test's 68 s, and on a busy machine the test took 208 s of the 300
+that it may wait. The runner still reads the whole text until it holds still, but parses only what is new, and the test
+took 23 s. The workers' turns and every limit are as they were.
+
 The steps of the commit are too close together for any of this, so there the coordinator has one hook,
 `REWEAVE_CRASH_AT`.
 

@@ -34,8 +34,8 @@ planner state is logged, and there is no recovery code that runs only after a cr
   submission, when a decision first names it. So there are no checkpoints.
 - The first standby listed the slots twice a second. A long job leaves tens of thousands, so it now follows the
   sequence with a few reads, and lists only to start and to check its claim.
-- A coordinator that has been fenced waits for silence, even if its rival's port seems closed. Two that cannot reach
-  each other would otherwise take turns for ever.
+- A coordinator that has been fenced waits for silence, unless it has seen its rival's port open and then closed. Two
+  that cannot reach each other would otherwise take turns for ever.
 
 **A successor waits for the workers that it inherits before it starts a queued job.** A job is planned for the slots that
 are connected when it starts, and that used to be the moment when the first worker came back. The wait ends after 10 s.

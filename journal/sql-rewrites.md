@@ -34,7 +34,7 @@ by hand, all against DuckDB:
 | `lag(v, k)` failed in a worker, and `lag(v, NULL)` was `v` | The offset is read once, and NULL as 0 | Refused, like a default that is not constant |
 
 The fuzzer's first design killed a worker a few times a second. On a loaded machine a worker then lived for less time
-than a job took, and one job of 300 tasks needed 52 s. It now kills at most one worker in each case. Of 2,100 further cases
+than a job took, and one job of 300 tasks needed 52 s. It now kills at most four workers in a case. Of 2,100 further cases
 on fresh seeds one differed, and there DuckDB was wrong (`mark_join`, seed 1038: `NULL <> 'a'` satisfied an EXISTS), so
 the reference now runs without the optimizer rule at fault.
 

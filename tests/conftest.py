@@ -1,5 +1,6 @@
 """Fixtures that every suite may use. Those with the scope of a session are made once in each pytest process."""
 
+import itertools
 import os
 
 import pytest
@@ -12,6 +13,24 @@ from harness import S3, Cluster, Dataset  # noqa: E402
 def pytest_xdist_auto_num_workers():
     """Each test runs several processes, but many tests mostly wait."""
     return min(max((os.cpu_count() or 1) // 2, 3), 16)
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """Each process starts on an equal stretch of the list, and then steals from the ends of the others.
+
+    So the tests marked `long` are dealt to the front of every stretch. Left together, most would start when all else
+    had ended. The rest keep their order, since the tests of a module share a cluster.
+    """
+    processes = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    long = [item for item in items if item.get_closest_marker("long")]
+    rest = (item for item in list(items) if not item.get_closest_marker("long"))
+    dealt = []
+    for process in range(processes):
+        hand = long[process::processes]
+        room = (len(items) - len(dealt)) // (processes - process) - len(hand)
+        dealt += [*hand, *itertools.islice(rest, max(room, 0))]
+    items[:] = [*dealt, *rest]
 
 
 @pytest.fixture(scope="session")

@@ -44,6 +44,7 @@ def test_a_worker_dies_while_there_is_no_coordinator(tmp_path, data):
         assert trial.finish().events.reruns()
 
 
+@pytest.mark.long
 def test_a_coordinator_that_was_paused_blames_nobody(tmp_path, data):
     with Trial(tmp_path, data) as trial:
         trial.start(0.4)

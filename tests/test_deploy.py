@@ -159,3 +159,16 @@ def test_the_manifests_command_lines_make_a_cluster(tmp_path, s3):
         active.delete()
         reweave("run", "-", input=job, env=client)
         assert read_delta(output, version=1).to_pylist() == [{"total": 6}]
+
+    for pod in coordinators + workers:
+        log = [json.loads(line) for line in pod.process.output().splitlines()]
+        assert log and all({"timestamp", "level"} <= entry.keys() for entry in log)
+
+
+@pytest.mark.parametrize("command", ["coordinator", "worker"])
+def test_every_setting_of_a_server_has_an_environment_variable(command):
+    entries = re.split(r"^ +(?:-\w, )?--(?=[\w-]+(?: <|  |$))", reweave(command, "-h").stdout, flags=re.MULTILINE)[1:]
+    settings = {entry.split()[0]: entry for entry in entries}
+    assert len(settings) > 15
+    for flag in settings.keys() - {"help"}:
+        assert f"REWEAVE_{flag.upper().replace('-', '_')}" in settings[flag]

@@ -59,7 +59,9 @@ def test_deploying(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "document", [*sorted(ROOT.glob("*.md")), *sorted(ROOT.glob("docs/*.md"))], ids=lambda it: it.name
+    "document",
+    [file for folder in (".", "docs", "journal") for file in sorted((ROOT / folder).glob("*.md"))],
+    ids=lambda it: str(it.relative_to(ROOT)),
 )
 def test_links_lead_somewhere(document):
     for path, anchor in re.findall(r"\]\((?!https?:)([^)#\s]*)#?([^)\s]*)\)", document.read_text()):

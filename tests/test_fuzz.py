@@ -63,6 +63,7 @@ def test_there_are_enough_cases():
     assert "FUZZ_SEEDS" in os.environ or len(SEEDS) * len(fuzz.FAMILIES) >= 2000
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("family", fuzz.FAMILIES)
 def test_family(tmp_path, family):
     random, results, usual_s = Random(family), [], 0.1

@@ -72,7 +72,7 @@ def test_a_used_id_says_so(tmp_path):
     assert "with another script" in other
 
 
-def test_a_wait_for_a_coordinator_is_told_and_ends_at_the_first_interrupt(tmp_path):
+def test_a_wait_for_a_coordinator_is_told_and_ends_at_the_first_interrupt():
     arguments = ["sql", "-c", "SELECT 1", "--workers=3", "--coordinator", free_address()]
     with subprocess.Popen([REWEAVE, *arguments], stderr=subprocess.PIPE, text=True, env=environment({})) as client:
         assert "do nothing beside --coordinator" in client.stderr.readline()

@@ -168,6 +168,11 @@ def test_beyond_loopback_a_server_needs_credentials(tmp_path, arguments):
     assert done.returncode != 0 and "--insecure" in done.stderr
 
 
+def test_by_default_a_server_listens_on_loopback():
+    for command in ("coordinator", "worker", "up"):
+        assert re.search(r"--listen <ADDR>[^<]*\[default:\s+127\.0\.0\.1:", reweave(command, "-h").stdout)
+
+
 def test_users_who_are_not_admins_need_prefixes(cluster, tmp_path):
     """Or they could read the file of tokens."""
     arguments = ["--users", cluster.folder / "users", "--listen", "127.0.0.1:0"]
@@ -214,7 +219,8 @@ def test_reading_is_confined_to_the_prefixes(cluster):
     (public / "mixed").mkdir()
     (public / "mixed" / "link.csv").symlink_to("../../public-not/closed.csv")
     table = "CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{}'; SELECT * FROM t"
-    assert len(cluster.query(table.format(public / "open.csv")).rows) == 1
+    forms = [table, "SELECT * FROM '{}'"]
+    assert all(len(cluster.query(form.format(public / "open.csv")).rows) == 1 for form in forms)
     for location in [
         f"{public}-not/closed.csv",
         f"{public}/../public-not/closed.csv",
@@ -230,7 +236,7 @@ def test_reading_is_confined_to_the_prefixes(cluster):
         "s3://bucket/data.csv",
         "http://127.0.0.1:1/latest/meta-data/data.csv",
     ]:
-        for script in (table.format(location), f"SELECT * FROM '{location}'"):
+        for script in (form.format(location) for form in forms):
             result = cluster.run(script, code=None)
             assert result.code in (1, 2), script
             assert not re.search(f"classified|{TOKENS['worker']}|{TOKENS['bob']}", result.stderr)
@@ -241,6 +247,7 @@ def test_a_delta_log_cannot_point_outside_the_prefixes(cluster):
     table, secret = cluster.folder / "output" / "forged", cluster.folder / "public-not" / "closed.parquet"
     cluster.run(f"COPY (SELECT 'classified' AS a) TO '{table}' STORED AS DELTA")
     [file], log = table.glob("*.parquet"), table / "_delta_log" / f"{0:020}.json"
+    assert len(cluster.query(f"SELECT * FROM '{table}'").rows) == 1
     file.rename(secret)
     honest = log.read_text()
     for path in (f"file://{secret}", str(secret), "../../public-not/closed.parquet"):
@@ -310,7 +317,7 @@ def test_secrets_appear_nowhere(tmp_path):
     key = "key-5b81d0aa"
     with S3(tmp_path / "s3") as s3:
         (s3.bucket("data") / "in.csv").write_text("a\n1\n")
-        env = s3.env | {"AWS_SESSION_TOKEN": key, "REWEAVE_LOG": "debug"}
+        env = s3.env | {"AWS_SESSION_TOKEN": key, "AWS_SECRET_ACCESS_KEY": key, "REWEAVE_LOG": "debug"}
         with guarded_cluster(tmp_path / "cluster", workers=2, write=["s3://data"], env=env) as cluster:
             good = (
                 "COPY (SELECT a, count(*) AS n FROM 's3://data/in.csv' GROUP BY a) TO 's3://data/out' STORED AS DELTA"
@@ -337,6 +344,7 @@ def test_secrets_appear_nowhere(tmp_path):
             seen += [cluster.command(command, "--help").stdout for command in ("run", "sql", "coordinator", "worker")]
     kept = [*cluster.folder.glob("*.log"), *cluster.state.rglob("*"), *s3.root.rglob("*")]
     seen += [file.read_bytes().decode("latin-1") for file in kept if file.is_file()]
+    assert any("s3://data/in.csv" in text for text in seen), "the search missed the scripts"
     for secret in (key, *TOKENS.values()):
         assert not [text[max(text.find(secret) - 200, 0) :][:300] for text in seen if secret in text]
 

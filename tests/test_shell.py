@@ -5,6 +5,7 @@ import json
 import pexpect
 import pytest
 from harness import REWEAVE, ROOT, reweave, wait_for
+from harness.clients import ENDLESS
 from harness.processes import PATIENCE_S, environment
 
 UP, LEFT, SEARCH = "\x1b[A", "\x1b[D", "\x12"
@@ -103,7 +104,7 @@ def test_a_statement_is_edited_and_recalled_whole(cluster, tmp_path):
 
 def test_ctrl_c_cancels_the_query_and_keeps_the_session(cluster, tmp_path):
     with Terminal(tmp_path, "--coordinator", cluster.address) as terminal:
-        terminal.shell.send("SELECT max(md5(CAST(value AS VARCHAR))) FROM range(1000000000000);\r")
+        terminal.shell.send(f"{ENDLESS};\r")
         terminal.shell.expect(r"stage 0 +\d+/\d+ tasks")
         terminal.type("\x03", "was cancelled")
         wait_for(lambda: not any(worker["running"] for worker in cluster.records("workers")), "the slots to be free")

@@ -82,7 +82,8 @@ def test_04_lag_and_lead_cross_many_pieces(cluster, tmp_path, call):
     ],
 )
 def test_04_a_frame_as_wide_as_a_piece_costs_a_piece_only_its_neighbours(cluster, tmp_path, call):
-    check_split(cluster, hub(tmp_path, value="CASE WHEN i NOT BETWEEN 300 AND 900 THEN i END"), f"SELECT id, {call} FROM t")
+    tables = hub(tmp_path, value="CASE WHEN i NOT BETWEEN 300 AND 900 THEN i END")
+    check_split(cluster, tables, f"SELECT id, {call} FROM t")
 
 
 @pytest.mark.parametrize("direction", ["ASC NULLS LAST", "DESC NULLS LAST", "DESC NULLS FIRST"])

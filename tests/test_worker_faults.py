@@ -29,10 +29,10 @@ def trial_for(fault, *arguments, **how):
     return Trial(*arguments, namespaces=fault in catalog.IN_NAMESPACES, **how)
 
 
-def hashes(count, output="${output}"):
+def hashes(count):
     """A job of one task, as long as wanted."""
     query = f"SELECT max(md5(CAST(value AS VARCHAR))) AS greatest FROM generate_series(1, {count})"
-    return f"COPY ({query}) TO '{output}' STORED AS DELTA"
+    return f"COPY ({query}) TO '${{output}}' STORED AS DELTA"
 
 
 def long_tasks(tmp_path, data, **how):
@@ -180,6 +180,7 @@ def test_a_stall_of_20_seconds_reruns_nothing(tmp_path, data, share):
     assert events.of("worker_returned", worker=victim.name) and not events.reruns()
 
 
+@pytest.mark.long
 def test_a_worker_that_wakes_after_it_was_given_up_does_no_harm(tmp_path, data):
     with Trial(tmp_path, data) as trial:
         trial.start(0.3)
@@ -203,6 +204,15 @@ def test_a_worker_cut_off_for_20_seconds_is_not_lost_and_comes_back(tmp_path, da
         trial.run_until(lambda: not trial.timers, "the cut to heal")
         trial.cluster.wait_for_workers()
     assert events.of("worker_suspected", worker=victim.name)
+
+
+@namespaces
+def test_waiting_out_a_silence_reruns_nothing(tmp_path, data):
+    with Trial(tmp_path, data, namespaces=True, coordinator_arguments=["--wait-out-silence"]) as trial:
+        trial.start(0.2)
+        victim, _ = catalog.cut_off(trial)
+        events = trial.finish().events
+    assert events.of("worker_suspected", worker=victim.name, evidence="silent") and not events.reruns()
 
 
 @namespaces

@@ -10,14 +10,20 @@ from harness import connect
 SCALE = float(os.environ.get("TPC_SCALE", "0.1"))
 
 
+def connect_with(name, threads=4):
+    """A DuckDB with the extension tpch or tpcds, which comes from a Python package."""
+    db = connect(threads)
+    (extension,) = importlib.resources.files(f"duckdb_extension_{name}").glob(f"**/{name}.duckdb_extension")
+    db.execute(f"LOAD '{extension}'")
+    return db
+
+
 class Benchmark:
     """`name` is tpch or tpcds. The first process to need the files makes them, in a folder that all share."""
 
     def __init__(self, name, shared_folder):
         self.folder = shared_folder / name
-        self.db = connect()
-        (extension,) = importlib.resources.files(f"duckdb_extension_{name}").glob(f"**/{name}.duckdb_extension")
-        self.db.execute(f"LOAD '{extension}'")
+        self.db = connect_with(name)
         self.queries = dict(self.db.sql(f"FROM {name}_queries()").fetchall())
         with open(shared_folder / f"{name}.lock", "w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)

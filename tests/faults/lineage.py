@@ -48,9 +48,15 @@ class Lineage:
         self._out_of_reach, self._stalled = set(), set()
         # Each rerun's position, event, task, unanswered gaps, and whether it doubled a slow attempt.
         self._reruns = []
-        for self._now, event in enumerate(events):
+        self._now = 0
+        self.follow(events)
+
+    def follow(self, events):
+        """Goes on with the job's next events."""
+        for event in events:
             if handle := getattr(self, f"_on_{event['event']}", None):
                 handle(event)
+            self._now += 1
 
     def only_copies(self, worker, unread=False):
         """The outputs that only this worker has, and that a task which has not started will read.

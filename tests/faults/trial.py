@@ -16,7 +16,7 @@ from pathlib import Path
 
 import deltalake
 import pyarrow as pa
-from harness import S3, Cluster, assert_same_rows, job_files
+from harness import S3, Cluster, Events, assert_same_rows, job_files
 from harness.processes import PATIENCE_S
 
 from .lineage import Lineage
@@ -59,7 +59,7 @@ class Trial:
         self._setting = workers, namespaces, s3, cluster
 
         self.story = []
-        self.events, self.lineage = None, None
+        self._lines_seen, self.events, self.lineage = "", None, None
         # The workers that a fault has struck, and of those the ones that may be declared lost.
         self.victims, self.mortal = set(), set()
         self.full_disks = set()
@@ -130,13 +130,21 @@ class Trial:
         return value
 
     def _look(self):
-        """Reads the events until they hold still. There are none while no coordinator is active."""
+        """Reads the events until they hold still. There are none while no coordinator is active.
+
+        Only the new ones are parsed and replayed, or a job of thousands of tasks would wait minutes for its observer.
+        """
         before = None
-        while (events := self.cluster.events(self.job, patience_s=2)) != before:
-            before = events
-        if events and events != self.events:
-            self.events, self.lineage = events, Lineage(events)
-        return bool(events)
+        while (lines := self.cluster.event_lines(self.job, patience_s=2)) != before:
+            before = lines
+        if not lines:
+            return False
+        if not (self.events and lines.startswith(self._lines_seen)):
+            self._lines_seen, self.events, self.lineage = "", Events(), Lineage([])
+        news = Events.parse(lines[len(self._lines_seen) :])
+        self._lines_seen, self.events = lines, Events(self.events + news)
+        self.lineage.follow(news)
+        return True
 
     def run_until(self, condition, what):
         """Lets every node run freely, but for those that a fault holds."""

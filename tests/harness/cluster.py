@@ -158,6 +158,9 @@ class Cluster:
                 connection.close()
         return None
 
-    def events(self, job, patience_s=10):
-        """The events of a job so far, or none while no coordinator knows it."""
-        return Events.parse(self.get(f"/api/jobs/{job.id}/events", patience_s) or "")
+    def event_lines(self, job, patience_s=10):
+        """The events of a job so far as text, which is empty while no coordinator knows the job."""
+        return self.get(f"/api/jobs/{job.id}/events", patience_s) or ""
+
+    def events(self, job):
+        return Events.parse(self.event_lines(job))

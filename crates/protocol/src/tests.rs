@@ -181,3 +181,17 @@ async fn tls_needs_a_trusted_certificate_for_the_right_name() {
     assert!(!can_talk(&by_name, &by_name).await);
     assert!(can_talk(&Security { tls_name: Some("cluster".into()), ..by_name.clone() }, &by_name).await);
 }
+
+#[test]
+fn the_time_left_follows_the_pace_in_bytes_or_else_in_tasks() {
+    use crate::api::StageStatus;
+    let planned = StageStatus { planned_ms: 1_000, tasks: 4, ..StageStatus::default() };
+    let half = StageStatus { finished: 2, ..planned.clone() };
+    assert_eq!(planned.remaining_ms(3_000), None);
+    assert_eq!(half.remaining_ms(3_000), Some(2_000));
+    assert_eq!(
+        StageStatus { input_bytes: 8, finished_input_bytes: 2, ..half.clone() }.remaining_ms(3_000),
+        Some(6_000)
+    );
+    assert_eq!(StageStatus { finished_ms: Some(2_000), ..half }.remaining_ms(3_000), None);
+}

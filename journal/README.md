@@ -1,0 +1,62 @@
+# The journal
+
+Each entry is one decision: the problem, the options with their numbers, the wrong guesses, and the choice. Its figures
+are those of the commit that it names. Today's are in [the benchmarks](../docs/benchmarks.md). Read
+[ARCHITECTURE.md](../ARCHITECTURE.md) first, and then these in order.
+
+**The core ideas**
+
+- [Tasks repeat byte for byte](tasks-repeat-byte-for-byte.md)
+- [The planner is a function that waits](planning-as-a-function-that-waits.md)
+- [Lineage, with a few copies](recovery-policies.md)
+- [The job log is also the lock](job-log-and-takeover.md)
+
+**Splitting hot keys**
+
+- [A census in place of sizes](a-census-in-place-of-sizes.md)
+- [Cuts come from a pilot, with a recut when it misleads](pilot-recut-or-sorted-runs.md)
+- [One evaluator for split windows](one-evaluator-for-split-windows.md)
+- [Outer joins in a grid](judging-rows-across-a-grid.md)
+
+**Shuffles, and losses at scale**
+
+- [The shuffle transport](shuffle-transport.md)
+- [Waiting for a source](waiting-for-a-source.md)
+- [The coordinator at 400,000 tasks](coordinator-at-the-real-size.md)
+- [What 600 real machines showed](at-scale.md)
+- [Tiny shares: a shuffle in two hops](shuffles-in-two-hops.md)
+- [What a storm of losses costs](waiting-out-a-storm-of-losses.md)
+
+**Right answers, from input to output**
+
+- [What is rewritten in DataFusion's plan](sql-rewrites.md)
+- [Arithmetic that fails on overflow](checked-arithmetic.md)
+- [Pinning and dividing tables](pinning-and-dividing-tables.md)
+- [Writing Delta tables](delta-output.md)
+- [When the store's answer is lost](lost-answers-from-the-store.md)
+
+**Speed**
+
+- [Where the nightly job's time went](where-the-nightly-jobs-time-went.md)
+- [Reading JSON lines by their shape](json-lines-by-shape.md)
+- [Where TPC-H's time went](where-tpch-time-went.md)
+
+**Memory**
+
+- [The allocator keeps freed memory only while there is room](keeping-a-worker-within-its-memory.md)
+- [An operator that overruns is run again in parts](answering-an-overrun.md)
+- [One huge query](huge-queries.md)
+
+**Analysts**
+
+- [A small query beside the nightly job](sharing-slots.md)
+- [Forty analysts beside the nightly job](forty-analysts.md)
+- [Flight SQL and the shell](flight-sql.md)
+- [A web page for 400,000 tasks](a-web-page-for-400000-tasks.md)
+
+**Testing**
+
+- [The simulator, and how far to trust it](simulator.md)
+- [Fault tests move the job in lockstep](fault-tests-in-lockstep.md)
+- [Tests that were changed after they failed](tests-changed-after-failing.md)
+- [Where CI's time went](where-cis-time-went.md)
