@@ -146,15 +146,22 @@ pub(crate) struct Router<'a> {
     pub routing: &'a Routing,
     /// Of the cuts.
     prefixes: Vec<u128>,
+    /// The same as a full binary tree, with the children of node `n` at `2n` and `2n + 1`.
+    tree: Vec<u128>,
 }
 
 impl<'a> Router<'a> {
     pub fn new(routing: &'a Routing) -> Self {
-        let prefixes = match &routing.spread {
+        let prefixes: Vec<u128> = match &routing.spread {
             Spread::Even(_) => Vec::new(),
             Spread::Cuts(cuts) => cuts.iter().map(|cut| prefix(cut.point.hash, &cut.point.order)).collect(),
         };
-        Self { routing, prefixes }
+        let size = (prefixes.len() + 1).next_power_of_two();
+        let mut tree = vec![u128::MAX; size];
+        for (&prefix, place) in prefixes.iter().zip(size + 1..) {
+            tree[place >> (place.trailing_zeros() + 1)] = prefix;
+        }
+        Self { routing, prefixes, tree }
     }
 
     /// Appends each row's bucket. `first_row` is a number for the first row that no other row of the stage has.
@@ -164,48 +171,58 @@ impl<'a> Router<'a> {
             (Spread::Even(_), count) => buckets
                 .extend(self.routing.hashes(batch)?.map(|hash| ((u64::from(hash) * u64::from(count)) >> 32) as u16)),
             (Spread::Cuts(cuts), _) => {
-                let (hashes, orders) = (self.routing.hashes(batch)?.collect::<Vec<_>>(), self.routing.orders(batch)?);
-                let order = |row| orders.as_ref().map_or(&[][..], |orders| orders.row(row).data());
-                let own: Vec<u128> = hashes.iter().enumerate().map(|(row, &hash)| prefix(hash, order(row))).collect();
-                buckets.extend(self.cuts_before(&own).into_iter().enumerate().map(|(row, before)| {
-                    if self.prefixes.get(before) != Some(&own[row]) {
-                        return before as u16;
+                let (hashes, orders) = (self.routing.hashes(batch)?, self.routing.orders(batch)?);
+                let own: Vec<u128> = match &orders {
+                    Some(orders) => hashes.zip(orders).map(|(hash, order)| prefix(hash, order.data())).collect(),
+                    None => hashes.map(|hash| prefix(hash, &[])).collect(),
+                };
+                let before = self.cuts_before(&own);
+                buckets.extend(own.iter().zip(before).enumerate().map(|(row, (own, before))| {
+                    if self.prefixes.get(usize::from(before)) != Some(own) {
+                        return before;
                     }
-                    let tie = (mix(first_row.wrapping_add(row as u64)) >> 32) as u32;
-                    let tied = cuts[before..].partition_point(|cut| {
+                    let order = orders.as_ref().map_or(&[][..], |orders| orders.row(row).data());
+                    let (hash, tie) = ((own >> 96) as u32, (mix(first_row.wrapping_add(row as u64)) >> 32) as u32);
+                    let is_passed = |cut: &Cut| {
                         // Not as slices: `memcmp` of empty ones, at no real address, takes some processors 100 ns.
-                        let by_order = || cut.point.order.iter().cmp(order(row));
-                        cut.point.hash.cmp(&hashes[row]).then_with(by_order).then(cut.tie.cmp(&tie)).is_le()
-                    });
-                    (before + tied) as u16
+                        let by_order = || cut.point.order.iter().cmp(order);
+                        cut.point.hash.cmp(&hash).then_with(by_order).then(cut.tie.cmp(&tie)).is_le()
+                    };
+                    before + gallop(&cuts[usize::from(before)..], is_passed) as u16
                 }));
             }
         }
         Ok(())
     }
 
-    /// A binary search for several rows at once, so that none waits for its last comparison. It looks only among the
-    /// cuts that the batch spans, which are few if the rows have been routed before.
-    fn cuts_before(&self, own: &[u128]) -> Vec<usize> {
-        const LANES: usize = 8;
-        let (least, most) = own.iter().fold((u128::MAX, 0), |(least, most), &own| (own.min(least), own.max(most)));
-        let first = self.prefixes.partition_point(|&cut| cut < least);
-        let spanned = self.prefixes[first..].partition_point(|&cut| cut < most);
-        let mut all = Vec::with_capacity(own.len());
-        for rows in own.chunks(LANES) {
-            let lanes: [u128; LANES] = std::array::from_fn(|lane| rows[lane.min(rows.len() - 1)]);
-            let (mut found, mut candidates) = ([first; LANES], spanned + 1);
-            while candidates > 1 {
-                let half = candidates / 2;
-                for (found, own) in found.iter_mut().zip(lanes) {
-                    *found += std::hint::select_unpredictable(self.prefixes[*found + half - 1] < own, half, 0);
-                }
-                candidates -= half;
+    /// Walks down the tree for several rows at once, so that none waits for its last comparison. It may give a few
+    /// results too many.
+    fn cuts_before(&self, own: &[u128]) -> Vec<u16> {
+        const LANES: usize = 4;
+        let (levels, last) = (self.tree.len().ilog2(), self.tree.len() - 1);
+        let search = |rows: &[u128; LANES]| {
+            let mut nodes = [1; LANES];
+            for _ in 0..levels {
+                // The mask changes nothing, but spares a check of the bounds.
+                nodes = std::array::from_fn(|lane| {
+                    2 * nodes[lane] + usize::from(self.tree[nodes[lane] & last] < rows[lane])
+                });
             }
-            all.extend(&found[..rows.len()]);
-        }
-        all
+            nodes.map(|leaf| (leaf & last) as u16)
+        };
+        let (groups, rest) = own.as_chunks();
+        let padded = std::array::from_fn(|lane| rest.get(lane).copied().unwrap_or(0));
+        groups.iter().chain([&padded]).map(search).collect::<Vec<_>>().into_flattened()
     }
+}
+
+/// `partition_point`, for a point that is likely to be near the start.
+fn gallop<T>(items: &[T], is_passed: impl Fn(&T) -> bool) -> usize {
+    let mut end = 1;
+    while items.get(end - 1).is_some_and(&is_passed) {
+        end *= 2;
+    }
+    end / 2 + items[end / 2..(end - 1).min(items.len())].partition_point(is_passed)
 }
 
 /// Gives floats that SQL holds equal the same bits: one zero, and one NaN.
@@ -250,4 +267,23 @@ fn prefix(hash: u32, order: &[u8]) -> u128 {
         None => (big_endian(order, 8), 0),
     };
     u128::from(hash) << 96 | u128::from(head) << 32 | u128::from(tail)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_searches_agree_with_counting() {
+        for count in (0..70).chain([MAX_BUCKETS - 1]) {
+            let cuts = (0..count).map(|cut| Cut::before_key(cut / 2 * 2 + 1)).collect();
+            let routing = Routing { keys: Vec::new(), order: Vec::new(), spread: Spread::Cuts(cuts) };
+            let router = Router::new(&routing);
+            let own: Vec<u128> = (0..count + 3).map(|hash| prefix(hash, &[])).chain([u128::MAX]).collect();
+            for (own, found) in own.iter().zip(router.cuts_before(&own)) {
+                assert_eq!(usize::from(found), router.prefixes.partition_point(|cut| cut < own));
+                assert_eq!(usize::from(found), gallop(&router.prefixes, |cut| cut < own));
+            }
+        }
+    }
 }
