@@ -1,7 +1,8 @@
 //! One term of office: from a claim on the job log until the log is lost.
 //!
 //! The one loop that writes the log is also the only way out for the desk's decisions. While a batch is being written
-//! the next one gathers, so a busy coordinator writes large batches and an idle one writes at once.
+//! the next one gathers, so a busy coordinator writes large batches and an idle one writes at once. Records that nobody
+//! waits for linger a moment, since a write of their own would hold up the next one that matters.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use reweave_protocol::api::unix_ms;
 use reweave_scheduler::{self as scheduler, TICK_MS, WorkerId};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::desk::{Desk, Outbox};
@@ -26,6 +27,8 @@ use crate::probe;
 use crate::process::Process;
 use crate::record::{self, Outcome, Record};
 
+const LINGER: Duration = Duration::from_millis(20);
+
 /// Whoever needs both locks takes the desk's first.
 pub struct Active {
     pub process: Arc<Process>,
@@ -35,6 +38,7 @@ pub struct Active {
     /// Cancelled when the term ends, which stops every task that belongs to it.
     pub over: CancellationToken,
     has_mail: Notify,
+    is_awaited: Notify,
     last_write: Mutex<Instant>,
 }
 
@@ -47,13 +51,13 @@ impl Active {
             let (history, (ledger, decisions)) = tokio::try_join!(history, replay(batches))?;
             let desk = tokio::task::block_in_place(|| Desk::restore(process.options.clone(), term, &ledger, decisions));
             let (desk, ledger, over) = (Mutex::new(desk), Mutex::new(ledger), process.stopped.child_token());
-            let (has_mail, last_write) = (Notify::new(), Mutex::new(Instant::now()));
-            anyhow::Ok(Arc::new(Active { process, desk, ledger, history, over, has_mail, last_write }))
+            let (has_mail, is_awaited, last_write) = (Notify::new(), Notify::new(), Mutex::new(Instant::now()));
+            anyhow::Ok(Arc::new(Active { process, desk, ledger, history, over, has_mail, is_awaited, last_write }))
         });
         let mut restoring = tokio_util::task::AbortOnDropHandle::new(restoring);
         // A long replay must not look like a death to the other standbys.
         let active = loop {
-            match tokio::time::timeout(LEASE_INTERVAL, &mut restoring).await {
+            match timeout(LEASE_INTERVAL, &mut restoring).await {
                 Ok(active) => break active??,
                 Err(_) => log.append(Bytes::new(), Some(floor)).await?,
             };
@@ -76,8 +80,10 @@ impl Active {
     pub async fn write_log(&self, log: &mut Log) -> Result<std::convert::Infallible> {
         let mut lease_due = Instant::now() + LEASE_INTERVAL;
         loop {
-            let _ = timeout_at(lease_due, self.has_mail.notified()).await;
-            let Outbox { records, messages } = {
+            if timeout_at(lease_due, self.has_mail.notified()).await.is_ok() {
+                let _ = timeout(LINGER, self.is_awaited.notified()).await;
+            }
+            let Outbox { records, messages, .. } = {
                 let mut desk = self.desk.lock();
                 ensure!(!desk.broken, "the scheduler broke an invariant, and will be restored from the log");
                 std::mem::take(&mut desk.outbox)
@@ -120,6 +126,9 @@ impl Active {
         let decided = decide(&mut desk);
         if !desk.outbox.records.is_empty() || !desk.outbox.messages.is_empty() || desk.broken {
             self.has_mail.notify_one();
+        }
+        if desk.outbox.is_awaited {
+            self.is_awaited.notify_one();
         }
         decided
     }

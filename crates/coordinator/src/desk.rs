@@ -34,6 +34,8 @@ pub struct Outbox {
     pub records: Batch,
     /// Each goes to the connection that was current when it was written, or nowhere.
     pub messages: Vec<(UnboundedSender<ToWorker>, ToWorker)>,
+    /// Whether anybody is held up by what is here.
+    pub is_awaited: bool,
 }
 
 pub struct Desk {
@@ -58,6 +60,16 @@ struct LiveJob {
     user: String,
     priority: i32,
     phase: Phase,
+    last_stage: Option<LastStage>,
+}
+
+/// The stage whose reports will be the job's result.
+pub struct LastStage {
+    pub stage: StageId,
+    /// An Arrow IPC stream without rows.
+    pub schema: Bytes,
+    /// Otherwise nothing is left to do after it.
+    pub needs_commit: bool,
 }
 
 enum Phase {
@@ -94,7 +106,10 @@ impl Desk {
                 (JobState::Committing, _) => Phase::Committing,
                 _ => continue,
             };
-            jobs.insert(id, LiveJob { user: story.status.user.clone(), priority: story.status.priority, phase });
+            jobs.insert(
+                id,
+                LiveJob { user: story.status.user.clone(), priority: story.status.priority, phase, last_stage: None },
+            );
         }
         let decisions = decisions.into_iter().filter(|it| it.job().is_none_or(|job| jobs.contains_key(&job)));
         let scheduler = Scheduler::restore(options.scheduler_config(), 0, decisions);
@@ -118,6 +133,7 @@ impl Desk {
     }
 
     pub fn record(&mut self, record: Record) {
+        self.outbox.is_awaited |= record.is_awaited();
         self.outbox.records.push((unix_ms(), record));
     }
 
@@ -127,6 +143,7 @@ impl Desk {
 
     fn send(&mut self, worker: WorkerId, message: ToWorker) {
         if let Some(link) = self.workers.get(&worker).and_then(|worker| worker.link.as_ref()) {
+            self.outbox.is_awaited |= !matches!(message, ToWorker::Logged(_));
             self.outbox.messages.push((link.sender.clone(), message));
         }
     }
@@ -139,6 +156,7 @@ impl Desk {
         let now = self.now();
         let step = AssertUnwindSafe(|| (!self.broken).then(|| self.scheduler.step(now, event)));
         let Ok(Some(commands)) = catch_unwind(step) else { return self.broken = true };
+        let mut advanced = Vec::new();
         for command in commands {
             match command {
                 Command::Record(decision) => {
@@ -146,10 +164,14 @@ impl Desk {
                     self.record_decision(decision, report)
                 }
                 Command::Order(worker, order) => self.send(worker, ToWorker::Order(order)),
-                Command::StageFinished { job, stage } => self.record(Record::StageFinished(job, stage)),
+                Command::StageFinished { job, stage } => {
+                    advanced.push(job);
+                    self.record(Record::StageFinished(job, stage))
+                }
                 Command::JobFailed { job, error } => self.close(job, Outcome::failure(error)),
             }
         }
+        advanced.into_iter().for_each(|job| self.take_result(job));
     }
 
     fn record_decision(&mut self, decision: scheduler::Record, report: Option<Bytes>) {
@@ -200,7 +222,10 @@ impl Desk {
         }
         let id = self.next_job;
         self.next_job += 1;
-        self.jobs.insert(id, LiveJob { user: ticket.user.clone(), priority: ticket.priority, phase: Phase::Preparing });
+        self.jobs.insert(
+            id,
+            LiveJob { user: ticket.user.clone(), priority: ticket.priority, phase: Phase::Preparing, last_stage: None },
+        );
         self.record(Record::Submitted(id, ticket.clone()));
         self.introduced.clear();
         Ok(id)
@@ -278,15 +303,22 @@ impl Desk {
         Some(stage)
     }
 
-    /// Fixes the job's result and frees its workers, unless an input changed and the stage must finish again.
-    pub fn take_result(&mut self, id: JobId, stage: StageId, schema: Bytes) -> bool {
-        let Some(job) = self.jobs.get_mut(&id).filter(|_| !self.broken && self.scheduler.is_finished(id, stage)) else {
-            return false;
-        };
+    /// Said in advance, so that the last report, the result and the end of a query take one write of the log.
+    pub fn expect_result(&mut self, id: JobId, last_stage: LastStage) {
+        self.jobs.entry(id).and_modify(|job| job.last_stage = Some(last_stage));
+        self.take_result(id);
+    }
+
+    /// Fixes the job's result and frees its workers, if its last stage is finished.
+    fn take_result(&mut self, id: JobId) {
+        let Some(job) = self.jobs.get_mut(&id).filter(|_| !self.broken) else { return };
+        let Some(last) = job.last_stage.take_if(|last| self.scheduler.is_finished(id, last.stage)) else { return };
         job.phase = Phase::Computed;
-        self.record(Record::Computed(id, stage, schema));
+        self.record(Record::Computed(id, last.stage, last.schema));
         self.step(Event::JobEnded(id));
-        true
+        if !last.needs_commit {
+            self.end(id, Outcome::Succeeded(None));
+        }
     }
 
     /// Does nothing if the job was cancelled first.

@@ -10,6 +10,7 @@ use anyhow::Result;
 use arrow::ipc::writer::StreamWriter;
 use async_trait::async_trait;
 use bytes::Bytes;
+use reweave_operators::Sink;
 use reweave_planner::{Finished, Runner, Settings, Stage};
 use reweave_protocol::api::{Problem, ProblemKind, Submission};
 use reweave_scheduler::JobId;
@@ -17,7 +18,8 @@ use reweave_sql::Prepared;
 
 use crate::active::Active;
 use crate::commit;
-use crate::ledger::{self, Job, Story, wait_for};
+use crate::desk::LastStage;
+use crate::ledger::{self, Job, wait_for};
 use crate::planning::{apart, failed, prepare};
 use crate::record::{Outcome, PlannedStage, Record, Script};
 
@@ -99,16 +101,7 @@ impl Driver {
         if self.job.borrow().computed.is_some() {
             return Ok(());
         }
-        let last = reweave_planner::drive(prepared, settings, self).await?;
-        let schema = Bytes::from(StreamWriter::try_new(Vec::new(), &last.schema)?.into_inner()?);
-        let times_finished = |story: &Story| story.stages[last.stage as usize].times_finished;
-        loop {
-            let seen = times_finished(&self.job.borrow());
-            if self.active.decide(|desk| desk.take_result(self.id, last.stage, schema.clone())) {
-                break;
-            }
-            wait_for(&self.job, |story| (times_finished(story) > seen).then_some(())).await;
-        }
+        reweave_planner::drive(prepared, settings, self).await?;
         wait_for(&self.job, |story| story.computed.is_some().then_some(())).await;
         Ok(())
     }
@@ -130,12 +123,26 @@ impl Driver {
 #[async_trait]
 impl Runner for Driver {
     async fn run(&self, stage: Stage) -> Arc<Finished> {
-        let fingerprint = stage.fingerprint();
+        let (fingerprint, result) = (stage.fingerprint(), result_of(&stage));
         let id = self.active.decide(|desk| desk.known_stage(self.id, fingerprint)).or_else(|| {
             let planned = PlannedStage::new(fingerprint, stage);
             self.active.decide(|desk| desk.add_stage(self.id, planned))
         });
+        if let Some((stage, (schema, needs_commit))) = id.zip(result) {
+            self.active.decide(|desk| desk.expect_result(self.id, LastStage { stage, schema, needs_commit }));
+        }
         // Without an id the job has ended, and this future is about to be dropped.
         wait_for(&self.job, |story| story.stages.get(id? as usize)?.finished.clone()).await
     }
+}
+
+/// If the stage is a job's last: the schema of its rows, and whether they go to a table.
+fn result_of(stage: &Stage) -> Option<(Bytes, bool)> {
+    let (schema, is_table) = match &stage.plan.branches.first()?.sink {
+        Sink::Rows { schema } => (schema, false),
+        Sink::Table { schema, .. } => (schema, true),
+        _ => return None,
+    };
+    let stream = StreamWriter::try_new(Vec::new(), schema).and_then(StreamWriter::into_inner);
+    Some((stream.expect("any schema can be written to memory").into(), is_table))
 }

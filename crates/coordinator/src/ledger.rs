@@ -75,8 +75,6 @@ pub struct StageStory {
     tasks: Vec<TaskStory>,
     /// Each task's first report. The planner sees only these, so that it plans the same again after a takeover.
     pub finished: Option<Arc<Finished>>,
-    /// How often every task has had a result. It is more than once only if an input changed.
-    pub times_finished: u32,
 }
 
 #[derive(Clone, Default)]
@@ -267,7 +265,7 @@ impl Story {
             );
         }
         let tasks = vec![TaskStory::default(); planned.tasks.len()];
-        self.stages.push(StageStory { planned, status, tasks, finished: None, times_finished: 0 });
+        self.stages.push(StageStory { planned, status, tasks, finished: None });
     }
 
     fn count(
@@ -350,7 +348,6 @@ impl StageStory {
     }
 
     fn finish(&mut self, time_ms: u64) {
-        self.times_finished += 1;
         self.status.finished_ms.get_or_insert(time_ms);
         self.finished.get_or_insert_with(|| {
             let first = |task: &TaskStory| task.first.clone().expect("every task of a finished stage has a report");

@@ -36,6 +36,17 @@ pub enum Record {
     Resumed,
 }
 
+impl Record {
+    /// Whether a job or a client may be held up until this is durable.
+    pub fn is_awaited(&self) -> bool {
+        use scheduler::Record::{TaskFinished, TaskStarted};
+        !matches!(
+            self,
+            Self::Submitted(..) | Self::Archived(_) | Self::Decision(TaskStarted { .. } | TaskFinished { .. }, _)
+        )
+    }
+}
+
 /// Who asked for a job, and how.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Ticket {

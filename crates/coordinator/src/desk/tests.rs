@@ -52,6 +52,12 @@ fn story(desk: &mut Desk) -> Vec<String> {
     std::mem::take(&mut desk.outbox.records).into_iter().filter_map(words).collect()
 }
 
+fn two_tasks() -> PlannedStage {
+    let outline = (0..2).map(|task| PlannedTask { task, reads: Vec::new(), input_bytes: 1 }).collect();
+    let (title, plan, tasks, splits, bucket_bytes) = Default::default();
+    PlannedStage { fingerprint: 0, title, durable: false, plan, tasks, outline, splits, bucket_bytes }
+}
+
 fn cancel(desk: &mut Desk, job: JobId) -> bool {
     desk.end(job, Outcome::Cancelled { by: String::new() })
 }
@@ -97,10 +103,7 @@ fn a_successor_plans_a_new_job_for_all_the_workers_that_it_inherits() {
     let workers = || [hello("w1", 1, "a:1"), hello("w2", 1, "b:1")];
     workers().into_iter().for_each(|hello| _ = connect(&mut old, hello));
     let job = submit(&mut old, "ann", 0).unwrap();
-    let outline = (0..2).map(|task| PlannedTask { task, reads: Vec::new(), input_bytes: 1 }).collect();
-    let (title, plan, tasks, splits, bucket_bytes) = Default::default();
-    let stage = PlannedStage { fingerprint: 0, title, durable: false, plan, tasks, outline, splits, bucket_bytes };
-    old.add_stage(job, stage);
+    old.add_stage(job, two_tasks());
 
     let (mut ledger, mut decisions) = (Ledger::default(), Vec::new());
     for (time_ms, record) in old.outbox.records {
@@ -116,6 +119,27 @@ fn a_successor_plans_a_new_job_for_all_the_workers_that_it_inherits() {
         story(&mut new).contains(&format!("start {job}"))
     });
     assert_eq!(has_started, [false, true]);
+}
+
+#[test]
+fn the_last_report_of_a_query_ends_it_and_nothing_before_that_hurries_the_log() {
+    let mut desk = desk(1, 0);
+    let worker = connect(&mut desk, hello("w1", 1, "a:1")).unwrap();
+    let sender = desk.workers[&worker].link.as_ref().unwrap().sender.clone();
+    let job = submit(&mut desk, "ann", 0).unwrap();
+    let stage = desk.add_stage(job, PlannedStage { durable: true, ..two_tasks() }).unwrap();
+    desk.expect_result(job, LastStage { stage, schema: Bytes::new(), needs_commit: false });
+    assert!(std::mem::take(&mut desk.outbox).is_awaited);
+
+    let is_awaited = [0, 1].map(|index| {
+        let attempt = AttemptId { task: scheduler::TaskId { job, stage, index }, number: 1 };
+        let product = scheduler::Product { digest: 0, input_digest: 0, bytes: 0, compute_ms: 0 };
+        desk.hear(worker, &sender, News::Computing(attempt), None);
+        desk.hear(worker, &sender, News::Finished(attempt, product), None);
+        desk.outbox.is_awaited
+    });
+    assert_eq!(is_awaited, [false, true]);
+    assert_eq!(story(&mut desk), ["succeed 0"]);
 }
 
 #[test]
