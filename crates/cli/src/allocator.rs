@@ -2,6 +2,9 @@
 //!
 //! Memory that goes back to the system must be zeroed again for the next task, which costs up to a third more CPU.
 //! But kept memory fragments, to about twice what is in use, and would take a worker past its `--memory`.
+//!
+//! Huge pages suit only the sizes in between. A small process spends more on zeroing them than on its work, and one that
+//! is short of memory cannot afford 2 MiB for each small block that lives on.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::fs::File;
@@ -18,11 +21,18 @@ const KEEP_MS: i64 = 30_000;
 /// Smaller blocks are reused well, and are too many to count.
 const LARGE_BYTES: usize = 64 << 10;
 
+const HUGE_PAGES_FROM_BYTES: usize = 128 << 20;
+
 static LIMIT: AtomicUsize = AtomicUsize::new(usize::MAX);
 static UNCHECKED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static IS_SHORT: AtomicBool = AtomicBool::new(false);
+static HAS_GROWN: AtomicBool = AtomicBool::new(false);
 
 pub struct Allocator;
+
+pub fn start_small() {
+    allow_huge_pages(false);
+}
 
 pub fn keep_within(bytes: u64) {
     LIMIT.store(bytes as usize, Relaxed);
@@ -37,23 +47,34 @@ fn before_allocating(bytes: usize) {
         return;
     }
     let limit = LIMIT.load(Relaxed);
-    if UNCHECKED_BYTES.fetch_add(bytes, Relaxed).saturating_add(bytes) < limit / 64 {
+    if UNCHECKED_BYTES.fetch_add(bytes, Relaxed).saturating_add(bytes) < (limit / 64).min(HUGE_PAGES_FROM_BYTES / 4) {
         return;
     }
     UNCHECKED_BYTES.store(0, Relaxed);
-    let size = resident_bytes().unwrap_or(limit).saturating_add(bytes);
+    // Where its size cannot be read, a process that has a limit takes itself to be at it.
+    let size = resident_bytes().unwrap_or(if limit == usize::MAX { 0 } else { limit }).saturating_add(bytes);
+    if size > HUGE_PAGES_FROM_BYTES.min(limit / 2) && !HAS_GROWN.swap(true, Relaxed) {
+        allow_huge_pages(true);
+    }
     // SAFETY: these calls may be made from any thread, and this one is not inside mimalloc.
     unsafe {
         if size > limit / 2 && !IS_SHORT.swap(true, Relaxed) {
-            // A huge page is resident whole for one small block in it, which in time doubles a worker's size.
-            #[cfg(target_os = "linux")]
-            libc::prctl(libc::PR_SET_THP_DISABLE, 1usize, 0usize, 0usize, 0usize);
+            allow_huge_pages(false);
             mi_collect(true);
             mi_option_set(PURGE_DELAY_MS, 0);
         } else if size < limit / 4 && IS_SHORT.swap(false, Relaxed) {
             mi_option_set(PURGE_DELAY_MS, KEEP_MS);
         }
     }
+}
+
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+fn allow_huge_pages(is_allowed: bool) {
+    // SAFETY: it only sets a flag of the process.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        libc::prctl(libc::PR_SET_THP_DISABLE, usize::from(!is_allowed), 0usize, 0usize, 0usize)
+    };
 }
 
 fn resident_bytes() -> Option<usize> {
