@@ -76,8 +76,11 @@ impl Planner<'_> {
         let mut total = fragment.bytes;
         let indivisible = division.keys.is_empty() && division.whole_keys_for.is_some();
         let forced = self.settings.forced_buckets(total, fragment.peak_bytes).is_some();
-        if forced || total > self.settings.task_bytes(total) && fragment.task_count() > 1 && !indivisible {
+        let is_divided = total > self.settings.task_bytes(total) && fragment.task_count() > 1 && !indivisible;
+        if forced || is_divided && self.settings.is_worth_a_pilot(total) {
             (routing.spread, total) = self.pilot(&fragment, &routing, division).await?;
+        } else if is_divided && !division.keys.is_empty() {
+            routing.spread = Spread::Even(self.settings.buckets(total));
         }
         self.pieces(self.exchange(fragment, routing, total).await?, division).await
     }

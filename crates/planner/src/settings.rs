@@ -105,6 +105,11 @@ impl Settings {
         if self.options.task_bytes.is_some() && total <= tolerated { target } else { tolerated }
     }
 
+    /// A pilot is a stage for certain. A recut is one only if there is skew, and of a few rows it costs no more.
+    pub(crate) fn is_worth_a_pilot(&self, total: u64) -> bool {
+        total > self.options.task_bytes.unwrap_or(USUAL_TASK_BYTES).min(self.most_task_bytes())
+    }
+
     /// What each task should read of `total` bytes of files. A scan holds nothing, so memory is no limit. Tasks
     /// that share a `grain` of a file may each have to decode all of it, so only a large one is divided.
     pub(crate) fn scan_task_bytes(&self, total: u64, grain: u64) -> u64 {
