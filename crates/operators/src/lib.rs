@@ -12,6 +12,7 @@
 mod aggregate;
 mod batches;
 mod expression;
+mod files;
 mod join;
 mod memory;
 mod pipeline;
@@ -27,8 +28,9 @@ mod window;
 
 pub use aggregate::{Aggregate, Call, Emit, Feed};
 pub use expression::{Argument, Expression, Function, schema_of};
+pub use files::HeadStart;
 pub use join::{Condition, Join, JoinKind};
 pub use plan::{Branch, Node, Operator, Report, Rows, Sink, StagePlan, Task};
 pub use sieve::Sieve;
-pub use task::{Context, Error, run};
+pub use task::{Context, Error, STACK_BYTES, run};
 pub use window::{Bound, Frame, Units, Window, WindowCall, WindowFunction};

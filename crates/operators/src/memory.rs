@@ -35,6 +35,10 @@ pub(crate) struct Memory {
 }
 
 impl Memory {
+    pub fn new(planned: u64, actual: u64, must_make_do: bool) -> Self {
+        Self { planned: if must_make_do { planned.min(actual) } else { planned }, actual }
+    }
+
     /// An operator's working space is up to twice the rows that it holds. A worker with less than was planned could
     /// go on only by giving other bytes than its peers would, so it gives the task up.
     pub fn can_hold(self, bytes: usize) -> Result<bool> {

@@ -15,25 +15,22 @@ use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use futures::StreamExt;
 use itertools::Itertools;
 use reweave_shuffle::{Read, Reader, Routing, SortKey, Spread, Staged};
-use reweave_storage::Stores;
-use reweave_tables::{FilePart, Scan, SkippedLines};
 use tokio_util::sync::CancellationToken;
 
 use crate::batches::{BATCH_BYTES, BATCH_ROWS, Batches, Pace, at_most, bytes_of, later, rows_that_fit};
 use crate::expression::{DATAFUSION, evaluate, schema_of};
+use crate::files::Files;
 use crate::memory::{Divisible, Memory};
 use crate::{Emit, Expression, Node, Operator, sort};
 
 /// What the leaves of a task's tree draw on.
 pub(crate) struct Sources {
-    pub files: Vec<FilePart>,
+    pub files: Option<Files>,
     pub reads: std::vec::IntoIter<(Read, Staged)>,
-    pub stores: Arc<Stores>,
     pub memory: Memory,
     pub scratch: PathBuf,
     pub cancel: CancellationToken,
     pub rows_in: Arc<AtomicU64>,
-    pub skipped_lines: Arc<Mutex<SkippedLines>>,
 }
 
 pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
@@ -43,13 +40,9 @@ pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
     let memory = sources.memory;
 
     let batches: Batches = match node.operator.clone() {
-        Operator::Scan { layout, predicate, skip_malformed } => {
-            let predicate = predicate.map(|predicate| predicate.bind(&layout.schema)).transpose()?;
-            let projection: Vec<usize> = node.columns.iter().copied().sorted().dedup().collect();
-            let output = output.among(&projection);
-            let scan = Scan { layout, projection, predicate, skip_malformed, memory: memory.actual as usize / 2 };
-            let (files, stores) = (std::mem::take(&mut sources.files), sources.stores.clone());
-            output.of_each(from_stream(reweave_tables::read(scan, files, stores, sources.skipped_lines.clone())))
+        Operator::Scan { .. } => {
+            let files = sources.files.take().ok_or_else(|| internal_datafusion_err!("a second scan"))?;
+            output.among(&node.columns.iter().copied().sorted().dedup().collect_vec()).of_each(Box::new(files))
         }
         Operator::Read { stored } => {
             let (read, staged) = sources.reads.next().ok_or_else(|| internal_datafusion_err!("too few reads"))?;

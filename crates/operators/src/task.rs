@@ -16,19 +16,30 @@ use reweave_storage::Stores;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
+use crate::files::{Files, HeadStart, LEAST_AHEAD_BYTES};
 use crate::memory::Memory;
 use crate::pipeline::{self, Sources};
 use crate::{Report, StagePlan, Task};
 
-/// Operators never yield, but storage clients expect timers and a pool for blocking calls.
-static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
-    Builder::new_multi_thread().worker_threads(1).thread_name("storage").enable_all().build().expect("a thread starts")
+/// Plans and expressions are walked by recursion. Pages that are never touched cost nothing.
+pub const STACK_BYTES: usize = 256 << 20;
+
+/// Operators never yield, but storage clients expect timers and a pool for blocking calls. Head starts run here too.
+pub(crate) static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("storage")
+        .thread_stack_size(STACK_BYTES)
+        .enable_all()
+        .build()
+        .expect("a thread starts")
 });
 
 /// What the worker provides for an attempt.
 pub struct Context {
     /// One for each of the task's reads.
     pub staged: Vec<Staged>,
+    pub head_start: Option<HeadStart>,
     pub index: u32,
     /// Unique to the attempt, and safe in file names.
     pub attempt_tag: String,
@@ -81,23 +92,25 @@ fn compute(plan: &StagePlan, task: &Task, context: &mut Context) -> Result<Repor
     let seed = twox_hash::XxHash3_64::oneshot_with_seed(plan.seed, &context.index.to_le_bytes());
     reweave_functions::seed_this_thread(seed);
 
-    let planned = if context.must_make_do { plan.memory.min(context.memory) } else { plan.memory };
-    let memory = Memory { planned, actual: context.memory };
-    reweave_functions::budget::limit_this_thread(planned as usize / 4);
+    let memory = Memory::new(plan.memory, context.memory, context.must_make_do);
+    reweave_functions::budget::limit_this_thread(memory.planned as usize / 4);
+    let files = match context.head_start.take().and_then(HeadStart::finish) {
+        None => Files::open(&branch.node, &task.files, memory, LEAST_AHEAD_BYTES, &context.stores)?,
+        begun => begun,
+    };
+    let skipped_lines = files.as_ref().map(|files| files.skipped_lines.clone()).unwrap_or_default();
     let reads: Vec<_> = task.reads.iter().cloned().zip(std::mem::take(&mut context.staged)).collect();
     let mut sources = Sources {
-        files: task.files.clone(),
+        files,
         reads: reads.into_iter(),
-        stores: context.stores.clone(),
         memory,
         scratch: context.scratch.clone(),
         cancel: context.cancel.clone(),
         rows_in: Arc::new(AtomicU64::new(0)),
-        skipped_lines: Arc::default(),
     };
     let batches = pipeline::open(&branch.node, &mut sources)?;
     let report = branch.sink.consume(batches, &branch.node.types, seed, memory, context)?;
-    let skipped_lines = sources.skipped_lines.lock().expect("counting does not panic").clone();
+    let skipped_lines = skipped_lines.lock().expect("counting does not panic").clone();
     Ok(Report { rows_in: sources.rows_in.load(Ordering::Relaxed), skipped_lines, ..report })
 }
 

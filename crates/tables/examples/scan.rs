@@ -53,6 +53,7 @@ async fn main() -> Result<()> {
             predicate: None,
             skip_malformed: false,
             memory: usize::MAX,
+            ahead_bytes: 32 << 20,
         };
         let batches = read(scan, table.divide(&files, u64::MAX).concat(), stores.clone(), Arc::default());
         lines = batches.try_fold(0, async |lines, batch| Ok(lines + batch.num_rows())).await?;

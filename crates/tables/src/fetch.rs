@@ -3,27 +3,33 @@
 //! Every request is for a range, names the pinned version, and runs on the I/O runtime from the moment it is made.
 //! So the network works while the caller parses, a broken connection costs one range, which the store's client
 //! resumes, and bytes of two versions of a file are never mixed.
+//!
+//! A store takes tens of milliseconds to answer, in which a core parses megabytes. So a task requests all that it will
+//! read, in order and from one file into the next, as far ahead as its [`Window`] allows.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::channel::mpsc;
 use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore};
 use reweave_storage::{Access, Stores};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Error, File, Result};
 
-/// Chunks start small, so that parsing starts soon, and grow, so that requests are few.
-const CHUNK_BYTES: Range<u64> = 256 << 10..2 << 20;
-const CHUNKS_AHEAD: usize = 3;
+/// Bounds a task's connections, however small its files are.
+pub(crate) const REQUESTS_AHEAD: usize = 16;
+const CHUNK_BYTES: u64 = 2 << 20;
+/// Chunks that are fetched on demand start small, since one is often enough, and grow, since each costs a wait.
+const CHUNK_BYTES_ON_DEMAND: Range<u64> = 256 << 10..8 << 20;
 
-pub(crate) type Fetch = BoxFuture<'static, Result<Bytes>>;
+pub(crate) type Fetch<T = Bytes> = BoxFuture<'static, Result<T>>;
 
 #[derive(Clone)]
 pub(crate) struct Source {
@@ -40,8 +46,7 @@ impl Source {
     }
 
     pub fn fetch(&self, range: Range<u64>) -> Fetch {
-        let request = AbortOnDropHandle::new(self.runtime.spawn(self.clone().get(range)));
-        request.map(|ended| ended.map_err(|error| Error::Transient(error.to_string()))?).boxed()
+        start(&self.runtime, self.clone().get(range))
     }
 
     async fn get(self, range: Range<u64>) -> Result<Bytes> {
@@ -67,47 +72,85 @@ impl Source {
     }
 }
 
-/// A file from some offset on, in chunks whose bounds depend on nothing but the range.
+fn start<T: Send + 'static>(runtime: &Handle, download: impl Future<Output = Result<T>> + Send + 'static) -> Fetch<T> {
+    let request = AbortOnDropHandle::new(runtime.spawn(download));
+    request.map(|ended| ended.map_err(|error| Error::Transient(error.to_string()))?).boxed()
+}
+
+/// Room for what a task has requested and not yet begun to read. It is taken and given back in the order of reading, so
+/// the reader never waits for a request that has no room.
+#[derive(Clone)]
+pub(crate) struct Window {
+    bytes: u32,
+    room: Arc<Semaphore>,
+    runtime: Handle,
+}
+
+impl Window {
+    pub fn new(bytes: u32, stores: &Stores) -> Window {
+        let bytes = bytes.max(1);
+        Window { bytes, room: Arc::new(Semaphore::new(bytes as usize)), runtime: stores.runtime().clone() }
+    }
+
+    /// Waits for room, and starts `download`. One that is larger than the window starts when the reader gets to it.
+    pub async fn request<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        download: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Fetch<T> {
+        let share = bytes.clamp(self.bytes.div_ceil(REQUESTS_AHEAD as u32).into(), self.bytes.into());
+        let room = self.room.clone().acquire_many_owned(share as u32).await;
+        let runtime = self.runtime.clone();
+        let download = if bytes <= share {
+            start(&runtime, download)
+        } else {
+            async move { start(&runtime, download).await }.boxed()
+        };
+        download.inspect(|_| drop(room)).boxed()
+    }
+}
+
+/// A file from some offset on, in chunks whose bounds do not depend on the window.
 pub(crate) struct Chunks {
     source: Source,
-    /// What is worth fetching ahead. The rest of the file is fetched only when it is asked for.
-    wanted: Range<u64>,
-    requested_to: u64,
-    ahead: VecDeque<Fetch>,
+    requested: Option<mpsc::UnboundedReceiver<Fetch>>,
+    /// What has been fetched on demand, after all that was requested ahead.
+    demanded: Range<u64>,
 }
 
 impl Chunks {
-    /// Requests the first chunk at once.
-    pub fn new(source: Source, wanted: Range<u64>) -> Chunks {
-        let mut chunks = Chunks { source, requested_to: wanted.start, wanted, ahead: VecDeque::new() };
-        chunks.request();
-        chunks
+    pub fn new(source: Source, offset: u64) -> Chunks {
+        Chunks { source, requested: None, demanded: offset..offset }
     }
 
-    /// Stops fetching ahead.
-    pub fn want_no_more(&mut self) {
-        self.wanted.end = self.requested_to;
+    /// Returns the work of requesting the chunks up to `end`, without which [`Chunks::next`] would now wait for ever.
+    pub fn request_ahead(&mut self, end: u64, window: Window) -> impl Future<Output = ()> + use<> {
+        let (source, (sender, requested)) = (self.source.clone(), mpsc::unbounded());
+        let (start, end) = (self.demanded.end, end.min(source.file.size));
+        (self.requested, self.demanded) = (Some(requested), end..end);
+        async move {
+            // Even an empty file takes its turn, or all of them would be open at once.
+            for start in (start..end.max(start + 1)).step_by(CHUNK_BYTES as usize) {
+                let end = end.min(start + CHUNK_BYTES);
+                if sender.unbounded_send(window.request(end - start, source.clone().get(start..end)).await).is_err() {
+                    return;
+                }
+            }
+        }
     }
 
     pub async fn next(&mut self) -> Result<Option<Bytes>> {
-        while self.ahead.len() <= CHUNKS_AHEAD && (self.ahead.is_empty() || self.requested_to < self.wanted.end) {
-            if !self.request() {
-                break;
-            }
+        if let Some(requested) = &mut self.requested
+            && let Some(chunk) = requested.next().await
+        {
+            return chunk.await.map(Some);
         }
-        let Some(fetch) = self.ahead.pop_front() else { return Ok(None) };
-        fetch.await.map(Some)
-    }
-
-    /// Returns false at the end of the file.
-    fn request(&mut self) -> bool {
-        let start = self.requested_to;
-        let length = (start - self.wanted.start).clamp(CHUNK_BYTES.start, CHUNK_BYTES.end);
-        let limit = if start < self.wanted.end { self.wanted.end } else { u64::MAX };
-        self.requested_to = (start + length).min(limit).min(self.source.file.size);
-        if start < self.requested_to {
-            self.ahead.push_back(self.source.fetch(start..self.requested_to));
+        let start = self.demanded.end;
+        let length = (start - self.demanded.start).clamp(CHUNK_BYTES_ON_DEMAND.start, CHUNK_BYTES_ON_DEMAND.end);
+        self.demanded.end = (start + length).min(self.source.file.size);
+        if start >= self.demanded.end {
+            return Ok(None);
         }
-        start < self.requested_to
+        self.source.fetch(start..self.demanded.end).await.map(Some)
     }
 }

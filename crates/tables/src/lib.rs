@@ -27,6 +27,6 @@ mod types;
 
 pub use error::{Error, Result, is_transient};
 pub use output::{Commit, Destination, WrittenFile, write};
-pub use scan::{Scan, read};
+pub use scan::{Reading, Scan, read};
 pub use skipped::SkippedLines;
 pub use table::{Definition, File, FilePart, Format, Layout, Table};

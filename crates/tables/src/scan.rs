@@ -1,24 +1,25 @@
 //! Reads the parts of one task, in order. A format's reader gives the stored columns, and this adds the rest.
 
+use std::pin::Pin;
 use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::error::DataFusionError;
-use datafusion::execution::SendableRecordBatchStream;
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use futures::channel::mpsc;
+use futures::future::{BoxFuture, Fuse};
+use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
+use futures::{FutureExt, TryFutureExt};
 use reweave_storage::Stores;
 
-use crate::fetch::Source;
+use crate::fetch::{REQUESTS_AHEAD, Source, Window};
 use crate::{Error, File, FilePart, Format, Layout, Result, SkippedLines, columnar, partitions, text};
 
 pub(crate) const BATCH_ROWS: usize = 8192;
 /// Wide rows make shorter batches.
 pub(crate) const BATCH_BYTES: usize = 8 << 20;
-/// Opening a part requests its first bytes, so that small files do not each cost a wait.
-const PARTS_OPEN: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct Scan {
@@ -31,6 +32,8 @@ pub struct Scan {
     /// What reading may hold. It changes how a file is fetched, but not the batches. With little, the stream may
     /// block, so it must not be polled on the thread that runs the stores.
     pub memory: usize,
+    /// How much may be downloaded ahead of the reader, besides. It never changes the batches.
+    pub ahead_bytes: u32,
 }
 
 /// Some rows of a file.
@@ -41,30 +44,59 @@ pub(crate) struct Decoded {
 }
 
 pub(crate) type DecodedStream = BoxStream<'static, Result<Decoded>>;
+/// A part's rows, a stretch at a time. Pulling on this is what requests their bytes, so it runs ahead of the reader.
+pub(crate) type Portions = BoxStream<'static, Result<DecodedStream>>;
+
+/// A task's batches.
+pub struct Reading {
+    requests: Fuse<BoxFuture<'static, ()>>,
+    batches: BoxStream<'static, Result<RecordBatch>>,
+}
+
+impl Reading {
+    /// Downloads as far as the window allows, and decodes no rows. It may be dropped at any time.
+    pub async fn get_ahead(&mut self) {
+        (&mut self.requests).await
+    }
+}
+
+impl Stream for Reading {
+    type Item = Result<RecordBatch, DataFusionError>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        let _ = self.requests.poll_unpin(context);
+        self.batches.poll_next_unpin(context).map_err(DataFusionError::from)
+    }
+}
 
 /// The same parts give the same batches every time. Lines skipped as malformed are added to `skipped`.
-pub fn read(
-    scan: Scan,
-    parts: Vec<FilePart>,
-    stores: Arc<Stores>,
-    skipped: Arc<Mutex<SkippedLines>>,
-) -> SendableRecordBatchStream {
+pub fn read(scan: Scan, parts: Vec<FilePart>, stores: Arc<Stores>, skipped: Arc<Mutex<SkippedLines>>) -> Reading {
     let fields: Vec<_> = scan.projection.iter().map(|&column| scan.layout.schema.fields()[column].clone()).collect();
     let schema = Arc::new(Schema::new(fields));
-    let (scan, batch_schema) = (Arc::new(scan), schema.clone());
+    let (window, scan) = (Window::new(scan.ahead_bytes, &stores), Arc::new(scan));
     let open = move |part: FilePart| -> Result<_> {
         let source = Source::open(&part.file, &stores)?;
-        let (file, scan, schema) = (source.file.clone(), scan.clone(), batch_schema.clone());
-        let decoded = match scan.layout.format {
-            Format::Json | Format::Csv => text::read(&scan, source, &part, skipped.clone())?,
-            Format::Parquet | Format::Delta => columnar::read(scan.clone(), source, part),
+        let (file, scan, schema) = (source.file.clone(), scan.clone(), schema.clone());
+        let portions = match scan.layout.format {
+            Format::Json | Format::Csv => text::read(&scan, source, &part, skipped.clone(), window.clone())?,
+            Format::Parquet | Format::Delta => {
+                let (rows, window) = (columnar::read(scan.clone(), source, part), window.clone());
+                stream::once(
+                    async move { Ok(window.request(0, async { Ok(rows) }).await.try_flatten_stream().boxed()) },
+                )
+                .boxed()
+            }
         };
-        Ok(decoded.map(move |decoded| {
+        let batch_of = move |decoded: Result<Decoded>| {
             assemble(&scan, &schema, &file, decoded?).map_err(|error| Error::about(&file.url, error))
-        }))
+        };
+        Ok(portions.map_ok(move |portion| portion.map(batch_of.clone())))
     };
-    let batches = stream::iter(parts).map(move |part| std::future::ready(open(part))).buffered(PARTS_OPEN);
-    Box::pin(RecordBatchStreamAdapter::new(schema, batches.try_flatten().map_err(DataFusionError::from)))
+    // Opening a part requests what must be known first, such as its footer, so that small files do not each cost a wait.
+    let opened = stream::iter(parts).map(move |part| std::future::ready(open(part))).buffered(REQUESTS_AHEAD);
+    let (sender, portions) = mpsc::unbounded();
+    let requests = opened.try_flatten().map(Ok).forward(sender).map(drop);
+    Reading { requests: requests.boxed().fuse(), batches: portions.try_flatten().boxed() }
 }
 
 fn assemble(scan: &Scan, schema: &SchemaRef, file: &File, decoded: Decoded) -> Result<RecordBatch, DataFusionError> {

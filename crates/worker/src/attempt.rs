@@ -1,7 +1,8 @@
 //! The life of one attempt: fetch, then compute.
 //!
-//! It holds no slot and no operator memory until it has all its input, so one that waits for a lost output cannot
-//! starve the rerun that it waits for. Dropping its future aborts it and deletes its files.
+//! It holds no slot and no operator memory until it has all its shares, so one that waits for a lost output cannot
+//! starve the rerun that it waits for. Files begin to download while it waits for the slot. Dropping its future aborts
+//! it and deletes its files.
 
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, OnceLock};
@@ -9,10 +10,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use reweave_operators::{Context, Error, StagePlan, Task};
+use reweave_operators::{Context, Error, HeadStart, StagePlan, Task};
 use reweave_protocol::http;
 use reweave_scheduler::{AttemptId, Failure, JobId, Product};
 use reweave_shuffle::Read;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -29,6 +31,14 @@ const STORE_DEADLINE: Duration = Duration::from_secs(60);
 /// All that the worker knows of what tasks do. Tests put in their own.
 pub trait Engine: Send + Sync {
     fn reads(&self, task: &[u8]) -> Result<Vec<Read>, Failure>;
+    /// Begins to download the task's files, if it has any.
+    fn head_start(
+        &self,
+        plan: Arc<Plan>,
+        task: &[u8],
+        context: &Context,
+        room: OwnedSemaphorePermit,
+    ) -> Option<HeadStart>;
     /// Blocks. Unless the result is durable, it is then at `context.output`.
     fn run(&self, plan: &Plan, task: &[u8], context: Context) -> Result<Computed, Failure>;
 }
@@ -36,12 +46,16 @@ pub trait Engine: Send + Sync {
 /// A stage's plan. It may hold thousands of cuts, so the first task to run decodes it for all.
 pub struct Plan {
     encoded: Bytes,
-    decoded: OnceLock<Result<StagePlan, Failure>>,
+    decoded: OnceLock<Result<Arc<StagePlan>, Failure>>,
 }
 
 impl Plan {
     pub fn new(encoded: Bytes) -> Arc<Self> {
         Arc::new(Self { encoded, decoded: OnceLock::new() })
+    }
+
+    fn decoded(&self) -> Result<Arc<StagePlan>, Failure> {
+        self.decoded.get_or_init(|| StagePlan::decode(&self.encoded).map(Arc::new).map_err(undecodable)).clone()
     }
 }
 
@@ -58,10 +72,20 @@ impl Engine for Operators {
         Ok(Task::decode(task).map_err(undecodable)?.reads().cloned().collect())
     }
 
+    fn head_start(
+        &self,
+        plan: Arc<Plan>,
+        task: &[u8],
+        context: &Context,
+        room: OwnedSemaphorePermit,
+    ) -> Option<HeadStart> {
+        let task = Task::decode(task).ok().filter(|task| !task.files.is_empty())?;
+        Some(HeadStart::new(move || plan.decoded().ok(), task, context, room))
+    }
+
     fn run(&self, plan: &Plan, task: &[u8], context: Context) -> Result<Computed, Failure> {
-        let plan = plan.decoded.get_or_init(|| StagePlan::decode(&plan.encoded).map_err(undecodable));
-        let (plan, task) = (plan.as_ref().map_err(Failure::clone)?, Task::decode(task).map_err(undecodable)?);
-        match reweave_operators::run(plan, &task, context) {
+        let (plan, task) = (plan.decoded()?, Task::decode(task).map_err(undecodable)?);
+        match reweave_operators::run(&plan, &task, context) {
             Ok(report) => {
                 Ok(Computed { report: report.encode(), digest: report.digest, is_durable: plan.is_durable() })
             }
@@ -95,9 +119,6 @@ pub type Outcome = Result<(Made, Option<Held>), Failure>;
 pub async fn run(worker: Arc<Worker>, Launch { attempt, errand, plan, task, memory }: Launch) -> Outcome {
     let input = gather(&worker, errand, &worker.engine.reads(&task)?).await.map_err(disk_failure)?;
     let slots = memory.div_ceil(worker.budget.slot_memory).clamp(1, worker.budget.slots.into());
-    let slot = worker.slots.take(errand.rank, slots).await;
-    worker.events.send(Event::Computing(attempt));
-
     let AttemptId { task: id, number } = attempt;
     let label = format!("job{}-stage{}-task{}", id.job, id.stage, id.index);
     let output = worker.folder.place(&format!("{label}.shuffle"));
@@ -105,8 +126,9 @@ pub async fn run(worker: Arc<Worker>, Launch { attempt, errand, plan, task, memo
     let cancel = CancellationToken::new();
     let _cancel_when_dropped = cancel.clone().drop_guard();
     let (uploader, runtime) = (worker.clone(), tokio::runtime::Handle::current());
-    let context = Context {
+    let mut context = Context {
         staged: input.staged,
+        head_start: None,
         index: id.index,
         attempt_tag: format!("s{}-t{}-a{number}-{:016x}", id.stage, id.index, rand::random::<u64>()),
         output: output.path.clone(),
@@ -121,7 +143,12 @@ pub async fn run(worker: Arc<Worker>, Launch { attempt, errand, plan, task, memo
             async { store.await?.unwrap_or(Err(ErrorKind::Interrupted.into())) }.boxed()
         }),
     };
+    if let Ok(room) = worker.staging_bytes.clone().try_acquire_many_owned(worker.budget.ahead_bytes) {
+        context.head_start = worker.engine.head_start(plan.clone(), &task, &context, room);
+    }
 
+    let slot = worker.slots.take(errand.rank, slots).await;
+    worker.events.send(Event::Computing(attempt));
     let (engine, input_digest) = (worker.engine.clone(), input.digest);
     let compute = move || {
         let began = Instant::now();

@@ -24,6 +24,8 @@ pub struct Budget {
     pub slot_memory: u64,
     /// What all attempts together may stage in memory. The rest goes to disk.
     pub staging_bytes: usize,
+    /// How much of that an attempt takes, if it is free, to download its files ahead of reading them.
+    pub ahead_bytes: u32,
     /// What the indexes of outputs may take in memory. The rest are read again for each request.
     pub index_bytes: usize,
     /// How many fetches are in flight at once. Each holds a chunk.
@@ -52,10 +54,13 @@ impl Budget {
             ByteSize(2 * LEAST_SLOT_BYTES)
         );
         let chunks = (half / 16) as usize / CHUNK_BYTES;
+        let staging_bytes = half.saturating_sub(PROGRAM_BYTES) / 2;
         Ok(Self {
             slots,
             slot_memory,
-            staging_bytes: (half.saturating_sub(PROGRAM_BYTES) / 2) as usize,
+            staging_bytes: staging_bytes as usize,
+            // A slot has a task that computes and one that waits, and together they leave half.
+            ahead_bytes: (staging_bytes / 4 / u64::from(slots)).clamp(8 * MIB, 32 * MIB) as u32,
             index_bytes: (half / 16) as usize,
             fetches: chunks.clamp(16, 64),
             answers: chunks.clamp(16, 128),

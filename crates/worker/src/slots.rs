@@ -5,12 +5,10 @@ use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, mpsc};
 
 use parking_lot::Mutex;
+use reweave_operators::STACK_BYTES;
 use tokio::sync::oneshot;
 
 use crate::turnstile::{Turn, Turnstile};
-
-/// Plans and expressions are walked by recursion. Pages that are never touched cost nothing.
-const STACK_BYTES: usize = 256 << 20;
 
 type Work = Box<dyn FnOnce() + Send>;
 

@@ -117,6 +117,7 @@ impl InProcess {
         let folder = self.folder.clone();
         let context = Context {
             staged: task.reads().map(|read| self.staged(read)).collect(),
+            head_start: None,
             index,
             attempt_tag: format!("rows-{stage}-{index}"),
             output: folder.join(format!("{stage}-{index}")),

@@ -1,5 +1,6 @@
 //! Every test goes through the crate's public interface, on files in a folder of its own.
 
+mod ahead;
 mod columnar;
 mod json_fuzz;
 mod output;
@@ -31,9 +32,23 @@ struct Place {
 struct How {
     task_bytes: Option<u64>,
     memory: Option<usize>,
+    ahead_bytes: Option<u32>,
     projection: Option<Vec<usize>>,
     predicate: Option<Arc<dyn PhysicalExpr>>,
     skip_malformed: bool,
+}
+
+impl How {
+    fn scan_of(&self, table: &Table) -> Scan {
+        Scan {
+            layout: table.layout.clone(),
+            projection: self.projection.clone().unwrap_or_else(|| (0..table.schema.fields().len()).collect()),
+            predicate: self.predicate.clone(),
+            skip_malformed: self.skip_malformed,
+            memory: self.memory.unwrap_or(usize::MAX),
+            ahead_bytes: self.ahead_bytes.unwrap_or(8 << 20),
+        }
+    }
 }
 
 impl Place {
@@ -74,14 +89,7 @@ impl Place {
     /// The batches of all tasks, and how many lines they skipped.
     async fn scan(&self, table: &Table, how: How) -> Result<(Vec<RecordBatch>, u64), DataFusionError> {
         let files = table.files_matching(how.predicate.as_ref());
-        let projection = how.projection.unwrap_or_else(|| (0..table.schema.fields().len()).collect());
-        let scan = Scan {
-            layout: table.layout.clone(),
-            projection,
-            predicate: how.predicate,
-            skip_malformed: how.skip_malformed,
-            memory: how.memory.unwrap_or(usize::MAX),
-        };
+        let scan = how.scan_of(table);
         let (mut batches, skipped) = (Vec::new(), Arc::<Mutex<_>>::default());
         for parts in table.divide(&files, how.task_bytes.unwrap_or(u64::MAX / 2)) {
             batches

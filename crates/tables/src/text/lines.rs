@@ -7,7 +7,7 @@ use bytes::{Buf, Bytes};
 use memchr::{memchr, memchr_iter, memrchr};
 
 use super::decompress::{Compression, Decompressor};
-use crate::fetch::{Chunks, Fetch, Source};
+use crate::fetch::{Chunks, Fetch, Source, Window};
 use crate::{Error, File, FilePart, Result};
 
 const BLOCK_BYTES: usize = 128 << 10;
@@ -59,7 +59,7 @@ impl Lines {
         let offset = share.start.saturating_sub(1);
         Lines {
             expected: expected_compression(&part.file, option),
-            chunks: Chunks::new(source.clone(), offset..share.end + OVERHANG_BYTES),
+            chunks: Chunks::new(source.clone(), offset),
             magic: (share.start > 0).then(|| source.fetch(0..MAGIC_BYTES.min(part.file.size))),
             source,
             input: Bytes::new(),
@@ -76,10 +76,9 @@ impl Lines {
         }
     }
 
-    /// For a reader that will stop soon.
-    pub fn without_read_ahead(mut self) -> Lines {
-        self.chunks.want_no_more();
-        self
+    /// For a reader that will read the whole piece. See [`Chunks::request_ahead`].
+    pub fn request_ahead(&mut self, window: Window) -> impl Future<Output = ()> + use<> {
+        self.chunks.request_ahead(self.limit + OVERHANG_BYTES, window)
     }
 
     /// What was not consumed of the last block, and more.

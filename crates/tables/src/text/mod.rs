@@ -17,13 +17,13 @@ use std::sync::{Arc, Mutex};
 
 use arrow::array::ArrayRef;
 use arrow::error::ArrowError;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt, stream};
 
 pub(crate) use options::TextOptions;
 pub(crate) use survey::{Guess, survey};
 
-use crate::fetch::Source;
-use crate::scan::{BATCH_BYTES, BATCH_ROWS, Decoded, DecodedStream};
+use crate::fetch::{Source, Window};
+use crate::scan::{BATCH_BYTES, BATCH_ROWS, Decoded, Portions};
 use crate::skipped::{Piece, SkippedLines};
 use crate::{Error, File, FilePart, Format, Result, Scan};
 use column::Column;
@@ -126,7 +126,8 @@ pub(crate) fn read(
     source: Source,
     part: &FilePart,
     skipped: Arc<Mutex<SkippedLines>>,
-) -> Result<DecodedStream> {
+    window: Window,
+) -> Result<Portions> {
     let layout = &scan.layout;
     let (mut columns, mut places) = (Vec::new(), vec![None; layout.schema.fields().len()]);
     for column in layout.stored_columns() {
@@ -134,7 +135,7 @@ pub(crate) fn read(
         columns.push(Column::new(layout.schema.field(column), scan.projection.contains(&column))?);
     }
     let is_file_start = part.share_of(part.file.size).start == 0;
-    let reader = Reader {
+    let mut reader = Reader {
         file: source.file.clone(),
         lines: Lines::new(source, part, layout.options.compression),
         rows: Rows::new(layout.format, &layout.options, columns, is_file_start, scan.skip_malformed),
@@ -144,7 +145,8 @@ pub(crate) fn read(
         is_done: false,
     };
     let step = |mut reader: Reader| async move { Ok(reader.next_batch().await?.map(|batch| (batch, reader))) };
-    Ok(futures::stream::try_unfold(reader, step).boxed())
+    let requests = reader.lines.request_ahead(window).map(|()| stream::empty()).flatten_stream();
+    Ok(stream::iter([Ok(stream::try_unfold(reader, step).boxed())]).chain(requests).boxed())
 }
 
 impl Reader {

@@ -40,7 +40,7 @@ struct Head {
 }
 
 async fn head(file: &File, bytes: usize, option: Option<Compression>, stores: &Stores) -> Result<Head> {
-    let mut lines = Lines::new(Source::open(file, stores)?, &FilePart::whole(file), option).without_read_ahead();
+    let mut lines = Lines::new(Source::open(file, stores)?, &FilePart::whole(file), option);
     let (mut text, mut is_whole) = (Vec::new(), false);
     while !is_whole && text.len() < bytes {
         let block = lines.next().await?;

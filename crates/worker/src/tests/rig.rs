@@ -14,7 +14,7 @@ use clap::{Args, FromArgMatches};
 use futures::{SinkExt, StreamExt};
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use reweave_operators::Context;
+use reweave_operators::{Context, HeadStart};
 use reweave_protocol::control::{FromWorker, Hello, Peer, Term, ToWorker};
 use reweave_protocol::http::{CoordinatorEnd, accept_control, token};
 use reweave_scheduler::{AttemptId, Failure, News, Order, Product, TaskId, WorkerId};
@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
@@ -84,6 +85,10 @@ struct Numbers;
 impl Engine for Numbers {
     fn reads(&self, task: &[u8]) -> Result<Vec<Read>, Failure> {
         Ok(if let Ok(Work::Read(reads)) = postcard::from_bytes(task) { reads } else { Vec::new() })
+    }
+
+    fn head_start(&self, _: Arc<Plan>, _: &[u8], _: &Context, _: OwnedSemaphorePermit) -> Option<HeadStart> {
+        None
     }
 
     fn run(&self, _: &Plan, task: &[u8], context: Context) -> Result<Computed, Failure> {

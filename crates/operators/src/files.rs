@@ -1,0 +1,101 @@
+//! Opens a task's files, and gives their download a head start while the task waits for a slot.
+//!
+//! Invariant: a head start changes when bytes arrive and nothing else. If it fails, the task opens its files itself.
+
+use std::sync::{Arc, Mutex};
+
+use arrow::array::RecordBatch;
+use datafusion::common::Result;
+use futures::StreamExt;
+use itertools::Itertools;
+use reweave_storage::Stores;
+use reweave_tables::{FilePart, Reading, Scan, SkippedLines};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::memory::Memory;
+use crate::task::BACKGROUND;
+use crate::{Context, Node, Operator, StagePlan, Task};
+
+/// What a task without a head start downloads ahead, out of its own memory.
+pub(crate) const LEAST_AHEAD_BYTES: u32 = 8 << 20;
+
+pub(crate) struct Files {
+    reading: Reading,
+    pub skipped_lines: Arc<Mutex<SkippedLines>>,
+    _room: Option<OwnedSemaphorePermit>,
+}
+
+impl Files {
+    /// Opens the scan at or below `node`, if there is one. A task has no more than one.
+    pub fn open(
+        node: &Node,
+        parts: &[FilePart],
+        memory: Memory,
+        ahead_bytes: u32,
+        stores: &Arc<Stores>,
+    ) -> Result<Option<Self>> {
+        let Operator::Scan { layout, predicate, skip_malformed } = &node.operator else {
+            let below = node.inputs.iter().map(|input| Self::open(input, parts, memory, ahead_bytes, stores));
+            return below.flatten_ok().next().transpose();
+        };
+        let scan = Scan {
+            layout: layout.clone(),
+            projection: node.columns.iter().copied().sorted().dedup().collect(),
+            predicate: predicate.as_ref().map(|predicate| predicate.bind(&layout.schema)).transpose()?,
+            skip_malformed: *skip_malformed,
+            memory: memory.actual as usize / 2,
+            ahead_bytes,
+        };
+        let skipped_lines = Arc::<Mutex<_>>::default();
+        let reading = reweave_tables::read(scan, parts.to_vec(), stores.clone(), skipped_lines.clone());
+        Ok(Some(Self { reading, skipped_lines, _room: None }))
+    }
+}
+
+/// Each batch has the node's columns once, in the table's order.
+impl Iterator for Files {
+    type Item = Result<RecordBatch>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        pollster::block_on(self.reading.next())
+    }
+}
+
+/// Dropping it ends the download.
+pub struct HeadStart {
+    hand_over: oneshot::Sender<()>,
+    files: AbortOnDropHandle<Option<Files>>,
+}
+
+impl HeadStart {
+    /// Downloads a byte for each permit of `room`, and stays that far ahead once the task runs. `plan` is called on a
+    /// thread that can afford to decode it.
+    pub fn new(
+        plan: impl FnOnce() -> Option<Arc<StagePlan>> + Send + 'static,
+        task: Task,
+        context: &Context,
+        room: OwnedSemaphorePermit,
+    ) -> Self {
+        let (stores, memory, must_make_do) = (context.stores.clone(), context.memory, context.must_make_do);
+        let ahead_bytes = room.num_permits() as u32;
+        let (hand_over, wanted) = oneshot::channel();
+        let files = BACKGROUND.spawn(async move {
+            let plan = plan()?;
+            let node = &plan.branches.get(task.branch as usize)?.node;
+            let memory = Memory::new(plan.memory, memory, must_make_do);
+            let mut files = Files::open(node, &task.files, memory, ahead_bytes, &stores).ok()??;
+            tokio::select! {
+                _ = wanted => {}
+                () = files.reading.get_ahead() => {}
+            }
+            Some(Files { _room: Some(room), ..files })
+        });
+        Self { hand_over, files: AbortOnDropHandle::new(files) }
+    }
+
+    pub(crate) fn finish(self) -> Option<Files> {
+        drop(self.hand_over);
+        pollster::block_on(self.files).ok().flatten()
+    }
+}
