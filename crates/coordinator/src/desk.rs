@@ -15,8 +15,7 @@ use reweave_protocol::User;
 use reweave_protocol::api::{JobState, Problem, ProblemKind, WorkerStatus, unix_ms};
 use reweave_protocol::control::{Hello, Term, ToWorker};
 use reweave_scheduler::{
-    self as scheduler, AttemptId, Command, Event, Inventory, JobId, Millis, News, Probe, Scheduler, StageId, WorkerId,
-    WorkerState,
+    self as scheduler, Command, Event, Inventory, JobId, Millis, News, Probe, Scheduler, StageId, WorkerId, WorkerState,
 };
 use tokio::sync::mpsc::UnboundedSender;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -404,7 +403,7 @@ impl Desk {
         let names_a_stranger =
             matches!(news, News::SourceUnreachable { source, .. } if !self.workers.contains_key(&source));
         if self.is_current(worker, sender) && !names_a_stranger {
-            let finished: Option<AttemptId> = if let News::Finished(attempt, _) = news { Some(attempt) } else { None };
+            let finished = if let News::Finished(attempt, _) = news { Some(attempt) } else { None };
             self.step_with_report(Event::News(worker, news), report);
             if let Some(attempt) = finished {
                 self.send(worker, ToWorker::Logged(attempt));
@@ -451,7 +450,7 @@ impl Desk {
                 state: state.into(),
                 slots: worker.slots,
                 slot_memory: identity.slot_memory,
-                running: worker.computing + worker.waiting,
+                running: worker.attempts,
                 outputs: worker.outputs,
                 joined_ms: identity.joined_ms,
             };

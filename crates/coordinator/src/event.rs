@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use reweave_scheduler::{Evidence, Reason};
+use reweave_operators::Report;
+use reweave_scheduler::{Ending, Evidence, Failure, Reason, Record, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -104,6 +105,54 @@ pub enum EventKind {
         worker: Arc<str>,
         evidence: Evidence,
     },
+}
+
+impl EventKind {
+    /// How users are told of a decision, if they are. They know workers by name, and only attempts that have started.
+    pub(crate) fn of(decision: &Record, report: Option<&Report>, name: impl Fn(WorkerId) -> Arc<str>) -> Option<Self> {
+        use Record::*;
+        Some(match *decision {
+            TaskStarted { attempt, run, worker, reason } => {
+                let TaskId { stage, index: task, .. } = attempt.task;
+                Self::TaskStarted { stage, task, attempt: run, worker: name(worker), reason }
+            }
+            TaskFinished { attempt, run, worker, .. } => {
+                let (TaskId { stage, index: task, .. }, worker) = (attempt.task, name(worker));
+                let &Report { rows_in, rows_out, bytes_out, cpu_ms, .. } = report?;
+                Self::TaskFinished { stage, task, attempt: run, worker, rows_in, rows_out, bytes_out, cpu_ms }
+            }
+            AttemptEnded { attempt, run, worker, ref ending } => {
+                let TaskId { stage, index: task, .. } = attempt.task;
+                Self::TaskStopped { stage, task, attempt: run?, worker: name(worker), cause: describe(ending) }
+            }
+            OutputCopied { task, worker, bytes } => {
+                Self::OutputCopied { stage: task.stage, task: task.index, worker: name(worker), bytes }
+            }
+            OutputDropped { task, worker, bytes } => {
+                Self::OutputDropped { stage: task.stage, task: task.index, worker: name(worker), bytes }
+            }
+            SourceReported { worker, source, retries } => {
+                Self::SourceReported { worker: name(worker), source: name(source), retries }
+            }
+            WorkerSuspected { worker, evidence } => Self::WorkerSuspected { worker: name(worker), evidence },
+            WorkerReturned { worker } => Self::WorkerReturned { worker: name(worker), evidence: "answers".into() },
+            WorkerLost { worker, evidence } => Self::WorkerLost { worker: name(worker), evidence },
+            JobSubmitted { .. } | StagePlanned { .. } | JobEnded { .. } | TaskLaunched { .. } | InputChanged { .. } => {
+                return None;
+            }
+        })
+    }
+}
+
+fn describe(ending: &Ending) -> String {
+    match ending {
+        Ending::Withdrawn => "withdrawn".into(),
+        Ending::Interrupted | Ending::Died => "interrupted".into(),
+        Ending::InputChanged => "input_changed".into(),
+        Ending::Failed(Failure::DiskFull) => "disk_full".into(),
+        Ending::Failed(Failure::NeedsMemory(_)) => "needs_memory".into(),
+        Ending::Failed(Failure::Query(error) | Failure::Transient(error)) => format!("failed: {error}"),
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use reweave_operators::{Report, Rows};
 use reweave_planner::{Finished, Settings};
 use reweave_protocol::api::{JobState, JobStatus, StageStatus};
-use reweave_scheduler::{self as scheduler, Ending, Evidence, Failure, JobId, StageId, TaskId, WorkerId};
+use reweave_scheduler::{self as scheduler, Evidence, JobId, StageId, WorkerId};
 use reweave_sql::Prepared;
 use tokio::sync::watch;
 
@@ -162,50 +162,16 @@ impl Ledger {
     }
 
     fn follow(&self, time_ms: u64, decision: &scheduler::Record, report: Option<Arc<Report>>) {
-        let event = self.event_for(decision, report.as_deref());
+        let name = |worker: WorkerId| self.workers[&worker].name.clone();
+        let event = EventKind::of(decision, report.as_deref(), name);
         let change = |story: &mut Story| {
-            story.count(decision, &report, &self.workers);
+            story.count(decision, &report, name);
             story.events.extend(event.clone().map(|kind| Event { time_ms, kind }));
         };
         match decision.job() {
             Some(job) => quietly(&self.jobs[&job], change),
             None => self.for_live_jobs(change),
         }
-    }
-
-    fn event_for(&self, decision: &scheduler::Record, report: Option<&Report>) -> Option<EventKind> {
-        use scheduler::Record::*;
-        let name = |worker: WorkerId| self.workers[&worker].name.clone();
-        Some(match *decision {
-            TaskStarted { attempt, run, worker, reason } => {
-                let TaskId { stage, index: task, .. } = attempt.task;
-                EventKind::TaskStarted { stage, task, attempt: run, worker: name(worker), reason }
-            }
-            TaskFinished { attempt, run, worker, .. } => {
-                let (TaskId { stage, index: task, .. }, worker) = (attempt.task, name(worker));
-                let &Report { rows_in, rows_out, bytes_out, cpu_ms, .. } = report?;
-                EventKind::TaskFinished { stage, task, attempt: run, worker, rows_in, rows_out, bytes_out, cpu_ms }
-            }
-            AttemptEnded { attempt, run, worker, ref ending } => {
-                let TaskId { stage, index: task, .. } = attempt.task;
-                EventKind::TaskStopped { stage, task, attempt: run?, worker: name(worker), cause: describe(ending) }
-            }
-            OutputCopied { task, worker, bytes } => {
-                EventKind::OutputCopied { stage: task.stage, task: task.index, worker: name(worker), bytes }
-            }
-            OutputDropped { task, worker, bytes } => {
-                EventKind::OutputDropped { stage: task.stage, task: task.index, worker: name(worker), bytes }
-            }
-            SourceReported { worker, source, retries } => {
-                EventKind::SourceReported { worker: name(worker), source: name(source), retries }
-            }
-            WorkerSuspected { worker, evidence } => EventKind::WorkerSuspected { worker: name(worker), evidence },
-            WorkerReturned { worker } => EventKind::WorkerReturned { worker: name(worker), evidence: "answers".into() },
-            WorkerLost { worker, evidence } => EventKind::WorkerLost { worker: name(worker), evidence },
-            JobSubmitted { .. } | StagePlanned { .. } | JobEnded { .. } | TaskLaunched { .. } | InputChanged { .. } => {
-                return None;
-            }
-        })
     }
 }
 
@@ -214,17 +180,6 @@ fn quietly(job: &Job, change: impl FnOnce(&mut Story)) {
         change(story);
         false
     });
-}
-
-fn describe(ending: &Ending) -> String {
-    match ending {
-        Ending::Withdrawn => "withdrawn".into(),
-        Ending::Interrupted | Ending::Died => "interrupted".into(),
-        Ending::InputChanged => "input_changed".into(),
-        Ending::Failed(Failure::DiskFull) => "disk_full".into(),
-        Ending::Failed(Failure::NeedsMemory(_)) => "needs_memory".into(),
-        Ending::Failed(Failure::Query(error) | Failure::Transient(error)) => format!("failed: {error}"),
-    }
 }
 
 impl Story {
@@ -272,7 +227,7 @@ impl Story {
         &mut self,
         decision: &scheduler::Record,
         report: &Option<Arc<Report>>,
-        workers: &HashMap<WorkerId, Arc<Identity>>,
+        name: impl Fn(WorkerId) -> Arc<str>,
     ) {
         use scheduler::Record::*;
         match (decision, report) {
@@ -283,7 +238,7 @@ impl Story {
             }
             (AttemptEnded { .. }, _) => self.has_strays = true,
             (WorkerLost { worker, .. } | WorkerSuspected { worker, evidence: Evidence::Silent }, _) => {
-                self.lost.insert(*worker, workers[worker].name.clone());
+                self.lost.insert(*worker, name(*worker));
                 self.status.lost_workers = self.lost.values().map(ToString::to_string).collect();
             }
             (WorkerReturned { worker }, _) if self.lost.remove(worker).is_some() => {

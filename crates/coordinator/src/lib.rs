@@ -13,6 +13,9 @@
 //! which is thrown away if the log is lost. Each job has a [`driver`], which takes it from wherever the ledger says it
 //! is to its end, so resuming a job is the same as running it.
 //!
+//! A job has three shapes, one for each reader. The log's `record`s are for a successor, and their format is fixed. The
+//! `ledger` adds them up for the drivers and for clients' questions. `event`s are for users, and go into the `history`.
+//!
 //! Each file uses only those after it: `server`, `routes`, `handle`, `driver`, `commit`, `link`, `active`, `process`,
 //! `desk`, `history`, `ledger`, `record`, and the rest, which stand alone.
 

@@ -198,31 +198,15 @@ pub enum Evidence {
     Drained,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StageProgress {
-    pub tasks: u32,
-    /// Tasks that have a result, whether or not their output still exists.
-    pub finished: u32,
-    /// Attempts on workers, fetching or computing.
-    pub running: u32,
-    /// Starts beyond each task's first.
-    pub reruns: u32,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerStatus {
     pub id: WorkerId,
     pub state: WorkerState,
     pub slots: u32,
-    /// Attempts that hold a slot.
-    pub computing: u32,
-    /// Attempts that fetch, or wait for a slot.
-    pub waiting: u32,
+    pub attempts: u32,
     pub outputs: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WorkerState {
     Healthy,
     Draining,

@@ -11,6 +11,8 @@ use crate::*;
 
 /// An attempt is slow when it takes this many times what its input size leads one to expect.
 const SLOW_FACTOR: Millis = 3;
+/// A task fails its job when it has failed this many times. The retries span about a minute.
+const MAX_FAILURES: u32 = 8;
 const FIRST_BACKOFF_MS: Millis = 400;
 /// A worker rests after this many failures in a row, lest one bad disk spend every task's retries.
 const FAILURES_BEFORE_REST: u32 = 3;
@@ -20,9 +22,9 @@ impl Scheduler {
         self.find_attempt(id).filter(|attempt| attempt.worker == worker)
     }
 
-    pub(crate) fn unstarted(&self, worker: WorkerId) -> impl Iterator<Item = (AttemptId, Attempt)> {
-        let attempts = self.workers[&worker].attempts.iter().filter_map(|&id| Some((id, self.find_attempt(id)?)));
-        attempts.filter(|(_, attempt)| attempt.run.is_none())
+    /// An attempt on the worker that lacks none of its inputs, and has not started.
+    pub(crate) fn next_to_start(&self, worker: WorkerId) -> Option<Attempt> {
+        self.attempts_on(worker).find(|attempt| attempt.run.is_none() && !attempt.blocked)
     }
 
     /// Returns the attempt's run, if it is on the books.
@@ -89,7 +91,7 @@ impl Scheduler {
     /// Says whether there was a result that others could have read.
     fn void(&mut self, task: TaskId) -> bool {
         for attempt in self.task(task).attempts.clone() {
-            self.withdraw(AttemptId { task, number: attempt.number });
+            self.withdraw(attempt.id);
         }
         let had_result = self.task(task).product.is_some();
         self.drop_all_copies(task);
@@ -130,12 +132,12 @@ impl Scheduler {
         let Attempt { worker, run, .. } = *self.attempt_mut(id);
         self.record(Record::AttemptEnded { attempt: id, run, worker, ending: ending.clone() });
         let setbacks = &self.task(id.task).setbacks;
-        let excused_too_often = setbacks.excused >= 3 * self.config.max_failures;
+        let excused_too_often = setbacks.excused >= 3 * MAX_FAILURES;
         let complaint = match ending {
-            Ending::Died if setbacks.deaths - setbacks.shared_deaths.div_ceil(2) >= self.config.max_deaths => {
+            Ending::Died if setbacks.deaths - setbacks.shared_deaths.div_ceil(2) >= MAX_DEATHS => {
                 format!("keeps killing its workers: {} died while it ran", setbacks.deaths)
             }
-            Ending::Failed(Failure::Transient(error)) if setbacks.failures >= self.config.max_failures => {
+            Ending::Failed(Failure::Transient(error)) if setbacks.failures >= MAX_FAILURES => {
                 format!("failed {} times, last with: {error}", setbacks.failures)
             }
             Ending::Failed(Failure::DiskFull) if excused_too_often => "fills every disk that it is given".into(),
@@ -152,18 +154,17 @@ impl Scheduler {
     }
 
     pub(crate) fn withdraw_unstarted(&mut self, worker: WorkerId) {
-        for id in self.unstarted(worker).map(|(id, _)| id).collect::<Vec<_>>() {
-            self.withdraw(id);
+        for attempt in self.attempts_on(worker).filter(|attempt| attempt.run.is_none()).collect::<Vec<_>>() {
+            self.withdraw(attempt.id);
         }
     }
 
     /// Called on a heartbeat and not on a tick, so that time which a worker spends stalled is never held against it.
     pub(crate) fn look_for_slow_attempts(&mut self, worker: WorkerId) {
         let steady_since = self.workers[&worker].steady_since;
-        for id in self.workers[&worker].attempts.clone() {
-            let attempt = *self.attempt_mut(id);
+        for attempt @ Attempt { id, .. } in self.attempts_on(worker).collect::<Vec<_>>() {
             let stage = self.stage(id.task);
-            let has_yardstick = stage.pace.attempts * 4 >= u64::from(stage.progress.tasks);
+            let has_yardstick = stage.pace.attempts * 4 >= stage.tasks.len() as u64;
             let expected = stage.pace.expected_ms(stage.shape.tasks[id.task.index as usize].input_bytes);
             let limit = self.config.speculation_floor_ms.max(expected.saturating_mul(SLOW_FACTOR));
             let elapsed = self.now - attempt.started_at.max(steady_since);

@@ -53,7 +53,8 @@ pub(crate) enum Urgency {
 pub(crate) struct Stage {
     pub shape: Arc<StageShape>,
     pub tasks: Vec<Task>,
-    pub progress: StageProgress,
+    /// The tasks that have a result, whether or not their output still exists.
+    finished: usize,
     pub has_readers: bool,
     /// Each finished task's [`input_term`].
     pub terms: Sums,
@@ -116,7 +117,7 @@ pub(crate) struct Setbacks {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Attempt {
-    pub number: u32,
+    pub id: AttemptId,
     pub worker: WorkerId,
     /// `None` while it fetches or waits for a slot.
     pub run: Option<u32>,
@@ -149,7 +150,7 @@ impl Job {
     pub fn admits(&self, shape: &StageShape) -> bool {
         shape.tasks.iter().flat_map(|task| &task.dependencies).all(|Dependency { stage, producers }| {
             self.stages.get(*stage as usize).is_some_and(|stage| {
-                !stage.shape.durable && producers.start <= producers.end && producers.end <= stage.progress.tasks
+                !stage.shape.durable && producers.start <= producers.end && producers.end as usize <= stage.tasks.len()
             })
         })
     }
@@ -161,7 +162,7 @@ impl Stage {
         Stage {
             shape,
             tasks: (0..len).map(|_| Task::default()).collect(),
-            progress: StageProgress { tasks: len as u32, ..StageProgress::default() },
+            finished: 0,
             has_readers: false,
             terms: Sums::new(len),
             pace: Pace::default(),
@@ -174,7 +175,7 @@ impl Stage {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.progress.finished == self.progress.tasks
+        self.finished == self.tasks.len()
     }
 
     /// The one rule. Until a stage has readers, the planner may want any of it.
@@ -185,11 +186,11 @@ impl Stage {
     pub fn set_product(&mut self, id: TaskId, product: Option<Product>) {
         if let Some(old) = std::mem::replace(&mut self.tasks[id.index as usize].product, product) {
             self.terms.add(id.index, input_term(id.stage, id.index, old.digest).wrapping_neg());
-            self.progress.finished -= 1;
+            self.finished -= 1;
         }
         if let Some(new) = product {
             self.terms.add(id.index, input_term(id.stage, id.index, new.digest));
-            self.progress.finished += 1;
+            self.finished += 1;
         }
     }
 }
@@ -213,7 +214,7 @@ impl Scheduler {
     }
 
     pub(crate) fn find_attempt(&self, id: AttemptId) -> Option<Attempt> {
-        self.find_task(id.task)?.attempts.iter().find(|attempt| attempt.number == id.number).copied()
+        self.find_task(id.task)?.attempts.iter().find(|attempt| attempt.id == id).copied()
     }
 
     pub(crate) fn job_mut(&mut self, id: JobId) -> &mut Job {
@@ -228,6 +229,10 @@ impl Scheduler {
         &mut self.job_mut(id.job).stages[id.stage as usize]
     }
 
+    pub(crate) fn attempts_on(&self, worker: WorkerId) -> impl Iterator<Item = Attempt> {
+        self.workers[&worker].attempts.iter().filter_map(|&id| self.find_attempt(id))
+    }
+
     pub(crate) fn task(&self, id: TaskId) -> &Task {
         &self.stage(id).tasks[id.index as usize]
     }
@@ -238,6 +243,6 @@ impl Scheduler {
 
     pub(crate) fn attempt_mut(&mut self, id: AttemptId) -> &mut Attempt {
         let attempts = &mut self.task_mut(id.task).attempts;
-        attempts.iter_mut().find(|attempt| attempt.number == id.number).expect("the attempt is live")
+        attempts.iter_mut().find(|attempt| attempt.id == id).expect("the attempt is live")
     }
 }

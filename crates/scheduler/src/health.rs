@@ -13,8 +13,12 @@ use std::collections::BTreeSet;
 
 use crate::dispatch::{Crowded, Offer};
 use crate::graph::Attempt;
-use crate::partitions::Exile;
 use crate::*;
+
+/// A worker that has said nothing for this long is suspected.
+pub(crate) const QUIET_MS: Millis = 3_000;
+/// When most workers fall quiet together, how long the scheduler suspects its own network instead.
+const SELF_DOUBT_MS: Millis = 10_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Reach {
@@ -55,11 +59,18 @@ pub(crate) struct Worker {
     pub exile: Option<Exile>,
     pub exiles: u32,
 
-    pub express: bool,
     pub last_launch: u64,
     pub last_start: Millis,
     pub offer: Option<Offer>,
     pub crowded: Option<Crowded>,
+}
+
+/// A verdict of `partitions`.
+#[derive(Clone, Copy)]
+pub(crate) struct Exile {
+    pub until: Millis,
+    /// The source that it could not reach, or `None` if it is the source that others cannot.
+    pub accuses: Option<WorkerId>,
 }
 
 impl Worker {
@@ -84,8 +95,8 @@ impl Worker {
         self.state() == WorkerState::Healthy
     }
 
-    pub fn release(&mut self, task: TaskId, attempt: Attempt) {
-        self.attempts.remove(&AttemptId { task, number: attempt.number });
+    pub fn release(&mut self, attempt: Attempt) {
+        self.attempts.remove(&attempt.id);
         self.load -= u32::from(!attempt.blocked);
         self.computing -= u32::from(attempt.run.is_some());
     }
@@ -176,22 +187,22 @@ impl Scheduler {
     }
 
     pub(crate) fn check_health(&mut self) {
-        let (now, quiet_ms) = (self.now, self.config.quiet_ms);
+        let now = self.now;
         // Half the limit, so that the last of a crowd is counted before the first is judged.
-        let quiet = self.workers.values().filter(|worker| now - worker.last_heard > quiet_ms / 2).count();
+        let quiet = self.workers.values().filter(|worker| now - worker.last_heard > QUIET_MS / 2).count();
         let most_are_quiet = quiet * 2 > self.workers.len();
         let doubt = &mut self.self_doubt;
         if most_are_quiet && !doubt.most_were_quiet {
-            doubt.until = now + self.config.self_doubt_ms;
+            doubt.until = now + SELF_DOUBT_MS;
         } else if most_are_quiet && quiet == self.workers.len() {
             // Waiting costs nothing now, and the first to return must not be set to redo the others' work.
-            doubt.until = doubt.until.max(now + quiet_ms);
+            doubt.until = doubt.until.max(now + QUIET_MS);
         } else if !most_are_quiet {
-            doubt.until = doubt.until.min(now + quiet_ms);
+            doubt.until = doubt.until.min(now + QUIET_MS);
         }
         doubt.most_were_quiet = most_are_quiet;
 
-        let is_due = |worker: &Worker| now - worker.last_heard >= quiet_ms || worker.rests_until.is_some();
+        let is_due = |worker: &Worker| now - worker.last_heard >= QUIET_MS || worker.rests_until.is_some();
         let due: Vec<WorkerId> = self.workers.iter().filter(|(_, worker)| is_due(worker)).map(|(&id, _)| id).collect();
         for id in due {
             self.worker_mut(id).rests_until.take_if(|until| *until <= now);
@@ -202,7 +213,7 @@ impl Scheduler {
     pub(crate) fn judge(&mut self, id: WorkerId) {
         let worker = &self.workers[&id];
         let quiet_ms = self.now - worker.last_heard;
-        let suspicion = if quiet_ms < self.config.quiet_ms {
+        let suspicion = if quiet_ms < QUIET_MS {
             (!worker.connected).then_some(Evidence::Disconnected)
         } else if !worker.host_answers {
             Some(Evidence::Silent)
@@ -214,14 +225,14 @@ impl Scheduler {
         }
         let trusts_silence = self.now >= self.self_doubt.until || worker.reach == Reach::Doubtful;
         let reach = match suspicion {
-            _ if worker.exile.is_some_and(|exile| exile.unreachable) => Reach::Doubtful,
+            _ if worker.exile.is_some_and(|exile| exile.accuses.is_none()) => Reach::Doubtful,
             Some(Evidence::Silent) if trusts_silence && !self.config.wait_out_silence => Reach::Doubtful,
             Some(_) => Reach::Expected,
             None => Reach::Readable,
         };
         let evidence = suspicion.or(worker.exile.map(|_| Evidence::Partitioned));
         // That a worker has not yet found a new coordinator is no news, until it has been quiet for too long.
-        let is_awaited = worker.slots == 0 && quiet_ms < self.config.quiet_ms;
+        let is_awaited = worker.slots == 0 && quiet_ms < QUIET_MS;
         if evidence != worker.announced && !is_awaited {
             self.record(match evidence {
                 Some(evidence) => Record::WorkerSuspected { worker: id, evidence },

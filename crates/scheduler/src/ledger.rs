@@ -35,7 +35,6 @@ impl Scheduler {
                     (pace.fetches, pace.fetch_ms) = (pace.fetches + 1, pace.fetch_ms + now - since);
                 }
                 self.task_mut(attempt.task).runs = run;
-                self.stage_mut(attempt.task).progress.reruns += u32::from(run > 1);
                 let worker = self.worker_mut(worker);
                 (worker.computing, worker.last_start) = (worker.computing + 1, now);
                 self.stale_tasks.insert(attempt.task);
@@ -100,7 +99,7 @@ impl Scheduler {
                     self.worker_mut(holder).outputs.remove(&task_id);
                 }
                 for attempt in task.attempts {
-                    self.worker_mut(attempt.worker).release(task_id, attempt);
+                    self.worker_mut(attempt.worker).release(attempt);
                 }
             }
         }
@@ -113,7 +112,7 @@ impl Scheduler {
         let task = self.task_mut(id.task);
         task.launches = id.number;
         task.attempts.push(Attempt {
-            number: id.number,
+            id,
             worker,
             run: None,
             fetching_since,
@@ -121,7 +120,6 @@ impl Scheduler {
             blocked: false,
             slow: false,
         });
-        self.stage_mut(id.task).progress.running += 1;
         self.job_mut(id.task.job).active += 1;
         let worker = self.involve(worker, id.task);
         worker.attempts.insert(id);
@@ -130,10 +128,9 @@ impl Scheduler {
 
     fn remove_attempt(&mut self, id: AttemptId) {
         let attempt = *self.attempt_mut(id);
-        self.task_mut(id.task).attempts.retain(|other| other.number != id.number);
-        self.stage_mut(id.task).progress.running -= 1;
+        self.task_mut(id.task).attempts.retain(|other| other.id != id);
         self.job_mut(id.task.job).active -= u32::from(!attempt.blocked);
-        self.worker_mut(attempt.worker).release(id.task, attempt);
+        self.worker_mut(attempt.worker).release(attempt);
         self.stale_tasks.insert(id.task);
     }
 

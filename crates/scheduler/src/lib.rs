@@ -4,9 +4,9 @@
 //! socket, so the same code runs in the coordinator and in the simulator.
 //!
 //! Read `need` first: it holds the one rule of recovery. `graph` and `ledger` keep the facts that the rule works on,
-//! `health` and `partitions` say which workers count, and `dispatch` hands out what the rule queued, by the jobs'
-//! `shares`. `attempts`, `outputs` and `locations` deal with what comes of it. The tests are in `reweave-simulator`,
-//! whose `scenarios` show all of this at work.
+//! `health` and `partitions` say which workers count, and `dispatch` hands out what the rule queued: by the jobs'
+//! `shares`, but for an `express` lane. `attempts`, `outputs` and `locations` deal with what comes of it. The tests are
+//! in `reweave-simulator`, whose `scenarios` show all of this at work.
 //!
 //! # What the coordinator around it must do
 //!
@@ -25,6 +25,7 @@ mod api;
 mod attempts;
 mod config;
 mod dispatch;
+mod express;
 mod graph;
 mod health;
 mod ledger;
@@ -56,8 +57,8 @@ pub struct Scheduler {
     jobs: BTreeMap<JobId, graph::Job>,
     workers: BTreeMap<WorkerId, health::Worker>,
     market: dispatch::Market,
+    lane: express::Lane,
     launches: u64,
-    launches_at_last_tick: u64,
     retries: BTreeSet<(Millis, TaskId)>,
     copies: BTreeMap<TaskId, outputs::Transfer>,
     last_receiver: WorkerId,
@@ -201,19 +202,13 @@ impl Scheduler {
         self.jobs.get(&job).and_then(|job| job.stages.get(stage as usize)).is_some_and(graph::Stage::is_finished)
     }
 
-    /// The job's stages, in order. Empty if the job is not live.
-    pub fn progress(&self, job: JobId) -> Vec<StageProgress> {
-        self.jobs.get(&job).into_iter().flat_map(|job| &job.stages).map(|stage| stage.progress.clone()).collect()
-    }
-
     /// Every worker that is not lost, by id.
     pub fn workers(&self) -> Vec<WorkerStatus> {
         let status = |(&id, worker): (&WorkerId, &health::Worker)| WorkerStatus {
             id,
             state: worker.state(),
             slots: worker.slots,
-            computing: worker.computing,
-            waiting: worker.attempts.len() as u32 - worker.computing,
+            attempts: worker.attempts.len() as u32,
             outputs: worker.outputs.len() as u32,
         };
         self.workers.iter().map(status).collect()

@@ -50,13 +50,12 @@ impl Scheduler {
         // A twin for a slow attempt is a luxury, for which no input is recomputed.
         let deserves_twin = blocker.is_none() && hopeful.iter().any(|attempt| attempt.slow);
         for attempt in &attempts {
-            let attempt_id = AttemptId { task: id, number: attempt.number };
             // One that has started may finish although its last reader has: the next stage often reads the same input.
             let is_idle = attempt.run.is_none() && (!must_run || (computing && !deserves_twin));
             if !is_missing || is_idle {
-                self.withdraw(attempt_id);
+                self.withdraw(attempt.id);
             } else if attempt.run.is_none() {
-                self.set_blocked(attempt_id, blocker.is_some());
+                self.set_blocked(attempt.id, blocker.is_some());
             }
         }
 

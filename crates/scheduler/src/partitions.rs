@@ -9,19 +9,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::health::Reach;
+use crate::health::{Exile, QUIET_MS, Reach};
 use crate::*;
 
 const FIRST_EXILE_MS: Millis = 30_000;
-
-#[derive(Clone, Copy)]
-pub(crate) struct Exile {
-    until: Millis,
-    /// Whether it is exiled as a source.
-    pub unreachable: bool,
-    /// If it is exiled as a reader, the source that it could not reach.
-    accuses: Option<WorkerId>,
-}
 
 impl Scheduler {
     /// A report is only evidence. Most are about workers that `health` is about to judge.
@@ -66,20 +57,20 @@ impl Scheduler {
     /// Whether the cut holds up a task, and has lasted while both its ends were well.
     fn is_confirmed(&self, (reader, source): (WorkerId, WorkerId), since: Millis) -> bool {
         // After an absence, fetches that are backing off need time to find out that it is over.
-        let is_steady = |id: WorkerId| self.now >= self.workers[&id].steady_since + 3 * self.config.quiet_ms;
-        self.now >= since + self.config.quiet_ms
+        let is_steady = |id: WorkerId| self.now >= self.workers[&id].steady_since + 3 * QUIET_MS;
+        self.now >= since + QUIET_MS
             && self.reach(source) == Reach::Readable
             && self.workers[&reader].suspicion.is_none()
             && is_steady(reader)
             && is_steady(source)
-            && self.unstarted(reader).any(|(_, attempt)| !attempt.blocked)
+            && self.next_to_start(reader).is_some()
     }
 
     fn exile(&mut self, id: WorkerId, accuses: Option<WorkerId>) {
         let now = self.now;
         let worker = self.worker_mut(id);
         let until = now + (FIRST_EXILE_MS << worker.exiles.min(10));
-        worker.exile = Some(Exile { until, unreachable: accuses.is_none(), accuses });
+        worker.exile = Some(Exile { until, accuses });
         worker.exiles += 1;
         self.withdraw_unstarted(id);
         self.judge(id);

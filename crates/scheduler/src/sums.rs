@@ -1,4 +1,4 @@
-//! Sums over ranges of tasks in logarithmic time, so that nothing costs producers times readers.
+//! Sums and counts over ranges of tasks in logarithmic time, so that nothing costs producers times readers.
 
 use std::collections::BTreeSet;
 use std::ops::Range;

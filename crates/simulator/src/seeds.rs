@@ -71,7 +71,7 @@ fn add_fault(setup: &mut Setup, random: &mut StdRng, time: Millis, kind: u32) {
     let count = |is_like: fn(&Fault) -> bool| setup.faults.iter().filter(|(_, fault)| is_like(fault)).count() as u32;
     let fault = match kind {
         // Past these limits, a job may rightly fail: the same task could be under every kill, or meet every error.
-        0 if count(|it| matches!(it, Fault::Kill)) + 1 < setup.config.max_deaths => Fault::Kill,
+        0 if count(|it| matches!(it, Fault::Kill)) + 1 < MAX_DEATHS => Fault::Kill,
         1 if count(|it| matches!(it, Fault::StorageErrors(_))) == 0 => Fault::StorageErrors(ms.min(20_000)),
         2 if count(|it| matches!(it, Fault::FullDisk(_))) < 2 => Fault::FullDisk(ms.min(20_000)),
         0..=4 => Fault::Vanish,

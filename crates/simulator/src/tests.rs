@@ -185,10 +185,8 @@ fn busy_jobs_hold_the_slots_that_they_are_due() {
             let slot_ms = held.values().sum::<Millis>() as f64 / 24.0;
             let errors = held.values().zip(crowd).map(|(&ms, job)| (ms as f64 / slot_ms - job.3).abs());
             let error = errors.fold(0.0, f64::max);
-            // A slot that a long task has taken cannot be had back for many short ones.
-            let lasting = if crowd.iter().all(|job| job.2 == longest) { 0.1 } else { 0.35 };
             assert_eq!(held.len(), crowd.len(), "a job starved: {crowd:?}");
-            assert!(error < lasting + 15.0 / rounds, "off by {error:.2} slots over {rounds} rounds: {crowd:?}");
+            assert!(error < 0.1 + 15.0 / rounds, "off by {error:.2} slots over {rounds} rounds: {crowd:?}");
         }
     }
 }

@@ -115,7 +115,7 @@ impl<'a> World<'a> {
     }
 
     fn is_tidy(&self) -> bool {
-        let holds_nothing = |worker: &WorkerStatus| worker.outputs + worker.computing + worker.waiting == 0;
+        let holds_nothing = |worker: &WorkerStatus| worker.outputs + worker.attempts == 0;
         self.workers.iter().all(|worker| worker.death.is_some() || worker.disk.is_empty() && worker.attempts.is_empty())
             && self.coordinator.scheduler.as_ref().is_some_and(|it| it.workers().iter().all(holds_nothing))
     }
