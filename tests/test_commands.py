@@ -189,6 +189,16 @@ def test_old_jobs_their_rows_and_replaced_files_expire(tmp_path):
         assert read_delta(output)["n"].to_pylist() == [3]
 
 
+def test_the_job_log_forgets_jobs_that_have_ended(tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.run("SELECT 1")
+        written = set((cluster.state / "log").iterdir())
+        cluster.command("sql", "-c", "SELECT 1;" * 50)
+        # A coordinator's first slot stays, as the fence against those before it.
+        wait_for(lambda: {file for file in written if file.exists()} == {min(written)}, "the old slots to go")
+    assert len(written) > 1
+
+
 def test_no_coordinator_means_try_again(tmp_path):
     job = Job(tmp_path, "SELECT 1", arguments=["--coordinator", free_address(), "--patience", "1s"])
     assert job.id in job.wait(code=75).stderr
