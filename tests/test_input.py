@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.dataset
 import pyarrow.parquet
 import pytest
-from harness import Cluster, assert_same_rows, connect, run_local
+from harness import S3, Cluster, assert_same_rows, connect, run_local
 
 COLUMNS = "(id BIGINT, kind INT, name VARCHAR, score DOUBLE, good BOOLEAN, day DATE, seen TIMESTAMP)"
 NAMES = ["plain", 'a "quote"', "a, comma", "back\\slash", "naïve 📦", " padded ", None]
@@ -209,3 +209,25 @@ def test_files_are_pinned_when_the_job_is_submitted(tmp_path, change):
             assert job.wait().rows.to_pylist() == [{"a": 1}]
         else:
             assert "pinned.json" in job.wait(code=1).stderr
+
+
+def test_a_task_that_waits_for_the_slot_asks_for_its_files_meanwhile(tmp_path):
+    with S3(tmp_path / "s3-0") as first, S3(tmp_path / "s3-1") as second:
+        stores = {"part0": first, "part1": second}
+        for bucket, store in stores.items():
+            (store.bucket(bucket) / "t.json.gz").write_bytes(gzip.compress(b'{"n": 1}'))
+        env = first.env | {"REWEAVE_S3_ENDPOINT": ",".join(f"{name}={it.endpoint}" for name, it in stores.items())}
+        with Cluster(tmp_path, workers=0, env=env) as cluster:
+            table = "CREATE EXTERNAL TABLE t (n INT) STORED AS JSON LOCATION 's3://part{0..1}/t.json.gz'"
+            job = cluster.submit(f"{table}; SELECT n FROM t", options={"task_bytes": 1})
+            job.client.wait_until(lambda: cluster.events(job), "the files to be pinned")
+            for store in stores.values():
+                store.misbehave(throttle=1)
+            cluster.add_worker()
+
+            job.client.wait_until(lambda: first.fired() and second.fired(), "both files to be asked for")
+            events = cluster.events(job)
+            assert len(events.of("task_started")) <= 1 and not events.of("task_stopped")
+            for store in stores.values():
+                store.misbehave()
+            assert job.wait().rows["n"].to_pylist() == [1, 1]

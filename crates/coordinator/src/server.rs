@@ -2,23 +2,20 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use axum::Router;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
-use reweave_protocol::Gate;
+use reweave_protocol::Listener;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpSocket, lookup_host};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::handle::Coordinator;
 use crate::options::Options;
 use crate::process::Process;
 use crate::routes;
 
-/// Every worker connects at once after a takeover.
-const BACKLOG: u32 = 4096;
 const KEEPALIVE: Duration = Duration::from_secs(10);
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 
@@ -28,33 +25,17 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// [`reweave_protocol::User`] among its extensions.
 pub async fn start(options: Options, more_routes: impl FnOnce(&Coordinator) -> Router) -> Result<Coordinator> {
     let gate = options.security.load()?;
-    let listener = bind(&options.listen, &gate).await?;
-    let coordinator = Coordinator::stand_by(Process::new(options, gate, listener.local_addr()?)?);
+    let listener = Listener::bind(&options.listen, |address| gate.check_coordinator_listener(address)).await?;
+    let coordinator = Coordinator::stand_by(Process::new(options, gate, listener.address)?);
     tracing::info!("listening on {}", coordinator.process.address);
     let router = routes::router(&coordinator, more_routes(&coordinator));
     coordinator.spawn(serve(listener, coordinator.clone(), router));
     Ok(coordinator)
 }
 
-async fn bind(address: &str, gate: &Gate) -> Result<TcpListener> {
-    let context = || format!("cannot listen on {address} (--listen takes HOST:PORT, with a port that is free)");
-    let resolved = lookup_host(address).await.with_context(context)?.next().with_context(context)?;
-    gate.check_coordinator_listener(resolved)?;
-    let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(resolved).and_then(|()| socket.listen(BACKLOG)).with_context(context)
-}
-
-async fn serve(listener: TcpListener, coordinator: Coordinator, router: Router) {
+async fn serve(listener: Listener, coordinator: Coordinator, router: Router) {
     loop {
-        let tcp = match listener.accept().await {
-            Ok((tcp, _)) => tcp,
-            Err(error) => {
-                tracing::warn!("cannot accept a connection: {error}");
-                sleep(Duration::from_millis(100)).await;
-                continue;
-            }
-        };
+        let tcp = listener.accept().await;
         // Or a client whose machine vanished would keep its connection, and the query that it waits for.
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE).with_retries(5);
         let _ = SockRef::from(&tcp).set_tcp_keepalive(&keepalive);

@@ -10,12 +10,12 @@ use futures::StreamExt;
 use itertools::Itertools;
 use reweave_storage::Stores;
 use reweave_tables::{FilePart, Reading, Scan, SkippedLines};
+use tokio::runtime::Runtime;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::memory::Memory;
-use crate::task::BACKGROUND;
-use crate::{Context, Node, Operator, StagePlan, Task};
+use crate::{Node, Operator};
 
 /// What a task without a head start downloads ahead, out of its own memory.
 pub(crate) const LEAST_AHEAD_BYTES: u32 = 8 << 20;
@@ -69,22 +69,15 @@ pub struct HeadStart {
 }
 
 impl HeadStart {
-    /// Downloads a byte for each permit of `room`, and stays that far ahead once the task runs. `plan` is called on a
-    /// thread that can afford to decode it.
-    pub fn new(
-        plan: impl FnOnce() -> Option<Arc<StagePlan>> + Send + 'static,
-        task: Task,
-        context: &Context,
+    /// `room` is what the download may take, which it gives back when the files are closed.
+    pub(crate) fn new(
+        runtime: &Runtime,
         room: OwnedSemaphorePermit,
+        open: impl FnOnce(u32) -> Option<Files> + Send + 'static,
     ) -> Self {
-        let (stores, memory, must_make_do) = (context.stores.clone(), context.memory, context.must_make_do);
-        let ahead_bytes = room.num_permits() as u32;
         let (hand_over, wanted) = oneshot::channel();
-        let files = BACKGROUND.spawn(async move {
-            let plan = plan()?;
-            let node = &plan.branches.get(task.branch as usize)?.node;
-            let memory = Memory::new(plan.memory, memory, must_make_do);
-            let mut files = Files::open(node, &task.files, memory, ahead_bytes, &stores).ok()??;
+        let files = runtime.spawn(async move {
+            let mut files = open(room.num_permits() as u32)?;
             tokio::select! {
                 _ = wanted => {}
                 () = files.reading.get_ahead() => {}

@@ -14,6 +14,7 @@ use futures::future::BoxFuture;
 use reweave_shuffle::Staged;
 use reweave_storage::Stores;
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 
 use crate::files::{Files, HeadStart, LEAST_AHEAD_BYTES};
@@ -25,7 +26,7 @@ use crate::{Report, StagePlan, Task};
 pub const STACK_BYTES: usize = 256 << 20;
 
 /// Operators never yield, but storage clients expect timers and a pool for blocking calls. Head starts run here too.
-pub(crate) static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
+static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
     Builder::new_multi_thread()
         .worker_threads(1)
         .thread_name("storage")
@@ -54,6 +55,26 @@ pub struct Context {
     pub cancel: CancellationToken,
     /// Hands a part of a query's result to the coordinator, under a name.
     pub store_rows: Box<dyn Fn(String, Bytes) -> BoxFuture<'static, io::Result<()>> + Send + Sync>,
+}
+
+impl Context {
+    /// Begins to download the task's files, a byte for each permit of `room`, and stays that far ahead once it runs.
+    /// `plan` is called on a thread that can afford to decode it.
+    pub fn start_download(
+        &mut self,
+        plan: impl FnOnce() -> Option<Arc<StagePlan>> + Send + 'static,
+        task: Task,
+        room: OwnedSemaphorePermit,
+    ) {
+        let (stores, memory, must_make_do) = (self.stores.clone(), self.memory, self.must_make_do);
+        let open = move |ahead_bytes| {
+            let plan = plan()?;
+            let (branch, memory) =
+                (plan.branches.get(task.branch as usize)?, Memory::new(plan.memory, memory, must_make_do));
+            Files::open(&branch.node, &task.files, memory, ahead_bytes, &stores).ok()?
+        };
+        self.head_start = Some(HeadStart::new(&BACKGROUND, room, open));
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

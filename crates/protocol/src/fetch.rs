@@ -7,20 +7,27 @@
 
 use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, BufMut, BytesMut};
 use reweave_scheduler::{Digest, JobId, StageId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::timeout;
 use tokio_util::codec::{Decoder, Encoder};
 
+use crate::Stream;
 use crate::frames::Codec;
 
 /// The most shares in one request, which keeps it within the limit on frames.
 pub const MAX_SHARES: usize = 8192;
+/// What one chunk carries at most, unless a single block is larger.
+pub const CHUNK_BYTES: usize = 512 << 10;
 /// Small, because a request is read before its sender is known.
 const FRAME_LIMIT: usize = 256 << 10;
+/// If this process was itself paused, its timers may fire before it has looked at its sockets.
+const SECOND_LOOK: Duration = Duration::from_millis(100);
 
 /// Has no `Debug`, because of the token.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,26 +81,71 @@ pub enum End {
     Bad,
 }
 
-/// Sends a frame and the bare bytes that follow it, in one write if they fit.
-pub async fn send(stream: &mut (impl AsyncWrite + Unpin), message: &impl Serialize, bare: &[u8]) -> io::Result<()> {
-    let mut frame = BytesMut::new();
-    Codec::<(), _>::new(FRAME_LIMIT).encode(message, &mut frame)?;
-    stream.write_all_buf(&mut Buf::chain(frame, bare)).await?;
-    stream.flush().await
+/// Either end. It fails with `TimedOut` when no byte has moved for too long: a slow peer is fine, a silent one is not.
+pub struct Connection<S = Stream> {
+    stream: S,
+    /// What has been read beyond the last frame.
+    buffer: BytesMut,
+    pub patience: Duration,
 }
 
-/// Takes the next frame off `buffer`, which it fills from `stream`. What it reads beyond the frame stays in `buffer`.
-pub async fn receive<T: DeserializeOwned>(
-    stream: &mut (impl AsyncRead + Unpin),
-    buffer: &mut BytesMut,
-) -> io::Result<T> {
-    loop {
-        if let Some(message) = Codec::<T, ()>::new(FRAME_LIMIT).decode(buffer)? {
-            return Ok(message);
+impl<S> Connection<S> {
+    pub fn new(stream: S, patience: Duration) -> Self {
+        Self { stream, buffer: BytesMut::new(), patience }
+    }
+}
+
+impl<S: AsyncWrite + Unpin> Connection<S> {
+    /// Sends a frame and the bare bytes that follow it, in one write if they fit.
+    pub async fn send(&mut self, message: &impl Serialize, bare: &[u8]) -> io::Result<()> {
+        let mut frame = BytesMut::new();
+        Codec::<(), _>::new(FRAME_LIMIT).encode(message, &mut frame)?;
+        let mut unsent = Buf::chain(frame, bare);
+        while unsent.has_remaining() {
+            moved(self.patience, self.stream.write_buf(&mut unsent)).await?;
         }
-        buffer.reserve(8 << 10);
-        if stream.read_buf(buffer).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+        within(self.patience, self.stream.flush()).await
+    }
+}
+
+impl<S: AsyncRead + Unpin> Connection<S> {
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        loop {
+            if let Some(message) = Codec::<T, ()>::new(FRAME_LIMIT).decode(&mut self.buffer)? {
+                return Ok(message);
+            }
+            self.buffer.reserve(8 << 10);
+            moved(self.patience, self.stream.read_buf(&mut self.buffer)).await?;
         }
+    }
+
+    /// The bytes that follow a chunk's frame.
+    pub async fn receive_bare(&mut self, pieces: &[Piece]) -> io::Result<Vec<u8>> {
+        let length: usize = pieces.iter().map(|piece| piece.length as usize).sum();
+        // A chunk is longer only for an outsized block. Such a length is believed as the bytes arrive.
+        let mut data = Vec::with_capacity(length.min(CHUNK_BYTES));
+        data.extend_from_slice(&self.buffer.split_to(length.min(self.buffer.len())));
+        while data.len() < length {
+            let missing = length - data.len();
+            data.reserve_exact(missing.min(data.len()));
+            moved(self.patience, self.stream.read_buf(&mut (&mut data).limit(missing))).await?;
+        }
+        Ok(data)
+    }
+}
+
+async fn moved(patience: Duration, transfer: impl Future<Output = io::Result<usize>>) -> io::Result<()> {
+    match within(patience, transfer).await? {
+        0 => Err(io::ErrorKind::UnexpectedEof.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Fails with `TimedOut` if `work` takes much longer than `patience`.
+pub async fn within<T>(patience: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    let mut work = std::pin::pin!(work);
+    match timeout(patience, &mut work).await {
+        Ok(result) => result,
+        Err(_) => timeout(SECOND_LOOK, work).await?,
     }
 }

@@ -6,12 +6,14 @@ pub mod control;
 pub mod fetch;
 pub mod frames;
 pub mod http;
+mod listener;
 pub mod outline;
 mod security;
 #[cfg(test)]
 mod tests;
 
 pub use client::Client;
+pub use listener::Listener;
 pub use security::{Gate, Security, Stream, User};
 
 /// Checks a flag's `host:port`, which would otherwise be retried as if its server were down.

@@ -102,7 +102,23 @@ fn an_outsized_frame_is_refused_before_its_body_comes() {
 async fn the_largest_request_fits_a_frame() {
     let want = Want { stage: u32::MAX, part: Part::Buckets(u32::MAX..u32::MAX), producers: vec![u32::MAX] };
     let request = Request { token: None, log: 0, incarnation: 0, job: 0, wants: vec![want; fetch::MAX_SHARES] };
-    fetch::send(&mut Vec::new(), &request, &[]).await.unwrap();
+    fetch::Connection::new(Vec::new(), Duration::MAX).send(&request, &[]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_peer_is_waited_for_and_a_silent_one_is_not() {
+    let (patience, (ours, mut theirs)) = (Duration::from_secs(2), tokio::io::duplex(1));
+    let mut connection = fetch::Connection::new(ours, patience);
+    let trickle = async {
+        for _ in 0..10 {
+            tokio::time::sleep(patience / 2).await;
+            theirs.write_u8(7).await.unwrap();
+        }
+    };
+    let pieces = [Piece { length: 10, end: None }];
+    assert_eq!(tokio::join!(connection.receive_bare(&pieces), trickle).0.unwrap(), [7; 10]);
+    assert_eq!(connection.receive_bare(&pieces).await.unwrap_err().kind(), std::io::ErrorKind::TimedOut);
+    assert_eq!(connection.send(&Answer::Busy, &[]).await.unwrap_err().kind(), std::io::ErrorKind::TimedOut);
 }
 
 fn with_users(text: &str) -> anyhow::Result<Gate> {

@@ -77,7 +77,7 @@ fn a_takeover_or_thirty_losses_cost_a_few_looks_at_each_task() {
         let work = Work { compute_ms: 100 + u64::from(index) * 7 % 100, ..Work::default() };
         (TaskShape { dependencies, input_bytes: 1 }, work)
     };
-    let slice = |index: u32| if index % 2 == 0 { 0..maps / 2 + index } else { maps / 2 + index - 1..maps };
+    let slice = |index: u32| if index.is_multiple_of(2) { 0..maps / 2 + index } else { maps / 2 + index - 1..maps };
     let stages = vec![
         Stage::new(false, (0..maps).map(|index| task(Vec::new(), index))),
         Stage::new(true, (0..readers).map(|index| task(vec![Dependency { stage: 0, producers: slice(index) }], index))),

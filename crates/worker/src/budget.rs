@@ -6,16 +6,14 @@
 
 use anyhow::ensure;
 use bytesize::{ByteSize, MIB};
-
-use crate::descriptor_limit;
-
-/// What one answer to a fetch carries at most, unless a single block is larger.
-pub const CHUNK_BYTES: usize = 512 << 10;
+use reweave_protocol::fetch::CHUNK_BYTES;
 
 /// Code, stacks, and the buffers of storage clients.
 const PROGRAM_BYTES: u64 = 160 * MIB;
 const LEAST_SLOT_BYTES: u64 = 32 * MIB;
 const USUAL_SLOT_BYTES: u64 = 256 * MIB;
+/// More than all the bounds on busy connections together.
+const RESERVED_DESCRIPTORS: usize = 680;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
@@ -34,14 +32,13 @@ pub struct Budget {
     pub answers: usize,
     /// How many idle connections to peers it keeps. With more peers than this, most fetches must connect first.
     pub pooled: usize,
+    /// How many idle connections peers may keep to it. Their pools do not spread quite evenly.
+    pub idle: usize,
+    /// How many outputs keep their file open between reads. The others open it each time.
+    pub open_outputs: usize,
 }
 
 impl Budget {
-    /// How many idle connections peers may keep to it. Their pools do not spread quite evenly.
-    pub fn idle(&self) -> usize {
-        self.pooled * 3 / 2
-    }
-
     pub fn new(memory: ByteSize, slots: Option<u32>) -> anyhow::Result<Self> {
         let half = memory.as_u64() / 2;
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
@@ -55,6 +52,10 @@ impl Budget {
         );
         let chunks = (half / 16) as usize / CHUNK_BYTES;
         let staging_bytes = half.saturating_sub(PROGRAM_BYTES) / 2;
+        // SAFETY: it only reads a setting.
+        let descriptors = usize::try_from(unsafe { libc::sysconf(libc::_SC_OPEN_MAX) }).unwrap_or(0);
+        let pooled = ((half / (2 * MIB)) as usize).min(descriptors / 8).clamp(128, 1024);
+        let idle = pooled * 3 / 2;
         Ok(Self {
             slots,
             slot_memory,
@@ -64,7 +65,9 @@ impl Budget {
             index_bytes: (half / 16) as usize,
             fetches: chunks.clamp(16, 64),
             answers: chunks.clamp(16, 128),
-            pooled: ((half / (2 * MIB)) as usize).min(descriptor_limit() / 8).clamp(128, 1024),
+            pooled,
+            idle,
+            open_outputs: descriptors.saturating_sub(RESERVED_DESCRIPTORS + pooled + idle).min(4096),
         })
     }
 }

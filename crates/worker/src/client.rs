@@ -6,18 +6,14 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-use bytes::{BufMut, BytesMut};
 use parking_lot::Mutex;
-use reweave_protocol::Stream;
-use reweave_protocol::fetch::{self, Answer, Piece, Request, Want};
+use reweave_protocol::fetch::{Answer, Connection, Request, Want, within};
 use reweave_scheduler::JobId;
-use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use crate::Worker;
-use crate::budget::CHUNK_BYTES;
-use crate::patient::{Patient, within};
+use crate::event::Incarnation;
 use crate::shelf::Chunk;
 use crate::source::{Source, backoff};
 use crate::turnstile::Turnstile;
@@ -30,7 +26,7 @@ const RETRIES_IN_FLIGHT: usize = 32;
 
 /// Takes in what a source sends.
 pub trait Recipient {
-    /// What it still lacks, up to [`fetch::MAX_SHARES`]. It forgets any share of which it has only a part.
+    /// What it still lacks, up to `MAX_SHARES`. It forgets any share of which it has only a part.
     fn wants(&mut self) -> Vec<Want>;
     /// The next pieces of what it last wanted.
     async fn take(&mut self, chunk: Chunk) -> io::Result<()>;
@@ -48,8 +44,8 @@ pub struct Client {
     fetches: Turnstile,
     /// Apart from `fetches`, so that dark hosts cannot keep healthy ones waiting.
     retries: Turnstile,
-    /// Idle connections and the incarnations behind them, least recently used first.
-    pool: Mutex<VecDeque<(u64, Connection)>>,
+    /// Idle connections, least recently used first.
+    pool: Mutex<VecDeque<(Incarnation, Connection)>>,
     pooled: usize,
 }
 
@@ -153,9 +149,14 @@ async fn exchange(
         let is_fresh = pooled.is_none();
         let mut connection = match pooled.take() {
             Some(connection) => connection,
-            None => Connection::open(worker, source).await?,
+            None => within(PATIENCE, connect(worker, source)).await?,
         };
-        match connection.ask(request, patience).await {
+        connection.patience = patience;
+        let ask = async {
+            connection.send(request, &[]).await?;
+            connection.receive().await
+        };
+        match ask.await {
             Ok(answer) => break (connection, answer),
             Err(error) if is_fresh || error.kind() == io::ErrorKind::TimedOut => return Err(error.into()),
             // The source may close an idle connection at any time.
@@ -179,50 +180,19 @@ async fn exchange(
             return Err(io::Error::other("it sent more than was asked for").into());
         }
         shares_left -= ends;
-        let data = connection.read_pieces(&pieces).await?;
+        let data = connection.receive_bare(&pieces).await?;
         recipient.take(Chunk { pieces, data }).await.map_err(Setback::Ours)?;
         if shares_left == 0 {
             worker.client.give_back(source, connection);
             return Ok(());
         }
-        answer = fetch::receive(&mut connection.stream, &mut connection.buffer).await?;
+        answer = connection.receive().await?;
     }
 }
 
-struct Connection {
-    stream: Patient<Stream>,
-    buffer: BytesMut,
-}
-
-impl Connection {
-    async fn open(worker: &Worker, source: &Source) -> io::Result<Self> {
-        let stream = within(PATIENCE, async {
-            let tcp = TcpStream::connect(&source.address).await?;
-            // Closing with a reset leaves no TIME_WAIT, which would use up the host's ports in a large shuffle.
-            socket2::SockRef::from(&tcp).set_linger(Some(Duration::ZERO))?;
-            worker.gate.secure(tcp, &source.address).await
-        });
-        Ok(Self { stream: Patient::new(stream.await?, PATIENCE), buffer: BytesMut::new() })
-    }
-
-    async fn ask(&mut self, request: &Request, patience: Duration) -> io::Result<Answer> {
-        self.stream.patience = patience;
-        fetch::send(&mut self.stream, request, &[]).await?;
-        fetch::receive(&mut self.stream, &mut self.buffer).await
-    }
-
-    async fn read_pieces(&mut self, pieces: &[Piece]) -> io::Result<Vec<u8>> {
-        let length: usize = pieces.iter().map(|piece| piece.length as usize).sum();
-        // A chunk is longer only for an outsized block. Such a length is believed as the bytes arrive.
-        let mut data = Vec::with_capacity(length.min(CHUNK_BYTES));
-        data.extend_from_slice(&self.buffer.split_to(length.min(self.buffer.len())));
-        while data.len() < length {
-            let missing = length - data.len();
-            data.reserve_exact(missing.min(data.len()));
-            if self.stream.read_buf(&mut (&mut data).limit(missing)).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-        }
-        Ok(data)
-    }
+async fn connect(worker: &Worker, source: &Source) -> io::Result<Connection> {
+    let tcp = TcpStream::connect(&source.address).await?;
+    // Closing with a reset leaves no TIME_WAIT, which would use up the host's ports in a large shuffle.
+    socket2::SockRef::from(&tcp).set_linger(Some(Duration::ZERO))?;
+    Ok(Connection::new(worker.gate.secure(tcp, &source.address).await?, PATIENCE))
 }

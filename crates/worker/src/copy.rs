@@ -21,7 +21,7 @@ const CHECK: Duration = Duration::from_secs(1);
 pub async fn copy(worker: &Worker, log: u64, task: TaskId, source: Arc<Source>) -> io::Result<Held> {
     let source = Need::new(source);
     let place = worker.folder.place(&format!("job{}-stage{}-task{}.shuffle", task.job, task.stage, task.index));
-    let (file, place) = worker.on_disk(|| Ok((File::create_new(&place.path)?, place))).await?;
+    let (file, place) = worker.writers.run(|| Ok((File::create_new(&place.path)?, place))).await?;
     let mut download = Download { worker, task, file: Arc::new(file), length: 0, end: None };
     let trouble = async {
         tokio::time::sleep(CHECK).await;
@@ -37,7 +37,7 @@ pub async fn copy(worker: &Worker, log: u64, task: TaskId, source: Arc<Source>) 
     let Some(End::Whole(digest)) = download.end else { return Err(io::Error::other("its holder cannot read it")) };
 
     let (file, length) = (download.file, download.length);
-    let held = Arc::new(worker.on_disk(move || file.set_len(length).and_then(|()| Held::open(place, None))).await?);
+    let held = Arc::new(worker.writers.run(move || file.set_len(length).and_then(|()| Held::open(place))).await?);
     let mut reading = worker.shelf.read_all(held.clone());
     while let Some(chunk) = reading.next().await? {
         verify(&chunk.data).map_err(io::Error::other)?;
@@ -69,6 +69,6 @@ impl Recipient for Download<'_> {
         let (file, offset) = (self.file.clone(), self.length);
         self.length += chunk.data.len() as u64;
         self.end = chunk.pieces.last().and_then(|piece| piece.end);
-        self.worker.on_disk(move || file.write_all_at(&chunk.data, offset)).await
+        self.worker.writers.run(move || file.write_all_at(&chunk.data, offset)).await
     }
 }

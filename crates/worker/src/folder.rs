@@ -11,10 +11,11 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 const LOCK: &str = "reweave.lock";
 /// The disk is full when less than this is free, or less than a twentieth of a small disk.
@@ -97,6 +98,21 @@ impl Drop for Place {
     fn drop(&mut self) {
         // The janitor lives as long as any sender does.
         let _ = self.janitor.send(std::mem::take(&mut self.path));
+    }
+}
+
+/// Calls that wait for the disk, a few at a time and each on a thread that may block.
+#[derive(Clone)]
+pub struct DiskQueue(Arc<Semaphore>);
+
+impl DiskQueue {
+    pub fn new(depth: usize) -> Self {
+        Self(Arc::new(Semaphore::new(depth)))
+    }
+
+    pub async fn run<T: Send + 'static>(&self, call: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
+        let turn = self.0.clone().acquire_owned().await;
+        tokio::task::spawn_blocking(move || call().inspect(|_| drop(turn))).await?
     }
 }
 

@@ -18,7 +18,7 @@ use reweave_shuffle::{Read, Staged, verify};
 
 use crate::Worker;
 use crate::client::{self, Errand, Recipient};
-use crate::session::Event;
+use crate::event::Finding;
 use crate::shelf::Chunk;
 use crate::source::{Need, Source};
 use crate::staging::{Staging, Stored};
@@ -148,12 +148,11 @@ impl<'a> Fetch<'a> {
 
     /// Makes every reader here wait for a new location, and tells the coordinator, unless that has been done already.
     fn condemn(&self, task: TaskId) {
-        let worker = self.gathering.worker;
-        worker.locations.send_if_modified(|locations| {
+        self.gathering.worker.locations.send_if_modified(|locations| {
             let is_news = !locations.has_moved_since(task, self.version);
             if is_news {
                 locations.set(task, None);
-                worker.events.send(Event::OutputBad { task, incarnation: self.source.0.incarnation });
+                self.source.0.report(Finding::BadOutput(task));
             }
             is_news
         });

@@ -14,11 +14,12 @@ mod budget;
 mod client;
 mod copy;
 mod dial;
+mod engine;
+mod event;
 mod folder;
 mod gather;
 mod locations;
 mod options;
-mod patient;
 mod server;
 mod session;
 mod shelf;
@@ -29,35 +30,31 @@ mod staging;
 mod tests;
 mod turnstile;
 
-use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::RwLock;
-use reweave_protocol::Gate;
 use reweave_protocol::api::{Problem, ProblemKind};
+use reweave_protocol::{Gate, Listener};
 use reweave_storage::Stores;
-use tokio::net::{TcpListener, TcpSocket, UdpSocket, lookup_host};
+use tokio::net::UdpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::attempt::{Engine, Operators};
 use crate::budget::Budget;
 use crate::client::Client;
-use crate::folder::Folder;
+use crate::engine::{Engine, Operators};
+use crate::event::{Event, Events};
+use crate::folder::{DiskQueue, Folder};
 use crate::locations::Locations;
 pub use crate::options::Options;
-use crate::session::{Event, Events, Identity, Session};
+use crate::session::{Identity, Session};
 use crate::shelf::Shelf;
 use crate::slots::Slots;
 
-/// Every reader in a cluster may connect at once.
-const BACKLOG: u32 = 4096;
-/// More than all the bounds on busy connections together.
-const RESERVED_DESCRIPTORS: usize = 680;
 /// How many threads write staged input and copies at once.
 const DISK_WRITERS: usize = 4;
 
@@ -107,7 +104,7 @@ struct Worker {
     client: Client,
     slots: Slots,
     staging_bytes: Arc<Semaphore>,
-    disk_writers: Arc<Semaphore>,
+    writers: DiskQueue,
 }
 
 impl Worker {
@@ -126,56 +123,28 @@ impl Worker {
             locations: watch::Sender::default(),
             folder: Folder::claim(&options.dir)
                 .with_context(|| format!("cannot use --dir {}", options.dir.display()))?,
-            shelf: Shelf::new(
-                budget.index_bytes,
-                descriptor_limit().saturating_sub(RESERVED_DESCRIPTORS + budget.pooled + budget.idle()),
-            ),
+            shelf: Shelf::new(budget.index_bytes, budget.open_outputs),
             client: Client::new(budget.fetches, budget.pooled),
             slots: Slots::start(budget.slots)?,
             staging_bytes: Arc::new(Semaphore::new(budget.staging_bytes)),
-            disk_writers: Arc::new(Semaphore::new(DISK_WRITERS)),
+            writers: DiskQueue::new(DISK_WRITERS),
         };
         Ok((Arc::new(worker), receiver))
-    }
-
-    /// Writes on a thread that may block.
-    async fn on_disk<T: Send + 'static>(
-        &self,
-        write: impl FnOnce() -> io::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        let writer = self.disk_writers.clone().acquire_owned().await;
-        tokio::task::spawn_blocking(move || {
-            let _writer = writer;
-            write()
-        })
-        .await?
     }
 }
 
 async fn work(worker: Arc<Worker>, events: mpsc::UnboundedReceiver<Event>, options: &Options) -> anyhow::Result<()> {
-    let listener = listen(&options.listen)
-        .await
-        .with_context(|| format!("cannot listen on {}", options.listen))
-        .map_err(bad_usage)?;
-    let bound = listener.local_addr()?;
-    worker.gate.check_worker_listener(bound).map_err(bad_usage)?;
+    let check = |address| worker.gate.check_worker_listener(address);
+    let listener = Listener::bind(&options.listen, check).await.map_err(bad_usage)?;
     let address = match &options.advertise {
         Some(address) => address.clone(),
-        None => reachable_at(bound, &options.coordinator).await.to_string(),
+        None => reachable_at(listener.address, &options.coordinator).await.to_string(),
     };
     let name = options.name.clone().unwrap_or_else(|| address.clone());
     let _server = AbortOnDropHandle::new(tokio::spawn(server::serve(worker.clone(), listener)));
     let session = Session::new(worker, Identity { name, address, coordinators: options.coordinator.clone() });
     // Among the runtime's own tasks, handing over to an attempt does not have to wake another thread.
     AbortOnDropHandle::new(tokio::spawn(session.run(events))).await?
-}
-
-async fn listen(address: &str) -> io::Result<TcpListener> {
-    let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
 }
 
 /// For a listener on all interfaces, the address of the one that faces a coordinator.
@@ -201,10 +170,4 @@ async fn reachable_at(bound: SocketAddr, coordinators: &[String]) -> SocketAddr 
         is_first_round = false;
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
-}
-
-/// How many files this process may have open.
-fn descriptor_limit() -> usize {
-    // SAFETY: it only reads a setting.
-    usize::try_from(unsafe { libc::sysconf(libc::_SC_OPEN_MAX) }).unwrap_or(0)
 }

@@ -11,17 +11,15 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::BytesMut;
 use parking_lot::Mutex;
-use reweave_protocol::Stream;
-use reweave_protocol::fetch::{self, Answer, Request};
-use tokio::net::{TcpListener, TcpStream};
+use reweave_protocol::Listener;
+use reweave_protocol::fetch::{self, Answer, Connection, Request, within};
+use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::Worker;
-use crate::patient::{Patient, within};
 use crate::shelf::Reading;
 
 const ACTIVE: usize = 256;
@@ -45,22 +43,16 @@ struct Server {
 }
 
 /// Never returns. Dropping it closes every connection.
-pub async fn serve(worker: Arc<Worker>, listener: TcpListener) {
+pub async fn serve(worker: Arc<Worker>, listener: Listener) {
     let answers = Semaphore::new(worker.budget.answers);
-    let idle = Semaphore::new(worker.budget.idle());
+    let idle = Semaphore::new(worker.budget.idle);
     let server = Arc::new(Server { worker, answers, idle, silent: Mutex::default() });
     let active = Arc::new(Semaphore::new(ACTIVE));
     let mut connections = JoinSet::new();
     loop {
         let permit = active.clone().acquire_owned().await.expect("it is never closed");
         while connections.try_join_next().is_some() {}
-        match listener.accept().await {
-            Ok((tcp, _)) => drop(connections.spawn(server.clone().converse(tcp, permit))),
-            Err(error) => {
-                tracing::warn!("cannot accept a connection: {error}");
-                sleep(Duration::from_millis(100)).await;
-            }
-        }
+        connections.spawn(server.clone().converse(listener.accept().await, permit));
     }
 }
 
@@ -79,18 +71,16 @@ impl Server {
             }
         }
 
-        let mut buffer = BytesMut::new();
-        let (mut stream, mut request) = within(INTRODUCTION, async {
-            let mut stream = Patient::new(self.worker.gate.accept(tcp).await?, PATIENCE);
-            let request = fetch::receive(&mut stream, &mut buffer).await?;
-            Ok((stream, request))
-        })
-        .await?;
+        let introduce = async {
+            let mut connection = Connection::new(self.worker.gate.accept(tcp).await?, PATIENCE);
+            Ok((connection.receive().await?, connection))
+        };
+        let (mut request, mut connection) = within(INTRODUCTION, introduce).await?;
         loop {
-            self.answer(request, &mut stream).await?;
+            self.answer(request, &mut connection).await?;
             let Ok(_idle) = self.idle.try_acquire() else { return Ok(()) };
             drop(permit.take());
-            request = fetch::receive(&mut stream, &mut buffer).await?;
+            request = connection.receive().await?;
             permit = Some(active.clone().try_acquire_owned().map_err(io::Error::other)?);
         }
     }
@@ -107,25 +97,25 @@ impl Server {
         pushed_out
     }
 
-    async fn answer(&self, request: Request, stream: &mut Patient<Stream>) -> io::Result<()> {
+    async fn answer(&self, request: Request, connection: &mut Connection) -> io::Result<()> {
         let mut reading = match self.admit(&request) {
             Ok(reading) => reading,
             Err(reason) => {
-                fetch::send(stream, &Answer::Refused(reason.into()), &[]).await?;
+                connection.send(&Answer::Refused(reason.into()), &[]).await?;
                 return Err(io::Error::other(reason));
             }
         };
-        let Ok(_answering) = self.answers.try_acquire() else { return fetch::send(stream, &Answer::Busy, &[]).await };
+        let Ok(_answering) = self.answers.try_acquire() else { return connection.send(&Answer::Busy, &[]).await };
         loop {
             let mut next = std::pin::pin!(within(PATIENCE, reading.next()));
             let chunk = loop {
                 match timeout(REASSURANCE, &mut next).await {
                     Ok(chunk) => break chunk?,
-                    Err(_) => fetch::send(stream, &Answer::Chunk(Vec::new()), &[]).await?,
+                    Err(_) => connection.send(&Answer::Chunk(Vec::new()), &[]).await?,
                 }
             };
             let Some(chunk) = chunk else { return Ok(()) };
-            fetch::send(stream, &Answer::Chunk(chunk.pieces), &chunk.data).await?;
+            connection.send(&Answer::Chunk(chunk.pieces), &chunk.data).await?;
         }
     }
 

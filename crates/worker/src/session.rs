@@ -23,10 +23,12 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::attempt::{self, Launch, Made, Outcome, Plan, is_disk_full};
+use crate::attempt::{self, Launch, is_disk_full};
 use crate::client::Errand;
 use crate::dial::{Link, dial};
-use crate::shelf::Held;
+use crate::engine::Plan;
+use crate::event::{Event, Finding, Incarnation, Outcome};
+use crate::shelf::{Held, Made};
 use crate::source::Source;
 use crate::{Worker, copy};
 
@@ -37,42 +39,6 @@ const SILENCE: Duration = Duration::from_secs(3);
 const WELCOME_DEADLINE: Duration = Duration::from_secs(10);
 /// No cloud gives longer notice of a reclaim.
 const DRAIN_DEADLINE: Duration = Duration::from_secs(120);
-
-/// What the rest of the worker tells the loop.
-pub enum Event {
-    Computing(AttemptId),
-    /// Attempts and copies are followed by their tokio task, whose id tells them from aborted namesakes.
-    Ended(AttemptId, tokio::task::Id, Outcome),
-    Copied(TaskId, tokio::task::Id, io::Result<Held>),
-    Unreachable {
-        incarnation: u64,
-        retries: u32,
-    },
-    Reachable {
-        incarnation: u64,
-    },
-    OutputBad {
-        task: TaskId,
-        incarnation: u64,
-    },
-    /// The machine is about to be reclaimed.
-    Drain,
-}
-
-#[derive(Clone)]
-pub struct Events(mpsc::UnboundedSender<Event>);
-
-impl Events {
-    pub fn channel() -> (Self, mpsc::UnboundedReceiver<Event>) {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        (Self(sender), receiver)
-    }
-
-    pub fn send(&self, event: Event) {
-        // Nobody listens once the worker is exiting.
-        let _ = self.0.send(event);
-    }
-}
 
 /// How the worker presents itself, and to whom.
 pub struct Identity {
@@ -96,7 +62,7 @@ struct Connection {
     opened: Instant,
     last_heard: Instant,
     peers: HashMap<WorkerId, Arc<Source>>,
-    ids: HashMap<u64, WorkerId>,
+    ids: HashMap<Incarnation, WorkerId>,
     /// The sources that this coordinator believes we cannot reach.
     reported: HashSet<WorkerId>,
     plans: HashMap<(JobId, StageId), Arc<Plan>>,
@@ -114,8 +80,8 @@ pub struct Session {
     dialling: Option<BoxFuture<'static, anyhow::Result<Link>>>,
     attempts: BTreeMap<AttemptId, Attempt>,
     copies: HashMap<TaskId, AbortOnDropHandle<()>>,
-    /// By incarnation, so that a source's troubles are remembered across connections.
-    sources: HashMap<u64, Arc<Source>>,
+    /// Kept here, so that a source's troubles are remembered across connections.
+    sources: HashMap<Incarnation, Arc<Source>>,
     draining_since: Option<Instant>,
 }
 
@@ -356,26 +322,7 @@ impl Session {
                     self.handle_copy(task, copied);
                 }
             }
-            Event::Unreachable { incarnation, retries } => {
-                if let Some((source, reported)) = self.reports_on(incarnation)
-                    && reported.insert(source)
-                {
-                    self.tell(News::SourceUnreachable { source, retries });
-                }
-            }
-            Event::Reachable { incarnation } => {
-                if let Some((source, reported)) = self.reports_on(incarnation)
-                    && reported.remove(&source)
-                {
-                    self.tell(News::SourceReachable { source });
-                }
-            }
-            // If this cannot be told now, the next connection's tables bring the output back and it is found bad again.
-            Event::OutputBad { task, incarnation } => {
-                if let Some((holder, _)) = self.reports_on(incarnation) {
-                    self.tell(News::OutputBad { task, holder });
-                }
-            }
+            Event::Source(incarnation, finding) => self.report(incarnation, finding),
             Event::Drain => {
                 self.draining_since.get_or_insert_with(Instant::now);
                 self.tell(News::Draining);
@@ -383,10 +330,18 @@ impl Session {
         }
     }
 
-    /// The coordinator's id for a source, if it has named it, and the sources that have been reported to it.
-    fn reports_on(&mut self, incarnation: u64) -> Option<(WorkerId, &mut HashSet<WorkerId>)> {
-        let connection = self.connection.as_mut()?;
-        Some((*connection.ids.get(&incarnation)?, &mut connection.reported))
+    /// Nothing is lost if it cannot be told now. Retries are reported again, and the next connection's tables bring a
+    /// bad output back, to be found bad again.
+    fn report(&mut self, incarnation: Incarnation, finding: Finding) {
+        let Some(Connection { ids, reported, .. }) = &mut self.connection else { return };
+        let Some(&source) = ids.get(&incarnation) else { return };
+        let news = match finding {
+            Finding::Unreachable { retries } if reported.insert(source) => News::SourceUnreachable { source, retries },
+            Finding::Reachable if reported.remove(&source) => News::SourceReachable { source },
+            Finding::BadOutput(task) => News::OutputBad { task, holder: source },
+            _ => return,
+        };
+        self.tell(news);
     }
 
     fn handle_outcome(&mut self, attempt: AttemptId, outcome: Outcome) {
@@ -408,7 +363,8 @@ impl Session {
 
     /// Readers may be part way through an output that is here already, so that one stays, and is what gets reported.
     fn shelve(&self, task: TaskId, made: Made, held: Option<Held>) -> Result<Made, Failure> {
-        let Some(held) = held else { return Ok(made) };
+        let Some(mut held) = held else { return Ok(made) };
+        held.made = Some(made.clone());
         let kept = self.worker.shelf.keep(task, held);
         if kept.digest == made.product.digest {
             return Ok(made);

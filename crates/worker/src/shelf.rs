@@ -9,18 +9,15 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use parking_lot::RwLock;
-use reweave_protocol::fetch::{End, Part, Piece, Want};
-use reweave_scheduler::{Digest, JobId, TaskId};
+use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Piece, Want};
+use reweave_scheduler::{Digest, JobId, Product, TaskId};
 use reweave_shuffle::{Corrupt, Output, whole_blocks};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::attempt::Made;
-use crate::budget::CHUNK_BYTES;
-use crate::folder::Place;
+use crate::folder::{DiskQueue, Place};
 
-/// The most outputs that keep their file open between reads. The others open it each time.
-const KEPT_DESCRIPTORS: usize = 4096;
 /// How many threads read the disk at once.
 const READERS: usize = 8;
 /// Bounds the seeks behind one chunk, and so the time between chunks.
@@ -30,6 +27,13 @@ const PIECES_PER_CHUNK: usize = 2048;
 const NO_ACCESS_TIME: i32 = libc::O_NOATIME;
 #[cfg(not(target_os = "linux"))]
 const NO_ACCESS_TIME: i32 = 0;
+
+/// What the coordinator is told of a finished attempt.
+#[derive(Clone)]
+pub struct Made {
+    pub product: Product,
+    pub report: Bytes,
+}
 
 pub struct Held {
     pub digest: Digest,
@@ -44,10 +48,10 @@ pub struct Held {
 
 impl Held {
     /// Reads the file's index, so it blocks.
-    pub fn open(place: Place, made: Option<Made>) -> io::Result<Self> {
+    pub fn open(place: Place) -> io::Result<Self> {
         let index = Output::open(&place.path)?;
         let (digest, bytes) = (index.digest(), index.bytes());
-        Ok(Self { digest, bytes, made, index: Some(index), room: None, kept: OnceLock::new(), place })
+        Ok(Self { digest, bytes, made: None, index: Some(index), room: None, kept: OnceLock::new(), place })
     }
 
     fn spans(&self, part: &Part, reach: Reach, spans: &mut VecDeque<Range<u64>>) -> io::Result<()> {
@@ -68,7 +72,7 @@ pub struct Shelf {
     outputs: RwLock<BTreeMap<TaskId, Arc<Held>>>,
     room: Arc<Semaphore>,
     descriptors: Arc<Semaphore>,
-    readers: Arc<Semaphore>,
+    readers: DiskQueue,
 }
 
 impl Shelf {
@@ -77,8 +81,8 @@ impl Shelf {
         Self {
             outputs: RwLock::default(),
             room: Arc::new(Semaphore::new(room)),
-            descriptors: Arc::new(Semaphore::new(descriptors.min(KEPT_DESCRIPTORS))),
-            readers: Arc::new(Semaphore::new(READERS)),
+            descriptors: Arc::new(Semaphore::new(descriptors)),
+            readers: DiskQueue::new(READERS),
         }
     }
 
@@ -141,7 +145,7 @@ pub struct Chunk {
 pub struct Reading {
     /// Away while a chunk is being read.
     cursor: Option<Cursor>,
-    readers: Arc<Semaphore>,
+    readers: DiskQueue,
 }
 
 impl Reading {
@@ -150,12 +154,7 @@ impl Reading {
         // Handing over to another thread costs more than reading a small share from the page cache.
         let mut chunk = cursor.next_chunk(Reach::Cache)?;
         if chunk.pieces.is_empty() {
-            let reader = self.readers.clone().acquire_owned().await;
-            (chunk, cursor) = tokio::task::spawn_blocking(move || {
-                let _reader = reader;
-                cursor.next_chunk(Reach::Disk).map(|chunk| (chunk, cursor))
-            })
-            .await??;
+            (chunk, cursor) = self.readers.run(move || Ok((cursor.next_chunk(Reach::Disk)?, cursor))).await?;
         } else if !cursor.shares.is_empty() {
             tokio::task::yield_now().await;
         }

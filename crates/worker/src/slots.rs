@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use reweave_operators::STACK_BYTES;
 use tokio::sync::oneshot;
 
-use crate::turnstile::{Turn, Turnstile};
+use crate::turnstile::Turnstile;
 
 type Work = Box<dyn FnOnce() + Send>;
 
@@ -17,11 +17,6 @@ pub struct Slots {
     /// Two attempts that each had some of the slots that they need would wait for each other.
     gathering: tokio::sync::Mutex<()>,
     threads: mpsc::Sender<Work>,
-}
-
-pub struct Slot<'a> {
-    turns: Vec<Turn>,
-    threads: &'a mpsc::Sender<Work>,
 }
 
 impl Slots {
@@ -40,26 +35,26 @@ impl Slots {
         Ok(Self { turnstile: Turnstile::new(count as usize), gathering: Default::default(), threads })
     }
 
-    /// Waits for `count` free slots, for one attempt that needs the memory of them all. The lowest rank gets the next.
-    pub async fn take(&self, rank: u64, count: u64) -> Slot<'_> {
-        let _alone = if count > 1 { Some(self.gathering.lock().await) } else { None };
+    /// Waits for `count` slots, for one attempt that needs the memory of them all. The lowest rank gets the next. They
+    /// stay taken until `work` returns, even if the caller stops waiting. `None` means that it panicked.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        rank: u64,
+        count: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let alone = if count > 1 { Some(self.gathering.lock().await) } else { None };
         let mut turns = Vec::new();
         for _ in 0..count {
             turns.push(self.turnstile.enter(rank).await);
         }
-        Slot { turns, threads: &self.threads }
-    }
-}
-
-impl Slot<'_> {
-    /// The slot stays taken until `work` returns, even if the caller stops waiting. `None` means that it panicked.
-    pub async fn run<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
-        let (Self { turns, threads }, (sender, result)) = (self, oneshot::channel());
+        drop(alone);
+        let (sender, result) = oneshot::channel();
         let work = move || {
             let _turns = turns;
             let _ = sender.send(work());
         };
-        threads.send(Box::new(work)).ok()?;
+        self.threads.send(Box::new(work)).ok()?;
         result.await.ok()
     }
 }

@@ -10,13 +10,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::MutexGuard;
 
-use crate::session::{Event, Events};
+use crate::event::{Event, Events, Finding, Incarnation};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Source {
-    pub incarnation: u64,
+    pub incarnation: Incarnation,
     pub address: String,
     health: Mutex<Health>,
     line: tokio::sync::Mutex<()>,
@@ -31,7 +31,7 @@ struct Health {
 }
 
 impl Source {
-    pub fn new(incarnation: u64, address: String, events: Events) -> Arc<Self> {
+    pub fn new(incarnation: Incarnation, address: String, events: Events) -> Arc<Self> {
         Arc::new(Self { incarnation, address, health: Mutex::default(), line: Default::default(), events })
     }
 
@@ -59,7 +59,7 @@ impl Source {
             return;
         }
         // The session passes on only the first, and the first after each change of coordinator.
-        self.events.send(Event::Unreachable { incarnation: self.incarnation, retries: health.failures });
+        self.report(Finding::Unreachable { retries: health.failures });
         health.failures += 1;
     }
 
@@ -67,9 +67,13 @@ impl Source {
         self.forgive(&mut self.health.lock());
     }
 
+    pub fn report(&self, finding: Finding) {
+        self.events.send(Event::Source(self.incarnation, finding));
+    }
+
     fn forgive(&self, health: &mut Health) {
         if std::mem::take(&mut health.failures) > 0 {
-            self.events.send(Event::Reachable { incarnation: self.incarnation });
+            self.report(Finding::Reachable);
         }
     }
 }

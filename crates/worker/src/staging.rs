@@ -63,25 +63,17 @@ impl Staging {
         if let Ok(permit) = worker.staging_bytes.clone().try_acquire_many_owned(size) {
             return Ok(Stored::Memory(Bytes::from_owner(Counted { data, _permit: permit })));
         }
-        let scratch = self.scratch.get_or_try_init(|| Scratch::create(worker.folder.place("staged"))).await?.clone();
-        worker
-            .on_disk(move || {
-                let length = data.len() as u64;
-                let start = scratch.length.fetch_add(length, Ordering::Relaxed);
-                scratch.file.write_all_at(&data, start)?;
-                Ok(Stored::Disk(scratch, start..start + length))
+        let create = || {
+            let place = worker.folder.place("staged");
+            worker.writers.run(|| {
+                let file = File::options().read(true).write(true).create_new(true).open(&place.path)?;
+                Ok(Arc::new(Scratch { file, length: AtomicU64::new(0), _place: place }))
             })
-            .await
-    }
-}
-
-impl Scratch {
-    async fn create(place: Place) -> io::Result<Arc<Self>> {
-        tokio::task::spawn_blocking(|| {
-            let file = File::options().read(true).write(true).create_new(true).open(&place.path)?;
-            Ok(Arc::new(Self { file, length: AtomicU64::new(0), _place: place }))
-        })
-        .await?
+        };
+        let (scratch, length) = (self.scratch.get_or_try_init(create).await?.clone(), data.len() as u64);
+        let start = scratch.length.fetch_add(length, Ordering::Relaxed);
+        let stored = Stored::Disk(scratch.clone(), start..start + length);
+        worker.writers.run(move || scratch.file.write_all_at(&data, start)).await.map(|()| stored)
     }
 }
 

@@ -61,6 +61,23 @@ async fn check(queries: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_few_tasks_of_rows_are_divided_without_a_pilot() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("t.csv");
+    std::fs::write(&path, skewed_table(300_000)).unwrap();
+    let ranks = format!("SELECT id, rank() OVER (PARTITION BY k ORDER BY o) AS r FROM '{}'", path.display());
+    let query = format!("SELECT sum(r * id) FROM ({ranks})");
+    let tasks_that =
+        |stages: &[crate::Stage], step| stages.iter().find(|it| it.title.contains(step)).map(|it| it.tasks.len());
+
+    let (piloted, stages) = answer(&query, "task_bytes=1MiB").await.unwrap();
+    assert!(tasks_that(&stages, "sample").is_some());
+    let (rows, stages) = answer(&query, "").await.unwrap();
+    assert!(tasks_that(&stages, "sample").is_none() && tasks_that(&stages, "window") > Some(1));
+    assert_eq!(rows, piloted);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn joins() {
     for kind in ["INNER", "LEFT", "RIGHT", "FULL"] {
         for on in [

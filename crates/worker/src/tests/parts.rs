@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use bytesize::ByteSize;
-use reweave_protocol::fetch::{End, Part, Want};
+use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Want};
 use reweave_scheduler::TaskId;
 use reweave_shuffle::{Routing, Spread, Writer};
 
-use crate::budget::{Budget, CHUNK_BYTES};
+use crate::budget::Budget;
 use crate::folder::Folder;
 use crate::shelf::{Held, Shelf};
 
@@ -56,7 +56,7 @@ async fn a_shelf_without_room_reads_indexes_from_the_files_and_checks_them() {
         let (shelf, place) = (Shelf::new(room, 10), folder.place("output"));
         let path = place.path.clone();
         write(&path, 1000);
-        shelf.keep(TaskId { job: 0, stage: 0, index: 0 }, Held::open(place, None).unwrap());
+        shelf.keep(TaskId { job: 0, stage: 0, index: 0 }, Held::open(place).unwrap());
         (shelf, path)
     });
 

@@ -14,7 +14,7 @@ use clap::{Args, FromArgMatches};
 use futures::{SinkExt, StreamExt};
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use reweave_operators::{Context, HeadStart};
+use reweave_operators::Context;
 use reweave_protocol::control::{FromWorker, Hello, Peer, Term, ToWorker};
 use reweave_protocol::http::{CoordinatorEnd, accept_control, token};
 use reweave_scheduler::{AttemptId, Failure, News, Order, Product, TaskId, WorkerId};
@@ -28,7 +28,7 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::attempt::{Computed, Engine, Plan};
+use crate::engine::{Computed, Engine, Plan};
 use crate::{Options, Worker};
 
 pub const TOKEN: &str = "sesame";
@@ -87,9 +87,7 @@ impl Engine for Numbers {
         Ok(if let Ok(Work::Read(reads)) = postcard::from_bytes(task) { reads } else { Vec::new() })
     }
 
-    fn head_start(&self, _: Arc<Plan>, _: &[u8], _: &Context, _: OwnedSemaphorePermit) -> Option<HeadStart> {
-        None
-    }
+    fn start_download(&self, _: Arc<Plan>, _: &[u8], _: &mut Context, _: OwnedSemaphorePermit) {}
 
     fn run(&self, _: &Plan, task: &[u8], context: Context) -> Result<Computed, Failure> {
         match postcard::from_bytes(task).unwrap() {

@@ -1,11 +1,12 @@
 //! What strangers, probes and crowds can do to a worker's port.
 
-use bytes::BytesMut;
+use std::time::Duration;
+
 use futures::FutureExt;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use reweave_protocol::control::Peer;
-use reweave_protocol::fetch::{self, Answer, Part, Request, Want};
+use reweave_protocol::fetch::{Answer, Connection, Part, Request, Want};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -19,8 +20,9 @@ fn request(peer: &Peer, part: Part, producers: Vec<u32>) -> Request {
 
 async fn ask(peer: &Peer, request: &Request) -> (Answer, TcpStream) {
     let mut stream = TcpStream::connect(&peer.address).await.unwrap();
-    fetch::send(&mut stream, request, &[]).await.unwrap();
-    (soon(fetch::receive(&mut stream, &mut BytesMut::new())).await.unwrap(), stream)
+    let mut connection = Connection::new(&mut stream, Duration::MAX);
+    connection.send(request, &[]).await.unwrap();
+    (soon(connection.receive()).await.unwrap(), stream)
 }
 
 #[tokio::test]
@@ -87,7 +89,10 @@ async fn mangled_requests_do_no_harm() {
     for _ in 0..500 {
         let part = Part::Buckets(random.random_range(0..9)..random.random_range(0..9));
         let mut bytes = Vec::new();
-        fetch::send(&mut bytes, &request(&peer, part, vec![0, random.random(), 0]), &[]).await.unwrap();
+        Connection::new(&mut bytes, Duration::MAX)
+            .send(&request(&peer, part, vec![0, random.random(), 0]), &[])
+            .await
+            .unwrap();
         for _ in 0..random.random_range(0..3) {
             let position = random.random_range(0..bytes.len());
             bytes[position] = random.random();

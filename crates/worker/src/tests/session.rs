@@ -6,7 +6,7 @@ use reweave_protocol::control::{Term, ToWorker};
 use reweave_scheduler::{AttemptId, Inventory, News, Order};
 
 use super::rig::*;
-use crate::session::Event;
+use crate::event::Event;
 
 #[tokio::test]
 async fn a_result_is_told_to_each_coordinator_until_it_is_logged() {
