@@ -72,6 +72,14 @@ length. It catches 11 of the planted bugs, where it caught 9: it had missed lead
 Of the two that pass, steering by the clock was no less fair on these jobs. The other takes away the bound on a lead,
 which only a job that cannot use its due would reach.
 
+## One cut hid another
+
+`test_three_faults_from_a_seed[10]` failed once with "the fault did not strike". It had cut off all that is sent to a
+worker and, at the same moment, isolated the coordinator, which was all that spoke to that worker. The later cut dropped
+the packets first, so the earlier one counted none. Striking those two in a row failed in three runs of three, on the
+engine of 1bc1e21 too. Each cut now counts its packets before any cut drops them. The seeds, the faults and the demand
+that every cut meets a packet are unchanged.
+
 ## What the bounds leave open
 
 `lag` and `lead` read as many neighbouring rows as their offset. In trap 4, with an offset of 1,000, a task read all

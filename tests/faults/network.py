@@ -105,9 +105,13 @@ class Cut:
     def __init__(self, table, matches):
         self._table = table
         self._dropped = None
-        rules = "".join(f"{match} counter drop\n" for match in matches)
+        # Every cut counts before any drops, or a later cut of the same packets would hide that this one struck.
         chains = "".join(
-            f"chain {hook} {{\ntype filter hook {hook} priority 0\n{rules}}}\n" for hook in ("prerouting", "output")
+            f"chain {hook}_{action} {{\ntype filter hook {hook} priority {priority}\n"
+            + "".join(f"{match} {action}\n" for match in matches)
+            + "}\n"
+            for hook in ("prerouting", "output")
+            for priority, action in enumerate(("counter", "drop"))
         )
         _run("nft", "-f", "-", script=f"table bridge {table} {{\n{chains}}}\n")
 
