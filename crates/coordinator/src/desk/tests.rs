@@ -132,7 +132,7 @@ fn the_last_report_of_a_query_ends_it_and_nothing_before_that_hurries_the_log() 
     assert!(std::mem::take(&mut desk.outbox).is_awaited);
 
     let is_awaited = [0, 1].map(|index| {
-        let attempt = AttemptId { task: scheduler::TaskId { job, stage, index }, number: 1 };
+        let attempt = scheduler::AttemptId { task: scheduler::TaskId { job, stage, index }, number: 1 };
         let product = scheduler::Product { digest: 0, input_digest: 0, bytes: 0, compute_ms: 0 };
         desk.hear(worker, &sender, News::Computing(attempt), None);
         desk.hear(worker, &sender, News::Finished(attempt, product), None);

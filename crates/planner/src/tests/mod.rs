@@ -72,7 +72,7 @@ async fn a_few_tasks_of_rows_are_divided_without_a_pilot() {
 
     let (piloted, stages) = answer(&query, "task_bytes=1MiB").await.unwrap();
     assert!(tasks_that(&stages, "sample").is_some());
-    let (rows, stages) = answer(&query, "").await.unwrap();
+    let (rows, stages) = answer_within(1 << 30, &query, "").await.unwrap();
     assert!(tasks_that(&stages, "sample").is_none() && tasks_that(&stages, "window") > Some(1));
     assert_eq!(rows, piloted);
 }
