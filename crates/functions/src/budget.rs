@@ -55,7 +55,7 @@ pub fn folding_constants<T>(optimize: impl FnOnce() -> Result<T>) -> Result<T> {
 }
 
 /// Fails unless there is room for `bytes` more. A task then tries again with fewer rows at a time.
-pub(crate) fn demand(what: &str, bytes: usize) -> Result<()> {
+pub fn demand(what: &str, bytes: usize) -> Result<()> {
     BUDGET.with_borrow_mut(|budget| {
         budget.results.retain(|(result, _)| result.strong_count() > 0);
         let needed = budget.results.iter().map(|(_, bytes)| bytes).sum::<usize>().saturating_add(bytes);

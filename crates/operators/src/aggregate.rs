@@ -14,9 +14,9 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::Function;
-use crate::batches::{Batches, Pace};
+use crate::batches::{BATCH_ROWS, Batches, Pace};
 use crate::memory::Memory;
-use crate::pipeline::Selection;
+use crate::selection::Selection;
 
 /// Gives the keys, then each call's columns. With no keys it gives one row, even from none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,7 +51,7 @@ pub enum Emit {
 
 impl Aggregate {
     pub(crate) fn open(self, input: Batches, schema: &SchemaRef, output: Selection, memory: Memory) -> Result<Batches> {
-        let (schema, mut pace) = (schema.clone(), Pace::new(input));
+        let (schema, mut pace) = (schema.clone(), Pace::new(input, BATCH_ROWS));
         let mut exhausted = false;
         let mut next_flush = move || {
             if exhausted {

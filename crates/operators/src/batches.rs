@@ -1,21 +1,23 @@
 //! Keeps batches small in bytes as well as in rows.
 //!
 //! A row can be a megabyte, and an operator can repeat it or widen it. So what each operator gives is
-//! [sliced](at_most), and an operator that may give much more than it takes is fed at a [`Pace`].
+//! [sliced](at_most), and an operator that may give much more than it takes is fed at a [`Pace`]. One that repeats
+//! values names them, and [`picks`](crate::picks) makes the copies a batch at a time.
 //!
 //! Invariant: where a batch ends depends on the rows alone.
 
 use std::iter;
 use std::ops::Range;
 
-use arrow::array::{Array, AsArray, OffsetSizeTrait, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, OffsetSizeTrait, RecordBatch, new_empty_array};
+use arrow::compute::concat;
 use arrow::datatypes::DataType;
 use datafusion::common::{DataFusionError, Result};
 
 pub(crate) const BATCH_ROWS: usize = 8192;
 pub(crate) const BATCH_BYTES: usize = 4 << 20;
 /// How large a batch may be if every row in it happens to be the widest.
-const WORST_BATCH_BYTES: usize = 16 << 20;
+pub(crate) const WORST_BATCH_BYTES: usize = 16 << 20;
 
 const FIRST_STEP_ROWS: usize = 64;
 const STEP_GROWTH: usize = 16;
@@ -27,12 +29,17 @@ pub(crate) fn later(open: impl FnOnce() -> Result<Batches> + Send + 'static) -> 
     Box::new(iter::once_with(open).flat_map(|opened| opened.unwrap_or_else(|error| Box::new(iter::once(Err(error))))))
 }
 
+pub(crate) fn joined(parts: &[ArrayRef], data_type: &DataType) -> Result<ArrayRef> {
+    let parts: Vec<&dyn Array> = parts.iter().filter(|part| !part.is_empty()).map(AsRef::as_ref).collect();
+    Ok(if parts.is_empty() { new_empty_array(data_type) } else { concat(&parts)? })
+}
+
 /// What the rows take, without the rest of any buffers that they are a slice of.
 pub(crate) fn bytes_of(batch: &RecordBatch) -> usize {
     batch.columns().iter().map(|column| bytes_in(column, 0..column.len())).sum()
 }
 
-fn bytes_in(array: &dyn Array, rows: Range<usize>) -> usize {
+pub(crate) fn bytes_in(array: &dyn Array, rows: Range<usize>) -> usize {
     fn span<Offset: OffsetSizeTrait>(offsets: &[Offset], rows: Range<usize>) -> Range<usize> {
         offsets[rows.start].as_usize()..offsets[rows.end].as_usize()
     }
@@ -75,31 +82,36 @@ pub(crate) fn at_most(most_rows: usize, mut input: Batches) -> Batches {
 }
 
 /// How many rows a batch may have, if they are drawn from these in any way and with any repeats.
-pub(crate) fn rows_that_fit(batches: &[RecordBatch]) -> usize {
-    let widest_value = |column: &dyn Array| match column.as_string_opt::<i32>() {
-        Some(strings) => strings.offsets().lengths().max(),
-        None if column.data_type().is_primitive() => None,
-        None => (0..column.len()).map(|row| bytes_in(column, row..row + 1)).max(),
+pub(crate) fn rows_that_fit(columns: &[ArrayRef]) -> usize {
+    let bytes: usize = columns.iter().map(|column| bytes_in(column, 0..column.len())).sum();
+    let by_average = if bytes > 0 { BATCH_BYTES * columns[0].len() / bytes } else { BATCH_ROWS };
+    (WORST_BATCH_BYTES / widest_row(columns).max(1)).min(by_average).clamp(1, BATCH_ROWS)
+}
+
+/// The widest values of the columns whose width varies, added up.
+pub(crate) fn widest_row(columns: &[ArrayRef]) -> usize {
+    let widest_value = |column: &ArrayRef| match column.data_type() {
+        DataType::Utf8 => column.as_string::<i32>().offsets().lengths().max(),
+        fixed if fixed.is_primitive() || *fixed == DataType::Boolean => None,
+        _ => (0..column.len()).map(|row| bytes_in(column, row..row + 1)).max(),
     };
-    let fitting = |batch: &RecordBatch| {
-        let widest_row: usize = batch.columns().iter().filter_map(|column| widest_value(column)).sum();
-        (WORST_BATCH_BYTES / widest_row.max(1)).min(BATCH_BYTES * batch.num_rows() / bytes_of(batch).max(1))
-    };
-    batches.iter().filter(|batch| bytes_of(batch) > 0).map(fitting).fold(BATCH_ROWS, usize::min).max(1)
+    columns.iter().filter_map(widest_value).sum()
 }
 
 /// Hands out an input in steps, each as long as the last one suggests will make a batch's worth of bytes.
 pub(crate) struct Pace {
     input: Batches,
     rest: Option<RecordBatch>,
-    step_rows: Option<usize>,
-    /// Half the last step that was refused.
+    step_rows: usize,
+    /// For rows far wider than the last, which will probably grow as those did.
+    step_bytes: usize,
+    /// Falls to half of any step that is refused.
     most_rows: usize,
 }
 
 impl Pace {
-    pub fn new(input: Batches) -> Self {
-        Self { input, rest: None, step_rows: None, most_rows: BATCH_ROWS }
+    pub fn new(input: Batches, most_rows: usize) -> Self {
+        Self { input, rest: None, step_rows: FIRST_STEP_ROWS, step_bytes: BATCH_BYTES / STEP_GROWTH, most_rows }
     }
 
     /// Does `work` on the next rows, of which there is at least one. It returns its result and how many bytes it
@@ -112,17 +124,21 @@ impl Pace {
             if batch.num_rows() == 0 {
                 continue;
             }
-            let first =
-                || (BATCH_BYTES / STEP_GROWTH * batch.num_rows() / bytes_of(&batch).max(1)).min(FIRST_STEP_ROWS);
-            let allowed = self.step_rows.unwrap_or_else(first).clamp(1, self.most_rows);
-            let rows = allowed.min(batch.num_rows());
+            let allowed = self.step_rows.clamp(1, self.most_rows);
+            let bytes_of_first = |rows| batch.columns().iter().map(|column| bytes_in(column, 0..rows)).sum::<usize>();
+            let mut rows = allowed.min(batch.num_rows());
+            while rows > 1 && bytes_of_first(rows) > self.step_bytes {
+                rows /= 2;
+            }
+            let taken = bytes_of_first(rows);
             reweave_functions::budget::forget_results();
             match work(&batch.slice(0, rows)) {
                 Err(error) if is_overrun(&error) && rows > 1 => (self.rest, self.most_rows) = (Some(batch), rows / 2),
                 Err(error) => return Err(error),
                 Ok((result, bytes)) => {
                     self.rest = (rows < batch.num_rows()).then(|| batch.slice(rows, batch.num_rows() - rows));
-                    self.step_rows = Some((BATCH_BYTES * rows / bytes.max(1)).min(allowed * STEP_GROWTH));
+                    self.step_rows = (BATCH_BYTES * rows / bytes.max(1)).min(allowed * STEP_GROWTH);
+                    self.step_bytes = WORST_BATCH_BYTES * taken / bytes.max(1);
                     return Ok(Some(result));
                 }
             }

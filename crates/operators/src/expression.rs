@@ -15,6 +15,7 @@ use itertools::Itertools;
 use reweave_shuffle::SortKey;
 use serde::{Deserialize, Serialize};
 
+use crate::hidden::with_patterns_weighed;
 use crate::sealed::{seal, unseal};
 
 pub(crate) static DATAFUSION: LazyLock<Arc<TaskContext>> =
@@ -55,7 +56,7 @@ impl Expression {
     }
 
     pub(crate) fn bind(&self, input: &Schema) -> Result<Arc<dyn PhysicalExpr>> {
-        unseal(&self.0, input, &DATAFUSION)
+        with_patterns_weighed(unseal(&self.0, input, &DATAFUSION)?, input)
     }
 
     pub(crate) fn value(&self) -> Result<ScalarValue> {
@@ -128,7 +129,7 @@ impl Function {
         own.iter().enumerate().map(expression).collect()
     }
 
-    fn aggregate(&self) -> Result<AggregateFunctionExpr> {
+    pub(crate) fn aggregate(&self) -> Result<AggregateFunctionExpr> {
         // With DISTINCT the order is by the value itself, and DataFusion wants to see the same column there.
         let sorted_by = |key: &SortKey| column(if self.distinct { 0 } else { key.column });
         let order = self.order.iter().map(|key| PhysicalSortExpr::new(sorted_by(key), key.options()));

@@ -44,7 +44,8 @@ impl Files {
             projection: node.columns.iter().copied().sorted().dedup().collect(),
             predicate: predicate.as_ref().map(|predicate| predicate.bind(&layout.schema)).transpose()?,
             skip_malformed: *skip_malformed,
-            memory: memory.actual as usize / 2,
+            planned_memory: memory.planned as usize,
+            memory: memory.actual as usize,
             ahead_bytes,
         };
         let skipped_lines = Arc::<Mutex<_>>::default();

@@ -1,6 +1,11 @@
 //! Joins two inputs with DataFusion's hash join, or its nested loop if there are no keys.
+//!
+//! Any row may be repeated to fill a batch, so a batch has only as many rows as the widest allows. DataFusion takes that
+//! number once for each partition of the side that it streams. So that side is read in *gears*, which are partitions
+//! run one after another: a row too wide for one gear ends it, and begins the next, with shorter batches.
 
-use std::sync::Arc;
+use std::iter;
+use std::sync::{Arc, Mutex};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -12,10 +17,16 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::Expression;
-use crate::batches::{Batches, at_most, bytes_of, rows_that_fit};
+use crate::batches::{BATCH_ROWS, Batches, WORST_BATCH_BYTES, at_most, bytes_of, later, rows_that_fit, widest_row};
 use crate::expression::{column, narrow, schema_of};
+use crate::hidden::rows_for_constants;
 use crate::memory::Memory;
-use crate::pipeline::{Selection, as_plan, execute};
+use crate::selection::Selection;
+use crate::streams::{as_plan, execute};
+
+const GEAR_RATIO: usize = 8;
+/// Enough that the last has batches of one row, from 8,192.
+const GEARS: usize = BATCH_ROWS.ilog(GEAR_RATIO) as usize + 2;
 
 /// Semi, anti and mark joins always give the rows of the left side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -93,17 +104,16 @@ impl Join {
     ) -> Result<Batches> {
         // DataFusion builds on its left.
         let (build, probe) = (self.build, 1 - self.build);
-        // Any row may be repeated to fill a batch. The first of the other side must stand for the rest.
-        let mut seen = [Vec::new(), Vec::new()];
-        seen[build] = within(memory, &mut inputs[build]).try_collect()?;
-        seen[probe].extend(inputs[probe].next().transpose()?);
-        let batch_rows = rows_that_fit(&seen[0]).min(rows_that_fit(&seen[1]));
-        let mut plans = Vec::new();
-        for ((seen, rest), schema) in seen.into_iter().zip(inputs).zip(schemas) {
-            // A nested loop pairs a row with a whole batch at once, whatever it is told.
-            let batches = at_most(batch_rows, Box::new(seen.into_iter().map(Ok).chain(rest)));
-            plans.push(as_plan(schema.clone(), batches)?);
-        }
+        let filter = self.condition.as_ref().map(|condition| self.filter(condition, schemas)).transpose()?;
+        let most_rows = rows_for_constants(filter.iter().map(JoinFilter::expression));
+        let held: Vec<RecordBatch> = within(memory, &mut inputs[build]).try_collect()?;
+        let first = inputs[probe].next().transpose()?;
+        let batch_rows =
+            held.iter().chain(&first).map(|batch| rows_that_fit(batch.columns())).fold(most_rows, usize::min);
+        let streamed = Arc::new(Mutex::new(Streamed { next: first, rest: inputs.swap_remove(probe), batch_rows }));
+        let left = as_plan(schemas[build].clone(), vec![Box::new(held.into_iter().map(Ok))])?;
+        let right = as_plan(schemas[probe].clone(), (0..GEARS).map(|_| Streamed::gear(streamed.clone())).collect())?;
+
         let swapped = build == 1;
         let kind = if swapped { self.join_type().swap() } else { self.join_type() };
         let [left_width, right_width] = [0, 1].map(|side| schemas[side].fields().len());
@@ -114,8 +124,6 @@ impl Join {
         let wanted: Vec<usize> = output.columns.iter().copied().unique().collect();
         let projection = Some(wanted.iter().map(position).collect());
 
-        let filter = self.condition.as_ref().map(|condition| self.filter(condition, schemas)).transpose()?;
-        let (left, right) = (plans[build].clone(), plans[probe].clone());
         let on: Vec<_> =
             self.keys[build].iter().zip(&self.keys[probe]).map(|(&l, &r)| (column(l), column(r))).collect();
         let join: Arc<dyn ExecutionPlan> = if on.is_empty() {
@@ -126,7 +134,12 @@ impl Join {
             let mode = PartitionMode::CollectLeft;
             Arc::new(HashJoinExec::try_new(left, right, on, filter, &kind, projection, mode, nulls, false)?)
         };
-        Ok(output.among(&wanted).of_each(execute(join, batch_rows)?))
+        // Every gear runs, since it is the last that gives the held rows which found no match.
+        let gears = (0..GEARS).flat_map(move |gear| {
+            let (join, batch_rows) = (join.clone(), streamed.lock().expect(NO_PANIC).batch_rows);
+            later(move || execute(&*join, gear, batch_rows))
+        });
+        Ok(output.among(&wanted).of_each(Box::new(gears)))
     }
 
     fn join_type(&self) -> JoinType {
@@ -153,6 +166,39 @@ impl Join {
             side: if side == self.build { JoinSide::Left } else { JoinSide::Right },
         });
         Ok(JoinFilter::new(condition.predicate.bind(&schema)?, indices.collect(), schema))
+    }
+}
+
+const NO_PANIC: &str = "a panic ends the task";
+
+/// The side that is not held.
+struct Streamed {
+    next: Option<RecordBatch>,
+    rest: Batches,
+    batch_rows: usize,
+}
+
+impl Streamed {
+    fn gear(shared: Arc<Mutex<Self>>) -> Batches {
+        later(move || {
+            let batch_rows = shared.lock().expect(NO_PANIC).batch_rows;
+            let batches = iter::from_fn(move || shared.lock().expect(NO_PANIC).next_in_gear().transpose());
+            // A nested loop pairs a row with a whole batch at once, whatever it is told.
+            Ok(at_most(batch_rows, Box::new(batches.fuse())))
+        })
+    }
+
+    fn next_in_gear(&mut self) -> Result<Option<RecordBatch>> {
+        let Some(batch) = self.next.take().map(Ok).or_else(|| self.rest.next()).transpose()? else {
+            self.rest = Box::new(iter::empty());
+            return Ok(None);
+        };
+        if self.batch_rows == 1 || self.batch_rows * widest_row(batch.columns()) <= WORST_BATCH_BYTES {
+            return Ok(Some(batch));
+        }
+        self.batch_rows = rows_that_fit(batch.columns()).min(self.batch_rows / GEAR_RATIO).max(1);
+        self.next = Some(batch);
+        Ok(None)
     }
 }
 

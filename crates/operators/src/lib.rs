@@ -7,30 +7,39 @@
 //! work on a *piece* of a key, and must not depend on how much memory happens to be free.
 //!
 //! Invariant: a task's output is a function of its plan and its input, byte for byte and row order included. The
-//! planner sizes each task to fit. `memory` answers an overrun, and `batches` keeps wide rows from causing one.
+//! planner sizes each task to fit. `memory` answers an overrun, and `batches` and `picks` keep wide rows from
+//! causing one.
 
 mod aggregate;
 mod batches;
+mod error;
 mod expression;
 mod files;
+mod hidden;
 mod join;
 mod memory;
+mod picks;
 mod pipeline;
 mod plan;
 mod sealed;
+mod selection;
 mod sieve;
 mod sink;
 mod sort;
+mod streams;
 mod task;
 #[cfg(test)]
 mod tests;
+mod unnest;
 mod window;
 
 pub use aggregate::{Aggregate, Call, Emit, Feed};
+pub use error::Error;
 pub use expression::{Argument, Expression, Function, schema_of};
 pub use files::HeadStart;
 pub use join::{Condition, Join, JoinKind};
 pub use plan::{Branch, Node, Operator, Report, Rows, Sink, StagePlan, Task};
 pub use sieve::Sieve;
-pub use task::{Context, Error, STACK_BYTES, run};
+pub use task::{Context, STACK_BYTES, run};
+pub use unnest::Unnest;
 pub use window::{Bound, Frame, Units, Window, WindowCall, WindowFunction};

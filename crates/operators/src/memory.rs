@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{io, iter};
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::SchemaRef;
 use bytesize::ByteSize;
 use datafusion::common::{DataFusionError, Result, exec_datafusion_err};
@@ -20,7 +20,8 @@ use itertools::Itertools;
 use reweave_shuffle::{Census, Cut, MAX_SAMPLED_ORDER_BYTES, Output, Point, Reader, Routing, Spread, Writer};
 
 use crate::Error;
-use crate::batches::{Batches, bytes_of, is_overrun, later};
+use crate::batches::{Batches, bytes_of, is_overrun, joined, later};
+use crate::selection::Selection;
 
 /// A part that is still too large is divided again.
 const MOST_PARTS: u64 = 1024;
@@ -66,6 +67,26 @@ impl Memory {
         let output = later(move || open(Self { planned: self.planned * 2, actual: self.actual * 2 }));
         Box::new(output.map(move |batch| batch.map_err(&explain)))
     }
+}
+
+/// Reads `batches` to the end, into one. It frees each column's parts as it joins them.
+pub(crate) fn collect(
+    batches: impl Iterator<Item = Result<RecordBatch>>,
+    schema: &SchemaRef,
+    memory: Memory,
+    what: &str,
+) -> Result<RecordBatch> {
+    let mut parts: Vec<Vec<ArrayRef>> = vec![Vec::new(); schema.fields().len()];
+    let (mut rows, mut bytes) = (0, 0);
+    for batch in batches {
+        let batch = batch?;
+        rows += batch.num_rows();
+        bytes += bytes_of(&batch);
+        memory.must_hold(bytes, what)?;
+        parts.iter_mut().zip(batch.columns()).for_each(|(parts, column)| parts.push(column.clone()));
+    }
+    Selection::all(schema.clone())
+        .build(rows, |index| joined(&std::mem::take(&mut parts[index]), schema.field(index).data_type()))
 }
 
 /// Opens an operator on its inputs. The flag says that all the held rows are equal in key and order.

@@ -4,23 +4,21 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, new_empty_array};
-use arrow::compute::{BatchCoalescer, concat, filter_record_batch};
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
+use arrow::compute::{BatchCoalescer, filter_record_batch};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{Result, internal_datafusion_err};
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_plan::execution_plan::{ExecutionPlan, replace_children_if_necessary};
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
-use futures::StreamExt;
 use itertools::Itertools;
 use reweave_shuffle::{Read, Reader, Routing, SortKey, Spread, Staged};
 use tokio_util::sync::CancellationToken;
 
-use crate::batches::{BATCH_BYTES, BATCH_ROWS, Batches, Pace, at_most, bytes_of, later, rows_that_fit};
+use crate::batches::{BATCH_BYTES, BATCH_ROWS, Batches, Pace, at_most, bytes_of};
 use crate::expression::{DATAFUSION, evaluate, schema_of};
 use crate::files::Files;
+use crate::hidden::rows_for_constants;
 use crate::memory::{Divisible, Memory};
+use crate::selection::Selection;
+use crate::streams::execute;
 use crate::{Emit, Expression, Node, Operator, sort};
 
 /// What the leaves of a task's tree draw on.
@@ -48,13 +46,11 @@ pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
             let (read, staged) = sources.reads.next().ok_or_else(|| internal_datafusion_err!("too few reads"))?;
             Box::new(Reader::new(staged, &stored, &node.columns, output.schema, read.rows).map(|batch| Ok(batch?)))
         }
-        Operator::DataFusion(encoded) => {
+        Operator::Values(encoded) => {
             let plan = datafusion_proto::bytes::physical_plan_from_bytes(&encoded, &DATAFUSION)?;
-            output.of_each(match inputs.pop() {
-                Some(input) => unnest(plan, input),
-                None => execute(plan, BATCH_ROWS)?,
-            })
+            output.of_each(execute(&*plan, 0, BATCH_ROWS)?)
         }
+        Operator::Unnest(unnest) => unnest.open(inputs.remove(0), output),
         Operator::Project(lists) => project(inputs.remove(0), &lists, &input_schemas[0], output)?,
         Operator::Filter(predicate) => filter(inputs.remove(0), &predicate, &input_schemas[0], output)?,
         Operator::Number => number(inputs.remove(0), output),
@@ -115,7 +111,7 @@ fn open_holder(
             Operator::Join(join) => return join.open(inputs, schemas, output, memory),
             Operator::Aggregate(it) => return it.clone().open(inputs.remove(0), &schemas[0], output, memory),
             Operator::Sort { keys, .. } => sort::sort(inputs.remove(0), &schemas[0], keys, usize::MAX, &output, memory),
-            Operator::Window(window) => window.evaluate(inputs, schemas, output, memory),
+            Operator::Window(window) => return window.evaluate(inputs, schemas, output, memory),
             Operator::Summarize(window) => window.summarize(inputs, schemas, output, memory),
             other => Err(internal_datafusion_err!("{other:?} holds no rows")),
         };
@@ -131,76 +127,12 @@ fn open_holder(
     }
 }
 
-/// The columns that a node passes on.
-#[derive(Clone)]
-pub(crate) struct Selection {
-    pub columns: Vec<usize>,
-    pub schema: SchemaRef,
-}
-
-impl Selection {
-    pub fn all(schema: SchemaRef) -> Self {
-        Self { columns: (0..schema.fields().len()).collect(), schema }
-    }
-
-    /// The same selection, from batches that have only the `present` columns.
-    pub fn among(self, present: &[usize]) -> Self {
-        let columns = self.columns.iter().filter_map(|column| present.iter().position(|other| other == column));
-        Self { columns: columns.collect(), schema: self.schema }
-    }
-
-    /// Casts where types differ, as when a function names the fields of a list in its own way.
-    pub fn build(&self, rows: usize, mut column: impl FnMut(usize) -> Result<ArrayRef>) -> Result<RecordBatch> {
-        let strict = arrow::compute::CastOptions { safe: false, ..Default::default() };
-        let columns = self.columns.iter().zip(self.schema.fields()).map(|(&index, field)| {
-            let array = column(index)?;
-            let same = array.data_type() == field.data_type();
-            Ok(if same { array } else { arrow::compute::cast_with_options(&array, field.data_type(), &strict)? })
-        });
-        let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        Ok(RecordBatch::try_new_with_options(self.schema.clone(), columns.collect::<Result<_>>()?, &options)?)
-    }
-
-    pub fn of(&self, batch: &RecordBatch) -> Result<RecordBatch> {
-        self.build(batch.num_rows(), |index| Ok(batch.column(index).clone()))
-    }
-
-    pub fn of_each(self, batches: Batches) -> Batches {
-        Box::new(batches.map(move |batch| self.of(&batch?)))
-    }
-}
-
-/// Reads `batches` to the end, into one. It frees each column's parts as it joins them.
-pub(crate) fn collect(
-    batches: impl Iterator<Item = Result<RecordBatch>>,
-    schema: &SchemaRef,
-    memory: Memory,
-    what: &str,
-) -> Result<RecordBatch> {
-    let mut parts: Vec<Vec<ArrayRef>> = vec![Vec::new(); schema.fields().len()];
-    let (mut rows, mut bytes) = (0, 0);
-    for batch in batches {
-        let batch = batch?;
-        rows += batch.num_rows();
-        bytes += bytes_of(&batch);
-        memory.must_hold(bytes, what)?;
-        parts.iter_mut().zip(batch.columns()).for_each(|(parts, column)| parts.push(column.clone()));
-    }
-    Selection::all(schema.clone())
-        .build(rows, |index| joined(&std::mem::take(&mut parts[index]), schema.field(index).data_type()))
-}
-
-pub(crate) fn joined(parts: &[ArrayRef], data_type: &DataType) -> Result<ArrayRef> {
-    let parts: Vec<&dyn Array> = parts.iter().filter(|part| !part.is_empty()).map(AsRef::as_ref).collect();
-    Ok(if parts.is_empty() { new_empty_array(data_type) } else { concat(&parts)? })
-}
-
 fn project(input: Batches, lists: &[Vec<Expression>], schema: &SchemaRef, output: Selection) -> Result<Batches> {
     let bind =
         |list: &Vec<Expression>| list.iter().map(|expression| expression.bind(schema)).collect::<Result<Vec<_>>>();
     let lists = lists.iter().map(bind).collect::<Result<Vec<_>>>()?;
     // A pace gives no empty batches, so a constant that would fail is not evaluated unless a row reaches it.
-    let mut pace = Pace::new(input);
+    let mut pace = Pace::new(input, rows_for_constants(lists.iter().flatten()));
     let projections = move |rows: &RecordBatch| {
         let of = |list: &Vec<_>| output.build(rows.num_rows(), |index| evaluate(&list[index], rows));
         let batches = lists.iter().map(of).collect::<Result<Vec<_>>>()?;
@@ -211,7 +143,8 @@ fn project(input: Batches, lists: &[Vec<Expression>], schema: &SchemaRef, output
 }
 
 fn filter(input: Batches, predicate: &Expression, schema: &SchemaRef, output: Selection) -> Result<Batches> {
-    let (predicate, mut pace) = (predicate.bind(schema)?, Pace::new(input));
+    let predicate = predicate.bind(schema)?;
+    let mut pace = Pace::new(input, rows_for_constants([&predicate]));
     let mut kept = BatchCoalescer::new(output.schema.clone(), BATCH_ROWS / 2)
         .with_biggest_coalesce_batch_size(Some(BATCH_ROWS / 8));
     let passing = move |rows: &RecordBatch| {
@@ -234,19 +167,6 @@ fn filter(input: Batches, predicate: &Expression, schema: &SchemaRef, output: Se
         Ok(kept.next_completed_batch())
     };
     Ok(Box::new(std::iter::from_fn(move || next().transpose())))
-}
-
-/// Each batch is unnested by itself, in steps that suit the width of the columns which are repeated.
-fn unnest(plan: Arc<dyn ExecutionPlan>, input: Batches) -> Batches {
-    Box::new(input.flat_map(move |batch| {
-        let plan = plan.clone();
-        later(move || {
-            let batch = batch?;
-            let flat = batch.columns().iter().positions(|column| !column.data_type().is_nested()).collect_vec();
-            let batch_rows = rows_that_fit(&[batch.project(&flat)?]);
-            execute(with_leaf(plan, Box::new(std::iter::once(Ok(batch))))?, batch_rows)
-        })
-    }))
 }
 
 fn number(input: Batches, output: Selection) -> Batches {
@@ -272,57 +192,4 @@ fn limit(mut input: Batches, mut skip: u64, fetch: Option<u64>) -> Batches {
             batch.slice(skipped as usize, taken as usize)
         }))
     }))
-}
-
-// Between our iterators and DataFusion's streams. Blocking inside a poll is fine: the thread has no other work.
-
-fn from_stream(mut stream: SendableRecordBatchStream) -> Batches {
-    Box::new(std::iter::from_fn(move || pollster::block_on(stream.next())).fuse())
-}
-
-pub(crate) fn as_stream(schema: SchemaRef, batches: Batches) -> SendableRecordBatchStream {
-    Box::pin(RecordBatchStreamAdapter::new(schema, futures::stream::iter(batches)))
-}
-
-pub(crate) fn execute(plan: Arc<dyn ExecutionPlan>, batch_rows: usize) -> Result<Batches> {
-    let context = match batch_rows {
-        BATCH_ROWS => DATAFUSION.clone(),
-        _ => {
-            let config = DATAFUSION.session_config().clone().with_batch_size(batch_rows);
-            Arc::new(TaskContext::default().with_session_config(config))
-        }
-    };
-    Ok(from_stream(plan.execute(0, context)?))
-}
-
-fn with_leaf(plan: Arc<dyn ExecutionPlan>, input: Batches) -> Result<Arc<dyn ExecutionPlan>> {
-    match plan.children().first().map(|&child| child.clone()) {
-        Some(child) => replace_children_if_necessary(plan, vec![with_leaf(child, input)?]),
-        None => as_plan(plan.schema(), Selection::all(plan.schema()).of_each(input)),
-    }
-}
-
-pub(crate) fn as_plan(schema: SchemaRef, batches: Batches) -> Result<Arc<dyn ExecutionPlan>> {
-    struct Once(SchemaRef, Mutex<Option<Batches>>);
-
-    impl std::fmt::Debug for Once {
-        fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-            f.write_str("input")
-        }
-    }
-
-    impl PartitionStream for Once {
-        fn schema(&self) -> &SchemaRef {
-            &self.0
-        }
-
-        fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
-            let batches = self.1.lock().ok().and_then(|mut batches| batches.take());
-            let twice = || Box::new(std::iter::once(Err(internal_datafusion_err!("an input was read twice")))) as _;
-            as_stream(self.0.clone(), batches.unwrap_or_else(twice))
-        }
-    }
-
-    let partition = Arc::new(Once(schema.clone(), Some(batches).into()));
-    Ok(Arc::new(StreamingTableExec::try_new(schema, vec![partition], None, [], false, None)?))
 }

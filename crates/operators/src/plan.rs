@@ -10,7 +10,7 @@ use reweave_shuffle::{Census, Read, Routing, SortKey};
 use reweave_tables::{Destination, FilePart, Layout, SkippedLines, WrittenFile};
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, Expression, Join, Sieve, Window};
+use crate::{Aggregate, Expression, Join, Sieve, Unnest, Window, WindowCall};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StagePlan {
@@ -50,8 +50,9 @@ pub enum Operator {
     Read {
         stored: Vec<DataType>,
     },
-    /// An encoded DataFusion plan, whose empty leaf stands for the input if there is one.
-    DataFusion(Bytes),
+    /// An encoded DataFusion plan that needs no input.
+    Values(Bytes),
+    Unnest(Unnest),
     /// Projects each batch once for each list.
     Project(Vec<Vec<Expression>>),
     Filter(Expression),
@@ -143,7 +144,10 @@ impl Operator {
         let sorting = |columns: usize| crate::sort::WORKING_BYTES_PER_ROW + 8 * columns;
         match self {
             Self::Sort { keys, .. } => sorting(keys.len()),
-            Self::Window(window) => sorting(window.keys.len() + window.order.len()) + 16 * window.calls.len(),
+            Self::Window(window) => {
+                sorting(window.keys.len() + window.order.len())
+                    + window.calls.iter().map(WindowCall::working_bytes_per_row).sum::<usize>()
+            }
             Self::Join(_) => 32,
             _ => 0,
         }
@@ -187,8 +191,8 @@ impl fmt::Display for Node {
         let name = match &self.operator {
             Operator::Scan { .. } => "scan",
             Operator::Read { .. } => "read",
-            Operator::DataFusion(_) if self.inputs.is_empty() => "values",
-            Operator::DataFusion(_) => "unnest",
+            Operator::Values(_) => "values",
+            Operator::Unnest(_) => "unnest",
             Operator::Project(_) | Operator::Number => return self.inputs[0].fmt(f),
             Operator::Filter(_) => "filter",
             Operator::Limit { .. } => "limit",

@@ -15,7 +15,7 @@ use reweave_shuffle::{Routing, Spread};
 use serde::{Deserialize, Serialize};
 
 use crate::batches::Batches;
-use crate::pipeline::Selection;
+use crate::selection::Selection;
 
 /// Words with four scattered bits each. Looking one up is cheaper than making it.
 static PATTERNS: [u64; 256] = {

@@ -12,7 +12,8 @@ use reweave_shuffle::Writer;
 use crate::batches::Batches;
 use crate::expression::schema_of;
 use crate::memory::Memory;
-use crate::pipeline::{Selection, as_stream};
+use crate::selection::Selection;
+use crate::streams::as_stream;
 use crate::{Context, Report, Rows, Sink};
 
 /// Rows up to this size go in the report, and so in the job log.

@@ -18,8 +18,8 @@ use reweave_shuffle::SortKey;
 
 use crate::batches::{BATCH_ROWS, Batches, bytes_of};
 use crate::expression::schema_of;
-use crate::memory::Memory;
-use crate::pipeline::{Selection, collect};
+use crate::memory::{Memory, collect};
+use crate::selection::Selection;
 
 /// The counts for this many bits fit the processor's nearest cache.
 const RADIX_BITS: u32 = 11;

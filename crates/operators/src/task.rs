@@ -1,13 +1,12 @@
 //! Runs one attempt at a task, from its staged input to its report.
 
+use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
-use std::{io, iter};
 
-use arrow::error::ArrowError;
 use bytes::Bytes;
 use datafusion::common::{DataFusionError, internal_datafusion_err};
 use futures::future::BoxFuture;
@@ -18,6 +17,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 
 use crate::files::{Files, HeadStart, LEAST_AHEAD_BYTES};
+use crate::error::{Error, by_remedy};
 use crate::memory::Memory;
 use crate::pipeline::{self, Sources};
 use crate::{Report, StagePlan, Task};
@@ -77,21 +77,6 @@ impl Context {
     }
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The same SQL would fail the same way anywhere.
-    #[error("{0}")]
-    Query(String),
-    #[error("{0}")]
-    Transient(String),
-    #[error("the disk is full")]
-    DiskFull,
-    #[error("the task needs a worker with {0} bytes for it")]
-    NeedsMemory(u64),
-    #[error("cancelled")]
-    Cancelled,
-}
-
 /// Blocks until the attempt ends. A panic in an operator fails the query and nothing else.
 pub fn run(plan: &StagePlan, task: &Task, mut context: Context) -> Result<Report, Error> {
     let _background = BACKGROUND.enter();
@@ -133,36 +118,6 @@ fn compute(plan: &StagePlan, task: &Task, context: &mut Context) -> Result<Repor
     let report = branch.sink.consume(batches, &branch.node.types, seed, memory, context)?;
     let skipped_lines = skipped_lines.lock().expect("counting does not panic").clone();
     Ok(Report { rows_in: sources.rows_in.load(Ordering::Relaxed), skipped_lines, ..report })
-}
-
-/// Looks through every wrapper, since an operator may have wrapped what storage said.
-fn by_remedy(error: &DataFusionError) -> Error {
-    let root = error.find_root();
-    if let DataFusionError::External(cause) = root
-        && let Some(&Error::NeedsMemory(bytes)) = cause.downcast_ref()
-    {
-        return Error::NeedsMemory(bytes);
-    }
-    let local_io = match root {
-        DataFusionError::IoError(io) => Some(io),
-        DataFusionError::ArrowError(arrow, _) => match &**arrow {
-            ArrowError::IoError(_, io) => Some(io),
-            _ => None,
-        },
-        _ => None,
-    };
-    let causes = iter::successors(Some(root as &dyn std::error::Error), |error| error.source());
-    let message = match root {
-        DataFusionError::ArrowError(arrow, _) => arrow.to_string(),
-        DataFusionError::External(_) => causes.take(2).last().map_or_else(String::new, ToString::to_string),
-        _ => root.message().into_owned(),
-    };
-    match local_io.map(io::Error::kind) {
-        Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Error::DiskFull,
-        Some(_) => Error::Transient(message),
-        None if reweave_tables::is_transient(error) => Error::Transient(message),
-        None => Error::Query(reweave_functions::reword(&message)),
-    }
 }
 
 fn thread_cpu_time() -> Duration {

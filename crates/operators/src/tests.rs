@@ -4,14 +4,22 @@ use std::iter;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, ListArray, RecordBatch, StringArray};
-use arrow::datatypes::Int64Type;
-use datafusion::common::resources_err;
+use arrow::datatypes::{DataType, Int64Type};
+use datafusion::common::{Result, ScalarValue, resources_err};
+use datafusion::logical_expr::Operator::{Eq, RegexMatch};
+use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_expr::expressions::{BinaryExpr, lit};
 use itertools::Itertools;
 
-use crate::batches::{BATCH_BYTES, Batches, Pace, at_most, bytes_of};
+use crate::batches::{BATCH_BYTES, BATCH_ROWS, Batches, Pace, WORST_BATCH_BYTES, at_most, bytes_of};
+use crate::expression::column;
+use crate::hidden::{rows_for_constants, with_patterns_weighed};
 use crate::memory::Memory;
-use crate::pipeline::Selection;
-use crate::{Join, JoinKind, schema_of};
+use crate::selection::Selection;
+use crate::*;
+
+const PLENTY: Memory = Memory { planned: u64::MAX, actual: u64::MAX };
+const WIDE: usize = BATCH_BYTES / 100;
 
 fn batch(columns: Vec<ArrayRef>) -> RecordBatch {
     RecordBatch::try_new(schema_of(columns.iter().map(|column| column.data_type())), columns).unwrap()
@@ -35,7 +43,7 @@ fn a_slice_of_lists_counts_only_its_own_values() {
 #[test]
 fn a_pace_slows_down_for_work_that_widens_or_refuses() {
     let steps = |row_bytes: usize, most_rows: usize| {
-        let mut pace = Pace::new(once(&batch(vec![ones(100)])));
+        let mut pace = Pace::new(once(&batch(vec![ones(100)])), BATCH_ROWS);
         let work = |rows: &RecordBatch| match rows.num_rows() {
             rows if rows > most_rows => resources_err!("too many"),
             rows => Ok((rows, rows * row_bytes)),
@@ -54,9 +62,90 @@ fn a_join_repeats_a_wide_row_in_short_batches() {
         let keys = [keys.clone(), keys];
         let join = Join { kind: JoinKind::Inner, keys, null_equals_null: false, condition: None, build };
         let output = Selection { columns: vec![1], schema: schema_of([wide.column(1).data_type()]) };
-        let memory = Memory { planned: u64::MAX, actual: u64::MAX };
-        let joined = join.open(vec![once(&wide), once(&many)], &[wide.schema(), many.schema()], output, memory);
+        let joined = join.open(vec![once(&wide), once(&many)], &[wide.schema(), many.schema()], output, PLENTY);
         let sizes = joined.unwrap().map(|batch| bytes_of(&batch.unwrap())).collect_vec();
         assert!(sizes.len() >= 10 && sizes.iter().all(|&bytes| bytes <= BATCH_BYTES), "{sizes:?}");
     }
+}
+
+fn texts(lengths: impl IntoIterator<Item = usize>) -> ArrayRef {
+    Arc::new(StringArray::from_iter_values(lengths.into_iter().map(|length| "x".repeat(length))))
+}
+
+fn text_at(column: usize) -> Selection {
+    Selection { columns: vec![column], schema: schema_of(&[DataType::Utf8]) }
+}
+
+/// Counts the rows of batches of one column of texts, and their letters.
+#[track_caller]
+fn count_within(most_bytes: usize, batches: Result<Batches>) -> (usize, usize) {
+    batches.unwrap().map(Result::unwrap).fold((0, 0), |(rows, letters), batch| {
+        assert!(bytes_of(&batch) <= most_bytes, "a batch of {} bytes", bytes_of(&batch));
+        (rows + batch.num_rows(), letters + bytes_of(&batch) - size_of::<i32>() * batch.num_rows())
+    })
+}
+
+#[test]
+fn a_join_slows_down_each_time_that_a_wider_row_comes() {
+    let widths = [1, 3000, 20_000, 200_000, 1];
+    let streamed = widths.map(|width| batch(vec![ones(1), texts([width])]));
+    let held = batch(vec![Arc::new(Int64Array::from_iter_values((0..1003).map(|row| i64::from(row >= 3))))]);
+    for (keys, rows) in [(vec![0], 5003), (Vec::new(), 5015)] {
+        let (copies, keys) = (rows / 5, [keys.clone(), keys]);
+        let join = Join { kind: JoinKind::Full, keys, null_equals_null: false, condition: None, build: 1 };
+        let inputs = vec![Box::new(streamed.clone().into_iter().map(Ok)) as _, once(&held)];
+        let joined = join.open(inputs, &[streamed[0].schema(), held.schema()], text_at(1), PLENTY);
+        assert_eq!(count_within(2 * WORST_BATCH_BYTES, joined), (rows, copies * widths.iter().sum::<usize>()));
+    }
+}
+
+#[test]
+fn an_unnest_repeats_a_wide_row_in_short_batches() {
+    let lists = ListArray::from_iter_primitive::<Int64Type, _, _>([2, 1000].map(|items| Some(vec![Some(1); items])));
+    let rows = batch(vec![Arc::new(lists), texts([1, WIDE])]);
+    let unnest = Unnest { lists: vec![(0, 1)], structs: Vec::new(), keeps_null: false, keeps_empty: false };
+    assert_eq!(count_within(BATCH_BYTES, Ok(unnest.open(once(&rows), text_at(1)))), (1002, 2 + 1000 * WIDE));
+}
+
+#[test]
+fn a_window_repeats_a_wide_value_in_short_batches() {
+    let constant = |value: ScalarValue| Expression::constant(value).unwrap();
+    let function = |name: &str, setting: Option<ScalarValue>| {
+        let setting = setting.map(|value| Argument { data_type: value.data_type(), constant: Some(constant(value)) });
+        let arguments = iter::once(Argument { data_type: DataType::Utf8, constant: None }).chain(setting).collect();
+        Function { name: name.into(), arguments, order: Vec::new(), distinct: false, ignore_nulls: false }
+    };
+    let rows = batch(vec![texts(iter::once(WIDE).chain([0; 999])), texts([0; 1000])]);
+    for (function, arguments) in [
+        (WindowFunction::Edge { last: false, ignore_nulls: false }, vec![0]),
+        (WindowFunction::Shift { by: -999, default: constant("x".repeat(WIDE).into()), ignore_nulls: false }, vec![0]),
+        (WindowFunction::Aggregate(function("max", None)), vec![0]),
+        (WindowFunction::WholeKey(function("nth_value", Some(1i64.into()))), vec![0, 1]),
+        (WindowFunction::WholeKey(function("string_agg", Some("".into()))), vec![0, 1]),
+    ] {
+        let frame = Frame { units: Units::Rows, start: Bound::Unbounded, end: Bound::Current };
+        let call = WindowCall { function, arguments, filter: None, frame, ordered: false };
+        let window = Window { keys: Vec::new(), order: Vec::new(), calls: vec![call] };
+        let results = window.evaluate(vec![once(&rows)], &[rows.schema()], text_at(2), PLENTY);
+        assert_eq!(count_within(BATCH_BYTES, results), (1000, 1000 * WIDE), "{window:?}");
+    }
+}
+
+#[test]
+fn a_pace_slows_down_before_rows_that_are_wider_than_the_last() {
+    let mut pace = Pace::new(once(&batch(vec![texts([1; 2000].into_iter().chain([WIDE; 50]))])), BATCH_ROWS);
+    let hundredfold = |rows: &RecordBatch| Ok((100 * bytes_of(rows), 100 * bytes_of(rows)));
+    assert!(iter::from_fn(|| pace.step(hundredfold).unwrap()).all(|bytes| bytes <= WORST_BATCH_BYTES));
+}
+
+#[test]
+fn wide_constants_and_many_patterns_call_for_fewer_rows() {
+    let compared = |operator, with| Arc::new(BinaryExpr::new(column(0), operator, with)) as PhysicalExprRef;
+    assert_eq!(rows_for_constants([&compared(Eq, lit("x"))]), BATCH_ROWS);
+    assert_eq!(rows_for_constants([&compared(Eq, lit("x".repeat(WORST_BATCH_BYTES / 100)))]), 99);
+
+    let patterns = batch(vec![Arc::new(StringArray::from_iter_values((0..50).map(|n| format!(r"\w{{50}}{n}"))))]);
+    let matches = with_patterns_weighed(compared(RegexMatch, column(0)), &patterns.schema()).unwrap();
+    assert!(crate::batches::is_overrun(&matches.evaluate(&patterns).unwrap_err()));
+    matches.evaluate(&patterns.slice(0, 2)).unwrap();
 }

@@ -106,5 +106,6 @@ impl Planner<'_> {
 
 /// Whether it can give many more rows than its size was guessed from.
 fn may_multiply(node: &Node) -> bool {
-    matches!(node.operator, Operator::Join(_) | Operator::DataFusion(_)) || node.inputs.iter().any(may_multiply)
+    matches!(node.operator, Operator::Join(_) | Operator::Values(_) | Operator::Unnest(_))
+        || node.inputs.iter().any(may_multiply)
 }

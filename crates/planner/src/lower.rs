@@ -173,19 +173,19 @@ impl Planner<'_> {
     }
 
     async fn lower_unnest(&self, unnest: &Unnest) -> Result<Fragment> {
-        let stand_in =
-            LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema: unnest.input.schema().clone() });
-        let alone = LogicalPlan::Unnest(Unnest { input: Arc::new(stand_in), ..unnest.clone() });
-        let operator = datafusion_node(self.physical(&alone).await?)?;
-        Ok(self.lower(&unnest.input).await?.map(|rows| Node { inputs: vec![rows], ..operator.clone() }))
+        let operator = Operator::Unnest(reweave_operators::Unnest {
+            lists: unnest.list_type_columns.iter().map(|(column, list)| (*column, list.depth)).collect(),
+            structs: unnest.struct_type_columns.clone(),
+            keeps_null: unnest.options.preserve_nulls(),
+            keeps_empty: unnest.options.expand_empty_as_null(),
+        });
+        let types = unnest.schema.fields().iter().map(|field| field.data_type().clone()).collect_vec();
+        Ok(self.lower(&unnest.input).await?.map(|rows| node(operator.clone(), vec![rows], types.clone())))
     }
 }
 
-fn datafusion_node(plan: Arc<dyn ExecutionPlan>) -> Result<Node> {
-    let types = plan.schema().fields().iter().map(|field| field.data_type().clone()).collect();
-    Ok(node(Operator::DataFusion(datafusion_proto::bytes::physical_plan_to_bytes(plan)?), Vec::new(), types))
-}
-
 fn single_task(plan: Arc<dyn ExecutionPlan>) -> Result<Fragment> {
-    Ok(Fragment::new(vec![Strand::new(datafusion_node(plan)?, vec![Task::default()], whole)], 0))
+    let types = plan.schema().fields().iter().map(|field| field.data_type().clone()).collect();
+    let values = node(Operator::Values(datafusion_proto::bytes::physical_plan_to_bytes(plan)?), Vec::new(), types);
+    Ok(Fragment::new(vec![Strand::new(values, vec![Task::default()], whole)], 0))
 }

@@ -52,6 +52,7 @@ async fn main() -> Result<()> {
             projection: projection.clone(),
             predicate: None,
             skip_malformed: false,
+            planned_memory: usize::MAX,
             memory: usize::MAX,
             ahead_bytes: 32 << 20,
         };

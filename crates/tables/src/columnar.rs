@@ -7,28 +7,26 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, UInt64Array, new_null_array};
+use arrow::array::{ArrayRef, BooleanArray, RecordBatch, UInt64Array, new_null_array};
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use bytes::Bytes;
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::{Column, ScalarValue};
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
 use futures::future::{BoxFuture, try_join_all};
-use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, RowSelection};
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::arrow::async_reader::AsyncFileReader;
-use parquet::arrow::{ParquetRecordBatchStreamBuilder, ProjectionMask};
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{
-    ColumnChunkMetaData, PageIndexPolicy, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
-};
+use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
 use reweave_storage::Stores;
 
 use crate::fetch::{Fetch, Source};
-use crate::pages::Pages;
+use crate::pages::{Memory, Stored};
 use crate::pin::{Survey, sample};
-use crate::scan::{BATCH_BYTES, BATCH_ROWS, Decoded, DecodedStream};
+use crate::row_group::RowGroup;
+use crate::scan::{Decoded, DecodedStream};
 use crate::types::{adapt, merge};
 use crate::{Error, File, FilePart, Result, Scan};
 
@@ -36,8 +34,6 @@ use crate::{Error, File, FilePart, Result, Scan};
 const TAIL_BYTES: u64 = 64 << 10;
 /// A gap between two ranges that is cheaper to fetch than a second request.
 const SMALL_GAP_BYTES: u64 = 128 << 10;
-/// Writers cut the bounds of a column short, but none to less than this.
-const LONG_WORD_BYTES: usize = 64;
 const FILES_FOR_SCHEMA: usize = 64;
 const FILES_FOR_SIZES: usize = 4;
 
@@ -57,24 +53,18 @@ pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart) -> DecodedSt
 
         let rows = footer.metadata().file_metadata().num_rows().max(1) as f64;
         let row_bytes = roots.iter().map(|&root| arrow_bytes(&footer, root)).sum::<f64>() / rows;
-        let batch_rows = ((BATCH_BYTES as f64 / row_bytes) as usize).clamp(1, BATCH_ROWS);
-        let groups = select(&scan, &footer, &part);
-        let footer = with_views_of_long_words(footer).map_err(|error| explain(&file, error))?;
-        let (source, row_bytes) = (reader.source.clone(), row_bytes as usize);
-        let pages = Pages { source, footer, roots: roots.clone(), batch_rows, row_bytes, memory: scan.memory };
-        let read_group = move |(group, rows): (usize, Range<usize>)| {
-            if !pages.may_fetch_whole(group, &rows) {
-                return Ok(stream::iter(pages.clone().read(group, rows)).boxed());
+        let (groups, wanted, memory) = (select(&scan, &footer, &part), roots.clone(), Memory::of(&scan));
+        let read_group = move |(index, rows)| {
+            let group = RowGroup::new(footer.clone(), index, rows, wanted.clone(), row_bytes as usize, memory);
+            let mut reader = reader.clone();
+            async move {
+                let ranges = group.worth_fetching();
+                let fetched = reader.get_byte_ranges(ranges.clone()).await?;
+                let fetched = ranges.iter().map(|range| range.start).zip(fetched).collect();
+                Ok::<_, ParquetError>(stream::iter(group.read(Stored::new(reader.source, fetched))))
             }
-            ParquetRecordBatchStreamBuilder::new_with_metadata(reader.clone(), pages.footer.clone())
-                .with_projection(ProjectionMask::roots(pages.footer.parquet_schema(), pages.roots.iter().copied()))
-                .with_row_groups(vec![group])
-                .with_row_selection(RowSelection::from_consecutive_ranges([rows.clone()].into_iter(), rows.end))
-                .with_batch_size(batch_rows)
-                .build()
-                .map(StreamExt::boxed)
         };
-        let batches = stream::iter(groups).map(read_group).try_flatten().map_ok(by_bytes_viewed).try_flatten();
+        let batches = stream::iter(groups).then(read_group).try_flatten();
 
         Ok(batches.map(move |batch| {
             let batch: RecordBatch = batch.map_err(|error| explain(&file, error))?;
@@ -126,37 +116,6 @@ fn select(scan: &Scan, footer: &ArrowReaderMetadata, part: &FilePart) -> Vec<(us
         }
     }
     groups
-}
-
-/// A dictionary hides how large a column is, if the footer does not say. Unless its bounds show short words, such a
-/// column is decoded as views into the dictionary, which can be measured before they are copied out.
-fn with_views_of_long_words(footer: ArrowReaderMetadata) -> parquet::errors::Result<ArrowReaderMetadata> {
-    let may_be_long = |chunk: &ColumnChunkMetaData| {
-        let bounds = chunk.statistics().and_then(|bounds| bounds.min_bytes_opt().zip(bounds.max_bytes_opt()));
-        chunk.unencoded_byte_array_data_bytes().is_none()
-            && chunk.dictionary_page_offset().is_some()
-            && bounds.is_none_or(|(least, most)| least.len().max(most.len()) >= LONG_WORD_BYTES)
-    };
-    let mut fields = footer.schema().fields().to_vec();
-    for leaf in 0..footer.parquet_schema().num_columns() {
-        let field = &mut fields[footer.parquet_schema().get_column_root_idx(leaf)];
-        let mut chunks = footer.metadata().row_groups().iter().map(|group| group.column(leaf));
-        if *field.data_type() == DataType::Utf8 && chunks.any(may_be_long) {
-            Arc::make_mut(field).set_data_type(DataType::Utf8View);
-        }
-    }
-    if fields[..] == footer.schema().fields()[..] {
-        return Ok(footer);
-    }
-    let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
-    ArrowReaderMetadata::try_new(footer.metadata().clone(), options)
-}
-
-fn by_bytes_viewed(batch: RecordBatch) -> impl Stream<Item = parquet::errors::Result<RecordBatch>> {
-    let views = batch.columns().iter().filter_map(|column| column.as_string_view_opt());
-    let (bytes, rows) = (views.map(|views| views.total_buffer_bytes_used()).sum::<usize>(), batch.num_rows());
-    let step = (BATCH_BYTES * rows / bytes.max(1)).max(1);
-    stream::iter((0..rows).step_by(step).map(move |start| Ok(batch.slice(start, step.min(rows - start)))))
 }
 
 fn may_match(scan: &Scan, footer: &ArrowReaderMetadata) -> Option<Vec<bool>> {

@@ -17,6 +17,7 @@ mod output;
 mod pages;
 mod partitions;
 mod pin;
+mod row_group;
 mod scan;
 mod skipped;
 mod table;

@@ -1,134 +1,259 @@
-//! Reads a Parquet row group that is too large to fetch whole, a page at a time.
+//! Hands a row group's pages to the Parquet reader, and weighs each before it is decompressed.
 //!
-//! Each open column holds a dictionary and a page. If even those are too much, the rows are taken in stretches, and
-//! each stretch a few columns at a time. That reads some pages again, so it is for tasks with little memory only.
-//!
-//! Invariant: the batches are those that fetching the whole row group would give.
+//! Only its own header says how large a page is, and the reader makes room for whatever that says. So headers are read
+//! here on their way past, and a page that would be too much is refused, with the reason.
 
 use std::io::{self, BufReader, Read};
-use std::iter;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
-use itertools::Itertools;
-use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder, RowSelection};
 use parquet::errors::{ParquetError, Result};
+use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::reader::{ChunkReader, Length};
 
-use crate::Error;
 use crate::fetch::Source;
+use crate::scan::BATCH_BYTES;
+use crate::{Error, Scan};
 
-/// A dictionary, and a page both as stored and as decoded, at the sizes that most writers give them.
-const OPEN_COLUMN_BYTES: usize = 3 << 20;
+/// Most headers fit in this.
 const HEADER_BYTES: usize = 16 << 10;
+/// A batch that has used up this much of pages has far wider rows than the footer suggested.
+pub(crate) const WIDE_BATCH_BYTES: usize = 4 * BATCH_BYTES;
+/// No task has less.
+const LEAST_MEMORY: usize = 32 << 20;
+const DICTIONARY_PAGE: usize = 2;
 
-type Batches = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
+/// A task's, as in [`Scan`].
+#[derive(Clone, Copy)]
+pub(crate) struct Memory {
+    pub planned: usize,
+    pub actual: usize,
+}
 
+impl Memory {
+    pub fn of(scan: &Scan) -> Self {
+        Self { planned: scan.planned_memory, actual: scan.memory }
+    }
+
+    pub fn can_hold(self, bytes: usize) -> Result<(), Refusal> {
+        match bytes {
+            _ if bytes > self.planned.max(LEAST_MEMORY) => Err(Refusal::TooLarge(bytes)),
+            _ if bytes > self.actual.max(LEAST_MEMORY) => Err(Error::NeedsMemory(self.planned as u64).into()),
+            _ => Ok(()),
+        }
+    }
+}
+
+pub(crate) enum Refusal {
+    WideRows,
+    /// The open pages would take this much.
+    TooLarge(usize),
+    Failed(ParquetError),
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self::Failed(ParquetError::External(Box::new(error)))
+    }
+}
+
+impl From<ParquetError> for Refusal {
+    fn from(error: ParquetError) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// A file, of which some ranges may have been fetched already. Asking for any other blocks.
+#[derive(Clone)]
+pub(crate) struct Stored {
+    pub source: Source,
+    /// By where they start.
+    fetched: Arc<[(u64, Bytes)]>,
+}
+
+impl Stored {
+    pub fn new(source: Source, mut fetched: Vec<(u64, Bytes)>) -> Self {
+        fetched.sort_by_key(|(start, _)| *start);
+        Self { source, fetched: fetched.into() }
+    }
+
+    /// At least the first `least` bytes of the range.
+    fn get(&self, range: Range<u64>, least: usize) -> Result<Bytes, Error> {
+        let before = &self.fetched[..self.fetched.partition_point(|(start, _)| *start <= range.start)];
+        match before.last().map(|(start, bytes)| ((range.start - start) as usize, bytes)) {
+            Some((skip, bytes)) if skip + least <= bytes.len() => {
+                Ok(bytes.slice(skip..bytes.len().min(skip + (range.end - range.start) as usize)))
+            }
+            _ => pollster::block_on(self.source.fetch(range)),
+        }
+    }
+
+    fn some_from(&self, offset: u64) -> Result<Bytes, Error> {
+        self.get(offset..(offset + HEADER_BYTES as u64).min(self.source.file.size).max(offset), 1)
+    }
+
+    /// How large the column's dictionary is once decompressed, or 0 if it has none.
+    pub fn dictionary_bytes(&self, chunk: &ColumnChunkMetaData) -> Result<usize, Error> {
+        let header = Header::parse(&self.some_from(chunk.byte_range().0)?);
+        Ok(header.filter(|header| header.is_dictionary).map_or(0, |header| header.bytes))
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Header {
+    is_dictionary: bool,
+    /// Once decompressed.
+    bytes: usize,
+}
+
+impl Header {
+    /// The library keeps its parser to itself. In Thrift's compact form, each of the first two fields is the byte for
+    /// "the next field, an integer", and then the integer, doubled, in groups of seven bits.
+    fn parse(mut bytes: &[u8]) -> Option<Self> {
+        let mut integer = || {
+            let digits = bytes.strip_prefix(&[0x15])?;
+            let (digits, rest) = digits.split_at(digits.iter().take(5).position(|digit| digit & 0x80 == 0)? + 1);
+            bytes = rest;
+            Some(digits.iter().rev().fold(0, |value, digit| value << 7 | usize::from(digit & 0x7f)) / 2)
+        };
+        Some(Self { is_dictionary: integer()? == DICTIONARY_PAGE, bytes: integer()? })
+    }
+}
+
+/// What one reader reads from.
 #[derive(Clone)]
 pub(crate) struct Pages {
-    pub source: Source,
-    pub footer: ArrowReaderMetadata,
-    /// The wanted columns, in order.
-    pub roots: Vec<usize>,
-    pub batch_rows: usize,
-    pub row_bytes: usize,
-    pub memory: usize,
+    stored: Stored,
+    scales: Arc<Mutex<Scales>>,
+}
+
+struct Scales {
+    memory: Memory,
+    /// By where they start.
+    columns: Vec<OpenColumn>,
+    /// The dictionaries and current pages of all columns.
+    open_bytes: usize,
+    /// The pages that the batch in the making has both opened and used up.
+    used_bytes: usize,
+    may_shorten: bool,
+    /// The reader turns errors into text, which would hide what to do about them.
+    refusal: Option<Refusal>,
+}
+
+pub(crate) struct OpenColumn {
+    start: u64,
+    /// With an index of pages, the reader asks for a page and its header at once.
+    is_indexed: bool,
+    /// It must decode pages to skip their rows, so those of the first batch say nothing of its size.
+    is_skipping: bool,
+    last_header: Option<Header>,
+    page_bytes: usize,
+    is_page_of_this_batch: bool,
+}
+
+impl OpenColumn {
+    pub fn new(chunk: &ColumnChunkMetaData, is_indexed: bool, first_row: usize) -> Self {
+        let is_skipping = first_row > 0 && !is_indexed && chunk.column_descr().max_rep_level() > 0;
+        let start = chunk.byte_range().0;
+        Self { start, is_indexed, is_skipping, last_header: None, page_bytes: 0, is_page_of_this_batch: false }
+    }
 }
 
 impl Pages {
-    /// Whether fetching these rows of a group at once, and opening their columns, stays within memory.
-    pub fn may_fetch_whole(&self, group: usize, rows: &Range<usize>) -> bool {
-        let (metadata, leaves) = (self.footer.metadata(), self.footer.parquet_schema());
-        let group = metadata.row_group(group);
-        let share = if metadata.offset_index().is_some() { rows.len() as f64 / group.num_rows() as f64 } else { 1.0 };
-        let is_wanted = |leaf: &usize| self.roots.binary_search(&leaves.get_column_root_idx(*leaf)).is_ok();
-        let bytes = (0..group.num_columns()).filter(is_wanted).map(|leaf| group.column(leaf)).map(|chunk| {
-            chunk.compressed_size() as f64 * share + (chunk.uncompressed_size() as f64).min(OPEN_COLUMN_BYTES as f64)
-        });
-        bytes.sum::<f64>() <= self.memory as f64
+    pub fn new(stored: Stored, mut columns: Vec<OpenColumn>, memory: Memory, may_shorten: bool) -> Self {
+        columns.sort_by_key(|column| column.start);
+        let scales = Scales { memory, columns, open_bytes: 0, used_bytes: 0, may_shorten, refusal: None };
+        Self { stored, scales: Arc::new(Mutex::new(scales)) }
     }
 
-    /// Blocks on each fetch.
-    pub fn read(self, group: usize, rows: Range<usize>) -> Batches {
-        // Half is for open columns, and half for a stretch of rows.
-        let open_columns = (self.memory / 2 / OPEN_COLUMN_BYTES).max(1);
-        if self.roots.len() <= 2 * open_columns {
-            return self.columns(&self.roots, group, rows);
+    /// To be called when the reader has given a batch or an error.
+    pub fn end_batch(&self) -> Result<(), Refusal> {
+        let mut scales = self.scales();
+        scales.used_bytes = 0;
+        for column in &mut scales.columns {
+            (column.is_page_of_this_batch, column.is_skipping) = (false, false);
         }
-        let stretch_rows = (self.memory / 2 / self.row_bytes.max(1)).max(1).next_multiple_of(self.batch_rows);
-        let stretches = rows.clone().step_by(stretch_rows).map(move |start| {
-            let stretch = start..rows.end.min(start + stretch_rows);
-            let mut batches: Vec<Vec<(String, ArrayRef)>> = vec![Vec::new(); stretch.len().div_ceil(self.batch_rows)];
-            for roots in self.roots.chunks(open_columns) {
-                for (columns, batch) in batches.iter_mut().zip(self.columns(roots, group, stretch.clone())) {
-                    let (schema, more, _) = batch?.into_parts();
-                    columns.extend(schema.fields().iter().map(|field| field.name().clone()).zip(more));
-                }
-            }
-            let is_whole = batches.iter().all(|columns| columns.len() == self.roots.len());
-            is_whole.then_some(batches).ok_or_else(|| ParquetError::EOF("a column has too few rows".into()))
-        });
-        Box::new(stretches.flatten_ok().map(|columns| Ok(RecordBatch::try_from_iter(columns?)?)))
+        scales.refusal.take().map_or(Ok(()), Err)
     }
 
-    fn columns(&self, roots: &[usize], group: usize, rows: Range<usize>) -> Batches {
-        let file = Blocking { source: self.source.clone(), failure: Arc::default() };
-        let failure = file.failure.clone();
-        let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(file, self.footer.clone())
-            .with_projection(ProjectionMask::roots(self.footer.parquet_schema(), roots.iter().copied()))
-            .with_row_groups(vec![group])
-            .with_row_selection(RowSelection::from_consecutive_ranges(iter::once(rows.clone()), rows.end))
-            .with_batch_size(self.batch_rows)
-            .build();
-        Box::new(iter::once(reader).flatten_ok().map(move |batch| {
-            match failure.lock().expect("nothing panics with the lock").take() {
-                Some(error) => Err(ParquetError::External(Box::new(error))),
-                None => Ok(batch??),
-            }
-        }))
+    fn scales(&self) -> MutexGuard<'_, Scales> {
+        self.scales.lock().expect("nothing panics with the lock")
+    }
+
+    fn refuse(&self, refusal: impl Into<Refusal>) -> ParquetError {
+        self.scales().refusal = Some(refusal.into());
+        ParquetError::General("a page was refused".into())
+    }
+
+    fn page(&self, start: u64, length: usize) -> Result<Bytes, Refusal> {
+        let mut scales = self.scales();
+        scales.memory.can_hold(length)?;
+        let bytes = self.stored.get(start..start + length as u64, length)?;
+        let column = scales.column_at(start);
+        let header = if column.is_indexed { Header::parse(&bytes) } else { column.last_header };
+        scales.weigh(start, header.ok_or_else(|| ParquetError::General("a page has no header".into()))?, length)?;
+        Ok(bytes)
     }
 }
 
-#[derive(Clone)]
-struct Blocking {
-    source: Source,
-    /// The reader turns errors into text, which would hide that one is worth a retry.
-    failure: Arc<Mutex<Option<Error>>>,
+impl Scales {
+    fn column_at(&mut self, offset: u64) -> &mut OpenColumn {
+        let later = self.columns.partition_point(|column| column.start <= offset);
+        &mut self.columns[later.saturating_sub(1)]
+    }
+
+    fn weigh(&mut self, offset: u64, header: Header, stored_bytes: usize) -> Result<(), Refusal> {
+        let column = self.column_at(offset);
+        let (replaced, is_used) = (column.page_bytes, column.is_page_of_this_batch && !column.is_skipping);
+        if !header.is_dictionary {
+            (column.page_bytes, column.is_page_of_this_batch) = (header.bytes, true);
+        }
+        self.used_bytes += if is_used { replaced } else { 0 };
+        self.open_bytes = self.open_bytes + header.bytes - replaced;
+        if self.may_shorten && self.used_bytes > WIDE_BATCH_BYTES {
+            return Err(Refusal::WideRows);
+        }
+        // For a moment the last page is held too, and so is this one as it was stored.
+        self.memory.can_hold(self.open_bytes + self.used_bytes + replaced.max(stored_bytes))
+    }
 }
 
-impl Length for Blocking {
+impl Length for Pages {
     fn len(&self) -> u64 {
-        self.source.file.size
+        self.stored.source.file.size
     }
 }
 
-impl ChunkReader for Blocking {
+impl ChunkReader for Pages {
     type T = BufReader<Cursor>;
 
-    fn get_read(&self, offset: u64) -> Result<Self::T> {
-        Ok(BufReader::with_capacity(HEADER_BYTES, Cursor { file: self.clone(), offset }))
+    fn get_read(&self, start: u64) -> Result<Self::T> {
+        // What is at hand costs no request, so it is taken in small steps.
+        let step = if self.stored.fetched.is_empty() { HEADER_BYTES } else { 256 };
+        Ok(BufReader::with_capacity(step, Cursor { pages: self.clone(), start, offset: start }))
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes> {
-        pollster::block_on(self.source.fetch(start..start + length as u64)).map_err(|error| {
-            *self.failure.lock().expect("nothing panics with the lock") = Some(error);
-            ParquetError::General("a fetch failed".into())
-        })
+        self.page(start, length).map_err(|refusal| self.refuse(refusal))
     }
 }
 
-struct Cursor {
-    file: Blocking,
+/// Reads a header.
+pub(crate) struct Cursor {
+    pages: Pages,
+    start: u64,
     offset: u64,
 }
 
 impl Read for Cursor {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        let length = into.len().min(self.file.len().saturating_sub(self.offset) as usize);
-        let read = self.file.get_bytes(self.offset, length).map_err(io::Error::other)?.as_ref().read(into)?;
+        let bytes = self.pages.stored.some_from(self.offset);
+        let bytes = bytes.map_err(|error| io::Error::other(self.pages.refuse(error)))?;
+        if self.offset == self.start {
+            self.pages.scales().column_at(self.start).last_header = Header::parse(&bytes);
+        }
+        let read = bytes.as_ref().read(into)?;
         self.offset += read as u64;
         Ok(read)
     }

@@ -29,8 +29,9 @@ pub struct Scan {
     /// Over the layout's schema. It only prunes: rows that fail it may still come.
     pub predicate: Option<Arc<dyn PhysicalExpr>>,
     pub skip_malformed: bool,
-    /// What reading may hold. It changes how a file is fetched, but not the batches. With little, the stream may
-    /// block, so it must not be polled on the thread that runs the stores.
+    /// What the task was planned to have, which is what the batches may depend on.
+    pub planned_memory: usize,
+    /// What it has. With little, the stream may block, so it must not be polled on the thread that runs the stores.
     pub memory: usize,
     /// How much may be downloaded ahead of the reader, besides. It never changes the batches.
     pub ahead_bytes: u32,

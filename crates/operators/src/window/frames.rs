@@ -47,6 +47,14 @@ pub fn frames(call: &WindowCall, sorted: &Sorted) -> Result<Vec<Shared>> {
     Ok(frames)
 }
 
+/// Gives each row the place that `pick` finds in its frame.
+pub fn of_each_row(frames: &[Shared], mut pick: impl FnMut(Range<usize>) -> Option<u32>) -> UInt32Array {
+    let repeated = |shared: &Shared| {
+        std::iter::repeat_n(pick(shared.frame.start as usize..shared.frame.end as usize), shared.rows as usize)
+    };
+    frames.iter().flat_map(repeated).collect()
+}
+
 /// One end of a frame, counted in rows for a ROWS frame, and otherwise in groups of peers.
 pub enum Edge {
     Steps(i64),

@@ -4,21 +4,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, PrimitiveArray, RecordBatch, UInt32Array};
-use arrow::compute::kernels::zip::zip;
-use arrow::compute::{is_null, take};
 use arrow::datatypes::{Float64Type, Int64Type};
-use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
-use datafusion::physical_expr::PhysicalSortExpr;
-use datafusion::physical_plan::windows::create_window_expr;
+use datafusion::common::Result;
 
-use super::frames::frames;
-use super::ranges;
+use super::frames::{frames, of_each_row};
 use super::sorted::{Carries, Sorted};
-use super::{Bound, Units, WindowCall, WindowFunction};
-use crate::Function;
-use crate::expression::{column, schema_of};
-use crate::pipeline::joined;
+use super::{WindowCall, WindowFunction, extremes, ranges};
+use crate::batches::joined;
+use crate::memory::Memory;
+use crate::picks::{Picks, Stretches};
 
 /// Where a row stands in its key, counting the real rows that summaries stand for. All count from 0.
 struct Standing {
@@ -29,8 +23,15 @@ struct Standing {
 }
 
 impl WindowCall {
-    pub(super) fn evaluate(&self, sorted: &Sorted, own: &RecordBatch, carries: Carries) -> Result<ArrayRef> {
-        Ok(match &self.function {
+    /// The results for the piece's own rows.
+    pub(super) fn evaluate(
+        &self,
+        sorted: &Sorted,
+        own: &RecordBatch,
+        carries: Carries,
+        memory: Memory,
+    ) -> Result<Stretches> {
+        let results = match &self.function {
             WindowFunction::RowNumber => self.by_standing::<Int64Type>(sorted, |at| at.row as i64 + 1),
             WindowFunction::Rank => self.by_standing::<Int64Type>(sorted, |at| at.peers.start as i64 + 1),
             WindowFunction::DenseRank => self.by_standing::<Int64Type>(sorted, |at| at.group as i64 + 1),
@@ -44,29 +45,30 @@ impl WindowCall {
             WindowFunction::Shift { by, default, ignore_nulls } => {
                 let values = self.argument(own, carries)?;
                 let sources = shifted(&Candidates::new(sorted, &values, *ignore_nulls && *by != 0), *by);
-                let (found, default) = (take(&values, &sources, None)?, default.value()?);
+                let default = default.value()?;
                 if default.is_null() {
-                    return Ok(found);
+                    Picks::new(values, sources)
+                } else {
+                    let (data_type, last) = (values.data_type().clone(), values.len() as u32);
+                    let values = joined(&[values, default.cast_to(&data_type)?.to_array()?], &data_type)?;
+                    Picks::new(values, sources.iter().map(|source| source.unwrap_or(last)).collect())
                 }
-                zip(&is_null(&sources)?, &default.cast_to(found.data_type())?.to_scalar()?, &found)?
             }
             WindowFunction::Edge { last, ignore_nulls } => {
                 let values = self.argument(own, carries)?;
                 let candidates = Candidates::new(sorted, &values, *ignore_nulls);
-                let sources = frames(self, sorted)?.into_iter().flat_map(|shared| {
-                    let rows = shared.frame.start as usize..shared.frame.end as usize;
-                    std::iter::repeat_n(candidates.edge_of(rows, *last), shared.rows as usize)
-                });
-                take(&values, &sources.collect::<UInt32Array>(), None)?
+                Picks::new(values, of_each_row(&frames(self, sorted)?, |frame| candidates.edge_of(frame, *last)))
             }
-            WindowFunction::Aggregate(function) => {
-                ranges::aggregate(function, self, frames(self, sorted)?, sorted, own, carries)?
-            }
-            WindowFunction::WholeKey(function) => self.by_datafusion(function, sorted, own)?,
-        })
+            WindowFunction::Aggregate(function) => match extremes::winning_order(function) {
+                Some(wins) => extremes::pick(wins, self, &frames(self, sorted)?, sorted, own, carries)?,
+                None => ranges::aggregate(function, self, frames(self, sorted)?, sorted, own, carries, memory)?,
+            },
+            WindowFunction::WholeKey(function) => return self.over_whole_keys(function, sorted, own),
+        };
+        Ok(sorted.own_only(results)?.whole())
     }
 
-    fn by_standing<T: ArrowPrimitiveType>(&self, sorted: &Sorted, value: impl Fn(&Standing) -> T::Native) -> ArrayRef {
+    fn by_standing<T: ArrowPrimitiveType>(&self, sorted: &Sorted, value: impl Fn(&Standing) -> T::Native) -> Picks {
         let mut values = Vec::with_capacity(sorted.len());
         let mut before = sorted.counter();
         let (mut key_start, mut hidden_at_start, mut total) = (0, 0, 0);
@@ -85,52 +87,7 @@ impl WindowCall {
                 values.push(value(&at));
             }
         });
-        Arc::new(PrimitiveArray::<T>::new(values.into(), None))
-    }
-
-    fn by_datafusion(&self, function: &Function, sorted: &Sorted, own: &RecordBatch) -> Result<ArrayRef> {
-        let inputs = self.arguments.iter().chain(&self.filter);
-        let mut columns =
-            inputs.map(|&input| take(own.column(input), &sorted.source_of_row, None)).collect::<Result<Vec<_>, _>>()?;
-        let mut order = Vec::new();
-        for (values, options) in sorted.order.iter().filter(|_| self.ordered) {
-            order.push(PhysicalSortExpr::new(column(columns.len()), *options));
-            columns.push(take(values, &sorted.source_of_row, None)?);
-        }
-        let rows = RecordBatch::try_new(schema_of(columns.iter().map(|column| column.data_type())), columns)?;
-        let expression = create_window_expr(
-            &function.window_definition()?,
-            function.name.clone(),
-            &function.expressions()?,
-            &[],
-            &order,
-            Arc::new(self.datafusion_frame()?),
-            rows.schema(),
-            function.ignore_nulls,
-            function.distinct,
-            self.filter.map(|_| column(self.arguments.len())),
-        )?;
-        let keys = sorted.group_starts(false).windows(2);
-        let results = keys.map(|key| expression.evaluate(&rows.slice(key[0] as usize, (key[1] - key[0]) as usize)));
-        joined(&results.collect::<Result<Vec<_>>>()?, expression.field()?.data_type())
-    }
-
-    fn datafusion_frame(&self) -> Result<WindowFrame> {
-        let bound = |bound: &Bound, unbounded: fn(ScalarValue) -> WindowFrameBound| {
-            Ok::<_, datafusion::common::DataFusionError>(match bound {
-                Bound::Unbounded => unbounded(ScalarValue::UInt64(None)),
-                Bound::Preceding(offset) => WindowFrameBound::Preceding(offset.value()?),
-                Bound::Current => WindowFrameBound::CurrentRow,
-                Bound::Following(offset) => WindowFrameBound::Following(offset.value()?),
-            })
-        };
-        let units = match self.frame.units {
-            Units::Rows => WindowFrameUnits::Rows,
-            Units::Range => WindowFrameUnits::Range,
-            Units::Groups => WindowFrameUnits::Groups,
-        };
-        let start = bound(&self.frame.start, WindowFrameBound::Preceding)?;
-        Ok(WindowFrame::new_bounds(units, start, bound(&self.frame.end, WindowFrameBound::Following)?))
+        Picks::all(Arc::new(PrimitiveArray::<T>::new(values.into(), None)))
     }
 }
 

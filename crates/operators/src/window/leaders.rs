@@ -14,8 +14,7 @@ use itertools::Itertools;
 use super::Window;
 use super::sorted::Sorted;
 use crate::batches::{Batches, bytes_of};
-use crate::memory::Memory;
-use crate::pipeline::collect;
+use crate::memory::{Memory, collect};
 
 impl Window {
     pub(crate) fn leaders(
@@ -51,7 +50,7 @@ impl Window {
         }
         let rows = collect(chunk.into_iter().map(Ok), schema, memory, "the input of a window")?;
         let sorted = Sorted::new(self, &rows, None)?;
-        let ranks = self.calls[0].evaluate(&sorted, &rows, None)?;
+        let ranks = self.calls[0].evaluate(&sorted, &rows, None, memory)?.next().expect("ranks come whole")?.copy()?;
         let leaders = ranks.as_primitive::<Int64Type>().values().iter().positions(|&rank| rank <= most);
         let sources: UInt32Array = leaders.map(|row| sorted.source(row) as u32).collect();
         Ok(vec![take_record_batch(&rows, &sources)?])

@@ -18,6 +18,7 @@
 //! A summary of neighbouring summaries is a summary of all their pieces, and no larger than one piece's would be.
 //! That keeps what a piece reads small, however many pieces there are.
 
+mod extremes;
 mod frames;
 mod functions;
 mod leaders;
@@ -26,6 +27,7 @@ mod sorted;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod whole_keys;
 
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::take;
@@ -36,8 +38,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::batches::Batches;
 use crate::expression::narrow;
-use crate::memory::Memory;
-use crate::pipeline::{Selection, collect};
+use crate::memory::{Memory, collect};
+use crate::picks::{Picks, side_by_side};
+use crate::selection::Selection;
 use crate::{Expression, Function};
 use sorted::{Carries, Sorted};
 
@@ -166,12 +169,12 @@ impl Window {
         schemas: &[SchemaRef],
         output: Selection,
         memory: Memory,
-    ) -> Result<RecordBatch> {
+    ) -> Result<Batches> {
         let (rows, summaries) = gather(inputs, schemas, memory)?;
         let sorted = Sorted::new(self, &rows, summaries.as_ref())?;
         let mut results = Vec::new();
         for (call, carries) in self.calls.iter().zip(self.carries(&rows, &summaries)?) {
-            results.push(sorted.own_only(call.evaluate(&sorted, &rows, carries)?)?);
+            results.push(call.evaluate(&sorted, &rows, carries, memory)?);
         }
 
         let order = UInt32Array::from(sorted.into_own_order());
@@ -181,9 +184,9 @@ impl Window {
             true => take(&column, &order, None),
             false => Ok(column),
         };
-        let mut columns = unsorted.into_iter().enumerate().map(in_order).collect::<Result<Vec<_>, _>>()?;
-        columns.extend(results);
-        output.build(order.len(), |index| Ok(columns[index].clone()))
+        let columns = unsorted.into_iter().enumerate().map(in_order).collect::<Result<Vec<_>, _>>()?;
+        let columns = columns.into_iter().map(|column| Picks::all(column).whole()).chain(results);
+        Ok(side_by_side(columns.collect(), order.len(), output))
     }
 }
 
@@ -206,6 +209,14 @@ fn gather(mut inputs: Vec<Batches>, schemas: &[SchemaRef], memory: Memory) -> Re
 }
 
 impl WindowCall {
+    pub(crate) fn working_bytes_per_row(&self) -> usize {
+        let has_nested_state = |function: &Function| function.state_types().iter().flatten().any(DataType::is_nested);
+        match &self.function {
+            WindowFunction::Aggregate(function) if has_nested_state(function) => ranges::STATE_BYTES,
+            _ => 16,
+        }
+    }
+
     /// The first argument, for all sources.
     fn argument(&self, own: &RecordBatch, carries: Carries) -> Result<ArrayRef> {
         sorted::by_source(own.column(self.arguments[0]), carries.map(|both| both.map(|carry| &carry[0])))

@@ -7,8 +7,9 @@
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
-use arrow::compute::{take, take_arrays};
-use datafusion::common::Result;
+use arrow::compute::take_arrays;
+use bytesize::ByteSize;
+use datafusion::common::{Result, exec_err};
 use datafusion::logical_expr::EmitTo;
 
 use super::WindowCall;
@@ -16,7 +17,12 @@ use super::frames::Shared;
 use super::sorted::{Carries, Sorted};
 use crate::Function;
 use crate::aggregate::true_rows;
-use crate::batches::BATCH_ROWS;
+use crate::batches::{BATCH_ROWS, rows_that_fit};
+use crate::memory::Memory;
+use crate::picks::Picks;
+
+/// What a sketch or a list takes at the least. It may grow with its frame, and only that growth is counted here.
+pub const STATE_BYTES: usize = 256;
 
 /// The aggregate of each row's frame.
 pub fn aggregate(
@@ -26,9 +32,10 @@ pub fn aggregate(
     sorted: &Sorted,
     own: &RecordBatch,
     carries: Carries,
-) -> Result<ArrayRef> {
+    memory: Memory,
+) -> Result<Picks> {
     if sorted.len() == 0 {
-        return Ok(arrow::array::new_empty_array(&function.result_type()?));
+        return Ok(Picks::all(arrow::array::new_empty_array(&function.result_type()?)));
     }
     let mut starts_unit = vec![false; sorted.len() + 1];
     for shared in &frames {
@@ -50,9 +57,10 @@ pub fn aggregate(
     let accumulator = function.sparse_accumulators()?;
     let (mut results, mut width) = (accumulator()?, unit_count);
     loop {
-        for chunk in (0..spans.len()).step_by(BATCH_ROWS) {
+        let step = rows_that_fit(&level);
+        for chunk in (0..spans.len()).step_by(step) {
             let (mut nodes, mut owners) = (Vec::new(), Vec::new());
-            for (owner, span) in spans.iter_mut().enumerate().skip(chunk).take(BATCH_ROWS) {
+            for (owner, span) in spans.iter_mut().enumerate().skip(chunk).take(step) {
                 // A node with no sibling in the span is taken at this level; the rest is left to the next.
                 if span.start < span.end && (span.start % 2 == 1 || span.len() == 1) {
                     nodes.push(span.start);
@@ -67,6 +75,14 @@ pub fn aggregate(
                 *span = span.start / 2..span.end / 2;
             }
             results.merge_batch(&take_arrays(&level, &UInt32Array::from(nodes), None)?, &owners, spans.len())?;
+            if !memory.can_hold(results.size().saturating_sub(spans.len() * STATE_BYTES))? {
+                return exec_err!(
+                    "{} keeps a large value for each of these window frames, and they do not fit in {}; \
+                     use fewer or narrower frames, or give workers more --memory",
+                    function.name,
+                    ByteSize(memory.planned)
+                );
+            }
         }
         if spans.iter().all(Range::is_empty) {
             break;
@@ -80,7 +96,7 @@ pub fn aggregate(
     for (index, shared) in frames.iter().enumerate() {
         frame_of_row.resize(frame_of_row.len() + shared.rows as usize, index as u32);
     }
-    Ok(take(&results.evaluate(EmitTo::All)?, &UInt32Array::from(frame_of_row), None)?)
+    Ok(Picks::new(results.evaluate(EmitTo::All)?, frame_of_row.into()))
 }
 
 /// Each row's unit, and then the number of units. Row 0 starts a unit, whatever its flag says.

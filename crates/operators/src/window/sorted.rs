@@ -5,14 +5,14 @@
 
 use std::ops::Range;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
-use arrow::buffer::BooleanBuffer;
-use arrow::compute::{SortOptions, filter};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::compute::SortOptions;
 use arrow::datatypes::Int64Type;
 use datafusion::common::Result;
 
 use super::Window;
-use crate::pipeline::joined;
+use crate::batches::joined;
+use crate::picks::Picks;
 use crate::sort::sorted_order;
 
 /// One call's columns of the summaries before and after.
@@ -137,13 +137,12 @@ impl Sorted {
     }
 
     /// Drops the results for the rows of summaries.
-    pub fn own_only(&self, results: ArrayRef) -> Result<ArrayRef> {
+    pub fn own_only(&self, results: Picks) -> Result<Picks> {
         let (first, count) = (self.own_sources.start, self.own_sources.len());
         if self.weights.iter().all(|weight| !(first..first + count).contains(&weight.row)) {
             return Ok(results.slice(first, count));
         }
-        let own = BooleanBuffer::collect_bool(self.len(), |row| self.is_own(row));
-        Ok(filter(&results, &BooleanArray::new(own, None))?)
+        results.at(&UInt32Array::from_iter_values((0..self.len() as u32).filter(|&row| self.is_own(row as usize))))
     }
 
     /// The positions of the piece's own rows, in sorted order.

@@ -18,7 +18,7 @@ use super::sorted::{self, Carries, Sorted};
 use super::{Bound, Units, Window, WindowCall, WindowFunction, gather};
 use crate::batches::Batches;
 use crate::memory::Memory;
-use crate::pipeline::Selection;
+use crate::selection::Selection;
 use crate::sort::extremes;
 
 /// A piece's segments, in order.

@@ -1,7 +1,11 @@
 //! Parquet files, and Delta tables that other programs wrote.
 
+use arrow::array::{ArrayRef, ListArray, StringArray};
+use arrow::buffer::OffsetBuffer;
+use arrow::datatypes::DataType;
 use parquet::arrow::ArrowWriter;
-use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::basic::Compression;
+use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use serde_json::{Value, json};
 
 use super::*;
@@ -47,6 +51,52 @@ async fn a_dictionary_of_long_words_gives_short_batches() {
     let (batches, _) = place.scan(&table, How::default()).await.unwrap();
     assert_eq!(batches.iter().map(RecordBatch::num_rows).collect::<Vec<_>>(), [100, 100, 50]);
     assert_eq!(batches[2].column(0), rows.slice(200, 50).column(0));
+}
+
+const MIB: usize = 1 << 20;
+
+fn texts(lengths: impl IntoIterator<Item = usize>) -> ArrayRef {
+    Arc::new(StringArray::from_iter_values(lengths.into_iter().map(|length| "x".repeat(length))))
+}
+
+async fn table_of(place: &Place, columns: &[ArrayRef], properties: WriterPropertiesBuilder) -> Table {
+    let rows = RecordBatch::try_from_iter(["a", "b", "c"].into_iter().zip(columns.to_vec())).unwrap();
+    let properties = properties.set_compression(Compression::SNAPPY).build();
+    let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), Some(properties)).unwrap();
+    writer.write(&rows).unwrap();
+    place.put("a.parquet", writer.into_inner().unwrap());
+    place.table(Format::Parquet, "a.parquet", "").await
+}
+
+fn column_of(batches: &[RecordBatch], index: usize) -> ArrayRef {
+    arrow::compute::concat(&batches.iter().map(|batch| batch.column(index).as_ref()).collect::<Vec<_>>()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wide_rows_among_narrow_ones_give_short_batches() {
+    let place = Place::new();
+    let flat = texts([vec![1; 100_000], vec![MIB / 8; 500], vec![2; 1000]].concat());
+    let (item, offsets) = (Field::new_list_field(DataType::Utf8, true), OffsetBuffer::from_lengths(vec![1; 101_500]));
+    let lists: ArrayRef = Arc::new(ListArray::new(item.into(), offsets, flat.clone(), None));
+    for (column, has_dictionary) in [(&flat, false), (&flat, true), (&lists, false), (&lists, true)] {
+        let properties = WriterProperties::builder().set_dictionary_enabled(has_dictionary).set_write_batch_size(8);
+        let table = table_of(&place, std::slice::from_ref(column), properties).await;
+        let (batches, _) = place.scan(&table, How::default()).await.unwrap();
+        assert!(batches.iter().all(|batch| crate::types::bytes_of(batch.column(0)) < 5 * BATCH_BYTES));
+        assert!(column_of(&batches, 0) == column.clone());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn huge_pages_are_read_a_column_at_a_time_or_refused() {
+    let place = Place::new();
+    let columns = [30, 31, 32].map(|kib| texts([kib << 10; 1024]));
+    let one_page = WriterProperties::builder().set_dictionary_enabled(false).set_data_page_size_limit(64 * MIB);
+    let table = table_of(&place, &columns, one_page).await;
+    let within = |memory| How { memory: Some(memory), ..How::default() };
+    let (batches, _) = place.scan(&table, within(48 * MIB)).await.unwrap();
+    assert!((0..3).all(|index| column_of(&batches, index) == columns[index].clone()));
+    assert_has(place.failure(&table, within(32 * MIB)).await, "write the file with smaller pages");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -45,6 +45,7 @@ impl How {
             projection: self.projection.clone().unwrap_or_else(|| (0..table.schema.fields().len()).collect()),
             predicate: self.predicate.clone(),
             skip_malformed: self.skip_malformed,
+            planned_memory: self.memory.unwrap_or(usize::MAX),
             memory: self.memory.unwrap_or(usize::MAX),
             ahead_bytes: self.ahead_bytes.unwrap_or(8 << 20),
         }

@@ -1,0 +1,57 @@
+//! Why an attempt ended, named for what the scheduler does next.
+
+use std::{io, iter};
+
+use arrow::error::ArrowError;
+use datafusion::common::DataFusionError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The same SQL would fail the same way anywhere.
+    #[error("{0}")]
+    Query(String),
+    #[error("{0}")]
+    Transient(String),
+    #[error("the disk is full")]
+    DiskFull,
+    #[error("the task needs a worker with {0} bytes for it")]
+    NeedsMemory(u64),
+    #[error("cancelled")]
+    Cancelled,
+}
+
+/// Looks through every wrapper, since an operator may have wrapped what storage said.
+pub(crate) fn by_remedy(error: &DataFusionError) -> Error {
+    let root = error.find_root();
+    if let DataFusionError::External(cause) = root {
+        match (cause.downcast_ref(), cause.downcast_ref()) {
+            (Some(&Error::NeedsMemory(bytes)), _) | (_, Some(&reweave_tables::Error::NeedsMemory(bytes))) => {
+                return Error::NeedsMemory(bytes);
+            }
+            _ => {}
+        }
+    }
+    let local_io = match root {
+        DataFusionError::IoError(io) => Some(io),
+        DataFusionError::ArrowError(arrow, _) => match &**arrow {
+            ArrowError::IoError(_, io) => Some(io),
+            _ => None,
+        },
+        _ => None,
+    };
+    let causes = iter::successors(Some(root as &dyn std::error::Error), |error| error.source());
+    let message = match root {
+        DataFusionError::ArrowError(arrow, _) => arrow.to_string(),
+        DataFusionError::External(_) => causes.take(2).last().map_or_else(String::new, ToString::to_string),
+        DataFusionError::ResourcesExhausted(what) => {
+            format!("{what}; filter out the widest rows, or give workers more --memory or fewer --slots")
+        }
+        _ => root.message().into_owned(),
+    };
+    match local_io.map(io::Error::kind) {
+        Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Error::DiskFull,
+        Some(_) => Error::Transient(message),
+        None if reweave_tables::is_transient(error) => Error::Transient(message),
+        None => Error::Query(reweave_functions::reword(&message)),
+    }
+}

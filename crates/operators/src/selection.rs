@@ -1,0 +1,46 @@
+//! Gives an operator's columns the order, names and types that the plan expects.
+
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+
+use crate::batches::Batches;
+
+/// The columns that a node passes on.
+#[derive(Clone)]
+pub(crate) struct Selection {
+    pub columns: Vec<usize>,
+    pub schema: SchemaRef,
+}
+
+impl Selection {
+    pub fn all(schema: SchemaRef) -> Self {
+        Self { columns: (0..schema.fields().len()).collect(), schema }
+    }
+
+    /// The same selection, from batches that have only the `present` columns.
+    pub fn among(self, present: &[usize]) -> Self {
+        let columns = self.columns.iter().filter_map(|column| present.iter().position(|other| other == column));
+        Self { columns: columns.collect(), schema: self.schema }
+    }
+
+    /// Casts where types differ, as when a function names the fields of a list in its own way.
+    pub fn build(&self, rows: usize, mut column: impl FnMut(usize) -> Result<ArrayRef>) -> Result<RecordBatch> {
+        let strict = arrow::compute::CastOptions { safe: false, ..Default::default() };
+        let columns = self.columns.iter().zip(self.schema.fields()).map(|(&index, field)| {
+            let array = column(index)?;
+            let same = array.data_type() == field.data_type();
+            Ok(if same { array } else { arrow::compute::cast_with_options(&array, field.data_type(), &strict)? })
+        });
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        Ok(RecordBatch::try_new_with_options(self.schema.clone(), columns.collect::<Result<_>>()?, &options)?)
+    }
+
+    pub fn of(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+        self.build(batch.num_rows(), |index| Ok(batch.column(index).clone()))
+    }
+
+    pub fn of_each(self, batches: Batches) -> Batches {
+        Box::new(batches.map(move |batch| self.of(&batch?)))
+    }
+}

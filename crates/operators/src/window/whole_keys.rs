@@ -1,0 +1,159 @@
+//! The window functions that need all of a key, and are DataFusion's.
+//!
+//! Its own evaluation holds a value for every row of a key, and `string_agg` makes each as long as the key. So an
+//! aggregate is evaluated here a frame at a time, as its results are wanted, and `nth_value` is asked only for places.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
+use arrow::compute::{filter, take};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{
+    Accumulator, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
+};
+use datafusion::physical_expr::PhysicalSortExpr;
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use datafusion::physical_plan::windows::create_window_expr;
+use itertools::Itertools;
+
+use super::frames::{Shared, frames};
+use super::sorted::Sorted;
+use super::{Bound, Units, WindowCall};
+use crate::Function;
+use crate::aggregate::true_rows;
+use crate::batches::{BATCH_BYTES, BATCH_ROWS, joined};
+use crate::expression::{column, schema_of};
+use crate::picks::{Picks, Stretches};
+
+/// Several calls may each hold a stretch.
+const STRETCH_BYTES: usize = BATCH_BYTES / 4;
+
+impl WindowCall {
+    pub(super) fn over_whole_keys(&self, function: &Function, sorted: &Sorted, own: &RecordBatch) -> Result<Stretches> {
+        let in_order = |&input: &usize| take(own.column(input), &sorted.source_of_row, None);
+        let arguments: Vec<ArrayRef> = self.arguments.iter().map(in_order).try_collect()?;
+        if let WindowFunctionDefinition::WindowUDF(_) = function.window_definition()? {
+            return Ok(self.by_datafusion(function, sorted, arguments)?.whole());
+        }
+        let mut mover = Mover {
+            aggregate: function.aggregate()?,
+            slides: self.frame.start != Bound::Unbounded,
+            arguments,
+            filter: self.filter.as_ref().map(in_order).transpose()?.as_ref().map(true_rows),
+            held: None,
+        };
+        let join = |one: Shared, next: Shared| match one.frame == next.frame {
+            true => Ok(Shared { rows: one.rows + next.rows, ..one }),
+            false => Err((one, next)),
+        };
+        let frames = frames(self, sorted)?.into_iter().coalesce(join);
+        Ok(Box::new(frames.batching(move |frames| mover.next_stretch(frames).transpose())))
+    }
+
+    fn by_datafusion(&self, function: &Function, sorted: &Sorted, mut columns: Vec<ArrayRef>) -> Result<Picks> {
+        let mut arguments = function.expressions()?;
+        let picked = matches!(&*function.name, "nth_value" | "first_value" | "last_value").then(|| {
+            let places = UInt32Array::new((0..sorted.len() as u32).collect(), columns[0].logical_nulls());
+            arguments[0] = column(0);
+            std::mem::replace(&mut columns[0], Arc::new(places))
+        });
+        let mut order = Vec::new();
+        for (values, options) in sorted.order.iter().filter(|_| self.ordered) {
+            order.push(PhysicalSortExpr::new(column(columns.len()), *options));
+            columns.push(take(values, &sorted.source_of_row, None)?);
+        }
+        let rows = RecordBatch::try_new(schema_of(columns.iter().map(|column| column.data_type())), columns)?;
+        let expression = create_window_expr(
+            &function.window_definition()?,
+            function.name.clone(),
+            &arguments,
+            &[],
+            &order,
+            Arc::new(self.datafusion_frame()?),
+            rows.schema(),
+            function.ignore_nulls,
+            function.distinct,
+            None,
+        )?;
+        let keys = sorted.group_starts(false).windows(2);
+        let results = keys.map(|key| expression.evaluate(&rows.slice(key[0] as usize, (key[1] - key[0]) as usize)));
+        let results = joined(&results.collect::<Result<Vec<_>>>()?, expression.field()?.data_type())?;
+        Ok(match picked {
+            Some(values) => Picks::new(values, results.as_primitive().clone()),
+            None => Picks::all(results),
+        })
+    }
+
+    fn datafusion_frame(&self) -> Result<WindowFrame> {
+        let bound = |bound: &Bound, unbounded: fn(ScalarValue) -> WindowFrameBound| {
+            Ok::<_, datafusion::common::DataFusionError>(match bound {
+                Bound::Unbounded => unbounded(ScalarValue::UInt64(None)),
+                Bound::Preceding(offset) => WindowFrameBound::Preceding(offset.value()?),
+                Bound::Current => WindowFrameBound::CurrentRow,
+                Bound::Following(offset) => WindowFrameBound::Following(offset.value()?),
+            })
+        };
+        let units = match self.frame.units {
+            Units::Rows => WindowFrameUnits::Rows,
+            Units::Range => WindowFrameUnits::Range,
+            Units::Groups => WindowFrameUnits::Groups,
+        };
+        let start = bound(&self.frame.start, WindowFrameBound::Preceding)?;
+        Ok(WindowFrame::new_bounds(units, start, bound(&self.frame.end, WindowFrameBound::Following)?))
+    }
+}
+
+/// Moves an accumulator from each frame to the next.
+struct Mover {
+    aggregate: AggregateFunctionExpr,
+    slides: bool,
+    /// In sorted order, as the filter is.
+    arguments: Vec<ArrayRef>,
+    filter: Option<BooleanArray>,
+    held: Option<(Box<dyn Accumulator>, Range<u32>)>,
+}
+
+impl Mover {
+    fn next_stretch(&mut self, frames: &mut impl Iterator<Item = Shared>) -> Result<Option<Picks>> {
+        let (mut values, mut places, mut bytes) = (Vec::new(), Vec::new(), 0);
+        while bytes < STRETCH_BYTES
+            && places.len() < BATCH_ROWS
+            && let Some(shared) = frames.next()
+        {
+            let value = self.evaluate(shared.frame)?;
+            bytes += value.size();
+            places.resize(places.len() + shared.rows as usize, values.len() as u32);
+            values.push(value);
+        }
+        (!values.is_empty()).then(|| Ok(Picks::new(ScalarValue::iter_to_array(values)?, places.into()))).transpose()
+    }
+
+    fn evaluate(&mut self, frame: Range<u32>) -> Result<ScalarValue> {
+        if frame.is_empty() {
+            return self.aggregate.default_value(self.aggregate.field().data_type());
+        }
+        let leads_here = |held: &Range<u32>| held.contains(&frame.start) && held.end <= frame.end;
+        let (mut accumulator, held) = match self.held.take().filter(|(_, held)| leads_here(held)) {
+            Some(held) => held,
+            None if self.slides => (self.aggregate.create_sliding_accumulator()?, frame.start..frame.start),
+            None => (self.aggregate.create_accumulator()?, frame.start..frame.start),
+        };
+        if held.end < frame.end {
+            accumulator.update_batch(&self.rows(held.end..frame.end)?)?;
+        }
+        if held.start < frame.start {
+            accumulator.retract_batch(&self.rows(held.start..frame.start)?)?;
+        }
+        self.held.insert((accumulator, frame)).0.evaluate()
+    }
+
+    fn rows(&self, rows: Range<u32>) -> Result<Vec<ArrayRef>> {
+        let (start, count) = (rows.start as usize, rows.len());
+        let passing = |argument: &ArrayRef| match &self.filter {
+            Some(passes) => Ok(filter(&argument.slice(start, count), &passes.slice(start, count))?),
+            None => Ok(argument.slice(start, count)),
+        };
+        self.arguments.iter().map(passing).collect()
+    }
+}
