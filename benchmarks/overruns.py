@@ -22,6 +22,11 @@ TABLES = {
     "wide": ("range AS id, range % 50 AS g, repeat(md5(range || ''), 32768) AS s FROM range(600)", ROW_AT_A_TIME),
     "tall": (each("(hash(range, #) >> 2)::BIGINT AS c#", 8) + " FROM range(6000000)", {"row_group_size": 10**7}),
     "broad": (each("(hash(range, #) >> 44)::BIGINT AS c#", 400) + " FROM range(150000)", {}),
+    "spike": (
+        "range AS id, (range = 20000)::INT AS g, repeat('z', IF(range = 20000, 200000, 1)) AS s FROM range(30000)",
+        ROW_AT_A_TIME,
+    ),
+    "uneven": ("repeat(md5(range || ''), IF(range // 2000 = 200, 8192, 0)) AS s FROM range(1000000)", ROW_AT_A_TIME),
 }
 WORDS = "SELECT repeat(md5(range % 4 || ''), 3200) AS s FROM range(8000)"
 
@@ -42,6 +47,18 @@ QUERIES = {
     "the first wide rows": "SELECT id FROM wide ORDER BY s LIMIT 3",
     "wide rows after an OFFSET": "SELECT id FROM wide ORDER BY s LIMIT 3 OFFSET 500",
     "a dictionary of long words": "SELECT max(md5(s)) FROM words",
+    "a window that repeats a wide value": """
+        SELECT sum(strpos(a, 'z') + strpos(b, 'zz'))
+        FROM (SELECT max(s) OVER (ORDER BY id) AS a, nth_value(s, 20001) OVER (ORDER BY id) AS b FROM spike)""",
+    "string_agg over a partition": """
+        SELECT sum(length(a)) FROM (SELECT string_agg(s, ',') OVER () AS a FROM spike WHERE id > 19000)""",
+    "a join that meets a wide row late": """
+        SELECT sum(length(w.s || n.s)) FROM spike w JOIN narrow n ON w.g = n.id % 2 + 1 WHERE n.id < 10000""",
+    "a wide row, unnested": """
+        SELECT sum(length(s || n)) FROM (SELECT s, unnest(range(g * 5000)) AS n FROM spike)""",
+    "a wide constant": """
+        SELECT sum(length(CASE WHEN id > 20000 THEN repeat('x', 100000) ELSE s END)) FROM spike""",
+    "wide rows among narrow ones": "SELECT max(md5(s)) FROM uneven",
     "one huge row group": f"SELECT {each('max(c#)', 8)} FROM tall",
     "400 columns": f"SELECT {each('max(c#)', 400)} FROM broad",
 }

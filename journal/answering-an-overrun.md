@@ -42,5 +42,6 @@ tasks use a fraction of what they may. So it runs everything until an operator p
 task back. The scheduler gives it to a worker that has the planned memory in all its slots together. If there is none,
 the largest makes do, and only then can the bytes differ, which the digest catches.
 
+Three more ways to pass the limit were [closed later](measuring-before-copying.md), which also replaced the views.
 **What is left** is listed in [writing-jobs.md](../docs/writing-jobs.md#memory). Reading 400 columns in stretches
 fetches pages again for each stretch.

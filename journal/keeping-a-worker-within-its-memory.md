@@ -34,3 +34,17 @@ the larger of two workers, over nightly jobs on 2M scans:
 | **Until the worker is first short of memory** (3a24a22) | 258 | 268 | 268 | 281 |
 
 The last keeps them for workers with room.
+
+**The creep that is left is not a leak.** A later soak still grew, to 330 MiB. So we added a count of the bytes allocated
+and not freed, in a build that was not kept, and ran nightly jobs on 2M scans, back to back, on two workers of 512 MiB.
+The larger worker, idle between jobs:
+
+| Jobs | 1 | 10 | 50 | 100 | 200 | 350 |
+|---|---|---|---|---|---|---|
+| In use, KiB | 487 | 500 | 502 | 504 | 526 | 548 |
+| Resident, MiB | 253 | 294 | 332 | 350 | 358 | 370 |
+| Peak, MiB | 270 | 309 | 350 | 364 | 376 | 389 |
+
+The other worker's bytes in use went up and down between 474 and 546 KiB. At about job 75, its resident memory was 67 MiB
+of the program's file and 243 MiB in mimalloc's two arenas, of which 108 were huge pages from before it was first short.
+So it is freed memory that the allocator keeps. It grows ever more slowly, and we changed nothing.

@@ -247,3 +247,22 @@ def test_grouping_sets_on_sorted_input(cluster, tables):
 def test_filter_comes_before_an_aggregates_argument(cluster, tables, rest):
     query = "SELECT sum(60 {} x) FILTER (WHERE x <> 0) " + rest
     tables.check(cluster, query.format("/"), reference=query.format("//"), **SPREAD)
+
+
+@pytest.mark.parametrize("call", ["count(*)", "sum(DISTINCT id)", "first_value(moment)", "nth_value(moment, 2)"])
+def test_a_frame_in_months_may_move_backwards(cluster, tables, call):
+    """A month before the 31st of March at 01:00 is earlier than a month before the 30th at 23:00."""
+    rows = "(SELECT id, x, to_timestamp(id * 25000)::TIMESTAMP AS moment FROM t) AS days"
+    frame = "ORDER BY moment RANGE BETWEEN INTERVAL '1 month' PRECEDING AND INTERVAL '1 month' FOLLOWING"
+    tables.check(cluster, f"SELECT id, {call} OVER ({frame}) AS value FROM {rows}")
+
+
+def test_lists_are_unnested_side_by_side(cluster, tables):
+    lists = "SELECT id, CASE WHEN k > 1 THEN range(x) END AS short, [s, NULL, 'last'] AS long FROM t"
+    tables.check(cluster, f"SELECT id, unnest(short) AS a, unnest(long) AS b FROM ({lists})")
+
+
+def test_a_list_meets_a_deeper_one_at_its_items(cluster):
+    row = "SELECT [[1, 2], NULL, [3]] AS deep, ['x'] AS flat, {'p': 7} AS pair"
+    rows = cluster.run(f"SELECT unnest(unnest(deep)) AS a, unnest(flat) AS b, unnest(pair) FROM ({row})").rows
+    assert [tuple(row.values()) for row in rows.to_pylist()] == [(1, "x", 7), (2, None, 7), (None, "x", 7), (3, "x", 7)]

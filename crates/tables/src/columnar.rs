@@ -23,8 +23,8 @@ use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData, ParquetMetaDataR
 use reweave_storage::Stores;
 
 use crate::fetch::{Fetch, Source};
+use crate::found::{Survey, sample};
 use crate::pages::{Memory, Stored};
-use crate::pin::{Survey, sample};
 use crate::row_group::RowGroup;
 use crate::scan::{Decoded, DecodedStream};
 use crate::types::{adapt, merge};

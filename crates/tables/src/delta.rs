@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use url::Url;
 
-use crate::pin::Found;
+use crate::found::Found;
 use crate::types::plain;
 use crate::{Error, File, Result};
 

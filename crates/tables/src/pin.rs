@@ -8,31 +8,11 @@ use arrow::datatypes::{DataType, Field, Schema};
 use reweave_storage::{Stores, show_location};
 use url::Url;
 
+use crate::found::Found;
 use crate::listing::{self, Listed};
 use crate::text::{Guess, TextOptions};
 use crate::types::plain;
 use crate::{Definition, Error, File, Format, Layout, Result, Table, columnar, delta, partitions, text};
-
-/// What a sample says of the stored columns.
-pub(crate) struct Survey {
-    pub fields: Vec<Field>,
-    /// For each field, Arrow bytes for each byte scanned.
-    pub shares: Vec<f64>,
-    pub grain: u64,
-    pub notices: Vec<String>,
-}
-
-/// A file, and what its folders or its log say about its rows.
-pub(crate) struct Found {
-    pub file: File,
-    pub labels: Vec<(String, Option<String>)>,
-}
-
-impl Found {
-    fn label(&self, column: &str) -> Option<&Option<String>> {
-        self.labels.iter().rev().find(|(name, _)| name.eq_ignore_ascii_case(column)).map(|(_, value)| value)
-    }
-}
 
 pub(crate) async fn pin(definition: &Definition, stores: &Stores) -> Result<Table> {
     let format = definition.format;
@@ -140,15 +120,5 @@ fn add_partition_column(name: &str, fields: &mut Vec<Field>, found: &[Found], fi
     match partitions::parse(values(), fields[column].data_type()) {
         Ok(_) => Ok(column),
         Err(error) => Err(Error::Data(format!("a folder has a bad value for the partition column {name}: {error}"))),
-    }
-}
-
-/// Up to `count` files that have bytes, spread evenly from the first to the last.
-pub(crate) fn sample(files: &[File], count: usize) -> Vec<&File> {
-    let files: Vec<&File> = files.iter().filter(|file| file.size > 0).collect();
-    if files.len() <= count {
-        files
-    } else {
-        (0..count).map(|at| files[at * (files.len() - 1) / (count - 1)]).collect()
     }
 }

@@ -147,7 +147,12 @@ impl<'a> Candidates<'a> {
 
     /// The source of the first or the last candidate among `rows`.
     pub fn edge_of(&self, rows: Range<usize>, last: bool) -> Option<u32> {
-        let mut among = self.before(rows.start)..self.before(rows.end);
-        if last { among.next_back() } else { among.next() }.map(|candidate| self.source(candidate))
+        self.nth_of(rows, if last { -1 } else { 1 })
+    }
+
+    /// Counting from 1, or from -1 at the end.
+    pub fn nth_of(&self, rows: Range<usize>, nth: i64) -> Option<u32> {
+        let (mut among, skip) = (self.before(rows.start)..self.before(rows.end), nth.unsigned_abs() as usize - 1);
+        if nth < 0 { among.nth_back(skip) } else { among.nth(skip) }.map(|candidate| self.source(candidate))
     }
 }

@@ -82,7 +82,7 @@ pub enum WindowFunction {
     },
     /// One whose states are small, and merge in any order.
     Aggregate(Function),
-    /// Anything else. DataFusion evaluates it, and needs the whole key.
+    /// Anything else, which needs the whole key.
     WholeKey(Function),
 }
 

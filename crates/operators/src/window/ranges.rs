@@ -8,7 +8,6 @@ use std::ops::Range;
 
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::take_arrays;
-use bytesize::ByteSize;
 use datafusion::common::{Result, exec_err};
 use datafusion::logical_expr::EmitTo;
 
@@ -21,8 +20,8 @@ use crate::batches::{BATCH_ROWS, rows_that_fit};
 use crate::memory::Memory;
 use crate::picks::Picks;
 
-/// What a sketch or a list takes at the least. It may grow with its frame, and only that growth is counted here.
-pub const STATE_BYTES: usize = 256;
+/// What a sketch or a list is planned to take for a row, as a unit, as a state and as a result.
+pub const STATE_BYTES: usize = 1 << 10;
 
 /// The aggregate of each row's frame.
 pub fn aggregate(
@@ -75,12 +74,12 @@ pub fn aggregate(
                 *span = span.start / 2..span.end / 2;
             }
             results.merge_batch(&take_arrays(&level, &UInt32Array::from(nodes), None)?, &owners, spans.len())?;
-            if !memory.can_hold(results.size().saturating_sub(spans.len() * STATE_BYTES))? {
+            // They grow with their frames, and take more than they report.
+            if !memory.can_hold(2 * results.size().saturating_sub(spans.len() * STATE_BYTES / 4))? {
                 return exec_err!(
-                    "{} keeps a large value for each of these window frames, and they do not fit in {}; \
+                    "{} keeps a large value for each window frame, and these do not fit in a task's memory; \
                      use fewer or narrower frames, or give workers more --memory",
-                    function.name,
-                    ByteSize(memory.planned)
+                    function.name
                 );
             }
         }

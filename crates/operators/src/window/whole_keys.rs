@@ -1,30 +1,31 @@
-//! The window functions that need all of a key, and are DataFusion's.
+//! The window functions that need all of a key.
 //!
-//! Its own evaluation holds a value for every row of a key, and `string_agg` makes each as long as the key. So an
-//! aggregate is evaluated here a frame at a time, as its results are wanted, and `nth_value` is asked only for places.
+//! DataFusion would hold a value for every row of the key, and `string_agg` makes each as long as the key. So its
+//! accumulators are run here a frame at a time, as their results are wanted. The frames are ours too, since it assumes
+//! that they never move backwards, and a frame in months can.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
+use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch};
 use arrow::compute::{filter, take};
+use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{
-    Accumulator, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
-};
+use datafusion::logical_expr::{Accumulator, WindowFrame, WindowFunctionDefinition};
 use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_plan::windows::create_window_expr;
 use itertools::Itertools;
 
-use super::frames::{Shared, frames};
+use super::frames::{Shared, frames, of_each_row};
+use super::functions::Candidates;
 use super::sorted::Sorted;
-use super::{Bound, Units, WindowCall};
-use crate::Function;
+use super::{Bound, WindowCall};
 use crate::aggregate::true_rows;
 use crate::batches::{BATCH_BYTES, BATCH_ROWS, joined};
 use crate::expression::{column, schema_of};
 use crate::picks::{Picks, Stretches};
+use crate::{Expression, Function};
 
 /// Several calls may each hold a stretch.
 const STRETCH_BYTES: usize = BATCH_BYTES / 4;
@@ -32,6 +33,12 @@ const STRETCH_BYTES: usize = BATCH_BYTES / 4;
 impl WindowCall {
     pub(super) fn over_whole_keys(&self, function: &Function, sorted: &Sorted, own: &RecordBatch) -> Result<Stretches> {
         let in_order = |&input: &usize| take(own.column(input), &sorted.source_of_row, None);
+        if let Some(nth) = position_in_frame(function)? {
+            let values = own.column(self.arguments[0]);
+            let candidates = Candidates::new(sorted, values, function.ignore_nulls);
+            let places = of_each_row(&frames(self, sorted)?, |frame| candidates.nth_of(frame, nth));
+            return Ok(Picks::new(values.clone(), places).whole());
+        }
         let arguments: Vec<ArrayRef> = self.arguments.iter().map(in_order).try_collect()?;
         if let WindowFunctionDefinition::WindowUDF(_) = function.window_definition()? {
             return Ok(self.by_datafusion(function, sorted, arguments)?.whole());
@@ -51,13 +58,8 @@ impl WindowCall {
         Ok(Box::new(frames.batching(move |frames| mover.next_stretch(frames).transpose())))
     }
 
+    /// What is left looks at no frame, or has arguments that DataFusion will refuse.
     fn by_datafusion(&self, function: &Function, sorted: &Sorted, mut columns: Vec<ArrayRef>) -> Result<Picks> {
-        let mut arguments = function.expressions()?;
-        let picked = matches!(&*function.name, "nth_value" | "first_value" | "last_value").then(|| {
-            let places = UInt32Array::new((0..sorted.len() as u32).collect(), columns[0].logical_nulls());
-            arguments[0] = column(0);
-            std::mem::replace(&mut columns[0], Arc::new(places))
-        });
         let mut order = Vec::new();
         for (values, options) in sorted.order.iter().filter(|_| self.ordered) {
             order.push(PhysicalSortExpr::new(column(columns.len()), *options));
@@ -67,10 +69,10 @@ impl WindowCall {
         let expression = create_window_expr(
             &function.window_definition()?,
             function.name.clone(),
-            &arguments,
+            &function.expressions()?,
             &[],
             &order,
-            Arc::new(self.datafusion_frame()?),
+            Arc::new(WindowFrame::new(None)),
             rows.schema(),
             function.ignore_nulls,
             function.distinct,
@@ -78,30 +80,21 @@ impl WindowCall {
         )?;
         let keys = sorted.group_starts(false).windows(2);
         let results = keys.map(|key| expression.evaluate(&rows.slice(key[0] as usize, (key[1] - key[0]) as usize)));
-        let results = joined(&results.collect::<Result<Vec<_>>>()?, expression.field()?.data_type())?;
-        Ok(match picked {
-            Some(values) => Picks::new(values, results.as_primitive().clone()),
-            None => Picks::all(results),
-        })
+        joined(&results.collect::<Result<Vec<_>>>()?, expression.field()?.data_type()).map(Picks::all)
     }
+}
 
-    fn datafusion_frame(&self) -> Result<WindowFrame> {
-        let bound = |bound: &Bound, unbounded: fn(ScalarValue) -> WindowFrameBound| {
-            Ok::<_, datafusion::common::DataFusionError>(match bound {
-                Bound::Unbounded => unbounded(ScalarValue::UInt64(None)),
-                Bound::Preceding(offset) => WindowFrameBound::Preceding(offset.value()?),
-                Bound::Current => WindowFrameBound::CurrentRow,
-                Bound::Following(offset) => WindowFrameBound::Following(offset.value()?),
-            })
-        };
-        let units = match self.frame.units {
-            Units::Rows => WindowFrameUnits::Rows,
-            Units::Range => WindowFrameUnits::Range,
-            Units::Groups => WindowFrameUnits::Groups,
-        };
-        let start = bound(&self.frame.start, WindowFrameBound::Preceding)?;
-        Ok(WindowFrame::new_bounds(units, start, bound(&self.frame.end, WindowFrameBound::Following)?))
+/// From 1, or from -1 at the end, if the function gives the value of one row.
+fn position_in_frame(function: &Function) -> Result<Option<i64>> {
+    let setting = function.arguments.get(1).and_then(|argument| argument.constant.as_ref());
+    let setting = setting.map(Expression::value).transpose()?.filter(|value| value.data_type().is_integer());
+    Ok(match function.name.as_str() {
+        "first_value" => Some(1),
+        "last_value" => Some(-1),
+        "nth_value" => setting.and_then(|nth| nth.cast_to(&DataType::Int64).and_then(i64::try_from).ok()),
+        _ => None,
     }
+    .filter(|&nth| nth != 0))
 }
 
 /// Moves an accumulator from each frame to the next.

@@ -16,7 +16,7 @@ use super::decompress::Compression;
 use super::lines::{Lines, expected_compression};
 use super::{Record, Rows, TextOptions};
 use crate::fetch::Source;
-use crate::pin::{Survey, sample};
+use crate::found::{Survey, sample};
 use crate::types::bytes_of;
 use crate::{Error, File, FilePart, Format, Result};
 

@@ -1,0 +1,36 @@
+//! What pinning a table learns from a format: its files, and what a sample of them holds.
+
+use arrow::datatypes::Field;
+
+use crate::File;
+
+/// What a sample says of the stored columns.
+pub(crate) struct Survey {
+    pub fields: Vec<Field>,
+    /// For each field, Arrow bytes for each byte scanned.
+    pub shares: Vec<f64>,
+    pub grain: u64,
+    pub notices: Vec<String>,
+}
+
+/// A file, and what its folders or its log say about its rows.
+pub(crate) struct Found {
+    pub file: File,
+    pub labels: Vec<(String, Option<String>)>,
+}
+
+impl Found {
+    pub fn label(&self, column: &str) -> Option<&Option<String>> {
+        self.labels.iter().rev().find(|(name, _)| name.eq_ignore_ascii_case(column)).map(|(_, value)| value)
+    }
+}
+
+/// Up to `count` files that have bytes, spread evenly from the first to the last.
+pub(crate) fn sample(files: &[File], count: usize) -> Vec<&File> {
+    let files: Vec<&File> = files.iter().filter(|file| file.size > 0).collect();
+    if files.len() <= count {
+        files
+    } else {
+        (0..count).map(|at| files[at * (files.len() - 1) / (count - 1)]).collect()
+    }
+}

@@ -1,0 +1,83 @@
+//! Reads the parts of one task, in order. A format's reader gives the stored columns, and this adds the rest.
+
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{Schema, SchemaRef};
+use datafusion::error::DataFusionError;
+use futures::channel::mpsc;
+use futures::future::{BoxFuture, Fuse};
+use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
+use futures::{FutureExt, TryFutureExt};
+use reweave_storage::Stores;
+
+use crate::fetch::{REQUESTS_AHEAD, Source, Window};
+use crate::scan::Decoded;
+use crate::{Error, File, FilePart, Format, Result, Scan, SkippedLines, columnar, partitions, text};
+
+/// A task's batches.
+pub struct Reading {
+    requests: Fuse<BoxFuture<'static, ()>>,
+    batches: BoxStream<'static, Result<RecordBatch>>,
+}
+
+impl Reading {
+    /// Downloads as far as the window allows, and decodes no rows. It may be dropped at any time.
+    pub async fn get_ahead(&mut self) {
+        (&mut self.requests).await
+    }
+}
+
+impl Stream for Reading {
+    type Item = Result<RecordBatch, DataFusionError>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        let _ = self.requests.poll_unpin(context);
+        self.batches.poll_next_unpin(context).map_err(DataFusionError::from)
+    }
+}
+
+/// The same parts give the same batches every time. Lines skipped as malformed are added to `skipped`.
+pub fn read(scan: Scan, parts: Vec<FilePart>, stores: Arc<Stores>, skipped: Arc<Mutex<SkippedLines>>) -> Reading {
+    let fields: Vec<_> = scan.projection.iter().map(|&column| scan.layout.schema.fields()[column].clone()).collect();
+    let schema = Arc::new(Schema::new(fields));
+    let (window, scan) = (Window::new(scan.ahead_bytes, &stores), Arc::new(scan));
+    let open = move |part: FilePart| -> Result<_> {
+        let source = Source::open(&part.file, &stores)?;
+        let (file, scan, schema) = (source.file.clone(), scan.clone(), schema.clone());
+        let portions = match scan.layout.format {
+            Format::Json | Format::Csv => text::read(&scan, source, &part, skipped.clone(), window.clone())?,
+            Format::Parquet | Format::Delta => {
+                let (rows, window) = (columnar::read(scan.clone(), source, part), window.clone());
+                stream::once(
+                    async move { Ok(window.request(0, async { Ok(rows) }).await.try_flatten_stream().boxed()) },
+                )
+                .boxed()
+            }
+        };
+        let batch_of = move |decoded: Result<Decoded>| {
+            assemble(&scan, &schema, &file, decoded?).map_err(|error| Error::about(&file.url, error))
+        };
+        Ok(portions.map_ok(move |portion| portion.map(batch_of.clone())))
+    };
+    // Opening a part requests what must be known first, such as its footer, so that small files do not each cost a wait.
+    let opened = stream::iter(parts).map(move |part| std::future::ready(open(part))).buffered(REQUESTS_AHEAD);
+    let (sender, portions) = mpsc::unbounded();
+    let requests = opened.try_flatten().map(Ok).forward(sender).map(drop);
+    Reading { requests: requests.boxed().fuse(), batches: portions.try_flatten().boxed() }
+}
+
+fn assemble(scan: &Scan, schema: &SchemaRef, file: &File, decoded: Decoded) -> Result<RecordBatch, DataFusionError> {
+    let Decoded { rows, mut columns } = decoded;
+    for (&column, value) in scan.layout.partition_columns.iter().zip(&file.partition_values) {
+        if scan.projection.contains(&column) {
+            let value = partitions::parse([value], scan.layout.schema.field(column).data_type())?;
+            columns[column] = Some(datafusion::scalar::ScalarValue::try_from_array(&value, 0)?.to_array_of_size(rows)?);
+        }
+    }
+    let projected = scan.projection.iter().filter_map(|&column| columns[column].clone()).collect();
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    Ok(RecordBatch::try_new_with_options(schema.clone(), projected, &options)?)
+}
