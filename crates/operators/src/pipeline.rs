@@ -1,8 +1,8 @@
 //! Opens a tree of nodes as an iterator of batches. The operators that need only a few lines are here too.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::{BatchCoalescer, filter_record_batch};

@@ -16,8 +16,8 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 
-use crate::files::{Files, HeadStart, LEAST_AHEAD_BYTES};
 use crate::error::{Error, by_remedy};
+use crate::files::{Files, HeadStart, LEAST_AHEAD_BYTES};
 use crate::memory::Memory;
 use crate::pipeline::{self, Sources};
 use crate::{Report, StagePlan, Task};

@@ -38,4 +38,3 @@ pub(crate) struct Decoded {
 pub(crate) type DecodedStream = BoxStream<'static, Result<Decoded>>;
 /// A part's rows, a stretch at a time. Pulling on this is what requests their bytes, so it runs ahead of the reader.
 pub(crate) type Portions = BoxStream<'static, Result<DecodedStream>>;
-
