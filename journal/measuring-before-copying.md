@@ -1,7 +1,7 @@
 # What an operator would copy is measured first
 
 **Problem.** Three ways past `--memory` were known: a window that repeats a wide value, a wide row that is unnested or
-joined after narrow ones, and a huge Parquet page. We ran some 70 hostile queries, each on a fresh worker of 512 MiB with
+joined after narrow ones, and a huge Parquet page. We ran over 60 hostile queries, each on a fresh worker of 512 MiB with
 one slot, and found more. A watcher stopped any process at 1,500 MiB. `benchmarks/run overruns` keeps several.
 
 | Query | Peak MiB at 1bc1e21 | After | Remedy |

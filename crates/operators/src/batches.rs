@@ -84,7 +84,8 @@ pub(crate) fn at_most(most_rows: usize, mut input: Batches) -> Batches {
 /// How many rows a batch may have, if they are drawn from these in any way and with any repeats.
 pub(crate) fn rows_that_fit(columns: &[ArrayRef]) -> usize {
     let bytes: usize = columns.iter().map(|column| bytes_in(column, 0..column.len())).sum();
-    let by_average = if bytes > 0 { BATCH_BYTES * columns[0].len() / bytes } else { BATCH_ROWS };
+    let rows = columns.first().map_or(0, |column| column.len());
+    let by_average = (BATCH_BYTES * rows).checked_div(bytes).unwrap_or(BATCH_ROWS);
     (WORST_BATCH_BYTES / widest_row(columns).max(1)).min(by_average).clamp(1, BATCH_ROWS)
 }
 
