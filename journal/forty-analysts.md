@@ -55,6 +55,22 @@ counter is a set of workers, outside the shares. A task that turns out to be lon
 percentile was 15.1, 11.6 and 8.9 s without the counter, and 8.9, 7.7 and 6.2 s with it. The job kept 11.7 to 11.9 slots
 computing without it, and 11.0 to 12.4 with it. That shows the direction only, and says nothing of either limit.
 
+**One lane in place of two.** The counter was at first half of a wider [express lane](sharing-slots.md), of one worker in
+four. The other half had little left to do, so the two are now [the same eighth](../crates/scheduler/src/express.rs)
+(f24fa8a). In the simulator, with a later scheduler than above:
+
+| | Log write of 5 ms | Of 10 ms | Of 30 ms | One query a second: median, 99th percentile |
+|---|---|---|---|---|
+| A lane of a quarter, half of it a counter | 1.12, 1.78 | 1.12, 1.84 | 1.13, 2.49 | 0.38, 0.70 s |
+| One lane of an eighth, which ships | 1.10, 1.78 | 1.10, 1.86 | 1.11, 2.48 | 0.40, 0.70 s |
+| And six deep (not committed) | 1.11, 1.76 | 1.10, 1.90 | 1.10, 2.17 | 0.40, 0.70 s |
+| Four deep, and no slot kept between stages (not committed) | 1.10, 1.78 | 1.10, 1.86 | 1.11, 2.48 | 1.21, 2.50 s |
+
+So the slot that is kept between stages stays. On eight one-slot workers a lone query's median rose from 0.40 to 0.63 s.
+On real processes, at a load of 35 to 70 from other work, the job took 1.45 times as long with two lanes and 1.54 with
+one, and the 99th percentile was 3.8 and 5.2 s against 4.4 and 4.0. Runs of one kind differed by up to half, so that
+settles nothing.
+
 **The limits.** An eighth of the cluster is all that a crowd is sure of beside an urgent job, so on eight workers the same
 crowd waits 2.9 s, and under eight there is no counter. The benchmark's clients and coordinator also share the workers'
 cores, which the simulator leaves out.

@@ -3,25 +3,27 @@
 **The problem.** At 600 workers one is reclaimed every two minutes, and every reader needs every producer. What should
 a loss redo, and what is worth copying beforehand?
 
-**The comparison** is `simulate compare` at cd8c667: 40 TB, 600 workers, 40,000 maps, 10,000 pieces, silent losses at
+**The comparison** is `simulate compare` at 1bc1e21: 40 TB, 600 workers, 40,000 maps, 10,000 pieces, silent losses at
 random times, five seeds. It is a projection, with the limits that `simulator.md` lists. Without losses or copies the
-job takes 432 s and 68.6 core-hours.
+job takes 440 s and 68.6 core-hours.
 
 | Policy | Lost an hour | Mean wall | Worst wall | Worst CPU | Most outputs redone | Bytes copied |
 |---|---|---|---|---|---|---|
 | Whole-stage rerun | 5% | 4 of 5 had not ended at 5 x | | | | |
-| Lineage alone | 5% | 1.063 x | 1.124 x | 1.006 x | 441 | 0 |
-| **Selective copies** | 5% | 1.052 x | 1.099 x | 1.014 x | 377 | 5.6% |
-| Copy everything | 5% | 1.170 x | 1.179 x | 1.165 x | 3 | 100% |
+| Lineage alone | 5% | 1.053 x | 1.090 x | 1.006 x | 466 | 0 |
+| **Selective copies** | 5% | 1.050 x | 1.093 x | 1.014 x | 397 | 5.6% |
+| Copy everything | 5% | 1.170 x | 1.176 x | 1.165 x | 3 | 100% |
 | Whole-stage rerun | 20% | 5 of 5 had not ended at 5 x | | | | |
-| Lineage alone | 20% | 1.208 x | 1.264 x | 1.020 x | 1,474 | 0 |
-| **Selective copies** | 20% | 1.165 x | 1.193 x | 1.025 x | 1,245 | 5.6% |
-| Copy everything | 20% | 1.216 x | 1.231 x | 1.165 x | 39 | 100% |
+| Lineage alone | 20% | 1.184 x | 1.243 x | 1.020 x | 1,526 | 0 |
+| **Selective copies** | 20% | 1.145 x | 1.163 x | 1.025 x | 1,259 | 5.7% |
+| Copy everything | 20% | 1.197 x | 1.249 x | 1.165 x | 39 | 100% |
 
-Selective copies are the fastest at both rates, so they ship. The worst seed meets the 10% target with nothing to
-spare. Copying everything nearly catches up at 20%, and a cluster that loses more than that should measure it again.
+Selective copies ship. They were chosen at cd8c667, when they were the fastest at both rates: 1.052 against 1.063 for
+lineage alone at 5%. Lineage has since caught up at that rate, where the two now tie, so what the copies buy is the
+stormier hour. The worst seed meets the 10% target with little to spare. Copying everything gains as losses rise, and a
+cluster that loses more than 20% should measure it again.
 
-**Waiting is the cost, not rework.** Losses add at most 2.5% to CPU and up to 19% to wall time. With the first, guessed
+**Waiting is the cost, not rework.** Losses add at most 2.5% to CPU and up to 16% to wall time. With the first, guessed
 task times, one loss cost 1.5 s in the scan stage, where other work hides it, and 13 s in the window stage: 3 s to
 notice, then lost maps, then fetching for the lost joins, then the joins, with the rest of the cluster idle.
 

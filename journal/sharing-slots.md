@@ -2,7 +2,7 @@
 
 **The problem.** Each worker is given its next task early, so that it can fetch meanwhile. A busy cluster then never
 has a free slot, and a query's task would always land behind a long one. So while several jobs are live, one worker in
-four has nothing queued ahead, and a small job takes only free slots.
+eight (at first, one in four) has nothing queued ahead, and a small job takes only free slots.
 
 That was enough for a simulated query of five stages. When the simulated job was given the nine stages of the real
 plan, the test of forty analysts failed: the query waited for a slot again at every stage.
@@ -20,7 +20,7 @@ The last ships. The slot is kept for 100 ms at most, and only one at a time.
 **A wrong guess.** "Small" first meant only "has computed for less than a second", which is also true of the nightly job
 as it begins. A transcript caught it taking the slot ahead of the query. A job with a long queue is now never small.
 
-A crowd of queries needs more: see [the counter](forty-analysts.md#a-counter-for-small-jobs).
+A crowd of queries needs more: see [the counter](forty-analysts.md#a-counter-for-small-jobs), which is now the same lane.
 
 **Large jobs kept unequal shares.** The audit found one user 25% ahead of an equal one for as long as both ran. Dispatch
 evened out attempts, but one that is queued ahead holds no slot, and a freed place goes back to the job that freed it.
@@ -43,3 +43,21 @@ that queues ahead, only the express lane ever has a free one. So a user whose jo
 slots of 24 where 12 were due, and no lead could mend that. A [review of the test](tests-changed-after-failing.md#the-simulators-test-of-fair-shares)
 found it. Now only a small job waits for a free slot. In the simulator, the nightly job beside forty clients that never
 pause went from 1.16 to 1.12 times its time alone, and their slowest query stayed at 1.9 s.
+
+## A bias against short tasks
+
+Narrowing the express lane made the test of shares fail: beside tasks of 2 s, a job with tasks of 0.2 s held 0.64 slots
+too few. The error had always been there, and the test had allowed for it as the price of not preempting. We first
+blamed the bound on a lead, but widening it changed nothing.
+
+Leads moved in step with the launches of each tick, and there are more launches while the job of short tasks is ahead.
+So its gains counted for more than its losses. The step now follows from the tasks' mean lengths (f24fa8a). The slots
+of 24 that it lacks, over 300 rounds:
+
+| Workers x slots | 6 x 4 | 3 x 8 | 8 x 3 | 24 x 1 |
+|---|---|---|---|---|
+| By launches, with a lane of one in four | 0.28 | 0.30 | 0.40 | 0.32 |
+| By launches, one in eight | 0.48 | 0.30 | 0.56 | 0.50 |
+| By mean lengths, one in eight | 0.04 | 0.02 | 0.03 | 0.04 |
+
+The test now holds unequal tasks to the same limit as equal ones.

@@ -20,27 +20,28 @@ second run looked unprovoked; the oracle now excuses exactly the tasks that real
 tasks once storage had erred. In one seed a lone worker, ten times too slow, was still making progress at the deadline
 of an hour; a seed with a slow worker now has an hour plus ten times its work.
 
-**Planted bugs.** `crates/simulator/plant-bugs.py` plants each in a copy of the scheduler. At 20226f5:
+**Planted bugs.** `crates/simulator/plant-bugs.py` plants each in a copy of the scheduler. At f24fa8a:
 
 | Bug | Seeds of 10000 that catch it |
 |---|---|
-| readers of a replaced version are kept | 349 (exact) |
-| only direct readers of a replaced version are redone | 84 (exact) |
-| a reader's proof of its input is not checked | 312 (exact), 7 (precise) |
-| every lost output is redone | 1375 (precise) |
+| readers of a replaced version are kept | 369 (exact) |
+| only direct readers of a replaced version are redone | 87 (exact) |
+| a reader's proof of its input is not checked | 313 (exact), 10 (precise) |
+| every lost output is redone | 1383 (precise) |
+| a reader that leaves is counted as staying | 990 (precise) |
 | a started rerun is stopped when its last reader ends | 8 (precise) |
-| a stalled worker is treated as a silent one | 2750 (precise) |
-| the coordinator blames workers for its own pause | 166 (no false deaths), 4 (precise) |
-| waiting readers keep their worker's room | 210 (it ends) |
-| waiting readers pile up on a worker | 460 (memory) |
-| partial partitions are ignored | 429 (it ends) |
-| a draining worker leaves too early | 484 (drain) |
-| a reconnected worker is not sent locations again | 657 (protocol), 96 (it ends) |
-| a successor does not wait for workers | 615 (precise) |
-| speculation ignores input size | 3416 (precise) |
+| a stalled worker is treated as a silent one | 2786 (precise) |
+| the coordinator blames workers for its own pause | 162 (no false deaths), 4 (precise) |
+| waiting readers keep their worker's room | 197 (it ends) |
+| waiting readers pile up on a worker | 442 (memory) |
+| partial partitions are ignored | 426 (it ends) |
+| a draining worker leaves too early | 497 (drain) |
+| a reconnected worker is not sent locations again | 664 (protocol), 91 (it ends) |
+| a successor does not wait for workers | 613 (precise) |
+| speculation ignores input size | 3461 (precise) |
 
 The third was missed at first. With ordered connections no fault made a reader fetch the wrong version, so the proof
-was never needed. The simulator now has a fault that does. The fifth was a real bug, which the audit found and the
+was never needed. The simulator now has a fault that does. The sixth was a real bug, which the audit found and the
 oracle had passed: each start had a lost output to excuse it. Now a task may not start again after the scheduler itself
 stopped its only sound attempt.
 

@@ -67,8 +67,8 @@ made only once:
 | Five jobs against one: the worst job's error in slots, of which 0.4 were allowed | 1.58 | 0.71 | 0.46 | 0.17 |
 | The same, once [the scheduler was mended](sharing-slots.md#the-last-tasks-of-a-stage) | 0.15 | 0.11 | 0.05 | 0.02 |
 
-The test now runs all four lengths. At 300 it allows 0.15 slots, and the old 0.4 only where tasks differ tenfold in
-length. It catches 11 of the planted bugs, where it caught 9: it had missed leads that grow 4 and 10 times too slowly.
+The test now runs all four lengths. At 300 it allows 0.15 slots. Where tasks differ tenfold in length it allowed the
+old 0.4, until [that error was mended too](sharing-slots.md#a-bias-against-short-tasks). It catches 11 of the planted bugs, where it caught 9: it had missed leads that grow 4 and 10 times too slowly.
 Of the two that pass, steering by the clock was no less fair on these jobs. The other takes away the bound on a lead,
 which only a job that cannot use its due would reach.
 
