@@ -33,7 +33,7 @@ the larger of two workers, over nightly jobs on 2M scans:
 | Never | 192 | 253 | 261 | 270 |
 | **Until the worker is first short of memory** (3a24a22) | 258 | 268 | 268 | 281 |
 
-The last keeps them for workers with room.
+The last keeps them for workers with room. They also wait [until a process has grown](where-a-small-querys-time-went.md).
 
 **The creep that is left is not a leak.** A later soak still grew, to 330 MiB. So we added a count of the bytes allocated
 and not freed, in a build that was not kept, and ran nightly jobs on 2M scans, back to back, on two workers of 512 MiB.

@@ -15,6 +15,7 @@ use datafusion::common::{Column, ScalarValue};
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
 use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use itertools::Itertools;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::arrow::async_reader::AsyncFileReader;
@@ -22,11 +23,11 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
 use reweave_storage::Stores;
 
-use crate::fetch::{Fetch, Source};
+use crate::fetch::{Fetch, REQUESTS_AHEAD, Source, Window};
 use crate::found::{Survey, sample};
 use crate::pages::{Memory, Stored};
 use crate::row_group::RowGroup;
-use crate::scan::{Decoded, DecodedStream};
+use crate::scan::{Decoded, Portions};
 use crate::types::{adapt, merge};
 use crate::{Error, File, FilePart, Result, Scan};
 
@@ -37,9 +38,9 @@ const SMALL_GAP_BYTES: u64 = 128 << 10;
 const FILES_FOR_SCHEMA: usize = 64;
 const FILES_FOR_SIZES: usize = 4;
 
-pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart) -> DecodedStream {
+pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart, window: Window) -> Portions {
     let tail = Reader::request_tail(&source);
-    let batches = async move {
+    let portions = async move {
         let (reader, footer) = Reader::open(source, tail, part.pieces > 1).await?;
         let file = reader.source.file.clone();
 
@@ -54,19 +55,7 @@ pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart) -> DecodedSt
         let rows = footer.metadata().file_metadata().num_rows().max(1) as f64;
         let row_bytes = roots.iter().map(|&root| arrow_bytes(&footer, root)).sum::<f64>() / rows;
         let (groups, wanted, memory) = (select(&scan, &footer, &part), roots.clone(), Memory::of(&scan));
-        let read_group = move |(index, rows)| {
-            let group = RowGroup::new(footer.clone(), index, rows, wanted.clone(), row_bytes as usize, memory);
-            let mut reader = reader.clone();
-            async move {
-                let ranges = group.worth_fetching();
-                let fetched = reader.get_byte_ranges(ranges.clone()).await?;
-                let fetched = ranges.iter().map(|range| range.start).zip(fetched).collect();
-                Ok::<_, ParquetError>(stream::iter(group.read(Stored::new(reader.source, fetched))))
-            }
-        };
-        let batches = stream::iter(groups).then(read_group).try_flatten();
-
-        Ok(batches.map(move |batch| {
+        let decoded = move |batch: parquet::errors::Result<RecordBatch>| {
             let batch: RecordBatch = batch.map_err(|error| explain(&file, error))?;
             let mut columns = vec![None; scan.layout.schema.fields().len()];
             for &(column, root) in &places {
@@ -79,9 +68,31 @@ pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart) -> DecodedSt
                 });
             }
             Ok(Decoded { rows: batch.num_rows(), columns })
+        };
+
+        // The first row group keeps the footer in memory, so it takes the room for that.
+        let mut footer_bytes = footer.metadata().memory_size() as u64;
+        Ok(stream::iter(groups).then(move |(index, rows)| {
+            let group = RowGroup::new(footer.clone(), index, rows, wanted.clone(), row_bytes as usize, memory);
+            let ranges = without_small_gaps(group.worth_fetching());
+            let bytes =
+                ranges.iter().map(|range| range.end - range.start).sum::<u64>() + std::mem::take(&mut footer_bytes);
+            let (reader, window, decoded) = (reader.clone(), window.clone(), decoded.clone());
+            async move {
+                let stored = window.request(bytes, ranges.len(), reader.fetch_all(ranges)).await;
+                Ok(stored.map_ok(|stored| stream::iter(group.read(stored)).map(decoded)).try_flatten_stream().boxed())
+            }
         }))
     };
-    batches.try_flatten_stream().into_stream().boxed()
+    portions.try_flatten_stream().boxed()
+}
+
+fn without_small_gaps(ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    let join = |first: Range<u64>, next: Range<u64>| match next.start.saturating_sub(first.end) {
+        ..=SMALL_GAP_BYTES => Ok(first.start..first.end.max(next.end)),
+        _ => Err((first, next)),
+    };
+    ranges.into_iter().filter(|range| !range.is_empty()).sorted_by_key(|range| range.start).coalesce(join).collect()
 }
 
 /// SQL lowers the case of names, and files often do not.
@@ -260,6 +271,12 @@ impl Reader {
         Ok((reader, footer))
     }
 
+    async fn fetch_all(self, ranges: Vec<Range<u64>>) -> Result<Stored> {
+        let fetch = |range: Range<u64>| self.fetch(range.clone()).map_ok(move |bytes| (range.start, bytes));
+        let fetched = stream::iter(ranges).map(fetch).buffered(REQUESTS_AHEAD).try_collect().await;
+        Ok(Stored::new(self.source.clone(), fetched.map_err(|error| explain(&self.source.file, error))?))
+    }
+
     fn fetch(&self, range: Range<u64>) -> BoxFuture<'static, parquet::errors::Result<Bytes>> {
         let tail_start = self.source.file.size - self.tail.len() as u64;
         if tail_start <= range.start && range.start <= range.end && range.end <= self.source.file.size {
@@ -293,10 +310,6 @@ fn with_int96_as_microseconds(
 impl AsyncFileReader for Reader {
     fn get_bytes(&mut self, range: Range<u64>) -> BoxFuture<'_, parquet::errors::Result<Bytes>> {
         self.fetch(range)
-    }
-
-    fn get_byte_ranges(&mut self, ranges: Vec<Range<u64>>) -> BoxFuture<'_, parquet::errors::Result<Vec<Bytes>>> {
-        async move { object_store::coalesce_ranges(&ranges, |range| self.fetch(range), SMALL_GAP_BYTES).await }.boxed()
     }
 
     fn get_metadata<'a>(

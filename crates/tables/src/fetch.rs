@@ -92,13 +92,16 @@ impl Window {
         Window { bytes, room: Arc::new(Semaphore::new(bytes as usize)), runtime: stores.runtime().clone() }
     }
 
-    /// Waits for room, and starts `download`. One that is larger than the window starts when the reader gets to it.
+    /// Waits for room, and starts `download`, which makes this many `requests`. One that is larger than the window
+    /// starts when the reader gets to it.
     pub async fn request<T: Send + 'static>(
         &self,
         bytes: u64,
+        requests: usize,
         download: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Fetch<T> {
-        let share = bytes.clamp(self.bytes.div_ceil(REQUESTS_AHEAD as u32).into(), self.bytes.into());
+        let least = u64::from(self.bytes.div_ceil(REQUESTS_AHEAD as u32)) * requests.max(1) as u64;
+        let share = bytes.max(least).min(self.bytes.into());
         let room = self.room.clone().acquire_many_owned(share as u32).await;
         let runtime = self.runtime.clone();
         let download = if bytes <= share {
@@ -132,7 +135,8 @@ impl Chunks {
             // Even an empty file takes its turn, or all of them would be open at once.
             for start in (start..end.max(start + 1)).step_by(CHUNK_BYTES as usize) {
                 let end = end.min(start + CHUNK_BYTES);
-                if sender.unbounded_send(window.request(end - start, source.clone().get(start..end)).await).is_err() {
+                if sender.unbounded_send(window.request(end - start, 1, source.clone().get(start..end)).await).is_err()
+                {
                     return;
                 }
             }

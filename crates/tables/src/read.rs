@@ -7,10 +7,10 @@ use std::task::{Context, Poll};
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::error::DataFusionError;
+use futures::FutureExt;
 use futures::channel::mpsc;
 use futures::future::{BoxFuture, Fuse};
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
-use futures::{FutureExt, TryFutureExt};
 use reweave_storage::Stores;
 
 use crate::fetch::{REQUESTS_AHEAD, Source, Window};
@@ -49,13 +49,7 @@ pub fn read(scan: Scan, parts: Vec<FilePart>, stores: Arc<Stores>, skipped: Arc<
         let (file, scan, schema) = (source.file.clone(), scan.clone(), schema.clone());
         let portions = match scan.layout.format {
             Format::Json | Format::Csv => text::read(&scan, source, &part, skipped.clone(), window.clone())?,
-            Format::Parquet | Format::Delta => {
-                let (rows, window) = (columnar::read(scan.clone(), source, part), window.clone());
-                stream::once(
-                    async move { Ok(window.request(0, async { Ok(rows) }).await.try_flatten_stream().boxed()) },
-                )
-                .boxed()
-            }
+            Format::Parquet | Format::Delta => columnar::read(scan.clone(), source, part, window.clone()),
         };
         let batch_of = move |decoded: Result<Decoded>| {
             assemble(&scan, &schema, &file, decoded?).map_err(|error| Error::about(&file.url, error))

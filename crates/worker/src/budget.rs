@@ -61,7 +61,7 @@ impl Budget {
             slot_memory,
             staging_bytes: staging_bytes as usize,
             // A slot has a task that computes and one that waits, and together they leave half.
-            ahead_bytes: (staging_bytes / 4 / u64::from(slots)).clamp(8 * MIB, 32 * MIB) as u32,
+            ahead_bytes: (staging_bytes / 4 / u64::from(slots)).clamp(8 * MIB, 128 * MIB) as u32,
             index_bytes: (half / 16) as usize,
             fetches: chunks.clamp(16, 64),
             answers: chunks.clamp(16, 128),

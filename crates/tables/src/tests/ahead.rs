@@ -40,6 +40,16 @@ async fn text_is_downloaded_from_one_file_into_the_next_as_far_as_the_window_and
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn row_groups_are_downloaded_from_one_file_into_the_next() {
+    let place = Place::new();
+    for file in 0..3 {
+        place.put(&format!("t/{file}.parquet"), columnar::parquet(&numbers(0..60_000), 6_000));
+    }
+    let table = place.table(Format::Parquet, "t", "").await;
+    assert_eq!(place.rows_downloaded(&table, 32 * MIB).await, 16 * 6_000);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_window_does_not_change_the_batches() {
     let place = Place::new();
