@@ -4,7 +4,8 @@
 //! calls [`run`], which pulls batches through a tree of [`Node`]s into a [`Sink`] on the calling thread.
 //!
 //! Expressions, accumulators and joins are DataFusion's. Sorting, grouping and windows are ours, because they must
-//! work on a *piece* of a key, and must not depend on how much memory happens to be free.
+//! work on a *piece* of a key, and must not depend on how much memory happens to be free. So is unnesting, which
+//! must not copy a row for a whole list at once.
 //!
 //! Invariant: a task's output is a function of its plan and its input, byte for byte and row order included. The
 //! planner sizes each task to fit. `memory` answers an overrun, and `batches` and `picks` keep wide rows from
