@@ -31,6 +31,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 
 - [What is rewritten in DataFusion's plan](sql-rewrites.md)
 - [Arithmetic that fails on overflow](checked-arithmetic.md)
+- [Sealing deep expressions](sealing-deep-expressions.md)
 - [Pinning and dividing tables](pinning-and-dividing-tables.md)
 - [Writing Delta tables](delta-output.md)
 - [When the store's answer is lost](lost-answers-from-the-store.md)
@@ -40,11 +41,15 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Where the nightly job's time went](where-the-nightly-jobs-time-went.md)
 - [Reading JSON lines by their shape](json-lines-by-shape.md)
 - [Where TPC-H's time went](where-tpch-time-went.md)
+- [Where a small query's time went](where-a-small-querys-time-went.md)
+- [A core should not wait for the store](downloading-ahead.md)
 
 **Memory**
 
 - [The allocator keeps freed memory only while there is room](keeping-a-worker-within-its-memory.md)
 - [An operator that overruns is run again in parts](answering-an-overrun.md)
+- [What an operator would copy is measured first](measuring-before-copying.md)
+- [Shuffle indexes within the budget](shuffle-indexes-within-the-budget.md)
 - [One huge query](huge-queries.md)
 
 **Analysts**

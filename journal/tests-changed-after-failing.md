@@ -78,7 +78,8 @@ which only a job that cannot use its due would reach.
 worker and, at the same moment, isolated the coordinator, which was all that spoke to that worker. The later cut dropped
 the packets first, so the earlier one counted none. Striking those two in a row failed in three runs of three, on the
 engine of 1bc1e21 too. Each cut now counts its packets before any cut drops them. The seeds, the faults and the demand
-that every cut meets a packet are unchanged.
+that every cut meets a packet are unchanged. Somebody else read the change and found it as strict: a cut counts exactly
+the packets that its own rule would drop, so one that meets none still fails.
 
 ## What the bounds leave open
 
