@@ -6,7 +6,7 @@ that grew, and a Parquet row group was requested when the last had been decoded.
 
 **How we knew.** One worker with one slot read from `test-s3 --delay-ms`. The figure is the seconds that its slot's
 thread slept during the scan: the stage's time, less the thread's time on a core and in the kernel's queue for one. It
-holds up on a busy machine, as this was. Medians of three, before (1bc1e21) and after:
+holds up on a busy machine, as this was. Medians of three, before (1bc1e21) and after (8784abe):
 
 | Input | Computing | Asleep, answers after 30 ms | After 100 ms |
 |---|---|---|---|
@@ -14,7 +14,8 @@ holds up on a busy machine, as this was. Medians of three, before (1bc1e21) and 
 | 150 such files, 30 MiB, in 5 tasks | 0.5 to 0.6 | 0.72, then 0.07 | 2.87, then 0.29 |
 | Six columns of 257 MiB of Parquet, in 12 tasks | 1.0 to 1.2 | 3.56, then 0.34 | 9.80, then 1.32 |
 
-The worker's peak memory rose by about 30 MiB.
+The worker's peak memory rose by about 30 MiB. From a local folder, a scan of 60M rows of Parquet took a median of 2.31 s
+against 2.54, but 4.23 s of CPU against 4.06 (five pairs of runs, side by side).
 
 **Chosen.** One *window* for each task. Requests are made in the order of reading, from one file into the next, for as
 long as they fit it, and there are at most 16. The task that waits for the slot opens its window at once. Its room comes
