@@ -17,6 +17,12 @@ for each row.
 each piece, and the second read would go. But that is maps x pieces summaries, and does not work for `dense_rank` or
 `lag`.
 
+**Running totals took log n merges a row.** We found this by running 31 queries of other kinds beside DuckDB and
+profiling the dearest. Neighbouring frames need the same nodes in all but the lowest levels, so each level now merges
+every distinct span once and hands the result down. CPU seconds of the window stage for 20M rows, two runs each on a
+busy machine: a running sum 7.8 and 10.7 before, 7.2 and 6.3 after; 100 rows 7.2 and 8.3, then 5.5 and 7.3; an hour's
+RANGE 9.1 and 7.6, then 7.4 and 7.6. Peak memory on 512 MiB workers moved by under 7%.
+
 ## Condensing summaries, so that a piece need not read them all
 
 **Problem.** At first each piece read the summaries of all its key's pieces. That is pieces squared, and a sliding frame

@@ -23,5 +23,14 @@ put all of it in the producing stage: 46 s of CPU against 17. With no ORDER BY, 
 in seconds: 5.92, 5.74, 4.88 without and 5.09, 5.40, 4.64 with; DuckDB's time over ours was 2.31, 2.58, 2.60 and
 2.51, 2.41, 2.77. That is inside the noise, and not worth a binary that dies on an older processor.
 
+**Finding a row's cut took 150 instructions.** Routing was 4% of the job and a quarter of a relay's writer, nearly all
+in a binary search of 128-bit prefixes whose eight lanes did not fit the registers. Laid out as a tree, a step is a
+comparison and an addition (2796dd4), and the search fell from 25% of a benchmark of the writer to 6%. **The whole job
+did not show it**: nine runs each on a quiet machine had medians of 5.78 s before and 5.68 s after, within the noise.
+
+**Tried and dropped: small tables for a partial aggregate that does not shrink.** Flushing at 4 MiB in place of 64 cut
+`SELECT DISTINCT *` by an eighth, left three distinct counts as they were, and made two other groupings 4 to 24% dearer.
+Choosing between the sizes from the first rows would misjudge keys that repeat in long cycles, for little gain.
+
 **What is left.** Of 4.9 s, the scan is 2.5 (zstd, and the parser about as much again), the join 0.95, summaries 0.15
 and the window with its aggregate 0.95. Outside the scan no function has 4% of the profile.

@@ -3,13 +3,17 @@
 //! The ranges' ends divide the rows into *units*, each with one state. Above the units is a segment tree, built and
 //! used a level at a time. Whole-partition frames are one unit each and never reach the tree. Nothing is retracted,
 //! so `min` works as `sum` does, floats do not drift, and a summary's row is just one more state.
+//!
+//! Frames move only forwards, so neighbours soon need the same nodes of a higher level. They share that work, which
+//! halves it at each level: a running total costs no more for each row than a narrow frame does.
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::take_arrays;
 use datafusion::common::{Result, exec_err};
-use datafusion::logical_expr::EmitTo;
+use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 
 use super::WindowCall;
 use super::frames::Shared;
@@ -45,57 +49,97 @@ pub fn aggregate(
     let unit_of_row = number_units(&starts_unit);
     let unit_count = unit_of_row[sorted.len()] as usize;
 
-    let mut level = unit_states(function, call, &by_source(&unit_of_row, sorted), unit_count, own, carries)?;
-    let mut spans: Vec<Range<u32>> = frames
+    let units = unit_states(function, call, &by_source(&unit_of_row, sorted), unit_count, own, carries)?;
+    let spans = frames
         .iter()
         .map(|shared| unit_of_row[shared.frame.start as usize]..unit_of_row[shared.frame.end as usize])
         .collect();
     drop(unit_of_row);
-
-    // A frame may be empty.
-    let accumulator = function.sparse_accumulators()?;
-    let (mut results, mut width) = (accumulator()?, unit_count);
-    loop {
-        let step = rows_that_fit(&level);
-        for chunk in (0..spans.len()).step_by(step) {
-            let (mut nodes, mut owners) = (Vec::new(), Vec::new());
-            for (owner, span) in spans.iter_mut().enumerate().skip(chunk).take(step) {
-                // A node with no sibling in the span is taken at this level; the rest is left to the next.
-                if span.start < span.end && (span.start % 2 == 1 || span.len() == 1) {
-                    nodes.push(span.start);
-                    owners.push(owner);
-                    span.start += 1;
-                }
-                if span.start < span.end && span.end % 2 == 1 {
-                    span.end -= 1;
-                    nodes.push(span.end);
-                    owners.push(owner);
-                }
-                *span = span.start / 2..span.end / 2;
-            }
-            results.merge_batch(&take_arrays(&level, &UInt32Array::from(nodes), None)?, &owners, spans.len())?;
-            // They grow with their frames, and take more than they report.
-            if !memory.can_hold(2 * results.size().saturating_sub(spans.len() * STATE_BYTES / 4))? {
-                return exec_err!(
-                    "{} keeps a large value for each window frame, and these do not fit in a task's memory; \
-                     use fewer or narrower frames, or give workers more --memory",
-                    function.name
-                );
-            }
-        }
-        if spans.iter().all(Range::is_empty) {
-            break;
-        }
-        let mut parents = accumulator()?;
-        parents.merge_batch(&level, &(0..width).map(|node| node / 2).collect::<Vec<_>>(), width.div_ceil(2))?;
-        (level, width) = (parents.state(EmitTo::All)?, width.div_ceil(2));
-    }
+    let mut results = Tree { function, memory, held_below: 0 }.merge_spans(units, spans)?;
 
     let mut frame_of_row = Vec::with_capacity(sorted.len());
     for (index, shared) in frames.iter().enumerate() {
         frame_of_row.resize(frame_of_row.len() + shared.rows as usize, index as u32);
     }
     Ok(Picks::new(results.evaluate(EmitTo::All)?, frame_of_row.into()))
+}
+
+#[derive(Clone, Copy)]
+struct Tree<'a> {
+    function: &'a Function,
+    memory: Memory,
+    /// What the results of lower levels take beyond the plan.
+    held_below: usize,
+}
+
+impl Tree<'_> {
+    /// Gives a group for each span of the nodes of a level. A span may be empty.
+    fn merge_spans(self, level: Vec<ArrayRef>, spans: Vec<Range<u32>>) -> Result<Box<dyn GroupsAccumulator>> {
+        let accumulator = self.function.sparse_accumulators()?;
+        let mut results = accumulator()?;
+        let (mut middles, mut middle_of) = (Vec::new(), Vec::with_capacity(spans.len()));
+        let held_below = self.feed(&mut *results, &level, spans.len(), |owner, take| {
+            // A node with no sibling in the span is taken at this level. The middle is left to the next.
+            let mut span = spans[owner].clone();
+            if span.start < span.end && (span.start % 2 == 1 || span.len() == 1) {
+                take(span.start);
+                span.start += 1;
+            }
+            if span.start < span.end && span.end % 2 == 1 {
+                take(span.end - 1);
+            }
+            let middle = span.start / 2..span.end / 2;
+            if !middle.is_empty() && middles.last() != Some(&middle) {
+                middles.push(middle.clone());
+            }
+            middle_of.push(NonZeroU32::new(middles.len() as u32).filter(|_| !middle.is_empty()));
+        })?;
+        drop(spans);
+        if middles.is_empty() {
+            return Ok(results);
+        }
+
+        let (mut parents, width) = (accumulator()?, level[0].len());
+        parents.merge_batch(&level, &(0..width).map(|node| node / 2).collect::<Vec<_>>(), width.div_ceil(2))?;
+        drop(level);
+        let middles =
+            Self { held_below, ..self }.merge_spans(parents.state(EmitTo::All)?, middles)?.state(EmitTo::All)?;
+        self.feed(&mut *results, &middles, middle_of.len(), |owner, take| {
+            middle_of[owner].into_iter().for_each(|number| take(number.get() - 1))
+        })?;
+        Ok(results)
+    }
+
+    /// Merges into each of `count` groups the states that `choose` takes for it. Returns what is then held.
+    fn feed(
+        self,
+        results: &mut dyn GroupsAccumulator,
+        states: &[ArrayRef],
+        count: usize,
+        mut choose: impl FnMut(usize, &mut dyn FnMut(u32)),
+    ) -> Result<usize> {
+        let (step, mut held) = (rows_that_fit(states), 0);
+        for first in (0..count).step_by(step) {
+            let (mut taken, mut owners) = (Vec::new(), Vec::new());
+            for owner in first..count.min(first + step) {
+                choose(owner, &mut |state| {
+                    taken.push(state);
+                    owners.push(owner);
+                });
+            }
+            results.merge_batch(&take_arrays(states, &UInt32Array::from(taken), None)?, &owners, count)?;
+            // They grow with their frames, and take more than they report.
+            held = self.held_below + 2 * results.size().saturating_sub(count * STATE_BYTES / 4);
+            if !self.memory.can_hold(held)? {
+                return exec_err!(
+                    "{} keeps a large value for each window frame, and these do not fit in a task's memory; \
+                     use fewer or narrower frames, or give workers more --memory",
+                    self.function.name
+                );
+            }
+        }
+        Ok(held)
+    }
 }
 
 /// Each row's unit, and then the number of units. Row 0 starts a unit, whatever its flag says.
