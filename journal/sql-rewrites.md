@@ -23,7 +23,7 @@ by hand, all against DuckDB:
 | `sum` of no rows was 0, and `avg` panicked; later the same in window frames, in two fuzzer cases | DataFusion's grouped accumulators assume that every group has a value until they see a NULL or a filter | Ours see a filter first |
 | `max` of -inf was -1.8e308, and NaN won or lost by row order | Its grouped `min` and `max` of floats | Replaced |
 | `a IS DISTINCT FROM b AND c` meant `a IS DISTINCT FROM (b AND c)` | The parser | The tree is rotated. Brackets around `b` would not stop the parser |
-| `k` of `FULL JOIN ... USING (k)` was the left side's | The SQL planner | Refused, with the remedy |
+| `k` of `FULL JOIN ... USING (k)` was the left side's | The SQL planner | Written out with ON and `coalesce` |
 | Wrong rows from correlated subqueries with OFFSET, a window or an outer join | The condition is lifted past them | Refused |
 | A grand total survived a false condition on a scalar subquery | The filter is pushed below it | Kept above |
 | `NOT (x IN (...) AND x IN (...))` kept NULLs | The lists are intersected | No two are merged: see below |
@@ -64,6 +64,37 @@ eleven members. Storing every such query whole would keep filters and sieves out
 only one that draws, or chooses among ties as `LIMIT` and `row_number` do, is optimized alone and stored. So is such an
 input of `count(DISTINCT x) OVER (...)`, which is read twice: over `ntile` with ties, 308 rows of 400 came through. The
 opposite was wrong too: two samples written alike became one stage, and so one sample. Each draw now carries a label.
+
+Those labels were first given after planning, which was too late. Two subqueries that were the same down to their alias,
+or two uses of a view, looked like one `WITH` query used twice, and 300 rows had 150 different numbers. Now the syntax
+tree is labelled, each time a statement is planned. `VALUES (random())` was drawn by the coordinator, unseeded, and gave
+0.3245... in two jobs running. It is now a union of projections.
+
+**Intervals with parts of both signs.** A review saw 267 groups against DuckDB's 284. With hours from -20 to 99 added to
+days from -2 to 5 we have 263 groups and DuckDB 1.5.5 has 339, while both count 263 values of `days * 24 + hours`. With
+no negative part the counts agree. To DuckDB, `INTERVAL '1 day' - INTERVAL '1 hour' = INTERVAL '23 hours'` is false,
+though it gives them one `epoch`. We keep to lengths, and the guide says so.
+
+**A third hunt,** of some 700 queries aimed at what DataFusion's source takes for granted, found these:
+
+| Symptom | Cause | Now |
+|---|---|---|
+| `*` over `z LEFT JOIN a USING (id)` had NULL ids | It shows the column of the table whose name sorts first | USING is written out with ON |
+| `OVER (w ORDER BY id)` lost the partitions of `w` | The name is ignored | Named windows are written out |
+| DISTINCT over an unnested GROUP BY kept 18 rows of 9; other groups and orders were wrong too | Keys count as unique even after an unnest or a cast | No key counts as unique |
+| `(SELECT count(*) ... WHERE u.ts::DATE = t.dt)` made 549 rows of 150 | It groups by `ts` | The expression is made a column first |
+| `sum(v)::TEXT ... ORDER BY sum(v)` sorted the text | Names leave out casts | The item gets another name |
+| Lateral subqueries with a window, DISTINCT or HAVING; a total inside a total | The condition is lifted past them | Refused |
+| `x > ALL (SELECT max(y) ... correlated)` was true without a match | A total's row was lost | A comparison with the value |
+| A RANGE frame of 12 hours over dates was one of no days | Offsets take the key's type | The key is made finer |
+| A decimal could differ from the double that it had been cast to | The double became a decimal of 15 places | Unless it is a constant, they are compared as doubles |
+| `WHERE a.g = b.g` over a null-safe outer join matched NULLs: 159 rows for 116 | It became one more null-safe key | The keys are a condition meanwhile |
+| A subquery over `a` and `b` that matched on `b.k` used `a.k` | Lifted columns are found by their bare names | They are renamed first |
+| `LIMIT 3` over a sorted `WITH` query gave any three rows | The inner ORDER BY is dropped, as the standard allows | Kept where it shows |
+| `1_000` was 1; `12345678901234567.89` lost digits; `SIMILAR TO` matched anywhere | The parser and the SQL planner | Mended, mended, refused |
+
+We did not try to keep the unique keys that are true. They come back whenever a schema is worked out again, which our
+first attempt set off itself, by reporting their removal as a change.
 
 **NOT IN.** A null-aware anti join shares a flag between all partitions. The stage planner could have carried that flag
 between machines, but that would mend only an uncorrelated NOT IN at the top of a WHERE. Splitting every IN into

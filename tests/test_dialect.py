@@ -116,10 +116,97 @@ def test_queries(cluster, tables, query):
 
 
 @pytest.mark.parametrize(
+    "values",
+    [
+        "(SELECT count(*) FROM (SELECT TIMESTAMP '2020-01-31' + INTERVAL (id) HOUR AS z FROM u) WHERE z::DATE = t.dt)",
+        "(SELECT id FROM u WHERE upper(u.s) = t.s), (SELECT max(id) FROM u), (SELECT max(id) FROM u WHERE k = 1)",
+        "(SELECT count(*) FROM u WHERE u.ts < t.ts), (SELECT sum(u.k * t.k) - t.id FROM u WHERE u.half = t.id)",
+        "(SELECT count(*) FROM u WHERE u.k = t.k OR t.k IS NULL)",
+        "(SELECT s FROM u WHERE u.ts < t.ts ORDER BY ts DESC LIMIT 1)",
+        "k > ALL (SELECT max(k) FROM u WHERE u.half = t.id)",
+        "count(*) OVER (ORDER BY dt RANGE BETWEEN INTERVAL '29 days' PRECEDING AND INTERVAL '1 hour' PRECEDING)",
+        "count(*) OVER (ORDER BY d RANGE 1.245 PRECEDING), count(*) OVER (ORDER BY k RANGE 1.5 PRECEDING)",
+        "1_000, (d + 12345678901234567.89)::VARCHAR, TRY_CAST(' 2020-01-02 ' AS DATE)",
+    ],
+)
+def test_subqueries_and_windows_as_values(cluster, tables, values):
+    check(cluster, tables, f"SELECT id, {values} FROM t")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT * FROM stored z LEFT JOIN (SELECT id, half FROM u WHERE id > 3) a USING (id)",
+        "SELECT id, * FROM stored JOIN (SELECT half, id FROM u) a USING (id) WHERE id > 1",
+        "SELECT * FROM (SELECT k, s FROM t) FULL JOIN (SELECT id AS k FROM t) USING (k) RIGHT JOIN (FROM u) u USING (k)",
+        "SELECT k, count(t.k) FROM t FULL JOIN (SELECT id AS k FROM u) USING (k) WHERE k > 1 GROUP BY k",
+        "SELECT DISTINCT k FROM (SELECT k, unnest([1, 2]) FROM (SELECT DISTINCT k FROM t))",
+        "SELECT count(*) OVER (ORDER BY k) FROM (SELECT k, unnest([1, 2]) FROM (SELECT k FROM t GROUP BY k))",
+        "SELECT count(*) FROM (SELECT f::INT AS a, n FROM (SELECT f, max(id) AS n FROM t GROUP BY f) GROUP BY 1, 2)",
+        "SELECT id, x FROM (SELECT id, [k, id] AS l FROM t) t, unnest(l) AS items (x) WHERE x > 1",
+        "SELECT id FROM t WHERE (id, k) IN (SELECT id, half + 1 FROM u) OR s = '7'",
+        "SELECT count_if(k IN (SELECT id FROM u)), count_if(k IN (SELECT half FROM u)) FROM t",
+        "SELECT x FROM range(10) r (x) WHERE x = 0 OR 20 / x > 7",
+        "SELECT s FROM (VALUES ('7'), ('9'), ('a')) v (s) WHERE s <> 'a' AND s::INT > 8",
+        "SELECT id, sum(k) OVER (w ORDER BY id), sum(k) OVER v FROM t WINDOW w AS (PARTITION BY id % 2), v AS (w)",
+        "SELECT id FROM (SELECT id, d * 1237 AS a, (d * 1237)::DOUBLE AS b FROM t) WHERE a = b AND b * 1e20 <> a",
+        "SELECT id FROM t WHERE d * 1237 IN (SELECT (d * 1237)::DOUBLE FROM u)",
+        "SELECT id FROM t WHERE (d * 1237)::DOUBLE IN (SELECT d * 1237 FROM u)",
+        "SELECT d * 1237 FROM t UNION SELECT CASE WHEN id < 2 THEN d * 1237 ELSE (d * 1237)::DOUBLE END FROM t",
+        "SELECT t.id FROM t LEFT JOIN u ON t.k IS NOT DISTINCT FROM u.k WHERE t.s = u.s",
+        "SELECT id FROM t WHERE k IN (SELECT a.id FROM u a JOIN u b ON a.id = b.half WHERE b.id = t.id + 1)",
+        "SELECT id, (SELECT count(*) FROM u a, u b WHERE a.half = t.id AND b.half = t.k) FROM t",
+        "SELECT t.id FROM t JOIN u ON t.id = u.half AND u.id = (SELECT max(id) FROM u w WHERE w.half = t.id)",
+        "SELECT x / 7 FROM (SELECT 0 AS x UNION ALL SELECT d FROM t)",
+        "SELECT id FROM (SELECT * FROM t ORDER BY id DESC) WHERE k > 0 LIMIT 2",
+        "SELECT DISTINCT ON (span) id FROM t ORDER BY span, id DESC",
+    ],
+)
+def test_joins_groups_and_filters(cluster, tables, query):
+    check(cluster, tables, query)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT * FROM t, LATERAL (SELECT row_number() OVER (ORDER BY id) FROM u WHERE u.half = t.id)",
+        "SELECT * FROM t, LATERAL (SELECT DISTINCT half FROM u WHERE u.id < t.id)",
+        "SELECT * FROM t, LATERAL (SELECT count(*) FROM u WHERE u.half = t.id HAVING count(*) > 1)",
+        "SELECT (SELECT max(n) FROM (SELECT count(*) AS n FROM u WHERE u.half = t.id)) FROM t",
+        "SELECT * FROM stored z NATURAL LEFT JOIN (SELECT 1 AS id) a",
+        "SELECT (SELECT max(k) FROM u WHERE u.half + u.id = t.id GROUP BY u.id) FROM t",
+        "SELECT s SIMILAR TO '2' FROM t",
+        "SELECT id FROM t PREWHERE k = 1",
+    ],
+)
+def test_what_would_be_answered_wrongly_is_refused(cluster, tables, query):
+    cluster.run(tables.declarations + query, code=2)
+
+
+def test_intervals_whose_parts_differ_in_sign_go_by_their_length(cluster, tables):
+    """To DuckDB, a day less an hour is not 23 hours. So the reference counts hours."""
+    query = "SELECT count(*) FROM range(-2, 3) d (days), range(-30, 30) h (hours) GROUP BY {}"
+    spans, hours = "days * INTERVAL '1 day' + hours * INTERVAL '1 hour'", "days * 24 + hours"
+    tables.check(cluster, query.format(spans), reference=query.format(hours), task_bytes=400)
+
+
+@pytest.mark.parametrize(
+    ("value", "words"), [("id / (k - 1)", "a division by k"), ("s::INT", "a cast of s"), ("f::TINYINT", "a cast of f")]
+)
+def test_an_error_in_a_row_names_the_column(cluster, tables, value, words):
+    assert f"(in {words})" in cluster.run(f"{tables.declarations}SELECT {value} FROM t", code=1).stderr
+
+
+@pytest.mark.parametrize(
     "query",
     [
         "SELECT id FROM t ORDER BY span, id",
         "SELECT k % 2, id FROM t ORDER BY ALL",
+        "SELECT sum(k) + 1 FROM t GROUP BY id ORDER BY 1",
+        "SELECT k::TEXT FROM t ORDER BY k",
+        "SELECT sum(k)::TEXT FROM t GROUP BY id ORDER BY sum(k)",
+        "SELECT id, sum(k) AS k FROM t GROUP BY id ORDER BY sum(k)",
+        "SELECT DISTINCT ts::DATE FROM t ORDER BY ts::DATE",
         "SELECT id FROM t ORDER BY id OFFSET 1 ROWS FETCH FIRST 2 ROWS ONLY",
     ],
 )

@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 from answers import Tables, assert_close_rows, splits
 from faults import Trial, catalog
+from harness import run_local
 
 SPREAD = {"broadcast_limit": 0, "task_bytes": 1000}
 BOTH_WAYS = pytest.mark.parametrize("options", [{"task_bytes": 1000}, SPREAD], ids=["broadcast", "shuffled"])
@@ -180,6 +181,29 @@ def test_samples_that_are_written_alike_differ(cluster, tables):
     sample = "(SELECT id, random() AS r FROM t)"
     query = f"SELECT count(*) FROM {sample} a JOIN {sample} b ON a.id = b.id AND a.r = b.r"
     tables.check(cluster, query, reference="SELECT 0", **SPREAD)
+
+
+@pytest.mark.parametrize(
+    ("rows", "different"),
+    [
+        ("FROM (SELECT random() AS r FROM t) x", 1200),
+        ("FROM drawn", 1200),
+        ("FROM drawn_once_for_two", 1200),
+        ("SELECT random() AS r FROM t GROUP BY ROLLUP (random())", 1200),
+        ("FROM (VALUES (random()), (random())) v (r)", 4),
+    ],
+)
+def test_each_subquery_and_each_use_of_a_view_draws_anew(cluster, tables, rows, different):
+    views = """CREATE VIEW drawn AS SELECT uuid() AS r FROM t;
+        CREATE VIEW drawn_once_for_two AS WITH once AS (FROM drawn) FROM once UNION ALL FROM once;"""
+    query = f"{views} SELECT count(DISTINCT r) FROM ({rows} UNION ALL {rows})"
+    tables.check(cluster, query, reference=f"SELECT {different}", **SPREAD)
+
+
+def test_values_draw_from_the_seed_of_their_job(tmp_path):
+    """A coordinator that drew them would always start from one number, and its successor would plan another job."""
+    first, second = (run_local(tmp_path, "VALUES (random())", workers=1).rows for _ in range(2))
+    assert first != second
 
 
 def test_a_remainder_of_decimals_is_exact(cluster, tables):

@@ -102,7 +102,8 @@ pub fn stage_line(stage: &StageStatus) -> String {
     };
     let tasks = format!("{}/{}", stage.finished, stage.tasks);
     let (number, rows, bytes) = (stage.stage, count(stage.rows_in), ByteSize(stage.bytes_out).to_string());
-    format!("stage {number:<2} {tasks:>9} tasks {rows:>6} rows in {bytes:>10} out {timing:>11}  {}", stage.title)
+    let noun = if stage.rows_in == 1 { "row" } else { "rows" };
+    format!("stage {number:<2} {tasks:>9} tasks {rows:>6} {noun:<4} in {bytes:>10} out {timing:>11}  {}", stage.title)
 }
 
 /// What happened that the user should know of, then how the job stands.

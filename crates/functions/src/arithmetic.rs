@@ -16,11 +16,12 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ReturnFieldArgs, ScalarFunctionArgs,
-    ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::physical_expr_common::datum::apply;
 
+use crate::blame::blame;
 use crate::{bounded, numbers, precision, texts};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -52,7 +53,9 @@ impl Operation {
 
     fn function(self) -> ScalarUDF {
         let arguments = if self == Negate { 1 } else { 2 };
-        Checked { operation: self, signature: Signature::any(arguments, Volatility::Immutable) }.into()
+        // One more may say what an error is to blame.
+        let counts = vec![TypeSignature::Any(arguments), TypeSignature::Any(3)];
+        Checked { operation: self, signature: Signature::one_of(counts, Volatility::Immutable) }.into()
     }
 }
 
@@ -60,8 +63,8 @@ pub fn functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
     [Add, Subtract, Multiply, Divide, Remainder, Negate].into_iter().map(|operation| Arc::new(operation.function()))
 }
 
-/// Replaces integer operators by checked functions, and has the results of wide decimal ones checked, and bounds what can
-/// grow. It runs once types are known, and before constants are folded.
+/// Replaces integer operators by checked functions, and has the results of wide decimal ones checked, and bounds what
+/// can grow. It runs once types are known, and before constants are folded.
 #[derive(Debug)]
 pub struct CheckArithmetic;
 
@@ -135,7 +138,7 @@ impl ScalarUDFImpl for Checked {
 
     /// The operator's own name, because a grouping set finds its columns by name and cannot hold an alias.
     fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
-        let names: Vec<_> = arguments.iter().map(|argument| argument.schema_name().to_string()).collect();
+        let names: Vec<_> = arguments.iter().take(2).map(|argument| argument.schema_name().to_string()).collect();
         Ok(match names.as_slice() {
             [operand] => format!("(- {operand})"),
             _ => names.join(&format!(" {} ", self.operation.operator())),
@@ -175,7 +178,8 @@ impl ScalarUDFImpl for Checked {
             (DataType::Int32, DataType::Int32) => try_quickly::<Int32Type>(self.operation, left, right),
             _ => None,
         };
-        quick.map_or_else(|| apply(left, right, kernel), |result| Ok(result.into()))
+        let slowly = || apply(left, right, kernel).map_err(|error| blame(error, call.args.get(2)));
+        quick.map_or_else(slowly, |result| Ok(result.into()))
     }
 }
 

@@ -33,6 +33,7 @@ macro_rules! forward_to_inner {
 }
 
 mod arithmetic;
+pub mod blame;
 mod bounded;
 pub mod budget;
 mod extremes;
@@ -77,7 +78,7 @@ fn build() -> Result<SessionState> {
     let simple =
         [&numbers::ALL[..], &intervals::ALL, &texts::ALL, &times::ALL, &[precision::CHECKED, OF_ONE_ROW]].concat();
     let markers = [Marker::Sealed, Marker::SpelledOut].map(Marker::function);
-    let ours = simple.into_iter().map(Simple::function).chain(markers);
+    let ours = simple.into_iter().map(Simple::function).chain(markers).chain([blame::function()]);
     for function in ours.chain(arithmetic::functions()).chain(random::functions()) {
         state.register_udf(function)?;
     }
@@ -104,6 +105,8 @@ fn config() -> Result<SessionConfig> {
         ("optimizer.enable_dynamic_filter_pushdown", "false"),
         // Without a zone, `now()` would not be an instant.
         ("execution.time_zone", times::UTC),
+        // The order of a subquery may show, as under a LIMIT.
+        ("sql_parser.enable_subquery_sort_elimination", "false"),
         // A slice of a view array drags all of its buffers through a shuffle.
         ("sql_parser.map_string_types_to_utf8view", "false"),
         ("execution.parquet.schema_force_view_types", "false"),

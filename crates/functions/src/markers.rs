@@ -11,6 +11,7 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
+use crate::numbers::DECIMAL_AS_DOUBLE;
 use crate::simple::{Naming, Simple, as_first};
 
 /// A subquery's value, given with the number of rows that it had.
@@ -64,7 +65,7 @@ impl ScalarUDFImpl for Marked {
     fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
         Ok(match self.0 {
             Marker::Opaque | Marker::Sealed => arguments[0].schema_name().to_string(),
-            Marker::SpelledOut => arguments[0].to_string(),
+            Marker::SpelledOut => arguments[0].to_string().replace(DECIMAL_AS_DOUBLE.name, ""),
         })
     }
 

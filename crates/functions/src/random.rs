@@ -7,7 +7,7 @@ use datafusion::arrow::array::{ArrayRef, Float64Array, StringArray};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::logical_expr::{
-    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -22,7 +22,7 @@ pub fn seed_this_thread(seed: u64) {
 }
 
 pub fn functions() -> [Arc<ScalarUDF>; 2] {
-    // A rewrite may pass a label, which only tells one call from another.
+    // Planning passes a label, which only tells one call from another.
     let arguments = vec![TypeSignature::Nullary, TypeSignature::Exact(vec![DataType::Binary])];
     let signature = Signature::one_of(arguments, Volatility::Volatile);
     let seeded = |draws| ScalarUDF::from(Seeded { draws, signature: signature.clone() });
@@ -47,6 +47,10 @@ impl ScalarUDFImpl for Seeded {
             Draws::Fractions => "random",
             Draws::Uuids => "uuid",
         }
+    }
+
+    fn schema_name(&self, _label: &[Expr]) -> Result<String> {
+        Ok(format!("{}()", self.name()))
     }
 
     fn signature(&self) -> &Signature {

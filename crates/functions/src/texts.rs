@@ -23,11 +23,13 @@ pub const TIME_AS_TEXT: Simple = respelling("time_as_text", |values, _| {
     })
 });
 
-/// Arrow does not read `2027-01-04 10:30`.
+/// Arrow does not read `2027-01-04 10:30`, or a time with spaces around it.
 pub const WITH_SECONDS: Simple = respelling("with_seconds", |values, _| {
-    respell(&values[0], |text| match text.as_bytes() {
-        [.., b' ' | b'T', _, _, b':', _, _] if text.len() == 16 => format!("{text}:00").into(),
-        _ => text.into(),
+    respell(&values[0], |text| match text.trim() {
+        text if matches!(text.as_bytes().get(10..), Some([b' ' | b'T', _, _, b':', _, _])) => {
+            format!("{text}:00").into()
+        }
+        text => text.into(),
     })
 });
 

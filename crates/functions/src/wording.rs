@@ -16,7 +16,7 @@ pub fn reword(message: &str) -> String {
             format!("$1: it needs numbers, not text, so CAST it. {MISSING_VALUES}"),
         ),
         (r"^Cast error: (Cannot cast string .*)", format!("$1; TRY_CAST gives NULL instead. {MISSING_VALUES}")),
-        (r"^Divide by zero error$", "$0; x / NULLIF(y, 0) gives NULL instead".to_owned()),
+        (r"^Divide by zero error.*", "$0; x / NULLIF(y, 0) gives NULL instead".to_owned()),
         (
             r#"(?s)^(.* must be in GROUP BY or an aggregate function): While expanding wildcard, column "(.*?)" must appear.*"#,
             "$1: add $2 to GROUP BY, or write min($2)".to_owned(),

@@ -3,8 +3,11 @@
 //! DataFusion finds the results of aggregates and windows by name, and leaves casts and brackets out of names. So an
 //! argument that has either is spelled out.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use datafusion::common::Result;
-use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr, RawWindowExpr};
 use datafusion::logical_expr::{BinaryExpr, Expr};
 use reweave_functions::Marker;
@@ -30,13 +33,29 @@ impl ExprPlanner for SpellOut {
 
 fn spell_out(arguments: Vec<Expr>) -> Result<Vec<Expr>> {
     let spell = |argument: Expr| {
-        // In full, all subqueries are spelled alike.
-        let is_ambiguous = argument.any_column_refs()
-            && argument.exists(|part| Ok(is_left_out_of_names(part)))?
-            && !argument.exists(|part| Ok(matches!(part, Expr::ScalarSubquery(_))))?;
+        if let Some(name) = name_by_subqueries(&argument)? {
+            return Ok(argument.alias(name));
+        }
+        let is_ambiguous = argument.any_column_refs() && argument.exists(|part| Ok(is_left_out_of_names(part)))?;
         Ok(if is_ambiguous { Marker::SpelledOut.around(argument) } else { argument })
     };
     arguments.into_iter().map(spell).collect()
+}
+
+/// Even in full, all subqueries are spelled alike.
+fn name_by_subqueries(argument: &Expr) -> Result<Option<String>> {
+    let mut plans = Vec::new();
+    argument.apply(|part| {
+        if let Expr::ScalarSubquery(subquery)
+        | Expr::Exists(Exists { subquery, .. })
+        | Expr::InSubquery(InSubquery { subquery, .. }) = part
+        {
+            plans.push(subquery.subquery.to_string());
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let digest = || BuildHasherDefault::<DefaultHasher>::new().hash_one((argument.to_string(), &plans));
+    Ok((!plans.is_empty()).then(|| format!("subquery_{:x}", digest())))
 }
 
 fn is_left_out_of_names(part: &Expr) -> bool {

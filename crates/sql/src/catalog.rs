@@ -5,12 +5,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::common::ResolvedTableReference;
 use reweave_functions::session_state;
 use reweave_storage::Stores;
 
 use crate::Result;
+use crate::information_schema::Listing;
 use crate::scope::{Pinned, Scope};
 use crate::script::Script;
 use crate::source::Source;
@@ -18,16 +17,6 @@ use crate::source::Source;
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
     pub(crate) script: Arc<Script>,
-}
-
-/// A table or a view, for a client that browses.
-#[derive(Clone, Debug)]
-pub struct Listing {
-    /// Its catalog is `reweave` and its schema `public`, unless it was declared with others.
-    pub name: ResolvedTableReference,
-    pub is_view: bool,
-    /// Absent if it was not asked for, or if the table cannot be read just now.
-    pub schema: Option<SchemaRef>,
 }
 
 impl Catalog {

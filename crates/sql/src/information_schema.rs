@@ -1,11 +1,21 @@
 //! Questions about tables, answered while planning: each answer is a VALUES list, which runs like any other query.
 
 use datafusion::arrow::datatypes::Schema;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::ResolvedTableReference;
 use datafusion::common::{Result, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use itertools::Itertools;
 
-use crate::Listing;
+/// A table or a view, for a client that browses.
+#[derive(Clone, Debug)]
+pub struct Listing {
+    /// Its catalog is `reweave` and its schema `public`, unless it was declared with others.
+    pub name: ResolvedTableReference,
+    pub is_view: bool,
+    /// Absent if it was not asked for, or if the table cannot be read just now.
+    pub schema: Option<SchemaRef>,
+}
 
 /// Where a table is, if its name does not say.
 pub const CATALOG: &str = "reweave";

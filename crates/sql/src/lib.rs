@@ -10,6 +10,7 @@
 mod call_names;
 mod catalog;
 mod error;
+mod explain;
 mod information_schema;
 mod path_table;
 mod placeholders;
@@ -24,7 +25,7 @@ mod syntax;
 #[cfg(test)]
 mod tests;
 mod typing;
-mod using;
+mod unique_keys;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -38,9 +39,9 @@ use reweave_storage::{Stores, parse_location};
 use reweave_tables::Destination;
 use serde::{Deserialize, Serialize};
 
-pub use catalog::{Catalog, Listing};
+pub use catalog::Catalog;
 pub use error::{Error, Result};
-pub use information_schema::{CATALOG as DEFAULT_CATALOG, SCHEMA as DEFAULT_SCHEMA};
+pub use information_schema::{CATALOG as DEFAULT_CATALOG, Listing, SCHEMA as DEFAULT_SCHEMA};
 pub use placeholders::{Description, bind, describe};
 pub use scan::{scanned_table, scans_text};
 use scope::{Pinned, Scope};

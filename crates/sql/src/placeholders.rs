@@ -7,7 +7,7 @@ use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::common::{Result as DataFusionResult, ScalarValue, plan_err};
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use datafusion::sql::sqlparser::tokenizer::Token;
 use reweave_storage::Stores;
 
 use crate::scope::Scope;
@@ -51,8 +51,7 @@ fn describe_plan(plan: LogicalPlan, scope: &Scope) -> DataFusionResult<Descripti
 /// The script with a literal in place of each placeholder.
 pub fn bind(script: &str, values: &[ScalarValue]) -> Result<String> {
     let source = Source::new(script.to_owned());
-    let mut tokens = source.tokens()?;
-    number(&mut tokens);
+    let tokens = source.tokens()?;
     let mut lines: Vec<Vec<char>> = script.split('\n').map(|line| line.chars().collect()).collect();
     let mut length = script.len();
     // From the end, so that the places of the rest stay right.
@@ -72,14 +71,6 @@ pub fn bind(script: &str, values: &[ScalarValue]) -> Result<String> {
 
 pub fn refuse_unbound(plan: LogicalPlan) -> DataFusionResult<LogicalPlan> {
     plan.get_parameter_names()?.into_iter().min().map_or(Ok(plan), |name| plan_err!("no value was given for {name}"))
-}
-
-/// Turns each `?` into `$1`, `$2` and so on.
-pub fn number(tokens: &mut [TokenWithSpan]) {
-    let unnumbered = tokens.iter_mut().filter(|token| matches!(&token.token, Token::Placeholder(name) if name == "?"));
-    for (token, number) in unnumbered.zip(1..) {
-        token.token = Token::Placeholder(format!("${number}"));
-    }
 }
 
 fn literal(value: &ScalarValue) -> DataFusionResult<String> {

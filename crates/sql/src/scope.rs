@@ -15,7 +15,7 @@ use datafusion::common::{DFSchema, DataFusionError, Result as DataFusionResult, 
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
 use datafusion::execution::context::SQLOptions;
-use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
+use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{
     AggregateUDF, DdlStatement, Expr, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, WindowUDF, lit,
@@ -28,12 +28,14 @@ use futures::future::join_all;
 use reweave_storage::{Stores, absolute_location};
 use reweave_tables::{Definition, Table};
 
-use crate::error::{explain, suggest};
+use crate::error::suggest;
+use crate::explain::explain;
+use crate::information_schema::Listing;
 use crate::scan::PinnedTable;
 use crate::script::{Asks, Declaration, Script, column_name};
 use crate::source::Place;
 use crate::typing::Typing;
-use crate::{Error, Listing, Result, call_names, information_schema, path_table, rewrite, syntax, using};
+use crate::{Error, Result, call_names, information_schema, path_table, rewrite, syntax, unique_keys};
 
 /// The tables that a query reaches, by [`Meaning::key`].
 pub type Pinned = BTreeMap<String, Arc<Table>>;
@@ -43,6 +45,7 @@ pub struct Scope<'a> {
     catalog: &'a Script,
     script: &'a Script,
     declarations: Vec<&'a Declaration>,
+    labels: syntax::Labels,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,7 +74,7 @@ pub fn locate(location: &str, folder: Option<&Path>) -> String {
 impl<'a> Scope<'a> {
     pub fn new(catalog: &'a Script, script: &'a Script, state: &'a SessionState) -> Self {
         let declarations = catalog.declarations.iter().chain(&script.declarations).collect();
-        Scope { state, catalog, script, declarations }
+        Scope { state, catalog, script, declarations, labels: Default::default() }
     }
 
     /// Pins what the script's query reaches.
@@ -209,11 +212,8 @@ struct Viewpoint<'a> {
 
 impl Viewpoint<'_> {
     fn plan(&self, statement: &Statement) -> DataFusionResult<LogicalPlan> {
-        if let Statement::Statement(sql) = statement {
-            using::refuse_merged_columns(sql)?;
-        }
         let mut statement = statement.clone();
-        syntax::mend(&mut statement)?;
+        syntax::mend(&mut statement, &self.scope.labels)?;
         let options = ParserOptions::from(&self.options().sql_parser).with_collect_spans(true);
         SqlToRel::new_with_options(self, options).statement_to_plan(statement)
     }
@@ -297,6 +297,12 @@ impl ContextProvider for Viewpoint<'_> {
             [&ours, reweave_functions::session_state().expr_planners()].concat()
         });
         &PLANNERS
+    }
+
+    fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
+        static PLANNERS: LazyLock<[Arc<dyn RelationPlanner>; 1]> =
+            LazyLock::new(|| [Arc::new(unique_keys::ForgetInBrackets)]);
+        &*PLANNERS
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {

@@ -8,10 +8,10 @@ use datafusion::sql::planner::{IdentNormalizer, object_name_to_table_reference};
 use datafusion::sql::sqlparser::ast::{ObjectName, Statement as Sql};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use crate::error::explain;
+use crate::Result;
+use crate::explain::explain;
 use crate::size::Scale;
 use crate::source::{Place, SECRET, Source};
-use crate::{Result, placeholders};
 
 #[derive(Debug, Default)]
 pub struct Script {
@@ -50,8 +50,7 @@ pub struct Output {
 
 impl Script {
     pub fn parse(source: Source) -> Result<Script> {
-        let mut tokens = source.tokens()?;
-        placeholders::number(&mut tokens);
+        let tokens = source.tokens()?;
         let mut script = Script { source, ..Script::default() };
         let mut scale = Scale::default();
         for tokens in tokens.split_inclusive(|token| token.token == Token::SemiColon) {

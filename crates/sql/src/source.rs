@@ -114,11 +114,19 @@ impl Source {
         }
     }
 
+    /// Each `?` has become `$1`, `$2` and so on.
     pub fn tokens(&self) -> Result<Vec<TokenWithSpan>> {
         check_length(self.text.len())?;
-        Tokenizer::new(&GenericDialect, &self.text)
+        let mut tokens = Tokenizer::new(&GenericDialect, &self.text)
             .tokenize_with_location()
-            .map_err(|error| self.error_at(Span::new(error.location, error.location).into(), error.message))
+            .map_err(|error| self.error_at(Span::new(error.location, error.location).into(), error.message))?;
+        let unnumbered =
+            tokens.iter_mut().filter(|token| matches!(&token.token, Token::Placeholder(name) if name == "?"));
+        for (token, number) in unnumbered.zip(1..) {
+            token.token = Token::Placeholder(format!("${number}"));
+        }
+        tokens.dedup_by(join_digits);
+        Ok(tokens)
     }
 
     /// Where `word` first stands at or after `start`, or else anywhere.
@@ -148,6 +156,18 @@ impl Source {
         // Errors are logged, and shown to other users.
         let secrets = SECRET.captures_iter(&self.text).filter_map(|found| found.get(1).or(found.get(2)));
         Error::BadScript(secrets.fold(shown, |shown, secret| shown.replace(secret.as_str(), &"*".repeat(secret.len()))))
+    }
+}
+
+/// The tokenizer reads `1_000` as 1 with the alias `_000`. Tells whether `next` was taken into `first`.
+fn join_digits(next: &mut TokenWithSpan, first: &mut TokenWithSpan) -> bool {
+    match (&mut first.token, &next.token) {
+        (Token::Number(digits, _), Token::Word(word)) if word.quote_style.is_none() && word.value.starts_with('_') => {
+            digits.push_str(&word.value.replace('_', ""));
+            first.span.end = next.span.end;
+            true
+        }
+        _ => false,
     }
 }
 

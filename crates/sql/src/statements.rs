@@ -23,7 +23,8 @@ pub fn split(text: &str) -> (Vec<&str>, &str) {
     (statements, start.map_or("", |start| &text[start..]))
 }
 
-/// If the last statement is a plain EXPLAIN, the text with spaces in place of that word, so that errors keep their places.
+/// If the last statement is a plain EXPLAIN, the text with spaces in place of that word, so that errors keep their
+/// places.
 pub fn explained_by(text: &str) -> Option<String> {
     check_length(text.len()).ok()?;
     let mut tokens = Source::new(text.replace("${", "  ")).tokens().ok()?;

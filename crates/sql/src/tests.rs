@@ -141,7 +141,8 @@ fn a_missing_location_is_a_failure_but_only_if_it_is_used() {
 #[test]
 fn a_successor_makes_the_same_plan_without_the_files() {
     let folder = folder_with_tables();
-    let script = "SELECT now(), median(price) FROM 'sales/' WHERE item NOT IN (SELECT item FROM 'sales/day=1/a.csv')";
+    let script = "CREATE VIEW sample AS SELECT item FROM 'sales/day=1/a.csv' WHERE random() < 0.5;
+        SELECT now(), median(price) FROM 'sales/' WHERE item NOT IN (FROM sample UNION ALL FROM sample)";
     let first = prepare_in(Some(folder.path()), &Catalog::default(), script).unwrap();
     folder.close().unwrap();
     let second: Prepared = postcard::from_bytes(&postcard::to_stdvec(&first).unwrap()).unwrap();

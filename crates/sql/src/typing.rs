@@ -5,7 +5,6 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr, TypePlanner,
@@ -79,10 +78,9 @@ impl ExprPlanner for Typing {
     }
 }
 
-/// Until types are coerced, a CASE has that of its first branch.
+/// Until types are coerced, a CASE or a UNION has that of its first branch.
 fn may_be_decimal(value: &Expr, data_type: &DataType) -> bool {
-    let has_case = || value.exists(|part| Ok(matches!(part, Expr::Case(_)))).unwrap_or(false);
-    data_type.is_decimal() || data_type.is_integer() && has_case()
+    data_type.is_decimal() || (data_type.is_integer() || data_type.is_null()) && value.any_column_refs()
 }
 
 fn is_span(data_type: &DataType) -> bool {

@@ -9,13 +9,14 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, TryCast, lit};
 use datafusion::optimizer::OptimizerConfig;
 use reweave_functions::intervals::AS_INTERVAL;
-use reweave_functions::numbers::NEAREST_WHOLE;
+use reweave_functions::numbers::{DECIMAL_AS_DOUBLE, NEAREST_WHOLE};
 use reweave_functions::texts::{TIME_AS_TEXT, WITH_SECONDS, WITHOUT_FRACTION};
 
 use super::rewrite_expressions;
 
 pub fn mend(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     rewrite_expressions(node, |mut part, schema| {
+        let converts_decimals = DECIMAL_AS_DOUBLE.is_called_by(&part);
         match &mut part {
             Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
                 **expr = prepared(std::mem::take(expr), field.data_type(), schema)?
@@ -26,6 +27,10 @@ pub fn mend(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<Lo
                 {
                     *value = AS_INTERVAL.call([std::mem::take(value)]);
                 }
+            }
+            // Now that types are known, it is clear where this does nothing.
+            Expr::ScalarFunction(call) if converts_decimals && !call.args[0].get_type(schema)?.is_decimal() => {
+                return Ok(Transformed::yes(call.args.remove(0)));
             }
             Expr::BinaryExpr(BinaryExpr { op, .. }) if super::compares(*op) => return in_microseconds(part, schema),
             Expr::Between(_) | Expr::InList(_) => return in_microseconds(part, schema),
@@ -48,7 +53,7 @@ fn prepared(value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
         (DataType::Decimal128(_, 1..), _) if to.is_integer() => NEAREST_WHOLE.call([value]),
         _ if from.is_floating() && to.is_integer() => NEAREST_WHOLE.call([value]),
         _ if from.is_string() && to.is_integer() => WITHOUT_FRACTION.call([value]),
-        (_, DataType::Timestamp(..)) if from.is_string() => WITH_SECONDS.call([value]),
+        (_, DataType::Timestamp(..) | DataType::Date32) if from.is_string() => WITH_SECONDS.call([value]),
         (DataType::Timestamp(..) | DataType::Time64(_), _) if to.is_string() => TIME_AS_TEXT.call([value]),
         (DataType::Duration(_), DataType::Interval(_)) => AS_INTERVAL.call([value]),
         _ => value,

@@ -5,10 +5,9 @@
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
-use datafusion::common::plan_err;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::common::{Result, plan_err};
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Union, lit};
 use datafusion::optimizer::OptimizerConfig;
 
 use super::{columns_of, fresh_column, project_as, rewrite_expressions};
@@ -30,6 +29,18 @@ pub fn draw_once(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Tran
             None
         }
         (LogicalPlan::Limit(_), _) => None,
+        // DataFusion computes VALUES while it plans, where nothing is seeded.
+        (LogicalPlan::Values(rows), _) if rows.values.iter().flatten().any(Expr::is_volatile) => {
+            let select = |row: &Vec<Expr>| {
+                let row = project_as(LogicalPlanBuilder::empty(true), row.clone(), &schema)?.data;
+                Ok(Arc::new(draw_once(row, config)?.data))
+            };
+            let inputs = rows.values.iter().map(select).collect::<Result<Vec<_>>>()?;
+            return Ok(Transformed::yes(match &inputs[..] {
+                [only] => (**only).clone(),
+                _ => LogicalPlan::Union(Union { inputs, schema }),
+            }));
+        }
         (_, &[input]) if node.expressions().iter().any(Expr::is_volatile) => Some(input.clone()),
         _ => None,
     };
@@ -41,7 +52,7 @@ pub fn draw_once(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Tran
             other => return Ok(Transformed::no(other)),
         };
         let drawn = fresh_column("draw", config);
-        // Equal stages run once, so two samples that were written alike must differ in something.
+        // Equal stages run once, so the label must now tell even the rows of one VALUES apart.
         columns.push(call.func.call(vec![lit(drawn.name.as_bytes())]).alias(&drawn.name));
         Ok(Transformed::yes(Expr::Column(drawn)))
     })?;

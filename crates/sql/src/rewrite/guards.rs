@@ -1,10 +1,13 @@
-//! A condition must protect the arithmetic beside it. DataFusion may compute `1 / x` for every row before it looks at
-//! `x <> 0`, both in `sum(1 / x) FILTER (WHERE x <> 0)` and in `WHERE x <> 0 AND 1 / x > 2`. A CASE makes it wait.
+//! A condition must protect the arithmetic and the casts beside it. DataFusion may compute `1 / x` for every row before
+//! it looks at `x <> 0`, both in `sum(1 / x) FILTER (WHERE x <> 0)` and in `WHERE x <> 0 AND 1 / x > 2`. A CASE makes
+//! it wait.
 
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
-use datafusion::logical_expr::{BinaryExpr, Expr, Filter, LogicalPlan, Operator, when};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::utils::split_binary_owned;
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, ExprSchemable, Filter, LogicalPlan, Operator, binary_expr, lit, when,
+};
 use datafusion::optimizer::OptimizerConfig;
 
 use super::rewrite_expressions;
@@ -33,21 +36,48 @@ fn depends_on_the_row_and_may_fail(argument: &Expr) -> bool {
     argument.any_column_refs() && !matches!(argument, Expr::Column(_))
 }
 
-pub fn guard_divisions(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    let LogicalPlan::Filter(filter) = &node else { return Ok(Transformed::no(node)) };
-    let (risky, safe): (Vec<_>, Vec<_>) =
-        split_conjunction_owned(filter.predicate.clone()).into_iter().partition(divides_by_a_column);
-    let Some((safe, risky)) = conjunction(safe).zip(conjunction(risky)) else { return Ok(Transformed::no(node)) };
-    Ok(Transformed::yes(LogicalPlan::Filter(Filter::try_new(when(safe, risky).end()?, filter.input.clone())?)))
+pub fn guard_conditions(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Filter(Filter { predicate, input, .. }) = node else { return Ok(Transformed::no(node)) };
+    let predicate = guarded(predicate, input.schema())?;
+    Ok(Transformed::yes(LogicalPlan::Filter(Filter::try_new(predicate, input)?)))
 }
 
-fn divides_by_a_column(condition: &Expr) -> bool {
-    let divides = |part: &Expr| match part {
-        Expr::BinaryExpr(BinaryExpr { op: Operator::Divide | Operator::Modulo, right, .. }) => right.any_column_refs(),
-        Expr::ScalarFunction(call) if matches!(call.name(), "checked_divide" | "checked_remainder") => {
-            call.args[1].any_column_refs()
+/// The result may be NULL for FALSE or the other way round, which is the same to a filter.
+fn guarded(condition: Expr, schema: &DFSchema) -> Result<Expr> {
+    let op = match &condition {
+        Expr::BinaryExpr(BinaryExpr { op: op @ (Operator::And | Operator::Or), .. })
+            if may_fail(&condition, schema) =>
+        {
+            *op
         }
-        _ => false,
+        _ => return Ok(condition),
     };
-    condition.exists(|part| Ok(divides(part))).unwrap_or(false)
+    let (risky, safe): (Vec<_>, Vec<_>) =
+        split_binary_owned(condition, op).into_iter().partition(|part| may_fail(part, schema));
+    let risky = risky.into_iter().map(|part| guarded(part, schema)).collect::<Result<Vec<_>>>()?;
+    let [safe, risky] = [safe, risky].map(|parts| parts.into_iter().reduce(|left, right| binary_expr(left, op, right)));
+    match (safe, risky.expect("some part may fail")) {
+        (None, risky) => Ok(risky),
+        (Some(safe), risky) if op == Operator::And => when(safe, risky).end(),
+        (Some(safe), risky) => when(safe, lit(true)).otherwise(risky),
+    }
+}
+
+/// Whether it divides by a column, or reads a value from a column's text.
+fn may_fail(condition: &Expr, schema: &DFSchema) -> bool {
+    let fails = |part: &Expr| match part {
+        Expr::Cast(cast) if !cast.field.data_type().is_string() => {
+            cast.expr.any_column_refs() && cast.expr.get_type(schema).is_ok_and(|from| from.is_string())
+        }
+        _ => divisor(part).is_some_and(Expr::any_column_refs),
+    };
+    condition.exists(|part| Ok(fails(part))).unwrap_or(false)
+}
+
+pub fn divisor(part: &Expr) -> Option<&Expr> {
+    match part {
+        Expr::BinaryExpr(BinaryExpr { op: Operator::Divide | Operator::Modulo, right, .. }) => Some(right),
+        Expr::ScalarFunction(call) if matches!(call.name(), "checked_divide" | "checked_remainder") => call.args.get(1),
+        _ => None,
+    }
 }

@@ -5,43 +5,11 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
-use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, WindowFrame, WindowFrameBound, WindowFrameUnits,
-    cast, when,
-};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, when};
 use datafusion::optimizer::OptimizerConfig;
 use reweave_functions::intervals::{INTERVAL, INTERVAL_LENGTH, LONGEST, SHORTEST};
 
 use super::{columns_of, compared_parts, fresh_column, group_keys, project_as, rewrite_expressions};
-
-/// DataFusion refuses to order a window by a span of time or a time of day, since it cannot add a frame's offset to
-/// one. Without offsets, a number will do. This must come before coercion.
-pub fn order_windows_by_numbers(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    if !matches!(node, LogicalPlan::Window(_)) {
-        return Ok(Transformed::no(node));
-    }
-    rewrite_expressions(node, |mut part, schema| {
-        if let Expr::WindowFunction(call) = &mut part
-            && call.params.window_frame.units == WindowFrameUnits::Range
-            && has_no_offsets(&call.params.window_frame)
-            && let Some(key) = call.params.order_by.first_mut().map(|order| &mut order.expr)
-        {
-            *key = match key.get_type(schema) {
-                Ok(DataType::Interval(_) | DataType::Duration(_)) => INTERVAL_LENGTH.call([std::mem::take(key)]),
-                Ok(DataType::Time64(_)) => cast(std::mem::take(key), DataType::Int64),
-                _ => return Ok(Transformed::no(part)),
-            };
-            return Ok(Transformed::yes(part));
-        }
-        Ok(Transformed::no(part))
-    })
-}
-
-fn has_no_offsets(frame: &WindowFrame) -> bool {
-    [&frame.start_bound, &frame.end_bound]
-        .iter()
-        .all(|bound| bound.is_unbounded() || **bound == WindowFrameBound::CurrentRow)
-}
 
 /// Must come before constants are folded.
 pub fn in_expressions(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
@@ -126,7 +94,13 @@ pub fn in_keys(mut node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Tr
         LogicalPlan::Aggregate(aggregate)
             if aggregate.schema.fields().iter().any(|field| has_intervals(field.data_type())) =>
         {
-            return group_by_length(aggregate.clone(), config);
+            let LogicalPlan::Aggregate(aggregate) = in_expressions(node, config)?.data else { unreachable!() };
+            return group_by_length(aggregate, config);
+        }
+        LogicalPlan::RecursiveQuery(query)
+            if query.is_distinct && schema.fields().iter().any(|field| has_intervals(field.data_type())) =>
+        {
+            return plan_err!("a recursive query with intervals needs UNION ALL");
         }
         _ => {}
     }

@@ -1,19 +1,25 @@
 //! DataFusion's optimizer, between rewrites of our own. They have two aims: to correct answers that DataFusion gets
 //! wrong, and to leave only operators that can be split across machines.
 //!
-//! All but two run on coerced plans, and none changes the name or type of a column.
+//! Those in [`analyze`] come before types are coerced, and the rest after. None changes the name or type of a column.
 
 mod averages;
+mod blame;
 mod casts;
 mod comparisons;
+mod correlations;
 mod draws;
 mod floats;
+mod frames;
 mod grand_totals;
 mod guards;
 mod in_lists;
+mod inner_sorts;
 mod intervals;
+mod laterals;
 mod lookups;
 mod lost_nulls;
+mod mixed_numbers;
 mod multisets;
 mod null_safe_joins;
 mod percentiles;
@@ -21,6 +27,7 @@ mod single_results;
 mod subqueries;
 #[cfg(test)]
 mod tests;
+mod unsound_joins;
 mod whole_partitions;
 mod window_arguments;
 
@@ -36,18 +43,31 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
+use datafusion::optimizer::replace_distinct_aggregate::ReplaceDistinctWithAggregate;
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
+
+use crate::unique_keys;
 
 type Rewrite = fn(LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
 
 /// Coerces types, after which they are final.
-pub fn analyze(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
-    let plan = plan.transform_up_with_subqueries(|node| intervals::order_windows_by_numbers(node, state))?;
-    let plan = plan.data.transform_up_with_subqueries(|node| lookups::as_aggregates(node, state))?;
-    state.analyzer().execute_and_check(plan.data, state.config_options(), |_, _| {})
+pub fn analyze(mut plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+    for rewrite in [
+        inner_sorts::drop_unseen,
+        laterals::apply_to_rows,
+        subqueries::out_of_inner_joins,
+        frames::mend_keys,
+        mixed_numbers::decimals_as_doubles,
+        lookups::as_aggregates,
+    ] {
+        plan = everywhere(plan, rewrite, state)?;
+    }
+    state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})
 }
 
 pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+    // Copies of a named query must be equal.
+    let plan = everywhere(plan, forget_unique_keys, state)?;
     if let Some(part) = single_results::named_twice(&plan)? {
         return single_results::apart(&part, plan, state, optimize);
     }
@@ -67,8 +87,8 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
     ] {
         plan = everywhere(plan, rewrite, state)?;
     }
-    subqueries::refuse_unsound_joins(&plan)?;
-    plan = optimizer().optimize(plan, state, |_, _| {})?;
+    unsound_joins::refuse_all(&plan)?;
+    plan = optimizer(Optimizer::new().rules).optimize(plan, state, |_, _| {})?;
     subqueries::refuse_leftovers(&plan)?;
     window_arguments::refuse_variables(&plan)?;
     finish(plan, state)
@@ -79,34 +99,52 @@ fn finish(mut plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     if let Some(part) = whole_partitions::varying_input(&plan)? {
         return single_results::apart(&part, plan, state, finish);
     }
-    for rewrite in [whole_partitions::aggregate_and_join, percentiles::by_position, guards::guard_divisions] {
+    for rewrite in [whole_partitions::aggregate_and_join, percentiles::by_position, guards::guard_conditions] {
         plan = everywhere(plan, rewrite, state)?;
     }
-    let tidy =
-        Optimizer::with_rules(vec![Arc::new(ExtractEquijoinPredicate::new()), Arc::new(OptimizeProjections::new())]);
+    let tidy = optimizer(vec![Arc::new(ExtractEquijoinPredicate::new()), Arc::new(OptimizeProjections::new())]);
     plan = everywhere(tidy.optimize(plan, state, |_, _| {})?, intervals::in_keys, state)?;
-    everywhere(plan, floats::make_canonical, state)
+    everywhere(everywhere(plan, floats::make_canonical, state)?, blame::name_columns, state)
 }
 
 fn everywhere(plan: LogicalPlan, rewrite: Rewrite, state: &SessionState) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| rewrite(node, state)).data()
 }
 
-fn optimizer() -> Optimizer {
+fn forget_unique_keys(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    unique_keys::forget(node)
+}
+
+/// DataFusion's `rules`, with ours around or in place of them.
+fn optimizer(rules: Vec<Arc<dyn OptimizerRule + Send + Sync>>) -> Optimizer {
     let in_order =
         |order, name, rewrite| Arc::new(Rule { name, order, rewrite }) as Arc<dyn OptimizerRule + Send + Sync>;
     let ours = |name, rewrite| in_order(ApplyOrder::TopDown, name, rewrite);
-    let rules = Optimizer::new().rules.into_iter().flat_map(|rule| match rule.name() {
+    let rules = rules.into_iter().flat_map(|rule| match rule.name() {
         // The stage planner splits any number of DISTINCT aggregates by itself.
         "single_distinct_aggregation_to_group_by" => vec![],
         "decorrelate_predicate_subquery" => vec![
+            ours("keys_as_columns", correlations::keys_as_columns),
             ours("join_outside_filters", subqueries::join_outside_filters),
             rule,
             ours("forget_null_awareness", subqueries::forget_null_awareness),
         ],
+        "scalar_subquery_to_join" => {
+            vec![rule, ours("aggregate_for_each_value", correlations::aggregate_for_each_value)]
+        }
+        // It makes new unique keys as it goes.
+        "replace_distinct_aggregate" => {
+            vec![in_order(ApplyOrder::BottomUp, "replace_distinct_aggregate", |node, config| {
+                ReplaceDistinctWithAggregate::new().rewrite(node.map_children(unique_keys::forget)?.data, config)
+            })]
+        }
+        "eliminate_join" | "eliminate_duplicated_expr" | "optimize_projections" => {
+            vec![ours("forget_unique_keys", forget_unique_keys), rule]
+        }
         "simplify_expressions" => vec![in_order(ApplyOrder::BottomUp, "simplify_expressions", in_lists::simplify)],
         "push_down_filter" => vec![ours("push_down_filter", grand_totals::push_down_filter)],
-        "eliminate_cross_join" => vec![ours("keys_into_condition", null_safe_joins::keys_into_condition), rule],
+        "eliminate_cross_join" => vec![ours("before_reordering", null_safe_joins::before_reordering), rule],
+        "extract_equijoin_predicate" => vec![ours("before_adding_keys", null_safe_joins::before_adding_keys), rule],
         _ => vec![rule],
     });
     Optimizer::with_rules(rules.collect())

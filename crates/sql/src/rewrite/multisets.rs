@@ -1,4 +1,5 @@
-//! EXCEPT ALL and INTERSECT ALL, which DataFusion plans as plain anti and semi joins that ignore how often a row occurs.
+//! EXCEPT ALL and INTERSECT ALL, which DataFusion plans as plain anti and semi joins that ignore how often a row
+//! occurs.
 //!
 //! Number the copies of each row on both sides, and join on that number too: the third copy on the left then has a
 //! match exactly if the right has three or more.

@@ -1,7 +1,7 @@
-//! DataFusion reorders a chain of inner joins as if all treated NULL keys like the topmost, so one
-//! `IS NOT DISTINCT FROM` among plain equalities gains or loses rows.
+//! To DataFusion, either all keys of a join treat NULLs as equal or none does. It mixes the two kinds when it reorders
+//! a chain of inner joins, and when it makes a further key of a condition. Either gains or loses rows.
 //!
-//! While it reorders, a null-safe join therefore has a condition and no keys. They are extracted again at the end.
+//! During those steps, a null-safe join therefore has a condition and no keys. They are extracted again later.
 
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{NullEquality, Result};
@@ -9,16 +9,22 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Join, JoinType, LogicalPlan, Operator, binary_expr};
 use datafusion::optimizer::OptimizerConfig;
 
-pub fn keys_into_condition(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+pub fn before_reordering(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    Ok(keys_into_condition(node, |join| join.join_type == JoinType::Inner))
+}
+
+pub fn before_adding_keys(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    Ok(keys_into_condition(node, |join| join.filter.is_some()))
+}
+
+fn keys_into_condition(node: LogicalPlan, is_at_risk: fn(&Join) -> bool) -> Transformed<LogicalPlan> {
     match node {
-        LogicalPlan::Join(
-            join @ Join { join_type: JoinType::Inner, null_equality: NullEquality::NullEqualsNull, .. },
-        ) => {
+        LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull && is_at_risk(&join) => {
             let keys = join.on.into_iter().map(|(left, right)| binary_expr(left, Operator::IsNotDistinctFrom, right));
             let filter = conjunction(keys.chain(join.filter));
             let null_equality = NullEquality::NullEqualsNothing;
-            Ok(Transformed::yes(LogicalPlan::Join(Join { on: Vec::new(), filter, null_equality, ..join })))
+            Transformed::yes(LogicalPlan::Join(Join { on: Vec::new(), filter, null_equality, ..join }))
         }
-        other => Ok(Transformed::no(other)),
+        other => Transformed::no(other),
     }
 }

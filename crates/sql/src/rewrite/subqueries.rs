@@ -14,18 +14,20 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions::core::expr_fn::nullif;
 use datafusion::functions_aggregate::expr_fn::{bool_or, count};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, lit,
+    BinaryExpr, Expr, ExprSchemable, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Subquery,
+    binary_expr, lit,
 };
 use datafusion::optimizer::decorrelate_predicate_subquery::DecorrelatePredicateSubquery;
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 
-use super::{columns_of, project_as, rewrite_expressions};
+use super::unsound_joins::refuse;
+use super::{columns_of, laterals, project_as, rewrite_expressions};
 
 pub fn account_for_nulls(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     if let LogicalPlan::Filter(Filter { predicate, input, .. }) = node {
@@ -64,6 +66,9 @@ fn rewrite_test(test: Expr, schema: &DFSchema, null: Null) -> Result<Transformed
             return Ok(Transformed::yes(nullif(test, null)));
         }
         Expr::InSubquery(InSubquery { expr, subquery, negated }) => (expr, subquery, negated),
+        Expr::SetComparison(SetComparison { expr, subquery, op, .. }) if has_one_row(&subquery.subquery) => {
+            return Ok(Transformed::yes(binary_expr(*expr, op, Expr::ScalarSubquery(subquery))));
+        }
         Expr::SetComparison(SetComparison { expr, subquery, op: Operator::Eq, quantifier: SetQuantifier::Any }) => {
             (expr, subquery, false)
         }
@@ -145,31 +150,18 @@ fn having_of_one_row(plan: &LogicalPlan) -> Option<&Filter> {
     }
 }
 
-/// DataFusion lifts a correlated condition out of its subquery even past operators whose result depends on it.
-pub fn refuse_unsound_joins(plan: &LogicalPlan) -> Result<()> {
-    let check = |expr: &Expr| {
-        let (subquery, is_scalar) = match expr {
-            Expr::ScalarSubquery(subquery) => (subquery, true),
-            Expr::Exists(Exists { subquery, .. }) | Expr::InSubquery(InSubquery { subquery, .. }) => (subquery, false),
-            _ => return Ok(TreeNodeRecursion::Continue),
-        };
-        let is_unsound = subquery.subquery.exists(|step| {
-            let depends_on: Vec<&LogicalPlan> = match step {
-                LogicalPlan::Window(_) => step.inputs(),
-                LogicalPlan::Limit(limit) if limit.skip.is_some() => step.inputs(),
-                LogicalPlan::Aggregate(total) if total.group_expr.is_empty() && !is_scalar => step.inputs(),
-                LogicalPlan::Join(join) => match join.join_type {
-                    JoinType::Inner => Vec::new(),
-                    JoinType::Left | JoinType::LeftSemi | JoinType::LeftAnti => vec![&*join.right],
-                    _ => step.inputs(),
-                },
-                _ => Vec::new(),
-            };
-            Ok(depends_on.iter().any(|input| !input.all_out_ref_exprs().is_empty()))
-        })?;
-        if is_unsound { refuse() } else { Ok(TreeNodeRecursion::Continue) }
-    };
-    plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(check))).map(drop)
+/// DataFusion makes no joins of the subqueries in a join's condition. That of an inner join can as well be a filter.
+pub fn out_of_inner_joins(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let needs_join = |part: &Expr| is_test(part) || matches!(part, Expr::ScalarSubquery(value) if is_correlated(value));
+    match node {
+        LogicalPlan::Join(ref join @ Join { join_type: JoinType::Inner, filter: Some(ref condition), .. })
+            if condition.exists(|part| Ok(needs_join(part)))? && laterals::lateral(&join.right).is_none() =>
+        {
+            let pairs = LogicalPlan::Join(Join { filter: None, ..join.clone() });
+            Ok(Transformed::yes(LogicalPlan::Filter(Filter::try_new(condition.clone(), pairs.into())?)))
+        }
+        other => Ok(Transformed::no(other)),
+    }
 }
 
 pub fn forget_null_awareness(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
@@ -226,13 +218,6 @@ pub fn refuse_leftovers(plan: &LogicalPlan) -> Result<()> {
         if has_part(node, runs_for_each_row)? { refuse() } else { Ok(TreeNodeRecursion::Continue) }
     })
     .map(drop)
-}
-
-fn refuse<T>() -> Result<T> {
-    plan_err!(
-        "a subquery cannot be turned into a join: it stands in the condition of an outer join, or it uses an outer \
-         column under a LIMIT, a window, an outer join, a set operation or an aggregate. Write the join yourself"
-    )
 }
 
 fn is_test(expr: &Expr) -> bool {

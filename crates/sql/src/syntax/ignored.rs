@@ -5,12 +5,15 @@ use datafusion::sql::sqlparser::ast::{
     Expr, FunctionArgumentClause, FunctionArguments, GroupByExpr, Select, SelectItem, TableFactor,
 };
 
-use super::{plain_arguments, text_of};
+use super::{name_of_call, plain_arguments, text_of};
 
 pub fn in_select(select: &Select) -> Result<()> {
     let (GroupByExpr::All(modifiers) | GroupByExpr::Expressions(_, modifiers)) = &select.group_by;
     if let Some(modifier) = modifiers.first() {
         return plan_err!("GROUP BY ... {modifier} is not supported; write GROUP BY ROLLUP (...) or CUBE (...)");
+    }
+    if select.prewhere.is_some() || !select.connect_by.is_empty() {
+        return plan_err!("PREWHERE and CONNECT BY are not supported; write WHERE, or WITH RECURSIVE");
     }
     for item in &select.projection {
         if let SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) = item
@@ -38,14 +41,22 @@ pub fn in_table(table: &TableFactor) -> Result<()> {
 }
 
 pub fn in_expression(expr: &mut Expr) -> Result<()> {
-    let Expr::Function(call) = expr else { return Ok(()) };
+    let call = match expr {
+        Expr::Function(call) => call,
+        // DataFusion reads it as `~`. PostgreSQL and DuckDB read it in two other ways.
+        Expr::SimilarTo { .. } => return plan_err!("SIMILAR TO is not supported; write LIKE, or x ~ '^pattern$'"),
+        Expr::InSubquery { expr, .. } if matches!(**expr, Expr::Tuple(_)) => {
+            return plan_err!("(a, b) IN (SELECT ...) works only in WHERE and without NOT; write EXISTS or NOT EXISTS");
+        }
+        _ => return Ok(()),
+    };
     if let FunctionArguments::List(list) = &call.args
         && let Some(clause) = list.clauses.iter().find(|clause| matches!(clause, FunctionArgumentClause::Having(_)))
     {
         return plan_err!("{clause} is not supported inside a call");
     }
     // PostgreSQL's 'YYYY-MM' would come out as it stands.
-    if call.name.to_string().eq_ignore_ascii_case("to_char")
+    if name_of_call(call) == "to_char"
         && let [_, format] = &mut plain_arguments(&mut call.args)[..]
         && text_of(format).is_some_and(|format| format.contains(['Y', 'M', 'D', 'H']) && !format.contains('%'))
     {

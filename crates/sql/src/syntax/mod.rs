@@ -1,29 +1,40 @@
 //! Mends the syntax tree before DataFusion plans it: what its parser misreads, what its planner would ignore without
 //! a word, and what it knows only under another spelling.
 //!
-//! No step copies a part of the tree, so the size that was checked stays true, and `random()` is still drawn once.
+//! Named windows aside, no step copies a part of the tree. So the size that was checked stays true, and `random()` is
+//! still drawn once.
 
+mod draws;
 mod ignored;
 mod names;
 mod precedence;
 mod spellings;
+mod using;
+mod windows;
 
 use std::ops::ControlFlow;
 
 use datafusion::common::{DataFusionError, Result};
 use datafusion::sql::parser::Statement;
+use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Select, TableFactor, Value, VisitMut, VisitorMut,
-    visit_expressions_mut,
+    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, OrderBy, Query, Select, SetExpr,
+    TableFactor, Value, VisitMut, VisitorMut, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 
-pub fn mend(statement: &mut Statement) -> Result<()> {
+pub use draws::Labels;
+
+use crate::unique_keys;
+
+pub fn mend(statement: &mut Statement, labels: &Labels) -> Result<()> {
     let Statement::Statement(sql) = statement else { return Ok(()) };
     each_expression(sql, precedence::mend);
-    sql.visit(&mut Mend).break_value().map_or(Ok(()), Err)
+    sql.visit(&mut Mend).break_value().map_or(Ok(()), Err)?;
+    labels.attach(sql);
+    Ok(())
 }
 
 struct Mend;
@@ -39,8 +50,7 @@ impl VisitorMut for Mend {
 
     fn post_visit_query(&mut self, query: &mut Query) -> Flow {
         spellings::in_query(query);
-        names::tell_apart(&mut query.body, &mut query.order_by);
-        ControlFlow::Continue(())
+        flow(mend_selects(&mut query.body, &mut query.order_by))
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> Flow {
@@ -49,12 +59,30 @@ impl VisitorMut for Mend {
     }
 
     fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> Flow {
+        spellings::in_table(table);
         flow(ignored::in_table(table))
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> Flow {
         spellings::in_expression(expr);
         flow(ignored::in_expression(expr))
+    }
+}
+
+/// The steps that need a SELECT together with its ORDER BY.
+fn mend_selects(body: &mut SetExpr, order: &mut Option<OrderBy>) -> Result<()> {
+    match body {
+        SetExpr::Select(select) => {
+            windows::write_out(select, order)?;
+            using::resolve(select, order)?;
+            names::tell_apart(select, order);
+            select.from.iter_mut().for_each(unique_keys::bracket);
+            Ok(())
+        }
+        SetExpr::SetOperation { left, right, .. } => {
+            [left, right].into_iter().try_for_each(|side| mend_selects(side, &mut None))
+        }
+        _ => Ok(()),
     }
 }
 
@@ -66,8 +94,51 @@ fn each_expression(tree: &mut impl VisitMut, mut change: impl FnMut(&mut Expr)) 
     });
 }
 
+/// Leaves first, and not inside subqueries, where names mean something else.
+fn each_own_expression(tree: &mut impl VisitMut, change: impl FnMut(&mut Expr)) {
+    struct Own<F> {
+        change: F,
+        depth: usize,
+    }
+
+    impl<F: FnMut(&mut Expr)> VisitorMut for Own<F> {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+            self.depth += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+            self.depth -= 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+            if self.depth == 0 {
+                (self.change)(expr);
+            }
+            ControlFlow::Continue(())
+        }
+    }
+
+    let _ = tree.visit(&mut Own { change, depth: 0 });
+}
+
 fn take(expr: &mut Expr) -> Expr {
     std::mem::replace(expr, Expr::value(Value::Null))
+}
+
+fn normalized(name: &Ident) -> String {
+    IdentNormalizer::new(true).normalize(name.clone())
+}
+
+fn name_of_call(call: &Function) -> String {
+    call.name.0.last().and_then(|name| name.as_ident()).map(normalized).unwrap_or_default()
+}
+
+fn number(value: usize) -> Expr {
+    Expr::value(Value::Number(value.to_string(), false))
 }
 
 /// The expression `template`, with `values` moved to where it has `$1`, `$2` and so on, once each.

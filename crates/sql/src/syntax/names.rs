@@ -4,21 +4,71 @@
 
 use std::collections::{HashMap, HashSet};
 
-use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Ident, OrderBy, Select, SelectItem, SetExpr, WindowType};
+use datafusion::sql::sqlparser::ast::{
+    Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByExpr, OrderByKind, Select, SelectItem, WindowType,
+};
 
-use super::{each_expression, fill, take};
+use super::{each_expression, fill, number, take};
 
-pub fn tell_apart(body: &mut SetExpr, order: &mut Option<OrderBy>) {
-    match body {
-        SetExpr::Select(select) => {
-            spell_out_keys(select, order);
-            alias_items(select);
-        }
-        SetExpr::SetOperation { left, right, .. } => {
-            [left, right].into_iter().for_each(|side| tell_apart(side, &mut None))
-        }
-        _ => {}
+pub fn tell_apart(select: &mut Select, order: &mut Option<OrderBy>) {
+    order_by_place(select, order);
+    spell_out_keys(select, order);
+    alias_items(select, order);
+}
+
+/// In `SELECT sum(v) AS v ... ORDER BY sum(v)`, DataFusion would sum the output's column again.
+fn order_by_place(select: &Select, order: &mut Option<OrderBy>) {
+    // DataFusion compares these keys with those of ORDER BY as they are written.
+    if matches!(select.distinct, Some(Distinct::On(_))) {
+        return;
     }
+    for key in order_keys(order).iter_mut().filter(|key| !is_column(&key.expr) && !matches!(key.expr, Expr::Value(_))) {
+        let mut items = select.projection.iter().map_while(|item| match item {
+            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+            _ => None,
+        });
+        if let Some(index) = items.position(|item| *item == key.expr) {
+            key.expr = number(index + 1);
+        }
+    }
+}
+
+fn order_keys(order: &mut Option<OrderBy>) -> &mut [OrderByExpr] {
+    match order {
+        Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) => keys,
+        _ => &mut [],
+    }
+}
+
+fn is_column(expr: &Expr) -> bool {
+    matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+}
+
+fn has_subquery(expr: &mut Expr) -> bool {
+    let mut found = false;
+    each_expression(expr, |part| {
+        found |= matches!(part, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. })
+    });
+    found
+}
+
+/// Whether ORDER BY has a part that DataFusion would mistake for this item, as `v` for `v::TEXT`.
+fn is_mistaken(item: &Expr, order: &mut Option<OrderBy>) -> bool {
+    let unqualified_name = |expr: &Expr| {
+        let mut expr = expr.clone();
+        each_expression(&mut expr, |part| {
+            if let Expr::CompoundIdentifier(names) = part {
+                *part = Expr::Identifier(names.remove(names.len() - 1));
+            }
+        });
+        name_of(&expr)
+    };
+    let mut found = false;
+    if order.is_some() && name_of(item) != item.to_string().to_lowercase() {
+        let name = unqualified_name(item);
+        each_expression(order, |part| found = found || unqualified_name(part) == name);
+    }
+    found
 }
 
 /// About what DataFusion would name it.
@@ -32,28 +82,38 @@ fn name_of(expr: &Expr) -> String {
     bare.to_string().to_lowercase()
 }
 
-fn alias_items(select: &mut Select) {
+fn alias_items(select: &mut Select, order: &mut Option<OrderBy>) {
+    let is_alone = select.projection.len() == 1 && order.is_none();
     let has_star =
         select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(all) if all.to_string().is_empty()));
-    let is_column = |expr: &Expr| matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
-    let mut items: Vec<_> = select.projection.iter_mut().collect();
+    let mut items: Vec<_> = select.projection.iter_mut().zip(1..).collect();
     // A column keeps its name, and a cast of it gives way.
-    items.sort_by_key(|item| !matches!(item, SelectItem::UnnamedExpr(expr) if is_column(expr)));
+    items.sort_by_key(|(item, _)| !matches!(item, SelectItem::UnnamedExpr(expr) if is_column(expr)));
     let mut uses = HashMap::new();
-    for item in items {
+    for (item, place) in items {
         let SelectItem::UnnamedExpr(expr) = item else { continue };
         if let Expr::CompoundIdentifier(parts) = expr {
             uses.entry(parts[parts.len() - 1].to_string().to_lowercase()).or_insert(0);
         }
+        // DataFusion names a subquery for its column, or only for its kind.
+        if !is_alone && has_subquery(expr) {
+            let number = uses.entry("a subquery".into()).and_modify(|uses| *uses += 1).or_insert(1);
+            *item = SelectItem::ExprWithAlias { expr: take(expr), alias: Ident::new(format!("subquery_{number}")) };
+            continue;
+        }
         let name = name_of(expr);
         let is_in_star = has_star && (is_column(expr) || matches!(expr, Expr::Cast { expr, .. } if is_column(expr)));
-        let earlier = uses.entry(name).and_modify(|uses| *uses += 1).or_insert(usize::from(is_in_star));
+        let is_taken = is_in_star || is_mistaken(expr, order);
+        let earlier = uses.entry(name).and_modify(|uses| *uses += 1).or_insert(usize::from(is_taken));
         if *earlier > 0 {
             let alias = match expr {
                 Expr::Identifier(column) => Ident { value: format!("{}_{earlier}", column.value), ..column.clone() },
                 _ => Ident::with_quote('"', format!("{expr}_{earlier}")),
             };
             *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
+        } else if !is_column(expr) && order_keys(order).iter().any(|key| key.expr == number(place)) {
+            // After a GROUP BY, DataFusion finds an item by its place only if it has an alias.
+            *item = SelectItem::ExprWithAlias { alias: Ident::with_quote('"', expr.to_string()), expr: take(expr) };
         }
     }
 }
@@ -77,7 +137,6 @@ fn spell_out_keys(select: &mut Select, order: &mut Option<OrderBy>) {
     each_expression(&mut select.projection, spell_out);
     each_expression(&mut select.group_by, spell_out);
     each_expression(&mut select.having, spell_out);
-    each_expression(&mut select.named_window, spell_out);
     each_expression(&mut select.qualify, spell_out);
     each_expression(order, spell_out);
 }

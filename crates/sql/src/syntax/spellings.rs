@@ -2,10 +2,11 @@
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Function, Ident, JoinOperator, LimitClause, ObjectName, OrderByExpr, OrderByKind, Query,
-    Select, SelectFlavor, SelectItem, SetExpr, Value, ValueWithSpan,
+    Select, SelectFlavor, SelectItem, SetExpr, TableAliasColumnDef, TableFactor, Value, ValueWithSpan,
 };
+use itertools::Itertools;
 
-use super::{fill, plain_arguments, text_of};
+use super::{fill, number, plain_arguments, text_of};
 
 pub fn in_query(query: &mut Query) {
     fetch_as_limit(query);
@@ -39,10 +40,6 @@ fn order_by_all(query: &mut Query) {
     }
 }
 
-fn number(value: usize) -> Expr {
-    Expr::value(Value::Number(value.to_string(), false))
-}
-
 pub fn in_select(select: &mut Select) {
     // DataFusion would select no columns.
     if select.flavor == SelectFlavor::FromFirstNoSelect {
@@ -55,10 +52,59 @@ pub fn in_select(select: &mut Select) {
             _ => {}
         }
     }
+    select.selection.iter_mut().for_each(rows_in_as_exists);
+}
+
+/// As in PostgreSQL, `unnest(list) AS x` names its column too.
+pub fn in_table(table: &mut TableFactor) {
+    if let TableFactor::UNNEST { alias: Some(alias), array_exprs, .. } = table
+        && alias.columns.is_empty()
+        && array_exprs.len() == 1
+    {
+        alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
+    }
+}
+
+/// `(a, b) IN (SELECT ...)`. EXISTS is FALSE where IN is NULL, which is the same to a WHERE, and to its ANDs and ORs.
+fn rows_in_as_exists(condition: &mut Expr) {
+    match condition {
+        Expr::Nested(inner) => rows_in_as_exists(inner),
+        Expr::BinaryOp { left, op: BinaryOperator::And | BinaryOperator::Or, right } => {
+            [left, right].into_iter().for_each(|side| rows_in_as_exists(side))
+        }
+        Expr::InSubquery { expr, subquery: rows, negated: false } => {
+            let Expr::Tuple(values) = &mut **expr else { return };
+            let names = (1..=values.len()).map(|place| format!("__in_{place}")).join(", ");
+            let tests = (1..=values.len()).map(|place| format!("__in_{place} = (${place})")).join(" AND ");
+            let mut exists =
+                fill(&format!("EXISTS (SELECT 1 FROM (SELECT 1) AS __in ({names}) WHERE {tests})"), values);
+            if let Expr::Exists { subquery, .. } = &mut exists
+                && let SetExpr::Select(select) = &mut *subquery.body
+                && let TableFactor::Derived { subquery: stand_in, .. } = &mut select.from[0].relation
+            {
+                std::mem::swap(stand_in, rows);
+            }
+            *condition = exists;
+        }
+        _ => {}
+    }
+}
+
+/// A double would lose digits of a number such as 12345678901234567.89.
+fn long_as_decimal(digits: &str) -> Option<Expr> {
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let (precision, scale) = (whole.len() + fraction.len(), fraction.len());
+    let is_long = whole.len() > 9 && (16..=38).contains(&precision) && digits.parse::<u64>().is_err();
+    (is_long && !digits.contains(['e', 'E'])).then(|| fill(&format!("'{digits}'::DECIMAL({precision}, {scale})"), []))
 }
 
 pub fn in_expression(expr: &mut Expr) {
     match expr {
+        Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. })
+            if let Some(exact) = long_as_decimal(digits) =>
+        {
+            *expr = exact
+        }
         // DataFusion's is XOR.
         Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right } => {
             *expr = fill("power($1, $2)", [&mut **left, right])
@@ -128,6 +174,7 @@ fn synonym(name: &str) -> Option<&'static str> {
         "ceiling" => "ceil",
         "datediff" => "date_diff",
         "list" => "array_agg",
+        "rand" => "random",
         "regexp_matches" => "regexp_like",
         "sign" => "signum",
         "variance" => "var_samp",
