@@ -48,3 +48,38 @@ The larger worker, idle between jobs:
 The other worker's bytes in use went up and down between 474 and 546 KiB. At about job 75, its resident memory was 67 MiB
 of the program's file and 243 MiB in mimalloc's two arenas, of which 108 were huge pages from before it was first short.
 So it is freed memory that the allocator keeps. It grows ever more slowly, and we changed nothing.
+
+## Tried and dropped: a heap that fragments less
+
+**Problem.** A worker of the Local run grows to 450 MiB with tasks of 16 MiB, and the kernel's zeroing of that memory was
+7% of the nightly job's profile, and up to 20% of shorter queries'. mimalloc sets memory aside for each size and thread.
+
+The Local run on a quiet 32-core EPYC, nine runs each in turns (cdb3d7a). Medians:
+
+| Allocator | Wall s | Kernel CPU s | Peak MiB |
+|---|---|---|---|
+| mimalloc | 5.68 | 6.6 | 433 |
+| jemalloc | 6.51 | 26.7 | 192 |
+| jemalloc with huge pages | 5.61 | 7.0 | 207 |
+| Blocks of 64 KiB or more in one glibc heap | 5.16 | 6.6 | 226 |
+| The same with huge pages | 5.28 | 5.7 | 233 |
+
+That looked like half the memory for nothing, so we built the fourth properly (b0d77ee), and ran it in turns with 72ebb70.
+Wall seconds and peak MiB; the last two of five pairs are left out of the table because the host's speed changed
+between their halves (4.99 to 6.73 s before and 4.78 to 5.69 s after, for the second row):
+
+| | mimalloc | One heap |
+|---|---|---|
+| Nightly, first run on a fresh machine | 9.05; 354 | 7.14; 204 |
+| Nightly | 6.98, 7.00; 380 | 6.65, 7.01; 248 |
+| Late-scans | 12.22, 11.48; 406 | 11.91, 11.65; 227 |
+| Nightly with `--memory 512MiB` | 8.13, 8.03; 264 | 6.73, 6.94; 185 |
+| Nightly on **one worker of 16 slots** | 6.40, 6.47; 2,313 | **8.17, 8.37**; 1,478 |
+
+**We kept mimalloc.** One heap wins where memory is short or has never been touched, and changes nothing on a warm
+machine. But a worker with many slots, which is the default on a large machine, is 28% slower: we suspect the heap's lock,
+and blocks that move between cores, but did not profile it. Choosing by the number of slots would mean keeping both
+designs. jemalloc with a heap for each thread and huge pages might have both gains, and is the thing to try next.
+
+**Wrong guess:** that half the memory would be 5% of the job. Most of that zeroing was the virtual machine's host
+finding pages, which it does only once.
