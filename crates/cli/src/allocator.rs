@@ -68,20 +68,57 @@ fn resident_bytes() -> Option<usize> {
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         before_allocating(layout.size());
+        if sys(layout.size()) {
+            return unsafe { other().alloc(layout) };
+        }
         unsafe { MiMalloc.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         before_allocating(layout.size());
+        if sys(layout.size()) {
+            return unsafe { other().alloc_zeroed(layout) };
+        }
         unsafe { MiMalloc.alloc_zeroed(layout) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         before_allocating(size);
+        match (sys(layout.size()), sys(size)) {
+            (true, true) => return unsafe { other().realloc(block, layout, size) },
+            (false, false) => {}
+            _ => unsafe {
+                let n = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+                std::ptr::copy_nonoverlapping(block, n, size.min(layout.size()));
+                self.dealloc(block, layout);
+                return n;
+            },
+        }
         unsafe { MiMalloc.realloc(block, layout, size) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        if sys(layout.size()) {
+            return unsafe { other().dealloc(block, layout) };
+        }
         unsafe { MiMalloc.dealloc(block, layout) }
     }
+}
+
+static T: AtomicUsize = AtomicUsize::new(0);
+fn sys(n: usize) -> bool {
+    let mut t = T.load(Relaxed);
+    if t == 0 {
+        unsafe {
+            let p = libc::getenv(c"OTHER_FROM_BYTES".as_ptr());
+            t = if p.is_null() { usize::MAX } else { libc::atoi(p) as usize }
+        };
+        T.store(t, Relaxed)
+    }
+    n >= t
+}
+
+/// An experiment: blocks of `OTHER_FROM_BYTES` or more go to glibc, or to jemalloc if that number is odd.
+fn other() -> &'static dyn GlobalAlloc {
+    if T.load(Relaxed) % 2 == 1 { &tikv_jemallocator::Jemalloc } else { &std::alloc::System }
 }
