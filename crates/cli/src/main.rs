@@ -118,7 +118,7 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    allocator::start_small();
+    allocator::start();
     let Arguments { command, log, log_json } = Arguments::parse();
     start_logging(log.as_deref().unwrap_or(command.default_log()), log_json);
     raise_open_file_limit();
