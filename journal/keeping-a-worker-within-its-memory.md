@@ -59,27 +59,27 @@ The Local run on a quiet 32-core EPYC, nine runs each in turns (cdb3d7a). Median
 | Allocator | Wall s | Kernel CPU s | Peak MiB |
 |---|---|---|---|
 | mimalloc | 5.68 | 6.6 | 433 |
-| jemalloc | 6.51 | 26.7 | 192 |
+| jemalloc | 6.52 | 26.7 | 192 |
 | jemalloc with huge pages | 5.61 | 7.0 | 207 |
 | Blocks of 64 KiB or more in one glibc heap | 5.16 | 6.6 | 226 |
 | The same with huge pages | 5.28 | 5.7 | 233 |
 
 That looked like half the memory for nothing, so we built the fourth properly (b0d77ee), and ran it in turns with 72ebb70.
-Wall seconds and peak MiB; the last two of five pairs are left out of the table because the host's speed changed
-between their halves (4.99 to 6.73 s before and 4.78 to 5.69 s after, for the second row):
+Wall seconds of five pairs, and the highest peak in MiB. The first pair met a fresh machine, and the host became a
+quarter faster in the middle of the fourth.
 
 | | mimalloc | One heap |
 |---|---|---|
-| Nightly, first run on a fresh machine | 9.05; 354 | 7.14; 204 |
-| Nightly | 6.98, 7.00; 380 | 6.65, 7.01; 248 |
-| Late-scans | 12.22, 11.48; 406 | 11.91, 11.65; 227 |
-| Nightly with `--memory 512MiB` | 8.13, 8.03; 264 | 6.73, 6.94; 185 |
-| Nightly on **one worker of 16 slots** | 6.40, 6.47; 2,313 | **8.17, 8.37**; 1,478 |
+| Nightly | 9.05, 6.98, 7.00, 6.73, 4.99; 430 | 7.14, 6.65, 7.01, 4.78, 5.69; 248 |
+| Late-scans | 13.31, 12.22, 11.48, 10.82, 7.99; 455 | 13.54, 11.91, 11.65, 7.86, 9.29; 233 |
+| Nightly in tasks of 100 MiB | 8.39, 8.71, 8.40, 7.82, 6.16; 830 | 9.53, 8.21, 8.41, 5.93, 5.78; 536 |
+| Nightly with `--memory 512MiB` | 8.65, 8.13, 8.03, 7.69, 6.00; 264 | 7.31, 6.73, 6.94, 4.69, 5.03; 187 |
+| Nightly on **one worker of 16 slots** | 6.66, 6.40, 6.47, 6.11, 5.65; 2,320 | **9.02, 8.17, 8.37, 6.08, 6.46**; 1,496 |
 
 **We kept mimalloc.** One heap wins where memory is short or has never been touched, and changes nothing on a warm
-machine. But a worker with many slots, which is the default on a large machine, is 28% slower: we suspect the heap's lock,
+machine. But a worker with many slots, which is the default on a large machine, is 14 to 35% slower: we suspect the heap's lock,
 and blocks that move between cores, but did not profile it. Choosing by the number of slots would mean keeping both
 designs. jemalloc with a heap for each thread and huge pages might have both gains, and is the thing to try next.
 
-**Wrong guess:** that half the memory would be 5% of the job. Most of that zeroing was the virtual machine's host
-finding pages, which it does only once.
+**Wrong guess:** that half the memory would be 5% of the job. The kernel took 27 s in a fresh machine's first run and 9 s
+in later ones, so most of that cost seems to be the virtual machine's host finding pages, which it does once.
