@@ -14,6 +14,8 @@ that struck that very worker, and each seed draws from at most five of the ninet
   company now counts half, and a suspect gets no new company.
 - 14 of 100,000: once reruns could be launched before their input was whole, a killer and an innocent task waited on
   one worker and died together every time. Suspects are not launched early.
+- 1 of 50,000, later: three tasks waited on a worker for a lost output, a second loss blocked a fourth, and two more
+  came in its place. A task that would be the fourth to wait is now taken back.
 
 Twice the check was wrong, not the scheduler. In 51 seeds a task failed while the coordinator was down, so that its
 second run looked unprovoked; the oracle now excuses exactly the tasks that really failed, where before it excused all

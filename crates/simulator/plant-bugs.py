@@ -19,7 +19,7 @@ BUGS = [
     ("a reader's proof of its input is not checked", "attempts.rs", "product.input_digest != self.jobs[&id.job].input_digest(id)", "false"),
     ("every lost output is redone", "graph.rs", "!self.has_readers || self.demand.covers(index)", "true"),
     ("a reader that leaves is counted as staying", "sums.rs", "self.count(1, range, -1);", ""),
-    ("a started rerun is stopped when its last reader ends", "need.rs", "if !is_missing || is_idle {", "if !must_run || is_idle {"),
+    ("a started rerun is stopped when its last reader ends", "need.rs", "if !is_missing || is_idle ||", "if !must_run || is_idle ||"),
     ("a stalled worker is treated as a silent one", "health.rs", "Some(_) => Reach::Expected", "Some(_) => Reach::Doubtful"),
     ("the coordinator blames workers for its own pause", "lib.rs", ".min(LONGEST_GAP_MS)", ""),
     ("waiting readers keep their worker's room", "need.rs", "self.set_blocked(attempt.id, blocker.is_some());", ""),

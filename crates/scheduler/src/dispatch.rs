@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 
 use crate::express::LANE_DEPTH;
 use crate::graph::{Ticket, Urgency};
+use crate::need::BLOCKED_PER_SLOT;
 use crate::*;
 
 /// The `level` of a worker that has a task for each slot.
@@ -59,7 +60,8 @@ impl Scheduler {
             };
             // A task whose input is being redone fetches the rest meanwhile, before more of it can be lost.
             let may_wait_on = |worker: &WorkerId| {
-                let has_room = self.workers[worker].attempts.len() < 3 * self.workers[worker].slots as usize;
+                let worker = &self.workers[worker];
+                let has_room = (worker.attempts.len() as u32) < BLOCKED_PER_SLOT * worker.slots;
                 has_room && !self.is_suspect(ticket.task)
             };
             let blocker = self.jobs[&ticket.task.job].blocker(ticket.task);

@@ -13,6 +13,9 @@ use crate::graph::{Attempt, Ticket, Urgency};
 use crate::health::Reach;
 use crate::*;
 
+/// How many attempts may wait on a worker for an output that cannot be read.
+pub(crate) const BLOCKED_PER_SLOT: u32 = 3;
+
 impl Scheduler {
     pub(crate) fn settle(&mut self) {
         loop {
@@ -52,7 +55,8 @@ impl Scheduler {
         for attempt in &attempts {
             // One that has started may finish although its last reader has: the next stage often reads the same input.
             let is_idle = attempt.run.is_none() && (!must_run || (computing && !deserves_twin));
-            if !is_missing || is_idle {
+            let is_one_too_many = blocker.is_some() && self.has_no_room_to_block(attempt);
+            if !is_missing || is_idle || is_one_too_many {
                 self.withdraw(attempt.id);
             } else if attempt.run.is_none() {
                 self.set_blocked(attempt.id, blocker.is_some());
@@ -116,6 +120,13 @@ impl Scheduler {
             let affected = input.demand.change(producers, hungry, &input.missing);
             self.stale_tasks.extend(affected.into_iter().map(|index| TaskId { job: id.job, stage: *stage, index }));
         }
+    }
+
+    /// A blocked attempt makes room for another, which the next loss may block too, and each keeps its staged input.
+    fn has_no_room_to_block(&self, attempt: &Attempt) -> bool {
+        let worker = &self.workers[&attempt.worker];
+        let blocked = worker.attempts.len() as u32 - worker.load;
+        attempt.run.is_none() && !attempt.blocked && worker.connected && blocked >= BLOCKED_PER_SLOT * worker.slots
     }
 
     pub(crate) fn set_blocked(&mut self, id: AttemptId, blocked: bool) {

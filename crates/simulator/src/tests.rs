@@ -13,6 +13,12 @@ fn ten_thousand_seeds_keep_the_promises() {
     assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
 }
 
+/// Three readers wait on a worker for a lost output, and a second loss blocks the one that was ready beside them.
+#[test]
+fn one_loss_after_another_piles_up_no_readers() {
+    run(&seeds::setup(47_978)).unwrap();
+}
+
 #[test]
 fn the_seeds_reach_every_kind_of_rerun() {
     let outcomes: Vec<Outcome> = (0..500).map(|seed| run(&seeds::setup(seed)).unwrap()).collect();
