@@ -38,7 +38,7 @@ profile was led by the scheduler's `settle`, and workers looked stalled, because
 
 **A wrong guess** was 32754c6, which launches first runs whose input is missing. But the costly lines are in 0ee435a too.
 It is the *plan* that has changed. The planner now counts a window's working space, so it wants 17,600 pieces of these
-narrow rows. A pilot makes at most 13,107 cuts, so a recut of 9,000 tasks comes first, and the kill falls there. Each of
+narrow rows. A pilot made at most 13,107 cuts, so a recut of 9,000 tasks came first, and the kill fell there. Each of
 those tasks reads its own range of the maps.
 
 **The cause.** When the first reader of a range came or its last went, the scheduler looked again at every missing output
@@ -58,4 +58,8 @@ takeover there were 121 for each task, and there are 3.
 
 So mass losses had the same fault, which nobody had measured. Thirty now cost at most 8 s of CPU, which includes 18,000
 reruns and the rest of the job. The job is still 10 s longer than at 0ee435a, and has a stage and 16,600 tasks more.
-**The recut is a real cost:** any shuffle that needs more than 13,107 pieces moves a part of its rows twice.
+
+**The recut was a real cost**, which the 40 TB job would have paid too: any shuffle that needed more than 13,107 pieces
+moved a part of its rows twice. That bound allowed for every key being just heavy enough to earn three more cuts. The
+planner now tries up to 32,768 steps, and widens them only if the cuts do come to too many. The real size has no recut
+any more: 20,123 pieces follow the maps directly.

@@ -137,6 +137,9 @@ def test_subqueries_and_windows_as_values(cluster, tables, values):
     "query",
     [
         "SELECT * FROM stored z LEFT JOIN (SELECT id, half FROM u WHERE id > 3) a USING (id)",
+        "SELECT u.id, t.k FROM t LEFT JOIN (SELECT * FROM u WHERE id > 3) u USING (id) ORDER BY id NULLS LAST LIMIT 1",
+        "SELECT count(*) FROM t a JOIN t b USING (id), u c JOIN u d USING (id)",
+        "SELECT DATE '2020-01-01' + id::INT, DATE '2020-01-01' + TIME '10:00:00' FROM t",
         "SELECT id, * FROM stored JOIN (SELECT half, id FROM u) a USING (id) WHERE id > 1",
         "SELECT * FROM (SELECT k, s FROM t) FULL JOIN (SELECT id AS k FROM t) USING (k) RIGHT JOIN (FROM u) u USING (k)",
         "SELECT k, count(t.k) FROM t FULL JOIN (SELECT id AS k FROM u) USING (k) WHERE k > 1 GROUP BY k",
@@ -176,6 +179,8 @@ def test_joins_groups_and_filters(cluster, tables, query):
         "SELECT * FROM stored z NATURAL LEFT JOIN (SELECT 1 AS id) a",
         "SELECT (SELECT max(k) FROM u WHERE u.half + u.id = t.id GROUP BY u.id) FROM t",
         "SELECT s SIMILAR TO '2' FROM t",
+        "SELECT d + INTERVAL '3 hours' FROM (SELECT NULL AS d UNION ALL SELECT DATE '2020-01-01')",
+        "SELECT lag(id, 1, 1.5) OVER (ORDER BY id) FROM t",
         "SELECT id FROM t PREWHERE k = 1",
     ],
 )

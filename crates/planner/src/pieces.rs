@@ -291,14 +291,26 @@ fn describe(first: &Exchange, key: &[Stretch], pieces: usize, division: &Divisio
     first.split_of(name, rows, pieces)
 }
 
-/// Cuts about every `step` bytes. A key of over `heavy` bytes gets buckets of its own, and is cut inside if it may be.
-fn cuts(mut points: Vec<(&Point, f64)>, step: u64, heavy: u64, division: &Division) -> Vec<Cut> {
-    let weight = |points: &[(&Point, f64)]| points.iter().map(|(_, bytes)| bytes).sum::<f64>();
-    // A heavy key makes up to three more cuts than its bytes call for.
-    let step = (step as f64).max(weight(&points) / f64::from(MAX_BUCKETS / 5)).max(1.0);
-    let heavy = (heavy as f64).max(step);
-    points.sort_by_key(|(point, _)| *point);
+fn weight(points: &[(&Point, f64)]) -> f64 {
+    points.iter().map(|(_, bytes)| bytes).sum()
+}
 
+/// Cuts about every `step` bytes, or as often as there may be buckets.
+fn cuts(mut points: Vec<(&Point, f64)>, step: u64, heavy: u64, division: &Division) -> Vec<Cut> {
+    points.sort_by_key(|(point, _)| *point);
+    let mut step = (step as f64).max(weight(&points) / f64::from(MAX_BUCKETS / 2)).max(1.0);
+    loop {
+        // A heavy key makes up to three more cuts than its bytes call for.
+        let cuts = cuts_every(&points, step, (heavy as f64).max(step), division);
+        if cuts.len() < MAX_BUCKETS as usize {
+            return cuts;
+        }
+        step *= 1.25;
+    }
+}
+
+/// A key of over `heavy` bytes gets buckets of its own, and is cut inside if it may be.
+fn cuts_every(points: &[(&Point, f64)], step: f64, heavy: f64, division: &Division) -> Vec<Cut> {
     let (mut cuts, mut filled) = (Vec::new(), 0.0);
     for key in points.chunk_by(|a, b| a.0.hash == b.0.hash) {
         let (hash, bytes) = (key[0].0.hash, weight(key));
@@ -327,4 +339,20 @@ fn cuts(mut points: Vec<(&Point, f64)>, step: u64, heavy: u64, division: &Divisi
     cuts.retain(|cut| !division.keys.is_empty() || cut.is_inside_key());
     cuts.dedup();
     cuts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_huge_shuffle_gets_as_many_cuts_as_a_routing_can_have() {
+        let division = Division { keys: vec![0], key_names: Vec::new(), order: Vec::new(), whole_keys_for: None };
+        // A few hot keys, and then so many that are just heavy that their own cuts are too many.
+        for (keys, bytes) in [(400, 7500.0), (28_000, 107.0)] {
+            let points = (0..keys).map(|key| Point { hash: key * 2, order: Box::default() }).collect_vec();
+            let count = cuts(points.iter().map(|point| (point, bytes)).collect(), 100, 100, &division).len();
+            assert!((27_000..MAX_BUCKETS as usize).contains(&count), "{count} cuts for {keys} keys");
+        }
+    }
 }

@@ -87,7 +87,7 @@ fn is_span(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Interval(_) | DataType::Duration(_))
 }
 
-fn is_date(data_type: &DataType) -> bool {
+pub fn is_date(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Date32 | DataType::Date64)
 }
 
@@ -95,7 +95,7 @@ fn is_number_or_time(data_type: &DataType) -> bool {
     data_type.is_numeric() || data_type.is_temporal()
 }
 
-fn may_have_hours(value: &Expr, data_type: &DataType) -> bool {
+pub fn may_have_hours(value: &Expr, data_type: &DataType) -> bool {
     match value {
         Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(interval)), _) => interval.nanoseconds != 0,
         _ => is_span(data_type),

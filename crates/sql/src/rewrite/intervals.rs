@@ -5,11 +5,14 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, when};
+use datafusion::logical_expr::{
+    Aggregate, BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, when,
+};
 use datafusion::optimizer::OptimizerConfig;
 use reweave_functions::intervals::{INTERVAL, INTERVAL_LENGTH, LONGEST, SHORTEST};
 
 use super::{columns_of, compared_parts, fresh_column, group_keys, project_as, rewrite_expressions};
+use crate::typing::{is_date, may_have_hours};
 
 /// Must come before constants are folded.
 pub fn in_expressions(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
@@ -30,6 +33,10 @@ pub fn in_expressions(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Tran
                     _ => return Ok(Transformed::no(part)),
                 }));
             }
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right }) => {
+                refuse_lost_hours(left, right, schema)?;
+                refuse_lost_hours(right, left, schema)?;
+            }
             Expr::AggregateFunction(call) if call.params.distinct => {
                 measure_distinct(call.func.name(), &mut call.params.args, schema)?
             }
@@ -41,6 +48,22 @@ pub fn in_expressions(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Tran
         compared_parts(&mut part).into_iter().try_for_each(|value| measure(value, schema))?;
         Ok(Transformed::yes(part))
     })
+}
+
+/// Such a date has become a timestamp by now, unless its type was not yet known when the sum was planned.
+fn refuse_lost_hours(date: &Expr, span: &Expr, schema: &DFSchema) -> Result<()> {
+    // A number of days has been cast to an interval.
+    let is_days = matches!(span, Expr::Cast(_));
+    if !is_days
+        && date.get_type(schema).is_ok_and(|it| is_date(&it))
+        && span.get_type(schema).is_ok_and(|it| may_have_hours(span, &it))
+    {
+        return plan_err!(
+            "{} is a date, and would lose the hours added to it; cast it to TIMESTAMP",
+            date.human_display()
+        );
+    }
+    Ok(())
 }
 
 fn measure_distinct(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {

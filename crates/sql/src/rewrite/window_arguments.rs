@@ -1,14 +1,15 @@
 //! Some arguments of window functions are read once, not for each row. They must have been folded to constants.
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, plan_err};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 
 pub fn refuse_variables(plan: &LogicalPlan) -> Result<()> {
-    plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(check))).map(drop)
+    plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(|part| check(part, node)))).map(drop)
 }
 
-fn check(part: &Expr) -> Result<TreeNodeRecursion> {
+fn check(part: &Expr, node: &LogicalPlan) -> Result<TreeNodeRecursion> {
     let Expr::WindowFunction(call) = part else { return Ok(TreeNodeRecursion::Continue) };
     let name = call.fun.name();
     let constants: &[_] = match name {
@@ -23,9 +24,19 @@ fn check(part: &Expr) -> Result<TreeNodeRecursion> {
             Some(Expr::Literal(value, _)) if value.is_null() && role != "default" => {
                 return plan_err!("the {role} of {name} must not be NULL");
             }
+            Some(Expr::Literal(value, _)) if role == "default" && loses_fraction(value, &call.params.args[0], node) => {
+                return plan_err!(
+                    "the default of {name} has a fraction, but its values are integers; cast them to DOUBLE"
+                );
+            }
             None | Some(Expr::Literal(..)) => {}
             Some(_) => return plan_err!("the {role} of {name} must be a constant"),
         }
     }
     Ok(TreeNodeRecursion::Continue)
+}
+
+fn loses_fraction(default: &ScalarValue, values: &Expr, window: &LogicalPlan) -> bool {
+    let has_fraction = default.cast_to(&DataType::Float64).and_then(f64::try_from).is_ok_and(|it| it.fract() != 0.0);
+    has_fraction && values.get_type(window.schema()).is_ok_and(|found| found.is_integer())
 }

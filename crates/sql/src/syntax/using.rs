@@ -103,6 +103,8 @@ impl Shared {
 impl Sides {
     /// Turns USING into ON wherever the left column is known. Gives `None` if the joins cannot be followed.
     fn add(&mut self, tables: &mut TableWithJoins) -> Option<()> {
+        // A join does not see the tables before a comma.
+        let earlier = std::mem::take(&mut self.shared);
         let first = self.add_table(&mut tables.relation)?;
         for join in &mut tables.joins {
             let right = self.add_table(&mut join.relation)?;
@@ -122,6 +124,12 @@ impl Sides {
                         *constraint = JoinConstraint::On(tests.into_iter().reduce(both)?);
                     }
                 }
+            }
+        }
+        for (name, shared) in earlier {
+            // A name that both have is left ambiguous.
+            if self.shared.remove(&name).is_none() {
+                self.shared.insert(name, shared);
             }
         }
         Some(())
@@ -183,6 +191,11 @@ impl Sides {
     }
 
     fn qualify(mut self, select: &mut Select, order: &mut Option<OrderBy>, has_star: bool) {
+        let qualified = select.projection.iter().filter_map(|item| match item {
+            SelectItem::UnnamedExpr(Expr::CompoundIdentifier(parts)) => parts.last().map(normalized),
+            _ => None,
+        });
+        let qualified: Vec<String> = qualified.collect();
         for item in &mut select.projection {
             if let SelectItem::UnnamedExpr(expr) = item
                 && let Expr::Identifier(name) = expr
@@ -203,6 +216,7 @@ impl Sides {
                 other => select.projection.push(other),
             }
         }
+        self.shared.retain(|name, _| !qualified.contains(name));
         if !has_star {
             each_own_expression(order, |part| self.substitute(part));
         }
