@@ -24,6 +24,9 @@ turns, that came to 2.6 million events and 58 of the test's 68 s, and on a busy 
 that it may wait. The runner still reads the whole text until it holds still, but parses only what is new, and the test
 took 23 s. The workers' turns and every limit are as they were.
 
+**And it must wait for the log.** Starts and finishes linger for 20 ms before they are logged, so the events can hold
+still while they are behind. Each look therefore [waits 30 ms first](tests-changed-after-failing.md#faults-struck-late).
+
 The steps of the commit are too close together for any of this, so there the coordinator has one hook,
 `REWEAVE_CRASH_AT`.
 

@@ -53,6 +53,39 @@ the commit of this note).
 No other assertion was weakened. TPC-H and TPC-DS are now compared to nine places, and every task of a split trap is held
 to 100 rows, summaries and matches included.
 
+## Since 1bc1e21
+
+| Change | Was the old test wrong? | Was the new one as strict? |
+|---|---|---|
+| The simulator's fair shares (d1f698d, f24fa8a) | No | Stricter: [see below](#the-simulators-test-of-fair-shares) |
+| Each cut counts its own packets (3b654f3) | Yes | Yes: [see below](#one-cut-hid-another) |
+| The merged column of a full join (d47d418) | It demanded the refusal of a query that is now answered | Yes. It checks that answer, and the refusal of the forms that are still refused |
+| The fault runner parses only new events (839362e), and the log lingers (9d545b9) | No | **No.** Some faults struck late: [see below](#faults-struck-late) |
+| The test of dividing without a pilot got slots of 1 GiB, not 64 MiB (72ebb70) | Yes. A pilot is spared only if one task could hold all the rows. With a window's working space that is 6.75 MB in such a slot, and the test has 7.2 MB | Yes, and it hides no bug. Real workers with 64 MiB a slot run the pilot for 300,000 rows and not for 260,000, and with 80 MiB for neither. Every answer was DuckDB's. No test pins that limit |
+| The tests of operators and tables | No | Yes. No assertion was removed or changed: the old tests only follow new signatures |
+
+## Faults struck late
+
+The lockstep runner reads the events until they hold still. Once starts and finishes lingered for 20 ms, they held
+still while they were behind, and the workers could get another turn. To measure it, the job was stopped where a test
+strikes, and its events were read again 0.3 or 0.4 s later. The table gives what had really finished by then, as the
+median of 7 to 10 runs on a busy machine:
+
+| The moment | An engine before the linger, the old runner | The linger, the old runner | The linger, 839362e's runner | Now |
+|---|---|---|---|---|
+| 15%, 40% and 70% of the tasks | 19, 43, 72 | 18, 44, 73 | 19, 43, 73 | 16, 41, 72 |
+| Looks at those that were behind, of 30 | 18 | 16 | 25 | 6 |
+| The first of 147 readers, with `random()` | 3 | 6.5 | 7.5 | 4 |
+| The same, with a tied `row_number` | 1.5 | 5.5 | 7 | 3 |
+| The first of 24 readers of a `LIMIT`, and the most | 3, 7 | 8, 15 | 10, 12 | 8, 8 |
+| The first of about 360 readers of a relay | 8 | 8 | 8 | 7 |
+| The first of 2,000 reducers | 16 | 6 | 16 | 8 |
+
+So the shares had not moved, but "the first reader" had, and mostly through the linger. In no run had a victim's needed
+outputs stopped being needed. Each look now waits out the linger first. No limit, workload, seed or workers' turn changed.
+The `LIMIT` still strikes later than it did: its first eight readers now often end within one turn of the workers, which
+no observer can divide.
+
 ## The simulator's test of fair shares
 
 `busy_jobs_hold_the_slots_that_they_are_due` was made longer after it failed, until each job had 300 tasks for each slot

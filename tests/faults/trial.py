@@ -27,6 +27,8 @@ PREVIOUS = pa.table({"previous": [1, 2, 3]})
 # Many tasks in every stage, and the hot hub split, on a small input.
 OPTIONS = {"broadcast_limit": 0, "task_bytes": 400_000}
 STEP_S = 0.01
+# The coordinator lets starts and finishes linger for 20 ms before it logs them, and only then do they show as events.
+LINGER_S = 0.03
 SMALL_DISK = ["unshare", "--mount", "sh", "-c", 'mkdir -p "$0" && mount -t tmpfs -o size=128m disk "$0" && exec "$@"']
 
 
@@ -134,6 +136,7 @@ class Trial:
 
         Only the new ones are parsed and replayed, or a job of thousands of tasks would wait minutes for its observer.
         """
+        time.sleep(LINGER_S)
         before = None
         while (lines := self.cluster.event_lines(self.job, patience_s=2)) != before:
             before = lines
