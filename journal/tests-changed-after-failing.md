@@ -86,6 +86,13 @@ outputs stopped being needed. Each look now waits out the linger first. No limit
 The `LIMIT` still strikes later than it did: its first eight readers now often end within one turn of the workers, which
 no observer can divide.
 
+**A second reviewer** found the runner as strict as at 1bc1e21, with no limit, seed or workload changed, and the `LIMIT`
+still struck with 6 to 8 of 24 readers finished and 16 not started. But that test asserted only that something ran again,
+and all three of its cases struck before anything had read the rows that SQL leaves open: the "147 readers" above are
+the scans, which follow a pilot, and the 24 come before the `LIMIT`. It stays, and a new test beside it strikes once a
+part is written and demands that a lost output of those rows was read both before the loss and after its rerun, which
+held in 20 runs of 20 for each case.
+
 ## The simulator's test of fair shares
 
 `busy_jobs_hold_the_slots_that_they_are_due` was made longer after it failed, until each job had 300 tasks for each slot

@@ -11,7 +11,7 @@ from collections import Counter
 
 import pytest
 from faults import Network, Trial, catalog
-from harness import JOBS, Dataset, assert_same_rows, job_files, wait_for
+from harness import JOBS, Dataset, Events, assert_same_rows, job_files, wait_for
 
 namespaces = pytest.mark.skipif(bool(Network.why_unavailable()), reason=str(Network.why_unavailable()))
 
@@ -131,8 +131,7 @@ UNREPEATABLE = {
 }
 
 
-@pytest.mark.parametrize("case", UNREPEATABLE)
-def test_a_query_with_many_right_answers_gets_one_of_them(tmp_path, data, case):
+def many_right_answers(tmp_path, data, case):
     query, expected, actual = UNREPEATABLE[case]
 
     def check(table):
@@ -141,12 +140,46 @@ def test_a_query_with_many_right_answers_gets_one_of_them(tmp_path, data, case):
         assert_same_rows(db.sql(expected), db.sql(actual))
 
     script = f"{job_files('nightly')[0].read_text()} COPY ({query}) TO '${{output}}' STORED AS DELTA"
-    with Trial(tmp_path, data, script=script, check=check, options={"task_bytes": 200_000}) as trial:
+    return Trial(tmp_path, data, script=script, check=check, options={"task_bytes": 200_000})
+
+
+def read_by(stage, task_events):
+    """The outputs that those tasks of a planned stage read."""
+    tasks = keys(task_events)
+    reads = [read for task in stage["tasks"] if (stage["stage"], task["task"]) in tasks for read in task["reads"]]
+    return {(read["stage"], producer) for read in reads for producer in range(*read["producers"])}
+
+
+@pytest.mark.parametrize("case", UNREPEATABLE)
+def test_a_query_with_many_right_answers_gets_one_of_them(tmp_path, data, case):
+    with many_right_answers(tmp_path, data, case) as trial:
         trial.start()
-        # Some readers have used the first version of the scans, and others will use the second.
-        trial.advance_until(lambda: trial.events.of("task_finished", stage=1), "a reader to finish")
+        trial.advance_until(lambda: trial.events.of("task_finished", stage=1), "the second stage to be under way")
         catalog.kill(trial)
         assert trial.finish().events.reruns()
+
+
+@pytest.mark.parametrize("case", UNREPEATABLE)
+def test_the_readers_of_an_output_and_of_its_rerun_see_the_same_right_answer(tmp_path, data, case):
+    def writers_have_begun():
+        stages = [stage for stage in trial.events.of("stage_planned") if stage["title"].endswith("write")]
+        return stages and trial.events.of("task_finished", stage=stages[0]["stage"]) and stages[0]
+
+    with many_right_answers(tmp_path, data, case) as trial:
+        trial.start()
+        writers = trial.advance_until(writers_have_begun, "a part to be written")
+        _, lost = catalog.kill(trial)
+        before = trial.events
+        events = trial.finish().events
+
+    # The rows that SQL leaves open are the writers' earliest input. A later one only summarizes them.
+    open_stage = min(read["stage"] for task in writers["tasks"] for read in task["reads"])
+    read_before = read_by(writers, before.of("task_finished"))
+    read_after = set()
+    for position, event in enumerate(events):
+        if position >= len(before) and event["event"] == "task_finished" and event["stage"] == open_stage:
+            read_after |= keys([event]) & read_by(writers, Events(events[position:]).of("task_started"))
+    assert lost & read_before & read_after, "no output was read both before its loss and after its rerun"
 
 
 def test_a_skipped_line_counts_once_however_often_it_is_read(tmp_path, data):
