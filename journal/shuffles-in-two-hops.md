@@ -24,7 +24,7 @@ The third needs nothing new in the worker or the scheduler. A relay is an ordina
 
 ## Results
 
-Deep with `partitions=10000`, against the usual run on the same five machines. [Every run](../docs/benchmarks-at-scale.md).
+Deep with `partitions=10000`, against the usual run on the same five machines. [The last build's runs](../docs/benchmarks-at-scale.md).
 
 | Build | Wall | Workers' CPU | Seconds after the scan |
 |---|---|---|---|
@@ -32,8 +32,10 @@ Deep with `partitions=10000`, against the usual run on the same five machines. [
 | Two hops, with 10,000 relay tasks (`20226f5`) | 1.31, 1.55 × | 1.28, 1.37 × | 236, 227 |
 | And four short tasks to a slot in place of two (`5f498f9`) | 1.33, 1.32 × | 1.34, 1.16 × | 250, 219 |
 | And relay tasks of the usual size, 690 of them (`6ea0bb3`) | 1.34, 1.24, 1.35 × | 1.34, 1.13, 1.23 × | 219, 207, 246 |
+| And the cuts searched as a tree (`0bad4ec`) | 1.32, 1.25, 1.41, 1.22 × | 1.26, 1.04, 1.41, 1.14 × | 221 in the first |
 
-**The limit of 1.25 is still missed.** The relay alone is a sixth of the usual run.
+**The limit of 1.25 is still missed.** The relay alone is a sixth of the usual run. The tree took its computing from 138 s to
+91, on other machines, but made the usual run's join cheaper too, from 196 s to 136.
 
 - **A wrong guess:** the machines were a sixth idle in these stages, and we blamed the wait for the next order. A deeper
   queue changed nothing that we could measure, and was removed (`704d61f`).
