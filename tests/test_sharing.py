@@ -5,7 +5,7 @@ from collections import Counter
 import psutil
 import pytest
 from harness import Cluster, wait_for
-from harness.clients import ENDLESS, as_user, flight, guarded_cluster
+from harness.clients import ENDLESS, TOKENS, as_user, flight, guarded_cluster
 
 FILES = 150
 SMALL_TASKS = {"task_bytes": 1}
@@ -35,7 +35,12 @@ def race(folder, many_tasks, contenders):
         ]
         wait_for(lambda: states(cluster)["queued"] == len(jobs), "the jobs to wait for a worker")
         cluster.add_worker()
-        starts = [[it["time_ms"] for it in job.wait().events.of("task_started") if it["stage"] == 0] for job in jobs]
+        return starts_side_by_side(jobs, "w1")
+
+
+def starts_side_by_side(jobs, worker):
+    started = [job.wait().events.of("task_started") for job in jobs]
+    starts = [[it["time_ms"] for it in events if (it["stage"], it["worker"]) == (0, worker)] for events in started]
     assert all(len(times) >= FILES for times in starts)
     begin, end = max(map(min, starts)), min(map(max, starts))
     return [sum(begin <= time <= end for time in times) for times in starts]
@@ -50,6 +55,46 @@ def test_more_jobs_bring_a_user_no_more_slots(tmp_path, many_tasks):
 def test_priority_goes_first_and_starves_nobody(tmp_path, many_tasks):
     urgent, other = race(tmp_path, many_tasks, [("admin", 1), ("bob", 0)])
     assert urgent > 2 * other > FILES / 20
+
+
+def test_a_running_job_gets_the_share_of_its_new_priority_and_keeps_it_through_a_restart(tmp_path, many_tasks):
+    files, query = many_tasks
+    with guarded_cluster(tmp_path, read=[files], workers=0, slots=12, memory="4GiB") as cluster:
+        jobs = [cluster.submit(query, env=as_user(user), options=SMALL_TASKS) for user in ("alice", "bob")]
+        wait_for(lambda: states(cluster)["queued"] == 2, "the jobs to wait for a worker")
+        first = cluster.add_worker()
+        wait_for(lambda: not states(cluster)["queued"], "the jobs to start")
+        first.process.kill()
+        [raised] = cluster.records("priority", jobs[0].id, 1)
+        assert (raised["state"], raised["priority"]) == ("running", 1)
+        cluster.coordinator.process.kill()
+        cluster.coordinator.start()
+        cluster.add_worker()
+        urgent, other = starts_side_by_side(jobs, "w2")
+        assert urgent > 2 * other
+        assert cluster.records("status", jobs[0].id)[0]["priority"] == 1
+
+
+def test_only_the_owner_or_an_admin_raises_a_priority_and_a_raised_job_leaves_the_queue(tmp_path):
+    with guarded_cluster(tmp_path, workers=2, coordinator_arguments=["--max-running", 1]) as cluster:
+
+        def refusal(user, job, priority):
+            return cluster.command("priority", job.id, priority, "--token", TOKENS[user], check=False).stderr
+
+        cluster.submit(ENDLESS, env=as_user("alice"))
+        wait_for(lambda: states(cluster)["running"], "the first job to start")
+        hers, his = (cluster.submit("SELECT 1", env=as_user(user)) for user in ("alice", "bob"))
+        wait_for(lambda: states(cluster)["queued"] == 2, "two jobs to queue")
+        assert "belongs to alice" in refusal("bob", hers, 1)
+        assert "may ask for priority 0" in refusal("alice", hers, 1)
+        assert "may ask for priority 1" in refusal("bob", his, 2)
+        assert not refusal("alice", hers, -1)
+        assert not refusal("bob", his, 1)
+        his.wait()
+        assert states(cluster)["queued"] == 1
+        assert not refusal("admin", hers, 5)
+        hers.wait()
+        assert "has ended" in refusal("admin", hers, 6)
 
 
 def test_past_the_limit_jobs_queue_and_past_the_queue_they_are_refused(tmp_path):

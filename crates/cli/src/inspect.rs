@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use reweave_protocol::Client;
 use reweave_protocol::api::{self, JobStatus, WorkerStatus, duration, unix_ms};
@@ -44,6 +44,15 @@ pub struct Job {
     cluster: Cluster,
 }
 
+#[derive(clap::Args)]
+pub struct Priority {
+    #[command(flatten)]
+    job: Job,
+    /// A whole number. The ordinary priority is 0
+    #[arg(allow_negative_numbers = true)]
+    priority: i32,
+}
+
 pub async fn jobs(cluster: Cluster) -> Result<()> {
     let jobs = cluster.client()?.jobs().await?;
     if cluster.json {
@@ -82,6 +91,16 @@ pub async fn status(Job { job, cluster }: Job) -> Result<()> {
 pub async fn cancel(Job { job, cluster }: Job) -> Result<()> {
     let status = cluster.client()?.cancel(&job).await?;
     if cluster.json { print_json(&[status]) } else { print_lines(summary(&status).pop()) }
+}
+
+pub async fn set_priority(Priority { job: Job { job, cluster }, priority }: Priority) -> Result<()> {
+    let status = cluster.client()?.set_priority(&job, priority).await?;
+    ensure!(status.priority == priority || !status.state.has_ended(), "too late: job {job} has ended");
+    if cluster.json {
+        print_json(&[status])
+    } else {
+        print_lines([format!("job {job} has priority {}", status.priority)])
+    }
 }
 
 pub async fn events(Job { job, cluster }: Job) -> Result<()> {

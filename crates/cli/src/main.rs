@@ -77,6 +77,8 @@ enum Command {
     Status(inspect::Job),
     /// Cancel a job, unless it has begun to commit
     Cancel(inspect::Job),
+    /// Change the priority of a job that waits or runs
+    Priority(inspect::Priority),
     /// Print a job's events, one JSON object a line
     Events(inspect::Job),
 }
@@ -96,6 +98,7 @@ impl Command {
             Self::Workers(cluster) => inspect::workers(cluster).await,
             Self::Status(job) => inspect::status(job).await,
             Self::Cancel(job) => inspect::cancel(job).await,
+            Self::Priority(change) => inspect::set_priority(change).await,
             Self::Events(job) => inspect::events(job).await,
         }
     }

@@ -202,11 +202,8 @@ impl Desk {
 /// Jobs.
 impl Desk {
     pub fn submit(&mut self, ticket: &Ticket, user: &User) -> Result<JobId, Problem> {
-        let User { name, admin, highest_priority } = user;
-        if ticket.priority > *highest_priority {
-            let rule = format!("{name} may ask for priority {highest_priority} at most: an admin can allow more");
-            return Err(Problem::new(ProblemKind::Forbidden, rule));
-        }
+        user.check_priority(ticket.priority)?;
+        let User { name, admin, .. } = user;
         if !admin && self.jobs.values().filter(|job| job.user == *name).count() >= self.options.max_per_user {
             return Err(Problem::new(
                 ProblemKind::Busy,
@@ -236,6 +233,16 @@ impl Desk {
             self.record(Record::Prepared(id, script));
             self.admit();
         }
+    }
+
+    pub fn set_priority(&mut self, id: JobId, priority: i32) {
+        let Some(job) = self.jobs.get_mut(&id) else { return };
+        job.priority = priority;
+        if let Phase::Running { .. } = job.phase {
+            let user = job.user.clone();
+            self.step(Event::JobSubmitted { job: id, user, priority });
+        }
+        self.record(Record::Priority(id, priority));
     }
 
     fn running(&self) -> impl Iterator<Item = &LiveJob> {

@@ -18,7 +18,7 @@ use crate::active::Active;
 use crate::event::Event;
 use crate::holder::Holder;
 use crate::ledger::{Job, wait_for};
-use crate::log::{Log, Unreadable};
+use crate::log::{Log, TAKEOVER_AFTER, Unreadable};
 use crate::process::Process;
 use crate::record::{Outcome, Ticket};
 use crate::{driver, planning};
@@ -214,6 +214,22 @@ impl Coordinator {
             }
             status => Ok(status),
         }
+    }
+
+    /// Returns once the new priority is in the log, or the job has ended.
+    pub async fn set_priority(&self, name: &str, priority: i32, user: &User) -> Result<JobStatus, Problem> {
+        let active = self.active()?;
+        self.own_status(name, user).await?;
+        user.check_priority(priority)?;
+        if let Found::Live(id, job) = find(&active, name)? {
+            active.decide(|desk| desk.set_priority(id, priority));
+            tracing::info!(job = name, user = user.name, priority, "priority set");
+            let logged =
+                wait_for(&job, |it| (it.status.priority == priority || it.status.state.has_ended()).then_some(()));
+            // Another change may overtake this one unseen. The client then asks again.
+            timeout(TAKEOVER_AFTER, logged).await.map_err(|error| unavailable(error.into()))?;
+        }
+        self.status(name).await
     }
 
     /// Live jobs and the latest ended ones, newest first, without their stages.

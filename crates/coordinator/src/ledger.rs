@@ -138,6 +138,7 @@ impl Ledger {
                 story.intent = Some(version);
             }),
             Record::Ended(job, outcome) => self.change(job, |story| story.end(time_ms, outcome)),
+            Record::Priority(job, priority) => self.change(job, |story| story.status.priority = priority),
             Record::Archived(job) => drop(self.jobs.remove(&job)),
             Record::Worker(worker, identity) => drop(self.workers.insert(worker, identity)),
             Record::Resumed => self.for_live_jobs(|story| {

@@ -34,6 +34,8 @@ pub enum Record {
     Worker(WorkerId, Arc<Identity>),
     /// A successor took over every live job.
     Resumed,
+    /// Replaces the ticket's priority, at any time before the job's end.
+    Priority(JobId, i32),
 }
 
 impl Record {

@@ -40,6 +40,7 @@ pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
         .route("/api/jobs", get(jobs).post(submit))
         .route("/api/jobs/{job}", get(status))
         .route("/api/jobs/{job}/cancel", post(cancel))
+        .route("/api/jobs/{job}/priority/{priority}", post(set_priority))
         .route("/api/jobs/{job}/events", get(events))
         .route("/api/jobs/{job}/rows/{part}", get(rows))
         .route("/api/workers", get(workers))
@@ -130,6 +131,14 @@ async fn cancel(
     Path(job): Path<String>,
 ) -> Answer<Json<JobStatus>> {
     Ok(Json(coordinator.cancel(&job, &user).await?))
+}
+
+async fn set_priority(
+    State(coordinator): Here,
+    Extension(user): Extension<User>,
+    Path((job, priority)): Path<(String, i32)>,
+) -> Answer<Json<JobStatus>> {
+    Ok(Json(coordinator.set_priority(&job, priority, &user).await?))
 }
 
 async fn events(State(coordinator): Here, Path(job): Path<String>, query: Query<Parameters>) -> Answer<Response> {

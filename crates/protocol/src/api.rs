@@ -6,6 +6,7 @@
 //! | `GET /api/jobs` | [`JobStatus`] of each recent job, newest first, without stages |
 //! | `GET /api/jobs/ID?wait_ms=N` | [`JobStatus`], once the job has ended or the wait is over |
 //! | `POST /api/jobs/ID/cancel` | [`JobStatus`] |
+//! | `POST /api/jobs/ID/priority/N` | [`JobStatus`] |
 //! | `GET /api/jobs/ID/events` | One JSON object a line |
 //! | `GET /api/jobs/ID/rows/PART` | An Arrow IPC stream |
 //! | `GET /api/workers` | [`WorkerStatus`] of each worker |

@@ -84,6 +84,11 @@ impl Client {
         parse(self.request(Method::POST, &format!("jobs/{job}/cancel"), Duration::ZERO, Bytes::new()).await?)
     }
 
+    pub async fn set_priority(&self, job: &str, priority: i32) -> Result<JobStatus, Problem> {
+        let path = format!("jobs/{job}/priority/{priority}");
+        parse(self.request(Method::POST, &path, Duration::ZERO, Bytes::new()).await?)
+    }
+
     pub async fn jobs(&self) -> Result<Vec<JobStatus>, Problem> {
         parse(self.get("jobs").await?)
     }

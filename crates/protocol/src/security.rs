@@ -19,6 +19,8 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
+use crate::api::{Problem, ProblemKind};
+
 /// A connection, in the clear or under TLS.
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
@@ -91,7 +93,7 @@ impl fmt::Debug for Security {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct User {
     pub name: String,
-    /// May fetch the rows of other users' jobs and cancel them, and has no limits of their own.
+    /// May fetch the rows of other users' jobs, cancel them and change their priority, and has no limits of their own.
     pub admin: bool,
     /// The most that their jobs may ask for.
     pub highest_priority: i32,
@@ -107,6 +109,15 @@ impl User {
             _ => return None,
         };
         Some(Self { name: name.to_owned(), admin, highest_priority })
+    }
+
+    pub fn check_priority(&self, priority: i32) -> Result<(), Problem> {
+        let Self { name, highest_priority, .. } = self;
+        if priority > *highest_priority {
+            let rule = format!("{name} may ask for priority {highest_priority} at most: an admin can allow more");
+            return Err(Problem::new(ProblemKind::Forbidden, rule));
+        }
+        Ok(())
     }
 }
 

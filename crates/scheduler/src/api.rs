@@ -9,7 +9,7 @@ use crate::*;
 #[derive(Clone, Debug)]
 pub enum Event {
     /// Slots are shared between priorities by weight, then evenly between users, then between each user's jobs.
-    /// The ordinary priority is 0. Ignored if the job is live, as it is after [`Scheduler::restore`].
+    /// The ordinary priority is 0. For a live job, this changes the priority and nothing else.
     JobSubmitted {
         job: JobId,
         user: String,

@@ -20,7 +20,7 @@ impl Scheduler {
         match *record {
             Record::JobSubmitted { job, ref user, priority } => {
                 let turn = self.launches.saturating_sub(1);
-                self.jobs.insert(job, Job { user: user.clone(), priority, turn, ..Job::default() });
+                self.jobs.entry(job).or_insert(Job { user: user.clone(), turn, ..Job::default() }).priority = priority;
             }
             Record::StagePlanned { job, stage, ref shape } => self.add_stage(job, stage, shape),
             Record::JobEnded { job } => self.remove_job(job),

@@ -102,7 +102,9 @@ impl Scheduler {
         self.now += now.saturating_sub(self.last_event).min(LONGEST_GAP_MS);
         self.last_event = self.last_event.max(now);
         match event {
-            Event::JobSubmitted { job, user, priority } if !self.jobs.contains_key(&job) => {
+            Event::JobSubmitted { job, user, priority }
+                if self.jobs.get(&job).is_none_or(|it| it.priority != priority) =>
+            {
                 self.record(Record::JobSubmitted { job, user, priority });
                 self.survey();
             }
