@@ -8,8 +8,10 @@ import sys
 import pytest
 from deltalake import DeltaTable
 
-from harness import ROOT, reweave
+from harness import REWEAVE, ROOT, reweave
+from harness.clients import TOKENS, guarded_cluster
 from harness.documents import blocks, run_shell, with_free_ports
+from harness.processes import Process
 
 
 def follow(document, folder, prelude="", epilogue=""):
@@ -45,6 +47,37 @@ def test_scheduling(tmp_path):
     follow("docs/scheduling.md", tmp_path, epilogue=f"{command}\n{command}")
     # Two nights, each run twice.
     assert DeltaTable(tmp_path / "report").version() == 1
+
+
+def test_the_crontab_line_tries_again_until_a_coordinator_answers_and_only_until_then(tmp_path):
+    """The line runs as under cron, with only the crontab's variables. Its `sleep` is short, and is counted."""
+    [script] = re.findall(r"<<'END'\n(.*?)^END$", "".join(blocks("docs/scheduling.md", "sh")), re.DOTALL | re.MULTILINE)
+    *variables, entry = blocks("docs/scheduling.md", "crontab")[0].splitlines()
+    line = entry.split(maxsplit=5)[5].replace("/srv/jobs", str(tmp_path)).replace("\\%", "%")
+    for name, text in {"nightly.sh": script, "sleep": "#!/bin/sh\necho >>naps; exec /bin/sleep 0.1\n"}.items():
+        (tmp_path / name).write_text(text)
+        (tmp_path / name).chmod(0o755)
+    (tmp_path / "token").write_text(TOKENS["bob"])
+    (tmp_path / "nightly.sql").write_text("COPY (SELECT DATE '${day}' AS day) TO 'output/report' STORED AS DELTA")
+    naps = tmp_path / "naps"
+    naps.touch()
+
+    with guarded_cluster(tmp_path, workers=1) as cluster:
+        ours = [f"REWEAVE_COORDINATOR={cluster.address}", "REWEAVE_PATIENCE=0s"]
+        path = f'PATH="{tmp_path}:{REWEAVE.parent}:$PATH"'
+        command = ["env", "-i", *variables, *ours, "sh", "-c", f"{path}; {line}"]
+        cluster.coordinator.process.kill()
+        with Process(command, tmp_path / "cron.log") as night:
+            night.wait_until(lambda: naps.read_text().count("\n") >= 2, "two tries to fail")
+            cluster.coordinator.start()
+            assert night.wait() == 0
+        assert DeltaTable(tmp_path / "output/report").version() == 0
+        [job] = cluster.records("jobs")
+        assert re.fullmatch(r"nightly-\d{4}-\d\d-\d\d", job["id"]) and job["priority"] == 1
+
+        (tmp_path / "token").write_text("mistaken")
+        with Process(command, tmp_path / "cron.log") as night:
+            assert night.wait() == 2
 
 
 def test_python_and_bi(tmp_path):

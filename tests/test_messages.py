@@ -5,9 +5,10 @@ import subprocess
 
 import pytest
 from harness import REWEAVE, Cluster, free_address, reweave
-from harness.processes import environment
+from harness.processes import Process, environment
 
 FILES = {"r.csv": "name,delay\nNA,99\nb,NA\nc,1301\n", "semi.csv": "a;b\n1;2\n", "x.zip": "PK", "x.tsv": "a\tb\n"}
+FILES |= {"days.csv": "day\n2012/01/31\n", "latin.csv": "a\ncafé\n", "array.json": '[\n{"a": 1},\n{"a": 2}\n]\n'}
 DECLARE = "CREATE EXTERNAL TABLE t {} STORED AS CSV LOCATION 'r.csv' {}; SELECT * FROM t"
 
 
@@ -27,12 +28,19 @@ DECLARE = "CREATE EXTERNAL TABLE t {} STORED AS CSV LOCATION 'r.csv' {}; SELECT 
         ("SELECT name, count(*) FROM 'r.csv' t GROUP BY delay", 2, "add t.name to GROUP BY"),
         ("SELECT * FROM 'x.zip'", 1, "unpack it"),
         ("SELECT * FROM 'x.tsv'", 1, r"OPTIONS ('delimiter' '\t')"),
+        ("SELECT b FROM 'semi.csv'", 2, "OPTIONS ('delimiter'"),
+        (DECLARE.format("(a INT, b INT)", "").replace("r.csv", "semi.csv"), 1, "'delimiter'"),
+        ("SELECT CAST(day AS DATE) FROM 'days.csv'", 1, "to_date(x, "),
+        ("SELECT year(day) FROM 'days.csv'", 1, "to_date(x, "),
+        ("SELECT * FROM 'latin.csv'", 1, "iconv"),
+        ("SELECT * FROM 'array.json'", 1, "jq -c"),
+        ("COPY (SELECT 1) TO 'out.csv'", 2, "--format csv > FILE"),
         ("SELECT * FROM '~/r.csv'", 2, "write the home folder in full"),
     ],
 )
 def test_a_mistaken_query(tmp_path, query, code, words):
     for name, text in FILES.items():
-        (tmp_path / name).write_text(text)
+        (tmp_path / name).write_text(text, encoding="latin-1")
     done = reweave("sql", "-c", query, "--workers=1", cwd=tmp_path, check=False)
     assert (done.returncode, words in done.stderr) == (code, True), done.stderr
 
@@ -46,6 +54,12 @@ def test_a_mistaken_query(tmp_path, query, code, words):
         (["jobs", "--coordinator=127.0.0.1:1", "--patience=0s"], 75, "reweave up"),
         (["worker", "--coordinator=127.0.0.1:1", "--dir=w", "--memory=4"], 2, "1 slot:"),
         (["up", "--listen=7420"], 2, "HOST:PORT"),
+        (["sql", "-c", "SELECT 1", "--dir=/dev/null/x"], 2, "give another --dir"),
+        (["coordinator", "--listen=127.0.0.1:0", "--state=/dev/null/x"], 2, "cannot use --state"),
+        (["coordinator", "--listen=0.0.0.0:0", "--state=s", "--worker-token=t"], 2, "give --users, or"),
+        (["coordinator", "--listen=7420", "--log-json"], 2, '"level":"ERROR","message":"cannot listen'),
+        (["run", "/dev/null", "--coordinator=127.0.0.1:1", "--patience=0s"], 75, "error: no coordinator answers"),
+        (["run", "/dev/null", "--coordinator=127.0.0.1:1", "--patience=0s", "--allow-read", "."], 75, ": --allow-read"),
     ],
 )
 def test_a_mistaken_command(tmp_path, arguments, code, words):
@@ -89,3 +103,25 @@ def test_a_wait_for_the_store_is_told():
         line = client.stderr.readline()
         client.terminate()
     assert line.startswith(f"waiting for the store at {store}: Connection refused")
+
+
+def test_a_coordinator_says_what_it_waits_for(tmp_path):
+    store = free_address()
+    command = [REWEAVE, "coordinator", "--listen=127.0.0.1:0", "--state=s3://b/state", f"--s3-endpoint=http://{store}"]
+    with Process(command, tmp_path / "log") as stuck, Cluster(tmp_path, workers=0, coordinators=2) as cluster:
+        standby = cluster.coordinators[1].process
+        stuck.wait_until(lambda: f"waiting for the store at {store}" in stuck.output(), "it to name the store")
+        standby.wait_until(lambda: "as a standby" in standby.output(), "it to say that it stands by")
+
+
+def test_a_worker_whose_name_is_taken_is_told(tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster:
+        command = [REWEAVE, "worker", "--name=w1", "--coordinator", cluster.address, "--dir", tmp_path / "twin"]
+        with Process(command, tmp_path / "twin.log") as twin:
+            twin.wait_until(lambda: "has this --name" in twin.output(), "the second w1 to be told")
+
+
+def test_a_full_disk_under_the_rows_is_named():
+    line = f"{REWEAVE} sql -c 'SELECT 1' --workers=1 >/dev/full"
+    done = subprocess.run(line, shell=True, env=environment({}), capture_output=True, text=True, check=False)
+    assert done.returncode == 1 and "cannot print the rows: No space" in done.stderr

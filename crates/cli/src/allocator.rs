@@ -3,8 +3,16 @@
 //! Memory that goes back to the system must be zeroed again for the next task, which costs up to a third more CPU.
 //! But kept memory fragments, to about twice what is in use, and would take a worker past its `--memory`.
 //!
-//! Huge pages suit only the sizes in between. A small process spends more on zeroing them than on its work, and one that
-//! is short of memory cannot afford 2 MiB for each small block that lives on.
+//! So a process is in one of three states, by its resident size:
+//!
+//! | State | From | Freed memory | Huge pages |
+//! |---|---|---|---|
+//! | Small | Its start | Is kept | No: zeroing them would take a small query longer than its work |
+//! | Grown | 128 MiB | Is kept | Yes: they save a large job some CPU |
+//! | Short | Half the limit, until it is under a quarter | Goes back at once | Never again: one small block that lives on holds 2 MiB |
+//!
+//! Only a worker has a limit. The states change speed and size, and nothing else depends on them. The measurements are in
+//! `journal/keeping-a-worker-within-its-memory.md` and `journal/where-a-small-querys-time-went.md`.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::fs::File;
@@ -53,6 +61,7 @@ fn before_allocating(bytes: usize) {
     UNCHECKED_BYTES.store(0, Relaxed);
     // Where its size cannot be read, a process that has a limit takes itself to be at it.
     let size = resident_bytes().unwrap_or(if limit == usize::MAX { 0 } else { limit }).saturating_add(bytes);
+    // Under a low limit it grows and is short in one step, so that it cannot take up huge pages afterwards.
     if size > HUGE_PAGES_FROM_BYTES.min(limit / 2) && !HAS_GROWN.swap(true, Relaxed) {
         allow_huge_pages(true);
     }

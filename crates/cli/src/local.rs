@@ -19,6 +19,8 @@ use reweave_storage::StorageOptions;
 use tempfile::TempDir;
 use tokio::process::{Child, ChildStdin, Command};
 
+use crate::usage;
+
 /// The coordinator is in this process, so it is slow only when the machine is overloaded.
 const PATIENCE: Duration = Duration::from_secs(600);
 /// How long the files of an ended job's losing attempts may take to delete.
@@ -50,7 +52,9 @@ impl Options {
         let private = Permissions::from_mode(0o700);
         std::fs::create_dir_all(&parent)
             .and_then(|()| tempfile::Builder::new().prefix("reweave-").permissions(private).tempdir_in(&parent))
-            .with_context(|| format!("cannot make a folder in {}", parent.display()))
+            .map_err(|error| {
+                usage(format!("cannot make a folder in {}: {error}; give another --dir", parent.display()))
+            })
     }
 }
 
@@ -89,7 +93,7 @@ impl LocalCluster {
         folder: TempDir,
         mut coordinator: reweave_coordinator::Options,
     ) -> Result<Self> {
-        options.memory.map(reweave_worker::check_memory).transpose().map_err(crate::usage)?;
+        options.memory.map(reweave_worker::check_memory).transpose().map_err(usage)?;
         coordinator.state.get_or_insert_with(|| folder.path().join("state").display().to_string());
         coordinator.expected_workers = options.count();
         let mut arguments = coordinator.storage.to_args();
@@ -166,7 +170,7 @@ impl LocalCluster {
 /// With the web page and Flight SQL on its port.
 pub async fn start_coordinator(options: reweave_coordinator::Options) -> Result<Coordinator> {
     let edges = |it: &Coordinator| reweave_web::routes(it).merge(reweave_flight::routes(it));
-    reweave_coordinator::start(options, edges).await.map_err(crate::usage)
+    reweave_coordinator::start(options, edges).await.map_err(usage)
 }
 
 /// The child's side of the pipe.

@@ -135,6 +135,10 @@ fn main() -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if is_closed_pipe(&error) => ExitCode::SUCCESS,
+        Err(error) if log_json && tracing::enabled!(tracing::Level::ERROR) => {
+            tracing::error!("{error:#}");
+            ExitCode::from(exit_code(&error))
+        }
         Err(error) => {
             say!("error: {error:#}");
             if error.downcast_ref().is_some_and(|problem: &Problem| problem.kind == ProblemKind::NotFound) {

@@ -93,7 +93,7 @@ pub async fn follow(
     mut progress: Progress,
 ) -> Result<JobStatus> {
     let id = &submission.id;
-    let unknown = format!("the outcome of job {id} is unknown: try again with --job-id {id}");
+    let unknown = format!("the outcome of job {id} is unknown: try again with `reweave run --job-id {id}`");
     let outcome = async {
         let submit = async {
             let status = client.submit(submission).await?;
@@ -128,8 +128,11 @@ pub async fn follow(
             () = interrupts.next() => Err(Problem::new(ProblemKind::Unavailable, "interrupted")),
         }
     };
+    // An id that was made up just now, and sent to nobody, names no job.
     outcome.await.map_err(|problem| match problem.kind {
-        ProblemKind::Unavailable => anyhow::Error::from(problem).context(unknown),
+        ProblemKind::Unavailable if client.has_connected() || !api::is_made_up(id) => {
+            anyhow::Error::from(problem).context(unknown)
+        }
         _ => problem.into(),
     })
 }
@@ -191,11 +194,11 @@ pub async fn print_rows(client: &Client, status: &JobStatus, format: Format) -> 
         let reader = StreamReader::try_new(part.as_slice(), None).context("cannot read the rows")?;
         let printer = match &mut printer {
             Some(printer) => printer,
-            none => none.insert(Printer::new(format, reader.schema())?),
+            none => none.insert(Printer::new(format, reader.schema()).context("cannot print the rows")?),
         };
         for batch in reader {
-            printer.print(batch?)?;
+            printer.print(batch?).context("cannot print the rows")?;
         }
     }
-    printer.map_or(Ok(()), Printer::finish)
+    printer.map_or(Ok(()), Printer::finish).context("cannot print the rows")
 }

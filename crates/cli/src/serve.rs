@@ -1,13 +1,19 @@
 //! The commands that run until they are stopped.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
-use reweave_coordinator::Options;
+use reweave_coordinator::{Coordinator, Options};
 use reweave_protocol::api::plural;
+use tokio::time::timeout;
 
 use crate::interrupts::Interrupts;
 use crate::local::{self, LocalCluster, start_coordinator};
+use crate::usage;
+
+/// A shorter wait is not worth telling of.
+const NOTICEABLE_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct UpArguments {
@@ -31,8 +37,25 @@ pub async fn coordinator(options: Options) -> Result<()> {
     let mut interrupts = Interrupts::listen()?;
     let coordinator = start_coordinator(options).await?;
     tokio::select! {
-        error = coordinator.failure() => Err(error),
+        error = failure(&coordinator) => Err(error),
         () = interrupts.next() => Ok(()),
+    }
+}
+
+/// Says what keeps it from becoming active, and returns only if it never can.
+async fn failure(coordinator: &Coordinator) -> anyhow::Error {
+    let mut told = None;
+    loop {
+        match timeout(NOTICEABLE_WAIT, coordinator.become_active()).await {
+            Ok(Ok(())) => return std::future::pending().await,
+            Ok(Err(error)) => return usage(error),
+            Err(_) => {
+                let awaited = coordinator.stores().awaited().unwrap_or("its turn, as a standby".into());
+                if told.as_ref() != Some(&awaited) {
+                    tracing::info!("waiting for {}", told.insert(awaited));
+                }
+            }
+        }
     }
 }
 
@@ -52,7 +75,7 @@ pub async fn up(UpArguments { local, coordinator }: UpArguments) -> Result<()> {
     say!("{workers} started. Run a job with `reweave run --coordinator {address} FILE`.");
     say!("Watch it at {scheme}://{address}/, and stop the cluster with Ctrl-C.");
     let outcome = tokio::select! {
-        error = cluster.coordinator.failure() => Err(error),
+        error = failure(&cluster.coordinator) => Err(error),
         () = interrupts.next() => Ok(()),
     };
     // First, so that it does not take the end of its workers for a loss.

@@ -9,6 +9,8 @@ use reweave_storage::StorageOptions;
 use crate::credentials::Credentials;
 use crate::local;
 
+const LOCAL_FLAGS: [&str; 6] = ["--workers", "--memory", "--dir", "--s3-endpoint", "--allow-read", "--allow-write"];
+
 #[derive(clap::Args)]
 pub struct Target {
     /// Use this cluster, rather than a local one that ends with the command
@@ -29,8 +31,12 @@ impl Target {
         if self.coordinator.is_empty() {
             return Ok(None);
         }
-        if self.local.workers.is_some() || self.local.memory.is_some() {
-            say!("warning: --workers and --memory are for a local cluster, and do nothing beside --coordinator");
+        // Only the command line counts: the same settings in the environment may be meant for a server.
+        let words: Vec<_> = std::env::args_os().filter_map(|word| word.into_string().ok()).collect();
+        let is_given = |flag: &&str| words.iter().any(|word| word.split('=').next() == Some(flag));
+        let ignored = LOCAL_FLAGS.into_iter().filter(is_given).collect::<Vec<_>>().join(", ");
+        if !ignored.is_empty() {
+            say!("warning: a local cluster's flags do nothing beside --coordinator: {ignored}");
         }
         self.credentials.client(&self.coordinator, patience).map(Some)
     }

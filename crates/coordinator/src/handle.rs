@@ -80,10 +80,8 @@ impl Coordinator {
             let Err(error) = term.await;
             let is_denied = error.downcast_ref().is_some_and(|error: &reweave_storage::Error| !error.is_transient());
             if !has_served && (is_denied || error.is::<Unreadable>()) {
-                self.role.send_replace(Role::Failed(format!(
-                    "cannot use the state: {}",
-                    reweave_storage::describe(&*error)
-                )));
+                self.role
+                    .send_replace(Role::Failed(format!("cannot use --state: {}", reweave_storage::describe(&*error))));
                 return;
             }
             self.role.send_replace(Role::Standby);
@@ -97,14 +95,6 @@ impl Coordinator {
         match self.role.subscribe().wait_for(|role| !matches!(role, Role::Standby)).await?.clone() {
             Role::Failed(error) => Err(anyhow::Error::msg(error)),
             _ => Ok(()),
-        }
-    }
-
-    /// Returns only if it can never become active.
-    pub async fn failure(&self) -> anyhow::Error {
-        match self.become_active().await {
-            Ok(()) => std::future::pending().await,
-            Err(error) => error,
         }
     }
 

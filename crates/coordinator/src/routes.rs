@@ -65,7 +65,10 @@ async fn check(State(coordinator): Here, mut request: Request, next: Next) -> An
             return Err(Problem::new(ProblemKind::Unauthenticated, "this needs the worker token").into());
         }
     } else if path != "/health" {
-        let reason = if token.is_some() { "no user has this token" } else { "this needs a user's token: give --token" };
+        let reason = match token {
+            Some(_) => "no user has this token: yours follows your name in the coordinator's --users file",
+            None => "this needs a user's token: give --token, or give it to a driver or a browser as the password",
+        };
         let user = gate.identify(token).ok_or_else(|| Problem::new(ProblemKind::Unauthenticated, reason))?;
         request.extensions_mut().insert(user);
     }

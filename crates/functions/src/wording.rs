@@ -16,6 +16,10 @@ pub fn reword(message: &str) -> String {
             format!("$1: it needs numbers, not text, so CAST it. {MISSING_VALUES}"),
         ),
         (r"^Cast error: (Cannot cast string .*)", format!("$1; TRY_CAST gives NULL instead. {MISSING_VALUES}")),
+        (
+            r"(?s)^(?:Parser error: (Error parsing timestamp from .*)|(Cannot cast string .* of Date.*))",
+            "$1$2. For a date in another form, write to_date(x, '%d/%m/%Y'), or to_timestamp".to_owned(),
+        ),
         (r"^Divide by zero error.*", "$0; x / NULLIF(y, 0) gives NULL instead".to_owned()),
         (
             r#"(?s)^(.* must be in GROUP BY or an aggregate function): While expanding wildcard, column "(.*?)" must appear.*"#,

@@ -133,20 +133,24 @@ pub struct Gate {
 impl Gate {
     /// Refuses a worker's listener that strangers could use.
     pub fn check_worker_listener(&self, address: SocketAddr) -> anyhow::Result<()> {
-        self.check_listener(address, self.worker_token().is_some(), "--worker-token")
+        self.check_listener(address, self.worker_token().is_none().then_some("--worker-token"))
     }
 
     /// Refuses a coordinator's listener that strangers could use, as workers or as clients.
     pub fn check_coordinator_listener(&self, address: SocketAddr) -> anyhow::Result<()> {
-        let guarded = self.worker_token().is_some() && self.users.is_some();
-        self.check_listener(address, guarded, "--worker-token and --users")
+        let missing = match (self.worker_token(), &self.users) {
+            (None, None) => Some("--worker-token and --users"),
+            (None, Some(_)) => Some("--worker-token"),
+            (Some(_), None) => Some("--users"),
+            (Some(_), Some(_)) => None,
+        };
+        self.check_listener(address, missing)
     }
 
-    fn check_listener(&self, address: SocketAddr, guarded: bool, credentials: &str) -> anyhow::Result<()> {
-        ensure!(
-            guarded || self.settings.insecure || address.ip().is_loopback(),
-            "anyone who can reach {address} could use it: give {credentials}, or --insecure if you trust the network"
-        );
+    fn check_listener(&self, address: SocketAddr, missing: Option<&str>) -> anyhow::Result<()> {
+        if let Some(flags) = missing.filter(|_| !self.settings.insecure && !address.ip().is_loopback()) {
+            bail!("anyone who can reach {address} could use it: give {flags}, or --insecure if you trust the network");
+        }
         ensure!(
             self.acceptor.is_some() || self.connector.is_none(),
             "to listen with TLS, give --tls-cert and --tls-key"

@@ -41,6 +41,9 @@ impl From<reweave_storage::Error> for Error {
 pub(crate) fn suggest<'a>(name: &str, known: impl IntoIterator<Item = &'a str>) -> String {
     let distance = |other: &&str| levenshtein(&name.to_lowercase(), &other.to_lowercase());
     match known.into_iter().min_by_key(distance) {
+        Some(nearest) if nearest.contains([';', '\t', '|']) => {
+            format!("; {nearest:?} was read as one column: use CREATE EXTERNAL TABLE with OPTIONS ('delimiter' '...')")
+        }
         // Only quotes keep a name's capitals.
         Some(nearest) if nearest != nearest.to_lowercase() => format!("; did you mean \"{nearest}\"?"),
         Some(nearest) => format!("; did you mean {nearest}?"),

@@ -161,7 +161,9 @@ fn copied_rows(copy: &CopyToStatement) -> DataFusionResult<Statement> {
 
 fn output_of(copy: &CopyToStatement) -> DataFusionResult<Output> {
     if !copy.stored_as.as_ref().is_some_and(|format| format.eq_ignore_ascii_case("DELTA")) {
-        return plan_err!("COPY writes a Delta table: end it with STORED AS DELTA");
+        return plan_err!(
+            "COPY writes a Delta table: end it with STORED AS DELTA. For a CSV file, run the SELECT with --format csv > FILE"
+        );
     }
     if let Some((option, _)) = copy.options.first() {
         return plan_err!("COPY takes no options, and was given {option}");

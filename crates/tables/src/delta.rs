@@ -172,7 +172,10 @@ impl Version {
 /// The files and partition columns of the newest version. Its schema goes into `fields`, unless they are declared.
 pub(crate) async fn pin(location: &Url, fields: &mut Vec<Field>, stores: &Stores) -> Result<(Vec<Found>, Vec<String>)> {
     let log = Log::open(location, Access::Read, stores)?;
-    let newest = log.newest().await?.ok_or_else(|| Error::about(location, "there is no Delta table here"))?;
+    let newest = log
+        .newest()
+        .await?
+        .ok_or_else(|| Error::about(location, "there is no Delta table here: check the location and STORED AS"))?;
     let mut version = log.load(newest).await?;
 
     let mut features = version.protocol.reader_features.iter().flatten().map(String::as_str);

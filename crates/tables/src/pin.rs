@@ -38,7 +38,11 @@ pub(crate) async fn pin(definition: &Definition, stores: &Stores) -> Result<Tabl
         Format::Parquet | Format::Delta => columnar::survey(stored, &mut files, stores).await?,
     };
     if survey.fields.is_empty() {
-        let hint = if format == Format::Json { " (JSON must have one object on each line)" } else { "" };
+        let hint = if format == Format::Json {
+            " (JSON must have one object on each line: `jq -c '.[]'` makes that of an array)"
+        } else {
+            ""
+        };
         let problem = format!("there are no rows to learn the table's columns from: declare them{hint}");
         return Err(Error::about(location, problem));
     }

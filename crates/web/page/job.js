@@ -111,7 +111,7 @@ function sizeCharts({ status, sizes }) {
       return element("figure", element("div.bars", bars), element("figcaption", caption));
     };
     const { splits } = status.stages[stage];
-    const more = splits.length > 1 ? ` (+${splits.length - 1})` : "";
+    const more = splits.length > 1 ? `; ${exact(splits.length - 1)} more split too` : "";
     return element(
       "div.split",
       element("p", element("b", `Stage ${stage}: `), splits[0], more),

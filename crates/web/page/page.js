@@ -27,6 +27,7 @@ function showJobs(jobs) {
     ["Job", (job) => element("a", { href: `#${new URLSearchParams({ job: job.id })}` }, job.id)],
     ["State", (job) => badge(job.state)],
     ["User", (job) => job.user],
+    ["Priority", (job) => job.priority || "", "number"],
     ["Submitted", (job) => clock(job.submitted_ms)],
     ["Time", (job) => duration((job.ended_ms ?? Date.now()) - job.submitted_ms), "number"],
     ["Workers lost", (job) => job.lost_workers.length || "", "number"],

@@ -163,6 +163,10 @@ impl Session {
                 self.redial(Some(link.address));
             }
             Ok(Some(ToWorker::Welcome { term, id, live_jobs })) => self.join(link, term, id, &live_jobs),
+            Ok(None) if self.term.is_none() => {
+                tracing::warn!("{} hung up: if another worker has this --name, give a new one", link.address);
+                self.redial(Some(link.address));
+            }
             _ => self.redial(Some(link.address)),
         }
         Ok(())

@@ -77,7 +77,10 @@ impl Csv {
         // Some programs end every line with a delimiter.
         let ends_in_delimiter = found == wanted + 1 && self.fields[wanted].0.is_empty() && !self.fields[wanted].1;
         if found > wanted && !ends_in_delimiter || found < wanted && !self.options.truncated_rows {
-            return Err(format!("there are {found} fields, but the table has {wanted} columns"));
+            return Err(match found {
+                1 => format!("there is 1 field, but the table has {wanted} columns (is the option 'delimiter' right?)"),
+                _ => format!("there are {found} fields, but the table has {wanted} columns"),
+            });
         }
         for (column, value) in columns.iter_mut().zip(self.values().chain(std::iter::repeat(None))) {
             match value.filter(|value| !value.is_empty() || column.kind == Kind::Text) {
@@ -156,7 +159,7 @@ impl Csv {
             at = end + 1;
             if text[end] == b'\n' {
                 let is_utf8 = std::str::from_utf8(&text[..at]).is_ok();
-                return if is_utf8 { Record::Row(at) } else { Record::Malformed(at, "not valid UTF-8".into()) };
+                return if is_utf8 { Record::Row(at) } else { Record::Malformed(at, super::NOT_UTF8.into()) };
             }
         }
     }

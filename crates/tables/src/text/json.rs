@@ -88,10 +88,12 @@ impl Json {
 
 fn read_line(line: &[u8], columns: &mut [Column], gaps: &mut Vec<Gap>) -> Result<(), Problem> {
     // The parser does not look at the encoding of what it skips.
-    std::str::from_utf8(line).map_err(|_| Problem::Other("not valid UTF-8".into()))?;
+    std::str::from_utf8(line).map_err(|_| Problem::Other(super::NOT_UTF8.into()))?;
     let mut parser = Jiter::new(line);
     if parser.peek()? != Peek::Object {
-        return Err(Problem::Other("not a JSON object".into()));
+        return Err(Problem::Other(
+            "not a JSON object (if the file is one array, `jq -c '.[]'` makes lines of it)".into(),
+        ));
     }
     read_object(&mut parser, columns, Some(gaps))?;
     Ok(parser.finish()?)

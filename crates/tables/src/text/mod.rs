@@ -29,6 +29,8 @@ use crate::{Error, File, FilePart, Format, Result, Scan};
 use column::Column;
 use lines::Lines;
 
+const NOT_UTF8: &str = "not valid UTF-8 (`iconv -f latin1`, or `-f utf16`, converts a file)";
+
 /// What a parser found at the start of some text, and how many bytes it takes up.
 enum Record {
     Row(usize),
