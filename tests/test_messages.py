@@ -74,12 +74,13 @@ def test_a_reader_that_has_seen_enough_is_no_error(form, stderr):
     assert subprocess.run(["bash", "-o", "pipefail", "-c", line], env=environment({}), check=False).returncode == 0
 
 
-def test_a_used_id_says_so(tmp_path):
+@pytest.mark.parametrize("id", ["once", "202701040230"])
+def test_a_used_id_says_so(tmp_path, id):
     with Cluster(tmp_path, workers=1) as cluster:
 
         def run(number):
             (tmp_path / "q.sql").write_text("SELECT ${n}")
-            return cluster.command("run", tmp_path / "q.sql", "--job-id=once", f"--set=n={number}").stderr
+            return cluster.command("run", tmp_path / "q.sql", f"--job-id={id}", f"--set=n={number}").stderr
 
         first, same, other = run(1), run(1), run(2)
     assert "already" not in first and "already submitted" in same and "another script" not in same

@@ -34,14 +34,14 @@ pub struct Submission {
     pub needs_waiter: bool,
 }
 
-/// A job id that nobody has used.
+/// A job id that nobody has used. It starts with a letter, since users choose ids such as 202701040230.
 pub fn new_job_id() -> String {
-    format!("{:012x}", rand::random::<u64>() >> 16)
+    format!("{:x}", rand::random_range(0xa000_0000_0000..=0xffff_ffff_ffff_u64))
 }
 
 /// Whether the id looks like one of [`new_job_id`]'s, rather than one that a user chose.
 pub fn is_made_up(id: &str) -> bool {
-    id.len() == 12 && id.bytes().all(|byte| byte.is_ascii_hexdigit())
+    id.len() == 12 && id.starts_with(char::is_alphabetic) && id.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
 
 /// Checks that an id is fit for file names and addresses.
