@@ -16,8 +16,11 @@ events are 147 MB of JSON, and took the coordinator 2.7 s of CPU just to send.
 | A group of 25 workers | 0.06 s | 441 kB |
 | Opening the page in Chromium after that, until it is drawn | 0.4 to 0.6 s | |
 
-The coordinator had 250 MiB resident afterwards. A live job of this size was not measured. It takes the same path, and
-each viewer refreshes once a second, so expect a tenth of a core for each.
+The coordinator had 250 MiB resident afterwards. Each viewer of a live job refreshes once a second.
+
+**Live**, at eb56a8f: Chromium watched `real_size --workers 1000 --lose 30`, a real coordinator with stand-in workers and
+420,224 tasks, on a machine with a load of 55. Once tasks ran, each of 18 refreshes took 43 to 230 ms and at most 232 kB.
+The job took 31 s. It ended a second after the loss, so the page was not seen with its reruns.
 
 The summary has one shape, bars in rows, whether a bar is one attempt or a stretch of a group's time. So the browser has
 one way to draw, and a zoom is only another request.

@@ -61,3 +61,10 @@ of 24 that it lacks, over 300 rounds:
 | By mean lengths, one in eight | 0.04 | 0.02 | 0.03 | 0.04 |
 
 The test now holds unequal tasks to the same limit as equal ones.
+
+## Raising a job that runs late
+
+A priority was fixed at submission, so the only way to hurry a job was to cancel it and lose its work. `reweave priority`
+changes it (364f989), under the same grant as a submission. The scheduler needed no new event: being told of a live job
+again changes that job's priority, and the log replays it in the same way. A job that is still `preparing` is not yet
+saved, so a change of coordinator at that moment forgets the new priority with it.
