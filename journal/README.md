@@ -51,6 +51,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [What an operator would copy is measured first](measuring-before-copying.md)
 - [Shuffle indexes within the budget](shuffle-indexes-within-the-budget.md)
 - [One huge query](huge-queries.md)
+- [A fuse behind the forecasts](the-fuse.md)
 
 **Analysts**
 

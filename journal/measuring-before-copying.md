@@ -49,4 +49,4 @@ prefixes can hide a few huge rows; we did not try those.
 **That hole is wider than we first thought.** With a value of 5 MB, 900 columns of `substr`, `ltrim`, `split_part` or
 `CASE` took a 512 MiB worker to between 5 and 9 GiB (0bad4ec), while `replace` was refused at 125 MiB. So the excess grows
 with the value, and one query can take a worker down. Counting each finished column of a projection against the budget
-would close these cases, but not the arguments of one call. Neither is built.
+would close these cases, but not the arguments of one call. So we built [a fuse](the-fuse.md) after all.

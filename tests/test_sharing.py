@@ -165,6 +165,12 @@ def doubled(value, first):
     return f"WITH v0 AS (SELECT {first} AS s FROM range(10000)){steps} SELECT count(DISTINCT s) FROM v40"
 
 
+def many(template):
+    return ", ".join(template.replace("#", str(number)) for number in range(2, 900))
+
+
+# Sorted, so that the value is made once and not by each expression that uses it.
+WIDE = "(SELECT value AS id, repeat('x', 5000000 + value) AS v FROM range(2) ORDER BY v LIMIT 2)"
 REPLACE = "replace({}, '1', '1111111111111111')"
 HUGE = {
     "nested replace": f"SELECT max({nested(REPLACE, TEXT, 12)}) FROM range(10000)",
@@ -175,6 +181,12 @@ HUGE = {
     "a constant that doubles": doubled("concat(s, s)", "'a'"),
     "lists that double": doubled("s || s", "[value]"),
     "many constants": "SELECT " + ", ".join(f"repeat('a', {900_000 + n})" for n in range(2000)),
+    "many copies of a value": f"SELECT {many('substr(v, #)')} FROM {WIDE}",
+    "many arguments": f"SELECT id FROM {WIDE} WHERE greatest({many('substr(v, #)')}) > 'a'",
+    "one value in many columns": f"SELECT {many('v AS c#')} FROM {WIDE}",
+    "many aggregates": f"SELECT {many('max(v) FILTER (WHERE id <> #)')} FROM {WIDE}",
+    "many windows": f"SELECT {many('first_value(v) OVER (ORDER BY id ROWS # PRECEDING)')} FROM {WIDE}",
+    "many subqueries": "SELECT " + many("(SELECT repeat('x', 5000000 + value) FROM range(#) LIMIT 1) AS c#"),
     "one long value": "SELECT length(repeat(CAST(value AS VARCHAR), 2000000000)) FROM range(3)",
     "a batch of long values": "SELECT max(repeat(CAST(value AS VARCHAR), 50000)) FROM range(100000)",
     "a batch of long lists": "SELECT max(cardinality(range(value, 1000000))) FROM range(100000)",
@@ -210,3 +222,14 @@ def test_a_huge_query_harms_only_itself(tmp_path, name):
         assert job.wait(None).code in (0, 1, 2)
         assert cluster.query("SELECT sum(value) AS n FROM range(100)").rows["n"].to_pylist() == [4950]
         assert has_ended()
+
+
+def test_a_task_that_fills_its_worker_is_stopped_and_its_neighbour_is_not(tmp_path):
+    with Cluster(tmp_path, workers=1, slots=2, memory="512MiB") as cluster:
+        neighbour = cluster.submit(ENDLESS)
+        wait_for(lambda: states(cluster)["running"], "the first job to start")
+        for name in ("many copies of a value", "many aggregates"):
+            assert "stopped to save its worker" in cluster.run(HUGE[name], code=1).stderr
+        assert cluster.query("SELECT 1 AS n").rows["n"].to_pylist() == [1]
+        events = cluster.events(neighbour)
+        assert neighbour.client.running and events.of("task_started") and not events.of("task_stopped")

@@ -15,13 +15,12 @@
 //! `journal/keeping-a-worker-within-its-memory.md` and `journal/where-a-small-querys-time-went.md`.
 
 use std::alloc::{GlobalAlloc, Layout};
-use std::fs::File;
-use std::io::Read;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use mimalloc::MiMalloc;
+use reweave_operators::fuse::{self, resident_bytes};
 
 /// The bindings leave this option unnamed.
 const PURGE_DELAY_MS: mi_option_t = 15;
@@ -44,16 +43,21 @@ pub fn start_small() {
 
 pub fn keep_within(bytes: u64) {
     LIMIT.store(bytes as usize, Relaxed);
+    fuse::protect_worker_of(bytes as usize);
     // SAFETY: it stores an integer that the allocator reads.
     unsafe { mi_option_set(PURGE_DELAY_MS, KEEP_MS) };
 }
 
-/// Looks at the process's size each time that a small part of the limit has been allocated. It allocates nothing.
 #[inline]
 fn before_allocating(bytes: usize) {
-    if bytes < LARGE_BYTES {
-        return;
+    if bytes >= LARGE_BYTES {
+        adapt(bytes);
     }
+}
+
+/// Looks at the process's size each time that a small part of the limit has been allocated. It allocates nothing.
+#[cold]
+fn adapt(bytes: usize) {
     let limit = LIMIT.load(Relaxed);
     if UNCHECKED_BYTES.fetch_add(bytes, Relaxed).saturating_add(bytes) < (limit / 64).min(HUGE_PAGES_FROM_BYTES / 4) {
         return;
@@ -86,32 +90,28 @@ fn allow_huge_pages(is_allowed: bool) {
     };
 }
 
-fn resident_bytes() -> Option<usize> {
-    let mut text = [0; 128];
-    let length = File::open("/proc/self/statm").ok()?.read(&mut text).ok()?;
-    let pages: usize = str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
-    // SAFETY: it only reads a constant.
-    Some(pages * unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize)
-}
-
 // SAFETY: every call is passed on to mimalloc unchanged.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         before_allocating(layout.size());
+        fuse::count(layout.size() as isize);
         unsafe { MiMalloc.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         before_allocating(layout.size());
+        fuse::count(layout.size() as isize);
         unsafe { MiMalloc.alloc_zeroed(layout) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         before_allocating(size);
+        fuse::count(size as isize - layout.size() as isize);
         unsafe { MiMalloc.realloc(block, layout, size) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        fuse::count(-(layout.size() as isize));
         unsafe { MiMalloc.dealloc(block, layout) }
     }
 }

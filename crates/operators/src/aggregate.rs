@@ -13,10 +13,10 @@ use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::Function;
 use crate::batches::{BATCH_ROWS, Batches, Pace};
 use crate::memory::Memory;
 use crate::selection::Selection;
+use crate::{Function, fuse};
 
 /// Gives the keys, then each call's columns. With no keys it gives one row, even from none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -124,6 +124,7 @@ impl<'a> Groups<'a> {
         }
         let groups = self.len();
         for (call, accumulator) in self.plan.calls.iter().zip(&mut self.accumulators) {
+            fuse::check()?;
             match &call.feed {
                 Feed::Values { columns, filter } => {
                     let filter = filter.map(|filter| true_rows(batch.column(filter)));

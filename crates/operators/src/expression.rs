@@ -15,6 +15,7 @@ use itertools::Itertools;
 use reweave_shuffle::SortKey;
 use serde::{Deserialize, Serialize};
 
+use crate::fuse::fused;
 use crate::hidden::with_patterns_weighed;
 use crate::sealed::{seal, unseal};
 
@@ -55,12 +56,18 @@ impl Expression {
         Self::new(&(Arc::new(Literal::new(value)) as _))
     }
 
+    /// As it was written, for DataFusion to reason about.
+    pub(crate) fn decode(&self, input: &Schema) -> Result<Arc<dyn PhysicalExpr>> {
+        unseal(&self.0, input, &DATAFUSION)
+    }
+
+    /// Ready to be evaluated on rows, within the task's memory.
     pub(crate) fn bind(&self, input: &Schema) -> Result<Arc<dyn PhysicalExpr>> {
-        with_patterns_weighed(unseal(&self.0, input, &DATAFUSION)?, input)
+        fused(with_patterns_weighed(self.decode(input)?, input)?)
     }
 
     pub(crate) fn value(&self) -> Result<ScalarValue> {
-        let literal = self.bind(&Schema::empty())?.downcast_ref::<Literal>().map(|literal| literal.value().clone());
+        let literal = self.decode(&Schema::empty())?.downcast_ref::<Literal>().map(|literal| literal.value().clone());
         literal.ok_or_else(|| internal_datafusion_err!("expected a constant"))
     }
 }
@@ -123,7 +130,7 @@ impl Function {
     pub(crate) fn expressions(&self) -> Result<Vec<Arc<dyn PhysicalExpr>>> {
         let own = &self.arguments[..self.arguments.len() - self.order.len()];
         let expression = |(index, argument): (usize, &Argument)| match &argument.constant {
-            Some(constant) => constant.bind(&Schema::empty()),
+            Some(constant) => constant.decode(&Schema::empty()),
             None => Ok(column(index)),
         };
         own.iter().enumerate().map(expression).collect()

@@ -42,7 +42,7 @@ impl Files {
         let scan = Scan {
             layout: layout.clone(),
             projection: node.columns.iter().copied().sorted().dedup().collect(),
-            predicate: predicate.as_ref().map(|predicate| predicate.bind(&layout.schema)).transpose()?,
+            predicate: predicate.as_ref().map(|predicate| predicate.decode(&layout.schema)).transpose()?,
             skip_malformed: *skip_malformed,
             planned_memory: memory.planned as usize,
             memory: memory.actual as usize,

@@ -9,13 +9,14 @@
 //!
 //! Invariant: a task's output is a function of its plan and its input, byte for byte and row order included. The
 //! planner sizes each task to fit. `memory` answers an overrun, and `batches` and `picks` keep wide rows from
-//! causing one.
+//! causing one. What none of them foresees blows the `fuse`.
 
 mod aggregate;
 mod batches;
 mod error;
 mod expression;
 mod files;
+pub mod fuse;
 mod hidden;
 mod join;
 mod memory;

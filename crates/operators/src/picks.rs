@@ -13,6 +13,7 @@ use datafusion::common::Result;
 use itertools::Itertools;
 
 use crate::batches::{BATCH_BYTES, BATCH_ROWS, Batches, bytes_in};
+use crate::fuse;
 use crate::selection::Selection;
 
 #[derive(Clone)]
@@ -109,6 +110,7 @@ pub(crate) fn side_by_side(columns: Vec<Stretches>, mut rows: usize, output: Sel
         }
         let mut stretches = Vec::new();
         for (ready, column) in ready.iter_mut().zip(&mut columns) {
+            fuse::check()?;
             let rest = ready.take().filter(|rest| rest.len() > 0);
             stretches.push(rest.map(Ok).or_else(|| column.next()).expect("each column has every row")?);
         }

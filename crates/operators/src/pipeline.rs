@@ -19,7 +19,7 @@ use crate::hidden::rows_for_constants;
 use crate::memory::{Divisible, Memory};
 use crate::selection::Selection;
 use crate::streams::execute;
-use crate::{Emit, Expression, Node, Operator, sort};
+use crate::{Emit, Expression, Node, Operator, fuse, sort};
 
 /// What the leaves of a task's tree draw on.
 pub(crate) struct Sources {
@@ -52,7 +52,12 @@ pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
         }
         Operator::Unnest(unnest) => unnest.open(inputs.remove(0), output),
         Operator::Project(lists) => project(inputs.remove(0), &lists, &input_schemas[0], output)?,
-        Operator::Filter(predicate) => filter(inputs.remove(0), &predicate, &input_schemas[0], output)?,
+        Operator::Filter(predicate) => {
+            // A column that is wanted twice is copied once.
+            let wanted = node.columns.iter().copied().unique().collect_vec();
+            let once = Selection { schema: input_schemas[0].project(&wanted)?.into(), columns: wanted.clone() };
+            output.among(&wanted).of_each(filter(inputs.remove(0), &predicate, &input_schemas[0], once)?)
+        }
         Operator::Number => number(inputs.remove(0), output),
         Operator::Weave(sieve) => sieve.weave(inputs.remove(0), output),
         Operator::Sift(sieve) => sieve.test(inputs.remove(0), inputs.remove(0), output)?,
@@ -75,10 +80,15 @@ pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
         if cancel.is_cancelled() {
             return Err(internal_datafusion_err!("cancelled"));
         }
-        if let (Some(rows_in), Ok(batch)) = (&rows_in, &batch) {
+        let batch = batch?;
+        if let Some(rows_in) = &rows_in {
             rows_in.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
         }
-        batch
+        if batch.num_rows() == 1 {
+            // A row can have any size. Its columns may share one buffer now, but will each be encoded and then packed.
+            fuse::check_room_for(2 * bytes_of(&batch))?;
+        }
+        Ok(batch)
     })))
 }
 

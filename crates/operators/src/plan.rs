@@ -97,7 +97,9 @@ pub enum Sink {
         sample_bytes: u64,
     },
     /// Rows for the planner, which always travel in the report.
-    Value,
+    Value {
+        most_bytes: u64,
+    },
     /// Rows for the client.
     Rows {
         schema: SchemaRef,

@@ -5,6 +5,7 @@ use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 
 use crate::batches::Batches;
+use crate::fuse;
 
 /// The columns that a node passes on.
 #[derive(Clone)]
@@ -28,6 +29,7 @@ impl Selection {
     pub fn build(&self, rows: usize, mut column: impl FnMut(usize) -> Result<ArrayRef>) -> Result<RecordBatch> {
         let strict = arrow::compute::CastOptions { safe: false, ..Default::default() };
         let columns = self.columns.iter().zip(self.schema.fields()).map(|(&index, field)| {
+            fuse::check()?;
             let array = column(index)?;
             let same = array.data_type() == field.data_type();
             Ok(if same { array } else { arrow::compute::cast_with_options(&array, field.data_type(), &strict)? })

@@ -3,13 +3,15 @@
 use std::fs::File;
 use std::io::{self, Write};
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
-use datafusion::common::Result;
+use bytesize::ByteSize;
+use datafusion::common::{Result, exec_err};
 use reweave_shuffle::Writer;
 
-use crate::batches::Batches;
+use crate::batches::{Batches, bytes_of};
 use crate::expression::schema_of;
 use crate::memory::Memory;
 use crate::selection::Selection;
@@ -39,7 +41,14 @@ impl Sink {
                 let report = shuffle(batches, Writer::new(io::sink(), routing, PILOT_RUN_BYTES, *sample_bytes, seed))?;
                 Ok(Report { bytes_out: 0, ..report })
             }
-            Sink::Value => rows(batches, &schema_of(types), usize::MAX, context),
+            Sink::Value { most_bytes } => {
+                let most = ByteSize(*most_bytes);
+                let small = move |batch: RecordBatch| match bytes_of(&batch) as u64 > most.as_u64() {
+                    true => exec_err!("the value of a scalar subquery is over {most}; join to the subquery instead"),
+                    false => Ok(batch),
+                };
+                rows(Box::new(batches.map(move |batch| small(batch?))), &schema_of(types), usize::MAX, context)
+            }
             Sink::Rows { schema } => rows(batches, schema, INLINE_BYTES, context),
             Sink::Table { schema, destination, job_tag } => {
                 let rows = as_stream(schema.clone(), Selection::all(schema.clone()).of_each(batches));

@@ -20,7 +20,7 @@ use crate::error::{Error, by_remedy};
 use crate::files::{Files, HeadStart, LEAST_AHEAD_BYTES};
 use crate::memory::Memory;
 use crate::pipeline::{self, Sources};
-use crate::{Report, StagePlan, Task};
+use crate::{Report, StagePlan, Task, fuse};
 
 /// Plans and expressions are walked by recursion. Pages that are never touched cost nothing.
 pub const STACK_BYTES: usize = 256 << 20;
@@ -114,7 +114,7 @@ fn compute(plan: &StagePlan, task: &Task, context: &mut Context) -> Result<Repor
         cancel: context.cancel.clone(),
         rows_in: Arc::new(AtomicU64::new(0)),
     };
-    let batches = pipeline::open(&branch.node, &mut sources)?;
+    let batches = fuse::guard(pipeline::open(&branch.node, &mut sources)?, memory.actual);
     let report = branch.sink.consume(batches, &branch.node.types, seed, memory, context)?;
     let skipped_lines = skipped_lines.lock().expect("counting does not panic").clone();
     Ok(Report { rows_in: sources.rows_in.load(Ordering::Relaxed), skipped_lines, ..report })

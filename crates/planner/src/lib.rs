@@ -80,6 +80,8 @@ struct Planner<'a> {
     slot_memory: u64,
     runner: &'a dyn Runner,
     repeated: &'a HashSet<LogicalPlan>,
+    /// The most that a scalar subquery may give.
+    value_bytes: u64,
     /// Inside a recursive query: its name, and the rows of the last round.
     work_tables: Vec<(String, fragment::Fragment)>,
 }
@@ -88,8 +90,10 @@ struct Planner<'a> {
 pub async fn drive(prepared: &Prepared, settings: &Settings, runner: &dyn Runner) -> Result<Outcome, Error> {
     let (state, plan) = prepared.plan().await?;
     let repeated = subquery::repeated_subplans(&plan)?;
+    let value_bytes = subquery::bytes_for_each_value(&plan)?;
     let (slot_memory, work_tables) = (settings.slot_memory, Vec::new());
-    let planner = Planner { state: &state, settings, slot_memory, runner, repeated: &repeated, work_tables };
+    let planner =
+        Planner { state: &state, settings, slot_memory, runner, repeated: &repeated, value_bytes, work_tables };
     let mut rows = planner.lower(&plan).await?;
 
     // DataFusion sometimes promises that a column has no NULLs when it can.

@@ -14,6 +14,18 @@ use crate::Planner;
 use crate::fragment::Fragment;
 
 const MOST_ROUNDS: usize = 1000;
+/// The coordinator holds the values of a job's scalar subqueries, and copies them into its log and its plans.
+const BYTES_OF_ALL_VALUES: u64 = 32 << 20;
+
+/// What the value of each scalar subquery may take. It is fixed beforehand, since they all run at once.
+pub fn bytes_for_each_value(plan: &LogicalPlan) -> Result<u64> {
+    let mut subqueries = 0;
+    plan.apply_with_subqueries(|part| {
+        subqueries += u64::from(matches!(part, LogicalPlan::Subquery(_)));
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(BYTES_OF_ALL_VALUES / subqueries.max(1))
+}
 
 /// The largest subplans that occur more than once and are dearer to compute than to store.
 pub fn repeated_subplans(plan: &LogicalPlan) -> Result<HashSet<LogicalPlan>> {
@@ -77,7 +89,7 @@ impl Planner<'_> {
 
     async fn value_of(&self, subquery: &Subquery) -> Result<ScalarValue> {
         let rows = self.limit(self.lower(&subquery.subquery).await?, 0, Some(2)).await?;
-        let finished = self.run(rows, "subquery", |_| Sink::Value).await?;
+        let finished = self.run(rows, "subquery", |_| Sink::Value { most_bytes: self.value_bytes }).await?;
         let mut values = Vec::new();
         for part in finished.reports.iter().flat_map(|report| &report.rows) {
             let Rows::Inline(bytes) = part else { return internal_err!("a subquery's value is not in its report") };

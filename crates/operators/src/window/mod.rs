@@ -41,7 +41,7 @@ use crate::expression::narrow;
 use crate::memory::{Memory, collect};
 use crate::picks::{Picks, side_by_side};
 use crate::selection::Selection;
-use crate::{Expression, Function};
+use crate::{Expression, Function, fuse};
 use sorted::{Carries, Sorted};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,6 +174,7 @@ impl Window {
         let sorted = Sorted::new(self, &rows, summaries.as_ref())?;
         let mut results = Vec::new();
         for (call, carries) in self.calls.iter().zip(self.carries(&rows, &summaries)?) {
+            fuse::check()?;
             results.push(call.evaluate(&sorted, &rows, carries, memory)?);
         }
 

@@ -17,6 +17,7 @@ use super::ranges::{by_source, number_units, unit_states};
 use super::sorted::{self, Carries, Sorted};
 use super::{Bound, Units, Window, WindowCall, WindowFunction, gather};
 use crate::batches::Batches;
+use crate::fuse;
 use crate::memory::Memory;
 use crate::selection::Selection;
 use crate::sort::extremes;
@@ -57,6 +58,7 @@ impl Window {
             columns.push(take(&values?.0, &segments.shown, None)?);
         }
         for ((call, picks), carries) in self.calls.iter().zip(&segments.picks).zip(carries) {
+            fuse::check()?;
             if let Some(picks) = picks {
                 columns.push(take(&call.argument(&rows, carries)?, picks, None)?);
             } else if let WindowFunction::Aggregate(function) = &call.function {

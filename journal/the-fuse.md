@@ -1,0 +1,54 @@
+# A fuse behind the forecasts
+
+**Problem.** One query could take a worker down. We knew of one way: 900 columns of `substr` over a value of 5 MB
+([before](measuring-before-copying.md)), and meant to count each finished column of a projection. But first we crossed
+37 ways of asking for a thing hundreds of times with two inputs, one of two huge rows and one of 6,000 rows of 4 KB.
+At 0bad4ec, 21 of the 78 queries took a process past 1,200 MiB on a worker of 512 MiB, where a watcher stopped it.
+Counting columns would have mended two.
+
+| Hundreds of | Peak MiB at 0bad4ec | With the fuse |
+|---|---|---|
+| `substr` or `CASE`, as columns | over 1,200 | 86 to 449 |
+| Arguments of one call, in a column, a filter or a join's condition | over 1,200 | 446 to 459 |
+| Fields of a struct, or columns, that are all one value | over 1,200 | 75 to 88 |
+| Aggregates of one column | over 1,200 | 443 to 463 |
+| Window calls on one column | over 1,200 | 449 to 478 |
+| Integer arguments (40,000) | over 1,200 | 503 |
+| Scalar subqueries | the **coordinator**, over 1,200 | 95 |
+
+One run each, with one slot. The second run read its huge rows from a file, and the first made them with `repeat`.
+All now fail with a message, and their worker lives. The queries that ran before still
+run. The highest of them, 900 `lag`s, reached 512 MiB.
+
+**Wrong guess.** We had thought of the hole as some functions that lacked a bound. But every bound was sound for one
+expression or one operator, and the query chooses how many it has. More forecasts would always be one query behind.
+
+**Options.**
+
+- *Count each result by its size*, as the budget for `repeat` does. It repeats exactly, so a refused batch could be
+  tried again with fewer rows. But it cannot see an accumulator's insides, or tell a shared buffer from a copy, and
+  each loop would need its own way of measuring. Not built.
+- *An allocator that refuses.* Twice [rejected](huge-queries.md), since it may not unwind. What we had missed is that
+  it need only *count*. The refusal can come a moment later, from code that can return an error.
+- *A process for each task.* Still the only complete answer, and still too dear for small queries.
+
+**Choice.** The allocator counts for each thread, and the loops over expressions, columns, accumulators and window
+calls look at the count ([`fuse.rs`](../crates/operators/src/fuse.rs)). A check is one line, and knows nothing of sizes.
+Three details took thought:
+
+- **It only fails a task.** The count does not repeat exactly, so if it shortened batches, a rerun could give other bytes.
+- **It needs both a full worker and a guilty task**: seven eighths of `--memory`, and one and a half times the task's
+  own. With the first alone, an analyst could fail the nightly job. With the second alone, jobs that overshoot harmlessly
+  would begin to fail. The count starts anew for each batch, because uploads are freed by another thread, and every long
+  write would come to look guilty.
+- **It fails the job at once.** We first meant to retry. But workers rest after failures, so eight retries of each task
+  would have idled them for everybody.
+
+Subqueries were another matter, since their values go to the coordinator. They share 32 MiB, divided beforehand, as
+they all run at once. Four values of 15 MB had taken the coordinator to 476 MiB.
+
+**Cost.** None that we could see. Nightly on 20M scans, in seconds of user CPU, alternately on a busy machine: 37.0,
+41.3, 34.8, 32.3, 45.9 before, and 35.7, 27.7, 38.8, 40.1, 28.8 after.
+
+**What is left.** Nothing checks inside one call to a library, nor in a sink. The coordinator has limits but no fuse,
+and can be kept busy: 300 aggregates joined by `||` take it 3 s to plan, and 900 had not been planned after 45 s.
