@@ -200,21 +200,9 @@ pub enum Evidence {
 
 pub struct WorkerStatus {
     pub id: WorkerId,
-    pub state: WorkerState,
+    /// Why it gets no work, in the word that users see.
+    pub hindrance: Option<&'static str>,
     pub slots: u32,
     pub attempts: u32,
     pub outputs: u32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum WorkerState {
-    Healthy,
-    Draining,
-    DiskFull,
-    /// Its last few attempts all failed, so it gets none for a while.
-    Resting,
-    Disconnected,
-    Stalled,
-    Silent,
-    Partitioned,
 }

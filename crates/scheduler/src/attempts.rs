@@ -3,7 +3,7 @@
 //! Only attempts on the books count. A result is accepted only with proof that it stems from the current version of
 //! every input. When a rerun yields another version, all that stems from the old one is void.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use crate::graph::Attempt;
 use crate::health::Reach;
@@ -18,22 +18,13 @@ const FIRST_BACKOFF_MS: Millis = 400;
 const FAILURES_BEFORE_REST: u32 = 3;
 
 impl Scheduler {
-    fn attempt_on(&self, worker: WorkerId, id: AttemptId) -> Option<Attempt> {
-        self.find_attempt(id).filter(|attempt| attempt.worker == worker)
-    }
-
-    /// An attempt on the worker that lacks none of its inputs, and has not started.
-    pub(crate) fn next_to_start(&self, worker: WorkerId) -> Option<Attempt> {
-        self.attempts_on(worker).find(|attempt| attempt.run.is_none() && !attempt.blocked)
-    }
-
     /// Returns the attempt's run, if it is on the books.
     pub(crate) fn start(&mut self, worker: WorkerId, id: AttemptId) -> Option<u32> {
-        if let Some(run) = self.attempt_on(worker, id)?.run {
+        if let Some(run) = self.find_attempt(worker, id)?.run {
             return Some(run);
         }
         let task = self.task(id.task);
-        let mut rivals = task.attempts.iter().filter(|other| other.run.is_some()).peekable();
+        let mut rivals = self.attempts_at(id.task).into_iter().filter(Attempt::has_started).peekable();
         let reason = if task.runs == 0 {
             Reason::First
         } else if rivals.peek().is_none() {
@@ -51,8 +42,8 @@ impl Scheduler {
     pub(crate) fn finish(&mut self, worker: WorkerId, attempt: AttemptId, product: Product) {
         let id = attempt.task;
         let Some(run) = self.start(worker, attempt) else { return self.discard(worker, id) };
-        if product.input_digest != self.jobs[&id.job].input_digest(id) {
-            self.end(attempt, Ending::InputChanged);
+        if product.input_digest != self.input_digest(id) {
+            self.end(self.workers[&worker].attempts[&id], Ending::InputChanged);
             return self.discard(worker, id);
         }
         if self.task(id).product.is_some_and(|old| old.digest != product.digest) {
@@ -72,17 +63,16 @@ impl Scheduler {
     /// Voids even results that nobody needs, since some that are needed may stem from them.
     fn void_descendants(&mut self, origin: TaskId) {
         let job = origin.job;
-        let mut void = BTreeMap::from([(origin.stage, vec![origin.index])]);
+        let mut void = BTreeSet::from([origin]);
         for stage in origin.stage + 1..self.jobs[&job].stages.len() as StageId {
-            let shape = self.jobs[&job].stages[stage as usize].shape.clone();
-            for (index, task) in (0..).zip(&shape.tasks) {
-                let reads_void = task.dependencies.iter().any(|input| {
-                    let indexes = void.get(&input.stage).map_or(&[][..], Vec::as_slice);
-                    let first = indexes.partition_point(|&index| index < input.producers.start);
-                    indexes.get(first).is_some_and(|&index| index < input.producers.end)
-                });
-                if reads_void && self.void(TaskId { job, stage, index }) {
-                    void.entry(stage).or_default().push(index);
+            for index in 0..self.jobs[&job].stages[stage as usize].tasks.len() as u32 {
+                let has_void = |&Dependency { stage, ref producers }: &Dependency| {
+                    let [start, end] = [producers.start, producers.end].map(|index| TaskId { job, stage, index });
+                    void.range(start..end).next().is_some()
+                };
+                let task = TaskId { job, stage, index };
+                if self.shape(task).dependencies.iter().any(has_void) && self.void(task) {
+                    void.insert(task);
                 }
             }
         }
@@ -90,8 +80,8 @@ impl Scheduler {
 
     /// Says whether there was a result that others could have read.
     fn void(&mut self, task: TaskId) -> bool {
-        for attempt in self.task(task).attempts.clone() {
-            self.withdraw(attempt.id);
+        for attempt in self.attempts_at(task) {
+            self.withdraw(attempt);
         }
         let had_result = self.task(task).product.is_some();
         self.drop_all_copies(task);
@@ -102,10 +92,8 @@ impl Scheduler {
     }
 
     pub(crate) fn fail(&mut self, worker: WorkerId, id: AttemptId, failure: Failure) {
-        if self.attempt_on(worker, id).is_none() {
-            return;
-        }
-        self.end(id, Ending::Failed(failure.clone()));
+        let Some(attempt) = self.find_attempt(worker, id) else { return };
+        self.end(attempt, Ending::Failed(failure.clone()));
         match failure {
             Failure::Query(error) => self.doom(id.task.job, error),
             Failure::DiskFull => self.note_disk(worker, true),
@@ -113,9 +101,8 @@ impl Scheduler {
             Failure::Transient(_) => {
                 // The jitter keeps tasks that one outage failed together from coming back together.
                 let backoff = FIRST_BACKOFF_MS << (self.task(id.task).setbacks.failures - 1).min(6);
-                let retry_at = self.now + backoff + input_term(id.number, id.task.index, 0) % (backoff / 2);
-                self.task_mut(id.task).retry_at = retry_at;
-                self.retries.insert((retry_at, id.task));
+                let jitter = input_term(id.number, id.task.index, 0) % (backoff / 2);
+                self.retries.insert(id.task, self.now + backoff + jitter);
 
                 let now = self.now;
                 let worker = self.worker_mut(worker);
@@ -128,8 +115,7 @@ impl Scheduler {
     }
 
     /// Takes the attempt off the books, and fails the job if the task has had too many such endings.
-    pub(crate) fn end(&mut self, id: AttemptId, ending: Ending) {
-        let Attempt { worker, run, .. } = *self.attempt_mut(id);
+    pub(crate) fn end(&mut self, Attempt { id, worker, run, .. }: Attempt, ending: Ending) {
         self.record(Record::AttemptEnded { attempt: id, run, worker, ending: ending.clone() });
         let setbacks = &self.task(id.task).setbacks;
         let excused_too_often = setbacks.excused >= 3 * MAX_FAILURES;
@@ -147,38 +133,29 @@ impl Scheduler {
         self.doom(id.task.job, format!("task {} of stage {} {complaint}", id.task.index, id.task.stage));
     }
 
-    pub(crate) fn withdraw(&mut self, id: AttemptId) {
-        let worker = self.attempt_mut(id).worker;
-        self.end(id, Ending::Withdrawn);
-        self.order(worker, Order::Abort(id));
+    pub(crate) fn withdraw(&mut self, attempt: Attempt) {
+        self.end(attempt, Ending::Withdrawn);
+        self.order(attempt.worker, Order::Abort(attempt.id));
     }
 
     pub(crate) fn withdraw_unstarted(&mut self, worker: WorkerId) {
-        for attempt in self.attempts_on(worker).filter(|attempt| attempt.run.is_none()).collect::<Vec<_>>() {
-            self.withdraw(attempt.id);
+        for attempt in self.attempts_on(worker).into_iter().filter(|attempt| !attempt.has_started()) {
+            self.withdraw(attempt);
         }
     }
 
     /// Called on a heartbeat and not on a tick, so that time which a worker spends stalled is never held against it.
     pub(crate) fn look_for_slow_attempts(&mut self, worker: WorkerId) {
         let steady_since = self.workers[&worker].steady_since;
-        for attempt @ Attempt { id, .. } in self.attempts_on(worker).collect::<Vec<_>>() {
-            let stage = self.stage(id.task);
+        for attempt in self.attempts_on(worker).into_iter().filter(|attempt| attempt.has_started() && !attempt.slow) {
+            let (task, stage) = (attempt.id.task, self.stage(attempt.id.task));
             let has_yardstick = stage.pace.attempts * 4 >= stage.tasks.len() as u64;
-            let expected = stage.pace.expected_ms(stage.shape.tasks[id.task.index as usize].input_bytes);
+            let expected = stage.pace.expected_ms(self.shape(task).input_bytes);
             let limit = self.config.speculation_floor_ms.max(expected.saturating_mul(SLOW_FACTOR));
-            let elapsed = self.now - attempt.started_at.max(steady_since);
-            if attempt.run.is_some() && !attempt.slow && has_yardstick && elapsed > limit {
-                self.attempt_mut(id).slow = true;
-                self.stale_tasks.insert(id.task);
+            if has_yardstick && self.now - attempt.started_at.max(steady_since) > limit {
+                self.attempt_mut(worker, task).slow = true;
+                self.stale_tasks.insert(task);
             }
-        }
-    }
-
-    pub(crate) fn wake_retries(&mut self) {
-        while let Some(&(_, task)) = self.retries.first().filter(|(due, _)| *due <= self.now) {
-            self.retries.pop_first();
-            self.stale_tasks.insert(task);
         }
     }
 }

@@ -8,11 +8,10 @@
 //! there is an `express` lane.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::express::LANE_DEPTH;
+use crate::express::Room;
 use crate::graph::{Ticket, Urgency};
-use crate::need::BLOCKED_PER_SLOT;
 use crate::*;
 
 /// The `level` of a worker that has a task for each slot.
@@ -22,33 +21,52 @@ const SUSPECT_DEATHS: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Market {
-    offers: BTreeSet<Offer>,
-    crowded: BTreeSet<Crowded>,
+    pub offers: Ranking<Offer>,
+    /// The workers whose slots are all taken while more tasks wait. The latest start means the longest wait.
+    pub crowded: Ranking<Reverse<Millis>>,
 }
 
 /// Room on a worker. Equally loaded workers take turns, so that a retry lands somewhere else.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Offer {
     level: u32,
     last_launch: u64,
-    worker: WorkerId,
 }
 
-/// A worker whose slots are all taken while more tasks wait. The latest start means the longest wait.
-pub(crate) type Crowded = (Reverse<Millis>, WorkerId);
+/// Some of the workers, in the order of a key.
+#[derive(Default)]
+pub(crate) struct Ranking<Key> {
+    keys: BTreeMap<WorkerId, Key>,
+    order: BTreeSet<(Key, WorkerId)>,
+}
+
+impl<Key: Copy + Ord> Ranking<Key> {
+    pub fn has(&self, worker: WorkerId) -> bool {
+        self.keys.contains_key(&worker)
+    }
+
+    fn set(&mut self, worker: WorkerId, key: Option<Key>) {
+        if let Some(old) = self.keys.remove(&worker) {
+            self.order.remove(&(old, worker));
+        }
+        self.keys.extend(key.map(|key| (worker, key)));
+        self.order.extend(key.map(|key| (key, worker)));
+    }
+}
 
 impl Scheduler {
+    /// Small jobs have the first call on the lane's free slots. They queue there only if no other slot is to be had.
     pub(crate) fn dispatch(&mut self) {
-        self.fill_lane(1);
+        self.fill_lane(Room::FreeSlots);
         self.fill_offers();
-        self.fill_lane(LANE_DEPTH);
+        self.fill_lane(Room::Queues);
     }
 
     fn fill_offers(&mut self) {
         let mut passed_over = Vec::new();
         loop {
             self.settle();
-            let Some(best) = self.market.offers.first() else { return };
+            let Some((best, _)) = self.market.offers.order.first() else { return };
             let slot_is_free = best.level < FULL;
             let fits = |it: Ticket| !passed_over.contains(&it.task.job) && (slot_is_free || self.may_queue_ahead(it));
             let Some(ticket) = self.next_ticket(fits) else {
@@ -58,14 +76,9 @@ impl Scheduler {
                 passed_over.clear();
                 continue;
             };
-            // A task whose input is being redone fetches the rest meanwhile, before more of it can be lost.
-            let may_wait_on = |worker: &WorkerId| {
-                let worker = &self.workers[worker];
-                let has_room = (worker.attempts.len() as u32) < BLOCKED_PER_SLOT * worker.slots;
-                has_room && !self.is_suspect(ticket.task)
-            };
-            let blocker = self.jobs[&ticket.task.job].blocker(ticket.task);
-            match (self.place(ticket).filter(|worker| blocker.is_none() || may_wait_on(worker)), blocker) {
+            let blocker = self.blocker(ticket.task);
+            let worker = self.place(ticket).filter(|&it| blocker.is_none() || self.may_launch_blocked(ticket.task, it));
+            match (worker, blocker) {
                 (Some(worker), _) => self.launch(ticket, worker),
                 (None, Some(blocker)) => self.wait_for(ticket.task, blocker),
                 (None, None) => passed_over.push(ticket.task.job),
@@ -84,15 +97,12 @@ impl Scheduler {
 
     fn place(&self, ticket: Ticket) -> Option<WorkerId> {
         let limit = if self.may_queue_ahead(ticket) { u32::MAX } else { FULL };
-        let clashes = |other: &AttemptId| other.task == ticket.task;
-        let must_leave_one = self.keeps_a_slot_from(ticket.task.job);
-        let kept = self.market.offers.first().filter(|offer| must_leave_one && offer.level < FULL);
-        let offers = self.market.offers.iter().take_while(|offer| offer.level < limit).filter(|it| Some(*it) != kept);
+        let offers = &self.market.offers.order;
+        let slot_is_free = offers.first().is_some_and(|(best, _)| best.level < FULL);
+        let kept = usize::from(slot_is_free && self.keeps_a_slot_from(ticket.task.job));
         let least_memory = self.least_memory(ticket.task);
-        offers.map(|offer| offer.worker).find(|id| {
-            let worker = &self.workers[id];
-            worker.memory >= least_memory && !worker.attempts.iter().any(clashes)
-        })
+        let mut candidates = offers.iter().skip(kept).take_while(|(offer, _)| offer.level < limit).map(|&(_, id)| id);
+        candidates.find(|id| self.workers[id].memory >= least_memory && !self.task(ticket.task).runners.contains(id))
     }
 
     /// A task that outgrew a worker goes to one that has what it asked for, or else to the largest.
@@ -123,39 +133,24 @@ impl Scheduler {
 
     /// A task that moves must fetch anew, which with hundreds of sources can take longer than the wait that it spares.
     fn take_back_a_waiting_task(&mut self) -> bool {
-        let worth_moving = |&(Reverse(last_start), worker): &Crowded| {
-            let attempt = self.next_to_start(worker)?.id;
-            let pace = &self.stage(attempt.task).pace;
+        let worth_moving = |&(Reverse(last_start), worker): &(Reverse<Millis>, WorkerId)| {
+            let attempt = self.workers[&worker].next_to_start()?;
+            let pace = &self.stage(attempt.id.task).pace;
             (pace.mean_ms().max(self.now - last_start) * pace.fetches >= pace.fetch_ms).then_some(attempt)
         };
-        self.market.crowded.iter().find_map(worth_moving).map(|attempt| self.withdraw(attempt)).is_some()
+        self.market.crowded.order.iter().find_map(worth_moving).map(|attempt| self.withdraw(attempt)).is_some()
     }
 
     pub(crate) fn update_offer(&mut self, id: WorkerId) {
-        self.retract_offer(id);
-        if !self.workers.get(&id).is_some_and(|worker| worker.is_in_rotation()) {
-            return;
-        }
-        let has_suspect = self.attempts_on(id).any(|attempt| self.is_suspect(attempt.id.task) && !attempt.blocked);
-        let worker = self.workers.get_mut(&id).expect("the worker is known");
-        let level = worker.load * FULL / worker.slots;
-        if !has_suspect && level < if self.lane.workers.contains(&id) { FULL } else { 2 * FULL } {
-            worker.offer = Some(Offer { level, last_launch: worker.last_launch, worker: id });
-        }
-        if worker.computing >= worker.slots && worker.load > worker.computing {
-            worker.crowded = Some((Reverse(worker.last_start), id));
-        }
-        self.market.offers.extend(worker.offer);
-        self.market.crowded.extend(worker.crowded);
-    }
-
-    pub(crate) fn retract_offer(&mut self, id: WorkerId) {
-        let Some(worker) = self.workers.get_mut(&id) else { return };
-        if let Some(offer) = worker.offer.take() {
-            self.market.offers.remove(&offer);
-        }
-        if let Some(crowded) = worker.crowded.take() {
-            self.market.crowded.remove(&crowded);
-        }
+        let worker = self.workers.get(&id).filter(|worker| worker.is_in_rotation());
+        let offer = worker.and_then(|worker| {
+            let has_suspect = worker.attempts.values().any(|it| !it.blocked && self.is_suspect(it.id.task));
+            let level = worker.load() * FULL / worker.slots;
+            let limit = if self.lane.workers.contains(&id) { FULL } else { 2 * FULL };
+            (!has_suspect && level < limit).then_some(Offer { level, last_launch: worker.last_launch })
+        });
+        let crowded = worker.filter(|worker| worker.computing() >= worker.slots && worker.next_to_start().is_some());
+        self.market.offers.set(id, offer);
+        self.market.crowded.set(id, crowded.map(|worker| Reverse(worker.last_start)));
     }
 }

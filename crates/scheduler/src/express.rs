@@ -14,7 +14,7 @@ use crate::*;
 
 const LANE_ONE_IN: usize = 8;
 /// How many small tasks a slot in the lane is given at once.
-pub(crate) const LANE_DEPTH: u32 = 4;
+const LANE_DEPTH: u32 = 4;
 /// Queries come in bursts, so the lane stays open for this long after the last.
 const LINGER_MS: Millis = 10_000;
 /// A job keeps its place in line until it has computed this much. Otherwise a query would queue anew for each stage.
@@ -35,6 +35,14 @@ pub(crate) struct Lane {
     cluster_slots: usize,
     /// The small job for which a free slot is kept, and until when.
     pub reserved: Option<(JobId, Millis)>,
+}
+
+/// Where in the lane a small task may go.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Room {
+    FreeSlots,
+    /// Also behind other small tasks.
+    Queues,
 }
 
 impl Scheduler {
@@ -61,7 +69,7 @@ impl Scheduler {
         let lane = rotation.into_iter().step_by(LANE_ONE_IN).take(width).collect();
         self.stale_workers.extend(&self.lane.workers ^ &lane);
         for &worker in &lane {
-            if self.workers[&worker].crowded.is_some() && (!was_open || self.is_held_up(worker)) {
+            if self.market.crowded.has(worker) && (!was_open || self.is_held_up(worker)) {
                 self.withdraw_unstarted(worker);
             }
         }
@@ -70,14 +78,13 @@ impl Scheduler {
 
     fn is_held_up(&self, worker: WorkerId) -> bool {
         let worker = &self.workers[&worker];
-        worker.computing >= worker.slots && self.now >= worker.last_start + BRIEF_MS
+        worker.computing() >= worker.slots && self.now >= worker.last_start + BRIEF_MS
     }
 
-    /// Gives each slot in the lane up to `depth` small tasks.
-    pub(crate) fn fill_lane(&mut self, depth: u32) {
+    pub(crate) fn fill_lane(&mut self, room: Room) {
         self.settle();
         while self.lane.overrules_shares
-            && let Some((ticket, worker)) = self.next_in_lane(depth)
+            && let Some((ticket, worker)) = self.next_in_lane(room)
         {
             self.launch(ticket, worker);
             self.settle();
@@ -85,17 +92,18 @@ impl Scheduler {
     }
 
     /// Reruns and twins must mind where they go, so only first attempts come here.
-    fn next_in_lane(&self, depth: u32) -> Option<(Ticket, WorkerId)> {
+    fn next_in_lane(&self, room: Room) -> Option<(Ticket, WorkerId)> {
         let is_plain = |task: TaskId| self.is_small(task.job) && !self.is_suspect(task);
-        let is_first = |task: TaskId| self.task(task).runs == 0 && self.task(task).attempts.is_empty();
-        let is_ready = |task: TaskId| self.jobs[&task.job].blocker(task).is_none();
-        let ticket = self.next_ticket(|it| is_plain(it.task) && is_first(it.task) && is_ready(it.task))?;
-        let has_room = |id: &WorkerId| {
-            let Some(worker) = self.workers.get(id).filter(|worker| worker.is_in_rotation()) else { return false };
-            let is_brief = || !self.is_held_up(*id) && worker.attempts.iter().all(|it| is_plain(it.task));
-            worker.offer.is_some() || (worker.load < depth * worker.slots && is_brief())
+        let is_first = |task: TaskId| self.task(task).runs == 0 && self.task(task).runners.is_empty();
+        let ticket =
+            self.next_ticket(|it| is_plain(it.task) && is_first(it.task) && self.blocker(it.task).is_none())?;
+        let may_queue = |id: WorkerId| {
+            let Some(worker) = self.workers.get(&id).filter(|worker| worker.is_in_rotation()) else { return false };
+            let is_brief = || !self.is_held_up(id) && worker.attempts.keys().all(|&task| is_plain(task));
+            worker.load() < LANE_DEPTH * worker.slots && is_brief()
         };
-        Some((ticket, self.lane.workers.iter().copied().filter(has_room).min_by_key(|id| self.workers[id].load)?))
+        let has_room = |&id: &WorkerId| self.market.offers.has(id) || (room == Room::Queues && may_queue(id));
+        Some((ticket, self.lane.workers.iter().copied().filter(has_room).min_by_key(|id| self.workers[id].load())?))
     }
 
     /// Called when a stage has finished. Long tasks would take the slot in the moment before the next is planned.

@@ -86,7 +86,8 @@ pub(crate) struct Task {
     /// The current version. It outlives its copies, so that a rerun can be compared with it.
     pub product: Option<Product>,
     pub holders: Vec<WorkerId>,
-    pub attempts: Vec<Attempt>,
+    /// The workers that have an attempt at it.
+    pub runners: Vec<WorkerId>,
     pub launches: u32,
     pub runs: u32,
     /// Why it would start again, once it has started.
@@ -98,7 +99,6 @@ pub(crate) struct Task {
     pub queued: Option<Urgency>,
     /// The holder that readers are sent to.
     pub location: Option<WorkerId>,
-    pub retry_at: Millis,
 }
 
 /// What has gone wrong since a task last finished.
@@ -130,22 +130,13 @@ pub(crate) struct Attempt {
     pub slow: bool,
 }
 
+impl Attempt {
+    pub fn has_started(&self) -> bool {
+        self.run.is_some()
+    }
+}
+
 impl Job {
-    /// A missing output that the task reads. It takes the last, because reruns tend to finish in order.
-    pub fn blocker(&self, id: TaskId) -> Option<(StageId, u32)> {
-        self.stages[id.stage as usize].shape.tasks[id.index as usize].dependencies.iter().find_map(|input| {
-            let missing = &self.stages[input.stage as usize].missing;
-            missing.range(input.producers.clone()).next_back().map(|&producer| (input.stage, producer))
-        })
-    }
-
-    /// What [`Product::input_digest`] is for an attempt that read the current version of everything.
-    pub fn input_digest(&self, id: TaskId) -> Digest {
-        let inputs = &self.stages[id.stage as usize].shape.tasks[id.index as usize].dependencies;
-        let sums = inputs.iter().map(|input| self.stages[input.stage as usize].terms.over(&input.producers));
-        sums.fold(0, u64::wrapping_add)
-    }
-
     /// Whether a stage of this shape reads only outputs that the job has.
     pub fn admits(&self, shape: &StageShape) -> bool {
         shape.tasks.iter().flat_map(|task| &task.dependencies).all(|Dependency { stage, producers }| {
@@ -213,10 +204,6 @@ impl Scheduler {
         self.jobs.get(&id.job)?.stages.get(id.stage as usize)?.tasks.get(id.index as usize)
     }
 
-    pub(crate) fn find_attempt(&self, id: AttemptId) -> Option<Attempt> {
-        self.find_task(id.task)?.attempts.iter().find(|attempt| attempt.id == id).copied()
-    }
-
     pub(crate) fn job_mut(&mut self, id: JobId) -> &mut Job {
         self.jobs.get_mut(&id).expect("the job is live")
     }
@@ -229,8 +216,8 @@ impl Scheduler {
         &mut self.job_mut(id.job).stages[id.stage as usize]
     }
 
-    pub(crate) fn attempts_on(&self, worker: WorkerId) -> impl Iterator<Item = Attempt> {
-        self.workers[&worker].attempts.iter().filter_map(|&id| self.find_attempt(id))
+    pub(crate) fn shape(&self, id: TaskId) -> &TaskShape {
+        &self.stage(id).shape.tasks[id.index as usize]
     }
 
     pub(crate) fn task(&self, id: TaskId) -> &Task {
@@ -241,8 +228,17 @@ impl Scheduler {
         &mut self.stage_mut(id).tasks[id.index as usize]
     }
 
-    pub(crate) fn attempt_mut(&mut self, id: AttemptId) -> &mut Attempt {
-        let attempts = &mut self.task_mut(id.task).attempts;
-        attempts.iter_mut().find(|attempt| attempt.id == id).expect("the attempt is live")
+    /// A missing output that the task reads. It takes the last, because reruns tend to finish in order.
+    pub(crate) fn blocker(&self, id: TaskId) -> Option<TaskId> {
+        self.shape(id).dependencies.iter().find_map(|&Dependency { stage, ref producers }| {
+            let missing = &self.stage(TaskId { stage, ..id }).missing;
+            missing.range(producers.clone()).next_back().map(|&index| TaskId { stage, index, ..id })
+        })
+    }
+
+    /// What [`Product::input_digest`] is for an attempt that read the current version of everything.
+    pub(crate) fn input_digest(&self, id: TaskId) -> Digest {
+        let sum = |input: &Dependency| self.stage(TaskId { stage: input.stage, ..id }).terms.over(&input.producers);
+        self.shape(id).dependencies.iter().map(sum).fold(0, u64::wrapping_add)
     }
 }

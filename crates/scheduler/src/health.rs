@@ -9,9 +9,8 @@
 //!
 //! Suspicion changes no fact, so all that a worker has counts again the moment it returns.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::dispatch::{Crowded, Offer};
 use crate::graph::Attempt;
 use crate::*;
 
@@ -30,11 +29,9 @@ pub(crate) enum Reach {
 
 #[derive(Default)]
 pub(crate) struct Worker {
-    pub attempts: BTreeSet<AttemptId>,
+    /// No worker has two attempts at one task.
+    pub attempts: BTreeMap<TaskId, Attempt>,
     pub outputs: BTreeSet<TaskId>,
-    /// The attempts that are not blocked, and those among them that have started.
-    pub load: u32,
-    pub computing: u32,
     /// Whether it died under several attempts.
     pub died_in_company: bool,
     /// What the log last said of it.
@@ -61,8 +58,6 @@ pub(crate) struct Worker {
 
     pub last_launch: u64,
     pub last_start: Millis,
-    pub offer: Option<Offer>,
-    pub crowded: Option<Crowded>,
 }
 
 /// A verdict of `partitions`.
@@ -78,27 +73,36 @@ impl Worker {
         Worker { last_heard: now, suspicion: Some(Evidence::Disconnected), ..Worker::default() }
     }
 
-    pub fn state(&self) -> WorkerState {
-        match self.suspicion {
-            Some(Evidence::Silent) => WorkerState::Silent,
-            Some(Evidence::Stalled) => WorkerState::Stalled,
-            Some(_) => WorkerState::Disconnected,
-            None if self.draining => WorkerState::Draining,
-            None if self.exile.is_some() => WorkerState::Partitioned,
-            None if self.full_since.is_some() => WorkerState::DiskFull,
-            None if self.rests_until.is_some() => WorkerState::Resting,
-            None => WorkerState::Healthy,
-        }
+    /// Why it gets no work, in the word that users see.
+    pub fn hindrance(&self) -> Option<&'static str> {
+        Some(match self.suspicion {
+            Some(Evidence::Silent) => "silent",
+            Some(Evidence::Stalled) => "stalled",
+            Some(_) => "disconnected",
+            None if self.draining => "draining",
+            None if self.exile.is_some() => "partitioned",
+            None if self.full_since.is_some() => "disk_full",
+            None if self.rests_until.is_some() => "resting",
+            None => return None,
+        })
     }
 
     pub fn is_in_rotation(&self) -> bool {
-        self.state() == WorkerState::Healthy
+        self.hindrance().is_none()
     }
 
-    pub fn release(&mut self, attempt: Attempt) {
-        self.attempts.remove(&attempt.id);
-        self.load -= u32::from(!attempt.blocked);
-        self.computing -= u32::from(attempt.run.is_some());
+    /// The attempts that are not blocked.
+    pub fn load(&self) -> u32 {
+        self.attempts.values().filter(|attempt| !attempt.blocked).count() as u32
+    }
+
+    pub fn computing(&self) -> u32 {
+        self.attempts.values().filter(|attempt| attempt.has_started()).count() as u32
+    }
+
+    /// An attempt that lacks none of its inputs, and has not started.
+    pub fn next_to_start(&self) -> Option<Attempt> {
+        self.attempts.values().copied().find(|attempt| !attempt.has_started() && !attempt.blocked)
     }
 }
 
@@ -116,8 +120,29 @@ impl Scheduler {
         self.workers.get_mut(&id).expect("the worker is known")
     }
 
+    pub(crate) fn attempts_at(&self, task: TaskId) -> Vec<Attempt> {
+        self.task(task).runners.iter().map(|worker| self.workers[worker].attempts[&task]).collect()
+    }
+
+    pub(crate) fn attempts_on(&self, worker: WorkerId) -> Vec<Attempt> {
+        self.workers[&worker].attempts.values().copied().collect()
+    }
+
+    /// What a worker says of any other attempt does not count.
+    pub(crate) fn find_attempt(&self, worker: WorkerId, id: AttemptId) -> Option<Attempt> {
+        self.workers[&worker].attempts.get(&id.task).copied().filter(|attempt| attempt.id == id)
+    }
+
+    pub(crate) fn attempt_mut(&mut self, worker: WorkerId, task: TaskId) -> &mut Attempt {
+        self.worker_mut(worker).attempts.get_mut(&task).expect("the attempt is live")
+    }
+
     pub(crate) fn reach(&self, worker: WorkerId) -> Reach {
         self.workers[&worker].reach
+    }
+
+    pub(crate) fn workers_that(&self, holds: impl Fn(&Worker) -> bool) -> Vec<WorkerId> {
+        self.workers.iter().filter(|(_, worker)| holds(worker)).map(|(&id, _)| id).collect()
     }
 
     pub(crate) fn rotation(&self) -> impl Iterator<Item = WorkerId> {
@@ -133,13 +158,13 @@ impl Scheduler {
         (worker.last_heard, worker.steady_since) = (now, now);
         self.judge(id);
 
-        for attempt in self.workers[&id].attempts.clone() {
-            if !inventory.running.contains(&attempt) {
+        for attempt in self.attempts_on(id) {
+            if !inventory.running.contains(&attempt.id) {
                 self.end(attempt, Ending::Interrupted);
             }
         }
         for attempt in inventory.running {
-            if self.workers[&id].attempts.contains(&attempt) {
+            if self.find_attempt(id, attempt).is_some() {
                 self.subscribe(id, attempt.task);
             } else {
                 self.order(id, Order::Abort(attempt));
@@ -202,9 +227,7 @@ impl Scheduler {
         }
         doubt.most_were_quiet = most_are_quiet;
 
-        let is_due = |worker: &Worker| now - worker.last_heard >= QUIET_MS || worker.rests_until.is_some();
-        let due: Vec<WorkerId> = self.workers.iter().filter(|(_, worker)| is_due(worker)).map(|(&id, _)| id).collect();
-        for id in due {
+        for id in self.workers_that(|worker| now - worker.last_heard >= QUIET_MS || worker.rests_until.is_some()) {
             self.worker_mut(id).rests_until.take_if(|until| *until <= now);
             self.judge(id);
         }
@@ -253,18 +276,17 @@ impl Scheduler {
 
     pub(crate) fn review_all_on(&mut self, id: WorkerId) {
         let worker = &self.workers[&id];
-        self.stale_tasks.extend(&worker.outputs);
-        self.stale_tasks.extend(worker.attempts.iter().map(|attempt| attempt.task));
+        self.stale_tasks.extend(worker.outputs.iter().chain(worker.attempts.keys()));
     }
 
     fn lose(&mut self, id: WorkerId, evidence: Evidence) {
-        for attempt in self.workers[&id].attempts.clone() {
-            let may_be_the_cause = evidence == Evidence::Gone && self.attempt_mut(attempt).run.is_some();
+        for attempt in self.attempts_on(id) {
+            let may_be_the_cause = evidence == Evidence::Gone && attempt.has_started();
             self.end(attempt, if may_be_the_cause { Ending::Died } else { Ending::Interrupted });
         }
         self.forget_connection(id);
         self.cuts.retain(|&(_, source), _| source != id);
-        self.retract_offer(id);
+        self.stale_workers.insert(id);
         self.record(Record::WorkerLost { worker: id, evidence });
     }
 }

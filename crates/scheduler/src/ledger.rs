@@ -25,31 +25,18 @@ impl Scheduler {
             Record::StagePlanned { job, stage, ref shape } => self.add_stage(job, stage, shape),
             Record::JobEnded { job } => self.remove_job(job),
             Record::TaskLaunched { attempt, worker } => self.add_attempt(attempt, worker),
-            Record::TaskStarted { attempt, run, worker, .. } => {
-                self.set_blocked(attempt, false);
-                let now = self.now;
-                let started = self.attempt_mut(attempt);
-                (started.run, started.started_at) = (Some(run), now);
-                if let Some(since) = started.fetching_since {
-                    let pace = &mut self.stage_mut(attempt.task).pace;
-                    (pace.fetches, pace.fetch_ms) = (pace.fetches + 1, pace.fetch_ms + now - since);
-                }
-                self.task_mut(attempt.task).runs = run;
-                let worker = self.worker_mut(worker);
-                (worker.computing, worker.last_start) = (worker.computing + 1, now);
-                self.stale_tasks.insert(attempt.task);
-            }
+            Record::TaskStarted { attempt, run, worker, .. } => self.start_attempt(attempt.task, worker, run),
             Record::TaskFinished { attempt, worker, product, .. } => {
-                self.remove_attempt(attempt);
+                self.remove_attempt(attempt.task, worker);
                 self.add_product(attempt.task, worker, product);
             }
             Record::AttemptEnded { attempt, run, worker, ref ending } => {
                 if *ending == Ending::Died {
                     let worker = self.worker_mut(worker);
-                    worker.died_in_company |= worker.computing > 1;
+                    worker.died_in_company |= worker.computing() > 1;
                     self.task_mut(attempt.task).setbacks.shared_deaths += u32::from(worker.died_in_company);
                 }
-                self.remove_attempt(attempt);
+                self.remove_attempt(attempt.task, worker);
                 self.note_ending(attempt.task, run.is_some(), ending);
             }
             Record::InputChanged { task } => {
@@ -98,40 +85,44 @@ impl Scheduler {
                 for holder in task.holders {
                     self.worker_mut(holder).outputs.remove(&task_id);
                 }
-                for attempt in task.attempts {
-                    self.worker_mut(attempt.worker).release(attempt);
+                for runner in task.runners {
+                    self.worker_mut(runner).attempts.remove(&task_id);
                 }
             }
         }
         self.copies.retain(|task, _| task.job != id);
-        self.retries.retain(|(_, task)| task.job != id);
+        self.retries.retain(|task, _| task.job != id);
     }
 
     fn add_attempt(&mut self, id: AttemptId, worker: WorkerId) {
-        let fetching_since = self.workers.get(&worker).filter(|it| it.load < it.slots).map(|_| self.now);
+        let fetching_since = self.workers.get(&worker).filter(|it| it.load() < it.slots).map(|_| self.now);
+        let attempt = Attempt { id, worker, run: None, fetching_since, started_at: 0, blocked: false, slow: false };
+        self.involve(worker, id.task).attempts.insert(id.task, attempt);
+        self.job_mut(id.task.job).active += 1;
         let task = self.task_mut(id.task);
         task.launches = id.number;
-        task.attempts.push(Attempt {
-            id,
-            worker,
-            run: None,
-            fetching_since,
-            started_at: 0,
-            blocked: false,
-            slow: false,
-        });
-        self.job_mut(id.task.job).active += 1;
-        let worker = self.involve(worker, id.task);
-        worker.attempts.insert(id);
-        worker.load += 1;
+        task.runners.push(worker);
     }
 
-    fn remove_attempt(&mut self, id: AttemptId) {
-        let attempt = *self.attempt_mut(id);
-        self.task_mut(id.task).attempts.retain(|other| other.id != id);
-        self.job_mut(id.task.job).active -= u32::from(!attempt.blocked);
-        self.worker_mut(attempt.worker).release(attempt);
-        self.stale_tasks.insert(id.task);
+    fn start_attempt(&mut self, task: TaskId, worker: WorkerId, run: u32) {
+        self.set_blocked(worker, task, false);
+        let now = self.now;
+        let attempt = self.attempt_mut(worker, task);
+        (attempt.run, attempt.started_at) = (Some(run), now);
+        if let Some(since) = attempt.fetching_since {
+            let pace = &mut self.stage_mut(task).pace;
+            (pace.fetches, pace.fetch_ms) = (pace.fetches + 1, pace.fetch_ms + now - since);
+        }
+        self.task_mut(task).runs = run;
+        self.worker_mut(worker).last_start = now;
+        self.stale_tasks.insert(task);
+    }
+
+    fn remove_attempt(&mut self, task: TaskId, worker: WorkerId) {
+        let attempt = self.worker_mut(worker).attempts.remove(&task).expect("the attempt is live");
+        self.task_mut(task).runners.retain(|&runner| runner != worker);
+        self.job_mut(task.job).active -= u32::from(!attempt.blocked);
+        self.stale_tasks.insert(task);
     }
 
     fn add_product(&mut self, id: TaskId, worker: WorkerId, product: Product) {

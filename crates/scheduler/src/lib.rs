@@ -59,7 +59,8 @@ pub struct Scheduler {
     market: dispatch::Market,
     lane: express::Lane,
     launches: u64,
-    retries: BTreeSet<(Millis, TaskId)>,
+    /// The tasks that failed lately, and when each may run again.
+    retries: BTreeMap<TaskId, Millis>,
     copies: BTreeMap<TaskId, outputs::Transfer>,
     last_receiver: WorkerId,
     /// Each (reader, source) that the reader cannot reach, and since when.
@@ -152,9 +153,8 @@ impl Scheduler {
         self.check_health();
         self.check_partitions();
         self.check_disks();
-        self.wake_retries();
-        let draining = self.workers.iter().filter(|(_, worker)| worker.draining);
-        for worker in draining.map(|(&id, _)| id).collect::<Vec<_>>() {
+        self.stale_tasks.extend(self.retries.extract_if(.., |_, due| *due <= self.now).map(|(task, _)| task));
+        for worker in self.workers_that(|worker| worker.draining) {
             self.drain(worker);
         }
         self.settle();
@@ -208,7 +208,7 @@ impl Scheduler {
     pub fn workers(&self) -> Vec<WorkerStatus> {
         let status = |(&id, worker): (&WorkerId, &health::Worker)| WorkerStatus {
             id,
-            state: worker.state(),
+            hindrance: worker.hindrance(),
             slots: worker.slots,
             attempts: worker.attempts.len() as u32,
             outputs: worker.outputs.len() as u32,

@@ -14,7 +14,7 @@ use crate::health::Reach;
 use crate::*;
 
 /// How many attempts may wait on a worker for an output that cannot be read.
-pub(crate) const BLOCKED_PER_SLOT: u32 = 3;
+const BLOCKED_PER_SLOT: u32 = 3;
 
 impl Scheduler {
     pub(crate) fn settle(&mut self) {
@@ -29,8 +29,7 @@ impl Scheduler {
                 break;
             }
             (self.output_went_missing, self.last_pass) = (false, Some(self.now));
-            let attempts = self.workers.values().flat_map(|worker| &worker.attempts);
-            self.stale_tasks.extend(attempts.map(|attempt| attempt.task));
+            self.stale_tasks.extend(self.workers.values().flat_map(|worker| worker.attempts.keys()));
         }
         while let Some(worker) = self.stale_workers.pop_first() {
             self.update_offer(worker);
@@ -43,30 +42,32 @@ impl Scheduler {
         let is_missing =
             if durable { self.task(id).product.is_none() } else { self.review_output(id) == Reach::Doubtful };
         let must_run = is_missing && (durable || self.stage(id).needs(id.index));
-        let attempts = self.task(id).attempts.clone();
+        let attempts = self.attempts_at(id);
         let counts = |attempt: &&Attempt| self.reach(attempt.worker) != Reach::Doubtful;
         let hopeful: Vec<Attempt> = attempts.iter().filter(counts).copied().collect();
-        let computing = hopeful.iter().any(|attempt| attempt.run.is_some());
+        let computing = hopeful.iter().any(Attempt::has_started);
         self.set_hungry(id, must_run && !computing);
 
-        let blocker = if must_run { self.jobs[&id.job].blocker(id) } else { None };
+        let blocker = if must_run { self.blocker(id) } else { None };
         // A twin for a slow attempt is a luxury, for which no input is recomputed.
         let deserves_twin = blocker.is_none() && hopeful.iter().any(|attempt| attempt.slow);
-        for attempt in &attempts {
+        let wants_another = must_run && (!computing || deserves_twin);
+        for &attempt in &attempts {
             // One that has started may finish although its last reader has: the next stage often reads the same input.
-            let is_idle = attempt.run.is_none() && (!must_run || (computing && !deserves_twin));
-            let is_one_too_many = blocker.is_some() && self.has_no_room_to_block(attempt);
-            if !is_missing || is_idle || is_one_too_many {
-                self.withdraw(attempt.id);
-            } else if attempt.run.is_none() {
-                self.set_blocked(attempt.id, blocker.is_some());
+            if is_missing && attempt.has_started() {
+                continue;
+            }
+            if wants_another && (blocker.is_none() || self.has_room_to_block(attempt)) {
+                self.set_blocked(attempt.worker, id, blocker.is_some());
+            } else {
+                self.withdraw(attempt);
             }
         }
 
         if let Some(blocker) = blocker {
             self.wait_for(id, blocker);
         }
-        let urgency = if !must_run || self.now < self.task(id).retry_at {
+        let urgency = if !must_run || self.retries.get(&id).is_some_and(|&due| self.now < due) {
             None
         } else if !hopeful.is_empty() {
             (deserves_twin && attempts.len() == 1).then_some(Urgency::Spare)
@@ -81,8 +82,8 @@ impl Scheduler {
     }
 
     /// Takes the task out of the queue until this input can be read.
-    pub(crate) fn wait_for(&mut self, id: TaskId, (stage, producer): (StageId, u32)) {
-        self.job_mut(id.job).stages[stage as usize].waiters.entry(producer).or_default().insert(id);
+    pub(crate) fn wait_for(&mut self, id: TaskId, blocker: TaskId) {
+        self.stage_mut(blocker).waiters.entry(blocker.index).or_default().insert(id);
         self.set_queued(id, None);
     }
 
@@ -122,26 +123,32 @@ impl Scheduler {
         }
     }
 
-    /// A blocked attempt makes room for another, which the next loss may block too, and each keeps its staged input.
-    fn has_no_room_to_block(&self, attempt: &Attempt) -> bool {
-        let worker = &self.workers[&attempt.worker];
-        let blocked = worker.attempts.len() as u32 - worker.load;
-        attempt.run.is_none() && !attempt.blocked && worker.connected && blocked >= BLOCKED_PER_SLOT * worker.slots
+    /// A task whose input is being redone fetches the rest meanwhile, before more of it can be lost. Every attempt on
+    /// the worker counts here, since any of them may soon be blocked.
+    pub(crate) fn may_launch_blocked(&self, task: TaskId, worker: WorkerId) -> bool {
+        let worker = &self.workers[&worker];
+        let has_room = (worker.attempts.len() as u32) < BLOCKED_PER_SLOT * worker.slots;
+        has_room && !self.is_suspect(task)
     }
 
-    pub(crate) fn set_blocked(&mut self, id: AttemptId, blocked: bool) {
-        let attempt = self.attempt_mut(id);
-        let worker = attempt.worker;
-        if std::mem::replace(&mut attempt.blocked, blocked) != blocked {
-            let adjust = |count: &mut u32| *count = if blocked { *count - 1 } else { *count + 1 };
-            adjust(&mut self.job_mut(id.task.job).active);
-            adjust(&mut self.worker_mut(worker).load);
+    /// A blocked attempt makes room for another, which the next loss may block too, and each keeps its staged input.
+    fn has_room_to_block(&self, attempt: Attempt) -> bool {
+        let worker = &self.workers[&attempt.worker];
+        let blocked = || worker.attempts.len() as u32 - worker.load();
+        attempt.blocked || !worker.connected || blocked() < BLOCKED_PER_SLOT * worker.slots
+    }
+
+    pub(crate) fn set_blocked(&mut self, worker: WorkerId, task: TaskId, blocked: bool) {
+        if self.workers[&worker].attempts[&task].blocked != blocked {
+            self.attempt_mut(worker, task).blocked = blocked;
+            let job = self.job_mut(task.job);
+            job.active = if blocked { job.active - 1 } else { job.active + 1 };
         }
     }
 
     fn set_queued(&mut self, task: TaskId, urgency: Option<Urgency>) {
         let old = std::mem::replace(&mut self.task_mut(task).queued, urgency);
-        let size = Reverse(self.stage(task).shape.tasks[task.index as usize].input_bytes.checked_ilog2());
+        let size = Reverse(self.shape(task).input_bytes.checked_ilog2());
         let queue = &mut self.job_mut(task.job).queue;
         if let Some(urgency) = old {
             queue.remove(&Ticket { urgency, size, task });

@@ -102,7 +102,7 @@ impl Scheduler {
     pub(crate) fn discard(&mut self, id: WorkerId, task: TaskId) {
         let worker = &self.workers[&id];
         let is_wanted = worker.outputs.contains(&task)
-            || worker.attempts.iter().any(|attempt| attempt.task == task)
+            || worker.attempts.contains_key(&task)
             || self.copies.get(&task).is_some_and(|copy| copy.to == id);
         if !is_wanted {
             self.order(id, Order::Drop(task));
@@ -135,7 +135,8 @@ impl Scheduler {
     /// Hands over the outputs that only a draining worker has: the needed ones first, and the dearest of those. The
     /// others follow if there is time, since a later stage or a later loss may make them needed.
     pub(crate) fn drain(&mut self, id: WorkerId) {
-        let is_draining = |worker: &&health::Worker| worker.state() == WorkerState::Draining && !worker.told_to_leave;
+        let is_draining =
+            |worker: &&health::Worker| worker.draining && worker.suspicion.is_none() && !worker.told_to_leave;
         if self.workers.get(&id).filter(is_draining).is_none() {
             return;
         }

@@ -24,8 +24,8 @@ impl Scheduler {
     }
 
     pub(crate) fn check_partitions(&mut self) {
-        let nobody_is_left = self.rotation().next().is_none();
-        self.pardon(|exile, now| nobody_is_left || exile.until <= now);
+        let (now, nobody_is_left) = (self.now, self.is_waiting_for_workers());
+        self.pardon(|exile| nobody_is_left || exile.until <= now);
 
         let is_confirmed =
             |(&cut, &since): (&(WorkerId, WorkerId), &Millis)| self.is_confirmed(cut, since).then_some(cut);
@@ -47,7 +47,7 @@ impl Scheduler {
             let reader_is_last = self.rotation().all(|worker| worker == reader);
             if reader_is_last || accusers[&source] > accusations[&reader] || self.workers[&source].exile.is_some() {
                 self.exile(source, None);
-                self.pardon(|exile, _| exile.accuses == Some(source));
+                self.pardon(|exile| exile.accuses == Some(source));
             } else {
                 self.exile(reader, Some(source));
             }
@@ -63,7 +63,7 @@ impl Scheduler {
             && self.workers[&reader].suspicion.is_none()
             && is_steady(reader)
             && is_steady(source)
-            && self.next_to_start(reader).is_some()
+            && self.workers[&reader].next_to_start().is_some()
     }
 
     fn exile(&mut self, id: WorkerId, accuses: Option<WorkerId>) {
@@ -76,9 +76,8 @@ impl Scheduler {
         self.judge(id);
     }
 
-    fn pardon(&mut self, deserves: impl Fn(Exile, Millis) -> bool) {
-        let exiles = self.workers.iter().filter_map(|(&id, worker)| Some((id, worker.exile?)));
-        for id in exiles.filter(|&(_, exile)| deserves(exile, self.now)).map(|(id, _)| id).collect::<Vec<_>>() {
+    fn pardon(&mut self, deserves: impl Fn(Exile) -> bool) {
+        for id in self.workers_that(|worker| worker.exile.is_some_and(&deserves)) {
             self.worker_mut(id).exile = None;
             self.judge(id);
         }

@@ -79,8 +79,8 @@ impl Scheduler {
             return self.jobs.values_mut().for_each(|job| job.lead = 0.0);
         }
         let mut held = BTreeMap::<JobId, f64>::new();
-        for attempt in self.workers.keys().flat_map(|&worker| self.attempts_on(worker)) {
-            *held.entry(attempt.id.task.job).or_default() += f64::from(attempt.run.is_some());
+        for attempt in self.workers.values().flat_map(|worker| worker.attempts.values()) {
+            *held.entry(attempt.id.task.job).or_default() += f64::from(attempt.has_started());
         }
         let claim =
             |(&id, job)| Claim { id, job, held: *held.get(&id).unwrap_or(&0.0), contends: contends(id), due: 0.0 };
