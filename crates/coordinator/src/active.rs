@@ -5,7 +5,6 @@
 //! waits for linger a moment, since a write of their own would hold up the next one that matters.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -78,8 +77,8 @@ impl Active {
 
     /// Runs until the log is lost.
     pub async fn write_log(&self, log: &mut Log) -> Result<std::convert::Infallible> {
-        let mut lease_due = Instant::now() + LEASE_INTERVAL;
         loop {
+            let lease_due = *self.last_write.lock() + LEASE_INTERVAL;
             if timeout_at(lease_due, self.has_mail.notified()).await.is_ok() {
                 let _ = timeout(LINGER, self.is_awaited.notified()).await;
             }
@@ -90,13 +89,9 @@ impl Active {
             };
             if !records.is_empty() || Instant::now() >= lease_due {
                 let (began, batch) = (Instant::now(), record::encode(&records)?);
-                let counters = &self.process.counters;
-                counters.log_bytes.fetch_add(batch.len() as u64, Relaxed);
-                let oldest_needed = self.ledger.lock().oldest_needed_slot();
+                let (bytes, oldest_needed) = (batch.len(), self.ledger.lock().oldest_needed_slot());
                 let slot = log.append(batch, oldest_needed).await?;
-                counters.log_writes.fetch_add(1, Relaxed);
-                counters.log_microseconds.fetch_add(began.elapsed().as_micros() as u64, Relaxed);
-                lease_due = Instant::now() + LEASE_INTERVAL;
+                self.process.counters.lock().count(&records, bytes, began.elapsed());
                 *self.last_write.lock() = Instant::now();
 
                 let mut ledger = self.ledger.lock();
@@ -104,7 +99,6 @@ impl Active {
                     if matches!(record, Record::Ended(_, Outcome::Succeeded(Some(_)))) {
                         self.process.options.crash_if_at(CommitStep::AfterLog);
                     }
-                    counters.count(&record);
                     ledger.apply(slot, time_ms, record)?;
                 }
             }
@@ -159,8 +153,8 @@ impl Active {
         loop {
             sleep((retention / 4).clamp(Duration::from_millis(250), Duration::from_secs(600))).await;
             let live: Vec<_> = self.ledger.lock().jobs.keys().copied().collect();
-            if let Err(error) = self.history.expire(unix_ms().saturating_sub(retention.as_millis() as u64), &live).await
-            {
+            let cutoff_ms = unix_ms().saturating_sub(retention.as_millis() as u64);
+            if let Err(error) = self.history.expire(cutoff_ms, &live).await {
                 tracing::warn!("cannot expire old jobs: {error:#}");
             }
         }

@@ -10,7 +10,7 @@ use reweave_protocol::api::Commit;
 use reweave_scheduler::JobId;
 use reweave_storage::show_location;
 use reweave_tables::{self as tables, Destination, WrittenFile};
-use tokio::time::{Sleep, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::active::Active;
 use crate::ledger::{Job, prepared, wait_for};
@@ -24,40 +24,33 @@ pub async fn commit(active: &Active, id: JobId, job: &Job, destination: &Destina
     let (options, stores) = (&active.process.options, &active.process.stores);
     let files = files(job);
     let mut intent = job.borrow().intent;
-    let mut is_taken = false;
-    let mut pause = pauses();
-    loop {
-        let error = match intent.filter(|_| !is_taken) {
-            Some(version) => match destination.commit_at(version, tag, &files, stores).await {
-                Ok(tables::Commit::Ours) => {
-                    options.crash_if_at(CommitStep::AfterCommit);
-                    let (location, rows) = (show_location(&destination.location), files.iter().map(|it| it.rows).sum());
-                    return Outcome::Succeeded(Some(Commit { location, version, files: files.len() as u64, rows }));
-                }
-                Ok(tables::Commit::Taken) => {
-                    is_taken = true;
-                    continue;
-                }
-                Err(error) => error,
-            },
-            None => match destination.next_version(stores).await {
-                Ok(next) => {
-                    let version = next.max(intent.map_or(0, |taken| taken + 1));
-                    options.crash_if_at(CommitStep::BeforeIntent);
-                    active.decide(|desk| desk.intend(id, version));
-                    intent = Some(wait_for(job, |story| story.intent.filter(|&logged| logged == version)).await);
-                    options.crash_if_at(CommitStep::AfterIntent);
-                    is_taken = false;
-                    continue;
-                }
-                Err(error) if intent.is_none() && !error.is_transient() => return Outcome::failure(error),
-                Err(error) => error,
-            },
-        };
-        // After the intent the commit may have happened, or may yet, so reporting a failure could be a lie.
+    // After the intent the commit may have happened, or may yet, so reporting a failure could be a lie.
+    let complain = |error: tables::Error| {
         tracing::warn!(job = job.borrow().status.id, "cannot commit yet: {error}");
         job.send_modify(|story| story.status.waiting_for = Some(format!("the output's storage: {error}")));
-        pause().await;
+    };
+    loop {
+        if let Some(version) = intent
+            && let tables::Commit::Ours = insist(|| destination.commit_at(version, tag, &files, stores), complain).await
+        {
+            options.crash_if_at(CommitStep::AfterCommit);
+            let (location, rows) = (show_location(&destination.location), files.iter().map(|it| it.rows).sum());
+            return Outcome::Succeeded(Some(Commit { location, version, files: files.len() as u64, rows }));
+        }
+        let next_version = || async {
+            match destination.next_version(stores).await {
+                Err(error) if intent.is_some() || error.is_transient() => Err(error),
+                settled => Ok(settled),
+            }
+        };
+        let version = match insist(next_version, complain).await {
+            Ok(next) => next.max(intent.map_or(0, |taken| taken + 1)),
+            Err(error) => return Outcome::failure(error),
+        };
+        options.crash_if_at(CommitStep::BeforeIntent);
+        active.decide(|desk| desk.intend(id, version));
+        intent = Some(wait_for(job, |story| story.intent.filter(|&logged| logged == version)).await);
+        options.crash_if_at(CommitStep::AfterIntent);
     }
 }
 
@@ -92,11 +85,15 @@ fn files(job: &Job) -> Vec<WrittenFile> {
     job.borrow().results().flat_map(|report| report.files.iter().cloned()).collect()
 }
 
-/// Each call gives a longer pause than the last, up to a few seconds.
-pub fn pauses() -> impl FnMut() -> Sleep {
-    let mut pause = Duration::from_millis(50);
-    move || {
+/// Tries until it works, with pauses that grow to a few seconds.
+pub async fn insist<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F, complain: impl Fn(E)) -> T {
+    let mut pause = Duration::from_millis(100);
+    loop {
+        match attempt().await {
+            Ok(done) => return done,
+            Err(error) => complain(error),
+        }
+        sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
         pause = (pause * 2).min(Duration::from_secs(5));
-        sleep(pause.mul_f64(rand::random_range(0.5..1.0)))
     }
 }

@@ -7,17 +7,17 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use reweave_planner::Settings;
 use reweave_protocol::User;
 use reweave_protocol::api::{JobState, Problem, ProblemKind, WorkerStatus, unix_ms};
-use reweave_protocol::control::{Hello, Term, ToWorker};
+use reweave_protocol::control::{Hello, Peer, Term, ToWorker};
 use reweave_scheduler::{
-    self as scheduler, Command, Event, Inventory, JobId, Millis, News, Probe, Scheduler, StageId, WorkerId, WorkerState,
+    self as scheduler, Command, Event, Inventory, JobId, Millis, News, Probe, Scheduler, StageId, WorkerId,
 };
 use tokio::sync::mpsc::UnboundedSender;
+use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::ledger::Ledger;
@@ -51,8 +51,8 @@ pub struct Desk {
     next_worker: WorkerId,
     /// The workers whose identity has been logged since the last job was submitted.
     introduced: HashSet<WorkerId>,
-    first_joined: Option<Millis>,
-    gathered: bool,
+    /// Until when the first job waits for the expected workers: for ever, until one of them joins.
+    gathers_until: Millis,
 }
 
 struct LiveJob {
@@ -105,10 +105,8 @@ impl Desk {
                 (JobState::Committing, _) => Phase::Committing,
                 _ => continue,
             };
-            jobs.insert(
-                id,
-                LiveJob { user: story.status.user.clone(), priority: story.status.priority, phase, last_stage: None },
-            );
+            let (user, priority) = (story.status.user.clone(), story.status.priority);
+            jobs.insert(id, LiveJob { user, priority, phase, last_stage: None });
         }
         let decisions = decisions.into_iter().filter(|it| it.job().is_none_or(|job| jobs.contains_key(&job)));
         let scheduler = Scheduler::restore(options.scheduler_config(), 0, decisions);
@@ -126,8 +124,7 @@ impl Desk {
             workers: ledger.workers.iter().map(|(&id, identity)| (id, worker(identity))).collect(),
             next_worker: ledger.workers.keys().max().map_or(0, |last| last + 1),
             introduced: HashSet::new(),
-            first_joined: None,
-            gathered: false,
+            gathers_until: Millis::MAX,
         }
     }
 
@@ -203,25 +200,19 @@ impl Desk {
 impl Desk {
     pub fn submit(&mut self, ticket: &Ticket, user: &User) -> Result<JobId, Problem> {
         user.check_priority(ticket.priority)?;
-        let User { name, admin, .. } = user;
+        let (User { name, admin, .. }, priority) = (user, ticket.priority);
         if !admin && self.jobs.values().filter(|job| job.user == *name).count() >= self.options.max_per_user {
-            return Err(Problem::new(
-                ProblemKind::Busy,
-                format!("the queue of jobs is full for {name}: try again later"),
-            ));
+            let reason = format!("the queue of jobs is full for {name}: try again later");
+            return Err(Problem::new(ProblemKind::Busy, reason));
         }
         let waiting = self.jobs.len().saturating_sub(self.options.max_running.max(self.running().count()));
-        let can_start =
-            self.jobs.values().filter(|job| job.priority >= ticket.priority).count() < self.options.max_running;
+        let can_start = self.jobs.values().filter(|job| job.priority >= priority).count() < self.options.max_running;
         if waiting >= self.options.max_queued && !can_start {
             return Err(Problem::new(ProblemKind::Busy, "the queue of jobs is full: try again later"));
         }
         let id = self.next_job;
         self.next_job += 1;
-        self.jobs.insert(
-            id,
-            LiveJob { user: ticket.user.clone(), priority: ticket.priority, phase: Phase::Preparing, last_stage: None },
-        );
+        self.jobs.insert(id, LiveJob { user: name.clone(), priority, phase: Phase::Preparing, last_stage: None });
         self.record(Record::Submitted(id, ticket.clone()));
         self.introduced.clear();
         Ok(id)
@@ -267,7 +258,7 @@ impl Desk {
             let Phase::Queued(script) = &next.phase else { unreachable!("only queued jobs were chosen from") };
             let (settings, user, priority) = (self.settings(script.options.clone()), next.user.clone(), next.priority);
             self.jobs.entry(id).and_modify(|job| job.phase = Phase::Running { stages: HashMap::new() });
-            self.gathered = true;
+            self.gathers_until = 0;
             self.record(Record::Started(id, settings));
             self.step(Event::JobSubmitted { job: id, user, priority });
         }
@@ -276,8 +267,7 @@ impl Desk {
     pub fn is_waiting_for_workers(&self) -> bool {
         // A successor also expects the workers that it has inherited, or it would plan for the first one back.
         let expected = || self.scheduler.workers().len().max(self.options.expected_workers as usize);
-        let gathering = !self.gathered
-            && self.first_joined.is_none_or(|first| self.now() < first + GATHERING_MS)
+        let gathering = self.now() < self.gathers_until
             && self.workers.values().filter(|worker| worker.link.is_some()).count() < expected();
         gathering || self.scheduler.is_waiting_for_workers()
     }
@@ -371,7 +361,7 @@ impl Desk {
             }
         }
         // Two live workers with one name would replace each other for ever, so the first keeps it.
-        let is_alive = |id| self.scheduler.workers().iter().any(|it| it.id == id && it.state == WorkerState::Healthy);
+        let is_alive = |id| self.scheduler.workers().iter().any(|it| it.id == id && it.hindrance.is_none());
         if replaced.iter().any(|&id| self.workers[&id].identity.address != hello.address && is_alive(id)) {
             return Err("a live worker has its name".into());
         }
@@ -383,7 +373,7 @@ impl Desk {
         let identity =
             Arc::new(Identity { name: name.into(), incarnation, address, slot_memory, joined_ms: unix_ms() });
         self.workers.entry(id).or_insert(Worker { identity, link: None, probe: None }).link = Some(link);
-        self.first_joined.get_or_insert(self.clock.elapsed().as_millis() as Millis);
+        self.gathers_until = self.gathers_until.min(self.now() + GATHERING_MS);
 
         let running = self.jobs.iter().filter(|(_, job)| matches!(job.phase, Phase::Running { .. }));
         self.send(id, ToWorker::Welcome { term: self.term, id, live_jobs: running.map(|(id, _)| *id).collect() });
@@ -433,28 +423,19 @@ impl Desk {
         Some((worker.identity.address.clone(), stop))
     }
 
-    pub fn identity(&self, worker: WorkerId) -> Arc<Identity> {
-        self.workers[&worker].identity.clone()
+    pub fn peer(&self, id: WorkerId) -> Peer {
+        let identity = &self.workers[&id].identity;
+        Peer { id, incarnation: identity.incarnation, address: identity.address.clone() }
     }
 
     /// Every worker that is not lost.
     pub fn workers(&self) -> Vec<(WorkerId, WorkerStatus)> {
         let describe = |worker: scheduler::WorkerStatus| {
             let identity = &self.workers[&worker.id].identity;
-            let state = match worker.state {
-                WorkerState::Healthy => "ready",
-                WorkerState::Draining => "draining",
-                WorkerState::DiskFull => "disk_full",
-                WorkerState::Resting => "resting",
-                WorkerState::Disconnected => "disconnected",
-                WorkerState::Stalled => "stalled",
-                WorkerState::Silent => "silent",
-                WorkerState::Partitioned => "partitioned",
-            };
             let status = WorkerStatus {
                 name: identity.name.to_string(),
                 address: identity.address.clone(),
-                state: state.into(),
+                state: worker.hindrance.unwrap_or("ready").into(),
                 slots: worker.slots,
                 slot_memory: identity.slot_memory,
                 running: worker.attempts,

@@ -78,14 +78,10 @@ impl Driver {
     /// Never returns.
     async fn cancel_if_abandoned(&self) {
         let Some(waiters) = self.job.borrow().waiters.clone() else { return std::future::pending().await };
-        loop {
-            waiters.closed().await;
-            tokio::time::sleep(ABANDONED_AFTER).await;
-            if waiters.is_closed() {
-                let by = "the coordinator, since no client is waiting for it".into();
-                self.active.decide(|desk| desk.end(self.id, Outcome::Cancelled { by }));
-            }
-        }
+        waiters.none_for(ABANDONED_AFTER).await;
+        let by = "the coordinator, since no client is waiting for it".into();
+        self.active.decide(|desk| desk.end(self.id, Outcome::Cancelled { by }));
+        std::future::pending().await
     }
 
     async fn enqueue(&self, submission: Submission) -> Result<Prepared, Problem> {
@@ -111,11 +107,8 @@ impl Driver {
         let status = self.job.borrow().status.clone();
         tracing::info!(job = status.id, user = status.user, error = status.error, "job {}", status.state.name());
         commit::tidy(&self.active, &self.job).await;
-        let mut pauses = commit::pauses();
-        while let Err(error) = self.active.history.add(self.id, &self.job).await {
-            tracing::warn!(job = status.id, "cannot archive the job: {error:#}");
-            pauses().await;
-        }
+        let complain = |error| tracing::warn!(job = status.id, "cannot archive the job: {error:#}");
+        commit::insist(|| self.active.history.add(self.id, &self.job), complain).await;
         self.active.decide(|desk| desk.record(Record::Archived(self.id)));
     }
 }

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::active::Active;
 use crate::event::Event;
 use crate::holder::Holder;
-use crate::ledger::{Job, wait_for};
+use crate::ledger::{Job, Waiters, wait_for};
 use crate::log::{Log, TAKEOVER_AFTER, Unreadable};
 use crate::process::Process;
 use crate::record::{Outcome, Ticket};
@@ -80,8 +80,8 @@ impl Coordinator {
             let Err(error) = term.await;
             let is_denied = error.downcast_ref().is_some_and(|error: &reweave_storage::Error| !error.is_transient());
             if !has_served && (is_denied || error.is::<Unreadable>()) {
-                self.role
-                    .send_replace(Role::Failed(format!("cannot use --state: {}", reweave_storage::describe(&*error))));
+                let reason = format!("cannot use --state: {}", reweave_storage::describe(&*error));
+                self.role.send_replace(Role::Failed(reason));
                 return;
             }
             self.role.send_replace(Role::Standby);
@@ -182,7 +182,7 @@ impl Coordinator {
     pub async fn wait(&self, name: &str, limit: Duration) -> Result<JobStatus, Problem> {
         let active = self.active()?;
         if let Found::Live(_, job) = find(&active, name)? {
-            let _waiter = job.borrow().waiters.as_ref().filter(|_| !limit.is_zero()).map(watch::Sender::subscribe);
+            let _waiter = job.borrow().waiters.as_ref().filter(|_| !limit.is_zero()).map(Waiters::join);
             let ended = wait_for(&job, |story| story.status.state.has_ended().then_some(()));
             let _ = active.over.run_until_cancelled(timeout(limit, ended)).await.ok_or_else(standby)?;
         }

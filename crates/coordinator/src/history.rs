@@ -176,13 +176,8 @@ impl History {
 
     /// Forgets what was written before `cutoff_ms`, apart from the rows of `live` jobs.
     pub async fn expire(&self, cutoff_ms: u64, live: &[JobId]) -> Result<()> {
-        let old: Vec<String> = self
-            .known
-            .lock()
-            .iter()
-            .filter(|(_, it)| it.archived_ms < cutoff_ms)
-            .map(|(name, _)| name.clone())
-            .collect();
+        let if_old = |(name, entry): (&String, &Entry)| (entry.archived_ms < cutoff_ms).then(|| name.clone());
+        let old: Vec<String> = self.known.lock().iter().filter_map(if_old).collect();
         for name in old {
             self.shelf.delete("jobs", &name).await?;
             // Its name is free only once its files are gone, or a new job's files could go with them.

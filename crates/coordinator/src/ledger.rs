@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use reweave_operators::{Report, Rows};
-use reweave_planner::{Finished, Settings};
+use reweave_planner::{Finished, Settings, Split};
 use reweave_protocol::api::{JobState, JobStatus, StageStatus};
 use reweave_scheduler::{self as scheduler, Evidence, JobId, StageId, WorkerId};
 use reweave_sql::Prepared;
@@ -51,8 +52,8 @@ pub struct Story {
     pub status: JobStatus,
     /// The slot that its records start in, once they are durable.
     pub first_slot: Option<u64>,
-    /// If the job needs a waiter, each request that waits for it holds a receiver.
-    pub waiters: Option<watch::Sender<()>>,
+    /// If the job needs a waiter.
+    pub waiters: Option<Waiters>,
     pub script: Option<Arc<Script>>,
     pub settings: Option<Settings>,
     pub stages: Vec<StageStory>,
@@ -67,6 +68,29 @@ pub struct Story {
     skipped_lines: reweave_tables::SkippedLines,
     /// The workers behind `status.lost_workers`.
     lost: BTreeMap<WorkerId, Arc<str>>,
+}
+
+/// The requests that wait for a job. Each holds a receiver, and the value counts those that have ever come.
+#[derive(Clone, Default)]
+pub struct Waiters(watch::Sender<u64>);
+
+impl Waiters {
+    pub fn join(&self) -> watch::Receiver<u64> {
+        self.0.send_modify(|arrivals| *arrivals += 1);
+        self.0.subscribe()
+    }
+
+    /// Returns once nobody has waited for this long on end. A client that polls is away for a moment now and then.
+    pub async fn none_for(&self, time: Duration) {
+        loop {
+            self.0.closed().await;
+            let arrivals = *self.0.borrow();
+            tokio::time::sleep(time).await;
+            if self.0.is_closed() && *self.0.borrow() == arrivals {
+                return;
+            }
+        }
+    }
 }
 
 pub struct StageStory {
@@ -90,7 +114,7 @@ impl Ledger {
             let Ticket { name, user, priority, submitted_ms, needs_waiter } = ticket.clone();
             watch::Sender::new(Story {
                 status: JobStatus { id: name, user, priority, submitted_ms, ..Default::default() },
-                waiters: needs_waiter.then(|| watch::Sender::new(())),
+                waiters: needs_waiter.then(Waiters::default),
                 ..Default::default()
             })
         })
@@ -214,11 +238,8 @@ impl Story {
         let (durable, partition_bytes) = (planned.durable, planned.bucket_bytes.as_slice().into());
         self.tell(time_ms, EventKind::StagePlanned { stage, title, durable, tasks, partition_bytes });
         for split in &planned.splits {
-            let (source, pieces, rows, share) = (split.source, split.pieces, split.rows, split.share);
-            self.tell(
-                time_ms,
-                EventKind::PartitionSplit { stage, source, pieces, rows, share, key: split.key.clone() },
-            );
+            let Split { source, pieces, rows, share, key, .. } = split.clone();
+            self.tell(time_ms, EventKind::PartitionSplit { stage, source, pieces, rows, share, key });
         }
         let tasks = vec![TaskStory::default(); planned.tasks.len()];
         self.stages.push(StageStory { planned, status, tasks, finished: None });
@@ -309,5 +330,29 @@ impl StageStory {
             let first = |task: &TaskStory| task.first.clone().expect("every task of a finished stage has a report");
             Arc::new(Finished { stage: self.status.stage, reports: self.tasks.iter().map(first).collect() })
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_between_two_polls_has_not_abandoned_its_job() {
+        let (waiters, began, second) = (Waiters::default(), Instant::now(), Duration::from_secs(1));
+        let polls = async {
+            for _ in 0..10 {
+                sleep(second * 2).await;
+                let _waiter = waiters.join();
+                sleep(second).await;
+            }
+        };
+        let abandoned = async {
+            waiters.none_for(second * 10).await;
+            began.elapsed()
+        };
+        assert!(tokio::join!(abandoned, polls).0 >= second * 39);
     }
 }

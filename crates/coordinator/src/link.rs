@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures::{Sink, SinkExt, Stream, StreamExt, TryStreamExt};
+use futures::stream::{SplitSink, SplitStream};
+use futures::{SinkExt, StreamExt, TryStreamExt};
 use reweave_operators::Report;
 use reweave_protocol::VERSION;
-use reweave_protocol::control::{FromWorker, Peer, ToWorker};
+use reweave_protocol::control::{FromWorker, ToWorker};
 use reweave_protocol::http::CoordinatorEnd;
 use reweave_scheduler::{HEARTBEAT_MS, JobId, News, Order, StageId, TaskId, WorkerId};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -41,10 +42,11 @@ pub async fn serve(active: Arc<Active>, mut connection: CoordinatorEnd) -> Resul
     tracing::info!(worker = name, "worker connected");
     active.probe(worker);
 
-    let (outgoing, incoming) = connection.split();
+    let (sink, incoming) = connection.split();
+    let outgoing = Outgoing { active: &active, sink, stages: HashSet::new(), peers: Vec::new() };
     let ending = tokio::select! {
         ending = read(&active, worker, &sender, incoming) => ending,
-        ending = write(&active, receiver, outgoing) => ending,
+        ending = outgoing.write(receiver) => ending,
         () = closed.cancelled() => Ok(()),
     };
     active.decide(|desk| desk.disconnect(worker, &sender));
@@ -56,7 +58,7 @@ async fn read(
     active: &Active,
     worker: WorkerId,
     sender: &UnboundedSender<ToWorker>,
-    mut incoming: impl Stream<Item = std::io::Result<FromWorker>> + Unpin,
+    mut incoming: SplitStream<CoordinatorEnd>,
 ) -> Result<()> {
     let mut last_report = None;
     while let Some(message) = incoming.try_next().await? {
@@ -82,94 +84,74 @@ async fn read(
     Ok(())
 }
 
-async fn write(
-    active: &Active,
-    mut receiver: UnboundedReceiver<ToWorker>,
-    mut outgoing: impl Sink<ToWorker, Error = std::io::Error> + Unpin,
-) -> Result<()> {
-    // Nothing may come before the welcome, not even a heartbeat.
-    outgoing.send(receiver.recv().await.context("closed")?).await?;
-    let mut told = Told::default();
-    loop {
-        let next = timeout(Duration::from_millis(HEARTBEAT_MS), receiver.recv()).await;
-        // Silence sends the worker looking for a successor.
-        if next.is_err() && !active.has_lease() {
-            continue;
-        }
-        let message = next.unwrap_or(Some(ToWorker::Heartbeat)).context("closed")?;
-        if let ToWorker::Order(Order::Locations { job, stage, changes }) = &message
-            && changes.len() > LOCATIONS_PER_FRAME
-        {
-            for part in changes.chunks(LOCATIONS_PER_FRAME) {
-                let part = Order::Locations { job: *job, stage: *stage, changes: part.into() };
-                feed(&mut outgoing, told.complete(active, ToWorker::Order(part))).await?;
-                // Hundreds of connections do this at once, and heartbeats must be read meanwhile.
-                tokio::task::yield_now().await;
-            }
-        } else {
-            feed(&mut outgoing, told.complete(active, message)).await?;
-        }
-        if receiver.is_empty() {
-            outgoing.flush().await?;
-        }
-    }
-}
-
-async fn feed<S: Sink<ToWorker> + Unpin>(outgoing: &mut S, messages: Vec<ToWorker>) -> Result<(), S::Error> {
-    for message in messages {
-        outgoing.feed(message).await?;
-    }
-    Ok(())
-}
-
-/// What this connection has carried.
-#[derive(Default)]
-struct Told {
+/// The way to the worker, and what it has carried.
+struct Outgoing<'a> {
+    active: &'a Active,
+    sink: SplitSink<CoordinatorEnd, ToWorker>,
     stages: HashSet<(JobId, StageId)>,
     /// By worker id. A table of locations names a peer for every task, so this must be quick.
     peers: Vec<bool>,
 }
 
-impl Told {
-    /// The message, after whatever the worker needs to understand it.
-    fn complete(&mut self, active: &Active, message: ToWorker) -> Vec<ToWorker> {
-        let mut messages = Vec::new();
-        match &message {
-            &ToWorker::Order(Order::Launch { attempt, .. }) => {
-                let TaskId { job, stage, index } = attempt.task;
-                let story = active.ledger.lock().jobs.get(&job).cloned();
-                let Some(story) = story else { return messages };
-                let planned = story.borrow().stages[stage as usize].planned.clone();
-                if self.stages.insert((job, stage)) {
-                    messages.push(ToWorker::Stage { job, stage, plan: planned.plan.clone() });
-                }
-                messages.push(ToWorker::Task { attempt, task: planned.tasks[index as usize].clone() });
+impl Outgoing<'_> {
+    async fn write(mut self, mut receiver: UnboundedReceiver<ToWorker>) -> Result<()> {
+        // Nothing may come before the welcome, not even a heartbeat.
+        self.sink.send(receiver.recv().await.context("closed")?).await?;
+        loop {
+            match timeout(Duration::from_millis(HEARTBEAT_MS), receiver.recv()).await {
+                Ok(message) => self.feed(message.context("closed")?).await?,
+                Err(_) if self.active.has_lease() => self.feed(ToWorker::Heartbeat).await?,
+                // Silence sends the worker looking for a successor.
+                Err(_) => {}
             }
-            ToWorker::Order(Order::Locations { changes, .. }) => {
-                messages.extend(self.introduce(active, changes.iter().filter_map(|(_, holder)| *holder)))
+            if receiver.is_empty() {
+                self.sink.flush().await?;
             }
-            ToWorker::Order(Order::Copy { from, .. }) => messages.extend(self.introduce(active, [*from].into_iter())),
-            ToWorker::Order(Order::ForgetJob(ended)) => self.stages.retain(|(job, _)| job != ended),
-            _ => {}
         }
-        messages.push(message);
-        messages
     }
 
-    fn introduce(&mut self, active: &Active, workers: impl Iterator<Item = WorkerId>) -> Option<ToWorker> {
+    /// Sends the message after whatever the worker needs to understand it.
+    async fn feed(&mut self, message: ToWorker) -> std::io::Result<()> {
+        match message {
+            ToWorker::Order(Order::Launch { attempt, .. }) => {
+                let TaskId { job, stage, index } = attempt.task;
+                let Some(story) = self.active.ledger.lock().jobs.get(&job).cloned() else { return Ok(()) };
+                let planned = story.borrow().stages[stage as usize].planned.clone();
+                if self.stages.insert((job, stage)) {
+                    self.sink.feed(ToWorker::Stage { job, stage, plan: planned.plan.clone() }).await?;
+                }
+                self.sink.feed(ToWorker::Task { attempt, task: planned.tasks[index as usize].clone() }).await?;
+            }
+            ToWorker::Order(Order::Locations { job, stage, changes }) if changes.len() > LOCATIONS_PER_FRAME => {
+                for part in changes.chunks(LOCATIONS_PER_FRAME) {
+                    self.introduce(part).await?;
+                    self.sink.feed(ToWorker::Order(Order::Locations { job, stage, changes: part.into() })).await?;
+                    // Hundreds of connections do this at once, and heartbeats must be read meanwhile.
+                    tokio::task::yield_now().await;
+                }
+                return Ok(());
+            }
+            ToWorker::Order(Order::Locations { ref changes, .. }) => self.introduce(changes).await?,
+            ToWorker::Order(Order::Copy { task, from }) => self.introduce(&[(task.index, Some(from))]).await?,
+            ToWorker::Order(Order::ForgetJob(ended)) => self.stages.retain(|&(job, _)| job != ended),
+            _ => {}
+        }
+        self.sink.feed(message).await
+    }
+
+    /// Gives the addresses of the holders that the worker has not heard of.
+    async fn introduce(&mut self, locations: &[(u32, Option<WorkerId>)]) -> std::io::Result<()> {
         let is_stranger = |&worker: &WorkerId| {
             if self.peers.len() <= worker as usize {
                 self.peers.resize(worker as usize + 1, false);
             }
             !std::mem::replace(&mut self.peers[worker as usize], true)
         };
-        let strangers: Vec<WorkerId> = workers.filter(is_stranger).collect();
+        let strangers: Vec<WorkerId> = locations.iter().filter_map(|(_, holder)| *holder).filter(is_stranger).collect();
         if strangers.is_empty() {
-            return None;
+            return Ok(());
         }
-        Some(ToWorker::Peers(active.decide(|desk| {
-            let peers = strangers.into_iter().map(|id| (id, desk.identity(id)));
-            peers.map(|(id, it)| Peer { id, incarnation: it.incarnation, address: it.address.clone() }).collect()
-        })))
+        let peers = self.active.decide(|desk| strangers.into_iter().map(|id| desk.peer(id)).collect());
+        self.sink.feed(ToWorker::Peers(peers)).await
     }
 }

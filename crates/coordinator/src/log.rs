@@ -4,7 +4,7 @@
 //! and it learns that it was fenced. Every slot names a *floor*, below which no live job has records. Slots below the
 //! floor are deleted, except claims: a holder may sleep for any length of time, and must still hit its fence.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,10 +60,8 @@ pub struct Log {
     header: Slot,
     epoch: u64,
     next: u64,
-    /// The slots that this holder wrote and has not deleted.
-    written: VecDeque<u64>,
-    /// The slots that earlier holders left.
-    inherited: BTreeSet<u64>,
+    /// The slots that are still to be discarded. Those below `epoch` were left by earlier holders.
+    stored: BTreeSet<u64>,
 }
 
 impl Log {
@@ -104,10 +102,9 @@ impl Log {
             return Ok(None);
         }
         // A claimant that slept may have filled a slot that was written and deleted meanwhile. Then there are later ones.
-        let mut inherited: BTreeSet<u64> = slots.list().await?.into_iter().collect();
-        let is_last = inherited.pop_last() == Some(number);
-        let (slots, written) = (slots.clone(), VecDeque::new());
-        Ok(is_last.then_some(Log { slots, header, epoch: number, next: number + 1, written, inherited }))
+        let mut stored: BTreeSet<u64> = slots.list().await?.into_iter().collect();
+        let is_last = stored.pop_last() == Some(number);
+        Ok(is_last.then_some(Log { slots: slots.clone(), header, epoch: number, next: number + 1, stored }))
     }
 
     pub fn term(&self) -> Term {
@@ -156,7 +153,7 @@ impl Log {
             let write = self.slots.create(self.next, postcard::to_stdvec(&slot)?.into());
             let ours = timeout(WRITE_TIMEOUT, write).await.context("the job log's storage does not answer")??;
             ensure!(ours, "another coordinator has taken over");
-            self.written.push_back(self.next);
+            self.stored.insert(self.next);
             self.next += 1;
             if batch.is_empty() {
                 self.discard_old_slots();
@@ -168,22 +165,17 @@ impl Log {
     /// Deletes in the background. Whatever is missed is inherited by the next holder.
     fn discard_old_slots(&mut self) {
         let limit = self.header.floor.min(self.next.saturating_sub(SLOTS_SPARED));
-        let written: Vec<u64> = self.written.drain(..self.written.partition_point(|&n| n < limit)).collect();
-        let kept = self.inherited.split_off(&limit);
-        let inherited = std::mem::replace(&mut self.inherited, kept);
-        if written.is_empty() && inherited.is_empty() {
-            return;
-        }
-        let slots = self.slots.clone();
-        let candidates = written.into_iter().map(|n| (n, true)).chain(inherited.into_iter().map(|n| (n, false)));
+        let kept = self.stored.split_off(&limit);
+        let (old, slots, epoch) = (std::mem::replace(&mut self.stored, kept), self.slots.clone(), self.epoch);
         tokio::spawn(async move {
-            let slots = &slots;
-            let delete = |(number, ours)| async move {
-                if ours || matches!(read(slots, number).await, Ok(Some(Slot { content: Content::Part { .. }, .. }))) {
+            let is_part =
+                async |n| matches!(read(&slots, n).await, Ok(Some(Slot { content: Content::Part { .. }, .. })));
+            let delete = async |number| {
+                if number > epoch || is_part(number).await {
                     let _ = slots.delete(number).await;
                 }
             };
-            stream::iter(candidates).for_each_concurrent(4, delete).await
+            stream::iter(old).for_each_concurrent(4, delete).await
         });
     }
 }

@@ -2,39 +2,44 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use reweave_protocol::api::{JobState, WorkerStatus};
 use reweave_scheduler::{Reason, Record::*};
 
-use crate::record::{Outcome, Record};
+use crate::record::{Batch, Outcome, Record};
 
 /// Since the process started.
 #[derive(Default)]
 pub struct Counters {
-    pub log_writes: AtomicU64,
-    pub log_bytes: AtomicU64,
-    pub log_microseconds: AtomicU64,
-    succeeded: AtomicU64,
-    failed: AtomicU64,
-    cancelled: AtomicU64,
-    tasks_finished: AtomicU64,
-    tasks_rerun: AtomicU64,
-    workers_lost: AtomicU64,
+    log_writes: u64,
+    log_bytes: u64,
+    log_time: Duration,
+    succeeded: u64,
+    failed: u64,
+    cancelled: u64,
+    tasks_finished: u64,
+    tasks_rerun: u64,
+    workers_lost: u64,
 }
 
 impl Counters {
-    pub fn count(&self, record: &Record) {
-        let counter = match record {
-            Record::Ended(_, Outcome::Succeeded(_)) => &self.succeeded,
-            Record::Ended(_, Outcome::Failed { .. }) => &self.failed,
-            Record::Ended(_, Outcome::Cancelled { .. }) => &self.cancelled,
-            Record::Decision(TaskFinished { .. }, _) => &self.tasks_finished,
-            Record::Decision(TaskStarted { reason, .. }, _) if *reason != Reason::First => &self.tasks_rerun,
-            Record::Decision(WorkerLost { .. }, _) => &self.workers_lost,
-            _ => return,
-        };
-        counter.fetch_add(1, Relaxed);
+    /// Counts a batch that has been written to the job log.
+    pub fn count(&mut self, batch: &Batch, bytes: usize, time: Duration) {
+        self.log_writes += 1;
+        self.log_bytes += bytes as u64;
+        self.log_time += time;
+        for (_, record) in batch {
+            match record {
+                Record::Ended(_, Outcome::Succeeded(_)) => self.succeeded += 1,
+                Record::Ended(_, Outcome::Failed { .. }) => self.failed += 1,
+                Record::Ended(_, Outcome::Cancelled { .. }) => self.cancelled += 1,
+                Record::Decision(TaskFinished { .. }, _) => self.tasks_finished += 1,
+                Record::Decision(TaskStarted { reason, .. }, _) if *reason != Reason::First => self.tasks_rerun += 1,
+                Record::Decision(WorkerLost { .. }, _) => self.workers_lost += 1,
+                _ => {}
+            }
+        }
     }
 }
 
@@ -43,21 +48,20 @@ pub fn render(counters: &Counters, is_active: bool, workers: &[WorkerStatus], st
     workers.iter().for_each(|worker| *worker_states.entry(&worker.state).or_default() += 1);
     let live = [JobState::Preparing, JobState::Queued, JobState::Running, JobState::Committing];
     let live = live.map(|state| (state.name(), states.iter().filter(|&&other| other == state).count()));
-    let ended = [("succeeded", &counters.succeeded), ("failed", &counters.failed), ("cancelled", &counters.cancelled)];
-    let log_seconds = counters.log_microseconds.load(Relaxed) as f64 / 1e6;
+    let ended = [("succeeded", counters.succeeded), ("failed", counters.failed), ("cancelled", counters.cancelled)];
     [
         single("active", "Whether this coordinator is the active one.", u8::from(is_active)),
         by_state("workers", "Workers that are not lost.", worker_states),
         single("slots", "Slots of those workers.", workers.iter().map(|worker| worker.slots).sum::<u32>()),
         single("tasks_running", "Attempts on workers.", workers.iter().map(|worker| worker.running).sum::<u32>()),
         by_state("jobs", "Live jobs.", live),
-        by_state("jobs_ended_total", "Jobs that ended.", ended.map(|(state, count)| (state, count.load(Relaxed)))),
-        single("tasks_finished_total", "Attempts whose result was accepted.", counters.tasks_finished.load(Relaxed)),
-        single("tasks_rerun_total", "Starts beyond a task's first.", counters.tasks_rerun.load(Relaxed)),
-        single("workers_lost_total", "Workers declared lost.", counters.workers_lost.load(Relaxed)),
-        single("log_writes_total", "Batches written to the job log.", counters.log_writes.load(Relaxed)),
-        single("log_bytes_total", "Bytes written to the job log.", counters.log_bytes.load(Relaxed)),
-        single("log_write_seconds_total", "Time spent writing the job log.", log_seconds),
+        by_state("jobs_ended_total", "Jobs that ended.", ended),
+        single("tasks_finished_total", "Attempts whose result was accepted.", counters.tasks_finished),
+        single("tasks_rerun_total", "Starts beyond a task's first.", counters.tasks_rerun),
+        single("workers_lost_total", "Workers declared lost.", counters.workers_lost),
+        single("log_writes_total", "Batches written to the job log.", counters.log_writes),
+        single("log_bytes_total", "Bytes written to the job log.", counters.log_bytes),
+        single("log_write_seconds_total", "Time spent writing the job log.", counters.log_time.as_secs_f64()),
     ]
     .concat()
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use object_store::memory::InMemory;
+use parking_lot::Mutex;
 use reweave_protocol::Gate;
 use reweave_sql::Catalog;
 use reweave_storage::{Access, Stores, parse_location};
@@ -25,7 +26,7 @@ pub struct Process {
     pub catalog: Arc<Catalog>,
     pub state: Shelf,
     pub rows: Shelf,
-    pub counters: Counters,
+    pub counters: Mutex<Counters>,
     pub drivers: TaskTracker,
     /// Scripts that are only explained or described take a thread each, and the queue of jobs does not count them.
     pub previews: Semaphore,
@@ -76,7 +77,7 @@ impl Process {
             catalog: Arc::new(catalog),
             state,
             rows,
-            counters: Counters::default(),
+            counters: Mutex::default(),
             drivers: TaskTracker::new(),
             previews: Semaphore::new(64),
             closing: CancellationToken::new(),

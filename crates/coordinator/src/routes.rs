@@ -13,7 +13,7 @@ use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use bytes::Bytes;
-use reweave_protocol::api::{JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus};
+use reweave_protocol::api::{JobStatus, Problem, ProblemKind};
 use reweave_protocol::http::{accept_control, token};
 use reweave_protocol::{User, control};
 use reweave_scheduler::JobId;
@@ -29,10 +29,16 @@ const EVENTS_PER_CHUNK: usize = 1000;
 
 type Answer<T> = Result<T, Refusal>;
 type Here = State<Coordinator>;
+type Asker = Extension<User>;
 
 struct Refusal(Problem);
 
 pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
+    let jobs = async |here: Here| json(here.jobs().await);
+    let submit = async |here: Here, user: Asker, Json(submission)| json(here.submit(submission, &user).await);
+    let cancel = async |here: Here, user: Asker, job: Path<String>| json(here.cancel(&job, &user).await);
+    let workers = async |here: Here| json(here.workers());
+    let explain = async |here: Here, Json(submission)| json(here.explain(submission).await);
     let rows_path = format!("{}/{{job}}/{{part}}", control::ROWS_PATH);
     Router::new()
         .route("/health", get(health))
@@ -54,10 +60,10 @@ pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
 }
 
 /// Every request passes here. Only `/health` is open to all, for probes that cannot bear a token.
-async fn check(State(coordinator): Here, mut request: Request, next: Next) -> Answer<Response> {
-    let (gate, path, token) = (&coordinator.process.gate, request.uri().path(), token(request.headers()));
+async fn check(here: Here, mut request: Request, next: Next) -> Answer<Response> {
+    let (gate, path, token) = (&here.process.gate, request.uri().path(), token(request.headers()));
     let token = token.as_deref();
-    if is_from_another_site(&coordinator, &request) {
+    if is_from_another_site(&here, &request) {
         return Err(Problem::new(ProblemKind::Forbidden, "requests from other web sites are refused").into());
     }
     if path.strip_prefix(control::PATH).is_some_and(|rest| rest.is_empty() || rest.starts_with('/')) {
@@ -89,28 +95,19 @@ fn is_from_another_site(coordinator: &Coordinator, request: &Request) -> bool {
 }
 
 /// A standby is healthy too.
-async fn health(State(coordinator): Here) -> Json<serde_json::Value> {
-    Json(serde_json::json!({ "role": if coordinator.active().is_ok() { "active" } else { "standby" } }))
+async fn health(here: Here) -> Json<serde_json::Value> {
+    Json(serde_json::json!({ "role": if here.active().is_ok() { "active" } else { "standby" } }))
 }
 
-async fn metrics(State(coordinator): Here) -> String {
-    let (active, workers) = (coordinator.active().ok(), coordinator.workers().unwrap_or_default());
-    let states =
-        active.as_ref().map(|it| it.ledger.lock().jobs.values().map(|job| job.borrow().status.state).collect());
-    let states: Vec<_> = states.unwrap_or_default();
-    metrics::render(&coordinator.process.counters, active.is_some(), &workers, &states)
+async fn metrics(here: Here) -> String {
+    let (active, workers) = (here.active().ok(), here.workers().unwrap_or_default());
+    let jobs = active.as_ref().map(|active| active.ledger.lock().jobs.clone()).unwrap_or_default();
+    let states: Vec<_> = jobs.values().map(|job| job.borrow().status.state).collect();
+    metrics::render(&here.process.counters.lock(), active.is_some(), &workers, &states)
 }
 
-async fn submit(
-    State(coordinator): Here,
-    Extension(user): Extension<User>,
-    Json(submission): Json<Submission>,
-) -> Answer<Json<JobStatus>> {
-    Ok(Json(coordinator.submit(submission, &user).await?))
-}
-
-async fn jobs(State(coordinator): Here) -> Answer<Json<Vec<JobStatus>>> {
-    Ok(Json(coordinator.jobs().await?))
+fn json<T>(answer: Result<T, Problem>) -> Answer<Json<T>> {
+    Ok(Json(answer?))
 }
 
 #[derive(Default, Deserialize)]
@@ -120,32 +117,16 @@ struct Parameters {
     skip: usize,
 }
 
-async fn status(
-    State(coordinator): Here,
-    Path(job): Path<String>,
-    query: Query<Parameters>,
-) -> Answer<Json<JobStatus>> {
-    Ok(Json(coordinator.wait(&job, Duration::from_millis(query.wait_ms).min(LONGEST_WAIT)).await?))
+async fn status(here: Here, job: Path<String>, query: Query<Parameters>) -> Answer<Json<JobStatus>> {
+    json(here.wait(&job, Duration::from_millis(query.wait_ms).min(LONGEST_WAIT)).await)
 }
 
-async fn cancel(
-    State(coordinator): Here,
-    Extension(user): Extension<User>,
-    Path(job): Path<String>,
-) -> Answer<Json<JobStatus>> {
-    Ok(Json(coordinator.cancel(&job, &user).await?))
+async fn set_priority(here: Here, user: Asker, Path((job, priority)): Path<(String, i32)>) -> Answer<Json<JobStatus>> {
+    json(here.set_priority(&job, priority, &user).await)
 }
 
-async fn set_priority(
-    State(coordinator): Here,
-    Extension(user): Extension<User>,
-    Path((job, priority)): Path<(String, i32)>,
-) -> Answer<Json<JobStatus>> {
-    Ok(Json(coordinator.set_priority(&job, priority, &user).await?))
-}
-
-async fn events(State(coordinator): Here, Path(job): Path<String>, query: Query<Parameters>) -> Answer<Response> {
-    let events = coordinator.events(&job, query.skip).await?;
+async fn events(here: Here, job: Path<String>, query: Query<Parameters>) -> Answer<Response> {
+    let events = here.events(&job, query.skip).await?;
     let chunks = (0..events.len()).step_by(EVENTS_PER_CHUNK).map(move |first| {
         let mut lines = Vec::new();
         event::write_lines(&events[first..events.len().min(first + EVENTS_PER_CHUNK)], &mut lines).map(|()| lines)
@@ -153,25 +134,13 @@ async fn events(State(coordinator): Here, Path(job): Path<String>, query: Query<
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(futures::stream::iter(chunks))).into_response())
 }
 
-async fn rows(
-    State(coordinator): Here,
-    Extension(user): Extension<User>,
-    Path((job, part)): Path<(String, u32)>,
-) -> Answer<Response> {
-    let rows = coordinator.rows_part(&job, part, &user).await?;
+async fn rows(here: Here, user: Asker, Path((job, part)): Path<(String, u32)>) -> Answer<Response> {
+    let rows = here.rows_part(&job, part, &user).await?;
     Ok(([(CONTENT_TYPE, "application/vnd.apache.arrow.stream")], rows).into_response())
 }
 
-async fn workers(State(coordinator): Here) -> Answer<Json<Vec<WorkerStatus>>> {
-    Ok(Json(coordinator.workers()?))
-}
-
-async fn explain(State(coordinator): Here, Json(submission): Json<Submission>) -> Answer<Json<Vec<StageOutline>>> {
-    Ok(Json(coordinator.explain(submission).await?))
-}
-
-async fn connect_worker(State(coordinator): Here, mut request: Request) -> Answer<Response> {
-    let active = coordinator.active()?;
+async fn connect_worker(here: Here, mut request: Request) -> Answer<Response> {
+    let active = here.active()?;
     let (response, connection) = accept_control(&mut request);
     active.clone().spawn(async move {
         if let Err(error) = async { link::serve(active, connection.await?).await }.await {
@@ -181,8 +150,8 @@ async fn connect_worker(State(coordinator): Here, mut request: Request) -> Answe
     Ok(response)
 }
 
-async fn store_rows(State(coordinator): Here, Path((job, part)): Path<(JobId, String)>, rows: Bytes) -> Answer<()> {
-    let active = coordinator.active()?;
+async fn store_rows(here: Here, Path((job, part)): Path<(JobId, String)>, rows: Bytes) -> Answer<()> {
+    let active = here.active()?;
     if !active.ledger.lock().jobs.contains_key(&job) {
         return Err(Problem::new(ProblemKind::NotFound, "the job has ended").into());
     }

@@ -82,17 +82,12 @@ impl Scheduler {
         Scheduler { config, last_event: now, ..Scheduler::default() }
     }
 
-    /// Carries on from a predecessor's records, in their order. Those of ended jobs may be left out, and so may
-    /// everything before the oldest live job. The workers that hold something are awaited as if they had just
+    /// Carries on from a predecessor's records, in their order. An ended job's may be left out, if they all are,
+    /// and so may everything else before the oldest live job. The workers that hold something are awaited as if they had just
     /// disconnected. `StageFinished` is not repeated: ask [`Scheduler::is_finished`].
     pub fn restore(config: Config, now: Millis, records: impl IntoIterator<Item = Record>) -> Self {
         let mut scheduler = Self::new(config, now);
-        for record in records {
-            let is_submission = matches!(record, Record::JobSubmitted { .. });
-            if is_submission || record.job().is_none_or(|job| scheduler.jobs.contains_key(&job)) {
-                scheduler.apply(&record);
-            }
-        }
+        records.into_iter().for_each(|record| scheduler.apply(&record));
         scheduler.workers.retain(|_, worker| !(worker.attempts.is_empty() && worker.outputs.is_empty()));
         scheduler.settle();
         scheduler

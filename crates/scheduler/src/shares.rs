@@ -26,12 +26,9 @@ struct Claim<'a> {
     due: f64,
 }
 
-#[derive(Clone, Copy)]
-enum Between {
-    Priorities,
-    Users,
-    Jobs,
-}
+/// Whether two jobs go together when slots are divided between priorities, then users, then jobs.
+type Tier = fn(&Job, &Job) -> bool;
+const TIERS: [Tier; 3] = [|a, b| a.priority == b.priority, |a, b| a.user == b.user, |_, _| false];
 
 impl Job {
     /// The attempts that count against it. A job with none always goes first, so none starves.
@@ -87,7 +84,7 @@ impl Scheduler {
         let mut claims: Vec<Claim> = self.jobs.iter().map(claim).collect();
         claims.sort_by_key(|claim| (claim.job.priority, &claim.job.user));
         let slots = held.values().sum();
-        divide(slots, &mut claims, Between::Priorities);
+        divide(slots, &mut claims, &TIERS);
 
         let tasks: f64 = claims.iter().map(|claim| claim.due * claim.job.tasks_per_tick()).sum();
         let step = GAIN * (tasks / slots.max(1.0)).min(1.0);
@@ -98,23 +95,14 @@ impl Scheduler {
     }
 }
 
-fn divide(slots: f64, claims: &mut [Claim], between: Between) {
-    let together = |a: &Claim, b: &Claim| match between {
-        Between::Priorities => a.job.priority == b.job.priority,
-        Between::Users => a.job.user == b.job.user,
-        Between::Jobs => false,
-    };
+fn divide(slots: f64, claims: &mut [Claim], tiers: &[Tier]) {
+    let [together, lower_tiers @ ..] = tiers else { return claims[0].due = slots };
     let (rivals, content): (Vec<_>, Vec<_>) =
-        claims.chunk_by_mut(together).partition(|group| group.iter().any(|claim| claim.contends));
+        claims.chunk_by_mut(|a, b| together(a.job, b.job)).partition(|group| group.iter().any(|claim| claim.contends));
     let slots = (slots - content.into_iter().flatten().map(|claim| claim.held).sum::<f64>()).max(0.0);
     let weights: f64 = rivals.iter().map(|group| weight(group[0].job.priority)).sum();
     for group in rivals {
-        let due = slots * weight(group[0].job.priority) / weights;
-        match between {
-            Between::Priorities => divide(due, group, Between::Users),
-            Between::Users => divide(due, group, Between::Jobs),
-            Between::Jobs => group[0].due = due,
-        }
+        divide(slots * weight(group[0].job.priority) / weights, group, lower_tiers);
     }
 }
 

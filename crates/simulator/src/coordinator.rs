@@ -2,38 +2,13 @@
 //!
 //! Nothing leaves it before its batch is durable, and a crash keeps only the log.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use reweave_scheduler::*;
 
-use crate::worker::Death;
-use crate::world::{Alarm, COORDINATOR, Down, Up, World};
+use crate::machines::{Coordinator, Death, Down, Entry, Up};
+use crate::world::{Alarm, COORDINATOR, World};
 
 /// How long TCP keepalive takes to give up.
 const PROBE_MS: Millis = 3_000;
-
-#[derive(Default)]
-pub struct Coordinator {
-    /// `None` between a crash and the successor.
-    pub scheduler: Option<Scheduler>,
-    pub paused_until: Millis,
-    epoch: u32,
-    batch: Vec<Entry>,
-    links: BTreeMap<WorkerId, u64>,
-    probes: BTreeMap<WorkerId, Probe>,
-    ended: BTreeSet<JobId>,
-
-    log: Vec<Record>,
-    finished_once: BTreeSet<(JobId, StageId)>,
-    /// Outputs thrown away to mimic whole-stage reruns.
-    condemned: BTreeSet<TaskId>,
-}
-
-enum Entry {
-    Command(Command),
-    Send(WorkerId, u64, Down),
-    Commit(JobId),
-}
 
 impl World<'_> {
     pub fn coordinator_runs(&self) -> bool {

@@ -4,7 +4,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use reweave_scheduler::*;
 
-use crate::worker::Death;
+use crate::machines::Death;
 use crate::world::{Alarm, COORDINATOR, World};
 
 /// Victims are drawn from the living workers when the fault strikes. A restart is a `Kill` and a `Join`, whatever was

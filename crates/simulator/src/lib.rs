@@ -10,8 +10,11 @@
 mod coordinator;
 mod faults;
 mod fetch;
+mod locations;
+mod machines;
 mod memory;
 mod oracle;
+mod play;
 pub mod replay;
 pub mod seeds;
 mod worker;

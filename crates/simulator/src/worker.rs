@@ -2,69 +2,17 @@
 //!
 //! Everything that is due happens in [`World::wake`], so a stalled worker is simply one that is not woken.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use rand::Rng;
 use reweave_scheduler::*;
 
-use crate::fetch::{TableId, Want};
+use crate::machines::{Attempt, Death, Down, Link, Output, Up, Worker};
 use crate::workload::{Flaw, Work};
-use crate::world::{Alarm, COORDINATOR, Down, Link, PULSE_MS, Up, World};
+use crate::world::{Alarm, COORDINATOR, PULSE_MS, World};
 
 /// A worker gives up a connection on which it has heard nothing for this long.
 const PATIENCE_MS: Millis = 10_000;
 /// What one end of a copy moves for a millisecond of its core.
 const BYTES_PER_CPU_MS: u64 = 200_000;
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Death {
-    /// The host refuses connections.
-    Process,
-    /// The address goes dark.
-    Host,
-}
-
-#[derive(Default)]
-pub struct Worker {
-    pub death: Option<Death>,
-    pub stalled_until: Millis,
-    pub full_until: Millis,
-    pub slowdown: Millis,
-    pub draining: bool,
-    pub link: Option<Link>,
-    pub host_answered_at: Millis,
-    heard_at: Millis,
-
-    pub attempts: BTreeMap<AttemptId, Attempt>,
-    /// Results that are repeated on each connection until they are logged.
-    unlogged: BTreeMap<AttemptId, Product>,
-    pub disk: BTreeMap<TaskId, Output>,
-    /// Counts the changes to the disk that can make a read fail.
-    pub deletions: u64,
-    pub tables: BTreeMap<(JobId, StageId), TableId>,
-    /// The sources that fail, and since when.
-    pub failing: BTreeMap<WorkerId, Millis>,
-    pub reported: BTreeSet<WorkerId>,
-    copies: Vec<(Millis, TaskId, WorkerId)>,
-    network_free_at: Millis,
-    /// What copies and contention took, by which the next task is late.
-    debt_ms: Millis,
-}
-
-#[derive(Clone, Copy)]
-pub struct Output {
-    pub product: Product,
-    pub corrupt: bool,
-}
-
-pub struct Attempt {
-    rank: u64,
-    /// When its transfer ends or, once it computes, when it is done.
-    pub due: Millis,
-    pub wants: Vec<Want>,
-    pub input_digest: Digest,
-    pub started_at: Option<Millis>,
-}
 
 impl World<'_> {
     pub fn join(&mut self) {

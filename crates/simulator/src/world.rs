@@ -3,17 +3,16 @@
 //! A control connection is two queues, as with TCP: messages keep their order, wait while the way is cut, and are lost
 //! when the connection breaks. A rough network also doubles them, which TCP would not.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use reweave_scheduler::*;
 
-use crate::coordinator::Coordinator;
-use crate::fetch::Tables;
+use crate::locations::Tables;
+use crate::machines::{Coordinator, Down, Up, Worker};
 use crate::oracle::Oracle;
-use crate::worker::Worker;
-use crate::{Fault, Outcome, Setup, Violation};
+use crate::{Fault, Outcome, Setup};
 
 /// Stands for the coordinator at either end of a cut.
 pub const COORDINATOR: WorkerId = WorkerId::MAX;
@@ -36,30 +35,11 @@ pub enum Alarm {
     Fault(Fault),
 }
 
-#[derive(Clone)]
-pub enum Up {
-    Hello(Inventory),
-    News(News),
-}
-
-pub enum Down {
-    Welcome { live_jobs: Vec<JobId> },
-    Order(Order),
-    Logged(AttemptId),
-}
-
-#[derive(Default)]
-pub struct Link {
-    pub number: u64,
-    pub up: VecDeque<(Millis, Up)>,
-    pub down: VecDeque<(Millis, Down)>,
-}
-
 pub struct World<'a> {
     pub setup: &'a Setup,
     pub now: Millis,
     pub random: StdRng,
-    alarms: BTreeMap<(Millis, u64), Alarm>,
+    pub alarms: BTreeMap<(Millis, u64), Alarm>,
     pub serial: u64,
     /// Until when nothing passes from the first to the second. `None` is everyone.
     pub cuts: BTreeMap<(Option<WorkerId>, Option<WorkerId>), Millis>,
@@ -87,57 +67,6 @@ impl<'a> World<'a> {
             tables: Tables::default(),
             oracle: Oracle::new(setup),
             outcome: Outcome::default(),
-        }
-    }
-
-    pub fn run(mut self) -> Result<Outcome, Violation> {
-        self.at(0, Alarm::TakeOver);
-        self.at(0, Alarm::Tick);
-        for _ in 0..self.setup.workers {
-            self.join();
-        }
-        for (time, fault) in &self.setup.faults {
-            self.at(*time, Alarm::Fault(fault.clone()));
-        }
-        while !(self.oracle.all_jobs_ended() && self.is_tidy()) {
-            let ((time, _), alarm) = self.alarms.pop_first().expect("ticks never stop");
-            self.now = time;
-            self.ring(alarm);
-            if let Some(promise) = self.oracle.broken.take() {
-                return Err(Violation::Broke(format!("{promise} (at {time} ms)")));
-            } else if time > self.setup.deadline_ms && self.oracle.all_jobs_ended() {
-                return Err(Violation::Broke("tidy: something of an ended job is never cleared away".into()));
-            } else if time > self.setup.deadline_ms {
-                return Err(Violation::NeverEnded);
-            }
-        }
-        Ok(Outcome { reviews: self.coordinator.scheduler.map_or(0, |it| it.reviews()), ..self.outcome })
-    }
-
-    fn is_tidy(&self) -> bool {
-        let holds_nothing = |worker: &WorkerStatus| worker.outputs + worker.attempts == 0;
-        self.workers.iter().all(|worker| worker.death.is_some() || worker.disk.is_empty() && worker.attempts.is_empty())
-            && self.coordinator.scheduler.as_ref().is_some_and(|it| it.workers().iter().all(holds_nothing))
-    }
-
-    fn ring(&mut self, alarm: Alarm) {
-        match alarm {
-            Alarm::Tick => {
-                self.tell(Event::Tick);
-                self.at(self.now + TICK_MS, Alarm::Tick);
-            }
-            Alarm::Durable { epoch } => self.batch_is_durable(epoch),
-            Alarm::Plan(job) => self.plan(job),
-            Alarm::TakeOver => self.take_over(),
-            Alarm::Receive(worker) => self.receive(worker),
-            Alarm::Wake(worker) => self.wake(worker),
-            Alarm::Pulse(worker) => {
-                self.pulse(worker);
-                self.receive(worker);
-                self.probe(worker);
-                self.at(self.now + PULSE_MS, Alarm::Pulse(worker));
-            }
-            Alarm::Fault(fault) => self.inject(fault),
         }
     }
 

@@ -1,5 +1,7 @@
 //! Requests go in, and the records that they cause are read back as words.
 
+use std::time::Duration;
+
 use tokio::sync::mpsc::unbounded_channel;
 
 use super::*;
@@ -95,6 +97,47 @@ fn one_user_can_neither_fill_the_queue_nor_outrank_the_rest() {
     assert_eq!(answers, [Ok(0), Ok(1), Err(ProblemKind::Busy), Ok(2), Ok(3), Ok(4), Ok(5)]);
     cancel(&mut desk, 0);
     assert_eq!(submit(&mut desk, "ann", 0), Ok(6));
+}
+
+/// The slots that each job was planned for, of those that started since the last call.
+fn starts(desk: &mut Desk) -> Vec<u32> {
+    let slots = |(_, record)| if let Record::Started(_, settings) = record { Some(settings.slots) } else { None };
+    std::mem::take(&mut desk.outbox.records).into_iter().filter_map(slots).collect()
+}
+
+fn desk_expecting(expected_workers: u32) -> Desk {
+    Desk::restore(Arc::new(Options { expected_workers, ..Default::default() }), TERM, &Ledger::default(), Vec::new())
+}
+
+#[test]
+fn the_first_job_waits_for_the_expected_workers_and_later_ones_do_not() {
+    let mut desk = desk_expecting(3);
+    submit(&mut desk, "ann", 0).unwrap();
+    let started = [("w1", "a:1"), ("w2", "b:1"), ("w3", "c:1")].map(|(name, address)| {
+        connect(&mut desk, hello(name, 1, address)).unwrap();
+        starts(&mut desk)
+    });
+    assert_eq!(started, [vec![], vec![], vec![3]]);
+
+    desk.probed(0, Probe::Gone);
+    submit(&mut desk, "ann", 0).unwrap();
+    assert_eq!(starts(&mut desk), [2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_wait_for_expected_workers_ends_ten_seconds_after_the_first_joins() {
+    let mut desk = desk_expecting(3);
+    submit(&mut desk, "ann", 0).unwrap();
+    tokio::time::advance(Duration::from_secs(60)).await;
+    connect(&mut desk, hello("w1", 1, "a:1")).unwrap();
+    tokio::time::advance(Duration::from_millis(9_999)).await;
+    connect(&mut desk, hello("w2", 1, "b:1")).unwrap();
+    desk.tick();
+    assert!(starts(&mut desk).is_empty() && desk.is_waiting_for_workers());
+
+    tokio::time::advance(Duration::from_millis(1)).await;
+    desk.tick();
+    assert_eq!(starts(&mut desk), [2]);
 }
 
 #[test]

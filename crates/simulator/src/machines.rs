@@ -1,0 +1,101 @@
+//! What the modelled coordinator and workers know, and what is on its way between them.
+//!
+//! Whatever one of them does needs the whole world, so that is in `coordinator`, `worker` and `fetch`.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use reweave_scheduler::*;
+
+use crate::locations::{TableId, Want};
+
+#[derive(Default)]
+pub struct Coordinator {
+    /// `None` between a crash and the successor.
+    pub scheduler: Option<Scheduler>,
+    pub paused_until: Millis,
+    pub epoch: u32,
+    pub batch: Vec<Entry>,
+    pub links: BTreeMap<WorkerId, u64>,
+    pub probes: BTreeMap<WorkerId, Probe>,
+    pub ended: BTreeSet<JobId>,
+
+    pub log: Vec<Record>,
+    pub finished_once: BTreeSet<(JobId, StageId)>,
+    /// Outputs thrown away to mimic whole-stage reruns.
+    pub condemned: BTreeSet<TaskId>,
+}
+
+pub enum Entry {
+    Command(Command),
+    Send(WorkerId, u64, Down),
+    Commit(JobId),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Death {
+    /// The host refuses connections.
+    Process,
+    /// The address goes dark.
+    Host,
+}
+
+#[derive(Default)]
+pub struct Worker {
+    pub death: Option<Death>,
+    pub stalled_until: Millis,
+    pub full_until: Millis,
+    pub slowdown: Millis,
+    pub draining: bool,
+    pub link: Option<Link>,
+    pub host_answered_at: Millis,
+    pub heard_at: Millis,
+
+    pub attempts: BTreeMap<AttemptId, Attempt>,
+    /// Results that are repeated on each connection until they are logged.
+    pub unlogged: BTreeMap<AttemptId, Product>,
+    pub disk: BTreeMap<TaskId, Output>,
+    /// Counts the changes to the disk that can make a read fail.
+    pub deletions: u64,
+    pub tables: BTreeMap<(JobId, StageId), TableId>,
+    /// The sources that fail, and since when.
+    pub failing: BTreeMap<WorkerId, Millis>,
+    pub reported: BTreeSet<WorkerId>,
+    pub copies: Vec<(Millis, TaskId, WorkerId)>,
+    pub network_free_at: Millis,
+    /// What copies and contention took, by which the next task is late.
+    pub debt_ms: Millis,
+}
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub product: Product,
+    pub corrupt: bool,
+}
+
+pub struct Attempt {
+    pub rank: u64,
+    /// When its transfer ends or, once it computes, when it is done.
+    pub due: Millis,
+    pub wants: Vec<Want>,
+    pub input_digest: Digest,
+    pub started_at: Option<Millis>,
+}
+
+#[derive(Clone)]
+pub enum Up {
+    Hello(Inventory),
+    News(News),
+}
+
+pub enum Down {
+    Welcome { live_jobs: Vec<JobId> },
+    Order(Order),
+    Logged(AttemptId),
+}
+
+#[derive(Default)]
+pub struct Link {
+    pub number: u64,
+    pub up: VecDeque<(Millis, Up)>,
+    pub down: VecDeque<(Millis, Down)>,
+}
