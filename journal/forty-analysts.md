@@ -71,6 +71,19 @@ On real processes, at a load of 35 to 70 from other work, the job took 1.45 time
 one, and the 99th percentile was 3.8 and 5.2 s against 4.4 and 4.0. Runs of one kind differed by up to half, so that
 settles nothing.
 
+**Two passes over the lane.** [Dispatch](../crates/scheduler/src/dispatch.rs) gives small jobs the lane's free slots,
+then hands out all other room by the shares, and only then queues small tasks in the lane. One pass would be simpler.
+In the simulator, with 16 workers and a log write of 10 ms (neither variant was committed):
+
+| | Forty that never pause: job, slowest query | Twenty queries a second: job, median | Forty at once, idle cluster: slowest |
+|---|---|---|---|
+| Both passes, which ships | 1.10, 1.93 s | 1.09, 454 ms | 577 ms |
+| One, after the shares | 1.08, 3.16 s | 1.06, 860 ms | 540 ms |
+| One, before the shares | 1.10, 1.93 s | 1.09, 470 ms | 614 ms |
+
+The last loses little here, where each stage of a query is one short task. But it queues tasks four deep while other
+workers idle, and every job is small at first, so both passes stay.
+
 **The limits.** An eighth of the cluster is all that a crowd is sure of beside an urgent job, so on eight workers the same
 crowd waits 2.9 s, and under eight there is no counter. The benchmark's clients and coordinator also share the workers'
 cores, which the simulator leaves out.

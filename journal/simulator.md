@@ -71,8 +71,8 @@ That is about 590 MiB, and 3 bytes for each unpacked byte or 9 for each packed o
 makes 2. [`memory.rs`](../crates/simulator/src/memory.rs) adds these up whenever a worker acts. The real worker spills
 staged input, so the sum breaks only for tasks that are too large. What the scheduler can get wrong is how many tasks
 stage their input on one worker. We first guessed a bound of four a slot from one stage, and 5 of 10,000 seeds reached
-five, which is what the rules allow: three that wait for a lost output, and two that do not. Repeated losses could in
-principle add more; none of 110,000 seeds did.
+five, which is what the rules allow: three that wait for a lost output, and two that do not. None of the first 110,000
+seeds piled up more by repeated losses. A later one did, and is the last of the findings above.
 
 **The Local run, predicted and then measured.** The first predictions, at cd8c667, came from the table above, before any
 real run on a quiet machine. The measurements are `benchmarks/run faults` at daf3cdf.

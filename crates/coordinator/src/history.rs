@@ -29,14 +29,13 @@ use crate::ledger::Job;
 /// How many clients can fetch their rows side by side, without a list of parts being read again for each part.
 const RECENT_RESULTS: usize = 8;
 
-/// A folder of a store.
 #[derive(Clone)]
-pub struct Shelf {
+pub struct Folder {
     pub store: Arc<dyn ObjectStore>,
     pub root: Path,
 }
 
-impl Shelf {
+impl Folder {
     fn path(&self, kind: &str, name: &str) -> Path {
         self.root.clone().join(kind).join(name)
     }
@@ -74,8 +73,8 @@ pub struct Parts {
 }
 
 pub struct History {
-    shelf: Shelf,
-    rows: Shelf,
+    state: Folder,
+    rows: Folder,
     known: Mutex<HashMap<String, Entry>>,
     /// The lists of parts that were asked for last, the latest first.
     recent_parts: Mutex<VecDeque<(String, Arc<Parts>)>>,
@@ -88,10 +87,10 @@ struct Entry {
 }
 
 impl History {
-    pub async fn open(shelf: Shelf, rows: Shelf) -> Result<Self> {
-        let names = shelf.list("jobs").await?.into_iter();
+    pub async fn open(state: Folder, rows: Folder) -> Result<Self> {
+        let names = state.list("jobs").await?.into_iter();
         let known = names.map(|(name, archived_ms)| (name, Entry { archived_ms, summary: None })).collect();
-        Ok(Self { shelf, rows, known: Mutex::new(known), recent_parts: Mutex::default() })
+        Ok(Self { state, rows, known: Mutex::new(known), recent_parts: Mutex::default() })
     }
 
     pub fn has(&self, name: &str) -> bool {
@@ -106,17 +105,17 @@ impl History {
             event::write_lines(&events, &mut lines)?;
             lines.into_inner().map_err(|error| error.into_error())?.finish()
         });
-        self.shelf.put("events", &status.id, events.await??).await?;
+        self.state.put("events", &status.id, events.await??).await?;
         if !parts.is_empty() {
-            self.shelf.put("results", &status.id, postcard::to_stdvec(&Parts { job: id, parts })?).await?;
+            self.state.put("results", &status.id, postcard::to_stdvec(&Parts { job: id, parts })?).await?;
         }
-        self.shelf.put("jobs", &status.id, serde_json::to_vec(&status)?).await?;
+        self.state.put("jobs", &status.id, serde_json::to_vec(&status)?).await?;
         self.known.lock().insert(status.id, Entry { archived_ms: unix_ms(), summary: None });
         Ok(())
     }
 
     pub async fn status(&self, name: &str) -> Result<JobStatus> {
-        Ok(serde_json::from_slice(&self.shelf.get("jobs", name).await?)?)
+        Ok(serde_json::from_slice(&self.state.get("jobs", name).await?)?)
     }
 
     /// The status without its stages, which is read from the store only once.
@@ -142,7 +141,7 @@ impl History {
     }
 
     pub async fn events(&self, name: &str) -> Result<Vec<Event>> {
-        let compressed = self.shelf.get("events", name).await?;
+        let compressed = self.state.get("events", name).await?;
         tokio::task::spawn_blocking(move || {
             let lines = std::io::BufRead::lines(BufReader::new(zstd::Decoder::new(&compressed[..])?));
             lines.map(|line| Ok(serde_json::from_str(&line?)?)).collect()
@@ -154,7 +153,7 @@ impl History {
         let known = self.recent_parts.lock().iter().find(|(job, _)| job == name).map(|(_, parts)| parts.clone());
         let parts = match known {
             Some(parts) => parts,
-            None => postcard::from_bytes(&self.shelf.get("results", name).await?)?,
+            None => postcard::from_bytes(&self.state.get("results", name).await?)?,
         };
         let mut recent = self.recent_parts.lock();
         recent.retain(|(job, _)| job != name);
@@ -179,9 +178,9 @@ impl History {
         let if_old = |(name, entry): (&String, &Entry)| (entry.archived_ms < cutoff_ms).then(|| name.clone());
         let old: Vec<String> = self.known.lock().iter().filter_map(if_old).collect();
         for name in old {
-            self.shelf.delete("jobs", &name).await?;
+            self.state.delete("jobs", &name).await?;
             // Its name is free only once its files are gone, or a new job's files could go with them.
-            let rest = tokio::try_join!(self.shelf.delete("events", &name), self.shelf.delete("results", &name));
+            let rest = tokio::try_join!(self.state.delete("events", &name), self.state.delete("results", &name));
             self.known.lock().remove(&name);
             self.recent_parts.lock().retain(|(job, _)| *job != name);
             rest?;
@@ -204,8 +203,8 @@ mod tests {
 
     #[tokio::test]
     async fn clients_that_fetch_side_by_side_do_not_read_the_store_for_each_part() {
-        let shelf = Shelf { store: Arc::new(InMemory::new()), root: Path::default() };
-        let history = History::open(shelf.clone(), shelf.clone()).await.unwrap();
+        let state = Folder { store: Arc::new(InMemory::new()), root: Path::default() };
+        let history = History::open(state.clone(), state.clone()).await.unwrap();
         let jobs = [(0, "a"), (1, "b"), (2, "c")];
         for (id, name) in jobs {
             let job = Job::default();
@@ -216,7 +215,7 @@ mod tests {
             for (id, name) in jobs {
                 assert_eq!(history.summary(name).await.unwrap().id, name);
                 assert_eq!(history.parts(name).await.unwrap().job, id);
-                tokio::try_join!(shelf.delete("jobs", name), shelf.delete("results", name)).unwrap();
+                tokio::try_join!(state.delete("jobs", name), state.delete("results", name)).unwrap();
             }
         }
         history.expire(u64::MAX, &[]).await.unwrap();

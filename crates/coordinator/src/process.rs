@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::history::Shelf;
+use crate::history::Folder;
 use crate::metrics::Counters;
 use crate::options::Options;
 
@@ -24,8 +24,8 @@ pub struct Process {
     pub gate: Gate,
     pub stores: Arc<Stores>,
     pub catalog: Arc<Catalog>,
-    pub state: Shelf,
-    pub rows: Shelf,
+    pub state: Folder,
+    pub rows: Folder,
     pub counters: Mutex<Counters>,
     pub drivers: TaskTracker,
     /// Scripts that are only explained or described take a thread each, and the queue of jobs does not count them.
@@ -66,9 +66,9 @@ impl Process {
             }
         }
         let (store, root) = stores.open(&location, Access::Internal)?;
-        let rows = Shelf { store, root };
+        let rows = Folder { store, root };
         let state =
-            if options.throwaway { Shelf { store: Arc::new(InMemory::new()), ..rows.clone() } } else { rows.clone() };
+            if options.throwaway { Folder { store: Arc::new(InMemory::new()), ..rows.clone() } } else { rows.clone() };
         Ok(Self {
             options: Arc::new(options),
             address,

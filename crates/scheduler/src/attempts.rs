@@ -18,6 +18,23 @@ const FIRST_BACKOFF_MS: Millis = 400;
 const FAILURES_BEFORE_REST: u32 = 3;
 
 impl Scheduler {
+    pub(crate) fn attempts_at(&self, task: TaskId) -> Vec<Attempt> {
+        self.task(task).runners.iter().map(|worker| self.workers[worker].attempts[&task]).collect()
+    }
+
+    pub(crate) fn attempts_on(&self, worker: WorkerId) -> Vec<Attempt> {
+        self.workers[&worker].attempts.values().copied().collect()
+    }
+
+    /// What a worker says of any other attempt does not count.
+    pub(crate) fn find_attempt(&self, worker: WorkerId, id: AttemptId) -> Option<Attempt> {
+        self.workers[&worker].attempts.get(&id.task).copied().filter(|attempt| attempt.id == id)
+    }
+
+    pub(crate) fn attempt_mut(&mut self, worker: WorkerId, task: TaskId) -> &mut Attempt {
+        self.worker_mut(worker).attempts.get_mut(&task).expect("the attempt is live")
+    }
+
     /// Returns the attempt's run, if it is on the books.
     pub(crate) fn start(&mut self, worker: WorkerId, id: AttemptId) -> Option<u32> {
         if let Some(run) = self.find_attempt(worker, id)?.run {

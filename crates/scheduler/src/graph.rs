@@ -1,4 +1,4 @@
-//! Jobs, stages, tasks and attempts.
+//! Jobs, stages, tasks and attempts. An attempt is kept with its worker, and its task knows which that is.
 //!
 //! Each has *facts*, which only `ledger` changes and a successor therefore shares, and *conclusions*, which `need`
 //! draws from the facts and from the workers' health.
@@ -18,12 +18,13 @@ pub(crate) struct Job {
     pub stages: Vec<Stage>,
     pub compute_ms: Millis,
     pub shuffle_bytes: u64,
-    pub copied_bytes: u64,
     /// Those that may hold anything of this job.
     pub workers: BTreeSet<WorkerId>,
 
     /// The tasks that should be launched, most urgent first.
     pub queue: BTreeSet<Ticket>,
+    /// What this scheduler has ordered copied. A successor begins the budget anew.
+    pub copied_bytes: u64,
     /// The attempts that are not blocked.
     pub active: u32,
     /// How far it is ahead of its due, in attempts: see `shares`.

@@ -120,23 +120,6 @@ impl Scheduler {
         self.workers.get_mut(&id).expect("the worker is known")
     }
 
-    pub(crate) fn attempts_at(&self, task: TaskId) -> Vec<Attempt> {
-        self.task(task).runners.iter().map(|worker| self.workers[worker].attempts[&task]).collect()
-    }
-
-    pub(crate) fn attempts_on(&self, worker: WorkerId) -> Vec<Attempt> {
-        self.workers[&worker].attempts.values().copied().collect()
-    }
-
-    /// What a worker says of any other attempt does not count.
-    pub(crate) fn find_attempt(&self, worker: WorkerId, id: AttemptId) -> Option<Attempt> {
-        self.workers[&worker].attempts.get(&id.task).copied().filter(|attempt| attempt.id == id)
-    }
-
-    pub(crate) fn attempt_mut(&mut self, worker: WorkerId, task: TaskId) -> &mut Attempt {
-        self.worker_mut(worker).attempts.get_mut(&task).expect("the attempt is live")
-    }
-
     pub(crate) fn reach(&self, worker: WorkerId) -> Reach {
         self.workers[&worker].reach
     }
