@@ -121,6 +121,13 @@ engine of 1bc1e21 too. Each cut now counts its packets before any cut drops them
 that every cut meets a packet are unchanged. Somebody else read the change and found it as strict: a cut counts exactly
 the packets that its own rule would drop, so one that meets none still fails.
 
+## A reader left in another network
+
+`test_from_s3_with_the_job_log_there_too` failed with a refused connection, after its job had passed the check of the
+files. The `deltalake` package starts its threads once, and had done so inside an earlier test's network namespace,
+from which no server of ours can be reached. It failed again when run straight after one silent loss. The table is now
+read from S3 by a new process. What is read, and what it is compared with, are unchanged.
+
 ## What the bounds leave open
 
 `lag` and `lead` read as many neighbouring rows as their offset. In trap 4, with an offset of 1,000, a task read all

@@ -4,7 +4,7 @@ import shutil
 
 import duckdb
 import pytest
-from harness import JOBS, S3, Cluster, Dataset, assert_same_rows, job_files, read_delta, run_local
+from harness import JOBS, S3, Cluster, Dataset, assert_same_rows, job_files, read_delta, read_delta_from_s3, run_local
 
 OPTIONS = {
     "default": {},
@@ -73,7 +73,7 @@ def test_from_s3_with_the_job_log_there_too(s3, data, tmp_path, job):
         parameters = {"input": "s3://input/night", "output": "s3://output/report"}
         result = cluster.run(job_files(job), parameters=parameters, options=OPTIONS["shuffled"])
     check(data, job, result, output / "report")
-    assert_same_rows(data.answer(job), read_delta("s3://output/report", storage_options=s3.env))
+    assert_same_rows(data.answer(job), read_delta_from_s3("s3://output/report", s3))
     assert any((state / "log").iterdir())
 
 

@@ -10,7 +10,7 @@ from .cluster import Cluster
 from .events import Events
 from .jobs import Job, Result, run_local
 from .processes import REWEAVE, ROOT, Process, free_address, reweave, wait_for
-from .reference import JOBS, Dataset, assert_same_rows, connect, job_files, read_delta
+from .reference import JOBS, Dataset, assert_same_rows, connect, job_files, read_delta, read_delta_from_s3
 from .s3 import S3
 
 __all__ = [
@@ -29,6 +29,7 @@ __all__ = [
     "free_address",
     "job_files",
     "read_delta",
+    "read_delta_from_s3",
     "reweave",
     "run_local",
     "wait_for",

@@ -1,7 +1,9 @@
 """The right answers, from DuckDB, and the comparison of tables as multisets."""
 
+import multiprocessing
 import re
 import warnings
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import deltalake
@@ -62,6 +64,12 @@ class Dataset:
 def read_delta(location, version=None, storage_options=None):
     """A Delta table as the `deltalake` package reads it."""
     return deltalake.DeltaTable(str(location), version=version, storage_options=storage_options).to_pyarrow_table()
+
+
+def read_delta_from_s3(location, s3):
+    """In a new process. The package's threads stay in the network namespace of whichever test first used them."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
+        return process.submit(read_delta, location, storage_options=s3.env).result()
 
 
 def assert_same_rows(expected, actual):
