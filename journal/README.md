@@ -49,6 +49,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [The allocator keeps freed memory only while there is room](keeping-a-worker-within-its-memory.md)
 - [An operator that overruns is run again in parts](answering-an-overrun.md)
 - [What an operator would copy is measured first](measuring-before-copying.md)
+- [Input files are weighed before they are decoded](weighing-input-files.md)
 - [Shuffle indexes within the budget](shuffle-indexes-within-the-budget.md)
 - [One huge query](huge-queries.md)
 - [A fuse behind the forecasts](the-fuse.md)

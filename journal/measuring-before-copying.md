@@ -43,8 +43,8 @@ for some frames in months. DataFusion assumes that a frame never moves backwards
 Those functions now use our frames, and equal DuckDB.
 
 **What is left.** A join never returns to longer batches, nor does a row group. One row is not divided, so 900 calls of
-`substr` on one value of 500 KB took a worker to 516 MiB. A page's header is believed, and run lengths or shared
-prefixes can hide a few huge rows; we did not try those.
+`substr` on one value of 500 KB took a worker to 516 MiB. A page's header was believed, and run lengths or shared
+prefixes could hide a few huge rows; [that was closed later](weighing-input-files.md).
 
 **That hole is wider than we first thought.** With a value of 5 MB, 900 columns of `substr`, `ltrim`, `split_part` or
 `CASE` took a 512 MiB worker to between 5 and 9 GiB (0bad4ec), while `replace` was refused at 125 MiB. So the excess grows

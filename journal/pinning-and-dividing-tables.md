@@ -22,3 +22,20 @@ A range has a short timeout, is retried alone, and works the same on a folder. T
 
 **The test server builds apart.** In the workspace, `s3s` adds features to `digest`, `simdutf8` and `arrayvec`, and so
 changes how the product is compiled. `crates/test-s3` has a lock file of its own.
+
+**That "never a changed value" was not true.** We read files from pyarrow, DuckDB and Polars beside DuckDB, and found
+these silent changes. [`test_foreign_files.py`](../tests/test_foreign_files.py) has each.
+
+| Input | Was read as | Now |
+|---|---|---|
+| An unsampled file with 1.26, where the others have one decimal place; a timestamp among dates, in CSV too | 1.3; a date | An error |
+| Spark's timestamp of the year 9999, inside a list, struct or map | 1816 | Exact |
+| An interval of 14 months and 3 days | 3 days | Exact |
+| 1e-20 in one file and decimals in another | 0 | Doubles |
+| The JSON key or struct field `userId`, declared without quotes | NULL | Matched |
+| The folder `k=`, which all three writers give to empty text | NULL | Empty text |
+| A CSV header after a blank line, with declared columns of text | A row | A header |
+| `1e65537` as a decimal | 10.00 | An error |
+
+Pruning by statistics agreed with DuckDB on 116 of 117 conditions, over unsigned integers, cut strings, decimals and
+casts. In the other, DuckDB left NaN out of `f >= -1.5` when it read an Arrow table, and we keep it, as the greatest value.

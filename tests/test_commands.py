@@ -4,6 +4,7 @@ import os
 import pty
 import signal
 import subprocess
+import time
 
 import deltalake
 import psutil
@@ -187,6 +188,24 @@ def test_old_jobs_their_rows_and_replaced_files_expire(tmp_path):
         cluster.run(copy("SELECT 3 AS n", output), id="reused")
         wait_for(lambda: not replaced.exists(), "the first version's file to expire")
         assert read_delta(output)["n"].to_pylist() == [3]
+
+
+def test_drafts_that_killed_writers_left_are_deleted(tmp_path):
+    def draft(folder, number, age_s):
+        folder.mkdir(parents=True, exist_ok=True)
+        file = folder / f".00000000000000000007.{number:016x}.tmp"
+        file.touch()
+        os.utime(file, (time.time() - age_s,) * 2)
+        return file
+
+    with Cluster(tmp_path, workers=1, coordinator_arguments=["--retention", "1s"]) as cluster:
+        output = tmp_path / "out"
+        cluster.run(copy("SELECT 1 AS n", output))
+        folders = [cluster.state / "log", cluster.state / "rows", output / "_delta_log"]
+        live, abandoned = ([draft(folder, age_s, age_s) for folder in folders] for age_s in (60, 7200))
+        cluster.run(copy("SELECT 2 AS n", output))
+        wait_for(lambda: not any(file.exists() for file in abandoned), "the drafts to go")
+        assert all(file.exists() for file in live)
 
 
 def test_the_job_log_forgets_jobs_that_have_ended(tmp_path):

@@ -157,6 +157,7 @@ impl Active {
             if let Err(error) = self.history.expire(cutoff_ms, &live).await {
                 tracing::warn!("cannot expire old jobs: {error:#}");
             }
+            let _ = self.process.stores.sweep(&self.process.location, reweave_storage::Access::Internal).await;
         }
     }
 }

@@ -13,6 +13,7 @@ use reweave_storage::{Access, Stores, parse_location};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
+use url::Url;
 
 use crate::history::Folder;
 use crate::metrics::Counters;
@@ -24,6 +25,8 @@ pub struct Process {
     pub gate: Gate,
     pub stores: Arc<Stores>,
     pub catalog: Arc<Catalog>,
+    /// What `--state` names.
+    pub location: Url,
     pub state: Folder,
     pub rows: Folder,
     pub counters: Mutex<Counters>,
@@ -75,6 +78,7 @@ impl Process {
             gate,
             stores,
             catalog: Arc::new(catalog),
+            location,
             state,
             rows,
             counters: Mutex::default(),

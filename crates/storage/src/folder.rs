@@ -2,10 +2,13 @@
 //!
 //! A put is on disk, name and all, before it returns, and nobody sees a file before it is whole. And every
 //! path is checked against the allowed prefixes, since a link anywhere below a location can lead out of them.
+//!
+//! A put writes a *draft* and then names it, so a writer that is killed leaves the draft, for [`sweep`] to find.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt};
@@ -17,6 +20,9 @@ use object_store::{
 };
 
 use crate::location::{Allowed, on_disk};
+
+/// Should the writer of so old a draft wake after all, it finds nothing to name, and its put fails without any effect.
+const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Folders {
@@ -113,6 +119,23 @@ fn put_durably(target: &std::path::Path, payload: &PutPayload, overwrite: bool) 
     // Also when the name was taken: the caller acts on that, and the other writer may have died before this step.
     File::open(folder)?.sync_all()?;
     Ok(is_ours)
+}
+
+fn is_draft(name: &str) -> bool {
+    let number = name.strip_prefix('.').and_then(|name| name.strip_suffix(".tmp")?.rsplit_once('.'));
+    number.is_some_and(|(_, number)| number.len() == 16 && u64::from_str_radix(number, 16).is_ok())
+}
+
+/// Deletes the abandoned drafts in and below a folder. It follows no links, and what it misses waits for the next time.
+pub(crate) fn sweep(folder: &std::path::Path) {
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
+        if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+            sweep(&entry.path());
+        } else if entry.file_name().to_str().is_some_and(is_draft) && age().is_some_and(|age| age > ABANDONED_AFTER) {
+            let _ = fs::remove_file(entry.path());
+        }
+    }
 }
 
 fn create_folder_durably(folder: &std::path::Path) -> io::Result<()> {

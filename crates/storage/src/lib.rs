@@ -107,6 +107,15 @@ impl Stores {
         Ok((store, path))
     }
 
+    /// Deletes what killed writers left half written under `url`. On S3 they leave nothing.
+    pub async fn sweep(&self, url: &Url, access: Access) -> Result<()> {
+        let folder = location::on_disk(&self.open(url, access)?.1);
+        if !url.has_host() {
+            tokio::task::spawn_blocking(move || folder::sweep(&folder)).await.map_err(object_store::Error::from)?;
+        }
+        Ok(())
+    }
+
     /// The server that requests are being retried on, if any, and why.
     pub fn awaited(&self) -> Option<String> {
         self.buckets.awaited()

@@ -4,6 +4,13 @@ use arrow::datatypes::Field;
 
 use crate::File;
 
+/// Counting those inside structs. It bounds what a sample, or one row of text, can ask for.
+pub(crate) const MOST_COLUMNS: usize = 1 << 14;
+
+pub(crate) fn too_many_columns() -> String {
+    format!("there are more than {MOST_COLUMNS} columns: declare those that you need")
+}
+
 /// What a sample says of the stored columns.
 pub(crate) struct Survey {
     pub fields: Vec<Field>,

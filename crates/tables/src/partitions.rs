@@ -23,7 +23,7 @@ const LONGEST_HALF_NAME: usize = 120;
 pub(crate) fn from_folder(name: &str) -> Option<(String, Option<String>)> {
     let (column, value) = name.split_once('=').filter(|(column, _)| !column.is_empty())?;
     let decode = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
-    Some((decode(column), (value != NULL && !value.is_empty()).then(|| decode(value))))
+    Some((decode(column), (value != NULL).then(|| decode(value))))
 }
 
 pub(crate) fn to_folder(column: &str, value: Option<&str>) -> String {
@@ -35,11 +35,14 @@ pub(crate) fn to_folder(column: &str, value: Option<&str>) -> String {
     format!("{}={}", encode(column), encode(value.unwrap_or(NULL)))
 }
 
+/// Nothing after the `=` is empty text, and so a NULL of any other type.
 pub(crate) fn parse<'a>(
     values: impl IntoIterator<Item = &'a Option<String>>,
     data_type: &DataType,
 ) -> Result<ArrayRef, ArrowError> {
-    cast_with_options(&values.into_iter().map(Option::as_deref).collect::<StringArray>(), data_type, &strictly())
+    let texts =
+        values.into_iter().map(|value| value.as_deref().filter(|text| !text.is_empty() || data_type.is_string()));
+    cast_with_options(&texts.collect::<StringArray>(), data_type, &strictly())
 }
 
 /// For each file, whether it passes the conditions that are about partition columns alone. If one of them

@@ -30,13 +30,17 @@ pub(crate) async fn pin(definition: &Definition, stores: &Stores) -> Result<Tabl
     };
     let is_stored = |field: &Field| !partition_names.contains(field.name());
     let stored: Vec<Field> = fields.iter().filter(|field| is_stored(field)).cloned().collect();
-    let is_inferred = stored.is_empty();
+    options.is_inferred = stored.is_empty();
 
     let mut files: Vec<File> = found.iter().map(|found| found.file.clone()).collect();
-    let survey = match format {
+    let mut survey = match format {
         Format::Json | Format::Csv => text::survey(format, &mut options, stored, &mut files, stores).await?,
         Format::Parquet | Format::Delta => columnar::survey(stored, &mut files, stores).await?,
     };
+    if format == Format::Delta {
+        // Its log vouches for the columns, even those that no file has yet.
+        survey.notices.clear();
+    }
     if survey.fields.is_empty() {
         let hint = if format == Format::Json {
             " (JSON must have one object on each line: `jq -c '.[]'` makes that of an array)"
@@ -46,7 +50,7 @@ pub(crate) async fn pin(definition: &Definition, stores: &Stores) -> Result<Tabl
         let problem = format!("there are no rows to learn the table's columns from: declare them{hint}");
         return Err(Error::about(location, problem));
     }
-    if is_inferred {
+    if options.is_inferred {
         // A column that is in the files as well as in the folders' names is there once.
         fields = survey
             .fields
@@ -116,7 +120,8 @@ fn add_partition_column(name: &str, fields: &mut Vec<Field>, found: &[Found], fi
     }
     let values = || files.iter().filter_map(|file| file.partition_values.last());
     let column = fields.iter().position(|field| field.name() == name).unwrap_or_else(|| {
-        let guess = values().flatten().fold(Guess::Unknown, |guess, value| guess.or(Guess::of_text(value)));
+        let values = values().flatten().filter(|value| !value.is_empty());
+        let guess = values.fold(Guess::Unknown, |guess, value| guess.or(Guess::of_text(value)));
         let data_type = Some(guess.data_type()).filter(|guess| matches!(guess, DataType::Int64 | DataType::Date32));
         fields.push(Field::new(name, data_type.unwrap_or(DataType::Utf8), true));
         fields.len() - 1

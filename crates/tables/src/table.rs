@@ -63,10 +63,8 @@ pub struct Table {
     /// Estimated Arrow bytes of each column, for each byte scanned.
     pub(crate) column_shares: Vec<f64>,
     /// The scanned bytes of the largest row group that was sampled. Text has none.
-    #[serde(default)]
     pub grain: u64,
     /// Where the inferred columns are probably not what the user expects.
-    #[serde(default)]
     pub notices: Vec<String>,
 }
 

@@ -1,10 +1,14 @@
 //! The types that tables have, and the casts that bring a file's columns to them. A cast never makes up a value.
 
+use std::borrow::Borrow;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef};
+use arrow::array::{
+    Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, ListArray, MapArray, StructArray, new_null_array,
+};
 use arrow::compute::CastOptions;
-use arrow::datatypes::{DataType, Field, FieldRef, Fields};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, IntervalMonthDayNano};
+use datafusion::common::exec_err;
 use datafusion::common::nested_struct::cast_column;
 use datafusion::error::Result;
 use datafusion::logical_expr::binary::type_union_resolution;
@@ -41,11 +45,19 @@ pub(crate) fn map_of(key: DataType, value: DataType) -> DataType {
     DataType::Map(Arc::new(Field::new_struct("entries", pair, false)), false)
 }
 
+/// SQL lowers the case of names, and files often do not.
+pub(crate) fn find(fields: &[impl Borrow<Field>], name: &str) -> Option<usize> {
+    let names = || fields.iter().map(|field| field.borrow().name());
+    names().position(|other| other == name).or_else(|| names().position(|other| other.eq_ignore_ascii_case(name)))
+}
+
 /// Adds another file's columns to `fields`, and widens those that both have.
 pub(crate) fn merge(fields: &mut Vec<Field>, more: &Fields) -> Result<(), String> {
     for field in more {
         let (name, new) = (field.name(), plain(field.data_type()));
-        match fields.iter_mut().find(|known| known.name() == name) {
+        // Names that differ only in case are one column, unless a file has both.
+        let known = find(fields, name).map(|at| &mut fields[at]);
+        match known.filter(|known| known.name() == name || more.find(known.name()).is_none()) {
             None => fields.push(Field::new(name, new, true)),
             Some(known) => {
                 let conflict = || format!("column {name} is {new} here, but {} in other files", known.data_type());
@@ -66,23 +78,67 @@ fn widen(old: &DataType, new: &DataType) -> Option<DataType> {
             let mut fields = old.iter().map(|field| (**field).clone()).collect();
             merge(&mut fields, new).ok().map(|()| Struct(fields.into()))
         }
+        (Map(old, _), Map(new, _)) => match (old.data_type(), new.data_type()) {
+            (Struct(old), Struct(new)) => {
+                let [key, value] = [0, 1].map(|at| widen(old[at].data_type(), new[at].data_type()));
+                Some(map_of(key?, value?))
+            }
+            _ => None,
+        },
+        // A union would make a decimal of a float, or a 32-bit float of a large integer.
+        _ if old.is_numeric() && new.is_numeric() && (old.is_floating() || new.is_floating()) => Some(Float64),
         // Text and numbers have a common type in a SQL union, but in files they are a mistake.
         _ => type_union_resolution(&[old.clone(), new.clone()]).filter(|_| old.is_string() == new.is_string()),
     }
 }
 
-/// Casts a file's column to the table's type, matching the fields of structs by name.
-pub(crate) fn adapt(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
-    let from = column.data_type();
-    if from == to {
-        return Ok(column.clone());
-    }
-    let adapted = cast_column(column, to, &strictly())?;
-    let may_drop_fractions = to.is_integer() && from.is_numeric() && !from.is_integer();
-    if may_drop_fractions && &cast_column(&adapted, from, &strictly())? != column {
-        return datafusion::common::exec_err!("its {from} values are not whole numbers, but the table has {to}");
-    }
-    Ok(adapted)
+/// Casts a file's column to the table's type, matching the fields of structs by name. A type that `is_inferred` from other
+/// files was nobody's choice, so it may not round or cut a value.
+pub(crate) fn adapt(column: &ArrayRef, to: &DataType, is_inferred: bool) -> Result<ArrayRef> {
+    use DataType::*;
+    let (from, nulls) = (column.data_type(), column.nulls().cloned());
+    let inner = |column: &ArrayRef, to: &FieldRef| adapt(column, to.data_type(), is_inferred);
+    Ok(match (from, to) {
+        _ if from == to => column.clone(),
+        (Struct(stored), Struct(fields)) => {
+            let child = |field: &FieldRef| match find(stored, field.name()) {
+                Some(at) => inner(column.as_struct().column(at), field),
+                None => Ok(new_null_array(field.data_type(), column.len())),
+            };
+            let children = fields.iter().map(child).collect::<Result<_>>()?;
+            Arc::new(StructArray::try_new_with_length(fields.clone(), children, nulls, column.len())?)
+        }
+        (List(_), List(item)) => {
+            let list = column.as_list::<i32>();
+            Arc::new(ListArray::try_new(item.clone(), list.offsets().clone(), inner(list.values(), item)?, nulls)?)
+        }
+        (Map(..), Map(entries, _)) if let Struct(pair) = entries.data_type() => {
+            let map = column.as_map();
+            let children = vec![inner(map.keys(), &pair[0])?, inner(map.values(), &pair[1])?];
+            let pairs = StructArray::try_new(pair.clone(), children, None)?;
+            Arc::new(MapArray::try_new(entries.clone(), map.offsets().clone(), pairs, nulls, false)?)
+        }
+        (FixedSizeBinary(12), Interval(_)) => {
+            Arc::new(IntervalMonthDayNanoArray::from_unary(column.as_fixed_size_binary(), parquet_interval))
+        }
+        _ => {
+            let adapted = cast_column(column, to, &strictly())?;
+            let is_changed = || cast_column(&adapted, from, &strictly()).ok().as_ref() != Some(column);
+            if to.is_integer() && from.is_numeric() && !from.is_integer() && is_changed() {
+                return exec_err!("its {from} values are not whole numbers, but the table has {to}");
+            }
+            if is_inferred && widen(to, &plain(from)).as_ref() != Some(to) && is_changed() {
+                return exec_err!("its {from} values do not fit in {to}, which other files have: declare the columns");
+            }
+            adapted
+        }
+    })
+}
+
+/// Months, days and milliseconds.
+fn parquet_interval(bytes: &[u8]) -> IntervalMonthDayNano {
+    let [months, days, milliseconds] = [0, 1, 2].map(|at| u32::from_le_bytes(bytes.as_chunks().0[at]));
+    IntervalMonthDayNano::new(months as i32, days as i32, i64::from(milliseconds) * 1_000_000)
 }
 
 /// The bytes of just these rows, even if they are a slice of larger buffers.

@@ -85,6 +85,7 @@ impl Destination {
     /// then a reader of an old version can finish. Returns how many.
     pub async fn expire(&self, older_than: Duration, live_job_tags: &[String], stores: &Stores) -> Result<usize> {
         let log = Log::open(&self.location, Access::Write, stores)?;
+        stores.sweep(&url_of(&log.location, &log.root.clone().join(LOG_FOLDER)), Access::Write).await?;
         let cutoff = SystemTime::now().checked_sub(older_than).unwrap_or(SystemTime::UNIX_EPOCH);
         let live: HashSet<String> = live_job_tags.iter().map(|tag| escape(tag)).collect();
         let is_spare = |file: &ObjectMeta| {

@@ -1,10 +1,10 @@
 //! Parquet files, and Delta tables that other programs wrote.
 
-use arrow::array::{ArrayRef, ListArray, StringArray};
+use arrow::array::{ArrayRef, Int64Array, ListArray, StringArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::DataType;
 use parquet::arrow::ArrowWriter;
-use parquet::basic::Compression;
+use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use serde_json::{Value, json};
 
@@ -41,7 +41,8 @@ async fn pieces_of_any_size_hold_each_row_once() {
 #[tokio::test]
 async fn a_dictionary_of_long_words_gives_short_batches() {
     let place = Place::new();
-    let rows = batch("s Utf8", &format!(r#"{{"s":"{}"}}"#, "x".repeat(BATCH_BYTES / 100)).repeat(250));
+    // With its offset, each word is a hundredth of a batch.
+    let rows = batch("s Utf8", &format!(r#"{{"s":"{}"}}"#, "x".repeat(BATCH_BYTES / 100 - 4)).repeat(250));
     // Without statistics, nothing in the footer says how large the column is.
     let properties = WriterProperties::builder().set_statistics_enabled(EnabledStatistics::None).build();
     let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), Some(properties)).unwrap();
@@ -84,6 +85,55 @@ async fn wide_rows_among_narrow_ones_give_short_batches() {
         let (batches, _) = place.scan(&table, How::default()).await.unwrap();
         assert!(batches.iter().all(|batch| crate::types::bytes_of(batch.column(0)) < 5 * BATCH_BYTES));
         assert!(column_of(&batches, 0) == column.clone());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_pages_that_expand_give_short_batches() {
+    let place = Place::new();
+    let lists = |items: ArrayRef, each: usize| -> ArrayRef {
+        let lengths = [vec![0; 100_000], vec![each; items.len() / each]].concat();
+        let item = Field::new_list_field(items.data_type().clone(), true);
+        Arc::new(ListArray::new(item.into(), OffsetBuffer::from_lengths(lengths), items, None))
+    };
+    let shared_prefixes = texts([vec![1; 100_000], vec![MIB / 8; 400]].concat());
+    let runs_of_levels = lists(Arc::new(Int64Array::from(vec![7; 6 * MIB])), MIB / 64);
+    let repeated_words = lists(texts([MIB / 64; 3200]), 8);
+    for (column, has_dictionary) in [(shared_prefixes, false), (runs_of_levels, true), (repeated_words, true)] {
+        let properties = WriterProperties::builder().set_statistics_enabled(EnabledStatistics::None);
+        let properties = match has_dictionary {
+            true => properties,
+            false => properties.set_dictionary_enabled(false).set_encoding(Encoding::DELTA_BYTE_ARRAY),
+        };
+        let one_page = properties.set_data_page_size_limit(1 << 30).set_data_page_row_count_limit(MIB);
+        let table = table_of(&place, std::slice::from_ref(&column), one_page).await;
+        let (batches, _) = place.scan(&table, How::default()).await.unwrap();
+        assert!(batches.iter().all(|batch| crate::types::bytes_of(batch.column(0)) <= 2 * BATCH_BYTES));
+        assert!(column_of(&batches, 0) == column);
+    }
+}
+
+#[tokio::test]
+async fn columns_that_a_file_lacks_count_towards_a_batch() {
+    let place = Place::new();
+    place.put("a.parquet", parquet(&numbers(0..5000), 5000));
+    let absent: String = (0..1000).map(|n| format!("; c{n} Int64")).collect();
+    let table = place.table(Format::Parquet, "a.parquet", &format!("n Int64{absent}")).await;
+    let (batches, _) = place.scan(&table, How::default()).await.unwrap();
+    assert!(batches.iter().all(|batch| batch.num_rows() * 8000 <= BATCH_BYTES));
+}
+
+#[tokio::test]
+async fn each_framing_of_lz4_is_read() {
+    let place = Place::new();
+    let rows = numbers(0..1000);
+    for compression in [Compression::LZ4, Compression::LZ4_RAW] {
+        let properties = WriterProperties::builder().set_compression(compression).build();
+        let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), Some(properties)).unwrap();
+        writer.write(&rows).unwrap();
+        place.put("a.parquet", writer.into_inner().unwrap());
+        let table = place.table(Format::Parquet, "a.parquet", "").await;
+        assert_eq!(place.rows(&table, How::default()).await, show(std::slice::from_ref(&rows)));
     }
 }
 

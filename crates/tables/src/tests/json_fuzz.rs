@@ -111,7 +111,9 @@ fn expected_row(line: &[u8]) -> Option<Vec<String>> {
         return None;
     }
     let fields: BTreeMap<String, &RawValue> = serde_json::from_str(std::str::from_utf8(line).ok()?).ok()?;
-    KEYS[..7].iter().map(|&key| expected_value(key, fields.get(key).map_or("null", |raw| raw.get()))).collect()
+    let in_any_case = |key: &str| fields.iter().find(|(name, _)| name.eq_ignore_ascii_case(key)).map(|(_, raw)| raw);
+    let value = |key: &str| fields.get(key).or_else(|| in_any_case(key)).map_or("null", |raw| raw.get());
+    KEYS[..7].iter().map(|&key| expected_value(key, value(key))).collect()
 }
 
 #[tokio::test]

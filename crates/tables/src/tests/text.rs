@@ -253,3 +253,36 @@ async fn sizes_are_estimated_from_a_sample() {
     assert!(is_near(table.scan_bytes(&files), text.len()));
     assert!(is_near(table.decoded_bytes(&files, &[0]), 50_000 * 8));
 }
+
+#[tokio::test]
+async fn short_lines_of_a_wide_table_give_short_batches() {
+    let place = Place::new();
+    place.put("a.json", (0..12_000).map(|n| format!("{{\"c0\":{n}}}\n")).collect::<String>());
+    let columns = (0..1000).map(|n| format!("c{n} Int64")).collect::<Vec<_>>().join("; ");
+    let table = place.table(Format::Json, "a.json", &columns).await;
+    for task_bytes in [50_000, 1 << 20] {
+        let (batches, _) = place.scan(&table, in_tasks_of(task_bytes)).await.unwrap();
+        assert!(batches.iter().all(|batch| batch.num_rows() < 2000));
+        assert_eq!(
+            show(&batches.iter().map(|batch| batch.project(&[0]).unwrap()).collect::<Vec<_>>()),
+            counting(0..12_000)
+        );
+    }
+}
+
+#[tokio::test]
+async fn no_piece_takes_a_header_after_blank_lines_for_a_row() {
+    let place = Place::new();
+    place.put("a.csv", "\n\n\na,b\nx,y\n");
+    let table = place.table(Format::Csv, "a.csv", "").await;
+    assert_eq!(place.rows(&table, in_tasks_of(6)).await, ["x|y"]);
+    assert_has(place.failure(&table, in_tasks_of(2)).await, "too many blank lines");
+}
+
+#[tokio::test]
+async fn columns_are_inferred_from_long_lines_too() {
+    let place = Place::new();
+    place.put("t/a.json", "{\"a\":1}\n");
+    place.put("t/b.json", format!("{{\"b\":\"{}\",\"c\":-18446744073709551617}}\n", "x".repeat(5 << 20)));
+    assert_eq!(describe(&place.table(Format::Json, "t", "").await), "a Int64; b Utf8; c Decimal128(38, 0)");
+}

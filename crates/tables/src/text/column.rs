@@ -15,10 +15,13 @@ use arrow::compute::cast_with_options;
 use arrow::compute::kernels::cast_utils::{Parser, parse_decimal, string_to_datetime, string_to_time_nanoseconds};
 use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Field, TimeUnit};
 use arrow::error::ArrowError;
-use chrono::{DateTime, TimeZone};
+use chrono::{DateTime, NaiveTime, TimeZone, Utc};
 
 use crate::types::strictly;
 use crate::{Error, Result};
+
+/// What the lists of one line may hold, counting each field of a struct.
+pub(super) const MOST_VALUES: usize = 1 << 23;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Kind {
@@ -34,7 +37,10 @@ pub(super) enum Kind {
         precision: u8,
         scale: i8,
     },
-    Date,
+    /// Whether a time of day is dropped, or is an error.
+    Date {
+        drops_time: bool,
+    },
     Time(TimeUnit),
     /// Whether a time with no offset is in UTC.
     Timestamp {
@@ -54,12 +60,14 @@ pub(super) struct Column {
     pub words: Vec<i64>,
     pub bytes: Vec<u8>,
     pub children: Vec<Column>,
+    /// How many columns it is made of, itself included.
+    pub width: usize,
     null_rows: Vec<usize>,
     zone: Tz,
 }
 
 impl Column {
-    pub fn new(field: &Field, is_wanted: bool) -> Result<Column> {
+    pub fn new(field: &Field, is_wanted: bool, is_inferred: bool) -> Result<Column> {
         let unsupported =
             || Error::Script(format!("{} cannot be read from text as {}", field.name(), field.data_type()));
         let integer = |least: i64, most: i64| Kind::Integer { least, most };
@@ -77,7 +85,7 @@ impl Column {
             DataType::Boolean => Kind::Boolean,
             DataType::Utf8 | DataType::Binary => Kind::Text,
             &DataType::Decimal128(precision, scale) if scale >= 0 => Kind::Decimal { precision, scale },
-            DataType::Date32 => Kind::Date,
+            DataType::Date32 => Kind::Date { drops_time: !is_inferred },
             DataType::Time64(unit) => Kind::Time(*unit),
             DataType::Timestamp(unit, name) => {
                 zone = name.as_deref().unwrap_or(zone);
@@ -98,16 +106,24 @@ impl Column {
             }
             _ => return Err(unsupported()),
         };
+        let children: Vec<Column> =
+            children.into_iter().map(|child| Column::new(child, true, is_inferred)).collect::<Result<_>>()?;
         Ok(Column {
             field: field.clone(),
             kind,
             is_wanted,
             words: Vec::new(),
             bytes: Vec::new(),
-            children: children.into_iter().map(|child| Column::new(child, true)).collect::<Result<_>>()?,
+            width: 1 + children.iter().map(|child| child.width).sum::<usize>(),
+            children,
             null_rows: Vec::new(),
             zone: zone.parse().map_err(|_| unsupported())?,
         })
+    }
+
+    /// How many values it holds, with those of its children.
+    pub fn values(&self) -> usize {
+        self.words.len() + self.children.iter().map(Column::values).sum::<usize>()
     }
 
     pub fn push_null(&mut self) {
@@ -153,7 +169,8 @@ impl Column {
                 "false" | "False" | "FALSE" | "f" | "0" => 0,
                 _ => return None,
             },
-            Kind::Date => Date32Type::parse(trimmed)?.into(),
+            Kind::Date { drops_time: false } if has_time_of_day(trimmed) => return None,
+            Kind::Date { .. } => Date32Type::parse(trimmed)?.into(),
             Kind::Time(unit) => in_unit(0, string_to_time_nanoseconds(trimmed).ok()?, unit)?,
             Kind::Timestamp { unit, .. } => {
                 let time = timestamp(&self.zone, trimmed)?;
@@ -249,6 +266,10 @@ pub(super) fn timestamp<Zone: TimeZone>(zone: &Zone, text: &str) -> Option<DateT
     string_to_datetime(zone, text).ok().or_else(|| (text.len() == 16).then(with_seconds)?)
 }
 
+fn has_time_of_day(text: &str) -> bool {
+    text.len() > 10 && timestamp(&Utc, text).is_some_and(|time| time.time() != NaiveTime::MIN)
+}
+
 /// Also `3.0` and `1e6`, as long as a float holds them exactly.
 fn integer(text: &str) -> Option<i64> {
     let is_whole = |float: &f64| float.fract() == 0.0 && float.abs() < (1_u64 << 50) as f64;
@@ -257,6 +278,10 @@ fn integer(text: &str) -> Option<i64> {
 
 /// Rounds half away from zero, as a cast does. Arrow's parser truncates, so it is asked for one more digit.
 fn decimal(text: &str, precision: u8, scale: i8) -> Option<i128> {
+    // With an exponent, it lets a large one, or a long run of digits, wrap around.
+    if text.split_once(['e', 'E']).is_some_and(|(digits, power)| digits.len() > 38 || power.parse::<i8>().is_err()) {
+        return None;
+    }
     let value = match parse_decimal::<Decimal128Type>(text, (precision + 1).min(38), (scale + 1).min(38)) {
         Ok(tenths) if scale < 38 => (tenths + 5 * tenths.signum()) / 10,
         _ => parse_decimal::<Decimal128Type>(text, precision, scale).ok()?,

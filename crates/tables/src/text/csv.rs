@@ -10,11 +10,12 @@ use regex::Regex;
 
 use super::column::{Column, Kind};
 use super::{Record, TextOptions};
+use crate::found::MOST_COLUMNS;
 
 pub(super) struct Csv {
     options: TextOptions,
     null: Option<Regex>,
-    awaits_header: bool,
+    pub awaits_header: bool,
     /// The fields of the latest record, without their quotes, end to end.
     unquoted: Vec<u8>,
     fields: Vec<(Range<usize>, bool)>,
@@ -29,20 +30,18 @@ impl Csv {
     pub fn parse(&mut self, text: &[u8], is_last: bool, columns: &mut [Column]) -> Record {
         let length = match self.split(text, is_last) {
             Record::Row(length) => length,
-            Record::Malformed(_, problem) if self.awaits_header => return Record::BadHeader(problem),
+            Record::Malformed(_, problem) if self.awaits_header => return Record::Fatal(problem),
             other => return other,
         };
+        if self.is_blank() && (self.awaits_header || columns.len() > 1) {
+            return Record::Ignored(length);
+        }
         if std::mem::take(&mut self.awaits_header) {
             // The whole file would pass for its header.
             if self.texts().zip(&self.fields).any(|(name, (_, is_quoted))| !is_quoted && name.contains('\r')) {
-                return Record::BadHeader(
-                    "its lines end in a carriage return alone; convert them to line feeds".into(),
-                );
+                return Record::Fatal("its lines end in a carriage return alone; convert them to line feeds".into());
             }
-            return self.check_header(columns).map_or_else(Record::BadHeader, |()| Record::Ignored(length));
-        }
-        if self.is_blank() && columns.len() > 1 {
-            return Record::Ignored(length);
+            return self.check_header(columns).map_or_else(Record::Fatal, |()| Record::Ignored(length));
         }
         match self.push(columns) {
             Ok(()) => Record::Row(length),
@@ -54,7 +53,7 @@ impl Csv {
     fn check_header(&self, columns: &[Column]) -> Result<(), String> {
         let header = self.column_names();
         let expected: Vec<String> = columns.iter().map(|column| column.field.name().clone()).collect();
-        if self.options.checks_header && header != expected {
+        if self.options.is_inferred && header != expected {
             let remedy = "leave this file out, or give it a table of its own";
             return Err(format!("the header differs from the table's, which is {}; {remedy}", expected.join(", ")));
         }
@@ -156,6 +155,9 @@ impl Csv {
             }
             self.unquoted.extend_from_slice(rest);
             self.fields.push((start..self.unquoted.len(), is_quoted));
+            if self.fields.len() > MOST_COLUMNS {
+                return malformed(&format!("there are more than {MOST_COLUMNS} fields"));
+            }
             at = end + 1;
             if text[end] == b'\n' {
                 let is_utf8 = std::str::from_utf8(&text[..at]).is_ok();

@@ -84,6 +84,11 @@ impl Lines {
     /// What was not consumed of the last block, and more.
     pub async fn next(&mut self) -> Result<Block<'_>> {
         self.fill().await?;
+        Ok(self.rest())
+    }
+
+    /// What was not consumed of the last block.
+    pub fn rest(&mut self) -> Block<'_> {
         let mut text = &self.buffer[self.start..self.end];
         let last_start = (self.limit - 1).saturating_sub(self.offset).min(text.len() as u64) as usize;
         let piece_end = memchr(b'\n', &text[last_start..]).map(|newline| last_start + newline + 1);
@@ -96,7 +101,7 @@ impl Lines {
         };
         self.start += foreign;
         self.offset += foreign as u64;
-        Ok(Block { text: &text[foreign..], offset: self.offset, is_last: piece_end.is_some() || self.is_exhausted })
+        Block { text: &text[foreign..], offset: self.offset, is_last: piece_end.is_some() || self.is_exhausted }
     }
 
     pub fn consume(&mut self, bytes: usize) {

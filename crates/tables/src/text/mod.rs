@@ -12,6 +12,7 @@ mod options;
 mod quick;
 mod shape;
 mod survey;
+mod value;
 
 use std::sync::{Arc, Mutex};
 
@@ -30,6 +31,8 @@ use column::Column;
 use lines::Lines;
 
 const NOT_UTF8: &str = "not valid UTF-8 (`iconv -f latin1`, or `-f utf16`, converts a file)";
+/// A short line can stand for a null in each of thousands of columns, so a batch also ends at about this many values.
+const BATCH_VALUES: usize = 1 << 20;
 
 /// What a parser found at the start of some text, and how many bytes it takes up.
 enum Record {
@@ -37,8 +40,8 @@ enum Record {
     /// A header, a comment or a blank line.
     Ignored(usize),
     Malformed(usize, String),
-    /// Skipping this would spoil every row after it.
-    BadHeader(String),
+    /// This is never skipped: a bad header, which would spoil every row after it, or a good line that is too large.
+    Fatal(String),
     /// A quoted value goes on in the next block.
     Incomplete,
 }
@@ -54,6 +57,8 @@ struct Rows {
     count: usize,
     skip_malformed: bool,
     skipped: u64,
+    /// Parsing stopped before the end of the text, because the batch has values enough.
+    is_full: bool,
 }
 
 impl Rows {
@@ -68,13 +73,23 @@ impl Rows {
             Format::Csv => Syntax::Csv(csv::Csv::new(options, is_file_start && options.has_header)),
             _ => Syntax::Json(json::Json::default()),
         };
-        Rows { syntax, columns, count: 0, skip_malformed, skipped: 0 }
+        Rows { syntax, columns, count: 0, skip_malformed, skipped: 0, is_full: false }
     }
 
     /// Returns how many bytes were whole records, or where a malformed one starts and what is wrong with it.
     fn parse(&mut self, text: &[u8], is_last: bool) -> Result<usize, (usize, String)> {
-        let mut at = 0;
+        // No line is shorter than a byte, so between two counts the values grow by a batch's worth at most.
+        let step = BATCH_VALUES / self.columns.iter().map(|column| column.width).sum::<usize>().max(1);
+        let (mut at, mut next_count) = (0, 0);
+        self.is_full = false;
         while at < text.len() {
+            if at >= next_count {
+                self.is_full = self.columns.iter().map(Column::values).sum::<usize>() > BATCH_VALUES;
+                if self.is_full {
+                    break;
+                }
+                next_count = at + step;
+            }
             let record = match &mut self.syntax {
                 Syntax::Json(json) => json.parse(&text[at..], &mut self.columns, self.count),
                 Syntax::Csv(csv) => csv.parse(&text[at..], is_last, &mut self.columns),
@@ -90,7 +105,7 @@ impl Rows {
                     let remedy = "declare columns that fit it, or give --option on_malformed=skip";
                     return Err((at, format!("{problem}\nMend the line, {remedy}.")));
                 }
-                Record::BadHeader(problem) => return Err((at, problem)),
+                Record::Fatal(problem) => return Err((at, problem)),
                 Record::Incomplete => break,
             }
         }
@@ -120,6 +135,7 @@ struct Reader {
     places: Vec<Option<usize>>,
     piece: Piece,
     skipped: Arc<Mutex<SkippedLines>>,
+    ends_file: bool,
     is_done: bool,
 }
 
@@ -134,16 +150,21 @@ pub(crate) fn read(
     let (mut columns, mut places) = (Vec::new(), vec![None; layout.schema.fields().len()]);
     for column in layout.stored_columns() {
         places[column] = Some(columns.len());
-        columns.push(Column::new(layout.schema.field(column), scan.projection.contains(&column))?);
+        columns.push(Column::new(
+            layout.schema.field(column),
+            scan.projection.contains(&column),
+            layout.options.is_inferred,
+        )?);
     }
-    let is_file_start = part.share_of(part.file.size).start == 0;
+    let share = part.share_of(part.file.size);
     let mut reader = Reader {
         file: source.file.clone(),
         lines: Lines::new(source, part, layout.options.compression),
-        rows: Rows::new(layout.format, &layout.options, columns, is_file_start, scan.skip_malformed),
+        rows: Rows::new(layout.format, &layout.options, columns, share.start == 0, scan.skip_malformed),
         places,
         piece: Piece::of(part),
         skipped,
+        ends_file: share.is_empty() || share.end == part.file.size,
         is_done: false,
     };
     let step = |mut reader: Reader| async move { Ok(reader.next_batch().await?.map(|batch| (batch, reader))) };
@@ -155,8 +176,7 @@ impl Reader {
     async fn next_batch(&mut self) -> Result<Option<Decoded>> {
         let mut bytes = 0;
         while !self.is_done && (self.rows.count == 0 || self.rows.count < BATCH_ROWS && bytes < BATCH_BYTES) {
-            let block = self.lines.next().await?;
-            self.is_done = block.is_last;
+            let block = if self.rows.is_full { self.lines.rest() } else { self.lines.next().await? };
             let consumed = match self.rows.parse(block.text, block.is_last) {
                 Ok(consumed) => consumed,
                 Err((at, problem)) => {
@@ -166,8 +186,16 @@ impl Reader {
                     return Err(Error::Data(format!("{file}, line {line}: {problem}")));
                 }
             };
+            self.is_done = block.is_last && !self.rows.is_full;
             self.lines.consume(consumed);
             bytes += consumed;
+            if self.rows.is_full && self.rows.count > 0 {
+                break;
+            }
+        }
+        if self.is_done && !self.ends_file && matches!(&self.rows.syntax, Syntax::Csv(csv) if csv.awaits_header) {
+            // The next piece would take the header for a row.
+            return Err(Error::about(&self.file.url, "it starts with too many blank lines"));
         }
         if self.rows.skipped > 0 {
             self.skipped.lock().expect("counting does not panic").note(self.piece, self.rows.skipped);

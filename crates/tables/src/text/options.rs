@@ -11,8 +11,8 @@ use crate::{Error, Format, Result};
 pub(crate) struct TextOptions {
     pub compression: Option<Compression>,
     pub has_header: bool,
-    /// The columns were named after one file's header, so every file's must be the same.
-    pub checks_header: bool,
+    /// The columns came from a sample. So every header must be the same, and no value may be cut to fit its type.
+    pub is_inferred: bool,
     pub delimiter: u8,
     pub quote: u8,
     pub escape: Option<u8>,
@@ -30,7 +30,7 @@ impl TextOptions {
         let mut options = TextOptions {
             compression: None,
             has_header: format == Format::Csv,
-            checks_header: false,
+            is_inferred: false,
             delimiter: b',',
             quote: b'"',
             escape: None,

@@ -6,19 +6,14 @@
 //!
 //! A shape never finds fault with a line. It fits, or the line goes to the full parser.
 
-use std::ops::Range;
-
 use jiter::Jiter;
 use memchr::memchr;
 
 use super::column::{Column, Kind, in_unit};
-use super::json::read_value;
 use super::quick::{self, Window};
+use super::value::{Gap, read_value};
 
 const LITERAL_BYTES: usize = size_of::<u128>();
-
-/// Where a line has a value, and whose it is, unless its key is unknown.
-pub(super) type Gap = (Range<usize>, Option<usize>);
 
 #[derive(PartialEq)]
 pub(super) struct Shape {

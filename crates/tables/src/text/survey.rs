@@ -1,14 +1,14 @@
 //! Learns from the starts of a few text files: the columns, unless they are declared, and how large the data is.
 //!
-//! A wrong guess cannot give a wrong value. What does not fit its column is a malformed line when it is read.
+//! What does not fit the type that was guessed is a malformed line when it is read. It is not cut to fit.
 
 use std::collections::BTreeMap;
 
 use arrow::compute::kernels::cast_utils::Parser;
 use arrow::datatypes::{DataType, Date32Type, Field, TimeUnit};
 use futures::future::join_all;
+use jiter::{Jiter, JiterResult, Peek};
 use reweave_storage::Stores;
-use serde_json::Value;
 
 use super::column::{Column, timestamp};
 use super::csv::Csv;
@@ -16,33 +16,40 @@ use super::decompress::Compression;
 use super::lines::{Lines, expected_compression};
 use super::{Record, Rows, TextOptions};
 use crate::fetch::Source;
-use crate::found::{Survey, sample};
+use crate::found::{MOST_COLUMNS, Survey, sample, too_many_columns};
 use crate::types::bytes_of;
 use crate::{Error, File, FilePart, Format, Result};
 
 /// How many files are sampled, and how much of each.
 const FOR_SCHEMA: (usize, usize) = (16, 1 << 20);
 const FOR_SIZES: (usize, usize) = (4, 64 << 10);
+/// Files are sampled side by side, except those with a line longer than this. They take turns, until the sample is full.
+const LONG_LINE_BYTES: u64 = 2 << 20;
+const FULL_SAMPLE_BYTES: usize = 32 << 20;
 /// A decompressor reads a block ahead of what it has written, so its ratio is true only after several.
 const TEXT_BYTES_FOR_EXPANSION: u64 = 1 << 20;
 const USUAL_EXPANSION: f64 = 5.0;
 /// An object with more keys than this is data in its keys, and stays text.
 const MOST_NESTED_FIELDS: usize = 256;
+/// Anything nested deeper stays text.
+const DEEPEST_FIELD: usize = 64;
 /// How other programs write a missing value. Each may also be meant as text, so we only point it out.
 const NULL_WORDS: [&str; 7] = ["NA", "N/A", "NULL", "null", "None", r"\N", "-"];
 
 struct Head {
     text: Vec<u8>,
     is_whole: bool,
+    is_cut_short: bool,
     /// Stored bytes and bytes of text, if it is compressed.
     expansion: Option<(u64, u64)>,
     is_compressed_without_hint: bool,
 }
 
-async fn head(file: &File, bytes: usize, option: Option<Compression>, stores: &Stores) -> Result<Head> {
+/// It ends early, with `is_cut_short`, rather than read more than `longest` bytes past the last whole line.
+async fn head(file: &File, bytes: usize, longest: u64, option: Option<Compression>, stores: &Stores) -> Result<Head> {
     let mut lines = Lines::new(Source::open(file, stores)?, &FilePart::whole(file), option);
     let (mut text, mut is_whole) = (Vec::new(), false);
-    while !is_whole && text.len() < bytes {
+    while !is_whole && text.len() < bytes && lines.text_bytes_made() - text.len() as u64 <= longest {
         let block = lines.next().await?;
         let length = block.text.len();
         text.extend_from_slice(block.text);
@@ -58,6 +65,7 @@ async fn head(file: &File, bytes: usize, option: Option<Compression>, stores: &S
         lines.consume(length);
     }
     Ok(Head {
+        is_cut_short: !is_whole && text.len() < bytes,
         text,
         is_whole,
         expansion: is_compressed.then(|| (lines.stored_bytes_read, lines.text_bytes_made())),
@@ -77,21 +85,31 @@ pub(crate) async fn survey(
     stores: &Stores,
 ) -> Result<Survey> {
     let (count, bytes) = if fields.is_empty() { FOR_SCHEMA } else { FOR_SIZES };
+    let sampled = sample(files, count);
     let heads: Vec<_> =
-        sample(files, count).into_iter().map(|file| head(file, bytes, options.compression, stores)).collect();
+        sampled.iter().map(|file| head(file, bytes, LONG_LINE_BYTES, options.compression, stores)).collect();
+    let mut heads = join_all(heads).await;
+    for (at, file) in sampled.into_iter().enumerate() {
+        let held: usize = heads.iter().flatten().map(|head| head.text.len()).sum();
+        let has_failed = heads.iter().any(Result::is_err);
+        if heads[at].as_ref().is_ok_and(|head| head.is_cut_short) && held < FULL_SAMPLE_BYTES && !has_failed {
+            heads[at] = head(file, bytes, u64::MAX, options.compression, stores).await;
+        }
+    }
     // A bad file is the business of the queries that read it, unless the columns depend on it.
     let matters = |head: &Result<Head>| fields.is_empty() || !matches!(head, Err(Error::Data(_)));
-    let heads: Vec<Head> = join_all(heads).await.into_iter().filter(matters).collect::<Result<_>>()?;
+    let heads: Vec<Head> = heads.into_iter().filter(matters).collect::<Result<_>>()?;
 
     if format == Format::Csv {
         options.newlines_in_values |= heads.iter().any(|head| has_values_that_span_lines(head, options));
     }
     let mut notices = Vec::new();
     if fields.is_empty() {
-        options.checks_header = true;
-        let guesses =
-            if format == Format::Csv { infer_csv(&heads, options, &mut notices) } else { infer_json(&heads, options) };
-        fields = Guess::fields(&guesses);
+        let guesses = match format {
+            Format::Csv => Some(infer_csv(&heads, options, &mut notices)),
+            _ => infer_json(&heads, options),
+        };
+        fields = Guess::fields(&guesses.ok_or_else(|| Error::about(&files[0].url, too_many_columns()))?);
     }
 
     let (stored, text) = heads.iter().filter_map(|head| head.expansion).fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
@@ -106,7 +124,7 @@ pub(crate) async fn survey(
 }
 
 fn shares(format: Format, options: &TextOptions, fields: &[Field], heads: &[Head]) -> Result<Vec<f64>> {
-    let new_columns = || fields.iter().map(|field| Column::new(field, true)).collect::<Result<Vec<_>>>();
+    let new_columns = || fields.iter().map(|field| Column::new(field, true, false)).collect::<Result<Vec<_>>>();
     let (mut arrow_bytes, mut text_bytes) = (vec![0; new_columns()?.len()], 0);
     for head in heads {
         let mut rows = Rows::new(format, options, new_columns()?, true, true);
@@ -134,7 +152,7 @@ fn each_csv_record(head: &Head, options: &TextOptions, mut visit: impl FnMut(&Cs
                 length
             }
             Record::Row(length) | Record::Ignored(length) => length,
-            Record::Incomplete | Record::BadHeader(_) => return,
+            Record::Incomplete | Record::Fatal(_) => return,
         };
         text = &text[length..];
     }
@@ -199,12 +217,20 @@ fn infer_csv(heads: &[Head], options: &TextOptions, notices: &mut Vec<String>) -
     columns
 }
 
-fn infer_json(heads: &[Head], options: &TextOptions) -> Vec<(String, Guess)> {
+/// `None` if there are too many.
+fn infer_json(heads: &[Head], options: &TextOptions) -> Option<Vec<(String, Guess)>> {
     let lines = heads.iter().flat_map(|head| head.text.split(|&byte| byte == b'\n').take(options.inference_records));
-    let objects = lines.filter_map(|line| serde_json::from_slice(line).ok()).filter(Value::is_object);
-    match objects.map(Guess::of_json).fold(Guess::Unknown, Guess::or) {
-        Guess::Object(fields) => fields,
-        _ => Vec::new(),
+    let objects = lines.filter_map(|line| {
+        let mut parser = Jiter::new(line);
+        (parser.peek().ok()? == Peek::Object).then_some(())?;
+        Guess::of_json(&mut parser, 0).ok().filter(|_| parser.finish().is_ok())
+    });
+    match objects.fold(Guess::Unknown, Guess::or) {
+        Guess::Unknown => Some(Vec::new()),
+        Guess::Object(fields) if fields.iter().map(|(_, guess)| guess.width()).sum::<usize>() <= MOST_COLUMNS => {
+            Some(fields)
+        }
+        _ => None,
     }
 }
 
@@ -253,20 +279,50 @@ impl Guess {
         }
     }
 
-    fn of_json(value: Value) -> Guess {
-        match value {
-            Value::Null => Guess::Unknown,
-            Value::Bool(_) => Guess::Boolean,
-            Value::Number(number) if number.is_i64() => Guess::Integer,
-            Value::Number(number) if number.is_u64() => Guess::HugeInteger,
-            Value::Number(_) => Guess::Float,
-            Value::String(text) => Guess::of_string(&text),
-            Value::Array(items) => {
-                Guess::List(Box::new(items.into_iter().map(Guess::of_json).fold(Guess::Unknown, Guess::or)))
+    fn of_json(parser: &mut Jiter, depth: usize) -> JiterResult<Guess> {
+        Ok(match parser.peek()? {
+            Peek::Null => parser.known_null().map(|()| Guess::Unknown)?,
+            Peek::True | Peek::False => parser.next_bool().map(|_| Guess::Boolean)?,
+            Peek::String => Guess::of_string(parser.known_str()?),
+            Peek::Array | Peek::Object if depth > DEEPEST_FIELD => parser.next_skip().map(|()| Guess::Text)?,
+            Peek::Array => {
+                let (mut items, mut item) = (Guess::Unknown, parser.known_array()?);
+                while item.is_some() {
+                    items = items.or(Guess::of_json(parser, depth + 1)?);
+                    item = parser.array_step()?;
+                }
+                Guess::List(Box::new(items))
             }
-            Value::Object(fields) => {
-                Guess::Object(fields.into_iter().map(|(name, value)| (name, Guess::of_json(value))).collect())
+            Peek::Object => {
+                let (mut fields, mut key) = (Vec::new(), parser.known_object()?.map(str::to_owned));
+                while let Some(name) = key {
+                    let guess = Guess::of_json(parser, depth + 1)?;
+                    if fields.len() <= MOST_COLUMNS {
+                        fields.push((name, guess));
+                    }
+                    key = parser.next_key()?.map(str::to_owned);
+                }
+                // This joins a key that is there twice.
+                Guess::Object(Vec::new()).or(Guess::Object(fields))
             }
+            _ => match std::str::from_utf8(parser.next_number_bytes()?).unwrap_or_default() {
+                digits if digits.parse::<i64>().is_ok() => Guess::Integer,
+                digits if digits.parse::<i128>().is_ok_and(|number| number.unsigned_abs() < 10_u128.pow(38)) => {
+                    Guess::HugeInteger
+                }
+                _ => Guess::Float,
+            },
+        })
+    }
+
+    /// How many columns its type is made of.
+    fn width(&self) -> usize {
+        1 + match self {
+            Guess::List(item) => item.width(),
+            Guess::Object(fields) if fields.len() <= MOST_NESTED_FIELDS => {
+                fields.iter().map(|(_, guess)| guess.width()).sum()
+            }
+            _ => 0,
         }
     }
 
@@ -282,7 +338,7 @@ impl Guess {
                         None => fields.push((name, guess)),
                     }
                 }
-                Object(fields)
+                if fields.len() > MOST_COLUMNS { Text } else { Object(fields) }
             }
             (a, b) if a == b => a,
             (Integer | HugeInteger, Integer | HugeInteger) => HugeInteger,

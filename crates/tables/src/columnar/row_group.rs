@@ -2,7 +2,7 @@
 //!
 //! It is fetched at once if there is room, and otherwise a page at a time. Each open column holds a dictionary and a
 //! page. If those are too much, the rows are taken in stretches, and each stretch a few columns at a time, which reads
-//! some pages again. The footer gives only totals, so when [`pages`](crate::pages) finds them misleading, reading starts
+//! some pages again. The footer gives only totals, so when [`pages`](super::pages) finds them misleading, reading starts
 //! again from the current row, with shorter batches or with fewer columns.
 //!
 //! Invariant: the batches depend on the file and on the planned memory alone.
@@ -14,17 +14,13 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use bytesize::ByteSize;
 use itertools::Itertools;
-use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder, RowSelection};
-use parquet::basic::Type;
-use parquet::column::page::PageReader;
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelection};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ColumnChunkMetaData;
-use parquet::file::page_index::offset_index::PageLocation;
-use parquet::file::serialized_reader::SerializedPageReader;
 
+use super::footer::Footer;
+use super::pages::{Memory, Pages, Refusal, Stored, WIDE_BATCH_BYTES, page_locations};
 use crate::Error;
-use crate::pages::{Memory, OpenColumn, Pages, Refusal, Stored, WIDE_BATCH_BYTES};
 use crate::scan::{BATCH_BYTES, BATCH_ROWS};
 use crate::types::bytes_of;
 
@@ -36,8 +32,8 @@ const SHORTENING: usize = 32;
 type Batches = Box<dyn Iterator<Item = Result<RecordBatch, Refusal>> + Send>;
 
 #[derive(Clone)]
-pub(crate) struct RowGroup {
-    footer: ArrowReaderMetadata,
+pub(super) struct RowGroup {
+    footer: Arc<Footer>,
     index: usize,
     /// Those still to be read.
     rows: Range<usize>,
@@ -51,7 +47,7 @@ pub(crate) struct RowGroup {
 
 impl RowGroup {
     pub fn new(
-        footer: ArrowReaderMetadata,
+        footer: Arc<Footer>,
         index: usize,
         rows: Range<usize>,
         roots: Vec<usize>,
@@ -69,9 +65,9 @@ impl RowGroup {
     /// All the ranges of the file that will be read, or none if they are too much to hold.
     pub fn worth_fetching(&self) -> Vec<Range<u64>> {
         let mut ranges = Vec::new();
-        for (leaf, chunk) in self.chunks(&self.roots) {
+        for (leaf, chunk) in self.chunks() {
             let (start, length) = chunk.byte_range();
-            let pages = self.page_locations(leaf).unwrap_or_default();
+            let pages = page_locations(&self.footer, self.index, leaf).unwrap_or_default();
             let wanted = self.selection().scan_ranges(pages);
             match wanted.first().zip(wanted.last()) {
                 // The dictionary comes before the pages. If there is none, the first header says so.
@@ -90,12 +86,16 @@ impl RowGroup {
         let mut batches: Option<Batches> = None;
         let next = move || loop {
             let start = || self.start(&stored).unwrap_or_else(|refusal| Box::new(iter::once(Err(refusal))));
-            match batches.get_or_insert_with(start).next()? {
+            let too_few = || Err(ParquetError::EOF("a column has too few rows".into()).into());
+            match batches.get_or_insert_with(start).next().or_else(|| (!self.rows.is_empty()).then(too_few))? {
                 Ok(batch) => {
                     self.rows.start += batch.num_rows();
                     return Some(Ok(batch));
                 }
-                Err(Refusal::WideRows) => self.widen_to(self.row_bytes.max(BATCH_BYTES / BATCH_ROWS) * SHORTENING),
+                Err(Refusal::WideRows(known)) => {
+                    let assumed = self.row_bytes.max(BATCH_BYTES / BATCH_ROWS);
+                    self.widen_to(known.map_or(assumed * SHORTENING, |known| known.max(assumed * 2)))
+                }
                 Err(Refusal::TooLarge(_)) if self.open_roots > 1 => self.open_roots = 1,
                 Err(Refusal::TooLarge(bytes)) => return Some(Err(self.too_large(bytes, &stored))),
                 Err(Refusal::Failed(error)) => return Some(Err(error)),
@@ -114,9 +114,8 @@ impl RowGroup {
         ParquetError::External(Box::new(Error::about(&stored.source.file.url, problem)))
     }
 
-    fn start(&mut self, stored: &Stored) -> Result<Batches, Refusal> {
+    fn start(&self, stored: &Stored) -> Result<Batches, Refusal> {
         self.memory.can_hold(self.row_bytes)?;
-        self.widen_to(self.bytes_of_longest_words(stored)?);
         match self.roots.len() <= self.open_roots {
             true => self.columns(&self.roots, stored),
             false => Ok(self.clone().in_stretches(stored.clone())),
@@ -136,7 +135,7 @@ impl RowGroup {
                     bytes += more.iter().map(|column| bytes_of(column)).sum::<usize>();
                     columns.extend(schema.fields().iter().map(|field| field.name().clone()).zip(more));
                     match bytes > room + WIDE_BATCH_BYTES && stretch_rows > 1 {
-                        true => return Err(Refusal::WideRows),
+                        true => return Err(Refusal::WideRows(None)),
                         false => self.memory.can_hold(bytes)?,
                     }
                 }
@@ -149,32 +148,12 @@ impl RowGroup {
     }
 
     fn columns(&self, roots: &[usize], stored: &Stored) -> Result<Batches, Refusal> {
-        let open = |(leaf, chunk)| OpenColumn::new(chunk, self.page_locations(leaf).is_some(), self.rows.start);
-        let columns = self.chunks(roots).map(open).collect();
-        let pages = Pages::new(stored.clone(), columns, self.memory, self.batch_rows() > 1);
-        let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(pages.clone(), self.footer.clone())
-            .with_projection(ProjectionMask::roots(self.footer.parquet_schema(), roots.iter().copied()))
-            .with_row_groups(vec![self.index])
-            .with_row_selection(self.selection())
-            .with_batch_size(self.batch_rows())
-            .build()?;
+        let (levels, batch_rows) = (self.footer.levels(roots)?, self.batch_rows());
+        let pages =
+            Pages::new(stored.clone(), self.footer.clone(), self.index, self.rows.start, batch_rows, self.memory);
+        let reader =
+            ParquetRecordBatchReader::try_new_with_row_groups(&levels, &pages, batch_rows, Some(self.selection()))?;
         Ok(Box::new(reader.map(move |batch| pages.end_batch().and_then(|()| Ok(batch.map_err(ParquetError::from)?)))))
-    }
-
-    /// A dictionary hides how large a batch is, since any row may have its longest word. So it is read for that, unless
-    /// it is too small to matter.
-    fn bytes_of_longest_words(&self, stored: &Stored) -> Result<usize, Refusal> {
-        let (rows, mut bytes) = (self.footer.metadata().row_group(self.index).num_rows().max(1) as usize, 0);
-        for (_, chunk) in self.chunks(&self.roots).filter(|(_, chunk)| chunk.column_type() == Type::BYTE_ARRAY) {
-            let words_per_row = (chunk.num_values() as usize).div_ceil(rows);
-            if stored.dictionary_bytes(chunk)? * words_per_row * self.batch_rows() > BATCH_BYTES {
-                let pages = Pages::new(stored.clone(), vec![OpenColumn::new(chunk, false, 0)], self.memory, false);
-                let dictionary = SerializedPageReader::new(Arc::new(pages.clone()), chunk, rows, None)?.get_next_page();
-                pages.end_batch()?;
-                bytes += dictionary?.map_or(0, |page| longest_word(page.buffer())) * words_per_row;
-            }
-        }
-        Ok(bytes)
     }
 
     /// Takes rows to be at least this wide. Past a point, they are read one at a time whatever their width.
@@ -191,28 +170,13 @@ impl RowGroup {
     }
 
     fn open_bytes(&self) -> usize {
-        self.chunks(&self.roots).map(|(_, chunk)| (chunk.uncompressed_size() as usize).min(OPEN_COLUMN_BYTES)).sum()
+        self.chunks().map(|(_, chunk)| (chunk.uncompressed_size() as usize).min(OPEN_COLUMN_BYTES)).sum()
     }
 
-    /// The leaves under these roots.
-    fn chunks(&self, roots: &[usize]) -> impl Iterator<Item = (usize, &ColumnChunkMetaData)> {
-        let is_wanted = |leaf| roots.binary_search(&self.footer.parquet_schema().get_column_root_idx(leaf)).is_ok();
-        let chunks = self.footer.metadata().row_group(self.index).columns().iter().enumerate();
+    /// The leaves under the wanted columns.
+    fn chunks(&self) -> impl Iterator<Item = (usize, &ColumnChunkMetaData)> {
+        let is_wanted = |leaf| self.roots.binary_search(&self.footer.schema().get_column_root_idx(leaf)).is_ok();
+        let chunks = self.footer.metadata.row_group(self.index).columns().iter().enumerate();
         chunks.filter(move |&(leaf, _)| is_wanted(leaf))
     }
-
-    fn page_locations(&self, leaf: usize) -> Option<&[PageLocation]> {
-        Some(self.footer.metadata().offset_index()?.get(self.index)?.get(leaf)?.page_locations())
-    }
-}
-
-/// Each word of a dictionary follows its length.
-fn longest_word(mut words: &[u8]) -> usize {
-    let lengths = iter::from_fn(|| {
-        let (length, rest) = words.split_first_chunk()?;
-        let length = u32::from_le_bytes(*length) as usize;
-        words = rest.get(length..)?;
-        Some(length)
-    });
-    lengths.max().unwrap_or(0)
 }

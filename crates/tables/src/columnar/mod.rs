@@ -1,0 +1,291 @@
+//! Parquet files, alone or in a Delta table.
+//!
+//! A piece of a file is a range of its rows, moved to the nearest edge of a row group if one is near. Columns
+//! are matched by name and cast to the table's types, and one that a file lacks is null.
+
+mod compact;
+mod decompress;
+mod expansion;
+mod footer;
+mod pages;
+mod row_group;
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, RecordBatch, UInt64Array, new_null_array};
+use arrow::datatypes::{DataType, Field, Fields, Schema};
+use datafusion::common::pruning::PruningStatistics;
+use datafusion::common::{Column, ScalarValue};
+use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use itertools::Itertools;
+use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
+use parquet::errors::ParquetError;
+use parquet::file::metadata::RowGroupMetaData;
+use reweave_storage::Stores;
+use tokio::sync::Semaphore;
+
+use crate::fetch::{REQUESTS_AHEAD, Source, Window};
+use crate::found::{MOST_COLUMNS, Survey, sample, too_many_columns};
+use crate::scan::{Decoded, Portions};
+use crate::types::{adapt, find, merge};
+use crate::{Error, File, FilePart, Result, Scan};
+use footer::{Footer, Tail};
+use pages::{Memory, Stored};
+use row_group::RowGroup;
+
+/// A gap between two ranges that is cheaper to fetch than a second request.
+const SMALL_GAP_BYTES: u64 = 128 << 10;
+const FILES_FOR_SCHEMA: usize = 64;
+const FILES_FOR_SIZES: usize = 4;
+/// For the footers that the coordinator has parsed at one time, for one table.
+const SURVEY_BYTES: usize = 512 << 20;
+
+pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart, window: Window) -> Portions {
+    let tail = Tail::request(source);
+    let portions = async move {
+        let (tail, memory) = (tail.await?, Memory::of(&scan));
+        let file = tail.source.file.clone();
+        let footer = Footer::read(&tail, part.pieces > 1, memory.most()).await;
+        let footer = Arc::new(footer.map_err(|error| explain(&file, error))?);
+
+        // For each column that is wanted, where the file has it.
+        let wanted = scan.layout.stored_columns().filter(|column| scan.projection.contains(column));
+        let places: Vec<_> =
+            wanted.map(|column| (column, find(&footer.fields, scan.layout.schema.field(column).name()))).collect();
+        let mut roots: Vec<usize> = places.iter().filter_map(|(_, root)| *root).collect();
+        roots.sort_unstable();
+        roots.dedup();
+
+        let (rows, arrow_bytes) = (footer.metadata.file_metadata().num_rows().max(1) as f64, footer.arrow_bytes());
+        let bytes_in_row = |&(column, root): &(usize, Option<usize>)| {
+            root.map_or_else(|| null_bytes(scan.layout.schema.field(column)), |root| arrow_bytes[root] / rows)
+        };
+        let row_bytes: f64 = places.iter().map(bytes_in_row).sum();
+        let (groups, wanted) = (select(&scan, &footer, &part), roots.clone());
+        let decoded = move |batch: parquet::errors::Result<RecordBatch>| {
+            let batch: RecordBatch = batch.map_err(|error| explain(&file, error))?;
+            let mut columns = vec![None; scan.layout.schema.fields().len()];
+            for &(column, root) in &places {
+                let field = scan.layout.schema.field(column);
+                columns[column] = Some(match root.and_then(|root| roots.binary_search(&root).ok()) {
+                    None => new_null_array(field.data_type(), batch.num_rows()),
+                    Some(at) => adapt(batch.column(at), field.data_type(), scan.layout.options.is_inferred).map_err(
+                        |error| Error::about(&file.url, format!("column {}: {}", field.name(), error.message())),
+                    )?,
+                });
+            }
+            Ok(Decoded { rows: batch.num_rows(), columns })
+        };
+
+        // The first row group keeps the footer in memory, so it takes the room for that.
+        let mut footer_bytes = footer.metadata.memory_size() as u64;
+        Ok(stream::iter(groups).then(move |(index, rows)| {
+            let group = RowGroup::new(footer.clone(), index, rows, wanted.clone(), row_bytes as usize, memory);
+            let ranges = without_small_gaps(group.worth_fetching());
+            let bytes =
+                ranges.iter().map(|range| range.end - range.start).sum::<u64>() + std::mem::take(&mut footer_bytes);
+            let (tail, window, decoded) = (tail.clone(), window.clone(), decoded.clone());
+            async move {
+                let stored = window.request(bytes, ranges.len(), fetch_all(tail, ranges)).await;
+                Ok(stored.map_ok(|stored| stream::iter(group.read(stored)).map(decoded)).try_flatten_stream().boxed())
+            }
+        }))
+    };
+    portions.try_flatten_stream().boxed()
+}
+
+fn without_small_gaps(ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    let join = |first: Range<u64>, next: Range<u64>| match next.start.saturating_sub(first.end) {
+        ..=SMALL_GAP_BYTES => Ok(first.start..first.end.max(next.end)),
+        _ => Err((first, next)),
+    };
+    ranges.into_iter().filter(|range| !range.is_empty()).sorted_by_key(|range| range.start).coalesce(join).collect()
+}
+
+async fn fetch_all(tail: Tail, ranges: Vec<Range<u64>>) -> Result<Stored> {
+    let fetch = |range: Range<u64>| tail.fetch(range.clone()).map_ok(move |bytes| (range.start, bytes));
+    let fetched = stream::iter(ranges).map(fetch).buffered(REQUESTS_AHEAD).try_collect().await;
+    Ok(Stored::new(tail.source.clone(), fetched.map_err(|error| explain(&tail.source.file, error))?))
+}
+
+/// The row groups to read, and the rows within each.
+fn select(scan: &Scan, footer: &Footer, part: &FilePart) -> Vec<(usize, Range<usize>)> {
+    let mut edges = vec![0];
+    for group in footer.metadata.row_groups() {
+        edges.push(edges[edges.len() - 1] + group.num_rows().max(0) as u64);
+    }
+    let total = edges[edges.len() - 1];
+    // Both neighbours of a cut move it alike, and by too little to pass the next cut.
+    let snap = |cut: u64| {
+        let nearest = edges.iter().copied().min_by_key(|edge| edge.abs_diff(cut));
+        nearest.filter(|edge| edge.abs_diff(cut) <= total / part.pieces / 2).unwrap_or(cut)
+    };
+    let share = part.share_of(total);
+    let (start, end) = (snap(share.start), snap(share.end));
+
+    let may_match = may_match(scan, footer);
+    let mut groups = Vec::new();
+    for (group, edge) in edges.windows(2).enumerate() {
+        let (first, last) = (start.max(edge[0]), end.min(edge[1]));
+        if first < last && may_match.as_ref().is_none_or(|verdicts| verdicts[group]) {
+            groups.push((group, (first - edge[0]) as usize..(last - edge[0]) as usize));
+        }
+    }
+    groups
+}
+
+fn may_match(scan: &Scan, footer: &Footer) -> Option<Vec<bool>> {
+    let builder = PruningPredicateBuilder::new().with_file_schema(scan.layout.schema.clone());
+    builder
+        .try_build(scan.predicate.clone()?)
+        .ok()?
+        .prune(&Statistics { scan, footer, schema: Schema::new(footer.fields.clone()) })
+        .ok()
+}
+
+struct Statistics<'a> {
+    scan: &'a Scan,
+    footer: &'a Footer,
+    schema: Schema,
+}
+
+impl Statistics<'_> {
+    fn groups(&self) -> &[RowGroupMetaData] {
+        self.footer.metadata.row_groups()
+    }
+
+    /// Only bounds that order values as the query does. Those of floats leave out NaN, those of old writers
+    /// compare bytes as signed, and a cast may reorder values.
+    fn of(&self, column: &Column) -> Option<StatisticsConverter<'_>> {
+        let layout = &self.scan.layout;
+        let field =
+            layout.stored_columns().map(|at| layout.schema.field(at)).find(|field| *field.name() == column.name)?;
+        let stored = self.schema.field(find(&self.footer.fields, field.name())?);
+        if stored.data_type() != field.data_type() || field.data_type().is_floating() || field.data_type().is_nested() {
+            return None;
+        }
+        let converter = StatisticsConverter::try_new(stored.name(), &self.schema, self.footer.schema());
+        let converter = converter.ok()?.with_missing_null_counts_as_zero(false);
+        let leaf = converter.parquet_column_index()?;
+        let is_old =
+            |group: &RowGroupMetaData| group.column(leaf).statistics().is_some_and(|s| s.is_min_max_deprecated());
+        (!self.groups().iter().any(is_old)).then_some(converter)
+    }
+}
+
+impl PruningStatistics for Statistics<'_> {
+    fn min_values(&self, column: &Column) -> Option<ArrayRef> {
+        self.of(column)?.row_group_mins(self.groups()).ok()
+    }
+
+    fn max_values(&self, column: &Column) -> Option<ArrayRef> {
+        self.of(column)?.row_group_maxes(self.groups()).ok()
+    }
+
+    fn null_counts(&self, column: &Column) -> Option<ArrayRef> {
+        Some(Arc::new(self.of(column)?.row_group_null_counts(self.groups()).ok()?))
+    }
+
+    fn row_counts(&self) -> Option<ArrayRef> {
+        Some(Arc::new(UInt64Array::from_iter_values(self.groups().iter().map(|group| group.num_rows() as u64))))
+    }
+
+    fn num_containers(&self) -> usize {
+        self.groups().len()
+    }
+
+    fn contained(&self, _: &Column, _: &HashSet<ScalarValue>) -> Option<BooleanArray> {
+        None
+    }
+}
+
+/// What a survey keeps of a footer.
+struct Summary {
+    fields: Fields,
+    arrow_bytes: Vec<f64>,
+    rows: i64,
+    largest_group: i64,
+}
+
+async fn summarize(file: &File, room: &Semaphore, stores: &Stores) -> Result<Summary> {
+    let tail = Tail::request(Source::open(file, stores)?).await?;
+    let _held = room.acquire_many(tail.parsed_bytes().min(SURVEY_BYTES) as u32).await;
+    let footer = Footer::read(&tail, false, SURVEY_BYTES).await.map_err(|error| explain(file, error))?;
+    let groups = footer.metadata.row_groups().iter();
+    Ok(Summary {
+        arrow_bytes: footer.arrow_bytes(),
+        rows: footer.metadata.file_metadata().num_rows(),
+        largest_group: groups.map(RowGroupMetaData::compressed_size).max().unwrap_or(0),
+        fields: footer.fields,
+    })
+}
+
+/// Merges the schemas of some files, unless `fields` are given. The cost of a scan is taken to be its Arrow bytes.
+pub(crate) async fn survey(mut fields: Vec<Field>, files: &mut [File], stores: &Stores) -> Result<Survey> {
+    if let Some(empty) = files.iter().find(|file| file.size == 0) {
+        return Err(Error::about(&empty.url, "not a whole Parquet file: it is empty"));
+    }
+    let (is_inferred, room) = (fields.is_empty(), Semaphore::new(SURVEY_BYTES));
+    let sampled = sample(files, if is_inferred { FILES_FOR_SCHEMA } else { FILES_FOR_SIZES });
+    let summaries: Vec<_> = sampled.iter().map(|file| summarize(file, &room, stores)).collect();
+    let mut summaries = stream::iter(summaries).buffered(FILES_FOR_SCHEMA);
+    // For each field, its bytes and its rows in the files that have it.
+    let mut found = vec![None; fields.len()];
+    let (mut rows, mut largest_group) = (0.0, 0);
+    for file in &sampled {
+        let summary = summaries.next().await.expect("each file has one")?;
+        if is_inferred {
+            if fields.len().max(summary.fields.len()) > MOST_COLUMNS {
+                return Err(Error::about(&file.url, too_many_columns()));
+            }
+            merge(&mut fields, &summary.fields).map_err(|problem| Error::about(&file.url, problem))?;
+        }
+        found.resize(fields.len(), None);
+        for (field, found) in fields.iter().zip(&mut found) {
+            if let Some(root) = find(&summary.fields, field.name()) {
+                let (bytes, rows) = found.get_or_insert((0.0, 0.0));
+                (*bytes, *rows) = (*bytes + summary.arrow_bytes[root], *rows + summary.rows as f64);
+            }
+        }
+        (rows, largest_group) = (rows + summary.rows as f64, largest_group.max(summary.largest_group));
+    }
+    drop(summaries);
+
+    let with_nulls = |(field, found): (&Field, &Option<(f64, f64)>)| {
+        let (bytes, present) = found.unwrap_or_default();
+        bytes + (rows - present) * null_bytes(field)
+    };
+    let bytes: Vec<f64> = fields.iter().zip(&found).map(with_nulls).collect();
+    let total = bytes.iter().sum::<f64>().max(1.0);
+    let expansion = (total / sampled.iter().map(|file| file.size as f64).sum::<f64>().max(1.0)).max(1.0);
+    let absent =
+        fields.iter().zip(&found).filter(|(_, found)| found.is_none()).map(|(field, _)| field.name()).join(", ");
+    let remedy = "it is NULL where a file lacks it, unless PARTITIONED BY takes it from the folders";
+    let notice = format!("no file that was sampled has {absent}; {remedy}");
+    let notices = Vec::from_iter((!absent.is_empty() && !sampled.is_empty()).then_some(notice));
+    for file in files {
+        file.scan_bytes = (file.size as f64 * expansion) as u64;
+    }
+    let grain = (largest_group as f64 * expansion) as u64;
+    Ok(Survey { notices, fields, shares: bytes.iter().map(|bytes| bytes / total).collect(), grain })
+}
+
+/// What a row takes in a column that its file lacks.
+fn null_bytes(field: &Field) -> f64 {
+    match field.data_type() {
+        DataType::Struct(fields) => fields.iter().map(|field| null_bytes(field)).sum(),
+        DataType::FixedSizeBinary(width) => (*width).into(),
+        other => other.primitive_width().unwrap_or(4) as f64,
+    }
+}
+
+fn explain(file: &File, error: ParquetError) -> Error {
+    let problem = format!("not a whole, valid Parquet file: {error}");
+    match error {
+        ParquetError::External(cause) if cause.is::<Error>() => *cause.downcast().expect("just checked"),
+        _ => Error::about(&file.url, problem),
+    }
+}

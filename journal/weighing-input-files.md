@@ -1,0 +1,42 @@
+# Input files are weighed before they are decoded
+
+**Problem.** [We weighed a Parquet page by its header](measuring-before-copying.md), and suspected that a file could
+still ask for more. So we made files that do. Three of the Parquet ones are what pyarrow writes, given the rows.
+
+Peak MiB of the process that suffered, with one worker of 512 MiB. A watcher stopped it at 2 GiB. One run each, of the
+builds before and after the commit that adds this entry.
+
+| File | Size | Suffers | Before | After |
+|---|---|---|---|---|
+| A gzip or a Brotli page whose header says 8 bytes | 3 MB, 0.6 MB | Worker | Stopped | 62, refused |
+| One list of a billion items, as runs | 145 B | Worker | Stopped | 60, refused |
+| A page of one value that counts a billion lengths | 102 B | Worker | Stopped | 60, refused |
+| A dictionary that counts two billion words | 116 B | Worker | Stopped | 52, refused |
+| 8,000 nulls of a fixed width of 1 MiB | 104 B | Worker | Stopped | 67, read |
+| pyarrow: 1,800 values that share a prefix of 1 MiB, among short ones | 2 KB | Worker | Stopped | 75, read |
+| pyarrow: 300 lists of 500,000 among empty ones | 4 KB | Worker | 1,802 | 75, read |
+| pyarrow: 300 lists that repeat a long word | 3 KB | Worker | 529 | 72, read |
+| Structs 200,000 deep | 1.6 MB | Coordinator | Stack overflow | 64, refused |
+| 4,000 columns under a name of 1 MiB | 1 MB | Coordinator | Stopped | 66, refused |
+| Three million columns | 44 MB | Coordinator | 1,984 after 30 s | 109, refused |
+| CSV: a line of 60 million commas | 63 KB | Worker | 1,730 | 290, refused |
+| JSON: 16 gzip files, each a list of 30 million zeros | | Coordinator | Stopped | 358, refused |
+| JSON: a list of two million `{}`, of 250 fields | 6 MB | Coordinator | Stopped | 439, refused |
+| JSON: 5,000 keys, then 100,000 lines of `{}` | 350 KB | Coordinator | Stopped | 136, still reading after 30 s |
+
+**Options.** Refusing a page by its count of values would be simplest, but DuckDB writes honest pages of millions of list
+items, which a short batch reads well. An allocator cannot [stop a thread](huge-queries.md). So we bound what one batch
+can take from a page, and then do as before: start again with shorter batches, or refuse if one row is too much.
+
+- **We decompress pages ourselves**, into the room that the header gave. The library is told that nothing is compressed.
+- **The bound is rough first.** Levels and dictionary indexes are read only when the count of values alone does not
+  show a page to be harmless. This replaced reading each dictionary twice to find its longest word.
+- **A footer's schema is walked** before the library recurses into it, and large footers take turns on the coordinator.
+- **Text** ends a batch by its count of values as well as by its bytes, and infers types without building a tree.
+
+**Cost.** The machine was too loaded for times to mean anything, so these are the new code's shares of a profile of a
+plain scan of four million rows: under 0.3% for numbers, text and pyarrow's lists, 3% for shared prefixes, and 5% for
+DuckDB's large pages of lists. A zstd context for each page was another 2%, so each thread keeps one.
+
+**What is left.** A footer is taken to grow eight times when parsed. We did not try to forge one that grows more, nor one
+that our walk and the library read differently. The Delta library reads logs and checkpoints itself, unweighed.

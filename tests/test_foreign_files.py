@@ -1,0 +1,127 @@
+"""What other programs write is read as they meant it, or refused. No value is changed to make it fit."""
+
+import random
+from datetime import date, datetime
+from decimal import Decimal
+
+import polars
+import pyarrow as pa
+import pyarrow.dataset
+import pyarrow.parquet as pq
+import pytest
+from harness import assert_same_rows, connect
+
+FAILED = 1
+
+
+def rows(cluster, query, **options):
+    return cluster.query(query, options=options).rows.to_pylist()
+
+
+def declared(columns, format, location):
+    return f"CREATE EXTERNAL TABLE t ({columns}) STORED AS {format} LOCATION '{location}'; SELECT * FROM t"
+
+
+def write_files(folder, columns):
+    for number, column in enumerate(columns):
+        pq.write_table(pa.table({"x": column}), folder / f"{number:03}.parquet")
+
+
+def mixed_rows(count=3000):
+    draw = random.Random(1)
+
+    def sometimes(value):
+        return None if draw.random() < 0.1 else value
+
+    def row(n):
+        words = [sometimes(f"word {draw.randrange(50)}") for _ in range(draw.randrange(4))]
+        return {"n": n, "s": sometimes(f"shared prefix {n // 7:05}"), "words": sometimes(words), "nothing": None}
+
+    return pa.Table.from_pylist([row(n) for n in range(count)])
+
+
+@pytest.mark.parametrize("compression", ["none", "snappy", "gzip", "brotli", "zstd", "lz4"])
+def test_every_codec_page_format_and_encoding(cluster, tmp_path, compression):
+    table, files = mixed_rows(), 0
+    for version in ("1.0", "2.0"):
+        for encoding in (None, "PLAIN", "DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"):
+            how = {"use_dictionary": False, "column_encoding": {"s": encoding, "words.list.element": encoding}}
+            how = (how if encoding else {}) | {"data_page_version": version, "write_page_index": files % 3 == 0}
+            pq.write_table(table, tmp_path / f"{files}.parquet", compression=compression, data_page_size=2000, **how)
+            files += 1
+    polars.from_arrow(table).write_parquet(tmp_path / "p.parquet", compression=compression.replace("none", "uncompressed"))
+    how = f"COMPRESSION {compression.replace('none', 'uncompressed')}, PARQUET_VERSION V2"
+    connect().from_arrow(table).query("t", f"COPY (SELECT n, s, words FROM t) TO '{tmp_path}/d.parquet' ({how})")
+    found = rows(cluster, f"SELECT n, s, words FROM '{tmp_path}/' ORDER BY n", task_bytes="50KB")
+    assert found == [row for row in table.drop_columns("nothing").to_pylist() for _ in range(files + 2)]
+
+
+def test_sparks_timestamps_inside_lists_structs_and_maps(cluster, tmp_path):
+    far = datetime(9999, 12, 31, 1, 2, 3)
+    pairs = pa.array([[("a", far)]], pa.map_(pa.string(), pa.timestamp("us")))
+    table = pa.table({"t": [far], "s": [{"n": 1, "t": far}], "l": [[far]], "m": pairs})
+    pq.write_table(table, tmp_path / "a.parquet", use_deprecated_int96_timestamps=True)
+    assert rows(cluster, f"SELECT * FROM '{tmp_path}/a.parquet'") == table.to_pylist()
+
+
+def test_an_interval_keeps_its_months(cluster, tmp_path):
+    query = "SELECT i, [i, NULL] AS l FROM (VALUES (INTERVAL '14 months 3 days 4 seconds'), (NULL)) t(i)"
+    connect().execute(f"COPY ({query}) TO '{tmp_path}/a.parquet'")
+    assert rows(cluster, f"SELECT * FROM '{tmp_path}/a.parquet'") == pa.table(connect().sql(query)).to_pylist()
+
+
+@pytest.mark.parametrize(
+    "first, second", [([Decimal("1.5")], [1e-20]), ([16777217], pa.array([0.5], pa.float32()))], ids=["decimal", "long"]
+)
+def test_floats_beside_other_numbers_are_doubles(cluster, tmp_path, first, second):
+    write_files(tmp_path, [first, second])
+    expected = sorted([float(first[0]), pa.array(second)[0].as_py()])
+    assert [row["x"] for row in rows(cluster, f"SELECT x FROM '{tmp_path}/' ORDER BY x")] == expected
+
+
+@pytest.mark.parametrize(
+    "usual, odd", [(Decimal("1.5"), Decimal("1.26")), (date(2027, 1, 4), datetime(2027, 1, 4, 10)), (True, 7)], ids=str
+)
+def test_a_file_outside_the_sample_is_not_cut_to_fit(cluster, tmp_path, usual, odd):
+    write_files(tmp_path, [[odd if number == 1 else usual] for number in range(130)])
+    error = cluster.run(f"SELECT DISTINCT x FROM '{tmp_path}/'", code=FAILED).stderr
+    assert "001.parquet" in error and "declare the columns" in error
+
+
+def test_a_time_after_the_sample_is_not_cut_to_a_date(cluster, tmp_path):
+    (tmp_path / "a.csv").write_text("d\n" + "2027-01-04\n" * 20_000 + "2027-01-04 00:00:00\n2027-01-04 10:00:00\n")
+    assert "line 20003" in cluster.run(f"SELECT DISTINCT d FROM '{tmp_path}/a.csv'", code=FAILED).stderr
+    assert rows(cluster, declared("d DATE", "CSV", tmp_path / "a.csv") + " GROUP BY d") == [{"d": date(2027, 1, 4)}]
+
+
+def test_names_match_whatever_their_case(cluster, tmp_path):
+    columns, expected = "userId INT, s STRUCT<a INT, zipCode INT>", {"userid": 1, "s": {"a": 2, "zipcode": 3}}
+    pq.write_table(pa.table({"userId": [1], "s": [{"a": 2, "zipCode": 3}]}), tmp_path / "a.parquet")
+    assert rows(cluster, declared(columns, "PARQUET", tmp_path / "a.parquet")) == [expected]
+
+    keys = ['"userId": 1', '"userId": 9, "x": [], "userid": 1', '"userid": 1, "USERID": 9'] * 5
+    (tmp_path / "a.json").write_text("".join('{%s, "s": {"a": 2, "zipCode": 3}}\n' % key for key in keys))
+    assert rows(cluster, declared(columns, "JSON", tmp_path / "a.json")) == [expected] * len(keys)
+
+
+def test_a_declared_column_that_no_file_has_is_pointed_out(cluster, tmp_path):
+    write_files(tmp_path, [[1]])
+    assert "no file that was sampled has day" in cluster.run(declared("x INT, day DATE", "PARQUET", tmp_path)).stderr
+
+
+def test_a_folder_for_empty_text_is_not_null(cluster, tmp_path):
+    table = pa.table({"n": [1, 2, 3], "k": ["", None, "a b/c"]})
+    pyarrow.dataset.write_dataset(table, tmp_path, format="parquet", partitioning=["k"], partitioning_flavor="hive")
+    assert_same_rows(table, cluster.query(f"SELECT n, k FROM '{tmp_path}/'").rows)
+
+
+def test_a_header_after_blank_lines_is_not_a_row(cluster, tmp_path):
+    (tmp_path / "a.csv").write_text("\n\r\na,b\nx,y\n")
+    query = declared("a VARCHAR, b VARCHAR", "CSV", tmp_path / "a.csv")
+    assert rows(cluster, query) == [{"a": "x", "b": "y"}]
+
+
+@pytest.mark.parametrize("number", ["1e65537", "1" + "0" * 45 + "e-45"], ids=["exponent", "digits"])
+def test_a_decimal_does_not_wrap_around(cluster, tmp_path, number):
+    (tmp_path / "a.csv").write_text(f"a\n{number}\n")
+    assert "line 2" in cluster.run(declared("a DECIMAL(10, 2)", "CSV", tmp_path / "a.csv"), code=FAILED).stderr
