@@ -24,7 +24,7 @@ A range has a short timeout, is retried alone, and works the same on a folder. T
 changes how the product is compiled. `crates/test-s3` has a lock file of its own.
 
 **That "never a changed value" was not true.** We read files from pyarrow, DuckDB and Polars beside DuckDB, and found
-these silent changes. [`test_foreign_files.py`](../tests/test_foreign_files.py) has each.
+these silent changes. Each has a test, most in [`test_foreign_files.py`](../tests/test_foreign_files.py).
 
 | Input | Was read as | Now |
 |---|---|---|
@@ -35,6 +35,7 @@ these silent changes. [`test_foreign_files.py`](../tests/test_foreign_files.py) 
 | The JSON key or struct field `userId`, declared without quotes | NULL | Matched |
 | The folder `k=`, which all three writers give to empty text | NULL | Empty text |
 | A CSV header after a blank line, with declared columns of text | A row | A header |
+| A Parquet footer whose total of rows is 0, though its row groups have some | No rows | All rows |
 | `1e65537` as a decimal | 10.00 | An error |
 
 Pruning by statistics agreed with DuckDB on 116 of 117 conditions, over unsigned integers, cut strings, decimals and

@@ -38,5 +38,8 @@ can take from a page, and then do as before: start again with shorter batches, o
 plain scan of four million rows: under 0.3% for numbers, text and pyarrow's lists, 3% for shared prefixes, and 5% for
 DuckDB's large pages of lists. A zstd context for each page was another 2%, so each thread keeps one.
 
+Of 82 files in Parquet's own collection of test data, both builds gave the same rows for 71 and failed on the same 10. The
+last had [lost its rows](pinning-and-dividing-tables.md) before.
+
 **What is left.** A footer is taken to grow eight times when parsed. We did not try to forge one that grows more, nor one
 that our walk and the library read differently. The Delta library reads logs and checkpoints itself, unweighed.

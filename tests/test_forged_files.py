@@ -63,11 +63,12 @@ def group(children, name=b"g"):
     return {3: REQUIRED, 4: name, 5: children}
 
 
-def parquet(schema, pages=b"", codec=0, rows=1, columns=1):
-    size, rows = Long(len(pages)), Long(rows if pages else 0)
+def parquet(schema, pages=b"", codec=0, total_rows=None):
+    size, rows = Long(len(pages)), Long(1 if pages else 0)
     chunk = {1: schema[-1][1], 2: [PLAIN], 3: [b"x"], 4: codec, 5: rows, 6: size, 7: size, 9: Long(4)}
     groups = [{1: [{2: Long(4), 3: chunk}], 2: size, 3: rows}] if pages else []
-    _, footer = thrift({1: 1, 2: [{4: b"root", 5: columns}, *schema], 3: rows, 4: groups})
+    total_rows = rows if total_rows is None else Long(total_rows)
+    _, footer = thrift({1: 1, 2: [{4: b"root", 5: 1}, *schema], 3: total_rows, 4: groups})
     return b"PAR1" + pages + footer + len(footer).to_bytes(4, "little") + b"PAR1"
 
 
@@ -126,3 +127,9 @@ def test_it_is_refused(small_cluster, tmp_path, name):
     error = small_cluster.run(f"SELECT * FROM '{tmp_path / name}'", code=1).stderr
     assert name in error and reason in error
     assert small_cluster.query("SELECT 1 AS one").rows.to_pylist() == [{"one": 1}]
+
+
+def test_rows_are_read_though_the_footers_total_is_zero(small_cluster, tmp_path):
+    """Parquet's own collection of test files has one like it."""
+    (tmp_path / "a.parquet").write_bytes(parquet([column(INT64)], page((7).to_bytes(8, "little"), 1), total_rows=0))
+    assert small_cluster.query(f"SELECT x FROM '{tmp_path}/a.parquet'").rows.to_pylist() == [{"x": 7}]
