@@ -28,3 +28,7 @@ decoded and cut them. And each row would be sorted and then merged, where now it
 
 **Both stay**, because they are one function from samples to cuts. A pilot of a scan sees few files, so where a file
 holds one key it does mislead, and the recut mends that.
+
+**A recut is a [relay](shuffles-in-two-hops.md) of the oversized buckets alone.** Both read the same even slices and only
+route them anew. They remain two functions because a relay has one routing and gives one exchange, where a recut has a
+routing for each bucket and leaves the other buckets where they are.

@@ -49,6 +49,7 @@ Deep with `partitions=10000`, against the usual run on the same five machines. [
 - **A coarse cut never divides a tie.** A row's place in a tie is drawn from its position, which the relay changes.
 - The planner takes two hops when a share would be under 2 KiB, there would be 100,000 of them, and two hops would
   halve their number. The last condition came late: the small side of the join, with 23 writers, was relayed for nothing.
+  So were rows that are only stored, when `partitions` was set: a shuffle never has more readers than buckets.
 - **The test found another fault.** Its tables come from `range()`, whose size is not known, so a join got one bucket,
   and slicing both sides of that made 614,400 tasks. When the usual bucket of the *smaller* side turns out larger than a
   task, both sides now go through a relay to the right number of buckets: 801 tasks.

@@ -18,8 +18,8 @@ use reweave_shuffle::SortKey;
 
 use crate::Planner;
 use crate::columns::{Columns, column, literal, name_of, null};
-use crate::exchange::{by_hash, task_of};
-use crate::fragment::{Fragment, Strand, first_bucket};
+use crate::exchange::by_hash;
+use crate::fragment::{Fragment, Strand, first_bucket, whole};
 use crate::nodes::{aggregate_node, extend, project, reader};
 use crate::pieces::{Division, Pieces};
 use crate::sieve::Sifting;
@@ -81,12 +81,8 @@ impl Planner<'_> {
         }
 
         if let Some(call) = calls.iter().find(|call| !is_algebraic(&call.func)) {
-            let division = Division {
-                keys,
-                key_names: names,
-                order: Vec::new(),
-                whole_keys_for: Some(call.func.name().to_owned()),
-            };
+            let whole_keys_for = Some(call.func.name().to_owned());
+            let division = Division { keys, key_names: names, order: Vec::new(), whole_keys_for };
             return self.aggregate_whole_keys(rows, &division, &calls, &terms).await;
         }
         let calls = match terms.iter().any(|term| term.function.distinct) {
@@ -190,19 +186,17 @@ impl Planner<'_> {
         let finish = merging(&aggregate, aggregate.emit)?;
         let pieces = self.shuffle_states(states, &finish, names, None).await?;
 
-        // Even one row from each task can be too much, if the tasks are many or the states large.
-        let (whole, hot): (Vec<_>, Vec<_>) = pieces.chains.iter().partition(|chain| chain.len() == 1);
-        let strand = |chains: Vec<&Vec<_>>, aggregate: &Aggregate| -> Result<Strand> {
-            let tasks = chains.into_iter().flatten().map(|piece| task_of([piece])).collect();
-            // A recut may have cut inside a key that was then merged back, and half a key is not a true subset.
-            let slim = if pieces.was_recut { crate::fragment::whole } else { first_bucket };
-            Ok(Strand::new(aggregate_node(reader(&pieces.exchange.types), aggregate)?, tasks, slim))
-        };
-        let finished = strand(whole, &finish)?;
+        // A recut may have cut inside a key that was then merged back, and half a key is not a true subset.
+        let slim = if pieces.was_recut() { whole } else { first_bucket };
+        let node = |aggregate: &Aggregate| aggregate_node(reader(&pieces.exchange.types), aggregate);
+        let (finished, hot) = (Strand::new(node(&finish)?, pieces.whole_tasks(), slim), pieces.hot_tasks());
         if hot.is_empty() {
             return Ok(pieces.fragment(vec![finished]).step("merge"));
         }
-        let merged = pieces.fragment(vec![strand(hot, &merging(&aggregate, Emit::States)?)?]).step("merge");
+
+        // Even one row from each task can be too much, if the tasks are many or the states large.
+        let hot = Strand::new(node(&merging(&aggregate, Emit::States)?)?, hot, slim);
+        let merged = pieces.fragment(vec![hot]).step("merge");
         let last = self.shuffle_states(merged, &finish, names, Some("an aggregate".to_owned())).await?;
         let mut rows =
             Fragment { splits: Vec::new(), ..last.read().try_map(|states| aggregate_node(states, &finish))? };
@@ -218,7 +212,7 @@ impl Planner<'_> {
         whole_keys_for: Option<String>,
     ) -> Result<Pieces> {
         let (total, keys) = (states.bytes, finish.keys.clone());
-        let routing = by_hash(keys.clone(), self.bucket_count(total, states.peak_bytes));
+        let routing = by_hash(keys.clone(), self.settings.buckets(total, states.peak_bytes));
         let division = Division { keys, key_names: names.to_vec(), order: Vec::new(), whole_keys_for };
         self.pieces(self.exchange(states, routing, total).await?, &division).await
     }

@@ -21,7 +21,7 @@ use reweave_shuffle::Read;
 use crate::Planner;
 use crate::exchange::{Exchange, Portion, end_to_end, task_of};
 use crate::nodes::{node, reader, select};
-use crate::pieces::Chain;
+use crate::pieces::Pieces;
 
 /// A piece's group should add little to its work. But reading this much costs less than a task to condense it.
 const SLIGHT_BYTES: u64 = 32 << 10;
@@ -41,17 +41,11 @@ struct Carrier<'a> {
 
 impl Planner<'_> {
     /// A carry for each piece of a hot key, or `None` if a frame is too wide for a task to hold.
-    pub(crate) async fn carries(
-        &self,
-        chains: &[Chain],
-        types: &[DataType],
-        window: &Window,
-    ) -> Result<Option<Vec<Carry>>> {
-        let keys = chains.iter().filter(|chain| chain.len() > 1).collect_vec();
-        if keys.is_empty() {
+    pub(crate) async fn carries(&self, pieces: &Pieces, window: &Window) -> Result<Option<Vec<Carry>>> {
+        let (tasks, types) = (pieces.hot_tasks(), &pieces.exchange.types);
+        if tasks.is_empty() {
             return Ok(Some(Vec::new()));
         }
-        let tasks = keys.iter().copied().flatten().map(|piece| task_of([piece])).collect_vec();
         let task_bytes = self.settings.task_bytes(tasks.iter().map(|task| task.bytes).sum());
         let mut narrow = window.clone();
         let used = narrow.narrow();
@@ -61,7 +55,7 @@ impl Planner<'_> {
 
         let group_bytes = (task_bytes / 4).max(SLIGHT_BYTES.min(2 * task_bytes));
         let carrier = Carrier { planner: self, window: narrow, rows, types, group_bytes };
-        let Some(carries) = carrier.among(&summaries, end_to_end(keys.iter().map(|key| key.len()))).await? else {
+        let Some(carries) = carrier.among(&summaries, end_to_end(pieces.hot_keys().map(Vec::len))).await? else {
             return Ok(None);
         };
         let room = self.settings.most_held_bytes() - task_bytes;

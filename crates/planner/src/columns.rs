@@ -106,15 +106,12 @@ impl<'a> Columns<'a> {
         order.iter().map(key).collect()
     }
 
-    pub fn constant(&self, position: usize) -> Option<&ScalarValue> {
-        self.expressions[position].downcast_ref::<Literal>().map(Literal::value)
-    }
-
     pub fn arguments(&self, positions: &[usize]) -> Result<Vec<Argument>> {
         let schema = schema_of(&self.types);
         let argument = |&position: &usize| {
-            let constant = self.constant(position).cloned().map(Expression::constant).transpose()?;
-            Ok(Argument { data_type: self.expressions[position].data_type(&schema)?, constant })
+            let expression = &self.expressions[position];
+            let constant = expression.downcast_ref::<Literal>().map(|it| Expression::constant(it.value().clone()));
+            Ok(Argument { data_type: expression.data_type(&schema)?, constant: constant.transpose()? })
         };
         positions.iter().map(argument).collect()
     }

@@ -1,4 +1,8 @@
-//! The output of a stage that has run, as its census describes it.
+//! The output of a stage that has run, as its census describes it, and the ways to make one.
+//!
+//! Rows that were written to the wrong buckets are moved by a *relay*: tasks that read even slices of those buckets,
+//! and only route them anew. It is the second hop of a shuffle whose shares would be tiny, it mends a join that was
+//! given too few buckets, and over a window's oversized buckets alone it is the [recut](crate::pieces).
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,7 +23,7 @@ use crate::{Finished, Planner, Split};
 const FAN_IN: usize = 64;
 
 pub struct Exchange {
-    finished: Arc<Finished>,
+    pub finished: Arc<Finished>,
     /// For each bucket, the producers that may have written to it. Both ends rise with the bucket.
     writers: Vec<Range<u32>>,
     pub types: Vec<DataType>,
@@ -46,12 +50,23 @@ pub fn task_of<'a>(portions: impl IntoIterator<Item = &'a Portion>) -> Task {
     Task { reads, bytes: bytes.iter().sum(), ..Task::default() }
 }
 
-/// The part of a bucket that one key accounts for.
+/// What some samples stand for.
 #[derive(Clone, Copy, Default)]
-pub struct KeySize {
+pub struct Size {
     pub samples: u32,
     pub bytes: f64,
     pub rows: f64,
+}
+
+impl Size {
+    pub fn of<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> Self {
+        samples.into_iter().fold(Self::default(), Self::with)
+    }
+
+    fn with(self, sample: &Sample) -> Self {
+        let (bytes, rows) = (self.bytes + f64::from(sample.bytes), self.rows + f64::from(sample.rows));
+        Self { samples: self.samples + 1, bytes, rows }
+    }
 }
 
 impl Exchange {
@@ -68,7 +83,7 @@ impl Exchange {
             let census = &finished.reports[producer as usize].census;
             bytes += census.bytes;
             rows += census.rows;
-            sampled += weight_of(&census.samples);
+            sampled += Size::of(&census.samples).bytes;
             for (position, sample) in census.samples.iter().enumerate() {
                 samples[usize::from(sample.bucket)].push((producer, position as u32));
             }
@@ -82,19 +97,18 @@ impl Exchange {
         0..self.routing.buckets()
     }
 
-    /// Each with its producer.
-    pub fn samples(&self, buckets: Range<u32>) -> impl Iterator<Item = (u32, &Sample)> {
-        self.samples[buckets.start as usize..buckets.end as usize].iter().flatten().map(|&(producer, position)| {
-            (producer, &self.finished.reports[producer as usize].census.samples[position as usize])
-        })
+    pub fn samples(&self, buckets: Range<u32>) -> impl Iterator<Item = &Sample> {
+        self.samples[buckets.start as usize..buckets.end as usize].iter().flatten().map(|place| self.sample(place))
+    }
+
+    fn sample(&self, &(producer, position): &(u32, u32)) -> &Sample {
+        &self.finished.reports[producer as usize].census.samples[position as usize]
     }
 
     pub fn portion(&self, buckets: Range<u32>) -> Portion {
         let bytes = match buckets == self.buckets() {
             true => self.bytes,
-            false => {
-                (weight_of(self.samples(buckets.clone()).map(|(_, sample)| sample)) * self.correction).ceil() as u64
-            }
+            false => (Size::of(self.samples(buckets.clone())).bytes * self.correction).ceil() as u64,
         };
         let producers = self.writers[buckets.start as usize].start..self.writers[buckets.end as usize - 1].end;
         Portion { read: Read::new(self.finished.stage, producers, buckets), bytes }
@@ -133,12 +147,12 @@ impl Exchange {
             return vec![all];
         }
         let even = all.bytes as f64 / count as f64;
-        let mut groups = vec![(all.read.producers.start, KeySize::default())];
-        for (producer, samples) in &self.samples(bucket..bucket + 1).chunk_by(|(producer, _)| *producer) {
-            let share = samples.fold(KeySize::default(), |size, (_, sample)| size.with(sample));
+        let mut groups = vec![(all.read.producers.start, Size::default())];
+        for (producer, places) in &self.samples[bucket as usize].iter().chunk_by(|(producer, _)| *producer) {
+            let share = Size::of(places.map(|place| self.sample(place)));
             let filled = groups.last().map_or(0.0, |(_, size)| size.bytes);
             if filled > 0.0 && filled + share.bytes / 2.0 > even {
-                groups.push((producer, KeySize::default()));
+                groups.push((producer, Size::default()));
             }
             let (_, size) = groups.last_mut().expect("there is always a group");
             size.bytes += share.bytes;
@@ -161,17 +175,13 @@ impl Exchange {
     }
 
     /// By hash.
-    pub fn key_sizes(&self, buckets: Range<u32>) -> BTreeMap<u32, KeySize> {
-        let mut sizes = BTreeMap::<u32, KeySize>::new();
-        for (_, sample) in self.samples(buckets) {
-            let size = sizes.entry(sample.point.hash).or_default();
-            *size = size.with(sample);
-        }
-        sizes
+    pub fn key_sizes(&self, buckets: Range<u32>) -> BTreeMap<u32, Size> {
+        let by_hash = self.samples(buckets).into_grouping_map_by(|sample| sample.point.hash);
+        by_hash.fold(Size::default(), |size, _, sample| size.with(sample)).into_iter().collect()
     }
 
     /// The hash and the size of the largest key in these buckets.
-    pub fn largest_key(&self, buckets: Range<u32>) -> (u32, KeySize) {
+    pub fn largest_key(&self, buckets: Range<u32>) -> (u32, Size) {
         self.key_sizes(buckets).into_iter().max_by(|a, b| a.1.bytes.total_cmp(&b.1.bytes)).unwrap_or_default()
     }
 
@@ -187,7 +197,7 @@ impl Exchange {
 
     /// Describes the division of these buckets. They go by the name of their largest key if it is a third of them.
     pub fn split(&self, buckets: Range<u32>, pieces: usize, names: &[String]) -> Split {
-        let all = self.samples(buckets.clone()).fold(KeySize::default(), |size, (_, sample)| size.with(sample));
+        let all = Size::of(self.samples(buckets.clone()));
         let (hash, largest) = self.largest_key(buckets);
         let key = (largest.bytes >= all.bytes / 3.0).then(|| self.key_name(hash, names)).flatten();
         let rows = if key.is_some() { largest.rows } else { all.rows };
@@ -220,69 +230,29 @@ impl Exchange {
     }
 }
 
-impl KeySize {
-    fn with(self, sample: &Sample) -> Self {
-        Self {
-            samples: self.samples + 1,
-            bytes: self.bytes + f64::from(sample.bytes),
-            rows: self.rows + f64::from(sample.rows),
-        }
-    }
-}
-
-fn weight_of<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> f64 {
-    samples.into_iter().map(|sample| f64::from(sample.bytes)).sum()
-}
-
 pub fn by_hash(keys: Vec<usize>, buckets: u32) -> Routing {
     let buckets = if keys.is_empty() { 1 } else { buckets };
     Routing { keys, order: Vec::new(), spread: Spread::Even(buckets) }
 }
 
 impl Planner<'_> {
-    /// `total` is what the readers of the output are expected to read in all, which sets how fine its census is.
-    pub(crate) fn shuffle_sink(&self, routing: &Routing, total: u64) -> Sink {
-        let (run_bytes, sample_bytes) = (self.settings.run_bytes(routing.buckets()), self.settings.sample_bytes(total));
-        Sink::Shuffle { routing: routing.clone(), run_bytes, sample_bytes }
-    }
-
-    /// Runs the fragment, and routes its rows.
+    /// Runs the fragment, and routes its rows. `total` is what their readers are expected to read in all, which sets
+    /// how fine the census is.
     pub(crate) async fn exchange(&self, fragment: Fragment, routing: Routing, total: u64) -> Result<Exchange> {
-        let buckets = routing.buckets();
+        let (buckets, sample_bytes) = (routing.buckets(), self.settings.sample_bytes(total));
         let forced = self.settings.forced_buckets(total, fragment.peak_bytes);
-        let readers = forced.unwrap_or(buckets / BUCKETS_PER_TASK as u32);
-        match self.settings.shares_are_tiny(fragment.bytes, fragment.task_count(), readers) {
-            true => self.exchange_in_two_hops(fragment, routing, total).await,
-            false => self.hop(fragment, routing, total).await,
+        let readers = forced.unwrap_or(buckets / BUCKETS_PER_TASK as u32).min(buckets);
+        if !self.settings.shares_are_tiny(fragment.bytes, fragment.task_count(), readers) {
+            return self.hop(fragment, routing, sample_bytes).await;
         }
-    }
 
-    /// Routes the rows to a few coarse buckets, and then each of those to its own part of the wanted ones. That moves
-    /// every row twice, but a task then writes to only the square root of the buckets, and a reader has few producers.
-    async fn exchange_in_two_hops(&self, fragment: Fragment, routing: Routing, total: u64) -> Result<Exchange> {
-        let (coarse, overlaps) = routing.coarser(routing.buckets().isqrt());
-        let (relay, starts) = self.relay(&self.hop(fragment, coarse, total).await?);
-        let writers = |coarse: &Range<u32>| starts[coarse.start as usize]..starts[coarse.end as usize];
-        let fine = self.hop(relay, routing, total).await?;
+        // Go to a few coarse buckets, and relay each of those to its own part of the wanted ones. That moves every row
+        // twice, but a task then writes to only the square root of the buckets, and a reader has few producers.
+        let (coarse, overlaps) = routing.coarser(buckets.isqrt());
+        let (relay, tasks) = self.relay(&self.hop(fragment, coarse, sample_bytes).await?);
+        let writers = |coarse: &Range<u32>| tasks[coarse.start as usize].start..tasks[coarse.end as usize - 1].end;
+        let fine = self.hop(relay, routing, sample_bytes).await?;
         Ok(Exchange { writers: overlaps.iter().map(writers).collect(), ..fine })
-    }
-
-    /// Even tasks that only read an exchange, so that it can be routed anew; and where each bucket's begin and end.
-    pub(crate) fn relay(&self, from: &Exchange) -> (Fragment, Vec<u32>) {
-        let target = self.settings.task_bytes(from.bytes);
-        let (mut slices, mut starts) = (Vec::new(), vec![0]);
-        for (bucket, bytes) in from.buckets().zip(from.bucket_bytes()) {
-            slices.extend(from.slices(bucket, bytes.div_ceil(target)));
-            starts.push(slices.len() as u32);
-        }
-        (from.read_by(&slices).step("relay"), starts)
-    }
-
-    async fn hop(&self, fragment: Fragment, routing: Routing, total: u64) -> Result<Exchange> {
-        let (types, peak) = (fragment.types().to_vec(), fragment.peak_bytes);
-        let (producers, sink) = (0..fragment.task_count() as u32, self.shuffle_sink(&routing, total));
-        let finished = self.run(fragment, "shuffle", |_| sink.clone()).await?;
-        Ok(Exchange::new(finished, producers, types, routing, peak))
     }
 
     /// Runs the fragment and keeps its rows as they are, in one bucket.
@@ -294,22 +264,29 @@ impl Planner<'_> {
     /// Runs and stores a stage whose output tells tasks about each other: summaries, or a join's matches.
     pub(crate) async fn note(&self, step: &'static str, work: Vec<(Node, Vec<Task>)>) -> Result<Exchange> {
         let strands = work.into_iter().map(|(node, tasks)| Strand::new(node, tasks, whole)).collect();
-        let (fragment, routing) = (Fragment::new(strands, 0).step(step), by_hash(Vec::new(), 1));
-        let (types, producers) = (fragment.types().to_vec(), 0..fragment.task_count() as u32);
         // Their readers go by the exact totals, so the census needs next to no samples.
-        let (run_bytes, sample_bytes) = (self.settings.run_bytes(1), self.settings.slot_memory);
-        let sink = |_| Sink::Shuffle { routing: routing.clone(), run_bytes, sample_bytes };
-        Ok(Exchange::new(self.run(fragment, "shuffle", sink).await?, producers, types, routing, 0))
+        self.hop(Fragment::new(strands, 0).step(step), by_hash(Vec::new(), 1), self.settings.slot_memory).await
     }
 
-    /// What was stored, in even slices and in order.
-    pub(crate) fn even_slices(&self, stored: &Exchange) -> Vec<Portion> {
-        stored.slices(0, stored.bytes.div_ceil(self.settings.task_bytes(stored.bytes)))
+    async fn hop(&self, fragment: Fragment, routing: Routing, sample_bytes: u64) -> Result<Exchange> {
+        let (types, peak, producers) = (fragment.types().to_vec(), fragment.peak_bytes, fragment.task_count() as u32);
+        let finished = self.run(fragment, "shuffle", |_| self.shuffle_sink(&routing, sample_bytes)).await?;
+        Ok(Exchange::new(finished, 0..producers, types, routing, peak))
     }
 
-    /// How many hash buckets to write, for a shuffle that is expected to have `bytes`.
-    pub(crate) fn bucket_count(&self, bytes: u64, peak: u64) -> u32 {
-        self.settings.forced_buckets(bytes, peak).unwrap_or_else(|| self.settings.buckets(bytes))
+    pub(crate) fn shuffle_sink(&self, routing: &Routing, sample_bytes: u64) -> Sink {
+        Sink::Shuffle { routing: routing.clone(), run_bytes: self.settings.run_bytes(routing.buckets()), sample_bytes }
+    }
+
+    /// The tasks that relay a whole exchange, and which of them read each bucket.
+    pub(crate) fn relay(&self, from: &Exchange) -> (Fragment, Vec<Range<u32>>) {
+        let slices = from.buckets().map(|bucket| self.even_slices(from, bucket)).collect_vec();
+        (from.read_by(&slices.concat()).step("relay"), end_to_end(slices.iter().map(Vec::len)))
+    }
+
+    /// A bucket in slices of a task each, and in order.
+    pub(crate) fn even_slices(&self, from: &Exchange, bucket: u32) -> Vec<Portion> {
+        from.slices(bucket, from.portion(bucket..bucket + 1).bytes.div_ceil(self.settings.task_bytes(from.bytes)))
     }
 }
 

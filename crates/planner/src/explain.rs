@@ -37,18 +37,12 @@ impl Runner for Imagined {
         let fingerprint = stage.fingerprint();
         let id = stages.iter().position(|(known, _)| *known == fingerprint).unwrap_or(stages.len());
         if id == stages.len() {
+            let reads = stage.tasks.iter().flat_map(|task| &task.reads);
             let explained = ExplainedStage {
                 stage: id as u32,
                 title: stage.title.clone(),
                 tasks: stage.tasks.len() as u32,
-                inputs: stage
-                    .tasks
-                    .iter()
-                    .flat_map(|task| &task.reads)
-                    .map(|read| read.stage)
-                    .unique()
-                    .sorted()
-                    .collect(),
+                inputs: reads.map(|read| read.stage).unique().sorted().collect(),
                 operators: stage.plan.branches.iter().map(|branch| branch.node.to_string()).unique().join(" | "),
             };
             stages.push((fingerprint, explained));

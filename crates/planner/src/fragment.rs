@@ -161,15 +161,10 @@ impl Fragment {
         self.strands.append(&mut other.strands);
         self.bytes = self.bytes.saturating_add(other.bytes);
         self.ordered = false;
-        Ok(self.absorb(other))
-    }
-
-    /// Takes over the history of another fragment whose work is now a part of this one.
-    pub fn absorb(mut self, other: Self) -> Self {
         self.peak_bytes = self.peak_bytes.max(other.peak_bytes);
         self.held_bytes = self.held_bytes.max(other.held_bytes);
         self.splits.extend(other.splits);
         self.bucket_bytes.extend(other.bucket_bytes);
-        other.steps.into_iter().fold(self, Self::step)
+        Ok(other.steps.into_iter().fold(self, Self::step))
     }
 }

@@ -7,7 +7,7 @@
 //! | Module | Decides |
 //! |---|---|
 //! | `lower` | Which of the modules below handles each logical operator |
-//! | `exchange` | How a stage's output is *sliced* by producer |
+//! | `exchange` | How a stage's output is *sliced* by producer, and *relayed* to other buckets |
 //! | `pieces` | How it is cut by key and order: pilot, recut, merge |
 //! | `carry` | How each piece of a window's key learns of the others |
 //! | `guess`, `sieve` | How large a side of a join may be, and how its keys thin the other |

@@ -1,5 +1,7 @@
 //! Sorts and limits. A sorted result is tasks in order, each with its rows in order.
 
+use std::sync::Arc;
+
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::{self, FetchType, LogicalPlan, Operator as Comparison, SkipType};
@@ -10,7 +12,7 @@ use crate::Planner;
 use crate::columns::{Columns, column, literal};
 use crate::fragment::{Fragment, Strand, whole};
 use crate::nodes::{extend, width_of};
-use crate::pieces::Division;
+use crate::pieces::{Division, Pieces};
 use crate::window::evaluating;
 
 impl Planner<'_> {
@@ -29,7 +31,6 @@ impl Planner<'_> {
             let bytes = rows.bytes.min(first_bytes.saturating_mul(rows.task_count()));
             rows = Fragment { bytes, ..rows.map(sort).step("top rows") };
         }
-        let division = Division { keys: Vec::new(), key_names: Vec::new(), order: order.clone(), whole_keys_for: None };
         if let [strand] = &mut rows.strands[..]
             && strand.tasks.len() == 1
             && rows.bytes <= self.settings.task_bytes(0)
@@ -38,7 +39,7 @@ impl Planner<'_> {
             // The rows are together already, and few.
             *strand = Strand::new(strand.node.clone(), strand.tasks.clone(), whole);
         } else {
-            rows = self.divide(rows, &division).await?.read();
+            rows = self.divide(rows, &Division { order: order.clone(), ..Division::default() }).await?.read();
         }
         let sorted = rows.map(sort).step("sort").truncate(width);
         self.limit(Fragment { ordered: true, ..sorted }, skip, fetch.map(|end| end - skip)).await
@@ -74,7 +75,7 @@ impl Planner<'_> {
         }
         let ordered = rows.ordered;
         let stored = self.store(limited(rows, 0, end)).await?;
-        let slices = self.even_slices(&stored);
+        let slices = self.even_slices(&stored, 0);
         if slices.len() == 1 {
             return Ok(Fragment { ordered, ..limited(stored.read_by(&slices), skip, fetch).step("limit") });
         }
@@ -89,18 +90,15 @@ impl Planner<'_> {
             ordered: false,
         };
         let window = Window { keys: Vec::new(), order: Vec::new(), calls: vec![call] };
-        let splits = vec![stored.split(0..1, slices.len(), &[])];
-        let chains = [slices];
-        let carries =
-            self.carries(&chains, &stored.types, &window).await?.expect("counts are never too large to carry");
-        let strands = evaluating(&window, &chains, &carries, &stored.types, &[DataType::Int64])?;
-        let mut rows = Fragment { ordered, splits, ..stored.fragment(strands).step("limit") };
+        let (width, splits) = (stored.types.len(), vec![stored.split(0..1, slices.len(), &[])]);
+        let pieces = Pieces { exchange: Arc::new(stored), chains: vec![slices], splits };
+        let carries = self.carries(&pieces, &window).await?.expect("counts are never too large to carry");
+        let mut rows = evaluating(&window, &pieces, &carries, &[DataType::Int64])?.step("limit");
         for (comparison, bound) in [(Comparison::Gt, skip), (Comparison::LtEq, end.unwrap_or(u64::MAX))] {
             let bound = literal(i64::try_from(bound).unwrap_or(i64::MAX));
-            rows = rows
-                .filter(&(std::sync::Arc::new(BinaryExpr::new(column(stored.types.len()), comparison, bound)) as _))?;
+            rows = rows.filter(&(Arc::new(BinaryExpr::new(column(width), comparison, bound)) as _))?;
         }
-        Ok(rows.truncate(stored.types.len()))
+        Ok(Fragment { ordered, ..rows.truncate(width) })
     }
 }
 

@@ -19,7 +19,7 @@ use reweave_tables::{FilePart, Table};
 
 use crate::Planner;
 use crate::fragment::{Fragment, Strand, whole};
-use crate::nodes::node;
+use crate::nodes::{node, types_of};
 use crate::sieve::Sifting;
 
 /// How much smaller than a scan task its pilot is.
@@ -45,7 +45,7 @@ impl Planner<'_> {
             let (sinking, staying): (Vec<_>, Vec<_>) = sieves.iter().partition(sinks);
             let below = inputs.map(|input| sinking.iter().filter_map(|sieve| sieve.below(plan, input)).collect());
 
-            let rows = self.lower_operator(&self.with_subquery_values(plan).await?, below.collect()).await?;
+            let rows = self.lower_operator(&self.with_subquery_values(plan).await?, &below.collect_vec()).await?;
             if is_shared { self.share(rows).await?.0 } else { rows }.sifted(staying)
         }
         .boxed()
@@ -55,14 +55,12 @@ impl Planner<'_> {
     fn lower_operator<'a>(
         &'a self,
         plan: &'a LogicalPlan,
-        sieves: Vec<Vec<Sifting>>,
+        sieves: &'a [Vec<Sifting>],
     ) -> BoxFuture<'a, Result<Fragment>> {
         match plan {
             LogicalPlan::TableScan(scan) => self.lower_scan(scan).boxed(),
             LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_) => self.lower_constant(plan).boxed(),
-            LogicalPlan::SubqueryAlias(alias) => {
-                Box::pin(async move { self.lower_sifted(&alias.input, &sieves[0]).await })
-            }
+            LogicalPlan::SubqueryAlias(alias) => self.lower_sifted(&alias.input, &sieves[0]),
             LogicalPlan::Subquery(subquery) => self.lower(&subquery.subquery),
             LogicalPlan::Repartition(repartition) => self.lower(&repartition.input),
             LogicalPlan::Projection(projection) => Box::pin(async move {
@@ -71,18 +69,16 @@ impl Planner<'_> {
                 let expressions = expressions.try_collect()?;
                 self.lower_sifted(&projection.input, &sieves[0]).await?.project(expressions)
             }),
-            LogicalPlan::Filter(filter) => Box::pin(async move { self.lower_filter(filter, &sieves[0]).await }),
+            LogicalPlan::Filter(filter) => self.lower_filter(filter, &sieves[0]).boxed(),
             LogicalPlan::Union(union) => Box::pin(async move {
-                let inputs = union.inputs.iter().zip(&sieves).map(|(input, sieves)| self.lower_sifted(input, sieves));
+                let inputs = union.inputs.iter().zip(sieves).map(|(input, sieves)| self.lower_sifted(input, sieves));
                 let mut inputs = try_join_all(inputs).await?.into_iter();
                 let first = inputs.next().ok_or_else(|| internal_datafusion_err!("a union of nothing"))?;
                 inputs.try_fold(first, Fragment::union)
             }),
             LogicalPlan::Unnest(unnest) => self.lower_unnest(unnest).boxed(),
             LogicalPlan::Join(join) => self.lower_join(join, sieves).boxed(),
-            LogicalPlan::Aggregate(aggregate) => {
-                Box::pin(async move { self.lower_aggregate(aggregate, &sieves[0]).await })
-            }
+            LogicalPlan::Aggregate(aggregate) => self.lower_aggregate(aggregate, &sieves[0]).boxed(),
             LogicalPlan::Window(window) => self.lower_window(window, None).boxed(),
             LogicalPlan::Sort(sort) => self.lower_sort(sort, 0).boxed(),
             LogicalPlan::Limit(limit) => self.lower_limit(limit).boxed(),
@@ -114,14 +110,14 @@ impl Planner<'_> {
             return self.scan_files(table, scan);
         }
         let provider = source_as_provider(&scan.source)?;
-        if let Some(table) = provider.downcast_ref::<CteWorkTable>() {
-            let found = self.work_tables.iter().rfind(|(name, _)| name == table.name());
-            let (_, rows) =
-                found.ok_or_else(|| internal_datafusion_err!("{} is used outside its query", table.name()))?;
-            return Ok(scan.projection.iter().fold(rows.clone(), |rows, columns| rows.select(columns)));
-        }
-        // DataFusion forgets the projection of a series when it encodes one.
-        let all_columns = single_task(provider.scan(self.state, None, &[], scan.fetch).await?)?;
+        let all_columns = match provider.downcast_ref::<CteWorkTable>().map(CteWorkTable::name) {
+            Some(name) => {
+                let found = self.work_tables.iter().rfind(|(known, _)| known == name);
+                found.ok_or_else(|| internal_datafusion_err!("{name} is used outside its query"))?.1.clone()
+            }
+            // DataFusion forgets the projection of a series when it encodes one.
+            None => single_task(provider.scan(self.state, None, &[], scan.fetch).await?)?,
+        };
         Ok(scan.projection.iter().fold(all_columns, |rows, columns| rows.select(columns)))
     }
 
@@ -159,12 +155,8 @@ impl Planner<'_> {
         Ok(Fragment::new(vec![strand], table.decoded_bytes(&files, projection)).step("scan"))
     }
 
-    async fn physical(&self, plan: &LogicalPlan) -> Result<Arc<dyn ExecutionPlan>> {
-        self.state.query_planner().create_physical_plan(plan, self.state).await
-    }
-
     async fn lower_constant(&self, plan: &LogicalPlan) -> Result<Fragment> {
-        single_task(self.physical(plan).await?)
+        single_task(self.state.query_planner().create_physical_plan(plan, self.state).await?)
     }
 
     pub(crate) async fn one_row(&self) -> Result<Fragment> {
@@ -179,13 +171,13 @@ impl Planner<'_> {
             keeps_null: unnest.options.preserve_nulls(),
             keeps_empty: unnest.options.expand_empty_as_null(),
         });
-        let types = unnest.schema.fields().iter().map(|field| field.data_type().clone()).collect_vec();
+        let types = types_of(unnest.schema.fields());
         Ok(self.lower(&unnest.input).await?.map(|rows| node(operator.clone(), vec![rows], types.clone())))
     }
 }
 
 fn single_task(plan: Arc<dyn ExecutionPlan>) -> Result<Fragment> {
-    let types = plan.schema().fields().iter().map(|field| field.data_type().clone()).collect();
+    let types = types_of(plan.schema().fields());
     let values = node(Operator::Values(datafusion_proto::bytes::physical_plan_to_bytes(plan)?), Vec::new(), types);
     Ok(Fragment::new(vec![Strand::new(values, vec![Task::default()], whole)], 0))
 }

@@ -1,6 +1,6 @@
 //! Builds the tree of operators that a task runs, and works out the types that each gives.
 
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::Result;
 use datafusion::physical_expr::PhysicalExprRef;
 use itertools::Itertools;
@@ -41,6 +41,10 @@ pub fn project(input: Node, lists: &[Vec<PhysicalExprRef>]) -> Result<Node> {
     let encode = |list: &Vec<_>| list.iter().map(|expression| Expression::new(&narrowed(expression, &used)?)).collect();
     let lists = lists.iter().map(encode).collect::<Result<_>>()?;
     Ok(node(Operator::Project(lists), vec![select(input, &used)], types))
+}
+
+pub fn types_of(fields: &[FieldRef]) -> Vec<DataType> {
+    fields.iter().map(|field| field.data_type().clone()).collect()
 }
 
 pub fn width_of(types: &[DataType]) -> u64 {

@@ -1,7 +1,7 @@
 //! Divides rows into even pieces along their (key, order), for sorts, windows, aggregates and partitioned writes.
 //!
 //! 1. **Pilot.** A few slimmed tasks sample the rows, and the stage then writes by cuts made from that sample.
-//! 2. **Recut.** A bucket that is still too large is shuffled again, alone, by cuts from its real census.
+//! 2. **Recut.** A bucket that is still too large is relayed, alone, by cuts from its real census.
 //! 3. **Merge.** Neighbouring buckets become pieces.
 //!
 //! The result is a list of [`Chain`]s. No key is in two chains, and one with several pieces is a hot key.
@@ -12,16 +12,17 @@ use std::sync::Arc;
 use bytesize::ByteSize;
 use datafusion::arrow::datatypes::Schema;
 use datafusion::common::{Result, plan_err};
-use itertools::Itertools;
-use reweave_operators::Sink;
+use itertools::{Itertools, izip};
+use reweave_operators::{Sink, Task};
 use reweave_shuffle::{Cut, MAX_BUCKETS, Point, Routing, SortKey, Spread};
 
-use crate::exchange::{Exchange, Portion, end_to_end, merge, task_of};
+use crate::exchange::{Exchange, Portion, Size, end_to_end, merge, task_of};
 use crate::fragment::{Fragment, Strand};
 use crate::settings::BUCKETS_PER_TASK;
 use crate::{Planner, Split};
 
 /// How an operator wants its rows divided.
+#[derive(Default)]
 pub struct Division {
     pub keys: Vec<usize>,
     pub key_names: Vec<String>,
@@ -35,26 +36,40 @@ pub type Chain = Vec<Portion>;
 pub struct Pieces {
     pub exchange: Arc<Exchange>,
     pub chains: Vec<Chain>,
-    pub was_recut: bool,
     /// One for each hot key, in the order of their chains.
     pub splits: Vec<Split>,
 }
 
 impl Pieces {
-    pub fn fragment(&self, strands: Vec<Strand>) -> Fragment {
-        let strands = strands.into_iter().filter(|strand| !strand.tasks.is_empty()).collect();
-        self.describe(self.exchange.fragment(strands))
+    pub fn hot_keys(&self) -> impl Iterator<Item = &Chain> {
+        self.chains.iter().filter(|chain| chain.len() > 1)
+    }
+
+    pub fn was_recut(&self) -> bool {
+        self.chains.iter().flatten().any(|piece| piece.read.stage != self.exchange.finished.stage)
+    }
+
+    /// A task for each piece that has whole keys.
+    pub fn whole_tasks(&self) -> Vec<Task> {
+        self.chains.iter().filter(|chain| chain.len() == 1).map(task_of).collect()
+    }
+
+    /// A task for each piece of a hot key.
+    pub fn hot_tasks(&self) -> Vec<Task> {
+        self.hot_keys().flatten().map(|piece| task_of([piece])).collect()
+    }
+
+    /// Goes on from here with those of the strands that have tasks.
+    pub fn fragment(&self, mut strands: Vec<Strand>) -> Fragment {
+        strands.retain(|strand| !strand.tasks.is_empty());
+        // The pilot's cuts have spread each hot key over many buckets, so only its chain shows how large it was.
+        let bucket_bytes = self.chains.iter().map(|chain| task_of(chain).bytes).collect();
+        Fragment { splits: self.splits.clone(), bucket_bytes, ..self.exchange.fragment(strands) }
     }
 
     /// A task for each piece, in order.
     pub fn read(&self) -> Fragment {
-        self.describe(self.exchange.read_by(&self.chains.concat()))
-    }
-
-    /// The pilot's cuts have spread each hot key over many buckets, so only its chain shows how large it was.
-    fn describe(&self, fragment: Fragment) -> Fragment {
-        let bucket_bytes = self.chains.iter().map(|chain| chain.iter().map(|piece| piece.bytes).sum()).collect();
-        Fragment { splits: self.splits.clone(), bucket_bytes, ..fragment }
+        self.fragment(vec![self.exchange.strand(&self.chains.concat())])
     }
 }
 
@@ -80,7 +95,7 @@ impl Planner<'_> {
         if forced || is_divided && self.settings.is_worth_a_pilot(total) {
             (routing.spread, total) = self.pilot(&fragment, &routing, division).await?;
         } else if is_divided && !division.keys.is_empty() {
-            routing.spread = Spread::Even(self.settings.buckets(total));
+            routing.spread = Spread::Even(self.settings.buckets(total, fragment.peak_bytes));
         }
         self.pieces(self.exchange(fragment, routing, total).await?, division).await
     }
@@ -93,13 +108,12 @@ impl Planner<'_> {
             scales.extend(strand.pilots.iter().map(|(_, scale)| *scale));
             strand.tasks = strand.pilots.drain(..).map(|(task, _)| task).collect();
         }
-        let stride = |total| match self.settings.forced_buckets(total, fragment.peak_bytes) {
-            Some(buckets) => self.settings.sample_bytes(total).min(total / u64::from(buckets) / 16),
-            None => self.settings.sample_bytes(total),
-        };
+        let forced = |total| self.settings.forced_buckets(total, fragment.peak_bytes);
+        let finest = forced(fragment.bytes).map_or(u64::MAX, |buckets| fragment.bytes / u64::from(buckets) / 16);
+        let stride = self.settings.sample_bytes(fragment.bytes).min(finest) as f64;
         let sink = |strand: usize| {
             let scale = fragment.strands[strand].pilots[0].1;
-            Sink::Pilot { routing: routing.clone(), sample_bytes: (stride(fragment.bytes) as f64 / scale) as u64 }
+            Sink::Pilot { routing: routing.clone(), sample_bytes: (stride / scale) as u64 }
         };
         let finished = self.run(pilot, "sample", sink).await?;
 
@@ -107,11 +121,9 @@ impl Planner<'_> {
             report.census.samples.iter().map(move |sample| (&sample.point, f64::from(sample.bytes) * scale))
         });
         let points = samples.collect_vec();
-        let total = points.iter().map(|(_, bytes)| bytes).sum::<f64>() as u64;
-        let (step, heavy) = match self.settings.forced_buckets(total, fragment.peak_bytes) {
-            Some(buckets) => (total / u64::from(buckets), total / u64::from(buckets)),
-            None => (total / u64::from(self.settings.buckets(total)), self.settings.task_bytes(total)),
-        };
+        let total = weight(&points) as u64;
+        let step = total / u64::from(self.settings.buckets(total, fragment.peak_bytes));
+        let heavy = if forced(total).is_some() { step } else { self.settings.task_bytes(total) };
         Ok((Spread::Cuts(cuts(points, step, heavy, division)), total))
     }
 
@@ -120,20 +132,21 @@ impl Planner<'_> {
         let exchange = Arc::new(exchange);
         let target = self.settings.task_bytes(exchange.bytes);
         let forced = self.settings.forced_buckets(exchange.bytes, exchange.peak_bytes).is_some();
-        let buckets = self.recut(&exchange, stretches(&exchange, false).collect(), target, division).await?;
+        let merged =
+            |stretches: &[Stretch], target| if forced { stretches.to_vec() } else { merged(stretches, target) };
+        let singles = |whole_keys: &[Stretch]| merged(whole_keys, target).into_iter().map(|it| vec![it.portion()]);
+        let buckets = self.recut(&exchange, target, division).await?;
 
         // A key that was cut but fits one task after all counts as whole.
         let (mut chains, mut splits, mut whole_keys) = (Vec::new(), Vec::new(), Vec::<Stretch>::new());
         for key in buckets.chunk_by(|_, next| next.continues) {
-            let pieces =
-                if forced { key.to_vec() } else { merged(key, self.settings.tolerated_bytes(exchange.bytes, 112)) };
+            let mut pieces = merged(key, self.settings.tolerated_bytes(exchange.bytes, 112));
             if let [whole] = &pieces[..] {
                 splits.extend(self.unsplit_key(whole, target, division)?);
                 whole_keys.push(whole.clone());
                 continue;
             }
             splits.push(describe(&exchange, key, pieces.len(), division));
-            let mut pieces = pieces;
             // The gap between two hot keys is often empty, and not worth a task.
             if let [gap] = &merged(&whole_keys, target)[..]
                 && !forced
@@ -143,22 +156,16 @@ impl Planner<'_> {
                 pieces[0] = joined;
                 whole_keys.clear();
             }
-            chains.extend(singles(std::mem::take(&mut whole_keys), target, forced));
+            chains.extend(singles(&std::mem::take(&mut whole_keys)));
             chains.push(pieces.iter().map(Stretch::portion).collect());
         }
-        chains.extend(singles(whole_keys, target, forced));
-        let was_recut = buckets.iter().any(|bucket| !Arc::ptr_eq(&bucket.exchange, &exchange));
-        Ok(Pieces { exchange, chains, was_recut, splits })
+        chains.extend(singles(&whole_keys));
+        Ok(Pieces { exchange, chains, splits })
     }
 
-    /// Replaces each oversized bucket by finer ones. One stage does them all, with a branch for each.
-    async fn recut(
-        &self,
-        exchange: &Exchange,
-        buckets: Vec<Stretch>,
-        target: u64,
-        division: &Division,
-    ) -> Result<Vec<Stretch>> {
+    /// The buckets, with each oversized one relayed to finer ones. One stage does them all, with a branch for each.
+    async fn recut(&self, exchange: &Arc<Exchange>, target: u64, division: &Division) -> Result<Vec<Stretch>> {
+        let buckets = stretches(exchange, false).collect_vec();
         let limit = self.settings.tolerated_bytes(exchange.bytes, 200).min(self.settings.most_task_bytes() * 3 / 2);
         let (mut positions, mut routings, mut strands) = (Vec::new(), Vec::new(), Vec::new());
         for (position, bucket) in buckets.iter().enumerate().filter(|(_, bucket)| bucket.bytes > limit) {
@@ -166,14 +173,13 @@ impl Planner<'_> {
             if division.whole_keys_for.is_some() && bucket.bytes < largest + target {
                 continue;
             }
-            let points =
-                exchange.samples(bucket.buckets.clone()).map(|(_, sample)| (&sample.point, sample.bytes.into()));
+            let points = exchange.samples(bucket.buckets.clone()).map(|sample| (&sample.point, sample.bytes.into()));
             let mut cuts = cuts(points.collect(), target / BUCKETS_PER_TASK, target, division);
             if bucket.continues || buckets.get(position + 1).is_some_and(|next| next.continues) {
                 // The bucket is a part of one key, and a cut between keys would break its chain.
                 cuts.retain(Cut::is_inside_key);
             }
-            strands.push(exchange.strand(&exchange.slices(bucket.buckets.start, bucket.bytes.div_ceil(target))));
+            strands.push(exchange.strand(&self.even_slices(exchange, bucket.buckets.start)));
             routings.push(Routing { spread: Spread::Cuts(cuts), ..exchange.routing.clone() });
             positions.push(position);
         }
@@ -182,19 +188,14 @@ impl Planner<'_> {
         }
 
         let producers = end_to_end(strands.iter().map(|strand| strand.tasks.len()));
-        let sink = |strand: usize| self.shuffle_sink(&routings[strand], exchange.bytes);
+        let sink = |strand: usize| self.shuffle_sink(&routings[strand], self.settings.sample_bytes(exchange.bytes));
         let finished = self.run(exchange.fragment(strands), "recut", sink).await?;
-        let mut finer = positions.into_iter().zip(routings).zip(producers).peekable();
-        let mut all = Vec::new();
-        for (position, bucket) in buckets.into_iter().enumerate() {
-            let Some(((_, routing), producers)) = finer.next_if(|((other, _), _)| *other == position) else {
-                all.push(bucket);
-                continue;
-            };
-            let recut = Exchange::new(finished.clone(), producers, exchange.types.clone(), routing, 0);
-            all.extend(stretches(&Arc::new(recut), bucket.continues));
+        let mut buckets = buckets.into_iter().map(|bucket| vec![bucket]).collect_vec();
+        for (position, routing, producers) in izip!(positions, routings, producers) {
+            let finer = Exchange::new(finished.clone(), producers, exchange.types.clone(), routing, 0);
+            buckets[position] = stretches(&Arc::new(finer), buckets[position][0].continues).collect();
         }
-        Ok(all)
+        Ok(buckets.concat())
     }
 
     /// Names a key that is too large and cannot be split, and fails now if no task could hold it.
@@ -211,7 +212,7 @@ impl Planner<'_> {
 
     /// Fails unless each key that was split could also run as one task.
     pub(crate) fn check_hot_keys_fit(&self, pieces: &Pieces, reason: &str) -> Result<()> {
-        let sizes = pieces.chains.iter().filter(|chain| chain.len() > 1).map(|chain| task_of(chain).bytes);
+        let sizes = pieces.hot_keys().map(|chain| task_of(chain).bytes);
         let largest = sizes.zip(&pieces.splits).max_by_key(|(bytes, _)| *bytes);
         largest.map_or(Ok(()), |(bytes, split)| self.check_key_fits(split, bytes, reason))
     }
@@ -236,7 +237,7 @@ impl Planner<'_> {
         names: &[String],
     ) -> Result<Fragment> {
         let keys = names.iter().map(|name| schema.index_of(name)).try_collect()?;
-        let division = Division { keys, key_names: names.to_vec(), order: Vec::new(), whole_keys_for: None };
+        let division = Division { keys, key_names: names.to_vec(), ..Division::default() };
         Ok(self.divide(rows, &division).await?.read())
     }
 }
@@ -275,20 +276,14 @@ fn merged(stretches: &[Stretch], target: u64) -> Vec<Stretch> {
     groups.filter_map(|group| group[1..].iter().try_fold(group[0].clone(), |all, next| all.join(next))).collect()
 }
 
-fn singles(whole_keys: Vec<Stretch>, target: u64, forced: bool) -> Vec<Chain> {
-    let pieces = if forced { whole_keys } else { merged(&whole_keys, target) };
-    pieces.iter().map(|piece| vec![piece.portion()]).collect()
-}
-
 /// Speaks of the first exchange, since a recut is only a means.
 fn describe(first: &Exchange, key: &[Stretch], pieces: usize, division: &Division) -> Split {
-    let samples = || key.iter().flat_map(|part| part.exchange.samples(part.buckets.clone())).map(|(_, sample)| sample);
-    let rows: f64 = samples().map(|sample| f64::from(sample.rows)).sum();
+    let samples = || key.iter().flat_map(|part| part.exchange.samples(part.buckets.clone()));
     let name = samples().next().and_then(|sample| {
         let mut exchanges = std::iter::once(first).chain(key.iter().map(|part| &*part.exchange).take(1));
         exchanges.find_map(|exchange| exchange.key_name(sample.point.hash, &division.key_names))
     });
-    first.split_of(name, rows, pieces)
+    first.split_of(name, Size::of(samples()).rows, pieces)
 }
 
 fn weight(points: &[(&Point, f64)]) -> f64 {
@@ -347,7 +342,7 @@ mod tests {
 
     #[test]
     fn a_huge_shuffle_gets_as_many_cuts_as_a_routing_can_have() {
-        let division = Division { keys: vec![0], key_names: Vec::new(), order: Vec::new(), whole_keys_for: None };
+        let division = Division { keys: vec![0], ..Division::default() };
         // A few hot keys, and then so many that are just heavy that their own cuts are too many.
         for (keys, bytes) in [(400, 7500.0), (28_000, 107.0)] {
             let points = (0..keys).map(|key| Point { hash: key * 2, order: Box::default() }).collect_vec();

@@ -133,8 +133,10 @@ impl Settings {
         self.options.partitions.filter(|count| bytes >= MIB && bytes >= peak / 4 && is_more(count))
     }
 
-    pub(crate) fn buckets(&self, bytes: u64) -> u32 {
-        (bytes * BUCKETS_PER_TASK).div_ceil(self.task_bytes(bytes)).clamp(1, u64::from(MAX_BUCKETS / 2)) as u32
+    /// How many buckets to write for such a shuffle.
+    pub(crate) fn buckets(&self, bytes: u64, peak: u64) -> u32 {
+        let wanted = bytes.saturating_mul(BUCKETS_PER_TASK).div_ceil(self.task_bytes(bytes));
+        self.forced_buckets(bytes, peak).unwrap_or(wanted.clamp(1, u64::from(MAX_BUCKETS / 2)) as u32)
     }
 
     /// Whether a shuffle's cost would be in its number of shares, and not in its bytes.

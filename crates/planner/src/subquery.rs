@@ -55,7 +55,7 @@ impl Planner<'_> {
     pub(crate) async fn share(&self, rows: Fragment) -> Result<(Fragment, u64)> {
         let ordered = rows.ordered;
         let stored = self.store(rows).await?;
-        Ok((Fragment { ordered, ..stored.read_by(&self.even_slices(&stored)) }, stored.rows))
+        Ok((Fragment { ordered, ..stored.read_by(&self.even_slices(&stored, 0)) }, stored.rows))
     }
 
     /// Runs the scalar subqueries of this one operator, and puts their values in their places.

@@ -20,8 +20,8 @@ use crate::carry::Carry;
 use crate::columns::{Columns, name_of};
 use crate::exchange::task_of;
 use crate::fragment::{Fragment, Strand, whole};
-use crate::nodes::{extend, reader, width_of};
-use crate::pieces::{Chain, Division};
+use crate::nodes::{extend, reader, types_of, width_of};
+use crate::pieces::{Division, Pieces};
 
 impl Planner<'_> {
     /// `filter` is one that the result will have to pass. It is not applied here, but may spare work.
@@ -35,7 +35,7 @@ impl Planner<'_> {
         let (keys, order) = (columns.add_all(&leader.partition_by)?, columns.add_order(&leader.order_by)?);
         let window =
             Window { keys, order, calls: calls.iter().map(|call| lower_call(call, &mut columns)).try_collect()? };
-        let results = plan.schema.fields()[width..].iter().map(|field| field.data_type().clone()).collect_vec();
+        let results = types_of(&plan.schema.fields()[width..]);
         let mut rows = rows.project(columns.expressions)?;
         let computed = rows.types().len();
         if let Some((call, most)) = filter.and_then(|filter| top_rows(filter, &window, &plan.schema)) {
@@ -56,7 +56,7 @@ impl Planner<'_> {
             Division { keys: window.keys.clone(), key_names, order: window.order.clone(), whole_keys_for };
         let (mut pieces, carries) = loop {
             let pieces = divider.divide(rows.clone(), &division).await?;
-            if let Some(carries) = self.carries(&pieces.chains, &pieces.exchange.types, &window).await? {
+            if let Some(carries) = self.carries(&pieces, &window).await? {
                 break (pieces, carries);
             }
             let reason = "a sliding frame, lag or lead that is wider than a task";
@@ -69,32 +69,21 @@ impl Planner<'_> {
             let widest = sizes.by_ref().take(split.pieces as usize).map(|carry| carry.bytes).max();
             split.frame_bytes = widest.filter(|&bytes| bytes > task_bytes);
         }
-        let strands = evaluating(&window, &pieces.chains, &carries, &pieces.exchange.types, &results)?;
-        let mut rows = pieces.fragment(strands).step("window");
+        let mut rows = evaluating(&window, &pieces, &carries, &results)?.step("window");
         rows.bytes += pieces.exchange.rows * width_of(&results);
         Ok(rows.select(&(0..width).chain(computed..computed + results.len()).collect_vec()))
     }
 }
 
 /// The tasks for whole keys, if there are any, and then those for pieces.
-pub fn evaluating(
-    window: &Window,
-    chains: &[Chain],
-    carries: &[Carry],
-    types: &[DataType],
-    results: &[DataType],
-) -> Result<Vec<Strand>> {
-    let (whole_keys, hot): (Vec<&Chain>, Vec<&Chain>) = chains.iter().partition(|chain| chain.len() == 1);
+pub fn evaluating(window: &Window, pieces: &Pieces, carries: &[Carry], results: &[DataType]) -> Result<Fragment> {
+    let types = &pieces.exchange.types;
     let alone = extend(reader(types), Operator::Window(window.clone()), results);
     let mut between = alone.clone();
     between.inputs.extend(vec![reader(&window.summary_types(types)?); 4]);
-    let pieces = hot.into_iter().flatten().zip(carries).map(|(piece, carry)| task_of(once(piece).chain(carry)));
-    let work = [(alone, whole_keys.into_iter().map(task_of).collect_vec()), (between, pieces.collect())];
-    Ok(work
-        .into_iter()
-        .filter(|(_, tasks)| !tasks.is_empty())
-        .map(|(node, tasks)| Strand::new(node, tasks, whole))
-        .collect())
+    let hot = pieces.hot_keys().flatten().zip(carries).map(|(piece, carry)| task_of(once(piece).chain(carry)));
+    let strands = vec![Strand::new(alone, pieces.whole_tasks(), whole), Strand::new(between, hot.collect(), whole)];
+    Ok(pieces.fragment(strands))
 }
 
 /// If the filter keeps only the first rows of each key, and no call looks at later ones: which call counts those

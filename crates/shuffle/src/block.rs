@@ -6,7 +6,7 @@ use arrow::error::ArrowError;
 use twox_hash::XxHash3_64;
 
 use crate::column::{Column, Scratch};
-use crate::integers::put_varint;
+use crate::integers::put;
 
 const HEADER_BYTES: usize = 8;
 pub const MAX_ROWS: usize = 8192;
@@ -25,7 +25,7 @@ impl From<Corrupt> for ArrowError {
 pub fn encode(columns: &[Column], rows: Range<usize>, scratch: &mut Scratch, out: &mut Vec<u8>) -> u64 {
     let start = out.len();
     out.extend([0; HEADER_BYTES]);
-    put_varint(out, rows.len() as u64);
+    put(out, rows.len());
     columns.iter().for_each(|column| column.encode(rows.clone(), scratch, out));
     let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
     let hash = XxHash3_64::oneshot(body);

@@ -15,7 +15,7 @@ use arrow::row::{RowConverter, SortField};
 use arrow::util::bit_iterator::BitSliceIterator;
 
 use crate::Corrupt;
-use crate::integers::{Cursor, pack, put_varint};
+use crate::integers::{Cursor, pack, put};
 
 /// Below this, LZ4 finds too little to pay for its set-up.
 const WORTH_COMPRESSING: usize = 256;
@@ -93,7 +93,7 @@ impl Column {
             }
         }
         let null_count = rows.len() - stretches.iter().map(Range::len).sum::<usize>();
-        put_varint(out, null_count as u64);
+        put(out, null_count);
         if null_count > 0 {
             integers.clear();
             integers.resize(rows.len(), 0);
@@ -108,7 +108,7 @@ impl Column {
             Values::Int64(values) => {
                 let values = widen(integers, stretches, values, i64::from);
                 if self.is_timestamp {
-                    out.push(drop_thousands(values));
+                    put(out, drop_thousands(values));
                 }
                 pack(out, values);
             }
@@ -132,7 +132,7 @@ impl Column {
                 let compressed = (text.len() >= WORTH_COMPRESSING).then(|| lz4_flex::compress(text));
                 // The reader knows the length of the text, so any other length means "compressed".
                 let stored = compressed.as_ref().filter(|compressed| compressed.len() < text.len()).unwrap_or(text);
-                put_varint(out, stored.len() as u64);
+                put(out, stored.len());
                 out.extend_from_slice(stored);
             }
         }
@@ -212,7 +212,7 @@ impl ColumnDecoder {
 
     pub fn decode(&mut self, rows: usize, block: &mut Cursor) -> Result<(), Corrupt> {
         let wanted = self.wanted;
-        let count = rows.checked_sub(block.varint()? as usize).ok_or(Corrupt)?;
+        let count = rows.checked_sub(block.take()?).ok_or(Corrupt)?;
         if count < rows {
             self.valid.resize(self.rows, 1);
             block.unpack(rows, wanted.then_some(&mut self.valid))?;
@@ -220,7 +220,7 @@ impl ColumnDecoder {
         self.rows += if wanted { rows } else { 0 };
 
         let start = self.integers.len();
-        let thousands = if matches!(self.stored, DataType::Timestamp(..)) { block.byte()? } else { 0 };
+        let thousands = if matches!(self.stored, DataType::Timestamp(..)) { block.take::<u8>()? } else { 0 };
         block.unpack(count, wanted.then_some(&mut self.integers))?;
         let added = &mut self.integers[start..];
         match self.stored {
@@ -230,8 +230,7 @@ impl ColumnDecoder {
             }
             DataType::Decimal128(..) => block.unpack(count, wanted.then_some(&mut self.high_halves))?,
             DataType::Utf8 | DataType::Binary => {
-                let stored_bytes = block.varint()? as usize;
-                let stored = block.bytes(stored_bytes)?;
+                let stored = block.take()?;
                 let length = added.iter().fold(0usize, |sum, &length| sum.saturating_add(length as usize));
                 if wanted {
                     append_text(&mut self.text, stored, length)?;

@@ -3,6 +3,8 @@
 //! Everything in a block but the bytes of strings is such a list. Unlike a general compressor, this needs no
 //! warm-up, so it does as well on ten values as on ten thousand, at about a nanosecond each.
 
+use serde::{Deserialize, Serialize};
+
 use crate::Corrupt;
 
 /// Wider values are stored whole, so that any value can be had from one unaligned 8-byte load.
@@ -26,12 +28,9 @@ macro_rules! for_width {
     };
 }
 
-pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        out.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    out.push(value as u8);
+/// Appends a lone value. An integer of more than a byte takes only as many as it needs.
+pub fn put(out: &mut Vec<u8>, value: impl Serialize) {
+    postcard::to_io(&value, out).expect("a vector takes any bytes");
 }
 
 pub fn pack(out: &mut Vec<u8>, values: &[i64]) {
@@ -39,8 +38,7 @@ pub fn pack(out: &mut Vec<u8>, values: &[i64]) {
     let (min, max) = values.iter().fold((first, first), |(min, max), &value| (min.min(value), max.max(value)));
     let needed = u64::BITS - (max.wrapping_sub(min) as u64).leading_zeros();
     let bits = if needed > WIDEST_PACKED { u64::BITS } else { needed };
-    put_varint(out, (min << 1 ^ min >> 63) as u64);
-    out.push(bits as u8);
+    put(out, (min, bits as u8));
 
     let start = out.len();
     out.resize(start + packed_bytes(values.len(), bits) + GROUP_ROOM, 0);
@@ -88,36 +86,21 @@ fn packed_bytes(count: usize, bits: u32) -> usize {
 pub struct Cursor<'a>(pub &'a [u8]);
 
 impl<'a> Cursor<'a> {
-    pub fn bytes(&mut self, count: usize) -> Result<&'a [u8], Corrupt> {
-        self.0.split_off(..count).ok_or(Corrupt)
-    }
-
-    pub fn byte(&mut self) -> Result<u8, Corrupt> {
-        self.0.split_off_first().copied().ok_or(Corrupt)
-    }
-
-    pub fn varint(&mut self) -> Result<u64, Corrupt> {
-        let mut value = 0;
-        for shift in (0..u64::BITS).step_by(7) {
-            let byte = self.byte()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Ok(value);
-            }
-        }
-        Err(Corrupt)
+    /// Reads what [`put`] wrote. A slice of bytes is its length and then itself.
+    pub fn take<T: Deserialize<'a>>(&mut self) -> Result<T, Corrupt> {
+        let (value, rest) = postcard::take_from_bytes(self.0).map_err(|_| Corrupt)?;
+        self.0 = rest;
+        Ok(value)
     }
 
     /// Steps over a list of `count` integers, and appends them to `out` if there is one.
     pub fn unpack(&mut self, count: usize, out: Option<&mut Vec<i64>>) -> Result<(), Corrupt> {
-        let zigzag = self.varint()?;
-        let min = (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64);
-        let bits = u32::from(self.byte()?);
+        let (min, bits) = (self.take()?, u32::from(self.take::<u8>()?));
         if bits > WIDEST_PACKED && bits != u64::BITS {
             return Err(Corrupt);
         }
         let packed = self.0;
-        self.bytes(packed_bytes(count, bits))?;
+        self.0.split_off(..packed_bytes(count, bits)).ok_or(Corrupt)?;
         if let Some(out) = out {
             let end = out.len() + count;
             for_width!(unpack_groups, bits)(packed, count.div_ceil(GROUP), min, out);

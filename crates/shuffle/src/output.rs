@@ -72,8 +72,9 @@ impl Index {
 #[derive(Debug)]
 pub struct Output {
     runs: Vec<Run>,
-    digest: u64,
-    bytes: u64,
+    pub digest: u64,
+    /// The size of the file.
+    pub bytes: u64,
 }
 
 impl Output {
@@ -94,15 +95,6 @@ impl Output {
         }
         let index: Index = postcard::from_bytes(&encoded).map_err(|_| corrupt())?;
         Ok(Self { runs: index.runs, digest, bytes })
-    }
-
-    pub fn digest(&self) -> u64 {
-        self.digest
-    }
-
-    /// The size of the file.
-    pub fn bytes(&self) -> u64 {
-        self.bytes
     }
 
     /// What this index takes in memory.

@@ -72,7 +72,7 @@ impl Reader {
     fn decode_block(&mut self) -> Result<usize, Corrupt> {
         let mut rest = &self.chunk[..];
         let mut body = Cursor(block::split_first(&mut rest).ok_or(Corrupt)?.1);
-        let rows = body.varint()? as usize;
+        let rows = body.take::<usize>()?;
         if rows > block::MAX_ROWS {
             return Err(Corrupt);
         }

@@ -19,7 +19,7 @@ use twox_hash::XxHash3_64;
 
 use crate::column::{Column, Values};
 
-/// A bucket's number must fit the index's 16 bits.
+/// A bucket's number must fit 16 bits.
 pub const MAX_BUCKETS: u32 = 1 << 16;
 const NULL_HASH: u64 = 0x6E75_6C6C_6E75_6C6C;
 

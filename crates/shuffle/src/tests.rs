@@ -23,7 +23,7 @@ fn write(batch: &RecordBatch, routing: &Routing, run_bytes: u64) -> Written {
     }
     let (census, digest, bytes) = writer.finish().unwrap();
     let output = Output::open(file.path()).unwrap();
-    assert_eq!((output.digest(), output.bytes()), (digest, bytes));
+    assert_eq!((output.digest, output.bytes), (digest, bytes));
     Written { file: std::fs::read(file.path()).unwrap(), output, census }
 }
 
@@ -94,7 +94,7 @@ fn every_type_comes_back_as_it_went_in() {
 fn what_lies_under_a_null_does_not_change_the_digest() {
     let digest = |hidden| {
         let column = Int64Array::new(vec![1, hidden, 3].into(), Some(vec![true, false, true].into()));
-        write(&batch_of(vec![Arc::new(column)]), &by(&[0], &[], Spread::Even(9)), 100).output.digest()
+        write(&batch_of(vec![Arc::new(column)]), &by(&[0], &[], Spread::Even(9)), 100).output.digest
     };
     assert_eq!(digest(2), digest(i64::MIN));
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use reweave_operators::Context;
+use reweave_operators::{Context, Task};
 use reweave_protocol::http;
 use reweave_scheduler::{AttemptId, Failure, JobId, Product};
 use tokio_util::sync::CancellationToken;
@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Worker;
 use crate::client::Errand;
-use crate::engine::{Computed, Plan};
+use crate::engine::{Plan, failure, undecodable};
 use crate::event::{Event, Outcome};
 use crate::gather::gather;
 use crate::shelf::{Held, Made};
@@ -37,7 +37,8 @@ pub struct Launch {
 }
 
 pub async fn run(worker: Arc<Worker>, Launch { attempt, errand, plan, task, memory }: Launch) -> Outcome {
-    let input = gather(&worker, errand, &worker.engine.reads(&task)?).await.map_err(disk_failure)?;
+    let task = Task::decode(&task).map_err(undecodable)?;
+    let input = gather(&worker, errand, &task.reads).await.map_err(disk_failure)?;
     let slots = memory.div_ceil(worker.budget.slot_memory).clamp(1, worker.budget.slots.into());
     let AttemptId { task: id, number } = attempt;
     let label = format!("job{}-stage{}-task{}", id.job, id.stage, id.index);
@@ -63,25 +64,26 @@ pub async fn run(worker: Arc<Worker>, Launch { attempt, errand, plan, task, memo
             async { store.await?.unwrap_or(Err(ErrorKind::Interrupted.into())) }.boxed()
         }),
     };
-    if let Ok(room) = worker.staging_bytes.clone().try_acquire_many_owned(worker.budget.ahead_bytes) {
-        worker.engine.start_download(plan.clone(), &task, &mut context, room);
+    if !task.files.is_empty()
+        && let Ok(room) = worker.staging_bytes.clone().try_acquire_many_owned(worker.budget.ahead_bytes)
+    {
+        let plan = plan.clone();
+        context.start_download(move || plan.decoded().ok(), task.clone(), room);
     }
 
-    let (engine, events, input_digest) = (worker.engine.clone(), worker.events.clone(), input.digest);
+    let (engine, events, input_digest) = (worker.engine, worker.events.clone(), input.digest);
     let compute = move || {
         events.send(Event::Computing(attempt));
-        let began = Instant::now();
-        let Computed { report, digest, is_durable } = engine.run(&plan, &task, context)?;
+        let (began, plan) = (Instant::now(), plan.decoded()?);
+        let report = engine(&plan, &task, context).map_err(failure)?;
         drop(scratch);
-        let held = (!is_durable).then(|| Held::open(output)).transpose().map_err(disk_failure)?;
+        let held = (!plan.is_durable()).then(|| Held::open(output)).transpose().map_err(disk_failure)?;
         let (bytes, compute_ms) = (held.as_ref().map_or(0, |held| held.bytes), began.elapsed().as_millis() as u64);
-        Ok((Made { product: Product { digest, input_digest, bytes, compute_ms }, report }, held))
+        let product = Product { digest: report.digest, input_digest, bytes, compute_ms };
+        Ok((Made { product, report: report.encode() }, held))
     };
-    worker
-        .slots
-        .run(errand.rank, slots, compute)
-        .await
-        .unwrap_or_else(|| Err(Failure::Query("the task panicked".into())))
+    let outcome = worker.slots.run(errand.rank, slots, compute).await;
+    outcome.unwrap_or_else(|| Err(Failure::Query("the task panicked".into())))
 }
 
 /// Outlasts a change of coordinator.
@@ -89,7 +91,7 @@ async fn store_rows(worker: Arc<Worker>, job: JobId, name: String, rows: Bytes) 
     let mut coordinator = worker.coordinator.subscribe();
     let mut retries = 0;
     loop {
-        let address = coordinator.borrow_and_update().clone();
+        let address = coordinator.borrow_and_update().address.clone();
         let put =
             tokio::time::timeout(STORE_DEADLINE, http::put_rows(&worker.gate, &address, job, &name, rows.clone()));
         tokio::select! {

@@ -7,7 +7,6 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,6 +14,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::fs::{StatVfs, fstatvfs};
 use tokio::sync::Semaphore;
 
 const LOCK: &str = "reweave.lock";
@@ -79,18 +79,10 @@ impl Folder {
     }
 
     pub fn is_full(&self) -> bool {
-        self.last_overflow.lock().is_some_and(|time| time.elapsed() < FULL_AT_LEAST) || self.is_short_of_space()
-    }
-
-    #[allow(clippy::unnecessary_cast, reason = "the fields' widths differ between systems")]
-    fn is_short_of_space(&self) -> bool {
-        // SAFETY: zeros are a valid `statvfs`, and the descriptor is open.
-        let mut disk: libc::statvfs = unsafe { std::mem::zeroed() };
-        if unsafe { libc::fstatvfs(self.lock.as_raw_fd(), &mut disk) } != 0 {
-            return false;
-        }
-        let [free, total] = [disk.f_bavail, disk.f_blocks].map(|blocks| blocks as u64 * disk.f_frsize as u64);
-        free < RESERVE_BYTES.min(total / 20)
+        let is_short_of_space =
+            |disk: StatVfs| disk.f_bavail * disk.f_frsize < RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 20);
+        self.last_overflow.lock().is_some_and(|time| time.elapsed() < FULL_AT_LEAST)
+            || fstatvfs(&self.lock).is_ok_and(is_short_of_space)
     }
 }
 

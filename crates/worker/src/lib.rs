@@ -35,8 +35,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use parking_lot::RwLock;
 use reweave_protocol::api::{Problem, ProblemKind};
+use reweave_protocol::control::Term;
 use reweave_protocol::{Gate, Listener};
 use reweave_storage::Stores;
 use tokio::net::UdpSocket;
@@ -46,7 +46,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::budget::Budget;
 use crate::client::Client;
-use crate::engine::{Engine, Operators};
+use crate::engine::Engine;
 use crate::event::{Event, Events};
 use crate::folder::{DiskQueue, Folder};
 use crate::locations::Locations;
@@ -61,7 +61,7 @@ const DISK_WRITERS: usize = 4;
 /// Works until it is interrupted, or has drained after a SIGTERM. A second SIGTERM ends it at once.
 pub async fn run(options: Options) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let (worker, events) = Worker::new(&options, Arc::new(Operators)).map_err(bad_usage)?;
+    let (worker, events) = Worker::new(&options, reweave_operators::run).map_err(bad_usage)?;
     let stopped = async {
         terminate.recv().await;
         tracing::info!("draining; another SIGTERM ends the worker at once");
@@ -92,12 +92,9 @@ struct Worker {
     budget: Budget,
     gate: Gate,
     stores: Arc<Stores>,
-    engine: Arc<dyn Engine>,
+    engine: Engine,
     events: Events,
-    /// The job log that its outputs belong to.
-    log: RwLock<Option<u64>>,
-    /// The address of the coordinator that last welcomed it.
-    coordinator: watch::Sender<String>,
+    coordinator: watch::Sender<Coordinator>,
     locations: watch::Sender<Locations>,
     folder: Folder,
     shelf: Shelf,
@@ -107,8 +104,16 @@ struct Worker {
     writers: DiskQueue,
 }
 
+/// The coordinator that last welcomed a worker, which is the newest that it has obeyed.
+#[derive(Default)]
+struct Coordinator {
+    /// Says which job log the worker's outputs belong to.
+    term: Option<Term>,
+    address: String,
+}
+
 impl Worker {
-    fn new(options: &Options, engine: Arc<dyn Engine>) -> anyhow::Result<(Arc<Self>, mpsc::UnboundedReceiver<Event>)> {
+    fn new(options: &Options, engine: Engine) -> anyhow::Result<(Arc<Self>, mpsc::UnboundedReceiver<Event>)> {
         let budget = Budget::new(options.memory, options.slots)?;
         let (events, receiver) = Events::channel();
         let worker = Self {
@@ -118,7 +123,6 @@ impl Worker {
             stores: Stores::new(&options.storage)?,
             engine,
             events,
-            log: RwLock::default(),
             coordinator: watch::Sender::default(),
             locations: watch::Sender::default(),
             folder: Folder::claim(&options.dir)

@@ -121,12 +121,12 @@ impl Server {
 
     fn admit(&self, request: &Request) -> Result<Reading, &'static str> {
         // Held while the outputs are looked up, so that they cannot belong to a later log.
-        let log = self.worker.log.read();
+        let coordinator = self.worker.coordinator.borrow();
         if !self.worker.gate.admits_worker(request.token.as_deref()) {
             Err("the worker token is wrong")
         } else if request.incarnation != self.worker.incarnation {
             Err("another process has that address now")
-        } else if Some(request.log) != *log {
+        } else if coordinator.term.is_none_or(|term| term.log != request.log) {
             Err("it works for another cluster")
         } else if request.wants.iter().map(|want| want.producers.len()).sum::<usize>() > fetch::MAX_SHARES {
             Err("the request is too large")

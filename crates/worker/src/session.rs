@@ -30,7 +30,7 @@ use crate::engine::Plan;
 use crate::event::{Event, Finding, Incarnation, Outcome};
 use crate::shelf::{Held, Made};
 use crate::source::Source;
-use crate::{Worker, copy};
+use crate::{Coordinator, Worker, copy};
 
 const HEARTBEAT: Duration = Duration::from_millis(500);
 /// After this much silence the worker looks for another coordinator, while it still listens to this one.
@@ -73,8 +73,6 @@ struct Connection {
 pub struct Session {
     worker: Arc<Worker>,
     identity: Identity,
-    /// The newest that it has obeyed.
-    term: Option<Term>,
     connection: Option<Connection>,
     /// Under way while there is no coordinator, or a silent one.
     dialling: Option<BoxFuture<'static, anyhow::Result<Link>>>,
@@ -90,7 +88,6 @@ impl Session {
         Self {
             worker,
             identity,
-            term: None,
             connection: None,
             dialling: None,
             attempts: BTreeMap::new(),
@@ -163,7 +160,7 @@ impl Session {
                 self.redial(Some(link.address));
             }
             Ok(Some(ToWorker::Welcome { term, id, live_jobs })) => self.join(link, term, id, &live_jobs),
-            Ok(None) if self.term.is_none() => {
+            Ok(None) if self.term().is_none() => {
                 tracing::warn!("{} hung up: if another worker has this --name, give a new one", link.address);
                 self.redial(Some(link.address));
             }
@@ -172,8 +169,12 @@ impl Session {
         Ok(())
     }
 
+    fn term(&self) -> Option<Term> {
+        self.worker.coordinator.borrow().term
+    }
+
     fn has_outlived(&self, term: Term) -> bool {
-        self.term.is_some_and(|known| known.log == term.log && known.epoch > term.epoch)
+        self.term().is_some_and(|known| known.log == term.log && known.epoch > term.epoch)
     }
 
     fn hello(&self) -> Hello {
@@ -184,7 +185,7 @@ impl Session {
             address: self.identity.address.clone(),
             slots: self.worker.budget.slots,
             slot_memory: self.worker.budget.slot_memory,
-            term: self.term,
+            term: self.term(),
             inventory: Inventory {
                 running: self.attempts.keys().copied().collect(),
                 outputs: self.worker.shelf.inventory(),
@@ -195,10 +196,9 @@ impl Session {
 
     fn join(&mut self, link: Link, term: Term, id: WorkerId, live_jobs: &[JobId]) {
         tracing::info!("{} joined the coordinator at {}", self.identity.name, link.address);
-        let is_same_log = self.term.replace(term).is_some_and(|known| known.log == term.log);
+        let is_same_log = self.term().is_some_and(|known| known.log == term.log);
         self.retain_jobs(|job| is_same_log && live_jobs.contains(&job));
-        *self.worker.log.write() = Some(term.log);
-        self.worker.coordinator.send_replace(link.address.clone());
+        self.worker.coordinator.send_replace(Coordinator { term: Some(term), address: link.address.clone() });
         self.sources.retain(|_, source| Arc::strong_count(source) > 1);
         // The inventory said nothing of copies, so the coordinator does not expect them.
         self.copies.clear();
@@ -268,7 +268,7 @@ impl Session {
     }
 
     fn launch(&mut self, attempt: AttemptId, rank: u64, memory: u64) -> anyhow::Result<()> {
-        let (connection, term) = self.connection.as_mut().zip(self.term).expect("orders follow a welcome");
+        let (term, connection) = self.term().zip(self.connection.as_mut()).expect("orders follow a welcome");
         let TaskId { job, stage, .. } = attempt.task;
         let task = connection.tasks.remove(&attempt);
         if self.attempts.contains_key(&attempt) {
@@ -288,7 +288,7 @@ impl Session {
     }
 
     fn start_copy(&mut self, task: TaskId, source: Arc<Source>) {
-        let (worker, log) = (self.worker.clone(), self.term.expect("orders follow a welcome").log);
+        let (worker, log) = (self.worker.clone(), self.term().expect("orders follow a welcome").log);
         let handle = tokio::spawn(async move {
             let copied = copy::copy(&worker, log, task, source).await;
             worker.events.send(Event::Copied(task, tokio::task::id(), copied));

@@ -14,6 +14,8 @@ use parking_lot::RwLock;
 use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Piece, Want};
 use reweave_scheduler::{Digest, JobId, Product, TaskId};
 use reweave_shuffle::{Corrupt, Output, whole_blocks};
+#[cfg(target_os = "linux")]
+use rustix::io::{ReadWriteFlags, preadv2};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::folder::{DiskQueue, Place};
@@ -50,7 +52,7 @@ impl Held {
     /// Reads the file's index, so it blocks.
     pub fn open(place: Place) -> io::Result<Self> {
         let index = Output::open(&place.path)?;
-        let (digest, bytes) = (index.digest(), index.bytes());
+        let (digest, bytes) = (index.digest, index.bytes);
         Ok(Self { digest, bytes, made: None, index: Some(index), room: None, kept: OnceLock::new(), place })
     }
 
@@ -60,7 +62,7 @@ impl Held {
             (Part::Buckets(buckets), Some(index)) => spans.extend(index.spans(buckets.clone())),
             (Part::Buckets(_), None) if reach == Reach::Cache => return Err(io::ErrorKind::WouldBlock.into()),
             (Part::Buckets(buckets), None) => match Output::open(&self.place.path)? {
-                index if index.digest() == self.digest => spans.extend(index.spans(buckets.clone())),
+                index if index.digest == self.digest => spans.extend(index.spans(buckets.clone())),
                 _ => return Err(io::Error::other(Corrupt)),
             },
         }
@@ -266,15 +268,8 @@ fn read_span(file: &File, span: &Range<u64>, part: &Part, reach: Reach, data: &m
 /// Fills `buffer` from the page cache, where the system can do that.
 fn read_cached(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
     #[cfg(target_os = "linux")]
-    {
-        use std::os::fd::AsRawFd;
-        let target = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
-        // SAFETY: `target` describes `buffer`, which outlives the call.
-        if unsafe { libc::preadv2(file.as_raw_fd(), &target, 1, offset as _, libc::RWF_NOWAIT) }
-            == buffer.len() as isize
-        {
-            return Ok(());
-        }
+    if Ok(buffer.len()) == preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+        return Ok(());
     }
     Err(io::ErrorKind::WouldBlock.into())
 }

@@ -69,7 +69,7 @@ impl Planner<'_> {
     async fn rehash(&self, sides: [&Exchange; 2]) -> Result<Option<[Exchange; 2]>> {
         let (total, routing) = (sides[0].bytes + sides[1].bytes, &sides[0].routing);
         let usual = sides[0].bytes.min(sides[1].bytes) / u64::from(routing.buckets());
-        let buckets = self.bucket_count(total, sides[0].peak_bytes.max(sides[1].peak_bytes));
+        let buckets = self.settings.buckets(total, sides[0].peak_bytes.max(sides[1].peak_bytes));
         if routing.keys.is_empty() || usual <= self.settings.task_bytes(total) || buckets < 2 * routing.buckets() {
             return Ok(None);
         }

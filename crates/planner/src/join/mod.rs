@@ -17,7 +17,7 @@ use crate::columns::{Columns, columns_in, name_of, narrowed, position_of};
 use crate::exchange::{Exchange, by_hash};
 use crate::fragment::{Fragment, Strand};
 use crate::guess::Guess;
-use crate::nodes::{distinct, join_node, reader};
+use crate::nodes::{distinct, join_node, reader, types_of};
 use crate::sieve::{MOST_SHARE, Sifting};
 
 /// A side whose estimate is within this factor of the limit is run first, in case its filters make it small.
@@ -37,7 +37,7 @@ struct Input<'a> {
 }
 
 impl Planner<'_> {
-    pub(crate) async fn lower_join(&self, plan: &logical_expr::Join, sieves: Vec<Vec<Sifting>>) -> Result<Fragment> {
+    pub(crate) async fn lower_join(&self, plan: &logical_expr::Join, sieves: &[Vec<Sifting>]) -> Result<Fragment> {
         let (join, inputs, names) = self.read_join(plan, sieves)?;
         let guesses = inputs.each_ref().map(|input| input.guess);
         let joined = if let Some(side) = self.sifting_side(&join, guesses) {
@@ -64,7 +64,7 @@ impl Planner<'_> {
     fn read_join<'a>(
         &self,
         plan: &'a logical_expr::Join,
-        sieves: Vec<Vec<Sifting>>,
+        sieves: &[Vec<Sifting>],
     ) -> Result<(Join, [Input<'a>; 2], Vec<String>)> {
         if plan.null_aware {
             return not_impl_err!("this form of NOT IN cannot be spread over workers; write it with NOT EXISTS");
@@ -85,8 +85,7 @@ impl Planner<'_> {
         let on = order.map(|side| plan.on.iter().map(|(left, right)| [left, right][side]).collect_vec());
         let input = |side: usize| -> Result<(Vec<usize>, Input)> {
             let (plan, sieves) = (plans[side], sieves[order[side]].clone());
-            let types = plan.schema().fields().iter().map(|field| field.data_type().clone()).collect_vec();
-            let mut columns = Columns::all(self, plan.schema(), &types);
+            let mut columns = Columns::all(self, plan.schema(), &types_of(plan.schema().fields()));
             let keys = columns.add_all(on[side].iter().copied())?;
             let guess = sieves.iter().map(Sifting::share).fold(self.guess(plan)?, Guess::thinned);
             Ok((keys, Input { plan, sieves, guess, expressions: columns.expressions, is_set: false }))
@@ -155,14 +154,14 @@ impl Planner<'_> {
     async fn shuffle_input(&self, inputs: &[Input<'_>; 2], side: usize, join: &Join) -> Result<Exchange> {
         let rows = self.lower_input(&inputs[side], None).await?;
         let total = rows.bytes.saturating_add(inputs[1 - side].guess.unfiltered_bytes());
-        let routing = by_hash(join.keys[side].clone(), self.bucket_count(total, rows.peak_bytes));
+        let routing = by_hash(join.keys[side].clone(), self.settings.buckets(total, rows.peak_bytes));
         self.exchange(rows, routing, total).await
     }
 
     /// Joins two sides that have both been planned.
     pub(crate) async fn join(&self, [left, right]: [Fragment; 2], join: &Join, names: &[String]) -> Result<Fragment> {
         let total = left.bytes.saturating_add(right.bytes);
-        let buckets = self.bucket_count(total, left.peak_bytes.max(right.peak_bytes));
+        let buckets = self.settings.buckets(total, left.peak_bytes.max(right.peak_bytes));
         let shuffle = |side: usize, rows| self.exchange(rows, by_hash(join.keys[side].clone(), buckets), total);
 
         let (bytes, limit) = ([left.bytes, right.bytes], self.settings.broadcast_limit());

@@ -1,15 +1,20 @@
 //! Sizes that no test can run, planned from made-up censuses.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
-use reweave_operators::{Report, Sink};
+use datafusion::prelude::SessionContext;
+use reweave_operators::{Report, Sink, Task};
 use reweave_shuffle::{Census, Point, Sample};
 use reweave_storage::Stores;
 
 use super::runner::{prepared, settings};
 use crate::exchange::{Exchange, by_hash};
-use crate::{Finished, Runner, Stage, drive};
+use crate::fragment::{Fragment, Strand, whole};
+use crate::nodes::reader;
+use crate::{Finished, Planner, Runner, Stage, drive};
 
 const TERABYTE: u64 = 1 << 40;
 
@@ -50,12 +55,35 @@ async fn a_huge_join_is_announced_before_it_runs() {
     assert!(join.tasks.iter().any(|task| task.reads[0].rows.start > 1 << 32));
 }
 
+/// Says that every task wrote nothing, and counts the stages.
+#[derive(Default)]
+struct Idle(AtomicU32);
+
+#[async_trait]
+impl Runner for Idle {
+    async fn run(&self, stage: Stage) -> Arc<Finished> {
+        let reports = vec![Arc::default(); stage.tasks.len()];
+        Arc::new(Finished { stage: self.0.fetch_add(1, Relaxed), reports })
+    }
+}
+
+#[tokio::test]
+async fn rows_that_are_only_stored_are_not_relayed_however_many_partitions_are_asked_for() {
+    let (state, settings) = (&SessionContext::new().state(), &settings("partitions=10000", 16, 2 << 30));
+    let (runner, repeated) = (&Idle::default(), &Default::default());
+    let planner =
+        Planner { state, settings, slot_memory: 2 << 30, runner, repeated, value_bytes: 0, work_tables: Vec::new() };
+    let tasks = Strand::new(reader(&[]), vec![Task::default(); 10_000], whole);
+    planner.store(Fragment::new(vec![tasks], 1 << 30)).await.unwrap();
+    assert_eq!(runner.0.load(Relaxed), 1);
+}
+
 /// What the coordinator holds for a shuffle is its census and a few ranges for each task, never maps x buckets.
 #[test]
 fn a_shuffle_of_40000_maps_and_32768_buckets_is_described_by_few_samples() {
     const MAPS: u64 = 40_000;
     let (settings, total) = (settings("", 600, 2 << 30), 10 * TERABYTE);
-    let (buckets, stride) = (settings.buckets(total), settings.sample_bytes(total));
+    let (buckets, stride) = (settings.buckets(total, total), settings.sample_bytes(total));
     let per_map = total / MAPS / stride;
     assert_eq!(buckets, 32_768);
     assert!(per_map <= 40, "{per_map} samples a map");

@@ -14,21 +14,19 @@ use clap::{Args, FromArgMatches};
 use futures::{SinkExt, StreamExt};
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use reweave_operators::Context;
+use reweave_operators::{Branch, Context, Error, Node as PlanNode, Operator, Report, Rows, Sink, StagePlan, Task};
 use reweave_protocol::control::{FromWorker, Hello, Peer, Term, ToWorker};
 use reweave_protocol::http::{CoordinatorEnd, accept_control, token};
-use reweave_scheduler::{AttemptId, Failure, News, Order, Product, TaskId, WorkerId};
+use reweave_scheduler::{AttemptId, News, Order, Product, TaskId, WorkerId};
 use reweave_shuffle::{Read, Reader, Routing, Spread, Writer};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::engine::{Computed, Engine, Plan};
 use crate::{Options, Worker};
 
 pub const TOKEN: &str = "sesame";
@@ -78,43 +76,44 @@ impl Work {
     pub fn read_all(producers: Range<u32>) -> Self {
         Self::Read(vec![Read::new(MAPS, producers, 0..BUCKETS)])
     }
+
+    /// A plan whose one operator holds the work, for [`compute`] to find, and a task of it.
+    fn planned(self) -> (StagePlan, Task) {
+        let operator = Operator::Values(postcard::to_stdvec(&self).unwrap().into());
+        let node = PlanNode { operator, inputs: Vec::new(), columns: Vec::new(), types: Vec::new() };
+        let routing = Routing { keys: vec![0], order: Vec::new(), spread: Spread::Even(BUCKETS) };
+        let (sink, reads) = match self {
+            Self::Read(reads) => (Sink::Value { most_bytes: u64::MAX }, reads),
+            _ => (Sink::Shuffle { routing, run_bytes: 4 << 20, sample_bytes: 1 << 30 }, Vec::new()),
+        };
+        (StagePlan { branches: vec![Branch { node, sink }], seed: 0, memory: 0 }, Task { reads, ..Task::default() })
+    }
 }
 
-struct Numbers;
-
-impl Engine for Numbers {
-    fn reads(&self, task: &[u8]) -> Result<Vec<Read>, Failure> {
-        Ok(if let Ok(Work::Read(reads)) = postcard::from_bytes(task) { reads } else { Vec::new() })
-    }
-
-    fn start_download(&self, _: Arc<Plan>, _: &[u8], _: &mut Context, _: OwnedSemaphorePermit) {}
-
-    fn run(&self, _: &Plan, task: &[u8], context: Context) -> Result<Computed, Failure> {
-        match postcard::from_bytes(task).unwrap() {
-            Work::Make(numbers) => {
-                let routing = Routing { keys: vec![0], order: Vec::new(), spread: Spread::Even(BUCKETS) };
-                let mut writer = Writer::new(File::create(&context.output).unwrap(), &routing, 4 << 20, 1 << 30, 0);
-                let column: ArrayRef = Arc::new(Int64Array::from_iter_values(numbers.map(scramble)));
-                writer.write(RecordBatch::try_from_iter([("n", column)]).unwrap()).unwrap();
-                writer.finish().unwrap();
-                let digest = reweave_shuffle::Output::open(&context.output).unwrap().digest();
-                Ok(Computed { report: Bytes::new(), digest, is_durable: false })
+fn compute(plan: &StagePlan, _: &Task, context: Context) -> Result<Report, Error> {
+    let Branch { node: PlanNode { operator: Operator::Values(work), .. }, sink } = &plan.branches[0] else { panic!() };
+    match postcard::from_bytes(work).unwrap() {
+        Work::Make(numbers) => {
+            let Sink::Shuffle { routing, run_bytes, sample_bytes } = sink else { panic!() };
+            let mut writer = Writer::new(File::create(&context.output).unwrap(), routing, *run_bytes, *sample_bytes, 0);
+            let column: ArrayRef = Arc::new(Int64Array::from_iter_values(numbers.map(scramble)));
+            writer.write(RecordBatch::try_from_iter([("n", column)]).unwrap()).unwrap();
+            let (_, digest, _) = writer.finish().unwrap();
+            Ok(Report { digest, ..Report::default() })
+        }
+        Work::Read(_) => {
+            let schema = Arc::new(Schema::new(vec![Field::new("n", DataType::Int64, true)]));
+            let read = |staged| Reader::new(staged, &[DataType::Int64], &[0], schema.clone(), 0..u64::MAX);
+            let mut numbers = Vec::new();
+            for batch in context.staged.into_iter().flat_map(read) {
+                let batch = batch.unwrap();
+                numbers.extend(batch.column(0).as_primitive::<Int64Type>().values().iter().map(|&n| scramble(n)));
             }
-            Work::Read(_) => {
-                let schema = Arc::new(Schema::new(vec![Field::new("n", DataType::Int64, true)]));
-                let read = |staged| Reader::new(staged, &[DataType::Int64], &[0], schema.clone(), 0..u64::MAX);
-                let mut numbers = Vec::new();
-                for batch in context.staged.into_iter().flat_map(read) {
-                    numbers.extend(
-                        batch.unwrap().column(0).as_primitive::<Int64Type>().values().iter().map(|&n| scramble(n)),
-                    );
-                }
-                Ok(Computed { report: postcard::to_stdvec(&numbers).unwrap().into(), digest: 0, is_durable: true })
-            }
-            Work::Hang => {
-                futures::executor::block_on(context.cancel.cancelled());
-                Err(Failure::Transient("cancelled".into()))
-            }
+            Ok(Report { rows: vec![Rows::Inline(postcard::to_stdvec(&numbers).unwrap().into())], ..Report::default() })
+        }
+        Work::Hang => {
+            futures::executor::block_on(context.cancel.cancelled());
+            Err(Error::Cancelled)
         }
     }
 }
@@ -212,8 +211,9 @@ impl Control {
     }
 
     pub fn launch(&self, attempt: AttemptId, rank: u64, work: Work) {
-        self.send(ToWorker::Stage { job: JOB, stage: attempt.task.stage, plan: Bytes::new() });
-        self.send(ToWorker::Task { attempt, task: postcard::to_stdvec(&work).unwrap().into() });
+        let (plan, task) = work.planned();
+        self.send(ToWorker::Stage { job: JOB, stage: attempt.task.stage, plan: plan.encode() });
+        self.send(ToWorker::Task { attempt, task: task.encode() });
         self.order(Order::Launch { attempt, rank, memory: 0 });
     }
 
@@ -271,7 +271,9 @@ impl Control {
 
     /// What the last reader to finish read, in order.
     pub fn numbers(&mut self) -> Vec<i64> {
-        postcard::from_bytes(&self.report.take().unwrap()).unwrap()
+        let report = Report::decode(&self.report.take().unwrap()).unwrap();
+        let [Rows::Inline(numbers)] = &report.rows[..] else { panic!("it was not a reader") };
+        postcard::from_bytes(numbers).unwrap()
     }
 
     /// Checks that the last reader to finish read each of these once.
@@ -295,7 +297,7 @@ impl Node {
         let command = Options::augment_args(clap::Command::new("worker")).args_override_self(true);
         let matches = command.get_matches_from([&usual[..], &["--worker-token", TOKEN], flags].concat());
         let options = Options::from_arg_matches(&matches).unwrap();
-        let (worker, events) = Worker::new(&options, Arc::new(Numbers)).unwrap();
+        let (worker, events) = Worker::new(&options, compute).unwrap();
         let working = worker.clone();
         let exit = tokio::spawn(async move { crate::work(working, events, &options).await });
         Self { worker, exit: AbortOnDropHandle::new(exit), dir }
