@@ -63,6 +63,8 @@ async fn main() -> Result<()> {
     let address = TcpListener::bind("127.0.0.1:0").await?.local_addr()?.to_string();
     let client = Client::new(vec![address.clone()], Gate::default(), None, Duration::from_secs(600));
     let mut coordinator = start_coordinator(&address, folder.path())?;
+    // Until the coordinator has its port, a stand-in could be given it.
+    client.workers().await?;
 
     let began = Instant::now();
     let stand_ins: Vec<_> =

@@ -124,7 +124,7 @@ impl Scheduler {
     }
 
     /// A task whose input is being redone fetches the rest meanwhile, before more of it can be lost. Every attempt on
-    /// the worker counts here, since any of them may soon be blocked.
+    /// the worker counts here. A limit looser than `has_room_to_block` would launch and withdraw a task for ever.
     pub(crate) fn may_launch_blocked(&self, task: TaskId, worker: WorkerId) -> bool {
         let worker = &self.workers[&worker];
         let has_room = (worker.attempts.len() as u32) < BLOCKED_PER_SLOT * worker.slots;
