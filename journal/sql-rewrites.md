@@ -96,6 +96,27 @@ though it gives them one `epoch`. We keep to lengths, and the guide says so.
 We did not try to keep the unique keys that are true. They come back whenever a schema is worked out again, which our
 first attempt set off itself, by reporting their removal as a change.
 
+**A fourth hunt** ran some 1,400 queries written by hand, and 6,700 from three generators: nested joins, groups and
+subqueries; typed expressions; and USING with clashing names. The generators found only the first two rows here. The
+rest came of asking, by hand, what a function or a clause takes for granted.
+
+| Symptom | Cause | Now |
+|---|---|---|
+| `x IN (2, CASE ...)` kept 30 rows for 12 | The list is tried on no rows, where a CASE looks constant | An item is sealed |
+| `n IS NULL` was false where `n` was `(SELECT 2 FROM empty)` a level down | Our mend came after the schemas were worked out | It comes before coercion |
+| `CASE WHEN b THEN round(d, 0) ELSE d END` rounded both branches, and `round(d, 1) = d` failed | The type of `round` changes when the cast of its digits is folded | Nothing is left to fold, or the type is pinned |
+| `corr` by group of values near 1e9 was 0, not 0.035 | Sums of squares | The accumulator that keeps means |
+| `RANGE 3 PRECEDING` over dates held 34 rows for 2 | The number is not read as days | The key becomes a number |
+| `SELECT 'all', count(*) ... GROUP BY ALL` had no row for no input | The constant is a key | The keys are spelled out |
+| `length` of a list was that of its text | Coercion | Its items are counted |
+| `any_value(x ORDER BY y)`, `POSITIONAL JOIN`, and an aggregate of only outer columns | Ignored or misread | Mended, refused, refused |
+
+**USING, and names in ORDER BY.** USING was first written out without knowing any table's columns. That had to refuse
+NATURAL, brackets and `* EXCLUDE`, and could not tell an alias from an input column in ORDER BY. The SQL planner's hook
+for tables has schemas, but a schema cannot hold `k` beside `a.k`, and planning a FROM first to learn its columns would
+double the work at each level of nesting. Names alone are enough, and `syntax/columns.rs` finds them in one walk. It is
+more code than before, but DataFusion no longer sees USING at all. We built only this one.
+
 **NOT IN.** A null-aware anti join shares a flag between all partitions. The stage planner could have carried that flag
 between machines, but that would mend only an uncorrelated NOT IN at the top of a WHERE. Splitting every IN into
 "matched" and "unknown" mends it under OR, in projections and when correlated, and leaves only joins that split

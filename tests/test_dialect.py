@@ -79,6 +79,15 @@ def check(cluster, tables, query, ordered=False):
         "date_diff('month', ts, DATE '2021-01-01'), datediff('day', dt, ts), date_diff('hour', ts, DATE '2021-01-01')",
         "if(k > 1, 'a', 'b'), mod(k + 1, 3), k // 2, sign(f)",
         "k, k::DOUBLE, k, k + id * 2, (k + id) * 2, 1, 1",
+        "id + 0 IN (3, CASE WHEN k < 2 THEN 2 END), id NOT IN (7, 8, 9, CASE WHEN k < 2 THEN 2 END)",
+        "regexp_matches(s, '.*')",
+        "length([k, id]), len([s])",
+        "[k, id]::VARCHAR, (f * 1e20)::VARCHAR, (f / 1e5)::VARCHAR, f::VARCHAR",
+        "strftime(ts, '%S.%f %g %%f'), strftime(ts, '%c, %x %X%z')",
+        "f::FLOAT(53) / 7",
+        "CASE WHEN k > 1 THEN round(d, 0) ELSE d END, round(d, 1) = d, round(d, 1)::VARCHAR",
+        "CASE WHEN k > 1 THEN round(d, 0::INT) ELSE d END",
+        "count(*) OVER (ORDER BY dt RANGE BETWEEN 8 PRECEDING AND 30 FOLLOWING)",
     ],
 )
 def test_values(cluster, tables, values):
@@ -163,6 +172,14 @@ def test_subqueries_and_windows_as_values(cluster, tables, values):
         "SELECT x / 7 FROM (SELECT 0 AS x UNION ALL SELECT d FROM t)",
         "SELECT id FROM (SELECT * FROM t ORDER BY id DESC) WHERE k > 0 LIMIT 2",
         "SELECT DISTINCT ON (span) id FROM t ORDER BY span, id DESC",
+        "SELECT n IS NULL, coalesce(n, 5) FROM (SELECT (SELECT 2 FROM u WHERE id < 0) AS n FROM t)",
+        "SELECT id FROM t WHERE id IN (SELECT n FROM (SELECT half::INT AS n FROM u) u WHERE n <> t.k + 1)",
+        "SELECT id FROM t WHERE id IN (SELECT half AS k FROM u WHERE u.k <> t.k)",
+        "SELECT any_value(k ORDER BY id DESC), any_value(s ORDER BY id % 4, id) FROM t GROUP BY id > 0",
+        "SELECT 'all', count(*) FROM t WHERE id < 0 GROUP BY ALL",
+        "SELECT k, s, count(*) FROM t GROUP BY (k, s)",
+        "SELECT round(corr(id + 1e9, k + 1e9), 4) FROM t GROUP BY id > 0",
+        "SELECT id, x FROM t, unnest([k, id]) AS items (x)",
     ],
 )
 def test_joins_groups_and_filters(cluster, tables, query):
@@ -172,11 +189,36 @@ def test_joins_groups_and_filters(cluster, tables, query):
 @pytest.mark.parametrize(
     "query",
     [
+        "SELECT * FROM stored z NATURAL LEFT JOIN (SELECT 1 AS id) a",
+        "SELECT k, a.k, b.k FROM a FULL JOIN b USING (k)",
+        "SELECT b.k, k, * FROM a RIGHT JOIN b USING (k)",
+        "SELECT * FROM a NATURAL FULL JOIN b NATURAL RIGHT JOIN (SELECT k, s FROM t)",
+        "SELECT * EXCLUDE (x) REPLACE (k + y AS y) FROM a FULL JOIN b USING (k)",
+        "SELECT * FROM a FULL JOIN (b FULL JOIN (SELECT k + 3 AS k FROM t) USING (k)) USING (k)",
+        "SELECT k, y FROM a JOIN range(9) r (n) ON n = x FULL JOIN b USING (k)",
+        "SELECT k, (SELECT count(*) FROM range(9) r (n) WHERE n = k) FROM a FULL JOIN b USING (k)",
+        "SELECT k, (SELECT max(k) FROM u) FROM a FULL JOIN b USING (k)",
+        "SELECT k, n FROM a FULL JOIN b USING (k), unnest([k, 1]) AS items (n)",
+        "SELECT k, y FROM a FULL JOIN b USING (k) ORDER BY -k, y LIMIT 3",
+    ],
+)
+def test_columns_that_a_join_shares(cluster, tables, query):
+    check(cluster, tables, f"WITH a AS (SELECT id AS x, k FROM t), b (k, y) AS (SELECT half, id FROM u) {query}")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
         "SELECT * FROM t, LATERAL (SELECT row_number() OVER (ORDER BY id) FROM u WHERE u.half = t.id)",
         "SELECT * FROM t, LATERAL (SELECT DISTINCT half FROM u WHERE u.id < t.id)",
         "SELECT * FROM t, LATERAL (SELECT count(*) FROM u WHERE u.half = t.id HAVING count(*) > 1)",
         "SELECT (SELECT max(n) FROM (SELECT count(*) AS n FROM u WHERE u.half = t.id)) FROM t",
-        "SELECT * FROM stored z NATURAL LEFT JOIN (SELECT 1 AS id) a",
+        "SELECT (SELECT max(t.k) FROM u WHERE u.half = t.id) FROM t",
+        "SELECT * FROM t POSITIONAL JOIN u",
+        "SELECT DISTINCT -k AS k FROM t ORDER BY k + 0",
+        "SELECT concat([k], [id]) FROM t",
+        "SELECT nth_value(k, -1) OVER (ORDER BY id) FROM t",
+        "FROM t |> FULL JOIN u USING (id)",
         "SELECT (SELECT max(k) FROM u WHERE u.half + u.id = t.id GROUP BY u.id) FROM t",
         "SELECT s SIMILAR TO '2' FROM t",
         "SELECT d + INTERVAL '3 hours' FROM (SELECT NULL AS d UNION ALL SELECT DATE '2020-01-01')",
@@ -212,6 +254,12 @@ def test_an_error_in_a_row_names_the_column(cluster, tables, value, words):
         "SELECT sum(k)::TEXT FROM t GROUP BY id ORDER BY sum(k)",
         "SELECT id, sum(k) AS k FROM t GROUP BY id ORDER BY sum(k)",
         "SELECT DISTINCT ts::DATE FROM t ORDER BY ts::DATE",
+        "SELECT -id AS id FROM t ORDER BY id + 0",
+        "SELECT -id AS id FROM t ORDER BY t.id",
+        "SELECT -id AS id FROM t ORDER BY id",
+        "SELECT -id AS id, id % 2 * 9 AS odd FROM t ORDER BY odd + id LIMIT 4",
+        "SELECT id, -sum(k) AS k FROM t GROUP BY ALL ORDER BY max(k)",
+        "SELECT id FROM t ORDER BY (SELECT count(*) FROM u WHERE u.half = t.id), id",
         "SELECT id FROM t ORDER BY id OFFSET 1 ROWS FETCH FIRST 2 ROWS ONLY",
     ],
 )

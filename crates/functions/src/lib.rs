@@ -36,6 +36,7 @@ mod arithmetic;
 pub mod blame;
 mod bounded;
 pub mod budget;
+mod correlation;
 mod extremes;
 pub mod intervals;
 mod markers;
@@ -89,7 +90,7 @@ fn build() -> Result<SessionState> {
     for function in ranks::functions() {
         state.register_udwf(function)?;
     }
-    for function in extremes::functions().into_iter().chain([sum::function()]) {
+    for function in extremes::functions().into_iter().chain([sum::function(), correlation::function()]) {
         state.register_udaf(function)?;
     }
     Ok(state)

@@ -29,7 +29,8 @@ pub const OF_ONE_ROW: Simple = Simple {
 pub enum Marker {
     /// The simplifier works on its argument, but cannot combine it with anything outside.
     Opaque,
-    /// Like `Opaque`, but stays in the plan, so that pruning cannot see through it either.
+    /// Like `Opaque`, but stays in the plan, so that pruning cannot see through it either. It never passes for a
+    /// constant.
     Sealed,
     /// Is named by its argument in full, with casts and brackets. The simplifier removes it.
     SpelledOut,
@@ -89,6 +90,7 @@ impl ScalarUDFImpl for Marked {
     }
 
     fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        Ok(call.args.remove(0))
+        let value = call.args.remove(0);
+        Ok(if self.0 == Marker::Sealed { value.into_array(call.number_rows)?.into() } else { value })
     }
 }

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use datafusion::arrow::array::{ArrayRef, AsArray, StringArray};
 use datafusion::arrow::compute::kernels::concat_elements::concat_elements_dyn;
 use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::common::Result;
 
 use crate::simple::{Naming, Simple, as_first, cast};
 
-pub(crate) const ALL: [Simple; 4] = [TIME_AS_TEXT, WITH_SECONDS, WITHOUT_FRACTION, CONCATENATE];
+pub(crate) const ALL: [Simple; 6] =
+    [TIME_AS_TEXT, FLOAT_AS_TEXT, LIST_AS_TEXT, WITH_SECONDS, WITHOUT_FRACTION, CONCATENATE];
 
 /// `2027-01-04 10:30:15.5`, where Arrow writes `2027-01-04T10:30:15.500`.
 pub const TIME_AS_TEXT: Simple = respelling("time_as_text", |values, _| {
@@ -21,6 +23,24 @@ pub const TIME_AS_TEXT: Simple = respelling("time_as_text", |values, _| {
         let time = if has_fraction { time.trim_end_matches('0') } else { time };
         (time.replacen('T', " ", 1) + zone).into()
     })
+});
+
+/// `1e+20` and `1e-05`, where Arrow writes `1e20` and `0.00001`.
+pub const FLOAT_AS_TEXT: Simple = respelling("float_as_text", |values, _| {
+    let scientific = |text: &str| {
+        let written = format!("{:e}", text.parse::<f64>().ok()?);
+        let (digits, power) = written.split_once('e')?;
+        let power = power.parse::<i32>().ok().filter(|power| !(-4..16).contains(power))?;
+        Some(format!("{digits}e{power:+03}"))
+    };
+    respell(&values[0], |text| scientific(text).map_or(text.into(), Cow::Owned))
+});
+
+/// `[1, NULL]`, where Arrow writes `[1, ]`.
+pub const LIST_AS_TEXT: Simple = respelling("list_as_text", |values, _| {
+    let lists = ArrayFormatter::try_new(&values[0], &FormatOptions::new().with_null("NULL"))?;
+    let text = |row| values[0].is_valid(row).then(|| lists.value(row).try_to_string()).transpose();
+    Ok(Arc::new((0..values[0].len()).map(text).collect::<Result<StringArray, _>>()?))
 });
 
 /// Arrow does not read `2027-01-04 10:30`, or a time with spaces around it.
@@ -52,9 +72,9 @@ const fn respelling(name: &'static str, body: fn(&[ArrayRef], &DataType) -> Resu
     Simple { name, naming: Naming::Argument, result: |_| Some(DataType::Utf8), body }
 }
 
-fn respell(values: &ArrayRef, change: fn(&str) -> Cow<str>) -> Result<ArrayRef> {
+fn respell(values: &ArrayRef, change: impl Fn(&str) -> Cow<str>) -> Result<ArrayRef> {
     let texts = cast(values, &DataType::Utf8)?;
-    Ok(Arc::new(texts.as_string::<i32>().iter().map(|text| text.map(change)).collect::<StringArray>()))
+    Ok(Arc::new(texts.as_string::<i32>().iter().map(|text| text.map(&change)).collect::<StringArray>()))
 }
 
 /// `||` as a function, so that it can be [bounded](crate::bounded).

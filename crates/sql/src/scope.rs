@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use datafusion::arrow::datatypes::{DataType, SchemaRef, TimeUnit};
 use datafusion::catalog::{TableFunctionArgs, cte_worktable::CteWorkTable, view::ViewTable};
@@ -22,8 +22,9 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::parser::Statement;
-use datafusion::sql::planner::{ParserOptions, SqlToRel};
+use datafusion::sql::planner::{ParserOptions, SqlToRel, object_name_to_table_reference};
 use datafusion::sql::resolve::resolve_table_references;
+use datafusion::sql::sqlparser::ast::ObjectName;
 use futures::future::join_all;
 use reweave_storage::{Stores, absolute_location};
 use reweave_tables::{Definition, Table};
@@ -46,6 +47,8 @@ pub struct Scope<'a> {
     script: &'a Script,
     declarations: Vec<&'a Declaration>,
     labels: syntax::Labels,
+    /// For each declaration that is a view, once it has been asked for.
+    view_columns: Vec<OnceLock<Vec<String>>>,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,8 +76,9 @@ pub fn locate(location: &str, folder: Option<&Path>) -> String {
 
 impl<'a> Scope<'a> {
     pub fn new(catalog: &'a Script, script: &'a Script, state: &'a SessionState) -> Self {
-        let declarations = catalog.declarations.iter().chain(&script.declarations).collect();
-        Scope { state, catalog, script, declarations, labels: Default::default() }
+        let declarations: Vec<_> = catalog.declarations.iter().chain(&script.declarations).collect();
+        let view_columns = vec![OnceLock::new(); declarations.len()];
+        Scope { state, catalog, script, declarations, labels: Default::default(), view_columns }
     }
 
     /// Pins what the script's query reaches.
@@ -213,9 +217,24 @@ struct Viewpoint<'a> {
 impl Viewpoint<'_> {
     fn plan(&self, statement: &Statement) -> DataFusionResult<LogicalPlan> {
         let mut statement = statement.clone();
-        syntax::mend(&mut statement, &self.scope.labels)?;
+        syntax::mend(&mut statement, &|table| self.column_names(table), &self.scope.labels)?;
         let options = ParserOptions::from(&self.options().sql_parser).with_collect_spans(true);
         SqlToRel::new_with_options(self, options).statement_to_plan(statement)
+    }
+
+    /// Planning a view for this would double the work at each level of views.
+    fn column_names(&self, table: &ObjectName) -> Vec<String> {
+        let Ok(name) = object_name_to_table_reference(table.clone(), true) else { return Vec::new() };
+        let Some(Meaning::View(index)) = self.scope.meaning(&name, self.visible) else {
+            let schema = self.get_table_source(name).map(|table| table.schema());
+            return schema.iter().flat_map(|schema| schema.fields()).map(|field| field.name().clone()).collect();
+        };
+        let find = || {
+            let inside = self.scope.view_from(index, self.tables);
+            let mut view = self.scope.declarations[index].statement.clone();
+            syntax::mend(&mut view, &|table| inside.column_names(table), &Default::default()).unwrap_or_default()
+        };
+        self.scope.view_columns[index].get_or_init(find).clone()
     }
 
     fn plan_view(&self, index: usize) -> DataFusionResult<LogicalPlan> {

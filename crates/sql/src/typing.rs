@@ -10,7 +10,7 @@ use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr, TypePlanner,
 };
 use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, TimezoneInfo};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
 use reweave_functions::intervals::SCALE_INTERVAL;
 use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
 use reweave_functions::times::{TIMESTAMP, UTC};
@@ -25,6 +25,7 @@ impl TypePlanner for Typing {
                 DataType::Timestamp(TimeUnit::Microsecond, Some(UTC.into()))
             }
             ast::DataType::Timestamp(None, _) | ast::DataType::Datetime(None) => TIMESTAMP,
+            ast::DataType::Float(ExactNumberInfo::Precision(25..)) => DataType::Float64,
             _ => return Ok(None),
         };
         Ok(Some(Arc::new(Field::new("", data_type, true))))

@@ -10,7 +10,7 @@ use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPla
 use datafusion::optimizer::OptimizerConfig;
 use reweave_functions::intervals::AS_INTERVAL;
 use reweave_functions::numbers::{DECIMAL_AS_DOUBLE, NEAREST_WHOLE};
-use reweave_functions::texts::{TIME_AS_TEXT, WITH_SECONDS, WITHOUT_FRACTION};
+use reweave_functions::texts::{FLOAT_AS_TEXT, LIST_AS_TEXT, TIME_AS_TEXT, WITH_SECONDS, WITHOUT_FRACTION};
 
 use super::rewrite_expressions;
 
@@ -55,6 +55,8 @@ fn prepared(value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
         _ if from.is_string() && to.is_integer() => WITHOUT_FRACTION.call([value]),
         (_, DataType::Timestamp(..) | DataType::Date32) if from.is_string() => WITH_SECONDS.call([value]),
         (DataType::Timestamp(..) | DataType::Time64(_), _) if to.is_string() => TIME_AS_TEXT.call([value]),
+        _ if from.is_floating() && to.is_string() => FLOAT_AS_TEXT.call([value]),
+        _ if from.is_list() && to.is_string() => LIST_AS_TEXT.call([value]),
         (DataType::Duration(_), DataType::Interval(_)) => AS_INTERVAL.call([value]),
         _ => value,
     })

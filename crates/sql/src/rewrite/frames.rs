@@ -47,6 +47,10 @@ fn mended(key: &Expr, given: &DataType, offsets: &[&str]) -> Option<Expr> {
         }
         (DataType::Time64(_), _) if offsets.is_empty() => DataType::Int64,
         (DataType::Time32(_), _) if offsets.is_empty() => DataType::Int32,
+        // DataFusion would not read a bare number as days.
+        (DataType::Date32, _) if !offsets.is_empty() && offsets.iter().all(|days| days.parse::<u32>().is_ok()) => {
+            DataType::Int64
+        }
         (DataType::Date32, _) if offsets.iter().any(has_hours) => TIMESTAMP,
         (&DataType::Decimal128(_, scale), Some(digits)) if digits > scale => DataType::Decimal128(38, digits),
         (_, Some(digits)) if given.is_integer() => DataType::Decimal128(38, digits),

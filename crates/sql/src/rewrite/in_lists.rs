@@ -10,7 +10,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator};
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
-use reweave_functions::Marker::Opaque;
+use reweave_functions::Marker::{Opaque, Sealed};
 
 use super::rewrite_expressions;
 
@@ -25,6 +25,19 @@ pub fn simplify(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Trans
     // An aggregate may have come back under a projection.
     let revealed = if is_aggregate { simplified.data.transform_up(reveal_all) } else { reveal_all(simplified.data) }?;
     Ok(Transformed::new_transformed(revealed.data, simplified.transformed))
+}
+
+/// DataFusion tries a list on no rows, and takes it for constant if each item gives a single value, as a CASE then does.
+pub fn seal_varying_items(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    rewrite_expressions(node, |mut part, _| {
+        if let Expr::InList(test) = &mut part
+            && let Some(item) = test.list.iter_mut().find(|item| item.any_column_refs())
+        {
+            *item = Sealed.around(std::mem::take(item));
+            return Ok(Transformed::yes(part));
+        }
+        Ok(Transformed::no(part))
+    })
 }
 
 fn hide(part: Expr) -> Result<Transformed<Expr>> {

@@ -17,11 +17,13 @@ pub fn keep_nulls(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transfor
 
 fn tested_value(test: &Expr) -> Option<&Expr> {
     use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
-    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = test else { return None };
-    match (&**left, op, &**right) {
-        (text, RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch, pattern) if *pattern == lit(".*") => {
-            Some(text)
+    let (text, pattern) = match test {
+        Expr::BinaryExpr(BinaryExpr { left, op: RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch, right }) => {
+            (&**left, &**right)
         }
-        _ => None,
-    }
+        // The simplifier makes an operator of it.
+        Expr::ScalarFunction(call) if call.name() == "regexp_like" => (call.args.first()?, call.args.get(1)?),
+        _ => return None,
+    };
+    (*pattern == lit(".*")).then_some(text)
 }

@@ -17,12 +17,14 @@ mod in_lists;
 mod inner_sorts;
 mod intervals;
 mod laterals;
+mod lists;
 mod lookups;
 mod lost_nulls;
 mod mixed_numbers;
 mod multisets;
 mod null_safe_joins;
 mod percentiles;
+mod rounding;
 mod single_results;
 mod subqueries;
 #[cfg(test)]
@@ -59,6 +61,9 @@ pub fn analyze(mut plan: LogicalPlan, state: &SessionState) -> Result<LogicalPla
         frames::mend_keys,
         mixed_numbers::decimals_as_doubles,
         lookups::as_aggregates,
+        subqueries::may_be_null,
+        lists::not_as_text,
+        rounding::narrow_digits,
     ] {
         plan = everywhere(plan, rewrite, state)?;
     }
@@ -77,6 +82,7 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
         draws::draw_once,
         averages::add_whole_numbers,
         casts::mend,
+        rounding::keep_type,
         multisets::count_copies,
         subqueries::account_for_nulls,
         guards::guard_arguments,
@@ -99,7 +105,12 @@ fn finish(mut plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     if let Some(part) = whole_partitions::varying_input(&plan)? {
         return single_results::apart(&part, plan, state, finish);
     }
-    for rewrite in [whole_partitions::aggregate_and_join, percentiles::by_position, guards::guard_conditions] {
+    for rewrite in [
+        whole_partitions::aggregate_and_join,
+        percentiles::by_position,
+        guards::guard_conditions,
+        in_lists::seal_varying_items,
+    ] {
         plan = everywhere(plan, rewrite, state)?;
     }
     let tidy = optimizer(vec![Arc::new(ExtractEquijoinPredicate::new()), Arc::new(OptimizeProjections::new())]);

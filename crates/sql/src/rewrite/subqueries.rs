@@ -29,6 +29,17 @@ use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use super::unsound_joins::refuse;
 use super::{columns_of, laterals, project_as, rewrite_expressions};
 
+/// DataFusion forgets that a subquery without rows is NULL, but knows that NULLIF can be. This must come before
+/// coercion, which tells the steps above.
+pub fn may_be_null(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    rewrite_expressions(node, |part, schema| match &part {
+        Expr::ScalarSubquery(value) if !part.nullable(schema)? && !has_one_row(&value.subquery) => {
+            Ok(Transformed::yes(nullif(part, lit(ScalarValue::Null))))
+        }
+        _ => Ok(Transformed::no(part)),
+    })
+}
+
 pub fn account_for_nulls(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     if let LogicalPlan::Filter(Filter { predicate, input, .. }) = node {
         let predicate = rewrite_condition(predicate, input.schema())?;
@@ -60,11 +71,6 @@ fn rewrite_test(test: Expr, schema: &DFSchema, null: Null) -> Result<Transformed
             let exists = exists(&subquery, Arc::clone(&subquery.subquery).into())?;
             return Ok(Transformed::yes(if negated { !exists } else { exists }));
         }
-        // DataFusion forgets that a subquery without rows is NULL, but knows that NULLIF can be.
-        Expr::ScalarSubquery(ref subquery) if !test.nullable(schema)? && !has_one_row(&subquery.subquery) => {
-            let null = lit(ScalarValue::try_from(test.get_type(schema)?)?);
-            return Ok(Transformed::yes(nullif(test, null)));
-        }
         Expr::InSubquery(InSubquery { expr, subquery, negated }) => (expr, subquery, negated),
         Expr::SetComparison(SetComparison { expr, subquery, op, .. }) if has_one_row(&subquery.subquery) => {
             return Ok(Transformed::yes(binary_expr(*expr, op, Expr::ScalarSubquery(subquery))));
@@ -87,6 +93,13 @@ fn rewrite_test(test: Expr, schema: &DFSchema, null: Null) -> Result<Transformed
             &subquery,
             LogicalPlanBuilder::from(subquery.subquery.clone()).project([Expr::Column(column).alias("__value")])?,
         )?,
+        // A cast or an alias may also have the name of a column that a condition on the outer row needs.
+        _ if let LogicalPlan::Projection(values) = &*subquery.subquery
+            && let [value @ (Expr::Cast(_) | Expr::Alias(_))] = &values.expr[..] =>
+        {
+            let value = value.clone().unalias().alias("__value");
+            like(&subquery, LogicalPlanBuilder::from(values.input.clone()).project([value])?)?
+        }
         _ => subquery,
     };
     let mut result = Expr::InSubquery(InSubquery::new(value.clone(), subquery.clone(), false));

@@ -80,11 +80,10 @@ fn a_subquery_that_would_run_for_each_row_is_refused() {
 }
 
 #[test]
-fn the_merged_column_of_a_full_join_is_either_sides_or_is_refused() {
+fn the_merged_column_of_a_full_join_is_either_sides() {
     check("SELECT count(k) FROM t FULL JOIN u USING (k)", "12");
-    for query in ["SELECT k FROM t NATURAL FULL JOIN u", "SELECT * EXCLUDE (x) FROM t RIGHT JOIN u USING (k)"] {
-        assert!(error_of(&format!("{TABLES} {query}")).contains("coalesce"));
-    }
+    check("SELECT count(k) FROM (SELECT k FROM t) NATURAL FULL JOIN u", "12");
+    check("SELECT count(k) FROM (SELECT * EXCLUDE (x) FROM t FULL JOIN u USING (k))", "12");
     check("SELECT count(coalesce(t.k, u.k)) FROM t FULL JOIN u USING (k)", "12");
 }
 

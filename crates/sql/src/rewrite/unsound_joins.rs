@@ -42,7 +42,12 @@ pub fn refuse_all(plan: &LogicalPlan) -> Result<()> {
 }
 
 fn is_unsound(step: &LogicalPlan, subquery: &LogicalPlan, purpose: Use) -> Result<bool> {
+    // In SQL such an aggregate is over the outer rows.
+    let is_of_outer_rows = |call: &Expr| call.contains_outer() && !call.any_column_refs();
     let depends_on: Vec<&LogicalPlan> = match step {
+        LogicalPlan::Aggregate(total) if total.aggr_expr.iter().any(is_of_outer_rows) => {
+            return plan_err!("an aggregate in a subquery uses only the outer query's columns; move it to that query");
+        }
         LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => step.inputs(),
         LogicalPlan::Limit(limit) if limit.skip.is_some() || !std::ptr::eq(step, subquery) => step.inputs(),
         // A join gives a grand total its row for no input, but only if that is the subquery's result.

@@ -29,6 +29,10 @@ fn check(part: &Expr, node: &LogicalPlan) -> Result<TreeNodeRecursion> {
                     "the default of {name} has a fraction, but its values are integers; cast them to DOUBLE"
                 );
             }
+            // DataFusion would count from the end.
+            Some(Expr::Literal(ScalarValue::Int64(Some(..0)), _)) if role == "position" => {
+                return plan_err!("the position of {name} must not be negative; reverse the window's order");
+            }
             None | Some(Expr::Literal(..)) => {}
             Some(_) => return plan_err!("the {role} of {name} must be a constant"),
         }

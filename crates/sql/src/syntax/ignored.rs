@@ -2,10 +2,18 @@
 
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArgumentClause, FunctionArguments, GroupByExpr, Select, SelectItem, TableFactor,
+    Expr, FunctionArgumentClause, FunctionArguments, GroupByExpr, Query, Select, SelectItem, TableFactor,
 };
 
 use super::{name_of_call, plain_arguments, text_of};
+
+pub fn in_query(query: &Query) -> Result<()> {
+    match query.pipe_operators.first() {
+        // What follows would escape the steps that mend a SELECT.
+        Some(_) => plan_err!("|> is not supported; write a subquery"),
+        None => Ok(()),
+    }
+}
 
 pub fn in_select(select: &Select) -> Result<()> {
     let (GroupByExpr::All(modifiers) | GroupByExpr::Expressions(_, modifiers)) = &select.group_by;
@@ -29,6 +37,12 @@ pub fn in_table(table: &TableFactor) -> Result<()> {
     match table {
         TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => {
             plan_err!("TABLESAMPLE is not supported; write WHERE random() < 0.01 for a hundredth of the rows")
+        }
+        // The parser takes the word for an alias, and what follows for a join without a condition.
+        TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. }
+            if !alias.explicit && alias.name.value.eq_ignore_ascii_case("positional") =>
+        {
+            plan_err!("POSITIONAL JOIN is not supported; join on row_number()")
         }
         TableFactor::Table { with_ordinality: true, .. } => {
             plan_err!("WITH ORDINALITY is not supported; number the rows with row_number()")

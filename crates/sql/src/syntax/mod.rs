@@ -4,9 +4,12 @@
 //! Named windows aside, no step copies a part of the tree. So the size that was checked stays true, and `random()` is
 //! still drawn once.
 
+mod columns;
 mod draws;
+mod groups;
 mod ignored;
 mod names;
+mod order;
 mod precedence;
 mod spellings;
 mod using;
@@ -18,8 +21,9 @@ use datafusion::common::{DataFusionError, Result};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, OrderBy, Query, Select, SetExpr,
-    TableFactor, Value, VisitMut, VisitorMut, visit_expressions_mut,
+    ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, OrderBy,
+    Query, Select, SetExpr, Statement as Sql, TableFactor, Value, VisitMut, VisitorMut, WildcardAdditionalOptions,
+    visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -29,12 +33,22 @@ pub use draws::Labels;
 
 use crate::unique_keys;
 
-pub fn mend(statement: &mut Statement, labels: &Labels) -> Result<()> {
-    let Statement::Statement(sql) = statement else { return Ok(()) };
+/// Returns the names of the columns of a query or a view.
+pub fn mend(statement: &mut Statement, declared: columns::Declared, labels: &Labels) -> Result<Vec<String>> {
+    let Statement::Statement(sql) = statement else { return Ok(Vec::new()) };
     each_expression(sql, precedence::mend);
     sql.visit(&mut Mend).break_value().map_or(Ok(()), Err)?;
+    let columns = match &mut **sql {
+        Sql::Query(query) => columns::resolve(query, declared)?,
+        Sql::CreateView(view) => match columns::resolve(&mut view.query, declared)? {
+            own if view.columns.is_empty() => own,
+            _ => view.columns.iter().map(|column| normalized(&column.name)).collect(),
+        },
+        _ => Vec::new(),
+    };
+    sql.visit(&mut Finish).break_value().map_or(Ok(()), Err)?;
     labels.attach(sql);
-    Ok(())
+    Ok(columns)
 }
 
 struct Mend;
@@ -50,12 +64,20 @@ impl VisitorMut for Mend {
 
     fn post_visit_query(&mut self, query: &mut Query) -> Flow {
         spellings::in_query(query);
-        flow(mend_selects(&mut query.body, &mut query.order_by))
+        flow(
+            ignored::in_query(query)
+                .and_then(|()| each_select(&mut query.body, &mut query.order_by, windows::write_out)),
+        )
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> Flow {
         spellings::in_select(select);
         flow(ignored::in_select(select))
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> Flow {
+        groups::spell_out(select);
+        ControlFlow::Continue(())
     }
 
     fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> Flow {
@@ -69,18 +91,31 @@ impl VisitorMut for Mend {
     }
 }
 
-/// The steps that need a SELECT together with its ORDER BY.
-fn mend_selects(body: &mut SetExpr, order: &mut Option<OrderBy>) -> Result<()> {
-    match body {
-        SetExpr::Select(select) => {
-            windows::write_out(select, order)?;
-            using::resolve(select, order)?;
+/// The steps that come after names have been resolved.
+struct Finish;
+
+impl VisitorMut for Finish {
+    type Break = DataFusionError;
+
+    fn post_visit_query(&mut self, query: &mut Query) -> Flow {
+        flow(each_select(&mut query.body, &mut query.order_by, |select, order| {
             names::tell_apart(select, order);
             select.from.iter_mut().for_each(unique_keys::bracket);
             Ok(())
-        }
+        }))
+    }
+}
+
+/// For a step that needs a SELECT together with its ORDER BY.
+fn each_select(
+    body: &mut SetExpr,
+    order: &mut Option<OrderBy>,
+    step: fn(&mut Select, &mut Option<OrderBy>) -> Result<()>,
+) -> Result<()> {
+    match body {
+        SetExpr::Select(select) => step(select, order),
         SetExpr::SetOperation { left, right, .. } => {
-            [left, right].into_iter().try_for_each(|side| mend_selects(side, &mut None))
+            [left, right].into_iter().try_for_each(|side| each_select(side, &mut None, step))
         }
         _ => Ok(()),
     }
@@ -133,8 +168,52 @@ fn normalized(name: &Ident) -> String {
     IdentNormalizer::new(true).normalize(name.clone())
 }
 
+/// The reverse of [`normalized`].
+fn identifier(name: &str) -> Ident {
+    if name == name.to_lowercase() { Ident::new(name) } else { Ident::with_quote('"', name) }
+}
+
+fn last_name(name: &ObjectName) -> String {
+    name.0.last().and_then(|name| name.as_ident()).map(normalized).unwrap_or_default()
+}
+
 fn name_of_call(call: &Function) -> String {
-    call.name.0.last().and_then(|name| name.as_ident()).map(normalized).unwrap_or_default()
+    last_name(&call.name)
+}
+
+/// If it is a column, with or without its table.
+fn column_name(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Nested(inner) => column_name(inner),
+        Expr::Identifier(name) => Some(normalized(name)),
+        Expr::CompoundIdentifier(parts) => parts.last().map(normalized),
+        _ => None,
+    }
+}
+
+fn has_subquery(expr: &mut Expr) -> bool {
+    let mut found = false;
+    each_expression(expr, |part| {
+        found |= matches!(part, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. })
+    });
+    found
+}
+
+fn star_without(columns: &[impl AsRef<str>]) -> WildcardAdditionalOptions {
+    let names = columns.iter().map(|name| identifier(name.as_ref()).into()).collect();
+    let opt_exclude = (!columns.is_empty()).then_some(ExcludeSelectItem::Multiple(names));
+    WildcardAdditionalOptions { opt_exclude, ..Default::default() }
+}
+
+/// `SELECT * FROM rows`.
+fn select_from(rows: &str) -> Select {
+    parser(&format!("SELECT * FROM {rows}")).parse_select().expect("a template is SQL")
+}
+
+/// Bare tokens have no places, which errors would take for places in the script.
+fn parser(template: &str) -> Parser<'static> {
+    let tokens = Tokenizer::new(&GenericDialect, template).tokenize().expect("a template is SQL");
+    Parser::new(&GenericDialect).with_tokens(tokens)
 }
 
 fn number(value: usize) -> Expr {
@@ -144,9 +223,7 @@ fn number(value: usize) -> Expr {
 /// The expression `template`, with `values` moved to where it has `$1`, `$2` and so on, once each.
 fn fill<'a>(template: &str, values: impl IntoIterator<Item = &'a mut Expr>) -> Expr {
     let mut values: Vec<Expr> = values.into_iter().map(take).collect();
-    // Bare tokens have no places, which errors would take for places in the script.
-    let tokens = Tokenizer::new(&GenericDialect, template).tokenize().expect("a template is SQL");
-    let mut filled = Parser::new(&GenericDialect).with_tokens(tokens).parse_expr().expect("a template is SQL");
+    let mut filled = parser(template).parse_expr().expect("a template is SQL");
     each_expression(&mut filled, |part| {
         if let Expr::Value(value) = part
             && let Value::Placeholder(name) = &value.value

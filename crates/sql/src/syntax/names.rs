@@ -4,52 +4,17 @@
 
 use std::collections::{HashMap, HashSet};
 
-use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByExpr, OrderByKind, Select, SelectItem, WindowType,
-};
+use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Ident, OrderBy, Select, SelectItem, WindowType};
 
-use super::{each_expression, fill, number, take};
+use super::{each_expression, fill, has_subquery, number, order, take};
 
 pub fn tell_apart(select: &mut Select, order: &mut Option<OrderBy>) {
-    order_by_place(select, order);
     spell_out_keys(select, order);
     alias_items(select, order);
 }
 
-/// In `SELECT sum(v) AS v ... ORDER BY sum(v)`, DataFusion would sum the output's column again.
-fn order_by_place(select: &Select, order: &mut Option<OrderBy>) {
-    // DataFusion compares these keys with those of ORDER BY as they are written.
-    if matches!(select.distinct, Some(Distinct::On(_))) {
-        return;
-    }
-    for key in order_keys(order).iter_mut().filter(|key| !is_column(&key.expr) && !matches!(key.expr, Expr::Value(_))) {
-        let mut items = select.projection.iter().map_while(|item| match item {
-            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
-            _ => None,
-        });
-        if let Some(index) = items.position(|item| *item == key.expr) {
-            key.expr = number(index + 1);
-        }
-    }
-}
-
-fn order_keys(order: &mut Option<OrderBy>) -> &mut [OrderByExpr] {
-    match order {
-        Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) => keys,
-        _ => &mut [],
-    }
-}
-
 fn is_column(expr: &Expr) -> bool {
     matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
-}
-
-fn has_subquery(expr: &mut Expr) -> bool {
-    let mut found = false;
-    each_expression(expr, |part| {
-        found |= matches!(part, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. })
-    });
-    found
 }
 
 /// Whether ORDER BY has a part that DataFusion would mistake for this item, as `v` for `v::TEXT`.
@@ -111,7 +76,7 @@ fn alias_items(select: &mut Select, order: &mut Option<OrderBy>) {
                 _ => Ident::with_quote('"', format!("{expr}_{earlier}")),
             };
             *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
-        } else if !is_column(expr) && order_keys(order).iter().any(|key| key.expr == number(place)) {
+        } else if !is_column(expr) && order::keys(order).iter().any(|key| key.expr == number(place)) {
             // After a GROUP BY, DataFusion finds an item by its place only if it has an alias.
             *item = SelectItem::ExprWithAlias { alias: Ident::with_quote('"', expr.to_string()), expr: take(expr) };
         }

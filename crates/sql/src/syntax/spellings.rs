@@ -1,12 +1,13 @@
 //! What the standard, PostgreSQL or DuckDB spell in one way, and DataFusion only in another.
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Function, Ident, JoinOperator, LimitClause, ObjectName, OrderByExpr, OrderByKind, Query,
-    Select, SelectFlavor, SelectItem, SetExpr, TableAliasColumnDef, TableFactor, Value, ValueWithSpan,
+    BinaryOperator, Expr, Function, FunctionArguments, Ident, JoinOperator, LimitClause, NullTreatment, ObjectName,
+    OrderByExpr, OrderByKind, Query, Select, SelectFlavor, SelectItem, SetExpr, TableAliasColumnDef, TableFactor,
+    Value, ValueWithSpan,
 };
 use itertools::Itertools;
 
-use super::{fill, number, plain_arguments, text_of};
+use super::{fill, number, plain_arguments, select_from, text_of};
 
 pub fn in_query(query: &mut Query) {
     fetch_as_limit(query);
@@ -55,13 +56,26 @@ pub fn in_select(select: &mut Select) {
     select.selection.iter_mut().for_each(rows_in_as_exists);
 }
 
-/// As in PostgreSQL, `unnest(list) AS x` names its column too.
 pub fn in_table(table: &mut TableFactor) {
-    if let TableFactor::UNNEST { alias: Some(alias), array_exprs, .. } = table
-        && alias.columns.is_empty()
-        && array_exprs.len() == 1
-    {
-        alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
+    match table {
+        TableFactor::UNNEST { alias, array_exprs, .. } => {
+            // As in PostgreSQL, `unnest(list) AS x` names its column too.
+            if let Some(alias) = alias.as_mut().filter(|alias| alias.columns.is_empty() && array_exprs.len() == 1) {
+                alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
+            }
+        }
+        // A join with a name is a subquery, whose `*` may have to be written out.
+        TableFactor::NestedJoin { table_with_joins, alias: alias @ Some(_) } => {
+            let mut derived = select_from("(SELECT * FROM joined)").from.remove(0).relation;
+            if let TableFactor::Derived { subquery, alias: name, .. } = &mut derived
+                && let SetExpr::Select(select) = &mut *subquery.body
+            {
+                std::mem::swap(&mut select.from[0], table_with_joins);
+                *name = alias.take();
+            }
+            *table = derived;
+        }
+        _ => {}
     }
 }
 
@@ -104,6 +118,11 @@ pub fn in_expression(expr: &mut Expr) {
             if let Some(exact) = long_as_decimal(digits) =>
         {
             *expr = exact
+        }
+        // Between square brackets, DataFusion does not see the columns of an outer query.
+        Expr::Array(list) => {
+            let places = (1..=list.elem.len()).map(|place| format!("${place}")).join(", ");
+            *expr = fill(&format!("make_array({places})"), &mut list.elem)
         }
         // DataFusion's is XOR.
         Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right } => {
@@ -158,13 +177,31 @@ fn in_call(call: &mut Function) -> Option<Expr> {
         call.name = ObjectName::from(Ident::with_span(span, known));
         return None;
     }
+    // DataFusion's ignores an ORDER BY.
+    if name == "any_value" && matches!(&call.args, FunctionArguments::List(list) if !list.clauses.is_empty()) {
+        call.name = ObjectName::from(Ident::with_span(span, "first_value"));
+        call.null_treatment = Some(NullTreatment::IgnoreNulls);
+        return None;
+    }
     let mut arguments = plain_arguments(&mut call.args);
     if let ("count_if", [test]) = (name.as_str(), &mut arguments[..]) {
         **test = fill("CASE WHEN $1 THEN 1 END", [&mut **test]);
         call.name = ObjectName::from(Ident::with_span(span, "count"));
         return None;
     }
+    if let ("strftime", [_, format]) = (name.as_str(), &mut arguments[..])
+        && let Some(format) = text_of(format)
+    {
+        *format = as_to_char_reads(format);
+    }
     Some(fill(&definition(&name, arguments.len())?, arguments))
+}
+
+/// Some of DuckDB's letters mean something else to DataFusion.
+fn as_to_char_reads(format: &str) -> String {
+    let letters = [("%g", "%3f"), ("%f", "%6f"), ("%n", "%9f"), ("%c", "%F %T"), ("%x", "%F"), ("%z", "+00")];
+    let respell = |part: &str| letters.iter().fold(part.to_owned(), |part, (theirs, ours)| part.replace(theirs, ours));
+    format.split("%%").map(respell).join("%%")
 }
 
 fn synonym(name: &str) -> Option<&'static str> {
@@ -173,6 +210,7 @@ fn synonym(name: &str) -> Option<&'static str> {
         "ifnull" | "nvl" => "coalesce",
         "ceiling" => "ceil",
         "datediff" => "date_diff",
+        "len" => "length",
         "list" => "array_agg",
         "rand" => "random",
         "regexp_matches" => "regexp_like",

@@ -1,232 +1,234 @@
 //! After `a JOIN b USING (k)`, a bare `k` is whichever side has a value, and `*` shows it once.
 //!
 //! DataFusion takes the left side's for a bare name, finds it ambiguous in WHERE and in a later USING, and for `*`
-//! takes that of the table whose name sorts first. So such joins are written out with ON, and their columns with
-//! qualifiers. No schemas are known here, so that is not always possible. What is left is refused if a wrong side could
-//! show.
+//! takes that of the table whose name sorts first. So it never sees USING or NATURAL: such joins are written out with
+//! ON, and their columns with qualifiers.
 
 use std::collections::HashMap;
 
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, ExcludeSelectItem, Expr, Ident, JoinConstraint, JoinOperator, ObjectName, OrderBy,
-    ReplaceSelectElement, ReplaceSelectItem, Select, SelectItem, SelectItemQualifiedWildcardKind, TableAlias,
-    TableFactor, TableWithJoins, WildcardAdditionalOptions,
+    ExcludeSelectItem, Expr, Ident, JoinConstraint, JoinOperator, ObjectName, ReplaceSelectElement, ReplaceSelectItem,
+    SelectItem, SelectItemQualifiedWildcardKind as Qualifier, TableFactor, TableWithJoins, WildcardAdditionalOptions,
 };
+use itertools::Itertools;
 
-use super::{each_own_expression, fill, normalized, take};
+use super::columns::Names;
+use super::{column_name, fill, identifier, last_name, normalized, star_without, take};
 
-pub fn resolve(select: &mut Select, order: &mut Option<OrderBy>) -> Result<()> {
-    if select.from.iter_mut().all(|tables| sharing_joins(tables).is_empty()) {
-        return Ok(());
-    }
-    let stars = select.projection.iter().filter_map(|item| match item {
-        SelectItem::Wildcard(options) => Some(options.to_string()),
-        _ => None,
-    });
-    let stars: Vec<String> = stars.collect();
-    let (mut sides, mut from) = (Sides::default(), select.from.clone());
-    // Nothing tells which side has the columns that `* EXCLUDE` names.
-    if stars.iter().all(String::is_empty) && from.iter_mut().all(|tables| sides.add(tables).is_some()) {
-        select.from = Vec::new();
-        sides.qualify(select, order, !stars.is_empty());
-        select.from = from;
-        return Ok(());
-    }
-    let is_unsafe = |keeps| keeps == Keeps::Left && !stars.is_empty() || matches!(keeps, Keeps::Right | Keeps::Both);
-    if select.from.iter_mut().flat_map(sharing_joins).any(is_unsafe) {
-        return plan_err!("this outer join cannot have USING or NATURAL; join with ON, and write coalesce(a.k, b.k)");
-    }
-    Ok(())
-}
-
-/// Which side's rows a join keeps when they have no match.
 #[derive(Clone, Copy, PartialEq)]
-enum Keeps {
-    Neither,
-    Left,
+pub enum Kind {
+    InnerOrLeft,
     Right,
-    Both,
+    Full,
+    /// Semi and anti joins.
+    OnlyLeft,
+    OnlyRight,
 }
 
-/// Only for a join that shows both sides.
-fn parts_of(join: &mut JoinOperator) -> Option<(Keeps, &mut JoinConstraint)> {
+pub fn parts_of(join: &mut JoinOperator) -> Option<(Kind, &mut JoinConstraint)> {
     use JoinOperator::*;
-    match join {
-        Join(constraint) | Inner(constraint) | CrossJoin(constraint) => Some((Keeps::Neither, constraint)),
-        Left(constraint) | LeftOuter(constraint) => Some((Keeps::Left, constraint)),
-        Right(constraint) | RightOuter(constraint) => Some((Keeps::Right, constraint)),
-        FullOuter(constraint) => Some((Keeps::Both, constraint)),
-        _ => None,
-    }
+    Some(match join {
+        Join(on) | Inner(on) | Left(on) | LeftOuter(on) => (Kind::InnerOrLeft, on),
+        Right(on) | RightOuter(on) => (Kind::Right, on),
+        FullOuter(on) => (Kind::Full, on),
+        LeftSemi(on) | LeftAnti(on) => (Kind::OnlyLeft, on),
+        RightSemi(on) | RightAnti(on) => (Kind::OnlyRight, on),
+        _ => return None,
+    })
 }
 
-/// Those with USING or NATURAL.
-fn sharing_joins(tables: &mut TableWithJoins) -> Vec<Keeps> {
-    let nested = |table: &mut TableFactor| match table {
-        TableFactor::NestedJoin { table_with_joins, .. } => sharing_joins(table_with_joins),
-        _ => Vec::new(),
+pub fn shares_columns(tables: &mut TableWithJoins) -> bool {
+    let inside = |table: &mut TableFactor| match table {
+        TableFactor::NestedJoin { table_with_joins, .. } => shares_columns(table_with_joins),
+        _ => false,
     };
-    let mut found = nested(&mut tables.relation);
-    for join in &mut tables.joins {
-        found.extend(nested(&mut join.relation));
-        if let Some((keeps, JoinConstraint::Using(_) | JoinConstraint::Natural)) = parts_of(&mut join.join_operator) {
-            found.push(keeps);
-        }
-    }
-    found
+    inside(&mut tables.relation)
+        || tables.joins.iter_mut().any(|join| {
+            let constraint = parts_of(&mut join.join_operator).map(|(_, constraint)| constraint);
+            matches!(constraint, Some(JoinConstraint::Using(_) | JoinConstraint::Natural)) || inside(&mut join.relation)
+        })
 }
 
 /// The tables of one FROM.
-#[derive(Default)]
-struct Sides {
-    /// Each table's name, and what `*` shows of it.
-    tables: Vec<(Ident, WildcardAdditionalOptions)>,
-    shared: HashMap<String, Shared>,
+pub struct Sides {
+    /// Without USING or NATURAL, DataFusion is left to read the names.
+    pub are_written_out: bool,
+    tables: Vec<(Ident, Vec<String>)>,
+    /// What `*` shows.
+    columns: Vec<Column>,
 }
 
-struct Shared {
-    /// The columns of which it is the first that is not NULL.
-    columns: Vec<Expr>,
-    /// The table among whose columns `*` shows it, if that is known.
-    shown_by: Option<usize>,
-}
-
-impl Shared {
-    fn value(&self) -> Expr {
-        let places: Vec<_> = (1..=self.columns.len()).map(|place| format!("${place}")).collect();
-        let template = if places.len() == 1 { "$1".into() } else { format!("coalesce({})", places.join(", ")) };
-        fill(&template, &mut self.columns.clone())
-    }
+struct Column {
+    name: String,
+    /// The table among whose columns it is shown.
+    table: usize,
+    /// If a join shares it: the columns of which it is the first that is not NULL.
+    shared: Vec<Expr>,
 }
 
 impl Sides {
-    /// Turns USING into ON wherever the left column is known. Gives `None` if the joins cannot be followed.
-    fn add(&mut self, tables: &mut TableWithJoins) -> Option<()> {
-        // A join does not see the tables before a comma.
-        let earlier = std::mem::take(&mut self.shared);
-        let first = self.add_table(&mut tables.relation)?;
-        for join in &mut tables.joins {
-            let right = self.add_table(&mut join.relation)?;
-            let (keeps, constraint) = parts_of(&mut join.join_operator)?;
-            match constraint {
-                JoinConstraint::Natural => return None,
-                JoinConstraint::None => {}
-                JoinConstraint::On(condition) => each_own_expression(condition, |part| self.substitute(part)),
-                JoinConstraint::Using(names) => {
-                    let mut tests = Vec::new();
-                    for name in names.iter() {
-                        let only_left = (right == first + 1).then_some(first);
-                        tests.push(self.share(name.0.last()?.as_ident()?, only_left, right, keeps)?);
-                    }
-                    if let Some(tests) = tests.into_iter().collect::<Option<Vec<_>>>() {
-                        let both = |left, right| binary(left, BinaryOperator::And, right);
-                        *constraint = JoinConstraint::On(tests.into_iter().reduce(both)?);
-                    }
+    pub fn new(are_written_out: bool) -> Self {
+        Sides { are_written_out, tables: Vec::new(), columns: Vec::new() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.tables.len()
+    }
+
+    pub fn add(&mut self, name: Ident, columns: Vec<String>) {
+        let table = self.count();
+        self.columns.extend(columns.iter().map(|name| Column { name: name.clone(), table, shared: Vec::new() }));
+        self.tables.push((name, columns));
+    }
+
+    /// Those of the tables from `first` on. A name that two of them have is left ambiguous.
+    pub fn names(&self, first: usize) -> Names {
+        let mut names = Names::new();
+        for column in self.columns.iter().filter(|column| column.table >= first) {
+            let value = (!column.shared.is_empty()).then(|| first_of(column.shared.clone()));
+            names.entry(column.name.clone()).and_modify(|earlier| *earlier = None).or_insert(value);
+        }
+        names
+    }
+
+    /// Joins the tables from `left` on with those from `right` on, and leaves a constraint that shares no column.
+    pub fn join(&mut self, left: usize, right: usize, kind: Kind, constraint: &mut JoinConstraint) -> Result<()> {
+        let (left, right) = (left..right, right..self.count());
+        let named = |tables: &std::ops::Range<usize>, name: &str, columns: &[Column]| -> Vec<usize> {
+            columns.iter().positions(|column| column.name == name && tables.contains(&column.table)).collect()
+        };
+        let keys: Vec<String> = match constraint {
+            JoinConstraint::Using(names) => names.iter().map(last_name).unique().collect(),
+            JoinConstraint::Natural => {
+                *constraint = JoinConstraint::None;
+                let names = self.columns.iter().filter(|it| right.contains(&it.table)).map(|it| it.name.clone());
+                names.filter(|name| !named(&left, name, &self.columns).is_empty()).collect()
+            }
+            _ => Vec::new(),
+        };
+        let mut tests = Vec::new();
+        for key in keys {
+            let (&[kept], &[other]) = (&named(&left, &key, &self.columns)[..], &named(&right, &key, &self.columns)[..])
+            else {
+                return plan_err!("each side of this join must have exactly one column named {key}");
+            };
+            let [first, second] = [kept, other].map(|place| self.sources(&self.columns[place]));
+            tests.push(fill("$1 = $2", [&mut first_of(first.clone()), &mut first_of(second.clone())]));
+            self.columns[kept].shared = match kind {
+                Kind::InnerOrLeft => first,
+                Kind::Right => second,
+                Kind::Full => [first, second].concat(),
+                Kind::OnlyLeft | Kind::OnlyRight => continue,
+            };
+            self.columns.remove(other);
+        }
+        if let Some(all) = tests.into_iter().reduce(|mut all, mut test| fill("$1 AND $2", [&mut all, &mut test])) {
+            *constraint = JoinConstraint::On(all);
+        }
+        self.columns.retain(|column| match kind {
+            Kind::OnlyLeft => !right.contains(&column.table),
+            Kind::OnlyRight => !left.contains(&column.table),
+            _ => true,
+        });
+        Ok(())
+    }
+
+    fn own(&self, column: &Column) -> Expr {
+        Expr::CompoundIdentifier(vec![self.tables[column.table].0.clone(), identifier(&column.name)])
+    }
+
+    fn sources(&self, column: &Column) -> Vec<Expr> {
+        if column.shared.is_empty() { vec![self.own(column)] } else { column.shared.clone() }
+    }
+
+    /// The names of a SELECT's columns. An expression goes by its text, so that NATURAL does not overlook it.
+    pub fn outputs<'a>(&self, items: impl IntoIterator<Item = &'a SelectItem>) -> Vec<String> {
+        let without = |names: Vec<&String>, options| {
+            let excluded = excluded_by(options);
+            names.into_iter().filter(|name| !excluded.contains(name)).cloned().collect()
+        };
+        let names = items.into_iter().flat_map(|item| match item {
+            SelectItem::UnnamedExpr(expr) => vec![column_name(expr).unwrap_or_else(|| expr.to_string().to_lowercase())],
+            SelectItem::ExprWithAlias { alias, .. } => vec![normalized(alias)],
+            SelectItem::Wildcard(options) => without(self.columns.iter().map(|column| &column.name).collect(), options),
+            SelectItem::QualifiedWildcard(Qualifier::ObjectName(table), options) => {
+                let meant = self.tables.iter().filter(|(name, _)| normalized(name) == last_name(table));
+                without(meant.flat_map(|(_, columns)| columns).collect(), options)
+            }
+            _ => Vec::new(),
+        });
+        names.collect()
+    }
+
+    /// A shared column keeps its name when it is written out. Its namesakes are numbered, as in `k, a.k, b.k`.
+    pub fn name_shared_items(&self, items: &mut [SelectItem]) {
+        let names = self.names(0);
+        let others = items.iter().filter(|item| !matches!(item, SelectItem::UnnamedExpr(_)));
+        let mut uses: HashMap<String, usize> = self.outputs(others).into_iter().counts();
+        for item in items {
+            if let SelectItem::UnnamedExpr(expr) = item
+                && let Some(name) = column_name(expr)
+                && let Some(Some(value)) = names.get(&name)
+            {
+                let earlier = *uses.entry(name.clone()).and_modify(|uses| *uses += 1).or_insert(1) - 1;
+                if earlier > 0 || column_name(value).is_none() && !matches!(expr, Expr::CompoundIdentifier(_)) {
+                    let alias = identifier(&if earlier > 0 { format!("{name}_{earlier}") } else { name });
+                    *item = SelectItem::ExprWithAlias { alias, expr: take(expr) };
                 }
             }
         }
-        for (name, shared) in earlier {
-            // A name that both have is left ambiguous.
-            if self.shared.remove(&name).is_none() {
-                self.shared.insert(name, shared);
-            }
-        }
-        Some(())
     }
 
-    fn add_table(&mut self, table: &mut TableFactor) -> Option<usize> {
-        let place = self.tables.len();
-        let name = match table {
-            TableFactor::Table { name, alias: None, args: None, .. } => name.0.last()?.as_ident()?.clone(),
-            TableFactor::Table { alias, .. }
-            | TableFactor::Derived { alias, .. }
-            | TableFactor::UNNEST { alias, .. } => {
-                let name = Ident::new(format!("__side_{place}"));
-                alias.get_or_insert(TableAlias { explicit: true, name, columns: Vec::new(), at: None }).name.clone()
-            }
-            _ => return None,
-        };
-        self.tables.push((name, Default::default()));
-        Some(place)
-    }
-
-    /// Notes that the table `right` shares the column `name`, and gives the test for that if it can be written.
-    fn share(&mut self, name: &Ident, only_left: Option<usize>, right: usize, keeps: Keeps) -> Option<Option<Expr>> {
-        let of = |table: usize| Expr::CompoundIdentifier(vec![self.tables[table].0.clone(), name.clone()]);
-        let first_use = only_left.map(|left| Shared { columns: vec![of(left)], shown_by: Some(left) });
-        let (before, column) = (self.shared.remove(&normalized(name)).or(first_use), of(right));
-        let test = before.as_ref().map(|left| binary(left.value(), BinaryOperator::Eq, column.clone()));
-        let after = match (keeps, before) {
-            (Keeps::Neither, None) => Some(Shared { columns: vec![column], shown_by: None }),
-            (Keeps::Neither | Keeps::Left, before) => before,
-            (Keeps::Right | Keeps::Both, before) => {
-                let mut shared = before?;
-                shared.columns.retain(|_| keeps == Keeps::Both);
-                shared.columns.push(column);
-                let shown = &mut self.tables[shared.shown_by?].1;
-                let replaced = &mut shown.opt_replace.get_or_insert(ReplaceSelectItem { items: Vec::new() }).items;
-                replaced.retain(|earlier| normalized(&earlier.column_name) != normalized(name));
-                let element =
-                    ReplaceSelectElement { expr: shared.value(), column_name: name.clone(), as_keyword: true };
-                replaced.push(element.into());
-                Some(shared)
-            }
-        };
-        self.shared.extend(after.map(|shared| (normalized(name), shared)));
-        if let ExcludeSelectItem::Multiple(hidden) =
-            self.tables[right].1.opt_exclude.get_or_insert(ExcludeSelectItem::Multiple(Vec::new()))
-        {
-            hidden.push(name.clone().into());
-        }
-        Some(test)
-    }
-
-    fn substitute(&self, part: &mut Expr) {
-        if let Expr::Identifier(name) = part
-            && let Some(shared) = self.shared.get(&normalized(name))
-        {
-            *part = shared.value();
-        }
-    }
-
-    fn qualify(mut self, select: &mut Select, order: &mut Option<OrderBy>, has_star: bool) {
-        let qualified = select.projection.iter().filter_map(|item| match item {
-            SelectItem::UnnamedExpr(Expr::CompoundIdentifier(parts)) => parts.last().map(normalized),
-            _ => None,
-        });
-        let qualified: Vec<String> = qualified.collect();
-        for item in &mut select.projection {
-            if let SelectItem::UnnamedExpr(expr) = item
-                && let Expr::Identifier(name) = expr
-                && self.shared.get(&normalized(name)).is_some_and(|shared| has_star || shared.columns.len() > 1)
-            {
-                let value = if has_star { format!("{}_1", name.value) } else { name.value.clone() };
-                *item = SelectItem::ExprWithAlias { alias: Ident { value, ..name.clone() }, expr: take(expr) };
-            }
-        }
-        each_own_expression(select, |part| self.substitute(part));
-        // In ORDER BY, a name means the output's column first.
-        for item in std::mem::take(&mut select.projection) {
-            if let SelectItem::ExprWithAlias { alias, .. } = &item {
-                self.shared.remove(&normalized(alias));
-            }
+    /// `*` becomes `a.* REPLACE (coalesce(a.k, b.k) AS k), b.* EXCLUDE (k)`.
+    pub fn write_out_stars(&self, items: &mut Vec<SelectItem>) -> Result<()> {
+        for item in std::mem::take(items) {
             match item {
-                SelectItem::Wildcard(_) => select.projection.extend(self.tables.iter().cloned().map(all_of)),
-                other => select.projection.push(other),
+                SelectItem::Wildcard(options) if self.are_written_out => items.extend(self.stars(&options)?),
+                other => items.push(other),
             }
         }
-        self.shared.retain(|name, _| !qualified.contains(name));
-        if !has_star {
-            each_own_expression(order, |part| self.substitute(part));
+        Ok(())
+    }
+
+    fn stars(&self, options: &WildcardAdditionalOptions) -> Result<Vec<SelectItem>> {
+        let (excluded, replaced) = (excluded_by(options), options.opt_replace.iter().flat_map(|all| &all.items));
+        let replaced: HashMap<_, _> = replaced.map(|item| (normalized(&item.column_name), &item.expr)).collect();
+        let is_unknown = |name: &&String| !self.columns.iter().any(|column| column.name == **name);
+        if let Some(name) = excluded.iter().chain(replaced.keys()).find(is_unknown) {
+            return plan_err!("there is no column named {name}");
         }
+        let tables = self.tables.iter().enumerate().filter_map(|(place, (table, all))| {
+            let shown = self.columns.iter().filter(|it| it.table == place && !excluded.contains(&it.name));
+            let hidden = all.iter().filter(|name| !shown.clone().any(|column| column.name == **name)).collect_vec();
+            let changed = shown.clone().filter_map(|column| {
+                let expr = replaced.get(&column.name).map_or_else(|| first_of(self.sources(column)), |&it| it.clone());
+                let item = ReplaceSelectElement { expr, column_name: identifier(&column.name), as_keyword: true };
+                (item.expr != self.own(column)).then(|| item.into())
+            });
+            let replace = Some(ReplaceSelectItem { items: changed.collect() }).filter(|all| !all.items.is_empty());
+            let own = WildcardAdditionalOptions {
+                opt_replace: replace,
+                opt_rename: options.opt_rename.clone(),
+                ..star_without(&hidden)
+            };
+            let star = SelectItem::QualifiedWildcard(Qualifier::ObjectName(ObjectName::from(table.clone())), own);
+            (all.is_empty() || hidden.len() < all.len()).then_some(star)
+        });
+        Ok(tables.collect())
     }
 }
 
-fn all_of((table, options): (Ident, WildcardAdditionalOptions)) -> SelectItem {
-    SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(ObjectName::from(table)), options)
+fn first_of(mut columns: Vec<Expr>) -> Expr {
+    let places = (1..=columns.len()).map(|place| format!("${place}")).join(", ");
+    fill(&if columns.len() == 1 { places } else { format!("coalesce({places})") }, &mut columns)
 }
 
-fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
-    Expr::BinaryOp { left: left.into(), op, right: right.into() }
+fn excluded_by(options: &WildcardAdditionalOptions) -> Vec<String> {
+    let excluded = options.opt_exclude.iter().flat_map(|names| match names {
+        ExcludeSelectItem::Single(name) => std::slice::from_ref(name),
+        ExcludeSelectItem::Multiple(names) => names,
+    });
+    let excepted = options.opt_except.iter().flat_map(|all| all.additional_elements.iter().chain([&all.first_element]));
+    excluded.map(last_name).chain(excepted.map(normalized)).collect()
 }

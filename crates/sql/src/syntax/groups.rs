@@ -1,0 +1,46 @@
+//! Spells out `GROUP BY ALL`, and takes the brackets off `GROUP BY (a, b)`.
+//!
+//! DataFusion would group by a constant too, so that `SELECT 'all', count(*) ... GROUP BY ALL` had no row for no input.
+
+use std::collections::HashSet;
+use std::sync::LazyLock;
+
+use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, SelectItem};
+
+use super::{column_name, each_expression, each_own_expression, name_of_call, number};
+
+pub fn spell_out(select: &mut Select) {
+    match &mut select.group_by {
+        GroupByExpr::All(_) => {
+            if let Some(places) = places_of_keys(&mut select.projection) {
+                select.group_by = GroupByExpr::Expressions(places, Vec::new());
+            }
+        }
+        GroupByExpr::Expressions(keys, _) => {
+            let unpacked = std::mem::take(keys).into_iter().flat_map(|key| match key {
+                Expr::Tuple(keys) if !keys.is_empty() => keys,
+                key => vec![key],
+            });
+            *keys = unpacked.collect();
+        }
+    }
+}
+
+/// Gives `None` where DataFusion's own choice will do: beside `*`, and without an aggregate.
+fn places_of_keys(items: &mut [SelectItem]) -> Option<Vec<Expr>> {
+    static AGGREGATES: LazyLock<HashSet<String>> =
+        LazyLock::new(|| reweave_functions::session_state().aggregate_functions().keys().cloned().collect());
+    let (mut places, mut has_aggregate) = (Vec::new(), false);
+    for (item, place) in items.iter_mut().zip(1..) {
+        let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else { return None };
+        let (mut aggregates, mut varies) = (false, false);
+        each_own_expression(expr, |part| {
+            aggregates |=
+                matches!(part, Expr::Function(call) if call.over.is_none() && AGGREGATES.contains(&name_of_call(call)))
+        });
+        each_expression(expr, |part| varies |= column_name(part).is_some());
+        has_aggregate |= aggregates;
+        places.extend((varies && !aggregates).then(|| number(place)));
+    }
+    has_aggregate.then_some(places)
+}
