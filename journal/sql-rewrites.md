@@ -96,7 +96,7 @@ though it gives them one `epoch`. We keep to lengths, and the guide says so.
 We did not try to keep the unique keys that are true. They come back whenever a schema is worked out again, which our
 first attempt set off itself, by reporting their removal as a change.
 
-**A fourth hunt** ran some 1,400 queries written by hand, and 6,700 from three generators: nested joins, groups and
+**A fourth hunt** ran over a thousand queries written by hand, and 6,700 from three generators: nested joins, groups and
 subqueries; typed expressions; and USING with clashing names. The generators found only the first two rows here. The
 rest came of asking, by hand, what a function or a clause takes for granted.
 

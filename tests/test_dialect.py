@@ -79,7 +79,7 @@ def check(cluster, tables, query, ordered=False):
         "date_diff('month', ts, DATE '2021-01-01'), datediff('day', dt, ts), date_diff('hour', ts, DATE '2021-01-01')",
         "if(k > 1, 'a', 'b'), mod(k + 1, 3), k // 2, sign(f)",
         "k, k::DOUBLE, k, k + id * 2, (k + id) * 2, 1, 1",
-        "id + 0 IN (3, CASE WHEN k < 2 THEN 2 END), id NOT IN (7, 8, 9, CASE WHEN k < 2 THEN 2 END)",
+        "k + 0 IN (3, CASE WHEN id > 4 THEN 1 END), k NOT IN (3, 8, 9, CASE WHEN id > 3 THEN 2 END)",
         "regexp_matches(s, '.*')",
         "length([k, id]), len([s])",
         "[k, id]::VARCHAR, (f * 1e20)::VARCHAR, (f / 1e5)::VARCHAR, f::VARCHAR",
