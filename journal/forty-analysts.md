@@ -87,3 +87,19 @@ workers idle, and every job is small at first, so both passes stay.
 **The limits.** An eighth of the cluster is all that a crowd is sure of beside an urgent job, so on eight workers the same
 crowd waits 2.9 s, and under eight there is no counter. The benchmark's clients and coordinator also share the workers'
 cores, which the simulator leaves out.
+
+## What a small query costs the coordinator
+
+On a quiet machine, clients that never pause made the job take 1.28 times as long (0bad4ec), of which the lane explains
+1.14. The rest had to be CPU that is spent outside it. A profile of the coordinator under 40 such clients showed that our
+"planning took under 0.1 s" had hidden two wastes. Its busiest function was zstd: each query sampled its tables' files
+twice, once when it was prepared and once when it was run. And each of those began a thread, whose memory had to be zeroed.
+
+| | Coordinator's CPU for each query, ms |
+|---|---|
+| a0577fc | 43.2, 37.4, 36.2, 41.0 |
+| Tables whose files have not changed are [remembered](../crates/tables/src/recent.rs) | 30.4, 30.6, 33.1, 31.9 |
+| And planning threads are reused | 25.4, 26.7, 27.6, 29.2 |
+
+In turns, on a busy machine. The clients themselves take 15 to 19 ms for each query. We did not remember listings or
+plans, since a query must see the newest files and its own `now()`.

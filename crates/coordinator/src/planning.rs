@@ -1,17 +1,25 @@
 //! The way to SQL and the planner. A script may be as hard to plan as its author likes, so all of it runs [`apart`].
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use reweave_planner::Settings;
 use reweave_protocol::api::{Problem, ProblemKind, StageOutline, Submission};
 use reweave_sql::{Catalog, Prepared};
 use reweave_storage::Stores;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
 /// Planning recurses as deeply as the query nests. Only the pages that it touches cost memory.
 const PLANNING_STACK: usize = 256 << 20;
 /// What `explain` assumes while there are no workers to ask.
 const USUAL_SLOT_MEMORY: u64 = 2 << 30;
+
+/// Only its pool of threads is used. A new thread must be given fresh memory, which a small query would notice.
+static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut threads = Builder::new_current_thread();
+    threads.thread_name("planner").thread_stack_size(PLANNING_STACK).max_blocking_threads(usize::MAX >> 1);
+    threads.build().expect("it needs nothing from the system")
+});
 
 /// Runs work on a thread of its own, so that it can hog a core or panic without harm to other jobs. Dropping the
 /// future stops the work at its next `await`.
@@ -20,7 +28,7 @@ pub async fn apart<T: Send + 'static>(
 ) -> Result<T, Problem> {
     let (mut sender, receiver) = oneshot::channel();
     let runtime = tokio::runtime::Handle::current();
-    let thread = std::thread::Builder::new().name("planner".into()).stack_size(PLANNING_STACK).spawn(move || {
+    THREADS.spawn_blocking(move || {
         let work = futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(async { work().await }));
         runtime.block_on(async {
             tokio::select! {
@@ -29,7 +37,6 @@ pub async fn apart<T: Send + 'static>(
             }
         })
     });
-    thread.map_err(failed)?;
     receiver.await.map_err(failed)?.unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(failed(format!("planning panicked: {}", message.unwrap_or("no message"))))

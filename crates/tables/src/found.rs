@@ -21,6 +21,7 @@ pub(crate) struct Survey {
 }
 
 /// A file, and what its folders or its log say about its rows.
+#[derive(Clone, PartialEq)]
 pub(crate) struct Found {
     pub file: File,
     pub labels: Vec<(String, Option<String>)>,

@@ -18,6 +18,7 @@ mod output;
 mod partitions;
 mod pin;
 mod read;
+mod recent;
 mod scan;
 mod skipped;
 mod table;

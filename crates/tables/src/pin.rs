@@ -10,24 +10,37 @@ use url::Url;
 
 use crate::found::Found;
 use crate::listing::{self, Listed};
+use crate::recent::{self, Listing};
 use crate::text::{Guess, TextOptions};
 use crate::types::plain;
 use crate::{Definition, Error, File, Format, Layout, Result, Table, columnar, delta, partitions, text};
 
 pub(crate) async fn pin(definition: &Definition, stores: &Stores) -> Result<Table> {
     let format = definition.format;
-    let mut options = TextOptions::parse(format, &definition.options)?;
+    let options = TextOptions::parse(format, &definition.options)?;
     let locations = listing::expand(&definition.locations)?;
     let location = locations.first().ok_or_else(|| Error::Script("a table needs a location".into()))?;
     let declared = definition.schema.iter().flat_map(|schema| schema.fields().iter());
     let mut fields: Vec<Field> =
         declared.map(|field| Field::new(field.name(), plain(field.data_type()), field.is_nullable())).collect();
 
-    let (found, mut partition_names) = match format {
+    let (found, partition_names) = match format {
         Format::Delta if locations.len() > 1 => return Err(Error::Script("a Delta table has one location".into())),
         Format::Delta => delta::pin(location, &mut fields, stores).await?,
         _ => list(definition, &locations, &fields, stores).await?,
     };
+    let listing = Listing { definition: definition.clone(), fields, partition_names, found };
+    if let Some(table) = recent::recall(&listing) {
+        return Ok(table);
+    }
+    let table = survey(&listing, options, location, stores).await?;
+    recent::remember(listing, &table);
+    Ok(table)
+}
+
+async fn survey(listing: &Listing, mut options: TextOptions, location: &Url, stores: &Stores) -> Result<Table> {
+    let (format, found) = (listing.definition.format, &listing.found);
+    let (mut fields, mut partition_names) = (listing.fields.clone(), listing.partition_names.clone());
     let is_stored = |field: &Field| !partition_names.contains(field.name());
     let stored: Vec<Field> = fields.iter().filter(|field| is_stored(field)).cloned().collect();
     options.is_inferred = stored.is_empty();
@@ -64,7 +77,7 @@ pub(crate) async fn pin(definition: &Definition, stores: &Stores) -> Result<Tabl
 
     let partition_columns = partition_names
         .iter()
-        .map(|name| add_partition_column(name, &mut fields, &found, &mut files))
+        .map(|name| add_partition_column(name, &mut fields, found, &mut files))
         .collect::<Result<_>>()?;
     let share_of = |field: &Field| match survey.fields.iter().position(|stored| stored.name() == field.name()) {
         Some(stored) => survey.shares[stored],

@@ -169,3 +169,19 @@ fn condition(table: &Table, sql: &str) -> How {
 fn assert_has(text: impl ToString, part: &str) {
     assert!(text.to_string().contains(part), "{:?} lacks {part:?}", text.to_string());
 }
+
+#[tokio::test]
+async fn a_table_that_is_pinned_again_has_the_columns_that_its_files_have_now() {
+    let place = Place::new();
+    let columns = async || {
+        let table = place.table(Format::Csv, "t/", "").await;
+        (table.schema.fields().iter().map(|field| field.name().clone()).collect::<Vec<_>>(), table.files.len())
+    };
+    place.put("t/a.csv", "x\n1\n");
+    assert_eq!(columns().await, (vec!["x".to_owned()], 1));
+    place.put("other.csv", "y\n1\n");
+    std::fs::rename(place.path("other.csv"), place.path("t/a.csv")).unwrap();
+    assert_eq!(columns().await, (vec!["y".to_owned()], 1));
+    place.put("t/b.csv", "y\n2\n");
+    assert_eq!(columns().await, (vec!["y".to_owned()], 2));
+}
