@@ -50,5 +50,26 @@ they all run at once. Four values of 15 MB had taken the coordinator to 476 MiB.
 **Cost.** None that we could see. Nightly on 20M scans, in seconds of user CPU, alternately on a busy machine: 37.0,
 41.3, 34.8, 32.3, 45.9 before, and 35.7, 27.7, 38.8, 40.1, 28.8 after.
 
-**What is left.** Nothing checks inside one call to a library, nor in a sink. The coordinator has limits but no fuse,
-and can be kept busy: 300 aggregates joined by `||` take it 3 s to plan, and 900 had not been planned after 45 s.
+## Then somebody attacked it
+
+A tester who had not seen this work had 20 minutes, and found 17 more ways. Eight were on workers, inside one step: a
+cast to `BIGINT[300000000]`, a pattern of 400,000 classes, a list of 50 million bytes that is then compared. Those steps
+now say beforehand what they may take. Nine were on the **coordinator**, and one of them was far worse than a lost worker:
+a `CUBE` of 26 keys passed 2 GiB *after* its job was logged, and so again after each restart.
+
+`CUBE` is now weighed with the script. But most of the nine grow inside DataFusion's parser and optimizer, where we have no
+loop to put a check in: an alias of 5,000 terms used 5,000 times, a filter pushed through 28 doublings, a constant of type
+`BIGINT[1000000000]`. A limit for each would again be one query behind. So we took an option that we had
+[rejected](huge-queries.md), and the allocator now *abandons* a thread that takes 512 MiB to plan
+([`meter.rs`](../crates/functions/src/meter.rs)). Our objection had been that it keeps its locks and its memory. In parsing
+and optimizing it has no locks. The memory is lost, but only by a query that would otherwise have ended the process, and
+a single huge request loses nothing, since it is never granted. Those queries now fail within 6 s, with the coordinator
+at 65 to 665 MiB. A process for planning would lose nothing, but the plan would have to be made a second time, on this
+side of it, for every small query.
+
+We then repeated each of 73 pieces of syntax up to the length of a script. None crashed it, but two, such as
+`cast(cast(...`, kept the parser busy with no end in sight. So calls of the allocator are limited too.
+
+**What is left.** Nothing checks inside one call on a worker, nor in a sink: `regexp_match` with 100 nested groups over
+10 MB still reaches 1,279 MiB. Each abandoned plan can cost the coordinator 600 MiB, so a dozen, sent on purpose, would
+force a restart. Forty nested `struct(s, s)` keep one of its cores busy for a long time.

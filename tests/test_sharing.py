@@ -165,8 +165,8 @@ def doubled(value, first):
     return f"WITH v0 AS (SELECT {first} AS s FROM range(10000)){steps} SELECT count(DISTINCT s) FROM v40"
 
 
-def many(template):
-    return ", ".join(template.replace("#", str(number)) for number in range(2, 900))
+def many(template, count=900):
+    return ", ".join(template.replace("#", str(number)) for number in range(2, 2 + count))
 
 
 # Sorted, so that the value is made once and not by each expression that uses it.
@@ -187,6 +187,18 @@ HUGE = {
     "many aggregates": f"SELECT {many('max(v) FILTER (WHERE id <> #)')} FROM {WIDE}",
     "many windows": f"SELECT {many('first_value(v) OVER (ORDER BY id ROWS # PRECEDING)')} FROM {WIDE}",
     "many subqueries": "SELECT " + many("(SELECT repeat('x', 5000000 + value) FROM range(#) LIMIT 1) AS c#"),
+    "a list of narrow items": "SELECT DISTINCT array_repeat(1::TINYINT, 50000000 + value) FROM range(1)",
+    "a wide type": "SELECT (CASE WHEN value < 0 THEN [value] END)::BIGINT[300000000] IS NULL FROM range(1)",
+    "a constant of a wide type": "SELECT NULL::BIGINT[1000000000]",
+    "a long pattern": r"SELECT regexp_like('a', repeat('\w', 400000 + value)) FROM range(1)",
+    "a long LIKE": "SELECT 'a' LIKE repeat('_%', 10000000 + value) FROM range(1)",
+    "a long constant pattern": r"SELECT 'a' || value ~ repeat('\pL', 300000) FROM range(1)",
+    "a large cube": f"SELECT 1 FROM range(1) GROUP BY CUBE ({many('value + #', 26)})",
+    "an alias in many places": f"""
+        SELECT greatest({many("value + #", 5000)}) AS x FROM range(2) GROUP BY 1 HAVING greatest({many("x", 5000)}) > 0""",
+    "a deep type": "SELECT NULL::INT" + "[]" * 400_000,
+    "a deep ARRAY": "SELECT NULL::" + "ARRAY<" * 170_000,
+    "a deep interval": "SELECT " + "INTERVAL " * 60_000 + "1",
     "one long value": "SELECT length(repeat(CAST(value AS VARCHAR), 2000000000)) FROM range(3)",
     "a batch of long values": "SELECT max(repeat(CAST(value AS VARCHAR), 50000)) FROM range(100000)",
     "a batch of long lists": "SELECT max(cardinality(range(value, 1000000))) FROM range(100000)",
@@ -233,3 +245,10 @@ def test_a_task_that_fills_its_worker_is_stopped_and_its_neighbour_is_not(tmp_pa
         assert cluster.query("SELECT 1 AS n").rows["n"].to_pylist() == [1]
         events = cluster.events(neighbour)
         assert neighbour.client.running and events.of("task_started") and not events.of("task_stopped")
+
+
+def test_small_subqueries_leave_their_room_to_a_large_one(tmp_path):
+    small = many("(SELECT max(value + #) FROM range(9))", 9).replace("), (", ") + (")
+    query = f"SELECT cardinality((SELECT array_agg(value) FROM range(600000))) + {small} AS n"
+    with Cluster(tmp_path, workers=1) as cluster:
+        assert cluster.query(query).rows["n"].to_pylist() == [600_000 + sum(range(10, 19))]

@@ -20,6 +20,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use mimalloc::MiMalloc;
+use reweave_functions::meter;
 use reweave_operators::fuse::{self, resident_bytes};
 
 /// The bindings leave this option unnamed.
@@ -93,25 +94,25 @@ fn allow_huge_pages(is_allowed: bool) {
 // SAFETY: every call is passed on to mimalloc unchanged.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        meter::count(layout.size() as isize);
         before_allocating(layout.size());
-        fuse::count(layout.size() as isize);
         unsafe { MiMalloc.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        meter::count(layout.size() as isize);
         before_allocating(layout.size());
-        fuse::count(layout.size() as isize);
         unsafe { MiMalloc.alloc_zeroed(layout) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        meter::count(size as isize - layout.size() as isize);
         before_allocating(size);
-        fuse::count(size as isize - layout.size() as isize);
         unsafe { MiMalloc.realloc(block, layout, size) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        fuse::count(-(layout.size() as isize));
+        meter::count(-(layout.size() as isize));
         unsafe { MiMalloc.dealloc(block, layout) }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
+use reweave_functions::meter;
 use reweave_planner::Settings;
 use reweave_protocol::api::{Problem, ProblemKind, StageOutline, Submission};
 use reweave_sql::{Catalog, Prepared};
@@ -21,14 +22,16 @@ static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
     threads.build().expect("it needs nothing from the system")
 });
 
-/// Runs work on a thread of its own, so that it can hog a core or panic without harm to other jobs. Dropping the
-/// future stops the work at its next `await`.
+/// Runs work on a thread of its own, so that it can hog a core, panic or be abandoned without harm to other jobs.
+/// Dropping the future stops the work at its next `await`.
 pub async fn apart<T: Send + 'static>(
     work: impl AsyncFnOnce() -> Result<T, Problem> + Send + 'static,
 ) -> Result<T, Problem> {
     let (mut sender, receiver) = oneshot::channel();
     let runtime = tokio::runtime::Handle::current();
+    let (abandon, abandoned) = oneshot::channel();
     THREADS.spawn_blocking(move || {
+        meter::if_abandoned(move || _ = abandon.send(()));
         let work = futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(async { work().await }));
         runtime.block_on(async {
             tokio::select! {
@@ -37,7 +40,14 @@ pub async fn apart<T: Send + 'static>(
             }
         })
     });
-    receiver.await.map_err(failed)?.unwrap_or_else(|panic| {
+    let outcome = tokio::select! {
+        outcome = receiver => outcome.map_err(failed)?,
+        Ok(()) = abandoned => {
+            tracing::warn!("a script was too large to plan; what it took is not freed until this process restarts");
+            return Err(Problem::new(ProblemKind::BadRequest, "this script takes too much memory or time to plan; simplify it"));
+        }
+    };
+    outcome.unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(failed(format!("planning panicked: {}", message.unwrap_or("no message"))))
     })

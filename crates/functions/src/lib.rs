@@ -41,6 +41,7 @@ mod extremes;
 pub mod intervals;
 mod markers;
 mod mended;
+pub mod meter;
 pub mod numbers;
 mod precision;
 mod random;

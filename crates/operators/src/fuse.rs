@@ -1,7 +1,7 @@
 //! The last defence of a worker's memory: it stops a task that would otherwise take the process down.
 //!
 //! Everything else foresees what one expression or one operator takes. But a query chooses how many it has, and a
-//! thousand may each copy the same wide value. So the allocator [counts](count) what a task's thread really takes, and
+//! thousand may each copy the same wide value. So the allocator [counts](meter) what a task's thread really takes, and
 //! each loop whose length the query chooses [checks](check) that count. The allocator cannot refuse by itself, because
 //! it may not unwind.
 //!
@@ -17,37 +17,34 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::array::RecordBatch;
+use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, FieldRef, Schema};
 use bytesize::ByteSize;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Result, exec_err};
 use datafusion::logical_expr::ColumnarValue;
+use datafusion::physical_expr::expressions::{CastExpr, TryCastExpr};
 use datafusion::physical_expr::{PhysicalExpr, PhysicalExprRef};
+use reweave_functions::meter;
 
 use crate::batches::{Batches, bytes_in};
 
 /// The program itself may fill a worker that is smaller than this.
 const LEAST_CEILING_BYTES: usize = 256 << 20;
 
+/// What a sort, a cast or a Parquet writer may take for an item of a list, however small the item.
+const ITEM_BYTES: usize = 32;
+
 /// The size at which the process is nearly full.
 static CEILING: AtomicUsize = AtomicUsize::new(usize::MAX);
 
 thread_local! {
-    /// What this thread has allocated and not freed, since its task was last asked for a batch.
-    static TAKEN: Cell<usize> = const { Cell::new(0) };
     static ALLOWED: Cell<usize> = const { Cell::new(usize::MAX) };
 }
 
 /// Leaves an eighth for what is allocated between two checks.
 pub fn protect_worker_of(bytes: usize) {
     CEILING.store((bytes / 8 * 7).max(LEAST_CEILING_BYTES), Relaxed);
-}
-
-/// For the allocator to call with each change.
-#[inline]
-pub fn count(bytes: isize) {
-    TAKEN.set(TAKEN.get().saturating_add_signed(bytes));
 }
 
 /// The size of this process, where the system tells it. It allocates nothing.
@@ -63,7 +60,7 @@ pub fn resident_bytes() -> Option<usize> {
 /// allocates may be freed by another thread, and would count for ever.
 pub(crate) fn guard(mut batches: Batches, memory: u64) -> Batches {
     Box::new(std::iter::from_fn(move || {
-        TAKEN.set(0);
+        meter::begin_anew();
         ALLOWED.set(memory as usize / 2 * 3);
         let batch = batches.next();
         ALLOWED.set(usize::MAX);
@@ -77,8 +74,8 @@ pub(crate) fn check() -> Result<()> {
 
 /// Also counts `bytes` that are about to be taken at once.
 pub(crate) fn check_room_for(bytes: usize) -> Result<()> {
-    let needed = TAKEN.get() + bytes;
-    if needed <= ALLOWED.get() || resident_bytes().unwrap_or(needed) + bytes <= CEILING.load(Relaxed) {
+    let needed = meter::taken().saturating_add(bytes);
+    if needed <= ALLOWED.get() || resident_bytes().unwrap_or(needed).saturating_add(bytes) <= CEILING.load(Relaxed) {
         return Ok(());
     }
     exec_err!(
@@ -86,6 +83,27 @@ pub(crate) fn check_room_for(bytes: usize) -> Result<()> {
          expressions, filter out the widest rows, or give workers more --memory or fewer --slots",
         ByteSize(needed as u64)
     )
+}
+
+/// What the next step may need for these values. Columns and fields can all share one buffer until it copies each.
+pub(crate) fn working_bytes(values: &dyn Array) -> usize {
+    if let Some(fields) = values.as_struct_opt() {
+        return fields.columns().iter().map(|field| working_bytes(field)).sum();
+    }
+    let Some(lists) = values.as_list_opt::<i32>() else { return 2 * bytes_in(values, 0..values.len()) };
+    let (start, end) = (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
+    working_bytes(&lists.values().slice(start, end - start)).max((end - start) * ITEM_BYTES)
+}
+
+/// What a value of this type takes even if it is NULL, where the query chooses that.
+fn fixed_bytes(data_type: &DataType) -> usize {
+    match data_type {
+        DataType::FixedSizeBinary(bytes) => *bytes as usize,
+        DataType::FixedSizeList(item, count) => fixed_bytes(item.data_type()).saturating_mul(*count as usize),
+        DataType::List(item) => fixed_bytes(item.data_type()),
+        DataType::Struct(fields) => fields.iter().map(|it| fixed_bytes(it.data_type())).fold(0, usize::saturating_add),
+        other => other.primitive_width().unwrap_or(4),
+    }
 }
 
 /// The same expression, with a check after each step of it.
@@ -103,12 +121,13 @@ struct Fused(PhysicalExprRef);
 
 impl PhysicalExpr for Fused {
     fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
+        let cast = self.0.downcast_ref().map(CastExpr::cast_type);
+        if let Some(target) = cast.or_else(|| self.0.downcast_ref().map(TryCastExpr::cast_type)) {
+            check_room_for(fixed_bytes(target).saturating_mul(batch.num_rows()))?;
+        }
         let value = self.0.evaluate(batch)?;
         match &value {
-            // A struct's fields can all share one buffer, until the next step copies each.
-            ColumnarValue::Array(array) if matches!(array.data_type(), DataType::Struct(_)) => {
-                check_room_for(bytes_in(array, 0..array.len()))?
-            }
+            ColumnarValue::Array(array) if array.data_type().is_nested() => check_room_for(working_bytes(array))?,
             _ => check()?,
         }
         Ok(value)

@@ -2,24 +2,27 @@
 
 use std::sync::Arc;
 
-use arrow::array::AsArray;
+use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
 use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
-use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
+use datafusion::physical_expr::expressions::{BinaryExpr, LikeExpr, Literal};
 use datafusion::physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
 use itertools::Itertools;
 
 use crate::batches::{BATCH_ROWS, WORST_BATCH_BYTES};
+use crate::fuse;
 
 /// Smaller constants may be thousands, in a list after IN, and are not copied there.
 const WIDE_CONSTANT_BYTES: usize = 1 << 10;
 /// What a class such as `\w` compiles to, and what the library allows a whole pattern.
 const CLASS_BYTES: usize = 64 << 10;
 const MOST_PATTERN_BYTES: usize = 10 << 20;
+/// What a character of a pattern takes while it is being read.
+const READ_BYTES: usize = 256;
 
 /// How many rows these may be given at once. Most functions begin by copying a constant for each.
 pub(crate) fn rows_for_constants<'a>(expressions: impl IntoIterator<Item = &'a PhysicalExprRef>) -> usize {
@@ -40,7 +43,8 @@ pub(crate) fn with_patterns_weighed(expression: PhysicalExprRef, input: &Schema)
         let operator = node.downcast_ref::<BinaryExpr>().map(BinaryExpr::op);
         let is_match = matches!(operator, Some(RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch))
             || node.downcast_ref::<ScalarFunctionExpr>().is_some_and(|call| call.name().starts_with("regexp_"));
-        if !is_match || node.children()[1].downcast_ref::<Literal>().is_some() {
+        let weigh = if is_match { weigh_regexes } else { weigh_likes };
+        if !is_match && node.downcast_ref::<LikeExpr>().is_none() {
             return Ok(Transformed::no(node));
         }
         let mut arguments = node.children().into_iter().cloned().collect_vec();
@@ -53,9 +57,22 @@ pub(crate) fn with_patterns_weighed(expression: PhysicalExprRef, input: &Schema)
     expression.transform_up(weighed).data()
 }
 
-fn weigh(arguments: &[ColumnarValue]) -> Result<ColumnarValue> {
-    if let ColumnarValue::Array(patterns) = &arguments[0] {
-        let patterns = cast(patterns, &DataType::Utf8)?;
+/// The library limits what a pattern compiles to, but only once it has read all of it.
+fn weigh_reading(patterns: &ColumnarValue, bytes: impl Fn(&str) -> usize) -> Result<ArrayRef> {
+    let patterns = cast(&patterns.to_array(1)?, &DataType::Utf8)?;
+    fuse::check_room_for(patterns.as_string::<i32>().iter().flatten().map(bytes).max().unwrap_or(0))?;
+    Ok(patterns)
+}
+
+fn weigh_likes(arguments: &[ColumnarValue]) -> Result<ColumnarValue> {
+    weigh_reading(&arguments[0], |pattern| pattern.matches(['%', '_']).count() * READ_BYTES)?;
+    Ok(arguments[0].clone())
+}
+
+fn weigh_regexes(arguments: &[ColumnarValue]) -> Result<ColumnarValue> {
+    let classes = |pattern: &str| pattern.matches(['\\', '[']).count();
+    let patterns = weigh_reading(&arguments[0], |it| it.len() * READ_BYTES + classes(it) * CLASS_BYTES / 8)?;
+    if let ColumnarValue::Array(_) = &arguments[0] {
         let bytes = patterns.as_string::<i32>().iter().flatten().unique().map(compiled_bytes).sum();
         reweave_functions::budget::demand("regular expressions from a column", bytes)?;
     }

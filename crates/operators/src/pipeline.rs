@@ -85,8 +85,8 @@ pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
             rows_in.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
         }
         if batch.num_rows() == 1 {
-            // A row can have any size. Its columns may share one buffer now, but will each be encoded and then packed.
-            fuse::check_room_for(2 * bytes_of(&batch))?;
+            // Longer batches are bounded, but one row can have any size.
+            fuse::check_room_for(batch.columns().iter().map(|column| fuse::working_bytes(column)).sum())?;
         }
         Ok(batch)
     })))

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use datafusion::arrow::ipc::reader::StreamReader;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, ScalarValue, exec_err, internal_err, not_impl_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, internal_err, not_impl_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, RecursiveQuery, Subquery};
 use futures::future::try_join_all;
 use itertools::Itertools;
@@ -18,10 +18,12 @@ const MOST_ROUNDS: usize = 1000;
 const BYTES_OF_ALL_VALUES: u64 = 32 << 20;
 
 /// What the value of each scalar subquery may take. It is fixed beforehand, since they all run at once.
+/// Numbers and times are too small to count.
 pub fn bytes_for_each_value(plan: &LogicalPlan) -> Result<u64> {
     let mut subqueries = 0;
     plan.apply_with_subqueries(|part| {
-        subqueries += u64::from(matches!(part, LogicalPlan::Subquery(_)));
+        let is_wide = |types: &DFSchema| types.fields().iter().any(|field| !field.data_type().is_primitive());
+        subqueries += u64::from(matches!(part, LogicalPlan::Subquery(inner) if is_wide(inner.subquery.schema())));
         Ok(TreeNodeRecursion::Continue)
     })?;
     Ok(BYTES_OF_ALL_VALUES / subqueries.max(1))

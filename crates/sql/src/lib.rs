@@ -35,6 +35,7 @@ use chrono::{DateTime, SubsecRound, Utc};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use reweave_functions::budget::folding_constants;
+use reweave_functions::meter::contained;
 use reweave_storage::{Stores, parse_location};
 use reweave_tables::Destination;
 use serde::{Deserialize, Serialize};
@@ -124,9 +125,11 @@ impl Prepared {
 }
 
 fn optimized_plan(scope: &Scope, tables: &Pinned) -> Result<LogicalPlan> {
-    let plan = placeholders::refuse_unbound(scope.plan_query(tables)?);
-    plan.and_then(|plan| folding_constants(|| rewrite::optimize(plan, scope.state)))
-        .map_err(|error| scope.explain(&error))
+    contained(|| {
+        let plan = placeholders::refuse_unbound(scope.plan_query(tables)?);
+        plan.and_then(|plan| folding_constants(|| rewrite::optimize(plan, scope.state)))
+            .map_err(|error| scope.explain(&error))
+    })
 }
 
 fn state_at(now: DateTime<Utc>) -> SessionState {

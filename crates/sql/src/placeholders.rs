@@ -8,6 +8,7 @@ use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::common::{Result as DataFusionResult, ScalarValue, plan_err};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::tokenizer::Token;
+use reweave_functions::meter::contained;
 use reweave_storage::Stores;
 
 use crate::scope::Scope;
@@ -28,8 +29,9 @@ pub async fn describe(script: &str, catalog: &Catalog, stores: &Stores) -> Resul
     let script = Script::parse(Source::fill(script, &BTreeMap::new())?)?;
     let state = reweave_functions::session_state();
     let scope = Scope::new(&catalog.script, &script, &state);
-    let plan = scope.plan_query(&scope.pin(None, stores).await?)?;
-    let description = describe_plan(plan, &scope).map_err(|error| scope.explain(&error))?;
+    let tables = scope.pin(None, stores).await?;
+    let description =
+        contained(|| describe_plan(scope.plan_query(&tables)?, &scope).map_err(|error| scope.explain(&error)))?;
     Ok(match script.query()?.output {
         Some(_) => Description { rows: Arc::new(Schema::empty()), ..description },
         None => description,

@@ -7,10 +7,11 @@ use datafusion::sql::parser::{CopyToSource, CopyToStatement, CreateExternalTable
 use datafusion::sql::planner::{IdentNormalizer, object_name_to_table_reference};
 use datafusion::sql::sqlparser::ast::{ObjectName, Statement as Sql};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use reweave_functions::meter::contained;
 
 use crate::Result;
 use crate::explain::explain;
-use crate::size::Scale;
+use crate::size::{Scale, check_nesting};
 use crate::source::{Place, SECRET, Source};
 
 #[derive(Debug, Default)]
@@ -142,7 +143,8 @@ fn refuse<T>() -> DataFusionResult<T> {
 }
 
 fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
-    let mut statements = DFParserBuilder::new(tokens.to_vec()).build()?.parse_statements()?;
+    check_nesting(tokens)?;
+    let mut statements = contained(|| DFParserBuilder::new(tokens.to_vec()).build()?.parse_statements())?;
     statements.pop_front().map_or_else(refuse, Ok)
 }
 

@@ -9,6 +9,9 @@ use std::ops::ControlFlow;
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::parser::{CopyToSource, Statement};
 use datafusion::sql::sqlparser::ast::{Expr, ObjectName, Query, Select, Statement as Sql, Visit, Visitor};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use itertools::Itertools;
 
 /// In parts of expressions.
 const LARGEST: usize = 300_000;
@@ -16,6 +19,19 @@ const LARGEST: usize = 300_000;
 const SELECT: usize = 100;
 /// A chain of operators is as deep as it is long, and each link is named for all below it.
 const DEEPEST: usize = 2_000;
+
+/// The parser limits how deeply most things nest, but not `INT[][]...` nor `INTERVAL INTERVAL ...`.
+pub fn check_nesting(tokens: &[TokenWithSpan]) -> Result<()> {
+    let is_interval = |token: &Token| matches!(token, Token::Word(word) if word.keyword == Keyword::INTERVAL);
+    let nests = |&(one, next): &(&Token, &Token)| {
+        (one, next) == (&Token::RBracket, &Token::LBracket) || is_interval(one) && is_interval(next)
+    };
+    let tokens = tokens.iter().map(|token| &token.token).filter(|token| !matches!(token, Token::Whitespace(_)));
+    if tokens.tuple_windows().filter(nests).count() > DEEPEST {
+        return plan_err!("this statement nests too deeply");
+    }
+    Ok(())
+}
 
 /// Weighs the statements of one script, in order.
 #[derive(Default)]
@@ -55,10 +71,10 @@ impl Scale {
     }
 
     fn add(&mut self, size: usize) -> ControlFlow<&'static str> {
-        self.size += size * self.copies.last().unwrap_or(&1);
+        self.size = self.size.saturating_add(size.saturating_mul(*self.copies.last().unwrap_or(&1)));
         if self.size > LARGEST {
             return ControlFlow::Break(
-                "this is too large to plan, once its views, WITH queries and nested coalesces are written out",
+                "this is too large to plan, once its views, WITH queries, CUBEs and coalesces are written out",
             );
         }
         ControlFlow::Continue(())
@@ -105,7 +121,7 @@ impl Visitor for Scale {
         }
         self.add(1)?;
         let copies = self.copies.last().unwrap_or(&1);
-        self.copies.push(if doubles_operands(expr) { 2 * copies } else { *copies });
+        self.copies.push(copies.saturating_mul(copies_of_operands(expr)));
         ControlFlow::Continue(())
     }
 
@@ -116,9 +132,12 @@ impl Visitor for Scale {
 }
 
 /// `coalesce(a, b)` becomes `CASE WHEN a IS NOT NULL THEN a ELSE b END`, and BETWEEN two comparisons.
-fn doubles_operands(expr: &Expr) -> bool {
+fn copies_of_operands(expr: &Expr) -> usize {
     match expr {
-        Expr::Function(call) => matches!(key(&call.name).as_str(), "coalesce" | "ifnull" | "nvl"),
-        _ => matches!(expr, Expr::Between { .. }),
+        Expr::Function(call) if matches!(key(&call.name).as_str(), "coalesce" | "ifnull" | "nvl") => 2,
+        Expr::Between { .. } => 2,
+        Expr::Cube(keys) => 2usize.saturating_pow(keys.len() as u32),
+        Expr::Rollup(keys) => keys.len() + 1,
+        _ => 1,
     }
 }
