@@ -64,6 +64,30 @@ to 100 rows, summaries and matches included.
 | The test of dividing without a pilot got slots of 1 GiB, not 64 MiB (72ebb70) | Yes. A pilot is spared only if one task could hold all the rows. With a window's working space that is 6.75 MB in such a slot, and the test has 7.2 MB | Yes, and it hides no bug. Real workers with 64 MiB a slot run the pilot for 300,000 rows and not for 260,000, and with 80 MiB for neither. Every answer was DuckDB's. No test pins that limit |
 | The tests of operators and tables | No | Yes. No assertion was removed or changed: the old tests only follow new signatures |
 
+## Since a61ef7f
+
+Every change to a test up to 2234268 was read. The Python tests of the dialect were run; the Rust tests and the planted
+bugs were only read.
+
+| Change | Was the old test wrong? | Was the new one as strict? |
+|---|---|---|
+| The JSON fuzzer's oracle takes a key in any case (fde19dc) | Yes, now that the guide promises it. The damage can turn an `e` into an `E` | Yes. Seeds and comparisons are the same, and an exact key still wins. The fuzzer seldom reaches this, so `test_names_match_whatever_their_case` pins it |
+| The dictionary's long word is 4 bytes shorter (fde19dc) | Yes. A value's offset now counts towards a batch, so a hundred of the old words no longer fit | Yes. It still demands batches of exactly 100, 100 and 50 |
+| The table on S3 is read by a new process (2220bf8) | Yes: [see below](#a-reader-left-in-another-network) | Yes. An error in that process still fails the test |
+| The planted bug that piles up waiting readers (66cb3bc) | Yes. Lifting only the limit on launches makes the scheduler launch and withdraw for ever, so the script gave no verdict | **Not quite.** It lifts that limit and the one on blocking together, so it does not show that the loss of either alone is caught. The simulator's own bound is still five a slot. The counts in [its note](simulator.md) are of the old bugs |
+| Four more planted bugs follow the scheduler's new lines (0ff971a) | No | Yes. Each plants the same mistake, and all 15 have exactly one place |
+| The worker's fake engine (2f8d312) | No | Stricter. No test's body changed, and the real code now decodes plans and tasks, decides what is durable and translates errors |
+| `NATURAL` and `EXCLUDE` over outer joins are answered (cf6a675) | They demanded the refusal of queries that are now answered | **No.** `EXCLUDE` moved from a right join to a full one. The right join is back, and is compared with DuckDB |
+| `%n` in `strftime` was dropped before its first commit | No | **No.** `%n` had no test. The engine agrees with DuckDB, and the case is back |
+| `sum(a - (b - c))` beside `sum(a - b - c)` was dropped likewise | No. DataFusion gives both one name, and refuses the query | **No.** It left a gap unrecorded. Of 22 queries with such a pair, 10 were refused and none was wrong. A test now demands the refusal, and the guide says so |
+| An `IN` list with a `CASE` got other values (06b7879) | No: it passes | The first case is back beside the new one |
+| The race for slots counts the starts on one worker (364f989) | No | Yes. The old tests have no other worker, and their bounds are the same |
+| The mistaken queries' files are written in Latin-1 (3faa248) | No | Yes. The old files are ASCII |
+| The run at real size waits for its coordinator's port (66cb3bc) | Yes. A stand-in could be given that port | Yes. Only its start changed |
+| The simulator's files were rearranged (0ff971a) | No | Yes. Lines moved and became public, and no check, limit or seed changed |
+
+The other changes add cases or follow new signatures.
+
 ## Faults struck late
 
 The lockstep runner reads the events until they hold still. Once starts and finishes lingered for 20 ms, they held
