@@ -1,9 +1,11 @@
-//! DataFusion's own functions, with one step of their planning changed.
+//! DataFusion's own functions, with one step changed.
 
 use std::sync::Arc;
 
+use datafusion::arrow::array::{AsArray, Float64Array};
+use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
@@ -13,6 +15,7 @@ pub fn mend(function: &Arc<ScalarUDF>) -> Option<Arc<ScalarUDF>> {
     let flaw = match function.name() {
         "coalesce" | "greatest" | "least" => Flaw::RefusesTextBesideTimes,
         "array_has" => Flaw::SimplifiesWrongly,
+        "round" => Flaw::Overflows,
         _ => return None,
     };
     Some(Arc::new(Mended { inner: function.clone(), flaw }.into()))
@@ -24,6 +27,8 @@ enum Flaw {
     RefusesTextBesideTimes,
     /// To an IN list, which gives NULL for a miss if the list holds a NULL.
     SimplifiesWrongly,
+    /// It multiplies a float by a power of ten on the way, and so can give infinity or NaN.
+    Overflows,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -44,7 +49,7 @@ impl ScalarUDFImpl for Mended {
     fn simplify(&self, arguments: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {
         match self.flaw {
             Flaw::SimplifiesWrongly => Ok(ExprSimplifyResult::Original(arguments)),
-            Flaw::RefusesTextBesideTimes => self.inner.simplify(arguments, context),
+            _ => self.inner.simplify(arguments, context),
         }
     }
 
@@ -53,6 +58,33 @@ impl ScalarUDFImpl for Mended {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        self.inner.invoke_with_args(call)
+        match &call.args[..] {
+            [value, digits] if self.flaw == Flaw::Overflows && value.data_type().is_floating() => {
+                let (value, digits) = (value.clone(), digits.clone());
+                without_overflow(self.inner.invoke_with_args(call)?, value, digits)
+            }
+            _ => self.inner.invoke_with_args(call),
+        }
     }
+}
+
+/// With that many digits a float stays as it is, and with that few it is zero.
+fn without_overflow(rounded: ColumnarValue, value: ColumnarValue, digits: ColumnarValue) -> Result<ColumnarValue> {
+    let (result_type, rows) = (rounded.data_type(), if let ColumnarValue::Array(it) = &rounded { it.len() } else { 1 });
+    let doubles = |values: &ColumnarValue| -> Result<Float64Array> {
+        Ok(cast(&values.to_array(rows)?, &DataType::Float64)?.as_primitive().clone())
+    };
+    let results = doubles(&rounded)?;
+    if results.values().iter().all(|result| result.is_finite()) {
+        return Ok(rounded);
+    }
+    let (value, digits) = (doubles(&value)?, doubles(&digits)?);
+    let mend = |row: usize, result: f64| match value.value(row) {
+        _ if result.is_finite() => result,
+        value if value.is_finite() && digits.value(row) < 0.0 => 0.0,
+        value => value,
+    };
+    let mended: Float64Array = results.iter().enumerate().map(|(row, result)| Some(mend(row, result?))).collect();
+    let mended = cast(&mended, &result_type)?;
+    Ok(if let ColumnarValue::Array(_) = rounded { mended.into() } else { ScalarValue::try_from_array(&mended, 0)?.into() })
 }

@@ -57,6 +57,8 @@ impl ExprPlanner for Typing {
             // A date plus an interval would be a date.
             Plus | Minus if is_date(&left_type) && may_have_hours(&right, &right_type) => left = cast(left, TIMESTAMP),
             Plus if is_date(&right_type) && may_have_hours(&left, &left_type) => right = cast(right, TIMESTAMP),
+            Plus | Minus if let Some(finer) = finer_time(&left_type, &right, &right_type) => left = cast(left, finer),
+            Plus if let Some(finer) = finer_time(&right_type, &left, &left_type) => right = cast(right, finer),
             StringConcat if is_number_or_time(&left_type) && is_number_or_time(&right_type) => {
                 left = cast(left, DataType::Utf8)
             }
@@ -101,6 +103,16 @@ pub fn may_have_hours(value: &Expr, data_type: &DataType) -> bool {
         Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(interval)), _) => interval.nanoseconds != 0,
         _ => is_span(data_type),
     }
+}
+
+/// The type that a coarse timestamp needs, if adding `span` to it could lose a part of a second.
+fn finer_time(time: &DataType, span: &Expr, span_type: &DataType) -> Option<DataType> {
+    let DataType::Timestamp(TimeUnit::Second | TimeUnit::Millisecond, zone) = time else { return None };
+    let may_have_fraction = match span {
+        Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(span)), _) => span.nanoseconds % 1_000_000_000 != 0,
+        _ => is_span(span_type),
+    };
+    may_have_fraction.then(|| DataType::Timestamp(TimeUnit::Microsecond, zone.clone()))
 }
 
 /// In `price * 0.07`, the constant is a decimal if the price is one, so that the product is exact.

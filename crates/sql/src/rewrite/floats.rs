@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan};
@@ -13,6 +13,22 @@ use datafusion::optimizer::OptimizerConfig;
 use reweave_functions::numbers::CANONICAL_FLOAT;
 
 use super::{columns_of, compared_parts, fresh_column, group_keys, project_as, rewrite_expressions};
+
+/// Constants cannot wait, since the optimizer compares them: it would drop `x > -0.0` beside `x >= 0`.
+pub fn make_constants_canonical(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let varies = |part: &Expr| {
+        Ok(matches!(part, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)))
+    };
+    rewrite_expressions(node, |mut expr, schema| {
+        let Expr::BinaryExpr(_) = expr else { return Ok(Transformed::no(expr)) };
+        for part in compared_parts(&mut expr) {
+            if !part.exists(varies)? {
+                wrap(part, schema)?;
+            }
+        }
+        Ok(Transformed::yes(expr))
+    })
+}
 
 pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     if node.inputs().is_empty() {

@@ -90,6 +90,7 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
         comparisons::seal_lossy_casts,
         comparisons::seal_coarse_timestamps,
         intervals::in_expressions,
+        floats::make_constants_canonical,
     ] {
         plan = everywhere(plan, rewrite, state)?;
     }

@@ -23,7 +23,6 @@ use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
     ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, OrderBy,
     Query, Select, SetExpr, Statement as Sql, TableFactor, Value, VisitMut, VisitorMut, WildcardAdditionalOptions,
-    visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -123,41 +122,40 @@ fn each_select(
 
 /// Leaves first.
 fn each_expression(tree: &mut impl VisitMut, mut change: impl FnMut(&mut Expr)) {
-    let _ = visit_expressions_mut(tree, |expr| {
-        change(expr);
-        ControlFlow::<()>::Continue(())
-    });
+    let _ = tree.visit(&mut Each { change: &mut change, most_depth: usize::MAX, depth: 0 });
 }
 
 /// Leaves first, and not inside subqueries, where names mean something else.
-fn each_own_expression(tree: &mut impl VisitMut, change: impl FnMut(&mut Expr)) {
-    struct Own<F> {
-        change: F,
-        depth: usize,
+fn each_own_expression(tree: &mut impl VisitMut, mut change: impl FnMut(&mut Expr)) {
+    let _ = tree.visit(&mut Each { change: &mut change, most_depth: 0, depth: 0 });
+}
+
+/// Not generic, because each type of visitor has the walk of the whole grammar compiled for it.
+struct Each<'a> {
+    change: &'a mut dyn FnMut(&mut Expr),
+    most_depth: usize,
+    depth: usize,
+}
+
+impl VisitorMut for Each<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.depth += 1;
+        ControlFlow::Continue(())
     }
 
-    impl<F: FnMut(&mut Expr)> VisitorMut for Own<F> {
-        type Break = ();
-
-        fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
-            self.depth += 1;
-            ControlFlow::Continue(())
-        }
-
-        fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
-            self.depth -= 1;
-            ControlFlow::Continue(())
-        }
-
-        fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-            if self.depth == 0 {
-                (self.change)(expr);
-            }
-            ControlFlow::Continue(())
-        }
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
     }
 
-    let _ = tree.visit(&mut Own { change, depth: 0 });
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if self.depth <= self.most_depth {
+            (self.change)(expr);
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 fn take(expr: &mut Expr) -> Expr {
