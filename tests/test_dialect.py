@@ -309,3 +309,19 @@ def test_a_replacement_that_could_be_huge_but_is_not_is_made(cluster):
 @pytest.mark.parametrize("value", ["k << 62", "-k << 1", "k << 64", "k::INT << 30::INT"])
 def test_a_shift_does_not_wrap(cluster, tables, value):
     assert "overflow" in cluster.run(f"{tables.declarations}SELECT {value} FROM t", code=1).stderr
+
+
+def test_minus_zero_is_zero_to_the_optimizer_too(cluster, tables):
+    check(cluster, tables, "SELECT id FROM (SELECT id, k::DOUBLE AS x FROM t) WHERE x >= 0 AND x > -0.0")
+
+
+def test_a_float_is_rounded_to_any_number_of_digits(cluster, tables):
+    check(cluster, tables, "SELECT id, round(f, 400) AS a, round(f, -400) AS b, round(f * 1e300, 20) AS c FROM t")
+
+
+def test_a_coarse_timestamp_keeps_what_is_added_to_it(cluster):
+    query = """
+        SELECT s + INTERVAL '1 microsecond' AS a, s - INTERVAL '500 milliseconds' AS b
+        FROM (SELECT CAST(TIMESTAMP '2027-01-04 00:00:01' AS TIMESTAMP(0)) AS s)"""
+    (row,) = cluster.query(query).rows.to_pylist()
+    assert (row["a"].microsecond, row["b"].microsecond) == (1, 500_000)

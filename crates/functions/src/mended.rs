@@ -86,5 +86,9 @@ fn without_overflow(rounded: ColumnarValue, value: ColumnarValue, digits: Column
     };
     let mended: Float64Array = results.iter().enumerate().map(|(row, result)| Some(mend(row, result?))).collect();
     let mended = cast(&mended, &result_type)?;
-    Ok(if let ColumnarValue::Array(_) = rounded { mended.into() } else { ScalarValue::try_from_array(&mended, 0)?.into() })
+    Ok(if let ColumnarValue::Array(_) = rounded {
+        mended.into()
+    } else {
+        ScalarValue::try_from_array(&mended, 0)?.into()
+    })
 }

@@ -16,9 +16,8 @@ use super::{columns_of, compared_parts, fresh_column, group_keys, project_as, re
 
 /// Constants cannot wait, since the optimizer compares them: it would drop `x > -0.0` beside `x >= 0`.
 pub fn make_constants_canonical(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    let varies = |part: &Expr| {
-        Ok(matches!(part, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)))
-    };
+    let varies =
+        |part: &Expr| Ok(matches!(part, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)));
     rewrite_expressions(node, |mut expr, schema| {
         let Expr::BinaryExpr(_) = expr else { return Ok(Transformed::no(expr)) };
         for part in compared_parts(&mut expr) {
