@@ -36,3 +36,5 @@ when projections learned to try again with fewer rows, which does the same. Nest
 **Found alongside**, by `tests/test_security.py`: a table that the query did not use could carry a secret key into the
 job log, and a coordinator with users but no prefixes would start, though any user could then read the file of tokens.
 Both are now refused, and errors mask what looks like a secret.
+
+**Later** these limits proved too few, and the first option came back in two forms: see [the fuse](the-fuse.md).

@@ -22,7 +22,7 @@ second run looked unprovoked; the oracle now excuses exactly the tasks that real
 tasks once storage had erred. In one seed a lone worker, ten times too slow, was still making progress at the deadline
 of an hour; a seed with a slow worker now has an hour plus ten times its work.
 
-**Planted bugs.** `crates/simulator/plant-bugs.py` plants each in a copy of the scheduler. At f24fa8a:
+**Planted bugs.** `crates/simulator/plant-bugs.py` plants each in a copy of the scheduler. At e3973e1:
 
 | Bug | Seeds of 10000 that catch it |
 |---|---|
@@ -36,16 +36,20 @@ of an hour; a seed with a slow worker now has an hour plus ten times its work.
 | the coordinator blames workers for its own pause | 162 (no false deaths), 4 (precise) |
 | waiting readers keep their worker's room | 197 (it ends) |
 | waiting readers pile up on a worker | 442 (memory) |
-| partial partitions are ignored | 426 (it ends) |
+| partial partitions are ignored | 425 (it ends) |
 | a draining worker leaves too early | 497 (drain) |
 | a reconnected worker is not sent locations again | 664 (protocol), 91 (it ends) |
 | a successor does not wait for workers | 613 (precise) |
-| speculation ignores input size | 3461 (precise) |
+| speculation ignores input size | 3459 (precise) |
 
 The third was missed at first. With ordered connections no fault made a reader fetch the wrong version, so the proof
 was never needed. The simulator now has a fault that does. The sixth was a real bug, which the audit found and the
 oracle had passed: each start had a lost output to excuse it. Now a task may not start again after the scheduler itself
 stopped its only sound attempt.
+
+**One bug that no seed catches.** The tenth lifts two limits at once: on launching a reader that must wait, and on
+keeping one that a later loss has blocked. Lifting only the second passed all 10,000 seeds, and every transcript. The
+transcript "A second loss blocks no more than three readers for each slot either" now fails without it.
 
 **Task costs** are from the events of one real run of the nightly job: 100 million scans, 16 workers, no broadcast.
 

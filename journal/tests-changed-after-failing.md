@@ -74,7 +74,7 @@ bugs were only read.
 | The JSON fuzzer's oracle takes a key in any case (fde19dc) | Yes, now that the guide promises it. The damage can turn an `e` into an `E` | Yes. Seeds and comparisons are the same, and an exact key still wins. The fuzzer seldom reaches this, so `test_names_match_whatever_their_case` pins it |
 | The dictionary's long word is 4 bytes shorter (fde19dc) | Yes. A value's offset now counts towards a batch, so a hundred of the old words no longer fit | Yes. It still demands batches of exactly 100, 100 and 50 |
 | The table on S3 is read by a new process (2220bf8) | Yes: [see below](#a-reader-left-in-another-network) | Yes. An error in that process still fails the test |
-| The planted bug that piles up waiting readers (66cb3bc) | Yes. Lifting only the limit on launches makes the scheduler launch and withdraw for ever, so the script gave no verdict | **Not quite.** It lifts that limit and the one on blocking together, so it does not show that the loss of either alone is caught. The simulator's own bound is still five a slot. The counts in [its note](simulator.md) are of the old bugs |
+| The planted bug that piles up waiting readers (66cb3bc) | Yes. Lifting only the limit on launches makes the scheduler launch and withdraw for ever, so the script gave no verdict | **Not quite.** It lifts that limit and the one on blocking together, so it does not show that the loss of either alone is caught. The simulator's own bound is still five a slot. The loss of the limit on blocking proved [not to be caught](simulator.md), and now has a transcript |
 | Four more planted bugs follow the scheduler's new lines (0ff971a) | No | Yes. Each plants the same mistake, and all 15 have exactly one place |
 | The worker's fake engine (2f8d312) | No | Stricter. No test's body changed, and the real code now decodes plans and tasks, decides what is durable and translates errors |
 | `NATURAL` and `EXCLUDE` over outer joins are answered (cf6a675) | They demanded the refusal of queries that are now answered | **No.** `EXCLUDE` moved from a right join to a full one. The right join is back, and is compared with DuckDB |
