@@ -1,5 +1,6 @@
 """Many users on one cluster: shares, priority, the queue, and queries that are too much for it."""
 
+import socket
 from collections import Counter
 
 import psutil
@@ -95,6 +96,17 @@ def test_only_the_owner_or_an_admin_raises_a_priority_and_a_raised_job_leaves_th
         assert not refusal("admin", hers, 5)
         hers.wait()
         assert "has ended" in refusal("admin", hers, 6)
+
+
+def test_a_priority_is_not_confirmed_before_its_job_is_saved(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        env = {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{silent.getsockname()[1]}"}
+        with Cluster(tmp_path, workers=0, env=env | {"AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b"}) as cluster:
+            job = cluster.submit("SELECT * FROM 's3://bucket/table.csv'")
+            wait_for(lambda: states(cluster)["preparing"], "the job to wait for its files")
+            refused = cluster.command("priority", job.id, 1, check=False)
+            assert refused.returncode == 75 and "still preparing" in refused.stderr
+            assert cluster.records("status", job.id)[0]["priority"] == 0
 
 
 def test_past_the_limit_jobs_queue_and_past_the_queue_they_are_refused(tmp_path):

@@ -209,8 +209,12 @@ impl Coordinator {
     /// Returns once the new priority is in the log, or the job has ended.
     pub async fn set_priority(&self, name: &str, priority: i32, user: &User) -> Result<JobStatus, Problem> {
         let active = self.active()?;
-        self.own_status(name, user).await?;
+        let state = self.own_status(name, user).await?.state;
         user.check_priority(priority)?;
+        // A successor would forget such a job, and its client would submit it again with its first priority.
+        if state == JobState::Preparing {
+            return Err(Problem::new(ProblemKind::Busy, format!("job {name} is still preparing: try again shortly")));
+        }
         if let Found::Live(id, job) = find(&active, name)? {
             active.decide(|desk| desk.set_priority(id, priority));
             tracing::info!(job = name, user = user.name, priority, "priority set");
