@@ -224,6 +224,12 @@ def check_too_much(cluster, victims):
     }
 
 
+def outlasts(path, deadline):
+    while path.exists() and time.time() < deadline:
+        time.sleep(0.5)
+    return path.exists()
+
+
 def check_sweep(cluster):
     """Everything in the state and a table is made to look two hours old, but for one temporary file in each."""
     table = cluster.folder / "tables/t"
@@ -242,13 +248,14 @@ def check_sweep(cluster):
         path.write_text("half")
     cluster.start("c0")
     cluster.query(copy.format(2))
-    deadline = time.time() + 660  # The coordinator looks every ten minutes.
-    while any(path.exists() for path in old) and time.time() < deadline:
-        time.sleep(0.5)
+    begin = time.time()
+    left_in_table = outlasts(old[1], begin + 90)  # That commit must delete it, and not a later sweep.
+    left_in_state = outlasts(old[0], begin + 660)  # The coordinator looks every ten minutes.
     kept = cluster.ask("ada", "run", "-", "--job-id=kept", "--format=csv", script="SELECT 0")
     rows = [DeltaTable(table, version=version).to_pyarrow_table()["n"].to_pylist() for version in (0, 1)]
     return {
-        "an old one was left": any(path.exists() for path in old),
+        "an old one was left in the table's log": left_in_table,
+        "an old one was left in the state": left_in_state,
         "a young one was deleted": not all(path.exists() for path in young),
         "an ended job's rows were lost": kept.stdout != ANSWER,
         "a version was lost": rows != [[1], [2]],

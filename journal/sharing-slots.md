@@ -67,4 +67,5 @@ The test now holds unequal tasks to the same limit as equal ones.
 A priority was fixed at submission, so the only way to hurry a job was to cancel it and lose its work. `reweave priority`
 changes it (364f989), under the same grant as a submission. The scheduler needed no new event: being told of a live job
 again changes that job's priority, and the log replays it in the same way. A job that is still `preparing` is not yet
-saved, so a change of coordinator at that moment forgets the new priority with it.
+saved, so a change of coordinator at that moment forgot the new priority with it. [The audit](../docs/audit.md#smaller-promises)
+showed that, and such a job is now refused with exit 75 (172652a).
