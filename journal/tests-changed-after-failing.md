@@ -97,7 +97,8 @@ The other changes add cases or follow new signatures.
 | Tables in a folder are named by absolute paths | Yes. The guide already said that a relative location starts at the client's folder, and the script's tables were under the cluster's. The engine rightly refused to read there. That version was not kept, so this is judged from its log | Yes. A folder gets the same 25 changes, faults and comparisons as S3. `test_a_relative_location_starts_at_the_clients_folder` covers relative paths |
 | The sweep may take 660 s, not 90 | In part. No document promised 90 s for `--state`. But the guide said "once it is an hour old" and named no delay, so the failure showed a real gap. The guide was changed to say "every ten minutes", and the engine was not | **Not quite.** For `--state`, 660 s is that period and a tenth. But a table's log got the same time, though its file is promised to the next commit, and had met the 90 s. It has 90 s again. The checks on young files, rows and versions are the same |
 
-At 172652a the script ran once as it stood, and its tightened sweep once. Both held.
+At 172652a the script ran once as it stood, and its tightened sweep once. Both held. A third reader found that the tightening
+only restores the first limit for a table's log, and removes no check.
 
 ## Faults struck late
 
