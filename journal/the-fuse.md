@@ -70,6 +70,9 @@ side of it, for every small query.
 We then repeated each of 73 pieces of syntax up to the length of a script. None crashed it, but two, such as
 `cast(cast(...`, kept the parser busy with no end in sight. So calls of the allocator are limited too.
 
+**Two mechanisms stay.** The older budget for `repeat` and its like overlaps with the fuse. But it refuses before a result
+is made, and repeats exactly, so a batch can be tried again with fewer rows. The fuse can only fail a job.
+
 **What is left.** Nothing checks inside one call on a worker, nor in a sink: `regexp_match` with 100 nested groups over
 10 MB still reaches 1,279 MiB. Each abandoned plan can cost the coordinator 600 MiB, so a dozen, sent on purpose, would
 force a restart. Forty nested `struct(s, s)` keep one of its cores busy for a long time.
