@@ -42,4 +42,21 @@ Of 82 files in Parquet's own collection of test data, both builds gave the same 
 last had [lost its rows](pinning-and-dividing-tables.md) before.
 
 **What is left.** A footer is taken to grow eight times when parsed. We did not try to forge one that grows more, nor one
-that our walk and the library read differently. The Delta library reads logs and checkpoints itself, unweighed.
+that our walk and the library read differently.
+
+## A Delta table's log
+
+The coordinator replays it with a library that weighs nothing. A forged checkpoint of 2 MB, with five million files, took
+it to 6.7 GiB (df3c8dc).
+
+A listing does not say which files the library will choose, so it is given a [store](../crates/tables/src/delta/scales.rs)
+that weighs each one on first use. A commit weighs its size. A checkpoint is first decoded by our own reader, and weighs its
+size and its widest thousand rows. All its rows would be the wrong measure, since most can be tombstones that nobody holds.
+Each live file adds its entry, and past 1 GiB the table is refused. A large commit of ours gets a checkpoint at once, so
+that 32 of them cannot add up to that.
+
+The forged table is now refused at 0.6 GiB. The library's batches are also no longer all kept, so loading an honest log of
+400,000 files peaks at 337 MiB where it took 599, and from a checkpoint at 415 where it took 662.
+
+**What is left.** One line of 300 MiB took 1 GiB, and would pass. So would a schema that is dear to the library. Each
+replay has its own allowance.

@@ -249,7 +249,7 @@ fn pretend(plan: &StagePlan, task: &Task) -> (Report, Product) {
         census.samples = (0..count).map(sample).collect();
     }
     let input_digest =
-        task.reads().map(|read| digest_of(read.stage, read.producers.clone())).fold(0, u64::wrapping_add);
+        task.reads.iter().map(|read| digest_of(read.stage, read.producers.clone())).fold(0, u64::wrapping_add);
     let product = Product { digest: DIGEST, input_digest, bytes: bytes / 3, compute_ms: 2_000 };
     (Report { digest: DIGEST, bytes_out: product.bytes, census, ..Default::default() }, product)
 }

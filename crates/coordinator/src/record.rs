@@ -107,12 +107,12 @@ pub struct PlannedStage {
 impl PlannedStage {
     pub fn new(fingerprint: u128, stage: Stage) -> Self {
         let outline = (0..).zip(&stage.tasks).map(|(index, task)| {
-            let reads = task.reads().filter(|read| !read.producers.is_empty()).map(|read| PlannedRead {
+            let reads = task.reads.iter().filter(|read| !read.producers.is_empty()).map(|read| PlannedRead {
                 stage: read.stage,
                 producers: [read.producers.start, read.producers.end],
                 partitions: [read.buckets.start, read.buckets.end],
             });
-            PlannedTask { task: index, reads: reads.collect(), input_bytes: task.input_bytes() }
+            PlannedTask { task: index, reads: reads.collect(), input_bytes: task.bytes }
         });
         Self {
             fingerprint,

@@ -162,16 +162,6 @@ impl StagePlan {
     }
 }
 
-impl Task {
-    pub fn reads(&self) -> impl Iterator<Item = &Read> {
-        self.reads.iter()
-    }
-
-    pub fn input_bytes(&self) -> u64 {
-        self.bytes
-    }
-}
-
 macro_rules! travels_as_bytes {
     ($($name:ty),*) => {$(
         impl $name {

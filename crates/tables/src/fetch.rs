@@ -34,9 +34,9 @@ pub(crate) type Fetch<T = Bytes> = BoxFuture<'static, Result<T>>;
 #[derive(Clone)]
 pub(crate) struct Source {
     pub file: Arc<File>,
-    store: Arc<dyn ObjectStore>,
-    path: Path,
-    runtime: Handle,
+    pub store: Arc<dyn ObjectStore>,
+    pub path: Path,
+    pub runtime: Handle,
 }
 
 impl Source {

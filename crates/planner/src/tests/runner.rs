@@ -116,7 +116,7 @@ impl InProcess {
     fn run_task(&self, plan: &StagePlan, task: &Task, stage: u32, index: u32) -> Report {
         let folder = self.folder.clone();
         let context = Context {
-            staged: task.reads().map(|read| self.staged(read)).collect(),
+            staged: task.reads.iter().map(|read| self.staged(read)).collect(),
             head_start: None,
             index,
             attempt_tag: format!("rows-{stage}-{index}"),

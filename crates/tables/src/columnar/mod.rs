@@ -26,11 +26,12 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::RowGroupMetaData;
 use reweave_storage::Stores;
 use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
 
 use crate::fetch::{REQUESTS_AHEAD, Source, Window};
 use crate::found::{MOST_COLUMNS, Survey, sample, too_many_columns};
 use crate::scan::{Decoded, Portions};
-use crate::types::{adapt, find, merge};
+use crate::types::{adapt, bytes_of, find, merge};
 use crate::{Error, File, FilePart, Result, Scan};
 use footer::{Footer, Tail};
 use pages::{Memory, Stored};
@@ -42,6 +43,8 @@ const FILES_FOR_SCHEMA: usize = 64;
 const FILES_FOR_SIZES: usize = 4;
 /// For the footers that the coordinator has parsed at one time, for one table.
 const SURVEY_BYTES: usize = 512 << 20;
+/// A few bytes can stand for endless rows, so weighing stops here, and gives the weight of all so far.
+const MOST_WEIGHED_BYTES: usize = 16 << 30;
 
 pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart, window: Window) -> Portions {
     let tail = Tail::request(source);
@@ -271,6 +274,31 @@ pub(crate) async fn survey(mut fields: Vec<Field>, files: &mut [File], stores: &
     }
     let grain = (largest_group as f64 * expansion) as u64;
     Ok(Survey { notices, fields, shares: bytes.iter().map(|bytes| bytes / total).collect(), grain })
+}
+
+/// About the most that `rows` neighbouring rows of a file take once decoded. It decodes them all and keeps none, so a
+/// file that passes is safe for a reader that weighs nothing. It holds the file, as stored.
+pub(crate) async fn weigh_rows(source: Source, rows: usize) -> Result<usize> {
+    let (file, memory) = (source.file.clone(), Memory { planned: SURVEY_BYTES, actual: SURVEY_BYTES });
+    let tail = Tail::request(source).await?;
+    let footer = Arc::new(Footer::read(&tail, false, SURVEY_BYTES).await.map_err(|error| explain(&file, error))?);
+    let stored = fetch_all(tail, std::iter::once(0..file.size).collect()).await?;
+    let weigh = move || {
+        let (mut total, mut widest) = (0, 0);
+        for (index, group) in footer.metadata.row_groups().iter().enumerate() {
+            let (all_rows, roots) = (0..group.num_rows().max(0) as usize, (0..footer.fields.len()).collect());
+            for batch in RowGroup::new(footer.clone(), index, all_rows, roots, 0, memory).read(stored.clone()) {
+                let (_, columns, batch_rows) = batch.map_err(|error| explain(&stored.source.file, error))?.into_parts();
+                let bytes = batch_rows + columns.iter().map(|column| bytes_of(column)).sum::<usize>();
+                (total, widest) = (total + bytes, widest.max(bytes / batch_rows.max(1)));
+                if total > MOST_WEIGHED_BYTES {
+                    return Ok(total);
+                }
+            }
+        }
+        Ok(total.min(widest * rows))
+    };
+    spawn_blocking(weigh).await.map_err(|error| Error::about(&file.url, error))?
 }
 
 /// What a row takes in a column that its file lacks.

@@ -17,6 +17,8 @@ use crate::delta::{LOG_FOLDER, Log, Protocol, Version};
 use crate::{Error, Result};
 
 const VERSIONS_BETWEEN_CHECKPOINTS: u64 = 32;
+/// A commit of this size gets a checkpoint at once, so that our own commits never add up to a log too heavy to replay.
+const LARGE_COMMIT_BYTES: usize = 8 << 20;
 const JOB_TAG: &str = "reweaveJob";
 const WITHOUT_ZONE: &str = "timestampNtz";
 
@@ -70,13 +72,14 @@ impl Destination {
         previous.iter().try_for_each(|previous| check_replaceable(&log, previous))?;
         let lines: String =
             self.actions(previous, job_tag, files)?.iter().map(|action| format!("{action}\n")).collect();
+        let is_large = lines.len() >= LARGE_COMMIT_BYTES;
 
         if !create_if_absent(&*log.store, &log.commit_path(version), lines.into()).await? {
             // Another coordinator of the same job writes other bytes, since they hold the time.
             let owner = owner_of(&log, version, job_tag).await?;
             return owner.ok_or_else(|| Error::Transient(format!("version {version} of the output came and went")));
         }
-        if version > 0 && version.is_multiple_of(VERSIONS_BETWEEN_CHECKPOINTS) {
+        if is_large || (version > 0 && version.is_multiple_of(VERSIONS_BETWEEN_CHECKPOINTS)) {
             // The commit stands without it.
             let _ = log.write_checkpoint().await;
         }
@@ -173,7 +176,7 @@ pub(super) fn check_replaceable(log: &Log, version: &Version) -> Result<()> {
 
 /// The actions of a commit, if there is one at that version.
 async fn actions_at(log: &Log, version: u64) -> Result<Option<Vec<Value>>> {
-    let bytes = match log.store.get(&log.commit_path(version)).await {
+    let bytes = match log.scales().get(&log.commit_path(version)).await {
         Err(object_store::Error::NotFound { .. }) => return Ok(None),
         found => found.map_err(|error| log.explain(error))?.bytes().await.map_err(|error| log.explain(error))?,
     };

@@ -266,3 +266,28 @@ async fn delta_features_that_change_the_rows_are_refused() {
     foreign_table(&place, json!({"minReaderVersion": 2, "minWriterVersion": 5}), mapped, Value::Null);
     assert_has(refusal(Format::Delta).await, "uses column mapping");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_delta_log_that_is_too_heavy_to_replay_is_refused() {
+    let refusal = async |place: &Place| place.pin(&place.define(Format::Delta, "t", "")).await.unwrap_err();
+    let table = || {
+        let place = Place::new();
+        foreign_table(&place, json!({"minReaderVersion": 1, "minWriterVersion": 2}), json!({}), Value::Null);
+        place
+    };
+
+    let place = table();
+    std::fs::File::create(place.path("t/_delta_log/00000000000000000001.json")).unwrap().set_len(2 << 30).unwrap();
+    assert_has(refusal(&place).await, "its log is too large");
+
+    // A few kilobytes, which repeat one long word.
+    let place = table();
+    let word = Arc::new(StringArray::from(vec!["x".repeat(2 << 20)]));
+    let words = arrow::array::DictionaryArray::new(arrow::array::Int32Array::from(vec![0; 600]), word);
+    let rows = RecordBatch::try_from_iter([("words", Arc::new(words) as ArrayRef)]).unwrap();
+    let properties = WriterProperties::builder().set_dictionary_page_size_limit(usize::MAX).build();
+    let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), Some(properties)).unwrap();
+    writer.write(&rows).unwrap();
+    place.put("t/_delta_log/00000000000000000000.checkpoint.parquet", writer.into_inner().unwrap());
+    assert_has(refusal(&place).await, "its log is too large");
+}

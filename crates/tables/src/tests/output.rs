@@ -99,6 +99,17 @@ async fn a_table_outlives_its_early_commits() {
     assert_eq!(place.contents("t").await, ["34"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_commit_is_never_replayed() {
+    let place = Place::new();
+    let to = place.destination("t", &numbers(0..1), &[]).await.unwrap();
+    let file = |n| WrittenFile { path: format!("{n:0>1000}"), bytes: 1, rows: 1, partition_values: Vec::new() };
+    to.commit_at(0, "large", &(0..9000).map(file).collect::<Vec<_>>(), &place.stores).await.unwrap();
+    place.replace("small", numbers(0..1), &[]).await;
+    std::fs::remove_file(place.path(&format!("t/_delta_log/{:020}.json", 0))).unwrap();
+    assert_eq!(place.contents("t").await, ["0"]);
+}
+
 #[tokio::test]
 async fn cleaning_up_takes_only_the_jobs_losing_files() {
     let place = Place::new();

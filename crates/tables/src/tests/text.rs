@@ -286,3 +286,15 @@ async fn columns_are_inferred_from_long_lines_too() {
     place.put("t/b.json", format!("{{\"b\":\"{}\",\"c\":-18446744073709551617}}\n", "x".repeat(5 << 20)));
     assert_eq!(describe(&place.table(Format::Json, "t", "").await), "a Int64; b Utf8; c Decimal128(38, 0)");
 }
+
+#[tokio::test]
+async fn short_lists_of_items_that_could_be_wide_are_not_too_large() {
+    let place = Place::new();
+    let wide: Vec<String> = (0..250).map(|field| format!("f{field}: Int64")).collect();
+    let line = format!("{{\"l\":[{}]}}\n", [r#"{"n":1}"#; 10].join(","));
+    place.put("a.json", line.repeat(5000));
+    let columns = format!("l List(Struct(n: Int64, rare: List(Struct({}))))", wide.join(", "));
+    let columns = regex::Regex::new(r"(\w+):").unwrap().replace_all(&columns, "\"$1\":");
+    let (batches, _) = place.scan(&place.table(Format::Json, "a.json", &columns).await, How::default()).await.unwrap();
+    assert_eq!(batches.iter().map(RecordBatch::num_rows).sum::<usize>(), 5000);
+}

@@ -83,9 +83,11 @@ fn has_later_key(mut parser: Jiter, name: &str) -> Result<bool, JiterError> {
     }
 }
 
-/// A few bytes, `{}`, can stand for hundreds of nulls.
+/// A few bytes, `{}`, can stand for hundreds of nulls. The product is quick, but also counts the items of lists that
+/// are empty, so it only says when to count exactly.
 fn read_item(parser: &mut Jiter, column: &mut Column) -> Result<(), Problem> {
-    if column.words.len() * column.width > MOST_VALUES { Err(Problem::TooLarge) } else { read_value(parser, column) }
+    let is_too_large = column.words.len() * column.width > MOST_VALUES && column.values() > MOST_VALUES;
+    if is_too_large { Err(Problem::TooLarge) } else { read_value(parser, column) }
 }
 
 fn read_null(column: &mut Column) -> Result<(), Problem> {

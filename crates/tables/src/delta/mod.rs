@@ -2,11 +2,14 @@
 //!
 //! So a feature that changes what those files mean is refused unless it is known to be unused.
 
+mod scales;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::Field;
+use arrow::error::ArrowError;
 use arrow::json::writer::{JsonArray, WriterBuilder};
 use deltalake_core::DeltaTable;
 use deltalake_core::kernel::Snapshot;
@@ -18,13 +21,17 @@ use object_store::{ObjectMeta, ObjectStore};
 use reweave_storage::{Access, Stores, parse_location, url_of};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tokio::runtime::Handle;
 use url::Url;
 
 use crate::found::Found;
 use crate::types::plain;
 use crate::{Error, File, Result};
+use scales::Scales;
 
 pub(crate) const LOG_FOLDER: &str = "_delta_log";
+/// About what a pinned table keeps for each file, besides the text of its entry.
+const FILE_BYTES: usize = 512;
 
 /// Features that a reader can ignore, or whose use [`pin`] checks for.
 const READABLE: [&str; 7] = [
@@ -42,6 +49,7 @@ pub(crate) struct Log {
     pub store: Arc<dyn ObjectStore>,
     /// The table's folder.
     pub root: Path,
+    runtime: Handle,
 }
 
 /// One version of a table.
@@ -83,7 +91,7 @@ pub(crate) struct Constants {
 impl Log {
     pub fn open(location: &Url, access: Access, stores: &Stores) -> Result<Log> {
         let (store, root) = stores.open(location, access)?;
-        Ok(Log { location: location.clone(), store, root })
+        Ok(Log { location: location.clone(), store, root, runtime: stores.runtime().clone() })
     }
 
     /// Unless the table is on S3.
@@ -114,22 +122,25 @@ impl Log {
     }
 
     pub async fn load(&self, version: u64) -> Result<Version> {
-        let log_store = self.log_store();
+        let scales = self.scales();
+        let log_store = self.log_store(scales.clone());
         let snapshot = Snapshot::try_new(&*log_store, Some(version)).await.map_err(|error| self.explain(error))?;
-        let batches: Vec<_> =
-            snapshot.files(&*log_store, None).try_collect().await.map_err(|error| self.explain(error))?;
-        let describe = || -> Result<_, Box<dyn std::error::Error>> {
-            let files = batches.iter().map(live_files).collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect();
-            let protocol = serde_json::from_value(serde_json::to_value(snapshot.protocol())?)?;
-            Ok((protocol, serde_json::to_value(snapshot.metadata())?, files))
-        };
-        let (protocol, metadata, files) = describe().map_err(|error| Error::about(&self.location, error))?;
+        let (mut batches, mut files) = (snapshot.files(&*log_store, None), Vec::new());
+        while let Some(batch) = batches.try_next().await.map_err(|error| self.explain(error))? {
+            let entries = entries_as_json(&batch).map_err(|error| self.explain(error))?;
+            scales.add((batch.num_rows() * FILE_BYTES + entries.len()) as u64)?;
+            files.extend(serde_json::from_slice::<Vec<LiveFile>>(&entries).map_err(|error| self.explain(error))?);
+        }
+        drop(batches);
+        let protocol = serde_json::to_value(snapshot.protocol()).and_then(serde_json::from_value);
+        let protocol = protocol.map_err(|error| self.explain(error))?;
+        let metadata = serde_json::to_value(snapshot.metadata()).map_err(|error| self.explain(error))?;
         Ok(Version { snapshot, protocol, metadata, files })
     }
 
     /// Spares later readers the replay of all commits up to this one.
     pub async fn write_checkpoint(&self) -> deltalake_core::DeltaResult<()> {
-        let mut table = DeltaTable::new(self.log_store());
+        let mut table = DeltaTable::new(self.log_store(self.scales()));
         table.load().await?;
         deltalake_core::checkpoints::create_checkpoint(&table, None).await
     }
@@ -144,19 +155,24 @@ impl Log {
         Ok(url_of(&self.location, &Path::parse(path).map_err(|error| self.explain(error))?))
     }
 
-    fn log_store(&self) -> LogStoreRef {
-        let within = Arc::new(PrefixStore::new(self.store.clone(), self.root.clone()));
-        default_logstore(within, self.store.clone(), &self.location, &StorageConfig::default())
+    /// The store, for reading as much of the log as one replay may.
+    pub fn scales(&self) -> Arc<Scales> {
+        Arc::new(Scales::new(self.location.clone(), self.store.clone(), self.runtime.clone()))
+    }
+
+    fn log_store(&self, store: Arc<dyn ObjectStore>) -> LogStoreRef {
+        let within = Arc::new(PrefixStore::new(store.clone(), self.root.clone()));
+        default_logstore(within, store, &self.location, &StorageConfig::default())
     }
 }
 
 /// The library hands the files over as Arrow rows, and JSON is the shortest way from there to a struct.
-fn live_files(batch: &RecordBatch) -> Result<Vec<LiveFile>, Box<dyn std::error::Error>> {
+fn entries_as_json(batch: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
     let wanted = ["path", "size", "deletionVector", "fileConstantValues"].map(|name| batch.schema().index_of(name));
     let mut writer = WriterBuilder::new().with_explicit_nulls(true).build::<_, JsonArray>(Vec::new());
     writer.write(&batch.project(&wanted.into_iter().collect::<Result<Vec<_>, _>>()?)?)?;
     writer.finish()?;
-    Ok(serde_json::from_slice(&writer.into_inner())?)
+    Ok(writer.into_inner())
 }
 
 impl Version {
