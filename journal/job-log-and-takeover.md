@@ -44,3 +44,17 @@ are connected when it starts, and that used to be the moment when the first work
 immediate. A holder on `0.0.0.0` was sought by its host's name, which need not resolve, and two machines of one name took
 each other for a restart. It now logs the addresses of its interfaces. A coordinator that had been deposed ignored
 refusals for good, lest two take turns for ever. It now believes them once it has seen the port open.
+
+**After an outage of the store.** The audit once found no active coordinator 7 s after the store was back. There were two
+causes. A write was sent twice at most, and both requests were still backing off when its 12 s ran out. It is now sent
+anew every 2 s. And a coordinator that had given up its term was as patient as one that had been fenced, so it watched its
+own last slot for 6 s. With the store's packets dropped, two coordinators answered this many seconds after its return:
+
+| Outage | At 172652a | Now |
+|---|---|---|
+| 9 s | 0.1, 0.1, 0.7, 0.2, 0.5 | 0.8, 0.9, 0.4, 0.3, 0.1 |
+| 14 s | **6.3, 6.4, 6.4, 6.4, 7.9** | 1.1, 0.2, 1.0, 0.6, 0.5 |
+| 30 s | 0.2, 0.6, 0.4, **6.6**, 0.2 | 0.5, 0.2, 0.2, 0.3, 0.8 |
+
+The audit's outage was of 9 s, on a store that also lost answers. That one did not recur by dropping packets alone, but does
+if two requests are left unanswered, which is now a test.

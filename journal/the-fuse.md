@@ -68,7 +68,16 @@ at 65 to 665 MiB. A process for planning would lose nothing, but the plan would 
 side of it, for every small query.
 
 We then repeated each of 73 pieces of syntax up to the length of a script. None crashed it, but two, such as
-`cast(cast(...`, kept the parser busy with no end in sight. So calls of the allocator are limited too.
+`cast(cast(...`, kept the parser busy with no end in sight. So calls of the allocator were limited too.
+
+That count stood in for a clock, and missed every loop that allocates nothing: forty nested `struct(s, s)`, whose type is
+shared but compared field by field, or `levenshtein` of two constants of a megabyte. Neither had an end in sight. We
+first meant to weigh the type of each table as it is planned, but a chain of `LATERAL`s passes no hook of ours, and the
+second example has no types at all. So a [timer](../crates/functions/src/alarm.rs) on the thread's own CPU replaced the count.
+Its first signal only marks the thread, which might be inside the allocator. Both queries now fail after 130 s. Types are
+still weighed once the plan is made, since sixteen levels passed the SQL planner at once, and then took over 40 s.
+
+A script that was given up is remembered, with its parameters, or a scheduler's retries would each cost the memory again.
 
 **Two mechanisms stay.** The older budget for `repeat` and its like overlaps with the fuse. But it refuses before a result
 is made, and repeats exactly, so a batch can be tried again with fewer rows. The fuse can only fail a job.

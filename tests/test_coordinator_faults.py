@@ -171,3 +171,14 @@ def test_a_write_that_succeeded_is_not_confirmed(tmp_path, data, place, fault):
         trial.start()
         catalog.faulty_store(trial, only=place, times=1, **{fault: 1})
         assert not trial.finish().events.of("job_resumed")
+
+
+@pytest.mark.parametrize(("unanswered", "resumes"), [(2, 0), (6, 1)])
+def test_requests_to_the_job_log_outlast_an_outage(tmp_path, data, unanswered, resumes):
+    """The store is back, but what was sent meanwhile hangs. New requests keep the term; without any, it takes another."""
+    with Trial(tmp_path, data, s3=True) as trial:
+        trial.start()
+        catalog.faulty_store(trial, only="/state/log/log/", times=unanswered, hang_after_write=1)
+        trial.coordinator_was_away = True
+        events = trial.finish().events
+        assert len(events.of("job_resumed")) == resumes and not events.reruns()

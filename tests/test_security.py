@@ -139,9 +139,9 @@ def test_a_worker_with_the_wrong_token_never_joins(cluster):
 
 
 def test_a_worker_of_another_version_is_refused(cluster, tmp_path):
-    """A real worker, behind a relay that changes the version in its hello."""
+    """A real worker, behind a relay that makes it another build of the same release."""
     version = reweave("--version").stdout.split()[1].encode()
-    other = b"9" + version[1:]
+    other = version[:-1] + b"x"
 
     def relay(source, target):
         with contextlib.suppress(OSError):
@@ -156,7 +156,7 @@ def test_a_worker_of_another_version_is_refused(cluster, tmp_path):
             for ends in ((near, far), (far, near)):
                 threading.Thread(target=relay, args=ends, daemon=True).start()
             assert worker.wait() != 0
-    assert re.search(f"version {other.decode()}.*coordinator is version {version.decode()}", worker.output())
+    assert f"version {other.decode()}, and the coordinator is version {version.decode()}" in worker.output()
     assert "other" not in cluster.command("workers").stdout
 
 

@@ -259,6 +259,25 @@ def test_a_task_that_fills_its_worker_is_stopped_and_its_neighbour_is_not(tmp_pa
         assert neighbour.client.running and events.of("task_started") and not events.of("task_stopped")
 
 
+def test_a_script_that_was_given_up_costs_nothing_when_it_is_sent_again(tmp_path):
+    script = "SELECT NULL::BIGINT[${items}] IS NULL AS missing"
+    with Cluster(tmp_path, workers=1) as cluster:
+        for _ in range(3):
+            assert "too much memory" in cluster.run(script, parameters={"items": 10**9}, code=2).stderr
+        assert cluster.coordinator.process.output().count("too large to plan") == 1
+        assert cluster.query(script, parameters={"items": 2}).rows["missing"].to_pylist() == [True]
+
+
+def test_a_type_that_doubles_is_refused(tmp_path):
+    def structs(levels):
+        steps = ", ".join(f"v{n + 1} AS (SELECT struct(s, s) AS s FROM v{n})" for n in range(levels))
+        return f"WITH v0 AS (SELECT value AS s FROM range(2)), {steps} SELECT count(s) AS n FROM v{levels}"
+
+    with Cluster(tmp_path, workers=1) as cluster:
+        assert cluster.query(structs(8)).rows["n"].to_pylist() == [2]
+        assert "nested fields" in cluster.run(structs(14), code=2).stderr
+
+
 def test_small_subqueries_leave_their_room_to_a_large_one(tmp_path):
     small = many("(SELECT max(value + #) FROM range(9))", 9).replace("), (", ") + (")
     query = f"SELECT cardinality((SELECT array_agg(value) FROM range(600000))) + {small} AS n"

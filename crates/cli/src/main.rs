@@ -37,7 +37,7 @@ static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// A batch SQL engine that stays exact and fast under skew and dying workers.
 #[derive(Parser)]
-#[command(name = "reweave", version)]
+#[command(name = "reweave", version = reweave_protocol::VERSION)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,

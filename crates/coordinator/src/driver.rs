@@ -20,7 +20,7 @@ use crate::active::Active;
 use crate::commit;
 use crate::desk::LastStage;
 use crate::ledger::{self, Job, wait_for};
-use crate::planning::{apart, failed, prepare};
+use crate::planning::{apart, failed, fingerprint, prepare};
 use crate::record::{Outcome, PlannedStage, Record, Script};
 
 /// How long a job that needs a waiter goes on without one.
@@ -56,7 +56,11 @@ pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<Submi
 impl Driver {
     async fn run(&self, submission: Option<Submission>) -> Outcome {
         let driver = self.clone();
-        let computing = apart(async move || {
+        let script = match &submission {
+            Some(submission) => fingerprint((&submission.script, &submission.parameters)),
+            None => fingerprint(self.id),
+        };
+        let computing = apart(script, async move || {
             let prepared = match submission {
                 Some(submission) => driver.enqueue(submission).await?,
                 None => ledger::prepared(&driver.job).map_err(failed)?.expect("a successor keeps only prepared jobs"),

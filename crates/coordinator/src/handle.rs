@@ -18,7 +18,7 @@ use crate::active::Active;
 use crate::event::Event;
 use crate::holder::Holder;
 use crate::ledger::{Job, Waiters, wait_for};
-use crate::log::{Log, TAKEOVER_AFTER, Unreadable};
+use crate::log::{Fenced, Log, TAKEOVER_AFTER, Unreadable};
 use crate::process::Process;
 use crate::record::{Outcome, Ticket};
 use crate::{driver, planning};
@@ -65,10 +65,10 @@ impl Coordinator {
         let Process { state, address, .. } = &*self.process;
         let slots = Arc::new(Slots::new(state.store.clone(), state.root.clone().join("log")));
         let me = Holder::here(*address);
-        let mut has_served = false;
+        let (mut has_served, mut was_fenced) = (false, false);
         loop {
             let term = async {
-                let mut log = Log::acquire(slots.clone(), me.clone(), has_served).await?;
+                let mut log = Log::acquire(slots.clone(), me.clone(), was_fenced).await?;
                 let active = Active::resume(self.process.clone(), &mut log).await?;
                 let _over = active.over.clone().drop_guard();
                 let jobs = active.ledger.lock().jobs.clone();
@@ -84,6 +84,7 @@ impl Coordinator {
                 self.role.send_replace(Role::Failed(reason));
                 return;
             }
+            was_fenced = error.is::<Fenced>();
             self.role.send_replace(Role::Standby);
             tracing::warn!("standing by: {error:#}");
             sleep(Duration::from_millis(500)).await;
@@ -284,7 +285,7 @@ impl Coordinator {
     pub async fn describe(&self, script: String) -> Result<Description, Problem> {
         let (catalog, stores) = (self.catalog().clone(), self.stores().clone());
         let _turn = self.process.previews.acquire().await;
-        planning::apart(async move || {
+        planning::apart(planning::fingerprint(&script), async move || {
             reweave_sql::describe(&script, &catalog, &stores).await.map_err(planning::rejected)
         })
         .await

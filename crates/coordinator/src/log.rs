@@ -54,6 +54,10 @@ enum Content {
 #[error("slot {0} of the job log is damaged, or from another version of Reweave")]
 pub struct Unreadable(pub u64);
 
+#[derive(Debug, thiserror::Error)]
+#[error("another coordinator has taken over")]
+pub struct Fenced;
+
 /// The right to append, until somebody else claims it.
 pub struct Log {
     slots: Arc<Slots>,
@@ -152,7 +156,7 @@ impl Log {
             let slot = Slot { content: Content::Part { bytes, last: batch.is_empty() }, ..self.header.clone() };
             let write = self.slots.create(self.next, postcard::to_stdvec(&slot)?.into());
             let ours = timeout(WRITE_TIMEOUT, write).await.context("the job log's storage does not answer")??;
-            ensure!(ours, "another coordinator has taken over");
+            ensure!(ours, Fenced);
             self.stored.insert(self.next);
             self.next += 1;
             if batch.is_empty() {

@@ -1,7 +1,9 @@
 //! The way to SQL and the planner. A script may be as hard to plan as its author likes, so all of it runs [`apart`].
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::{Arc, LazyLock};
 
+use parking_lot::Mutex;
 use reweave_functions::meter;
 use reweave_planner::Settings;
 use reweave_protocol::api::{Problem, ProblemKind, StageOutline, Submission};
@@ -22,16 +24,34 @@ static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
     threads.build().expect("it needs nothing from the system")
 });
 
+/// What an abandoned thread took is lost, so a client that retries must not cost it again.
+static ABANDONED_SCRIPTS: Mutex<Vec<u64>> = Mutex::new(Vec::new());
+
+/// Names a script, with whatever else decides its plan.
+pub fn fingerprint(script: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(script)
+}
+
 /// Runs work on a thread of its own, so that it can hog a core, panic or be abandoned without harm to other jobs.
 /// Dropping the future stops the work at its next `await`.
 pub async fn apart<T: Send + 'static>(
+    script: u64,
     work: impl AsyncFnOnce() -> Result<T, Problem> + Send + 'static,
 ) -> Result<T, Problem> {
+    let too_large =
+        Problem::new(ProblemKind::BadRequest, "this script takes too much memory or time to plan; simplify it");
+    if ABANDONED_SCRIPTS.lock().contains(&script) {
+        return Err(too_large);
+    }
     let (mut sender, receiver) = oneshot::channel();
     let runtime = tokio::runtime::Handle::current();
     let (abandon, abandoned) = oneshot::channel();
     THREADS.spawn_blocking(move || {
-        meter::if_abandoned(move || _ = abandon.send(()));
+        meter::if_abandoned(move || {
+            tracing::warn!("a script was too large to plan; what it took is not freed until this process restarts");
+            ABANDONED_SCRIPTS.lock().push(script);
+            let _ = abandon.send(());
+        });
         let work = futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(async { work().await }));
         runtime.block_on(async {
             tokio::select! {
@@ -42,10 +62,7 @@ pub async fn apart<T: Send + 'static>(
     });
     let outcome = tokio::select! {
         outcome = receiver => outcome.map_err(failed)?,
-        Ok(()) = abandoned => {
-            tracing::warn!("a script was too large to plan; what it took is not freed until this process restarts");
-            return Err(Problem::new(ProblemKind::BadRequest, "this script takes too much memory or time to plan; simplify it"));
-        }
+        Ok(()) = abandoned => return Err(too_large),
     };
     outcome.unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
@@ -95,7 +112,7 @@ pub async fn explain(
     stores: Arc<Stores>,
     cluster: Settings,
 ) -> Result<Vec<StageOutline>, Problem> {
-    apart(async move || {
+    apart(fingerprint((&submission.script, &submission.parameters)), async move || {
         let (options, prepared) = prepare(&submission, &catalog, &stores).await?;
         let stages = reweave_planner::explain(&prepared, &Settings { options, ..cluster }).await.map_err(failed)?;
         let outline = |it: reweave_planner::ExplainedStage| StageOutline {

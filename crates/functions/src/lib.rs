@@ -32,6 +32,7 @@ macro_rules! forward_to_inner {
     };
 }
 
+mod alarm;
 mod arithmetic;
 pub mod blame;
 mod bounded;

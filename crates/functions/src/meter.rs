@@ -8,17 +8,22 @@
 //! Invariant: a thread is abandoned only inside [`contained`], where it holds no lock that another could want.
 
 use std::cell::Cell;
+use std::time::Duration;
+
+use crate::alarm::Alarm;
 
 const MOST_BYTES: usize = 512 << 20;
 /// The threads that plan have twice this, for the calls that recurse without allocating.
 const MOST_STACK_BYTES: usize = 128 << 20;
-/// Calls of the allocator stand in for a clock. This many take a minute or two.
-const MOST_CALLS: u32 = if cfg!(test) { 1000 } else { 2_000_000_000 };
+/// Of the thread's own CPU, so that a busy or paused machine gives up on nothing sooner.
+const MOST_TIME: Duration = Duration::from_millis(if cfg!(test) { 200 } else { 120_000 });
+/// No call of the allocator takes this long.
+const LAST_CHANCE: Duration = Duration::from_millis(if cfg!(test) { 200 } else { 10_000 });
 
 #[derive(Clone, Copy)]
 struct Containment {
     stack_start: usize,
-    calls: u32,
+    is_overdue: bool,
 }
 
 thread_local! {
@@ -32,11 +37,19 @@ thread_local! {
 pub fn count(bytes: isize) {
     let taken = TAKEN.get().saturating_add_signed(bytes);
     TAKEN.set(taken);
-    if let Some(Containment { stack_start, calls }) = CONTAINMENT.get() {
-        CONTAINMENT.set(Some(Containment { stack_start, calls: calls + 1 }));
-        if taken > MOST_BYTES || stack_start.abs_diff(stack_position()) > MOST_STACK_BYTES || calls > MOST_CALLS {
-            abandon();
-        }
+    if let Some(Containment { stack_start, is_overdue }) = CONTAINMENT.get()
+        && (taken > MOST_BYTES || stack_start.abs_diff(stack_position()) > MOST_STACK_BYTES || is_overdue)
+    {
+        abandon();
+    }
+}
+
+/// The first alarm may interrupt the allocator, which has locks, so it leaves the thread to the next [`count`]. If there
+/// is a second, the thread has not entered the allocator since, and can be abandoned where it stands.
+extern "C" fn on_alarm(_signal: i32) {
+    match CONTAINMENT.get() {
+        Some(Containment { is_overdue: true, .. }) => abandon(),
+        other => CONTAINMENT.set(other.map(|it| Containment { is_overdue: true, ..it })),
     }
 }
 
@@ -63,7 +76,8 @@ pub fn contained<T>(work: impl FnOnce() -> T) -> T {
         }
     }
     begin_anew();
-    let _restore = Restore(CONTAINMENT.replace(Some(Containment { stack_start: stack_position(), calls: 0 })));
+    let _restore = Restore(CONTAINMENT.replace(Some(Containment { stack_start: stack_position(), is_overdue: false })));
+    let _alarm = Alarm::after(MOST_TIME, LAST_CHANCE, on_alarm);
     work()
 }
 
@@ -95,7 +109,15 @@ fn a_thread_is_abandoned_only_for_what_it_does_while_contained() {
         receiver.recv().is_ok()
     };
     assert!(is_abandoned(|| contained(|| count(1 << 30))));
-    assert!(is_abandoned(|| contained(|| (0..2 * MOST_CALLS).for_each(|_| count(0)))));
+    fn spin(step: fn()) {
+        let began = std::time::Instant::now();
+        while began.elapsed() < Duration::from_secs(120) {
+            std::hint::black_box(step)();
+        }
+    }
+    assert!(is_abandoned(|| contained(|| spin(|| count(0)))));
+    assert!(is_abandoned(|| contained(|| spin(|| {}))), "a loop that allocates nothing");
+    assert!(!is_abandoned(|| contained(|| std::thread::sleep(2 * (MOST_TIME + LAST_CHANCE)))));
     assert!(!is_abandoned(|| contained(|| [1 << 28, -1 << 28].repeat(9).into_iter().for_each(count))));
     assert!(!is_abandoned(|| {
         count(1 << 30);

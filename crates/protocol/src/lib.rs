@@ -26,5 +26,6 @@ pub fn parse_address(text: &str) -> Result<String, &'static str> {
     }
 }
 
-/// A worker and its coordinator must agree on this, since plans and shuffle blocks have no versions of their own.
-pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+/// A worker and its coordinator must agree on this, since plans and shuffle blocks have no versions of their own. The
+/// number alone would let two builds of one release meet, and they might put the same key in different buckets.
+pub const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "+", env!("FINGERPRINT"));

@@ -36,7 +36,7 @@ use crate::scan::PinnedTable;
 use crate::script::{Asks, Declaration, Script, column_name};
 use crate::source::Place;
 use crate::typing::Typing;
-use crate::{Error, Result, call_names, information_schema, path_table, rewrite, syntax, unique_keys};
+use crate::{Error, Result, call_names, information_schema, path_table, rewrite, size, syntax, unique_keys};
 
 /// The tables that a query reaches, by [`Meaning::key`].
 pub type Pinned = BTreeMap<String, Arc<Table>>;
@@ -219,7 +219,9 @@ impl Viewpoint<'_> {
         let mut statement = statement.clone();
         syntax::mend(&mut statement, &|table| self.column_names(table), &self.scope.labels)?;
         let options = ParserOptions::from(&self.options().sql_parser).with_collect_spans(true);
-        SqlToRel::new_with_options(self, options).statement_to_plan(statement)
+        let plan = SqlToRel::new_with_options(self, options).statement_to_plan(statement)?;
+        size::check_types(&plan)?;
+        Ok(plan)
     }
 
     /// Planning a view for this would double the work at each level of views.

@@ -6,7 +6,10 @@
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, plan_err};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::{CopyToSource, Statement};
 use datafusion::sql::sqlparser::ast::{Expr, ObjectName, Query, Select, Statement as Sql, Visit, Visitor};
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -19,6 +22,8 @@ const LARGEST: usize = 300_000;
 const SELECT: usize = 100;
 /// A chain of operators is as deep as it is long, and each link is named for all below it.
 const DEEPEST: usize = 2_000;
+/// In one column's type, at all its levels.
+const MOST_FIELDS: usize = 10_000;
 
 /// The parser limits how deeply most things nest, but not `INT[][]...` nor `INTERVAL INTERVAL ...`.
 pub fn check_nesting(tokens: &[TokenWithSpan]) -> Result<()> {
@@ -31,6 +36,30 @@ pub fn check_nesting(tokens: &[TokenWithSpan]) -> Result<()> {
         return plan_err!("this statement nests too deeply");
     }
     Ok(())
+}
+
+/// A type is shared and not copied, so each `struct(s, s)` doubles it for nothing, until something walks it.
+pub fn check_types(plan: &LogicalPlan) -> Result<()> {
+    /// The room that is left.
+    fn fit(room: usize, data_type: &DataType) -> Option<usize> {
+        match data_type {
+            DataType::Struct(fields) => {
+                fields.iter().try_fold(room, |room, field| fit(room.checked_sub(1)?, field.data_type()))
+            }
+            DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
+                fit(room, item.data_type())
+            }
+            DataType::Map(entry, _) => fit(room, entry.data_type()),
+            _ => Some(room),
+        }
+    }
+    let check = |step: &LogicalPlan| {
+        if step.schema().fields().iter().any(|column| fit(MOST_FIELDS, column.data_type()).is_none()) {
+            return plan_err!("a column would have over {MOST_FIELDS} nested fields; use fewer or smaller structs");
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(check).map(drop)
 }
 
 /// Weighs the statements of one script, in order.

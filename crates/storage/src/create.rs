@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::select_ok;
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 
@@ -16,16 +17,22 @@ use crate::{Result, is_transient};
 const TRIES: u32 = 6;
 /// Every job waits for the write in progress, so an answer that is lost must not cost a whole request timeout.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
+/// Requests that began during an outage back off, in TCP too, and can outlast it by seconds. So new ones keep coming,
+/// for as long as a coordinator waits for its log.
+const ASKS_AGAIN: u32 = 5;
+/// A larger write may just be slow, and more copies of it would make it slower.
+const SMALL_BYTES: usize = 1 << 20;
 
 /// Whether `path` now holds `bytes`. After an error the outcome is unknown, and the same call may be repeated.
 pub async fn create_if_absent(store: &dyn ObjectStore, path: &Path, bytes: Bytes) -> Result<bool> {
-    let second = async {
-        tokio::time::sleep(ASK_AGAIN_AFTER).await;
+    let ask_again = async |turn| {
+        tokio::time::sleep(ASK_AGAIN_AFTER * turn).await;
         create_with_retries(store, path, &bytes).await
     };
+    let turns = 1..=if bytes.len() <= SMALL_BYTES { ASKS_AGAIN } else { 1 };
     tokio::select! {
         outcome = create_with_retries(store, path, &bytes) => outcome,
-        Ok(is_ours) = second => Ok(is_ours),
+        Ok((is_ours, _)) = select_ok(turns.map(|turn| Box::pin(ask_again(turn)))) => Ok(is_ours),
     }
 }
 

@@ -91,7 +91,7 @@ struct Session {
 
 impl Session {
     async fn interact(&mut self) -> Result<()> {
-        println!("Reweave {}. Type .help for help.", env!("CARGO_PKG_VERSION"));
+        println!("Reweave {}. Type .help for help.", reweave_protocol::VERSION);
         let mut editor = editor::Editor::open();
         let is_whole = |text: &str| is_meta(text) || reweave_sql::split(text).1.is_empty();
         while let Some(text) = editor.read(is_whole)? {

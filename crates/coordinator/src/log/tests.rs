@@ -42,7 +42,7 @@ async fn a_standby_waits_while_the_lease_is_renewed_and_then_fences_the_holder()
     assert!(!standby.is_finished());
 
     let second = standby.await.unwrap().unwrap();
-    assert!(first.append("late".into(), Some(start)).await.is_err());
+    assert!(first.append("late".into(), Some(start)).await.unwrap_err().is::<Fenced>());
     assert_eq!(batches(&second).await.concat(), b"job");
     assert!(second.term().log == first.term().log && second.term().epoch > first.term().epoch);
 }
