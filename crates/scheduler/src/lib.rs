@@ -83,8 +83,8 @@ impl Scheduler {
     }
 
     /// Carries on from a predecessor's records, in their order. An ended job's may be left out, if they all are,
-    /// and so may everything else before the oldest live job. The workers that hold something are awaited as if they had just
-    /// disconnected. `StageFinished` is not repeated: ask [`Scheduler::is_finished`].
+    /// and so may everything else before the oldest live job. The workers that hold something are awaited as if they
+    /// had just disconnected. `StageFinished` is not repeated: ask [`Scheduler::is_finished`].
     pub fn restore(config: Config, now: Millis, records: impl IntoIterator<Item = Record>) -> Self {
         let mut scheduler = Self::new(config, now);
         records.into_iter().for_each(|record| scheduler.apply(&record));

@@ -41,7 +41,7 @@ use row_group::RowGroup;
 const SMALL_GAP_BYTES: u64 = 128 << 10;
 const FILES_FOR_SCHEMA: usize = 64;
 const FILES_FOR_SIZES: usize = 4;
-/// For the footers that the coordinator has parsed at one time, for one table.
+/// For the footers, or the pages of a checkpoint, that the coordinator has open at one time, for one table.
 const SURVEY_BYTES: usize = 512 << 20;
 /// A few bytes can stand for endless rows, so weighing stops here, and gives the weight of all so far.
 const MOST_WEIGHED_BYTES: usize = 16 << 30;

@@ -106,7 +106,7 @@ async fn a_large_commit_is_never_replayed() {
     let file = |n| WrittenFile { path: format!("{n:0>1000}"), bytes: 1, rows: 1, partition_values: Vec::new() };
     to.commit_at(0, "large", &(0..9000).map(file).collect::<Vec<_>>(), &place.stores).await.unwrap();
     place.replace("small", numbers(0..1), &[]).await;
-    std::fs::remove_file(place.path(&format!("t/_delta_log/{:020}.json", 0))).unwrap();
+    place.put("t/_delta_log/00000000000000000000.json", "a replay would fail here");
     assert_eq!(place.contents("t").await, ["0"]);
 }
 
