@@ -111,6 +111,19 @@ rest came of asking, by hand, what a function or a clause takes for granted.
 | `length` of a list was that of its text | Coercion | Its items are counted |
 | `any_value(x ORDER BY y)`, `POSITIONAL JOIN`, and an aggregate of only outer columns | Ignored or misread | Mended, refused, refused |
 
+**A fifth hunt** took everyday reports: some 340 queries by hand, and 1,000 generated ones with joins, stacked windows,
+grouping sets and mixed Parquet types, under forced splits or on workers of 128 MiB. No answer was wrong for being split
+or spilled. These were wrong everywhere:
+
+| Symptom | Cause | Now |
+|---|---|---|
+| `round(items * 1.005, 2)` and `round(price * (1 + 0.05), 2)` were a cent short; so was `CASE ... THEN 0 ELSE price END * 0.15` | Only a bare constant beside a decimal was exact | So is a sum, product or CASE of constants, and one with a fraction beside an integer |
+| `score = 0.1` found no FLOAT | The column was widened | The constant is narrowed |
+| `upper('ß')` was `SS`, and `lower` gave a final sigma | Rust's full case mapping | One letter for one |
+
+`items * 1.0` stays a double: it is exact as one, and is written to get one. `SIMILAR TO` is accepted only where DuckDB
+and the standard agree, since either reading of `%` would be a wrong answer to somebody.
+
 **USING, and names in ORDER BY.** USING was first written out without knowing any table's columns. That had to refuse
 NATURAL, brackets and `* EXCLUDE`, and could not tell an alias from an input column in ORDER BY. The SQL planner's hook
 for tables has schemas, but a schema cannot hold `k` beside `a.k`, and planning a FROM first to learn its columns would

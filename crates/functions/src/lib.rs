@@ -44,6 +44,7 @@ mod markers;
 mod mended;
 pub mod meter;
 pub mod numbers;
+mod percentile_disc;
 mod precision;
 mod random;
 mod ranks;
@@ -63,7 +64,7 @@ use datafusion::error::Result;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::prelude::SessionConfig;
 
-pub use markers::{Marker, OF_ONE_ROW};
+pub use markers::{Marker, OF_ONE_ROW, has_unwritten_brackets};
 pub use random::seed_this_thread;
 pub use simple::Simple;
 
@@ -92,7 +93,8 @@ fn build() -> Result<SessionState> {
     for function in ranks::functions() {
         state.register_udwf(function)?;
     }
-    for function in extremes::functions().into_iter().chain([sum::function(), correlation::function()]) {
+    let aggregates = [sum::function(), correlation::function(), percentile_disc::function()];
+    for function in extremes::functions().into_iter().chain(aggregates) {
         state.register_udaf(function)?;
     }
     Ok(state)

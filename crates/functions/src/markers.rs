@@ -5,10 +5,12 @@ use std::sync::Arc;
 use datafusion::arrow::array::AsArray;
 use datafusion::arrow::compute::max;
 use datafusion::arrow::datatypes::{DataType, FieldRef, Int64Type};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, exec_err};
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    BinaryExpr, ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    Volatility,
 };
 
 use crate::numbers::DECIMAL_AS_DOUBLE;
@@ -51,6 +53,30 @@ impl Marker {
     }
 }
 
+/// Whether its last operand has brackets that DataFusion never writes, as in `a - (b - c)` and `NOT (a AND b)`.
+pub fn has_unwritten_brackets(expr: &Expr) -> bool {
+    match expr {
+        Expr::BinaryExpr(outer) => {
+            matches!(&*outer.right, Expr::BinaryExpr(inner) if inner.op.precedence() == outer.op.precedence())
+        }
+        Expr::Not(operand) => matches!(&**operand, Expr::BinaryExpr(inner) if inner.op.is_logic_operator()),
+        _ => false,
+    }
+}
+
+/// A call whose name is then struck out leaves its brackets.
+fn in_full(value: Expr) -> Result<String> {
+    let bracket = |mut part: Expr| {
+        if has_unwritten_brackets(&part)
+            && let Expr::BinaryExpr(BinaryExpr { right: operand, .. }) | Expr::Not(operand) = &mut part
+        {
+            **operand = DECIMAL_AS_DOUBLE.call([std::mem::take(operand.as_mut())]);
+        }
+        Ok(Transformed::yes(part))
+    };
+    Ok(value.transform_up(bracket)?.data.to_string().replace(DECIMAL_AS_DOUBLE.name, ""))
+}
+
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Marked(Marker, Signature);
 
@@ -66,7 +92,7 @@ impl ScalarUDFImpl for Marked {
     fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
         Ok(match self.0 {
             Marker::Opaque | Marker::Sealed => arguments[0].schema_name().to_string(),
-            Marker::SpelledOut => arguments[0].to_string().replace(DECIMAL_AS_DOUBLE.name, ""),
+            Marker::SpelledOut => in_full(arguments[0].clone())?,
         })
     }
 

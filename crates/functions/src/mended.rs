@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{AsArray, Float64Array};
+use datafusion::arrow::array::{ArrayRef, AsArray, Float64Array, StringArray};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::{Result, ScalarValue};
@@ -15,6 +15,7 @@ pub fn mend(function: &Arc<ScalarUDF>) -> Option<Arc<ScalarUDF>> {
     let flaw = match function.name() {
         "coalesce" | "greatest" | "least" => Flaw::RefusesTextBesideTimes,
         "array_has" => Flaw::SimplifiesWrongly,
+        "lower" | "upper" => Flaw::ChangesLength,
         "round" => Flaw::Overflows,
         _ => return None,
     };
@@ -29,6 +30,8 @@ enum Flaw {
     SimplifiesWrongly,
     /// It multiplies a float by a power of ten on the way, and so can give infinity or NaN.
     Overflows,
+    /// `ß` becomes `SS`, and a sigma depends on its place. DuckDB and PostgreSQL change one letter into one.
+    ChangesLength,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -63,9 +66,40 @@ impl ScalarUDFImpl for Mended {
                 let (value, digits) = (value.clone(), digits.clone());
                 without_overflow(self.inner.invoke_with_args(call)?, value, digits)
             }
+            [texts] if self.flaw == Flaw::ChangesLength => {
+                let texts = texts.cast_to(&DataType::Utf8, None)?.into_array(1)?;
+                if texts.as_string::<i32>().is_ascii() {
+                    return self.inner.invoke_with_args(call);
+                }
+                let change = if self.name() == "upper" { capital } else { small };
+                let changed =
+                    texts.as_string::<i32>().iter().map(|text| Some(text?.chars().map(change).collect::<String>()));
+                shaped_like(&call.args[0], cast(&changed.collect::<StringArray>(), call.return_type())?)
+            }
             _ => self.inner.invoke_with_args(call),
         }
     }
+}
+
+fn capital(letter: char) -> char {
+    let mut capitals = letter.to_uppercase();
+    match (letter, capitals.next(), capitals.next()) {
+        ('ß', ..) => 'ẞ',
+        (_, Some(only), None) => only,
+        _ => letter,
+    }
+}
+
+/// Only `İ` has more than one, of which the second is its dot.
+fn small(letter: char) -> char {
+    letter.to_lowercase().next().unwrap_or(letter)
+}
+
+fn shaped_like(model: &ColumnarValue, values: ArrayRef) -> Result<ColumnarValue> {
+    Ok(match model {
+        ColumnarValue::Array(_) => values.into(),
+        ColumnarValue::Scalar(_) => ScalarValue::try_from_array(&values, 0)?.into(),
+    })
 }
 
 /// With that many digits a float stays as it is, and with that few it is zero.
@@ -85,10 +119,5 @@ fn without_overflow(rounded: ColumnarValue, value: ColumnarValue, digits: Column
         value => value,
     };
     let mended: Float64Array = results.iter().enumerate().map(|(row, result)| Some(mend(row, result?))).collect();
-    let mended = cast(&mended, &result_type)?;
-    Ok(if let ColumnarValue::Array(_) = rounded {
-        mended.into()
-    } else {
-        ScalarValue::try_from_array(&mended, 0)?.into()
-    })
+    shaped_like(&rounded, cast(&mended, &result_type)?)
 }

@@ -224,7 +224,10 @@ impl Planner<'_> {
         calls: &[&AggregateFunction],
         terms: &[Term],
     ) -> Result<Fragment> {
-        let presorted = calls.iter().zip(terms).filter(|(call, _)| call.func.order_sensitivity().hard_requires());
+        // `string_agg` asks for sorted rows, but sorts them by itself.
+        let needs_order =
+            |function: &AggregateUDF| function.order_sensitivity().hard_requires() && function.name() != "string_agg";
+        let presorted = calls.iter().zip(terms).filter(|(call, _)| needs_order(&call.func));
         let order_of = |term: &Term| {
             term.function.order.iter().map(|key| SortKey { column: term.columns[key.column], ..*key }).collect_vec()
         };

@@ -10,8 +10,8 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr, RawWindowExpr};
 use datafusion::logical_expr::{BinaryExpr, Expr};
-use reweave_functions::Marker;
 use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
+use reweave_functions::{Marker, has_unwritten_brackets};
 
 #[derive(Debug)]
 pub struct SpellOut;
@@ -61,6 +61,7 @@ fn name_by_subqueries(argument: &Expr) -> Result<Option<String>> {
 fn is_left_out_of_names(part: &Expr) -> bool {
     match part {
         Expr::Cast(_) | Expr::TryCast(_) => true,
+        _ if has_unwritten_brackets(part) => true,
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => [left, right]
             .iter()
             .any(|operand| matches!(&***operand, Expr::BinaryExpr(inner) if inner.op.precedence() < op.precedence())),

@@ -9,7 +9,7 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr, TypePlanner,
 };
-use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, cast, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
 use reweave_functions::intervals::SCALE_INTERVAL;
 use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
@@ -63,7 +63,8 @@ impl ExprPlanner for Typing {
                 left = cast(left, DataType::Utf8)
             }
             Plus | Minus | Multiply | Modulo => {
-                (left, right) = (exactly(left, &right_type), exactly(right, &left_type))
+                make_exact(&mut left, &left_type, &right, &right_type);
+                make_exact(&mut right, &right_type, &left, &left_type);
             }
             _ => {}
         }
@@ -115,22 +116,50 @@ fn finer_time(time: &DataType, span: &Expr, span_type: &DataType) -> Option<Data
     may_have_fraction.then(|| DataType::Timestamp(TimeUnit::Microsecond, zone.clone()))
 }
 
-/// In `price * 0.07`, the constant is a decimal if the price is one, so that the product is exact.
-fn exactly(value: Expr, beside: &DataType) -> Expr {
-    let (Expr::Literal(ScalarValue::Float64(Some(float)), _), DataType::Decimal128(_, other_scale)) = (&value, beside)
-    else {
-        return value;
+/// In `price * 0.07`, `price * (1 + 0.07)` and `items * 0.07` the constant is a decimal, so that the result is exact.
+fn make_exact(value: &mut Expr, value_type: &DataType, other: &Expr, other_type: &DataType) {
+    let Some((whole, scale)) = digits_of(value) else { return };
+    let other_scale = match other_type {
+        DataType::Decimal128(_, scale) => *scale,
+        // `items * 1.0` asks for a double, and is exact as one.
+        _ if other_type.is_integer() && !matches!(other, Expr::Literal(..)) && scale > 0 => 0,
+        _ => return,
     };
-    let text = float.to_string();
-    let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
-    let (precision, scale) = (whole.trim_start_matches('-').len() + fraction.len(), fraction.len());
-    match format!("{whole}{fraction}").parse() {
-        // Beyond these, a double may not be what was written, and a product would have little room before its point.
-        Ok(digits) if precision <= 15 && scale as i8 + other_scale <= 18 => {
-            lit(ScalarValue::Decimal128(Some(digits), precision as u8, scale as i8))
-        }
-        _ => value,
+    // Beyond this, a product would have little room before its point.
+    if (value_type.is_floating() || scale > 0) && scale + other_scale <= 18 {
+        let exact = DataType::Decimal128((whole + scale) as u8, scale);
+        *value = match std::mem::take(value) {
+            Expr::Literal(float, _) if let Ok(decimal) = ScalarValue::try_from_string(float.to_string(), &exact) => {
+                lit(decimal)
+            }
+            other => cast(other, exact),
+        };
     }
+}
+
+/// The most digits before and after the point, of a number that is made of constants or chosen from them. With over 15
+/// in all, a double may not be what was written.
+fn digits_of(value: &Expr) -> Option<(i8, i8)> {
+    let (whole, scale) = match value {
+        Expr::Literal(number @ (ScalarValue::Float64(Some(_)) | ScalarValue::Int64(Some(_))), _) => {
+            let text = number.to_string();
+            let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
+            (whole.trim_start_matches('-').len().try_into().ok()?, fraction.len().try_into().ok()?)
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match (op, digits_of(right)?, digits_of(left)?) {
+            (Operator::Multiply, one, other) => (one.0 + other.0, one.1 + other.1),
+            (Operator::Plus | Operator::Minus, one, other) => (one.0.max(other.0) + 1, one.1.max(other.1)),
+            _ => return None,
+        },
+        Expr::Case(Case { when_then_expr, else_expr, .. }) => {
+            let mut results = when_then_expr.iter().map(|(_, result)| result).chain(else_expr);
+            results.try_fold((0, 0), |most: (i8, i8), result| {
+                digits_of(result).map(|own| (own.0.max(most.0), own.1.max(most.1)))
+            })?
+        }
+        _ => return None,
+    };
+    (whole <= 15 - scale).then_some((whole, scale))
 }
 
 /// An average is a quotient too. [`crate::rewrite`] later has its sum taken without rounding.

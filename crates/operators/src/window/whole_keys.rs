@@ -43,9 +43,10 @@ impl WindowCall {
         if let WindowFunctionDefinition::WindowUDF(_) = function.window_definition()? {
             return Ok(self.by_datafusion(function, sorted, arguments)?.whole());
         }
+        let aggregate = function.aggregate()?;
         let mut mover = Mover {
-            aggregate: function.aggregate()?,
-            slides: self.frame.start != Bound::Unbounded,
+            slides: self.frame.start != Bound::Unbounded && aggregate.create_sliding_accumulator().is_ok(),
+            aggregate,
             arguments,
             filter: self.filter.as_ref().map(in_order).transpose()?.as_ref().map(true_rows),
             held: None,
@@ -100,6 +101,7 @@ fn position_in_frame(function: &Function) -> Result<Option<i64>> {
 /// Moves an accumulator from each frame to the next.
 struct Mover {
     aggregate: AggregateFunctionExpr,
+    /// If not, as for `string_agg`, a frame with a new start is worked out afresh.
     slides: bool,
     /// In sorted order, as the filter is.
     arguments: Vec<ArrayRef>,
@@ -126,7 +128,9 @@ impl Mover {
         if frame.is_empty() {
             return self.aggregate.default_value(self.aggregate.field().data_type());
         }
-        let leads_here = |held: &Range<u32>| held.contains(&frame.start) && held.end <= frame.end;
+        let can_drop_rows = |held: &Range<u32>| self.slides || held.start == frame.start;
+        let leads_here =
+            |held: &Range<u32>| held.contains(&frame.start) && held.end <= frame.end && can_drop_rows(held);
         let (mut accumulator, held) = match self.held.take().filter(|(_, held)| leads_here(held)) {
             Some(held) => held,
             None if self.slides => (self.aggregate.create_sliding_accumulator()?, frame.start..frame.start),

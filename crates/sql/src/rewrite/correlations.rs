@@ -182,7 +182,7 @@ impl Lookup {
 }
 
 /// Skips the projections at the top of `plan`, and writes their expressions into the `users` of their columns.
-fn below_projections<'a, 'b>(
+pub fn below_projections<'a, 'b>(
     mut plan: &'a LogicalPlan,
     users: impl IntoIterator<Item = &'b mut Expr>,
 ) -> Result<&'a LogicalPlan> {
@@ -219,11 +219,11 @@ pub fn renamed(expr: Expr, column_in: fn(&Expr) -> Option<&Column>, names: &[(Co
 }
 
 /// The conditions that pass the test, and the others.
-fn split(filter: &Filter, test: impl Fn(&Expr) -> bool) -> (Vec<Expr>, Vec<Expr>) {
+pub fn split(filter: &Filter, test: impl Fn(&Expr) -> bool) -> (Vec<Expr>, Vec<Expr>) {
     split_conjunction_owned(filter.predicate.clone()).into_iter().partition(test)
 }
 
-fn filtered(rows: &Arc<LogicalPlan>, conditions: Vec<Expr>) -> Result<LogicalPlanBuilder> {
+pub fn filtered(rows: &Arc<LogicalPlan>, conditions: Vec<Expr>) -> Result<LogicalPlanBuilder> {
     let rows = LogicalPlanBuilder::from(rows.clone());
     match conjunction(conditions) {
         Some(condition) => rows.filter(condition),

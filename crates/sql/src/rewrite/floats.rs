@@ -71,7 +71,7 @@ fn compared_arguments(expr: &mut Expr) -> &mut [Expr] {
 }
 
 fn compares_arguments(function: &str) -> bool {
-    matches!(function, "min" | "max" | "median" | "percentile_cont")
+    matches!(function, "min" | "max" | "median" | "percentile_cont" | "percentile_disc")
 }
 
 fn wrap(value: &mut Expr, schema: &DFSchema) -> Result<()> {

@@ -2,14 +2,16 @@
 //!
 //! DataFusion would make the float a decimal of 15 places, where a price may differ from its own average, 1e-20 is 0,
 //! and 1e20 is an error. That is left to constants, which were written as decimals. This must come before coercion.
+//!
+//! A constant that is compared with a FLOAT becomes one, as in DuckDB. Otherwise a stored 0.7 would be less than 0.7.
 
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast, lit};
 use datafusion::optimizer::OptimizerConfig;
 
 use super::{columns_of, compared_parts, project_as, rewrite_expressions};
@@ -50,15 +52,21 @@ pub fn decimals_as_doubles(mut node: LogicalPlan, _: &dyn OptimizerConfig) -> Re
                 widen_all(results.map(|result| &mut **result).collect(), schema);
                 widen_all(compared_parts(&mut part), schema);
             }
-            Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => widen_all(compared_parts(&mut part), schema),
+            Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => {
+                widen_all(compared_parts(&mut part), schema);
+                narrow_constants(compared_parts(&mut part), schema);
+            }
             _ => return Ok(Transformed::no(part)),
         }
         Ok(Transformed::yes(part))
     })
 }
 
-/// And not a constant.
+/// And not a constant that such a decimal can hold.
 fn is_float(value: &Expr, schema: &DFSchema) -> bool {
+    if let Expr::Literal(ScalarValue::Float64(Some(constant)), _) = value {
+        return *constant != 0.0 && !(1e-15..1e15).contains(&constant.abs());
+    }
     let varies =
         |part: &Expr| matches!(part, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_));
     value.get_type(schema).is_ok_and(|found| found.is_floating())
@@ -82,6 +90,18 @@ fn widen(value: &mut Expr, schema: &DFSchema) {
 fn widen_all(values: Vec<&mut Expr>, schema: &DFSchema) {
     if values.iter().any(|value| is_float(value, schema)) {
         values.into_iter().for_each(|value| widen(value, schema));
+    }
+}
+
+fn narrow_constants(values: Vec<&mut Expr>, schema: &DFSchema) {
+    if values.iter().any(|value| matches!(value.get_type(schema), Ok(DataType::Float32))) {
+        for value in values {
+            if let Expr::Literal(ScalarValue::Float64(Some(constant)), _) = *value
+                && (constant as f32).is_normal()
+            {
+                *value = lit(constant as f32);
+            }
+        }
     }
 }
 

@@ -29,6 +29,7 @@ mod single_results;
 mod subqueries;
 #[cfg(test)]
 mod tests;
+mod top_rows;
 mod unsound_joins;
 mod whole_partitions;
 mod window_arguments;
@@ -57,6 +58,7 @@ pub fn analyze(mut plan: LogicalPlan, state: &SessionState) -> Result<LogicalPla
     for rewrite in [
         inner_sorts::drop_unseen,
         laterals::apply_to_rows,
+        top_rows::of_each_key,
         subqueries::out_of_inner_joins,
         frames::mend_keys,
         mixed_numbers::decimals_as_doubles,

@@ -1,4 +1,4 @@
-//! Exact `median` and `percentile_cont` without holding a group's values in one place.
+//! Exact `median`, `percentile_cont` and `percentile_disc` without holding a group's values in one place.
 //!
 //! Windows give each value its position in its group, and the group's size. The GROUP BY then keeps just the two
 //! values around the wanted position, beside whatever else it computes, and a projection interpolates between them.
@@ -23,7 +23,7 @@ use itertools::Itertools;
 use super::{columns_of, fresh_column, project_as, window_function};
 
 pub fn is_percentile(function: &AggregateUDF) -> bool {
-    matches!(function.name(), "median" | "percentile_cont")
+    matches!(function.name(), "median" | "percentile_cont" | "percentile_disc")
 }
 
 pub fn by_position(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
@@ -53,8 +53,11 @@ struct Percentile {
     /// NULL for rows that do not count.
     value: Expr,
     distinct: bool,
-    /// Of the way from the least value to the greatest.
+    /// Of the way from the first value to the last.
     fraction: f64,
+    is_descending: bool,
+    /// It is always one of the values.
+    is_discrete: bool,
     result: DataType,
 }
 
@@ -71,14 +74,28 @@ impl Percentile {
             Some(Expr::Literal(ScalarValue::Float64(Some(fraction @ 0.0..=1.0)), _)) => *fraction,
             Some(_) => return plan_err!("a percentile must be a constant from 0 to 1"),
         };
-        let is_descending = params.order_by.first().is_some_and(|order| !order.asc);
         let value = params.args[0].clone();
         Ok(Some(Percentile {
             value: params.filter.map_or(Ok(value.clone()), |filter| when(*filter, value).end())?,
             distinct: params.distinct,
-            fraction: if is_descending { 1.0 - fraction } else { fraction },
+            fraction,
+            is_descending: params.order_by.first().is_some_and(|order| !order.asc),
+            is_discrete: func.name() == "percentile_disc",
             result: call.get_type(schema)?,
         }))
+    }
+
+    /// Where it lies among `size` values, counting from 0 at the least.
+    fn index(&self, size: Expr) -> Expr {
+        let size = cast(size, DataType::Float64);
+        let last = size.clone() - lit(1.0);
+        if !self.is_discrete {
+            return lit(if self.is_descending { 1.0 - self.fraction } else { self.fraction }) * last;
+        }
+        // As doubles, 0.07 * 100 is just over 7. And a fraction of 0 means the first value too.
+        let fraction = (self.fraction * (1.0 - 1e-15)).max(f64::MIN_POSITIVE);
+        let index = ceil(lit(fraction) * size) - lit(1.0);
+        if self.is_descending { last - index } else { index }
     }
 
     /// The value `weight` of the way from `low` to `high`.
@@ -153,11 +170,14 @@ impl Rewrite<'_> {
         let value = percentile.value.clone();
         let Ranking { position, size } =
             self.rank(Ranked { keys, value: value.clone(), distinct: percentile.distinct })?;
-        let wanted = |size: Expr| lit(percentile.fraction) * cast(size - lit(1i64), DataType::Float64);
+        let wanted = |size| percentile.index(size);
         let value_at = |index: Expr| {
             max(value.clone()).filter(position.clone().eq(cast(index, DataType::Int64) + lit(1i64))).build()
         };
         let low = self.call("low", value_at(floor(wanted(size.clone())))?);
+        if percentile.is_discrete {
+            return Ok(low);
+        }
         let high = self.call("high", value_at(ceil(wanted(size.clone())))?);
         let index = wanted(self.call("size", max(size)));
         percentile.interpolate(low, high, index.clone() - floor(index))

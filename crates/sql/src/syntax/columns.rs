@@ -3,8 +3,6 @@
 //! DataFusion finds them only as it plans, which is too late to change the syntax. No types are needed here, and a
 //! mistake in the query is left for planning to report.
 
-use std::collections::HashMap;
-
 use datafusion::common::Result;
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, Ident, JoinConstraint, ObjectName, OrderBy, Query, Select, SelectItem, SetExpr, SetQuantifier,
@@ -13,13 +11,10 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 
 use super::using::{self, Sides};
-use super::{each_own_expression, normalized, order};
+use super::{Names, each_own_expression, groups, normalized, order};
 
 /// The columns of a table or view. An unknown one has none.
 pub type Declared<'a> = &'a dyn Fn(&ObjectName) -> Vec<String>;
-
-/// The bare names of one SELECT, with a value for those that a join shares.
-pub type Names = HashMap<String, Option<Expr>>;
 
 /// Returns the names of the query's columns.
 pub fn resolve(query: &mut Query, declared: Declared) -> Result<Vec<String>> {
@@ -84,7 +79,8 @@ impl Walk<'_> {
         from.iter_mut().try_for_each(|tables| self.joins(tables, &mut sides))?;
         let outputs = sides.outputs(&select.projection);
         let mut names = sides.names(0);
-        let moved = order::move_keys(select, order, &names, &outputs)?;
+        groups::name_places(select, &names)?;
+        let moved = order::move_keys(select, order, &names, &outputs);
 
         // An alias comes after the input in most clauses, and before it in ORDER BY and DISTINCT ON.
         let mut sorted_names = names.clone();

@@ -1,13 +1,14 @@
-//! Spells out `GROUP BY ALL`, and takes the brackets off `GROUP BY (a, b)`.
+//! Spells out `GROUP BY ALL` and `ROLLUP (1, 2)`, and takes the brackets off `GROUP BY (a, b)`.
 //!
 //! DataFusion would group by a constant too, so that `SELECT 'all', count(*) ... GROUP BY ALL` had no row for no input.
 
 use std::collections::HashSet;
 use std::sync::LazyLock;
 
-use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, SelectItem};
+use datafusion::common::{Result, plan_err};
+use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, SelectItem, Value};
 
-use super::{column_name, each_expression, each_own_expression, name_of_call, number};
+use super::{Names, column_name, each_expression, each_own_expression, name_of_call, normalized, number};
 
 pub fn spell_out(select: &mut Select) {
     match &mut select.group_by {
@@ -23,6 +24,39 @@ pub fn spell_out(select: &mut Select) {
             });
             *keys = unpacked.collect();
         }
+    }
+}
+
+/// In a grouping set DataFusion takes a number for a constant, and not for the place of an item.
+pub fn name_places(select: &mut Select, inputs: &Names) -> Result<()> {
+    let GroupByExpr::Expressions(keys, _) = &mut select.group_by else { return Ok(()) };
+    for key in keys {
+        let (Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets)) = key else { continue };
+        for key in sets.iter_mut().flatten() {
+            if let Expr::Value(value) = key
+                && let Value::Number(place, _) = &value.value
+            {
+                let Some(name) = name_at(place, &select.projection, inputs) else {
+                    return plan_err!("item {place} is in a grouping set, so give it a name that no column has");
+                };
+                *key = name;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn name_at(place: &str, items: &[SelectItem], inputs: &Names) -> Option<Expr> {
+    let items = items.get(..place.parse().ok()?)?;
+    let has_star = items.iter().any(|item| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..)));
+    match items.last().filter(|_| !has_star)? {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } if column_name(expr).is_some() => {
+            Some(expr.clone())
+        }
+        SelectItem::ExprWithAlias { alias, .. } if !inputs.contains_key(&normalized(alias)) => {
+            Some(Expr::Identifier(alias.clone()))
+        }
+        _ => None,
     }
 }
 

@@ -57,8 +57,10 @@ pub fn in_table(table: &TableFactor) -> Result<()> {
 pub fn in_expression(expr: &mut Expr) -> Result<()> {
     let call = match expr {
         Expr::Function(call) => call,
-        // DataFusion reads it as `~`. PostgreSQL and DuckDB read it in two other ways.
-        Expr::SimilarTo { .. } => return plan_err!("SIMILAR TO is not supported; write LIKE, or x ~ '^pattern$'"),
+        // DataFusion reads it as `~`. These are the patterns that PostgreSQL and DuckDB read in two other ways.
+        Expr::SimilarTo { .. } => {
+            return plan_err!(r"SIMILAR TO takes a constant without % _ . ^ $ or \; write LIKE, or x ~ '^pattern$'");
+        }
         Expr::InSubquery { expr, .. } if matches!(**expr, Expr::Tuple(_)) => {
             return plan_err!("(a, b) IN (SELECT ...) works only in WHERE and without NOT; write EXISTS or NOT EXISTS");
         }

@@ -15,6 +15,7 @@ mod spellings;
 mod using;
 mod windows;
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::common::{DataFusionError, Result};
@@ -31,6 +32,9 @@ use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 pub use draws::Labels;
 
 use crate::unique_keys;
+
+/// The bare names of one SELECT, with a value for those that a join shares.
+type Names = HashMap<String, Option<Expr>>;
 
 /// Returns the names of the columns of a query or a view.
 pub fn mend(statement: &mut Statement, declared: columns::Declared, labels: &Labels) -> Result<Vec<String>> {

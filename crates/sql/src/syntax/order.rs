@@ -7,18 +7,17 @@
 //! SELECT -v AS v FROM t ORDER BY v % 3
 //! = SELECT * EXCLUDE (key) FROM (SELECT -v AS v, v % 3 AS key FROM t) ORDER BY key
 //! ```
+//!
+//! After DISTINCT, one row may stand for several with different keys. DuckDB takes any of those, and we the least.
 
 use std::ops::ControlFlow;
 
-use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, OrderBy, OrderByExpr, OrderByKind, Select, SelectItem, SetExpr, TableFactor, VisitMut, VisitorMut,
 };
+use itertools::Itertools;
 
-use super::columns::Names;
-use super::{
-    column_name, each_own_expression, has_subquery, identifier, normalized, number, select_from, star_without,
-};
+use super::{Names, column_name, each_own_expression, has_subquery, identifier, normalized, number, parser};
 
 pub fn keys(order: &mut Option<OrderBy>) -> &mut [OrderByExpr] {
     match order {
@@ -28,15 +27,10 @@ pub fn keys(order: &mut Option<OrderBy>) -> &mut [OrderByExpr] {
 }
 
 /// Returns the names of the items that it adds, which are for [`hide`].
-pub fn move_keys(
-    select: &mut Select,
-    order: &mut Option<OrderBy>,
-    inputs: &Names,
-    outputs: &[String],
-) -> Result<Vec<String>> {
+pub fn move_keys(select: &mut Select, order: &mut Option<OrderBy>, inputs: &Names, outputs: &[String]) -> Vec<String> {
     // DataFusion reads these keys rightly, and compares them with those of ORDER BY as they are written.
     if matches!(select.distinct, Some(Distinct::On(_))) {
-        return Ok(Vec::new());
+        return Vec::new();
     }
     let aliases = aliases(select);
     let mut open = Vec::new();
@@ -51,32 +45,38 @@ pub fn move_keys(
             None => open.push(key),
         }
     }
-    let is_distinct = select.distinct == Some(Distinct::Distinct);
     let has_two_meanings = |part: &Expr| {
         let meanings = column_name(part).and_then(|name| Some((inputs.get(&name)?.is_some(), aliases.contains(&name))));
-        meanings.is_some_and(|(is_shared, is_alias)| is_alias || is_shared && !is_distinct)
+        meanings.is_some_and(|(is_shared, is_alias)| is_alias || is_shared)
     };
     if !open.iter_mut().any(|key| has_part(key, has_two_meanings) || has_subquery(key)) {
-        return Ok(Vec::new());
-    }
-    if is_distinct {
-        return plan_err!("after SELECT DISTINCT, ORDER BY can use only what is selected; select this key too");
+        return Vec::new();
     }
     let is_output = |part: &Expr| bare_name(part).is_some_and(|it| outputs.contains(&it) && !inputs.contains_key(&it));
     let mut mover = Mover { items: &mut select.projection, is_output, moved: Vec::new() };
     for key in open {
         let _ = key.visit(&mut mover);
     }
-    Ok(mover.moved)
+    mover.moved
 }
 
 pub fn hide(select: &mut Select, moved: Vec<String>) {
-    if !moved.is_empty() {
-        let inner = std::mem::replace(select, select_from("(SELECT 1)"));
-        select.projection = vec![SelectItem::Wildcard(star_without(&moved))];
-        if let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation {
-            *subquery.body = SetExpr::Select(inner.into());
-        }
+    if moved.is_empty() {
+        return;
+    }
+    let keys = moved.join(", ");
+    if select.distinct.take() == Some(Distinct::Distinct) {
+        let least = moved.iter().map(|key| format!("min({key}) AS {key}")).join(", ");
+        enclose(select, &format!("SELECT * EXCLUDE ({keys}), {least} FROM (SELECT 1) GROUP BY ALL"));
+    }
+    enclose(select, &format!("SELECT * EXCLUDE ({keys}) FROM (SELECT 1)"));
+}
+
+/// Makes `select` the subquery of the template `around`.
+fn enclose(select: &mut Select, around: &str) {
+    let inner = std::mem::replace(select, parser(around).parse_select().expect("a template is SQL"));
+    if let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation {
+        *subquery.body = SetExpr::Select(inner.into());
     }
 }
 

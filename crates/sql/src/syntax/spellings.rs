@@ -1,9 +1,9 @@
 //! What the standard, PostgreSQL or DuckDB spell in one way, and DataFusion only in another.
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArguments, Ident, JoinOperator, LimitClause, NullTreatment, ObjectName,
-    OrderByExpr, OrderByKind, Query, Select, SelectFlavor, SelectItem, SetExpr, TableAliasColumnDef, TableFactor,
-    Value, ValueWithSpan,
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArguments, Ident, JoinOperator, LimitClause, NullTreatment,
+    ObjectName, OrderByExpr, OrderByKind, Query, Select, SelectFlavor, SelectItem, SetExpr, TableAliasColumnDef,
+    TableFactor, Value, ValueWithSpan,
 };
 use itertools::Itertools;
 
@@ -134,6 +134,13 @@ pub fn in_expression(expr: &mut Expr) {
         Expr::Like { pattern, escape_char, .. } | Expr::ILike { pattern, escape_char, .. } => {
             escape_by_backslash(pattern, escape_char)
         }
+        Expr::SimilarTo { negated, expr: value, pattern, escape_char: None } => {
+            if let Some(text) = text_of(pattern).filter(|text| has_one_reading(text)) {
+                *text = format!("^(?:{text})$");
+                let template = if *negated { "(NOT regexp_like($1, $2))" } else { "regexp_like($1, $2)" };
+                *expr = fill(template, [&mut **value, pattern])
+            }
+        }
         Expr::Interval(interval) => match (&mut *interval.value, &interval.leading_field) {
             (count @ Expr::Nested(_), Some(unit)) => *expr = fill(&format!("(INTERVAL '1' {unit} * $1)"), [count]),
             // In a window's frame it must be in quotes.
@@ -149,6 +156,11 @@ pub fn in_expression(expr: &mut Expr) {
         }
         _ => {}
     }
+}
+
+/// To DuckDB a pattern of SIMILAR TO is a regular expression. The standard reads these few signs in another way.
+fn has_one_reading(pattern: &str) -> bool {
+    !pattern.replace("[^", "[").contains(['%', '_', '.', '^', '$', '\\'])
 }
 
 fn escape_by_backslash(pattern: &mut Expr, escape: &mut Option<ValueWithSpan>) {
@@ -183,6 +195,11 @@ fn in_call(call: &mut Function) -> Option<Expr> {
         call.null_treatment = Some(NullTreatment::IgnoreNulls);
         return None;
     }
+    if let ("string_agg", FunctionArguments::List(list)) = (name.as_str(), &mut call.args)
+        && list.args.len() == 1
+    {
+        list.args.push(FunctionArg::Unnamed(fill("','", []).into()));
+    }
     let mut arguments = plain_arguments(&mut call.args);
     if let ("count_if", [test]) = (name.as_str(), &mut arguments[..]) {
         **test = fill("CASE WHEN $1 THEN 1 END", [&mut **test]);
@@ -210,8 +227,12 @@ fn synonym(name: &str) -> Option<&'static str> {
         "ifnull" | "nvl" => "coalesce",
         "ceiling" => "ceil",
         "datediff" => "date_diff",
+        "first" => "first_value",
+        "grouping_id" => "grouping",
+        "last" => "last_value",
         "len" => "length",
         "list" => "array_agg",
+        "quantile_disc" => "percentile_disc",
         "rand" => "random",
         "regexp_matches" => "regexp_like",
         "sign" => "signum",

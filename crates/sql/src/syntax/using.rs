@@ -13,8 +13,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 
-use super::columns::Names;
-use super::{column_name, fill, identifier, last_name, normalized, star_without, take};
+use super::{Names, column_name, fill, identifier, last_name, normalized, star_without, take};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
@@ -82,14 +81,16 @@ impl Sides {
         self.tables.push((name, columns));
     }
 
-    /// Those of the tables from `first` on. A name that two of them have is left ambiguous.
+    /// Those of the tables from `first` on. As in DuckDB, a shared column hides its namesakes, unless one of them is
+    /// shared too.
     pub fn names(&self, first: usize) -> Names {
-        let mut names = Names::new();
-        for column in self.columns.iter().filter(|column| column.table >= first) {
-            let value = (!column.shared.is_empty()).then(|| first_of(column.shared.clone()));
-            names.entry(column.name.clone()).and_modify(|earlier| *earlier = None).or_insert(value);
-        }
-        names
+        let columns = self.columns.iter().filter(|column| column.table >= first);
+        let by_name = columns.into_group_map_by(|column| column.name.clone()).into_iter();
+        let value = |namesakes: Vec<&Column>| {
+            let only = namesakes.into_iter().filter(|column| !column.shared.is_empty()).exactly_one().ok()?;
+            Some(first_of(only.shared.clone()))
+        };
+        by_name.map(|(name, namesakes)| (name, value(namesakes))).collect()
     }
 
     /// Joins the tables from `left` on with those from `right` on, and leaves a constraint that shares no column.
