@@ -79,9 +79,39 @@ still weighed once the plan is made, since sixteen levels passed the SQL planner
 
 A script that was given up is remembered, with its parameters, or a scheduler's retries would each cost the memory again.
 
+## Inside one call
+
+`regexp_match` with 100 nested groups over 10 MB still reached 1,279 MiB. But functions, unlike queries, are finite. So
+we took their names from the registry, and ran those that take text or lists, with the casts, aggregates, windows and
+sinks, on values of up to 80 MB and lists of up to 7 million items. Of the first 1,597 queries, 61 took a worker of
+512 MiB past 576. A second round, written after reading the code, found more.
+
+| Cause | Peak MiB before |
+|---|---|
+| The groups of a regular expression: their copies, and a table of groups times states | over 1,500 |
+| `ILIKE`, which compiles even plain text | over 1,500 |
+| NULLs that take room: in `arrays_zip`, `array_resize`, `array_to_string`, casts, outer joins, `unnest` and the shuffle | 1,047 to over 1,500 |
+| A list of structs as text, which repeats the names of fields | over 1,500 |
+| A list as a key, or in a shuffle, which is encoded once for each level | 797 to 1,260 |
+| Scratch space: `levenshtein`, `array_intersect`, reading an interval | 830 to 1,245 |
+| A series whose step of `1 month -30 days` never arrives | 975, and growing |
+| An error that quotes its value | the **coordinator**, 1,279 |
+| `approx_percentile_cont` with 9e15 centroids | the worker **aborted** |
+
+We had guessed that results would be the trouble. Most of it was scratch space, NULLs and errors.
+
+**Choice.** Such a step has an [appetite](../crates/operators/src/appetite.rs): the fuse evaluates its arguments, weighs
+them, and only then lets it run. We did not add these to the budget below, which refuses at a fixed size, and would have
+refused an honest pattern of twenty groups in a join's condition. Nor can the allocator abandon a task as it does a plan,
+since a worker would lose the memory for good. A test fails for any function in the registry that has not been classed.
+Errors keep 4 KiB of each end. A step with parts of both signs is refused, as are over a million centroids.
+
+The price is that forecasts are high. On that worker, `upper` of 80 MB took 292 MiB, and the intersection of two lists of
+3 million empty texts took 182. Both are now refused.
+
 **Two mechanisms stay.** The older budget for `repeat` and its like overlaps with the fuse. But it refuses before a result
 is made, and repeats exactly, so a batch can be tried again with fewer rows. The fuse can only fail a job.
 
-**What is left.** Nothing checks inside one call on a worker, nor in a sink: `regexp_match` with 100 nested groups over
-10 MB still reaches 1,279 MiB. Each abandoned plan can cost the coordinator 600 MiB, so a dozen, sent on purpose, would
+**What is left.** A worker's forecasts are estimates: `nth_value(v, 1 ORDER BY v)` of one 80 MB text reaches 604 MiB before
+it is stopped. Each abandoned plan can cost the coordinator 600 MiB, so a dozen, sent on purpose, would
 force a restart. Forty nested `struct(s, s)` keep one of its cores busy for a long time.

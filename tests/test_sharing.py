@@ -184,6 +184,8 @@ def many(template, count=900):
 # Sorted, so that the value is made once and not by each expression that uses it.
 WIDE = "(SELECT value AS id, repeat('x', 5000000 + value) AS v FROM range(2) ORDER BY v LIMIT 2)"
 REPLACE = "replace({}, '1', '1111111111111111')"
+NULLS = "array_repeat(CASE WHEN value < 0 THEN [value] END, 100000)"
+LONG_NAME = f"named_struct('{'n' * 500_000}', value)"
 HUGE = {
     "nested replace": f"SELECT max({nested(REPLACE, TEXT, 12)}) FROM range(10000)",
     "nested replace of a constant": "SELECT " + nested(REPLACE, "'1'", 12),
@@ -205,6 +207,25 @@ HUGE = {
     "a long pattern": r"SELECT regexp_like('a', repeat('\w', 400000 + value)) FROM range(1)",
     "a long LIKE": "SELECT 'a' LIKE repeat('_%', 10000000 + value) FROM range(1)",
     "a long constant pattern": r"SELECT 'a' || value ~ repeat('\pL', 300000) FROM range(1)",
+    "groups that nest": "SELECT regexp_match(repeat('x', 10000000 + value), repeat('(', 100) || '.*' || repeat(')', 100))"
+    " IS NULL FROM range(1)",
+    "many groups": "SELECT regexp_match(repeat('y', 1000 + value), repeat('(y?)', 4000)) FROM range(1)",
+    "a long ILIKE": "SELECT 'a' ILIKE repeat('é', 7000000 + value) FROM range(1)",
+    "lists that are padded": f"SELECT arrays_zip(range(3000000 + value), {many('[value + #]', 100)}) FROM range(1)",
+    "a list of wide NULLs": f"SELECT array_resize([struct({many('value', 100)})], 3000000) FROM range(1)",
+    "a long word for NULL": f"SELECT array_to_string({NULLS}, '', repeat('x', 100000)) FROM range(1)",
+    "items of a wide type": f"SELECT {NULLS}::INT[10000][] FROM range(1)",
+    "a long name for each item": f"SELECT array_repeat({LONG_NAME}, 100000)::VARCHAR FROM range(1)",
+    "a long value for each row": "SELECT max(left(repeat((SELECT max('x' || value) FROM range(3)), 520000), value % 2))"
+    " FROM range(1100)",
+    "wide NULLs that pad": """
+        SELECT f IS NULL FROM (SELECT unnest(l) AS f, unnest(range(200)) FROM (
+            SELECT arrow_cast(CASE WHEN value < 0 THEN [[value]] END, 'List(FixedSizeList(1000000, Int64))') AS l
+            FROM range(1)))""",
+    "a deep list as a key": f"SELECT DISTINCT {nested('[{}]', 'range(3000000 + value)', 14)} FROM range(1)",
+    "a step that turns back": "SELECT range(to_timestamp(value), to_timestamp(1e8), INTERVAL '1 month -30 days')"
+    " FROM range(1)",
+    "many centroids": "SELECT approx_percentile_cont(value, 0.5, 9000000000000000) FROM range(10)",
     "a large cube": f"SELECT 1 FROM range(1) GROUP BY CUBE ({many('value + #', 26)})",
     "an alias in many places": f"""
         SELECT greatest({many("value + #", 5000)}) AS x FROM range(2) GROUP BY 1 HAVING greatest({many("x", 5000)}) > 0""",
@@ -276,6 +297,12 @@ def test_a_type_that_doubles_is_refused(tmp_path):
     with Cluster(tmp_path, workers=1) as cluster:
         assert cluster.query(structs(8)).rows["n"].to_pylist() == [2]
         assert "nested fields" in cluster.run(structs(14), code=2).stderr
+
+
+def test_an_error_quotes_only_the_ends_of_a_long_value(tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster:
+        error = cluster.run("SELECT (repeat('é', 1000000 + value) || 'z')::INT FROM range(1)", code=1).stderr
+        assert len(error) < 10_000 and "Cannot cast string 'éé" in error and "ééz' to value of Int32" in error
 
 
 def test_small_subqueries_leave_their_room_to_a_large_one(tmp_path):

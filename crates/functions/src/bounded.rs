@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Float64Array};
 use datafusion::arrow::compute::{cast, kernels::length::length};
-use datafusion::arrow::datatypes::{DataType, FieldRef, Float64Type, IntervalMonthDayNanoType, TimeUnit};
+use datafusion::arrow::datatypes::{
+    DataType, FieldRef, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit,
+};
 use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
@@ -139,8 +141,7 @@ fn numbers(array: &ArrayRef) -> Result<Float64Array> {
             let Some(intervals) = array.as_primitive_opt::<IntervalMonthDayNanoType>() else {
                 return Ok(Float64Array::new_null(array.len()));
             };
-            let days = |months, days| f64::from(months) * 30.0 + f64::from(days);
-            return Ok(intervals.unary(|it| days(it.months, it.days) * 86_400.0 + it.nanoseconds as f64 / 1e9));
+            return intervals.iter().map(|step| step.map(seconds_of_step).transpose()).collect();
         }
         DataType::Date32 | DataType::Date64 | DataType::Timestamp(..) => {
             let micros = cast(&cast(array, &DataType::Timestamp(TimeUnit::Microsecond, None))?, &DataType::Int64)?;
@@ -149,6 +150,16 @@ fn numbers(array: &ArrayRef) -> Result<Float64Array> {
         _ => cast(array, &DataType::Float64)?,
     };
     Ok(array.as_primitive::<Float64Type>().clone())
+}
+
+/// A series of dates ignores the hours of its step. And one that steps by `1 month -30 days` may never end.
+fn seconds_of_step(step: IntervalMonthDayNano) -> Result<f64> {
+    let parts = [f64::from(step.months) * 30.0, f64::from(step.days), step.nanoseconds as f64];
+    if parts.iter().any(|part| *part < 0.0) && parts.iter().any(|part| *part > 0.0) {
+        return exec_err!("the step of a series cannot have both positive and negative parts");
+    }
+    let days = parts[0] + parts[1];
+    Ok(if days == 0.0 { parts[2] / 1e9 } else { days * 86_400.0 })
 }
 
 /// The bytes of each value, or their average where a value has no length of its own.

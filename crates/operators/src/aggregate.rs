@@ -13,10 +13,16 @@ use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::batches::{BATCH_ROWS, Batches, Pace};
+use crate::appetite::fixed_bytes;
+use crate::batches::{BATCH_ROWS, Batches, Pace, bytes_of};
 use crate::memory::Memory;
 use crate::selection::Selection;
 use crate::{Function, fuse};
+
+/// How often a call with DISTINCT or ORDER BY copies a value on the way to its result. One row can have any size.
+const SORTED_COPIES: usize = 4;
+/// The plan allows for narrower ones.
+const WIDE_TYPE_BYTES: usize = 1 << 10;
 
 /// Gives the keys, then each call's columns. With no keys it gives one row, even from none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -124,7 +130,9 @@ impl<'a> Groups<'a> {
         }
         let groups = self.len();
         for (call, accumulator) in self.plan.calls.iter().zip(&mut self.accumulators) {
-            fuse::check()?;
+            let sorts_values = call.function.distinct || !call.function.order.is_empty();
+            let is_unbounded = sorts_values && batch.num_rows() == 1;
+            fuse::check_room_for(if is_unbounded { SORTED_COPIES * bytes_of(batch) } else { 0 })?;
             match &call.feed {
                 Feed::Values { columns, filter } => {
                     let filter = filter.map(|filter| true_rows(batch.column(filter)));
@@ -141,6 +149,10 @@ impl<'a> Groups<'a> {
         if rows == 0 {
             return Ok(RecordBatch::new_empty(output.schema.clone()));
         }
+        // A group without a value has no state, but its NULL takes the whole width of its type, and is copied twice.
+        let arguments = self.plan.calls.iter().flat_map(|call| &call.function.arguments);
+        let widths = arguments.map(|argument| fixed_bytes(&argument.data_type));
+        fuse::check_room_for(3 * rows * widths.filter(|&bytes| bytes > WIDE_TYPE_BYTES).sum::<usize>())?;
         let mut columns = self.keys.take().map_or(Ok(Vec::new()), |mut keys| keys.emit(EmitTo::All))?;
         for mut accumulator in self.accumulators {
             match self.plan.emit {

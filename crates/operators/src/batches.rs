@@ -13,11 +13,15 @@ use arrow::array::{Array, ArrayRef, AsArray, OffsetSizeTrait, RecordBatch, new_e
 use arrow::compute::concat;
 use arrow::datatypes::DataType;
 use datafusion::common::{DataFusionError, Result};
+use datafusion::physical_expr::{PhysicalExprRef, expressions::Literal};
 
 pub(crate) const BATCH_ROWS: usize = 8192;
 pub(crate) const BATCH_BYTES: usize = 4 << 20;
 /// How large a batch may be if every row in it happens to be the widest.
 pub(crate) const WORST_BATCH_BYTES: usize = 16 << 20;
+
+/// Smaller constants may be thousands, in a list after IN, and are not copied there.
+const WIDE_CONSTANT_BYTES: usize = 1 << 10;
 
 const FIRST_STEP_ROWS: usize = 64;
 const STEP_GROWTH: usize = 16;
@@ -64,6 +68,20 @@ pub(crate) fn bytes_in(array: &dyn Array, rows: Range<usize>) -> usize {
     count * size_of::<i32>() + contents
 }
 
+/// The items of these lists or maps, without the rest of any that they are a slice of.
+pub(crate) fn items_of(array: &dyn Array) -> Option<ArrayRef> {
+    fn between<Offset: OffsetSizeTrait>(items: &dyn Array, offsets: &[Offset]) -> ArrayRef {
+        items.slice(offsets[0].as_usize(), (offsets[offsets.len() - 1] - offsets[0]).as_usize())
+    }
+    Some(match array.data_type() {
+        DataType::List(_) => between(array.as_list::<i32>().values(), array.as_list::<i32>().offsets()),
+        DataType::LargeList(_) => between(array.as_list::<i64>().values(), array.as_list::<i64>().offsets()),
+        DataType::Map(..) => between(array.as_map().entries(), array.as_map().offsets()),
+        DataType::FixedSizeList(..) => array.as_fixed_size_list().values().clone(),
+        _ => return None,
+    })
+}
+
 /// The same rows in slices that keep to `most_rows` and to a batch's bytes, or that have one row.
 pub(crate) fn at_most(most_rows: usize, mut input: Batches) -> Batches {
     let mut waiting: Vec<RecordBatch> = Vec::new();
@@ -87,6 +105,18 @@ pub(crate) fn rows_that_fit(columns: &[ArrayRef]) -> usize {
     let rows = columns.first().map_or(0, |column| column.len());
     let by_average = (BATCH_BYTES * rows).checked_div(bytes).unwrap_or(BATCH_ROWS);
     (WORST_BATCH_BYTES / widest_row(columns).max(1)).min(by_average).clamp(1, BATCH_ROWS)
+}
+
+/// How many rows these may be given at once. Most functions begin by copying a constant for each.
+pub(crate) fn rows_for_constants<'a>(expressions: impl IntoIterator<Item = &'a PhysicalExprRef>) -> usize {
+    fn constant_bytes(expression: &PhysicalExprRef) -> usize {
+        match expression.downcast_ref::<Literal>() {
+            Some(literal) => Some(literal.value().size()).filter(|&bytes| bytes >= WIDE_CONSTANT_BYTES).unwrap_or(0),
+            None => expression.children().into_iter().map(constant_bytes).sum(),
+        }
+    }
+    let bytes: usize = expressions.into_iter().map(constant_bytes).sum();
+    (WORST_BATCH_BYTES / bytes.max(1)).clamp(1, BATCH_ROWS)
 }
 
 /// The widest values of the columns whose width varies, added up.

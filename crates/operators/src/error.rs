@@ -41,12 +41,12 @@ pub(crate) fn by_remedy(error: &DataFusionError) -> Error {
     };
     let causes = iter::successors(Some(root as &dyn std::error::Error), |error| error.source());
     let message = match root {
-        DataFusionError::ArrowError(arrow, _) => arrow.to_string(),
-        DataFusionError::External(_) => causes.take(2).last().map_or_else(String::new, ToString::to_string),
+        DataFusionError::ArrowError(arrow, _) => shortened(arrow),
+        DataFusionError::External(_) => causes.take(2).last().map_or_else(String::new, shortened),
         DataFusionError::ResourcesExhausted(what) => {
             format!("{what}; filter out the widest rows, or give workers more --memory or fewer --slots")
         }
-        _ => root.message().into_owned(),
+        _ => shortened(root.message()),
     };
     match local_io.map(io::Error::kind) {
         Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Error::DiskFull,
@@ -54,4 +54,16 @@ pub(crate) fn by_remedy(error: &DataFusionError) -> Error {
         None if reweave_tables::is_transient(error) => Error::Transient(message),
         None => Error::Query(reweave_functions::reword(&message)),
     }
+}
+
+/// An error may quote a value of any size, and the coordinator copies it into its log, its events and its replies.
+/// The end is kept too, since that says what was wrong with the value.
+pub(crate) fn shortened(message: impl ToString) -> String {
+    const END_BYTES: usize = 4 << 10;
+    let message = message.to_string();
+    if message.len() <= 2 * END_BYTES {
+        return message;
+    }
+    let (head, tail) = (message.floor_char_boundary(END_BYTES), message.ceil_char_boundary(message.len() - END_BYTES));
+    format!("{}...{}", &message[..head], &message[tail..])
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch, new_empty_array};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
-use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
+use datafusion::common::{Result, ScalarValue, internal_datafusion_err, plan_err};
 use datafusion::execution::{FunctionRegistry, TaskContext};
 use datafusion::logical_expr::{GroupsAccumulator, WindowFunctionDefinition};
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
@@ -16,8 +16,10 @@ use reweave_shuffle::SortKey;
 use serde::{Deserialize, Serialize};
 
 use crate::fuse::fused;
-use crate::hidden::with_patterns_weighed;
 use crate::sealed::{seal, unseal};
+
+/// A sketch asks for room for all of them at once, and a request that cannot be met ends the process.
+const MOST_CENTROIDS: u64 = 1_000_000;
 
 pub(crate) static DATAFUSION: LazyLock<Arc<TaskContext>> =
     LazyLock::new(|| reweave_functions::session_state().task_ctx());
@@ -63,7 +65,7 @@ impl Expression {
 
     /// Ready to be evaluated on rows, within the task's memory.
     pub(crate) fn bind(&self, input: &Schema) -> Result<Arc<dyn PhysicalExpr>> {
-        fused(with_patterns_weighed(self.decode(input)?, input)?)
+        fused(self.decode(input)?, input)
     }
 
     pub(crate) fn value(&self) -> Result<ScalarValue> {
@@ -137,10 +139,23 @@ impl Function {
     }
 
     pub(crate) fn aggregate(&self) -> Result<AggregateFunctionExpr> {
+        let arguments = self.expressions()?;
+        let is_too_many = |argument: &Arc<dyn PhysicalExpr>| {
+            let count = argument.downcast_ref::<Literal>().map(|it| it.value().cast_to(&DataType::UInt64));
+            matches!(count, Some(Ok(ScalarValue::UInt64(Some(count)))) if count > MOST_CENTROIDS)
+        };
+        let centroids = match self.name.as_str() {
+            "approx_percentile_cont" => arguments.get(2),
+            "approx_percentile_cont_with_weight" => arguments.get(3),
+            _ => None,
+        };
+        if centroids.is_some_and(is_too_many) {
+            return plan_err!("{} keeps at most {MOST_CENTROIDS} centroids", self.name);
+        }
         // With DISTINCT the order is by the value itself, and DataFusion wants to see the same column there.
         let sorted_by = |key: &SortKey| column(if self.distinct { 0 } else { key.column });
         let order = self.order.iter().map(|key| PhysicalSortExpr::new(sorted_by(key), key.options()));
-        AggregateExprBuilder::new(DATAFUSION.udaf(&self.name)?, self.expressions()?)
+        AggregateExprBuilder::new(DATAFUSION.udaf(&self.name)?, arguments)
             .schema(schema_of(self.arguments.iter().map(|argument| &argument.data_type)))
             .alias(&self.name)
             .order_by(order.collect())

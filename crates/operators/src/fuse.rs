@@ -17,17 +17,20 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::array::{Array, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, FieldRef, Schema};
 use bytesize::ByteSize;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Result, exec_err};
+use datafusion::common::{Result, exec_err, resources_err};
 use datafusion::logical_expr::ColumnarValue;
-use datafusion::physical_expr::expressions::{CastExpr, TryCastExpr};
+use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_expr::{PhysicalExpr, PhysicalExprRef};
+use itertools::Itertools;
 use reweave_functions::meter;
 
-use crate::batches::{Batches, bytes_in};
+use crate::appetite::Appetite;
+use crate::batches::{Batches, WORST_BATCH_BYTES, bytes_in, items_of};
+use crate::expression::{column, schema_of};
 
 /// The program itself may fill a worker that is smaller than this.
 const LEAST_CEILING_BYTES: usize = 256 << 20;
@@ -90,89 +93,124 @@ pub(crate) fn working_bytes(values: &dyn Array) -> usize {
     if let Some(fields) = values.as_struct_opt() {
         return fields.columns().iter().map(|field| working_bytes(field)).sum();
     }
-    let Some(lists) = values.as_list_opt::<i32>() else { return 2 * bytes_in(values, 0..values.len()) };
-    let (start, end) = (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
-    working_bytes(&lists.values().slice(start, end - start)).max((end - start) * ITEM_BYTES)
+    let Some(items) = items_of(values) else { return 2 * bytes_in(values, 0..values.len()) };
+    working_bytes(&items).max(items.len() * ITEM_BYTES)
 }
 
-/// What a value of this type takes even if it is NULL, where the query chooses that.
-fn fixed_bytes(data_type: &DataType) -> usize {
-    match data_type {
-        DataType::FixedSizeBinary(bytes) => *bytes as usize,
-        DataType::FixedSizeList(item, count) => fixed_bytes(item.data_type()).saturating_mul(*count as usize),
-        DataType::List(item) => fixed_bytes(item.data_type()),
-        DataType::Struct(fields) => fields.iter().map(|it| fixed_bytes(it.data_type())).fold(0, usize::saturating_add),
-        other => other.primitive_width().unwrap_or(4),
+/// The same rows, for a step that encodes them, to compare or to shuffle them. It keeps a copy for each level of a list.
+pub(crate) fn before_encoding(batches: Batches) -> Batches {
+    fn copies(values: &dyn Array) -> usize {
+        let own = bytes_in(values, 0..values.len()) + values.len() * ITEM_BYTES;
+        match (items_of(values), values.as_struct_opt()) {
+            (Some(items), _) => 2 * own + copies(&items),
+            (_, Some(fields)) => own + fields.columns().iter().map(|field| copies(field)).sum::<usize>(),
+            _ => own,
+        }
     }
+    Box::new(batches.map(|batch| {
+        let batch = batch?;
+        if batch.num_rows() == 1 {
+            check_room_for(batch.columns().iter().map(|column| copies(column)).sum())?;
+        }
+        Ok(batch)
+    }))
 }
 
-/// The same expression, with a check after each step of it.
-pub(crate) fn fused(expression: PhysicalExprRef) -> Result<PhysicalExprRef> {
+/// The same expression, with a check after each step of it, and one before each that has an [`Appetite`].
+pub(crate) fn fused(expression: PhysicalExprRef, input: &Schema) -> Result<PhysicalExprRef> {
     // Columns and constants take nothing, and DataFusion has faster paths when it can see them.
-    let wrap = |node: PhysicalExprRef| match node.children().is_empty() {
-        true => Ok(Transformed::no(node)),
-        false => Ok(Transformed::yes(Arc::new(Fused(node)) as _)),
+    let wrap = |step: PhysicalExprRef| match step.children().is_empty() {
+        true => Ok(Transformed::no(step)),
+        false => Ok(Transformed::yes(Arc::new(Fused { appetite: Appetite::of(&step, input)?, step }) as _)),
     };
     expression.transform_up(wrap).data()
 }
 
-#[derive(Debug, Eq)]
-struct Fused(PhysicalExprRef);
+#[derive(Debug)]
+struct Fused {
+    step: PhysicalExprRef,
+    appetite: Option<Appetite>,
+}
+
+impl Fused {
+    /// Evaluates the step's arguments first, to weigh them, and then the step on those.
+    fn weigh_and_evaluate(&self, appetite: &Appetite, batch: &RecordBatch) -> Result<ColumnarValue> {
+        let arguments: Vec<_> = self.step.children().iter().map(|child| child.evaluate(batch)).try_collect()?;
+        appetite.check(&arguments, batch.num_rows())?;
+        let mut columns = Vec::new();
+        let stand_in = |argument| match argument {
+            ColumnarValue::Scalar(value) => Arc::new(Literal::new(value)) as _,
+            ColumnarValue::Array(array) => {
+                columns.push(array);
+                column(columns.len() - 1)
+            }
+        };
+        let step = self.step.clone().with_new_children(arguments.into_iter().map(stand_in).collect())?;
+        let schema = schema_of(columns.iter().map(|column| column.data_type()));
+        let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+        step.evaluate(&RecordBatch::try_new_with_options(schema, columns, &options)?)
+    }
+}
 
 impl PhysicalExpr for Fused {
     fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
-        let cast = self.0.downcast_ref().map(CastExpr::cast_type);
-        if let Some(target) = cast.or_else(|| self.0.downcast_ref().map(TryCastExpr::cast_type)) {
-            check_room_for(fixed_bytes(target).saturating_mul(batch.num_rows()))?;
-        }
-        let value = self.0.evaluate(batch)?;
+        let value = match &self.appetite {
+            Some(appetite) => self.weigh_and_evaluate(appetite, batch)?,
+            None => self.step.evaluate(batch)?,
+        };
         match &value {
             ColumnarValue::Array(array) if array.data_type().is_nested() => check_room_for(working_bytes(array))?,
+            // Unlike a constant in the plan, it could not be allowed for. The next step may copy it for each row.
+            ColumnarValue::Scalar(one) if one.size() * batch.num_rows().saturating_sub(1) > 4 * WORST_BATCH_BYTES => {
+                return resources_err!("a value that is the same in each row is too wide for so many");
+            }
             _ => check()?,
         }
         Ok(value)
     }
 
     fn data_type(&self, input: &Schema) -> Result<DataType> {
-        self.0.data_type(input)
+        self.step.data_type(input)
     }
 
     fn nullable(&self, input: &Schema) -> Result<bool> {
-        self.0.nullable(input)
+        self.step.nullable(input)
     }
 
     fn return_field(&self, input: &Schema) -> Result<FieldRef> {
-        self.0.return_field(input)
+        self.step.return_field(input)
     }
 
     fn children(&self) -> Vec<&PhysicalExprRef> {
-        vec![&self.0]
+        vec![&self.step]
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<PhysicalExprRef>) -> Result<PhysicalExprRef> {
-        Ok(Arc::new(Self(children.remove(0))))
+        Ok(Arc::new(Self { step: children.remove(0), appetite: self.appetite.clone() }))
     }
 
     fn fmt_sql(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.0.fmt_sql(f)
+        self.step.fmt_sql(f)
     }
 }
 
 impl fmt::Display for Fused {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.0.fmt(f)
+        self.step.fmt(f)
     }
 }
 
 /// Not derived: Rust cannot compare trait objects through a field.
 impl PartialEq for Fused {
     fn eq(&self, other: &Self) -> bool {
-        self.0.eq(&other.0)
+        self.step.eq(&other.step)
     }
 }
 
+impl Eq for Fused {}
+
 impl std::hash::Hash for Fused {
     fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
-        self.0.hash(state)
+        self.step.hash(state)
     }
 }

@@ -8,7 +8,7 @@ use std::iter;
 use std::sync::{Arc, Mutex};
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{JoinSide, JoinType, NullEquality, Result};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter};
@@ -17,9 +17,11 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::Expression;
-use crate::batches::{BATCH_ROWS, Batches, WORST_BATCH_BYTES, at_most, bytes_of, later, rows_that_fit, widest_row};
+use crate::appetite::fixed_bytes;
+use crate::batches::{
+    BATCH_ROWS, Batches, WORST_BATCH_BYTES, at_most, bytes_of, later, rows_for_constants, rows_that_fit, widest_row,
+};
 use crate::expression::{column, narrow, schema_of};
-use crate::hidden::rows_for_constants;
 use crate::memory::Memory;
 use crate::selection::Selection;
 use crate::streams::{as_plan, execute};
@@ -106,6 +108,9 @@ impl Join {
         let (build, probe) = (self.build, 1 - self.build);
         let filter = self.condition.as_ref().map(|condition| self.filter(condition, schemas)).transpose()?;
         let most_rows = rows_for_constants(filter.iter().map(JoinFilter::expression));
+        // The NULLs that pad a row are in neither input, and take the whole width of their types.
+        let padding = schemas.iter().map(|schema| fixed_bytes(&DataType::Struct(schema.fields().clone()))).max();
+        let most_rows = (WORST_BATCH_BYTES / padding.unwrap_or(0).max(1)).clamp(1, most_rows);
         let held: Vec<RecordBatch> = within(memory, &mut inputs[build]).try_collect()?;
         let first = inputs[probe].next().transpose()?;
         let batch_rows =

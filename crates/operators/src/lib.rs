@@ -12,14 +12,15 @@
 //! causing one. What none of them foresees blows the `fuse`.
 
 mod aggregate;
+mod appetite;
 mod batches;
 mod error;
 mod expression;
 mod files;
 pub mod fuse;
-mod hidden;
 mod join;
 mod memory;
+mod patterns;
 mod picks;
 mod pipeline;
 mod plan;

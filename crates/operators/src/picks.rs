@@ -12,6 +12,7 @@ use arrow::compute::take;
 use datafusion::common::Result;
 use itertools::Itertools;
 
+use crate::appetite::fixed_bytes;
 use crate::batches::{BATCH_BYTES, BATCH_ROWS, Batches, bytes_in};
 use crate::fuse;
 use crate::selection::Selection;
@@ -88,10 +89,13 @@ impl Picks {
         if let Some(width) = self.values.data_type().primitive_width() {
             return rows * width;
         }
-        let places = places.iter().take(rows).flatten().map(|place| place as usize);
+        let places = places.iter().take(rows).map(|place| place.map(|place| place as usize));
         match self.values.as_string_opt::<i32>() {
-            Some(strings) => places.map(|place| size_of::<i32>() + strings.value_length(place) as usize).sum(),
-            None => places.map(|place| bytes_in(&self.values, place..place + 1)).sum(),
+            Some(texts) => places.flatten().map(|place| size_of::<i32>() + texts.value_length(place) as usize).sum(),
+            None => {
+                let null_bytes = fixed_bytes(self.values.data_type());
+                places.map(|place| place.map_or(null_bytes, |place| bytes_in(&self.values, place..place + 1))).sum()
+            }
         }
     }
 }

@@ -12,10 +12,9 @@ use itertools::Itertools;
 use reweave_shuffle::{Read, Reader, Routing, SortKey, Spread, Staged};
 use tokio_util::sync::CancellationToken;
 
-use crate::batches::{BATCH_BYTES, BATCH_ROWS, Batches, Pace, at_most, bytes_of};
+use crate::batches::{BATCH_BYTES, BATCH_ROWS, Batches, Pace, at_most, bytes_of, rows_for_constants};
 use crate::expression::{DATAFUSION, evaluate, schema_of};
 use crate::files::Files;
-use crate::hidden::rows_for_constants;
 use crate::memory::{Divisible, Memory};
 use crate::selection::Selection;
 use crate::streams::execute;
@@ -33,6 +32,11 @@ pub(crate) struct Sources {
 
 pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
     let mut inputs: Vec<Batches> = node.inputs.iter().map(|input| open(input, sources)).try_collect()?;
+    if let Operator::Sort { .. } | Operator::Aggregate(_) | Operator::Window(_) | Operator::Leaders { .. } =
+        node.operator
+    {
+        inputs = inputs.into_iter().map(fuse::before_encoding).collect();
+    }
     let input_schemas: Vec<SchemaRef> = node.inputs.iter().map(|input| schema_of(&input.types)).collect();
     let output = Selection { columns: node.columns.clone(), schema: schema_of(&node.types) };
     let memory = sources.memory;

@@ -16,14 +16,29 @@ use crate::expression::schema_of;
 use crate::memory::Memory;
 use crate::selection::Selection;
 use crate::streams::as_stream;
-use crate::{Context, Report, Rows, Sink};
+use crate::{Context, Report, Rows, Sink, fuse};
 
 /// Rows up to this size go in the report, and so in the job log.
 const INLINE_BYTES: usize = 64 << 10;
 const PART_BYTES: usize = 4 << 20;
 const PILOT_RUN_BYTES: u64 = 4 << 20;
+const ENCODER_BYTES: usize = 8 << 10;
+const DICTIONARY_BYTES: usize = 32 << 10;
 
 impl Sink {
+    /// The same rows, unless taking them would fill the worker. The fuse is not armed while a sink runs.
+    pub(crate) fn weighed(&self, batches: Batches) -> Batches {
+        match self {
+            Sink::Shuffle { .. } | Sink::Pilot { .. } => fuse::before_encoding(batches),
+            Sink::Table { schema, .. } => {
+                let dictionaries = schema.fields().iter().filter(|field| field.data_type().is_string()).count();
+                let bytes = encoder_bytes(&DataType::Struct(schema.fields().clone())) + dictionaries * DICTIONARY_BYTES;
+                Box::new(batches.map(move |batch| fuse::check_room_for(bytes).and(batch)))
+            }
+            Sink::Value { .. } | Sink::Rows { .. } => batches,
+        }
+    }
+
     pub(crate) fn consume(
         &self,
         batches: Batches,
@@ -66,6 +81,15 @@ impl Sink {
                 Ok(Report { rows_out, bytes_out, files, ..Report::default() })
             }
         }
+    }
+}
+
+/// What Parquet's writer takes for a column, however few its values.
+fn encoder_bytes(data_type: &DataType) -> usize {
+    match data_type {
+        DataType::List(item) | DataType::LargeList(item) | DataType::Map(item, _) => encoder_bytes(item.data_type()),
+        DataType::Struct(fields) => fields.iter().map(|field| encoder_bytes(field.data_type())).sum(),
+        _ => ENCODER_BYTES,
     }
 }
 

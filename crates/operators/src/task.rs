@@ -16,7 +16,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 
-use crate::error::{Error, by_remedy};
+use crate::error::{Error, by_remedy, shortened};
 use crate::files::{Files, HeadStart, LEAST_AHEAD_BYTES};
 use crate::memory::Memory;
 use crate::pipeline::{self, Sources};
@@ -88,7 +88,7 @@ pub fn run(plan: &StagePlan, task: &Task, mut context: Context) -> Result<Report
         Ok(Err(error)) => Err(by_remedy(&error)),
         Err(panic) => {
             let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-            Err(Error::Query(format!("an operator panicked: {}", message.unwrap_or("no message"))))
+            Err(Error::Query(format!("an operator panicked: {}", shortened(message.unwrap_or("no message")))))
         }
     }
 }
@@ -114,7 +114,7 @@ fn compute(plan: &StagePlan, task: &Task, context: &mut Context) -> Result<Repor
         cancel: context.cancel.clone(),
         rows_in: Arc::new(AtomicU64::new(0)),
     };
-    let batches = fuse::guard(pipeline::open(&branch.node, &mut sources)?, memory.actual);
+    let batches = fuse::guard(branch.sink.weighed(pipeline::open(&branch.node, &mut sources)?), memory.actual);
     let report = branch.sink.consume(batches, &branch.node.types, seed, memory, context)?;
     let skipped_lines = skipped_lines.lock().expect("counting does not panic").clone();
     Ok(Report { rows_in: sources.rows_in.load(Ordering::Relaxed), skipped_lines, ..report })

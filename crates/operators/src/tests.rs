@@ -11,9 +11,10 @@ use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::expressions::{BinaryExpr, lit};
 use itertools::Itertools;
 
-use crate::batches::{BATCH_BYTES, BATCH_ROWS, Batches, Pace, WORST_BATCH_BYTES, at_most, bytes_of};
+use crate::batches::{
+    BATCH_BYTES, BATCH_ROWS, Batches, Pace, WORST_BATCH_BYTES, at_most, bytes_of, rows_for_constants,
+};
 use crate::expression::column;
-use crate::hidden::{rows_for_constants, with_patterns_weighed};
 use crate::memory::Memory;
 use crate::selection::Selection;
 use crate::*;
@@ -145,7 +146,7 @@ fn wide_constants_and_many_patterns_call_for_fewer_rows() {
     assert_eq!(rows_for_constants([&compared(Eq, lit("x".repeat(WORST_BATCH_BYTES / 100)))]), 99);
 
     let patterns = batch(vec![Arc::new(StringArray::from_iter_values((0..50).map(|n| format!(r"\w{{50}}{n}"))))]);
-    let matches = with_patterns_weighed(compared(RegexMatch, column(0)), &patterns.schema()).unwrap();
+    let matches = fuse::fused(compared(RegexMatch, column(0)), &patterns.schema()).unwrap();
     assert!(crate::batches::is_overrun(&matches.evaluate(&patterns).unwrap_err()));
     matches.evaluate(&patterns.slice(0, 2)).unwrap();
 }

@@ -19,6 +19,15 @@ pub type Staged = Box<dyn Iterator<Item = io::Result<Bytes>> + Send>;
 const BATCH_ROWS: usize = 6144;
 const BATCH_TEXT_BYTES: usize = 2 << 20;
 
+/// A NULL of such a type is stored in a byte but decoded to its whole width, so a block's size tells nothing.
+fn has_fixed_size(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::List(item) | DataType::LargeList(item) | DataType::Map(item, _) => has_fixed_size(item.data_type()),
+        DataType::Struct(fields) => fields.iter().any(|field| has_fixed_size(field.data_type())),
+        other => matches!(other, DataType::FixedSizeList(..) | DataType::FixedSizeBinary(_)),
+    }
+}
+
 pub struct Reader {
     staged: Staged,
     chunk: Bytes,
@@ -39,7 +48,8 @@ impl Reader {
 
     fn next_batch(&mut self) -> Result<Option<RecordBatch>, ArrowError> {
         let mut decoded = 0;
-        while decoded < BATCH_ROWS && self.position < self.rows.end {
+        let enough = if self.schema.fields().iter().any(|it| has_fixed_size(it.data_type())) { 1 } else { BATCH_ROWS };
+        while decoded < enough && self.position < self.rows.end {
             if self.chunk.is_empty() {
                 let Some(chunk) = self.staged.next() else { break };
                 self.chunk = chunk?;

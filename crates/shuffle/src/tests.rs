@@ -220,3 +220,12 @@ fn a_census_keeps_only_the_start_of_a_wide_row() {
     let census = write(&rows, &by(&[0], &[SortKey::ascending(0)], Spread::Even(1)), 1000).census;
     assert_eq!(census.samples[0].point.order.len(), MAX_SAMPLED_ORDER_BYTES);
 }
+
+#[test]
+fn nulls_of_a_fixed_size_are_read_no_more_at_once_than_they_were_written() {
+    let wide = DataType::new_fixed_size_list(DataType::Int64, 100, true);
+    let batch = batch_of(vec![new_null_array(&wide, 2000)]);
+    let blocks = write(&batch, &by(&[], &[], Spread::Even(1)), 1).blocks(0..1);
+    let reader = Reader::new(Box::new(std::iter::once(Ok(blocks.into()))), &[wide], &[0], batch.schema(), 0..2000);
+    assert_eq!(Vec::from_iter(reader.map(|batch| batch.unwrap().num_rows())), [500; 4]);
+}

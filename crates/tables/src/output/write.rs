@@ -31,6 +31,8 @@ use crate::{Error, partitions};
 
 /// The most Arrow bytes in one file, however much memory there is.
 const LARGEST_FILE_BYTES: usize = 256 << 20;
+/// No store takes a longer name, and each attempt to use one would copy it many times.
+const LONGEST_NAME_BYTES: usize = 1 << 10;
 const UPLOADS_AT_ONCE: usize = 16;
 /// What it costs to note a row's place among the held batches.
 const PLACE_BYTES: usize = size_of::<(usize, usize)>();
@@ -202,8 +204,11 @@ fn partition_value(batch: &RecordBatch, column: usize, row: usize) -> Result<Opt
     }
     let options = FormatOptions::new().with_timestamp_format(TIMESTAMP).with_timestamp_tz_format(TIMESTAMP);
     let text = ArrayFormatter::try_new(values, &options)?.value(row).try_to_string()?;
+    let name = batch.schema_ref().field(column).name();
+    if text.len() > LONGEST_NAME_BYTES {
+        return Err(Error::Data(format!("the partition column {name} holds a value too long to name a folder")).into());
+    }
     if text.is_empty() {
-        let name = batch.schema_ref().field(column).name();
         let problem = format!(
             "the partition column {name} holds '', which Delta would read back as NULL: use nullif({name}, '')"
         );
