@@ -113,5 +113,6 @@ The price is that forecasts are high. On that worker, `upper` of 80 MB took 292 
 is made, and repeats exactly, so a batch can be tried again with fewer rows. The fuse can only fail a job.
 
 **What is left.** A worker's forecasts are estimates: `nth_value(v, 1 ORDER BY v)` of one 80 MB text reaches 604 MiB before
-it is stopped. Each abandoned plan can cost the coordinator 600 MiB, so a dozen, sent on purpose, would
+it is stopped. Forty groups of a fixed-size NULL of 8 MB stay within memory, but had not ended after 150 s.
+Each abandoned plan can cost the coordinator 600 MiB, so a dozen, sent on purpose, would
 force a restart. Forty nested `struct(s, s)` keep one of its cores busy for a long time.

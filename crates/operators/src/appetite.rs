@@ -230,11 +230,12 @@ fn every_function_has_been_weighed() {
         input_file_name interval_length isnan iszero lag last_value lcm lead least left ln log log10 log2 longest
         make_array make_date make_time map map_entries map_extract map_keys map_values max md5 median min named_struct
         nanvl nearest_whole now nth_value ntile nullif nvl nvl2 octet_length of_one_row overlay percent_rank
-        percentile_cont pi power radians random range rank regr_avgx regr_avgy regr_count regr_intercept regr_r2
-        regr_slope regr_sxx regr_sxy regr_syy repeat replace reverse right round row_number scale_interval sealed
-        sha224 sha256 sha384 sha512 shortest signum sin sinh spelled_out split_part sqrt starts_with stddev stddev_pop
-        string_agg string_to_array strpos struct substr substr_index sum tan tanh to_char to_hex to_local_time
-        translate trunc try_cast_to_type union_extract union_tag unscaled uuid var var_pop version with_metadata xor";
+        percentile_cont percentile_disc pi power radians random range rank regr_avgx regr_avgy regr_count
+        regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy repeat replace reverse right round row_number
+        scale_interval sealed sha224 sha256 sha384 sha512 shortest signum sin sinh spelled_out split_part sqrt
+        starts_with stddev stddev_pop string_agg string_to_array strpos struct substr substr_index sum tan tanh
+        to_char to_hex to_local_time translate trunc try_cast_to_type union_extract union_tag unscaled uuid var
+        var_pop version with_metadata xor";
     let state = reweave_functions::session_state();
     let scalars = state.scalar_functions().values().map(|it| it.name());
     let names = scalars
