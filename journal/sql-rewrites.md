@@ -124,6 +124,20 @@ or spilled. These were wrong everywhere:
 `items * 1.0` stays a double: it is exact as one, and is written to get one. `SIMILAR TO` is accepted only where DuckDB
 and the standard agree, since either reading of `%` would be a wrong answer to somebody.
 
+Somebody else then ran about 200 queries on the builds before and after those changes. `items * 0.5` had become a decimal,
+and so met faults that only decimal columns had met:
+
+| Symptom | Cause | Now |
+|---|---|---|
+| A decimal `UNION` a double turned 1e-20 into 0, and failed on 1e30 | The branches were widened, but the union kept the type of its first | It is widened too |
+| `coalesce(items * 0.5, 0.0)` times another such overflowed at 1e8 | `0.0` got 15 places | It gets those that it needs |
+| Products of `items * 1e-10` overflowed | It was taken for a decimal | A double, as in DuckDB |
+| `items * 0.5 < exp(60)` failed, and so did infinity and NaN | Every constant was cast to a decimal | Only one that is written as such |
+| `x = 0.7` missed a double, in a `UNION` or `CASE` whose first branch was a FLOAT, or in `x IN (a_float, 0.7)` | The constant was narrowed if any type seemed a FLOAT before coercion | Only if no coerced type is a double |
+
+Three errors are left that the old build did not have: a product of three such `coalesce`s, which is typed before the
+rewrite; a large product of two `CASE`s that begin with `0.0`; and `list_contains([0.5], items * 0.5)`.
+
 **USING, and names in ORDER BY.** USING was first written out without knowing any table's columns. That had to refuse
 NATURAL, brackets and `* EXCLUDE`, and could not tell an alias from an input column in ORDER BY. The SQL planner's hook
 for tables has schemas, but a schema cannot hold `k` beside `a.k`, and planning a FROM first to learn its columns would

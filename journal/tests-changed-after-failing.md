@@ -88,6 +88,19 @@ bugs were only read.
 
 The other changes add cases or follow new signatures.
 
+## Since df3c8dc
+
+Every change to a test up to 1721c1c was read, and the tests of the dialect were run.
+
+| Change | Was the old test wrong? | Was the new one as strict? |
+|---|---|---|
+| `sum(a - (b - c))` beside `sum(a - b - c)`, and `DISTINCT -k AS k ... ORDER BY k + 0` (1721c1c) | They demanded the refusal of queries that are now answered | Yes. The same queries are compared with DuckDB, the second in order. The two sums differ on these rows, and the order is the reverse of the alias's |
+| The refused `SIMILAR TO` is `'1%'`, not `'2'` (1721c1c) | Yes. `'2'` means the same to DuckDB and the standard, and is now answered | Yes. `'7\|2'` is compared with DuckDB, and `12.0` would match it without the anchors. Of the six refused signs only `%` is tried |
+| A new case of the dialect was rewritten after it failed on its own syntax (1721c1c) | That version was not kept, so it could not be judged | Each new case is compared with DuckDB's answer. On the build of df3c8dc, 24 cases of the new file fail, and none of the old |
+| The worker of another version differs in its last character, not its first (14bc5d3) | No | Stricter: two builds of one release must be told apart, and the message is matched whole. A hash has no `x`, so the versions always differ |
+| The fenced holder's error must be `Fenced` (14bc5d3) | No | Stricter: any error used to do |
+| `a_large_commit_is_never_replayed` spoils the first commit, where it deleted it (c73ed6c) | Yes. It could not fail | Stricter. With no checkpoint after a large commit, it fails |
+
 ## The audit's spot checks
 
 `audit/spot_checks.py` was changed twice after it failed at e3973e1, both times before its first commit (471df90).

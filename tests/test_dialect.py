@@ -100,6 +100,13 @@ def check(cluster, tables, query, ordered=False):
         "string_agg(s, '/') OVER (ORDER BY id ROWS 2 PRECEDING), avg(DISTINCT id % 2) OVER (ORDER BY id ROWS 2 PRECEDING)",
         "sum(id - (k - id)) OVER (ORDER BY id), sum(id - k - id) OVER (ORDER BY id)",
         "quantile_disc(s, 0.5) OVER (PARTITION BY id % 2)",
+        "(k * 1e-10) * (k * 1e-10) * (k * -1e-10) * (k * 1e-10) * 1e40",
+        "k * 0.5 < exp(60), k * 0.5 < 'inf'::DOUBLE, coalesce(k * 0.5, 'nan'::DOUBLE)",
+        "coalesce(k * 10000.5, 0.0) * greatest(k * 10000.5, 1.0)",
+        "CASE WHEN k > 1 THEN k * 10000.5 ELSE 0.25 END * CASE WHEN k > 2 THEN d * 1000 ELSE 0.0 END",
+        "[k * 0.5, f * 1e-20][2] * 1e20",
+        "f IN (k::FLOAT, 2.4), f BETWEEN 2.4 AND id::FLOAT, CASE WHEN k > 1 THEN k::FLOAT ELSE f END = 2.4",
+        "CASE f::FLOAT WHEN 2.4 THEN 1 END",
     ],
 )
 def test_values(cluster, tables, values):
@@ -129,6 +136,9 @@ def test_values(cluster, tables, values):
         "SELECT t.k, k::DOUBLE FROM t",
         "SELECT k, * FROM stored",
         "FROM stored",
+        "SELECT x * 1e20 FROM (SELECT k * 0.5 AS x FROM t UNION ALL SELECT f * 1e-20 FROM t)",
+        "SELECT d FROM t UNION SELECT 1e30 AS huge",
+        "SELECT count(*) FROM (SELECT k::FLOAT AS x FROM t UNION ALL SELECT f FROM t) WHERE x = 2.4",
         "SELECT t.id FROM t ANTI JOIN stored ON t.id = stored.k",
         "SELECT sum(id - (k - id)), sum(id - k - id) FROM t",
         "SELECT count_if(NOT (k > 1 AND id > 2)), count_if(NOT k > 1 AND id > 2) FROM t",

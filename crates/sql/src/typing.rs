@@ -118,7 +118,7 @@ fn finer_time(time: &DataType, span: &Expr, span_type: &DataType) -> Option<Data
 
 /// In `price * 0.07`, `price * (1 + 0.07)` and `items * 0.07` the constant is a decimal, so that the result is exact.
 fn make_exact(value: &mut Expr, value_type: &DataType, other: &Expr, other_type: &DataType) {
-    let Some((whole, scale)) = digits_of(value) else { return };
+    let Some((_, scale)) = digits_of(value) else { return };
     let other_scale = match other_type {
         DataType::Decimal128(_, scale) => *scale,
         // `items * 1.0` asks for a double, and is exact as one.
@@ -127,6 +127,13 @@ fn make_exact(value: &mut Expr, value_type: &DataType, other: &Expr, other_type:
     };
     // Beyond this, a product would have little room before its point.
     if (value_type.is_floating() || scale > 0) && scale + other_scale <= 18 {
+        constant_as_decimal(value);
+    }
+}
+
+/// Leaves alone what has no [`digits_of`].
+pub fn constant_as_decimal(value: &mut Expr) {
+    if let Some((whole, scale)) = digits_of(value) {
         let exact = DataType::Decimal128((whole + scale) as u8, scale);
         *value = match std::mem::take(value) {
             Expr::Literal(float, _) if let Ok(decimal) = ScalarValue::try_from_string(float.to_string(), &exact) => {
@@ -139,7 +146,7 @@ fn make_exact(value: &mut Expr, value_type: &DataType, other: &Expr, other_type:
 
 /// The most digits before and after the point, of a number that is made of constants or chosen from them. With over 15
 /// in all, a double may not be what was written.
-fn digits_of(value: &Expr) -> Option<(i8, i8)> {
+pub fn digits_of(value: &Expr) -> Option<(i8, i8)> {
     let (whole, scale) = match value {
         Expr::Literal(number @ (ScalarValue::Float64(Some(_)) | ScalarValue::Int64(Some(_))), _) => {
             let text = number.to_string();

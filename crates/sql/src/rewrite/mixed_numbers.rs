@@ -2,19 +2,18 @@
 //!
 //! DataFusion would make the float a decimal of 15 places, where a price may differ from its own average, 1e-20 is 0,
 //! and 1e20 is an error. That is left to constants, which were written as decimals. This must come before coercion.
-//!
-//! A constant that is compared with a FLOAT becomes one, as in DuckDB. Otherwise a stored 0.7 would be less than 0.7.
 
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::{DFSchema, DFSchemaRef, Result, ScalarValue};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast};
 use datafusion::optimizer::OptimizerConfig;
 
 use super::{columns_of, compared_parts, project_as, rewrite_expressions};
+use crate::typing::{constant_as_decimal, digits_of};
 
 pub fn decimals_as_doubles(mut node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     match &mut node {
@@ -30,12 +29,22 @@ pub fn decimals_as_doubles(mut node: LogicalPlan, _: &dyn OptimizerConfig) -> Re
             for place in 0..union.schema.fields().len() {
                 if union.inputs.iter().any(|rows| has_float_at(rows, place)) {
                     union.inputs.iter_mut().try_for_each(|rows| widen_at(rows, place))?;
+                    widen_field(&mut union.schema, place)?;
                 }
             }
         }
         _ => {}
     }
     rewrite_expressions(node, |mut part, schema| {
+        let is_choice = match &part {
+            Expr::ScalarFunction(call) => matches!(call.name(), "coalesce" | "greatest" | "least" | "nullif"),
+            other => matches!(other, Expr::Case(_)),
+        };
+        // A CASE that begins with a float was planned as one, and needs the 15 places if it is divided.
+        let unify = match is_choice && part.get_type(schema).is_ok_and(|found| found.is_decimal()) {
+            true => unify_with_decimals,
+            false => widen_all,
+        };
         match &mut part {
             Expr::InSubquery(InSubquery { expr, subquery, .. })
             | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
@@ -44,18 +53,15 @@ pub fn decimals_as_doubles(mut node: LogicalPlan, _: &dyn OptimizerConfig) -> Re
                     widen_at(&mut subquery.subquery, 0)?;
                 }
             }
-            Expr::ScalarFunction(call) if matches!(call.name(), "coalesce" | "greatest" | "least" | "nullif") => {
-                widen_all(call.args.iter_mut().collect(), schema)
+            Expr::ScalarFunction(call) if is_choice || call.name() == "make_array" => {
+                unify(call.args.iter_mut().collect(), schema)
             }
             Expr::Case(case) => {
                 let results = case.when_then_expr.iter_mut().map(|(_, result)| result).chain(&mut case.else_expr);
-                widen_all(results.map(|result| &mut **result).collect(), schema);
+                unify(results.map(|result| &mut **result).collect(), schema);
                 widen_all(compared_parts(&mut part), schema);
             }
-            Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => {
-                widen_all(compared_parts(&mut part), schema);
-                narrow_constants(compared_parts(&mut part), schema);
-            }
+            Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => widen_all(compared_parts(&mut part), schema),
             _ => return Ok(Transformed::no(part)),
         }
         Ok(Transformed::yes(part))
@@ -64,13 +70,17 @@ pub fn decimals_as_doubles(mut node: LogicalPlan, _: &dyn OptimizerConfig) -> Re
 
 /// And not a constant that such a decimal can hold.
 fn is_float(value: &Expr, schema: &DFSchema) -> bool {
-    if let Expr::Literal(ScalarValue::Float64(Some(constant)), _) = value {
-        return *constant != 0.0 && !(1e-15..1e15).contains(&constant.abs());
+    match value {
+        Expr::Alias(named) => return is_float(&named.expr, schema),
+        Expr::Literal(ScalarValue::Float64(Some(constant)), _) => {
+            return *constant != 0.0 && !(1e-15..1e15).contains(&constant.abs());
+        }
+        _ => {}
     }
     let varies =
         |part: &Expr| matches!(part, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_));
     value.get_type(schema).is_ok_and(|found| found.is_floating())
-        && value.exists(|part| Ok(varies(part))).unwrap_or(false)
+        && (digits_of(value).is_none() || value.exists(|part| Ok(varies(part))).unwrap_or(false))
 }
 
 fn has_float_at(rows: &LogicalPlan, place: usize) -> bool {
@@ -93,16 +103,23 @@ fn widen_all(values: Vec<&mut Expr>, schema: &DFSchema) {
     }
 }
 
-fn narrow_constants(values: Vec<&mut Expr>, schema: &DFSchema) {
-    if values.iter().any(|value| matches!(value.get_type(schema), Ok(DataType::Float32))) {
-        for value in values {
-            if let Expr::Literal(ScalarValue::Float64(Some(constant)), _) = *value
-                && (constant as f32).is_normal()
-            {
-                *value = lit(constant as f32);
-            }
-        }
+/// Constants get only the places that they need. With 15 each, a product of two would have 8 digits before its point.
+fn unify_with_decimals(values: Vec<&mut Expr>, schema: &DFSchema) {
+    if values.iter().any(|value| is_float(value, schema)) {
+        return widen_all(values, schema);
     }
+    let floats = values.into_iter().filter(|value| value.get_type(schema).is_ok_and(|found| found.is_floating()));
+    floats.for_each(constant_as_decimal);
+}
+
+/// Coercion starts from the type that a UNION already has.
+fn widen_field(schema: &mut DFSchemaRef, place: usize) -> Result<()> {
+    if schema.field(place).data_type().is_decimal() {
+        let mut fields: Vec<_> = schema.iter().map(|(table, field)| (table.cloned(), field.clone())).collect();
+        Arc::make_mut(&mut fields[place].1).set_data_type(DataType::Float64);
+        *schema = DFSchema::new_with_metadata(fields, schema.metadata().clone())?.into();
+    }
+    Ok(())
 }
 
 fn widen_at(rows: &mut Arc<LogicalPlan>, place: usize) -> Result<()> {

@@ -25,6 +25,7 @@ mod multisets;
 mod null_safe_joins;
 mod percentiles;
 mod rounding;
+mod short_floats;
 mod single_results;
 mod subqueries;
 #[cfg(test)]
@@ -66,6 +67,7 @@ pub fn analyze(mut plan: LogicalPlan, state: &SessionState) -> Result<LogicalPla
         subqueries::may_be_null,
         lists::not_as_text,
         rounding::narrow_digits,
+        short_floats::narrow_constants,
     ] {
         plan = everywhere(plan, rewrite, state)?;
     }

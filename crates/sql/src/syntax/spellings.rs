@@ -3,7 +3,7 @@
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Function, FunctionArg, FunctionArguments, Ident, JoinOperator, LimitClause, NullTreatment,
     ObjectName, OrderByExpr, OrderByKind, Query, Select, SelectFlavor, SelectItem, SetExpr, TableAliasColumnDef,
-    TableFactor, Value, ValueWithSpan,
+    TableFactor, UnaryOperator, Value, ValueWithSpan,
 };
 use itertools::Itertools;
 
@@ -129,6 +129,16 @@ pub fn in_expression(expr: &mut Expr) {
             *expr = fill("power($1, $2)", [&mut **left, right])
         }
         Expr::BinaryOp { op: op @ BinaryOperator::DuckIntegerDivide, .. } => *op = BinaryOperator::Divide,
+        Expr::BinaryOp {
+            left,
+            op: BinaryOperator::Plus | BinaryOperator::Minus | BinaryOperator::Multiply | BinaryOperator::Modulo,
+            right,
+        } => {
+            // As in DuckDB, `1e-9` asks for a double, where `0.000000001` may become a decimal.
+            for operand in [left, right].into_iter().filter(|operand| has_exponent(operand)) {
+                **operand = fill("CAST($1 AS DOUBLE)", [&mut **operand]);
+            }
+        }
         // DataFusion's only labels the instant with the zone.
         Expr::AtTimeZone { timestamp, time_zone } => *expr = fill("timezone($1, $2)", [&mut **time_zone, timestamp]),
         Expr::Like { pattern, escape_char, .. } | Expr::ILike { pattern, escape_char, .. } => {
@@ -155,6 +165,14 @@ pub fn in_expression(expr: &mut Expr) {
             }
         }
         _ => {}
+    }
+}
+
+fn has_exponent(number: &Expr) -> bool {
+    match number {
+        Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) => digits.contains(['e', 'E']),
+        Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Minus, expr: inner } => has_exponent(inner),
+        _ => false,
     }
 }
 
