@@ -112,7 +112,9 @@ The price is that forecasts are high. On that worker, `upper` of 80 MB took 292 
 **Two mechanisms stay.** The older budget for `repeat` and its like overlaps with the fuse. But it refuses before a result
 is made, and repeats exactly, so a batch can be tried again with fewer rows. The fuse can only fail a job.
 
-**What is left.** A worker's forecasts are estimates: `nth_value(v, 1 ORDER BY v)` of one 80 MB text reaches 604 MiB before
-it is stopped. Forty groups of a fixed-size NULL of 8 MB stay within memory, but had not ended after 150 s.
-Each abandoned plan can cost the coordinator 600 MiB, so a dozen, sent on purpose, would
-force a restart. Forty nested `struct(s, s)` keep one of its cores busy for a long time.
+**One query never ended:** forty groups of a fixed-size NULL of 8 MB. The aggregate overran and was divided, but the shuffle
+weighed each NULL at a byte, so it took no sample, and the one part was the whole again. It now weighs them as they are in
+memory, and rows that give no sample are not divided.
+
+**What is left.** A worker's forecasts are estimates: sorting by one list of 4 million items takes it to 553 MiB. Each
+abandoned plan can cost the coordinator up to 800 MiB, so a dozen different ones, sent on purpose, would force a restart.

@@ -225,6 +225,10 @@ HUGE = {
     "a deep list as a key": f"SELECT DISTINCT {nested('[{}]', 'range(3000000 + value)', 14)} FROM range(1)",
     "a step that turns back": "SELECT range(to_timestamp(value), to_timestamp(1e8), INTERVAL '1 month -30 days')"
     " FROM range(1)",
+    "groups of wide NULLs": """
+        SELECT count(f) FROM (
+            SELECT value, first_value(arrow_cast(CASE WHEN value < 0 THEN [value] END, 'FixedSizeList(1000000, Int64)')) AS f
+            FROM range(40) GROUP BY value)""",
     "many centroids": "SELECT approx_percentile_cont(value, 0.5, 9000000000000000) FROM range(10)",
     "a large cube": f"SELECT 1 FROM range(1) GROUP BY CUBE ({many('value + #', 26)})",
     "an alias in many places": f"""

@@ -20,7 +20,7 @@ use crate::selection::Selection;
 use crate::{Function, fuse};
 
 /// How often a call with DISTINCT or ORDER BY copies a value on the way to its result. One row can have any size.
-const SORTED_COPIES: usize = 4;
+const SORTED_COPIES: usize = 6;
 /// The plan allows for narrower ones.
 const WIDE_TYPE_BYTES: usize = 1 << 10;
 

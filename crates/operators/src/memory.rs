@@ -127,6 +127,12 @@ impl Divisible {
         let (whole, census) = self.write(self.held, held, Spread::Even(1), part_bytes / SAMPLES_PER_PART)?;
         inputs[self.held] = whole.read(0);
         drop(whole);
+        // The one part would be the whole again, for ever.
+        if census.samples.is_empty() {
+            return Ok(self
+                .memory
+                .indivisible(move |memory| (self.open)(inputs, memory, false), "a task's input".into()));
+        }
 
         let cuts = cuts(&census, census.bytes.div_ceil(part_bytes).clamp(2, MOST_PARTS));
         let write = |(index, input)| Ok(self.write(index, input, Spread::Cuts(cuts.clone()), u64::MAX >> 1)?.0);

@@ -323,3 +323,12 @@ fn leave_gaps(values: &mut Vec<i64>, nulls: &NullBuffer) -> Result<(), Corrupt> 
     *values = spread;
     Ok(())
 }
+
+/// A NULL of such a type is stored in a byte but decoded to its whole width, so a block's size tells nothing.
+pub fn has_fixed_size(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::List(item) | DataType::LargeList(item) | DataType::Map(item, _) => has_fixed_size(item.data_type()),
+        DataType::Struct(fields) => fields.iter().any(|field| has_fixed_size(field.data_type())),
+        other => matches!(other, DataType::FixedSizeList(..) | DataType::FixedSizeBinary(_)),
+    }
+}

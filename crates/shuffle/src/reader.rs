@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use arrow::error::ArrowError;
 use bytes::{Buf, Bytes};
 
-use crate::column::ColumnDecoder;
+use crate::column::{ColumnDecoder, has_fixed_size};
 use crate::integers::Cursor;
 use crate::{Corrupt, block};
 
@@ -18,15 +18,6 @@ pub type Staged = Box<dyn Iterator<Item = io::Result<Bytes>> + Send>;
 
 const BATCH_ROWS: usize = 6144;
 const BATCH_TEXT_BYTES: usize = 2 << 20;
-
-/// A NULL of such a type is stored in a byte but decoded to its whole width, so a block's size tells nothing.
-fn has_fixed_size(data_type: &DataType) -> bool {
-    match data_type {
-        DataType::List(item) | DataType::LargeList(item) | DataType::Map(item, _) => has_fixed_size(item.data_type()),
-        DataType::Struct(fields) => fields.iter().any(|field| has_fixed_size(field.data_type())),
-        other => matches!(other, DataType::FixedSizeList(..) | DataType::FixedSizeBinary(_)),
-    }
-}
 
 pub struct Reader {
     staged: Staged,

@@ -229,3 +229,11 @@ fn nulls_of_a_fixed_size_are_read_no_more_at_once_than_they_were_written() {
     let reader = Reader::new(Box::new(std::iter::once(Ok(blocks.into()))), &[wide], &[0], batch.schema(), 0..2000);
     assert_eq!(Vec::from_iter(reader.map(|batch| batch.unwrap().num_rows())), [500; 4]);
 }
+
+/// Or an operator that they overrun would find too few samples to divide them by.
+#[test]
+fn nulls_of_a_fixed_size_are_counted_at_their_whole_width() {
+    let batch = batch_of(vec![new_null_array(&DataType::new_fixed_size_list(DataType::Int64, 100, true), 50)]);
+    let census = write(&batch, &by(&[], &[], Spread::Even(1)), 1).census;
+    assert!((50 * 800..50 * 900).contains(&census.bytes), "{}", census.bytes);
+}

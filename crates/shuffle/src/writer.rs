@@ -13,7 +13,7 @@ use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use serde::{Deserialize, Serialize};
 
-use crate::column::{Column, Scratch, Values, typical_width};
+use crate::column::{Column, Scratch, Values, has_fixed_size, typical_width};
 use crate::grouping::group_by_bucket;
 use crate::output::{Index, Run};
 use crate::routing::{Router, mix};
@@ -212,6 +212,9 @@ impl RowSizes {
                 continue;
             };
             fixed += size_of::<i32>() as u64;
+            if has_fixed_size(array.data_type()) {
+                fixed += (array.to_data().get_slice_memory_size().unwrap_or(0) / array.len()) as u64;
+            }
             offsets.resize(batch.num_rows() + 1, 0u64);
             let own = strings.offsets();
             offsets.iter_mut().zip(own.iter()).for_each(|(total, offset)| *total += (offset - own[0]) as u64);
