@@ -189,8 +189,9 @@ def test_arithmetic_and_casts_fail_rather_than_wrap(refused, good, expression, s
 
 
 def test_a_panic_in_an_operator_fails_that_job_alone(data, tmp_path):
-    """DataFusion panics when asked for this many centroids. If it stops doing so, find another way."""
-    panics = "SELECT approx_percentile_cont(value, 0.5, 9223372036854775807) FROM generate_series(1, 3)"
+    """Arrow panics when a zone moves a time past the last that it knows. If it stops doing so, find another way."""
+    last_time = """arrow_cast(8210266876799 - value, 'Timestamp(Second, Some("+14:00"))')"""
+    panics = f"SELECT {last_time}::VARCHAR FROM generate_series(1, 3)"
     with Cluster(tmp_path, workers=1, slots=2) as cluster:
         beside = cluster.submit(job_files("nightly"), parameters={"input": data.folder, "output": tmp_path / "out"})
         assert "panicked" in cluster.run(panics, code=FAILED).stderr
