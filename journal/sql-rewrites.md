@@ -138,6 +138,9 @@ and so met faults that only decimal columns had met:
 Three errors are left that the old build did not have: a product of three such `coalesce`s, which is typed before the
 rewrite; a large product of two `CASE`s that begin with `0.0`; and `list_contains([0.5], items * 0.5)`.
 
+That review also found a wrong answer: `quantile_cont(x, 0.25 ORDER BY y)` gave the percentile of `y`, since DataFusion drops
+the first argument unread. It is now refused, as is `[a&&b]` in `SIMILAR TO`, which our library takes for an intersection.
+
 **USING, and names in ORDER BY.** USING was first written out without knowing any table's columns. That had to refuse
 NATURAL, brackets and `* EXCLUDE`, and could not tell an alias from an input column in ORDER BY. The SQL planner's hook
 for tables has schemas, but a schema cannot hold `k` beside `a.k`, and planning a FROM first to learn its columns would

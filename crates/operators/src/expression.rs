@@ -15,7 +15,6 @@ use itertools::Itertools;
 use reweave_shuffle::SortKey;
 use serde::{Deserialize, Serialize};
 
-use crate::fuse::fused;
 use crate::sealed::{seal, unseal};
 
 /// A sketch asks for room for all of them at once, and a request that cannot be met ends the process.
@@ -61,11 +60,6 @@ impl Expression {
     /// As it was written, for DataFusion to reason about.
     pub(crate) fn decode(&self, input: &Schema) -> Result<Arc<dyn PhysicalExpr>> {
         unseal(&self.0, input, &DATAFUSION)
-    }
-
-    /// Ready to be evaluated on rows, within the task's memory.
-    pub(crate) fn bind(&self, input: &Schema) -> Result<Arc<dyn PhysicalExpr>> {
-        fused(self.decode(input)?, input)
     }
 
     pub(crate) fn value(&self) -> Result<ScalarValue> {

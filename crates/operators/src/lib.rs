@@ -18,6 +18,7 @@ mod error;
 mod expression;
 mod files;
 pub mod fuse;
+mod fused;
 mod join;
 mod memory;
 mod patterns;

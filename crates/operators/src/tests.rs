@@ -146,7 +146,7 @@ fn wide_constants_and_many_patterns_call_for_fewer_rows() {
     assert_eq!(rows_for_constants([&compared(Eq, lit("x".repeat(WORST_BATCH_BYTES / 100)))]), 99);
 
     let patterns = batch(vec![Arc::new(StringArray::from_iter_values((0..50).map(|n| format!(r"\w{{50}}{n}"))))]);
-    let matches = fuse::fused(compared(RegexMatch, column(0)), &patterns.schema()).unwrap();
+    let matches = fused::fused(compared(RegexMatch, column(0)), &patterns.schema()).unwrap();
     assert!(crate::batches::is_overrun(&matches.evaluate(&patterns).unwrap_err()));
     matches.evaluate(&patterns.slice(0, 2)).unwrap();
 }

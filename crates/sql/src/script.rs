@@ -6,7 +6,8 @@ use datafusion::common::{Result as DataFusionResult, TableReference, plan_err};
 use datafusion::sql::parser::{CopyToSource, CopyToStatement, CreateExternalTable, DFParserBuilder, Statement};
 use datafusion::sql::planner::{IdentNormalizer, object_name_to_table_reference};
 use datafusion::sql::sqlparser::ast::{ObjectName, Statement as Sql};
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Word};
 use reweave_functions::meter::contained;
 
 use crate::Result;
@@ -144,7 +145,14 @@ fn refuse<T>() -> DataFusionResult<T> {
 
 fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
     check_nesting(tokens)?;
-    let mut statements = contained(|| DFParserBuilder::new(tokens.to_vec()).build()?.parse_statements())?;
+    let mut tokens = tokens.to_vec();
+    // Or `sum(CASE value WHEN ...)` would be read as the pair of a key and a VALUE, which no function here takes.
+    for token in &mut tokens {
+        if let Token::Word(word @ Word { keyword: Keyword::VALUE, .. }) = &mut token.token {
+            word.keyword = Keyword::NoKeyword;
+        }
+    }
+    let mut statements = contained(|| DFParserBuilder::new(tokens).build()?.parse_statements())?;
     statements.pop_front().map_or_else(refuse, Ok)
 }
 

@@ -59,7 +59,9 @@ pub fn in_expression(expr: &mut Expr) -> Result<()> {
         Expr::Function(call) => call,
         // DataFusion reads it as `~`. These are the patterns that PostgreSQL and DuckDB read in two other ways.
         Expr::SimilarTo { .. } => {
-            return plan_err!(r"SIMILAR TO takes a constant without % _ . ^ $ or \; write LIKE, or x ~ '^pattern$'");
+            return plan_err!(
+                r"SIMILAR TO takes a constant without % _ . ^ $ \ && -- or ~~; write LIKE, or x ~ '^pattern$'"
+            );
         }
         Expr::InSubquery { expr, .. } if matches!(**expr, Expr::Tuple(_)) => {
             return plan_err!("(a, b) IN (SELECT ...) works only in WHERE and without NOT; write EXISTS or NOT EXISTS");
@@ -70,6 +72,14 @@ pub fn in_expression(expr: &mut Expr) -> Result<()> {
         && let Some(clause) = list.clauses.iter().find(|clause| matches!(clause, FunctionArgumentClause::Having(_)))
     {
         return plan_err!("{clause} is not supported inside a call");
+    }
+    // DataFusion would give the percentile of the key, and DuckDB that of the first argument.
+    if ["percentile", "quantile"].iter().any(|word| name_of_call(call).contains(word))
+        && let FunctionArguments::List(list) = &call.args
+        && let ([value, _, ..], [FunctionArgumentClause::OrderBy(keys)]) = (&list.args[..], &list.clauses[..])
+        && keys.iter().any(|key| key.expr.to_string() != value.to_string())
+    {
+        return plan_err!("a percentile of {value} can be ordered only by {value}");
     }
     // PostgreSQL's 'YYYY-MM' would come out as it stands.
     if name_of_call(call) == "to_char"

@@ -176,9 +176,11 @@ fn has_exponent(number: &Expr) -> bool {
     }
 }
 
-/// To DuckDB a pattern of SIMILAR TO is a regular expression. The standard reads these few signs in another way.
+/// To DuckDB a pattern of SIMILAR TO is a regular expression. The standard reads these few signs in another way, and
+/// our library takes the doubled ones for operations on classes.
 fn has_one_reading(pattern: &str) -> bool {
     !pattern.replace("[^", "[").contains(['%', '_', '.', '^', '$', '\\'])
+        && !["&&", "--", "~~"].iter().any(|signs| pattern.contains(signs))
 }
 
 fn escape_by_backslash(pattern: &mut Expr, escape: &mut Option<ValueWithSpan>) {
