@@ -101,6 +101,16 @@ Every change to a test up to 1721c1c was read, and the tests of the dialect were
 | The fenced holder's error must be `Fenced` (14bc5d3) | No | Stricter: any error used to do |
 | `a_large_commit_is_never_replayed` spoils the first commit, where it deleted it (c73ed6c) | Yes. It could not fail | Stricter. With no checkpoint after a large commit, it fails |
 
+## Since 1721c1c
+
+Only these changes were read. The Python tests were run once on 59f445d, where they pass, and the new ones on an older build.
+
+| Change | Was the old test wrong? | Was the new one as strict? |
+|---|---|---|
+| An operator panics on a time that its zone moves out of range, not on too many centroids (6dc2db2) | Yes. Its query is now refused before anything panics, and the test itself said to find another way | Yes. Only the query changed. The worker's log shows a real panic, in `chrono`, on a slot's thread. The job must still fail with "panicked", the worker live, and the job beside it be exact with no rerun |
+| "Groups of wide NULLs" (59f445d) | It is new | It can fail: on the build before, the query had not ended after 300 s. Like the other huge queries it may end in an error, so it pins no answer. By hand, with 1 GiB, it gave the right one. The Rust test beside it was only read |
+| `test_requests_to_the_job_log_outlast_an_outage` (14bc5d3) | It is new | Both cases can fail. On a build from before, two unanswered requests cost the term, and after six the client gave up. It does not bound the time to recover |
+
 ## The audit's spot checks
 
 `audit/spot_checks.py` was changed twice after it failed at e3973e1, both times before its first commit (471df90).
