@@ -45,10 +45,10 @@ class Cluster(contextlib.AbstractContextManager):
         self.reweave, self.processes = arguments.reweave, {}
         self.folder = Path(tempfile.mkdtemp(dir=inputs.parent))
         (self.folder / "users").write_text("".join(f"{user} {user * 16} {USERS[user]}\n" for user in USERS))
-        store, coordinators = free_address(), [free_address(), free_address()]
+        self.store, coordinators = free_address(), [free_address(), free_address()]
         self.addresses = f"--coordinator={','.join(coordinators)}"
-        common = [f"--s3-endpoint=http://{store}", "--allow-read=s3://input", f"--worker-token={'w' * 32}"]
-        self.commands = {"store": [arguments.s3, f"--root={inputs}", f"--listen={store}", "--delay-ms=150"]}
+        common = [f"--s3-endpoint=http://{self.store}", "--allow-read=s3://input", f"--worker-token={'w' * 32}"]
+        self.commands = {"store": [arguments.s3, f"--root={inputs}", f"--listen={self.store}", "--delay-ms=150"]}
         for i, address in enumerate(coordinators):
             role = ["coordinator", f"--listen={address}", "--state=state", "--users=users", *flags]
             self.commands[f"c{i}"] = [self.reweave, *role, f"--expected-workers={WORKERS}", *common]

@@ -14,6 +14,7 @@ import sys
 import tempfile
 import threading
 import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -81,6 +82,9 @@ class Cluster(fairness.Cluster):
         for name in victims:
             self.start(name)
 
+    def slow_the_store(self, delay_ms):
+        urllib.request.urlopen(f"http://{self.store}/_faults?delay-ms={delay_ms}", data=b"").close()
+
     def status(self, job):
         return json.loads(self.ask("ada", "status", job, "--json").stdout or "{}")
 
@@ -93,6 +97,8 @@ class Cluster(fairness.Cluster):
 
 def check_priority(cluster, victims):
     """Two jobs fill `--max-running`, and a third waits. An admin lowers it, and an owner raises one of the two."""
+    # With the usual delay, an idle machine ends the raised job too soon for its share to be judged.
+    cluster.slow_the_store(400)
     with ThreadPoolExecutor(3) as pool:
         calls = []
         for job, user in [("a", "ada"), ("b", "bo")]:
