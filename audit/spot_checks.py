@@ -120,9 +120,12 @@ def check_priority(cluster, victims):
     events = [cluster.events(job) for job in "ab"]
     end = min(max(starts(its_events)) for its_events in events)
     times = [busy(its_events, begin, end) for its_events in events]
+    # An average over the whole contest would hide shares that follow late.
+    early = [busy(its_events, begin, begin + 3000) for its_events in events]
     return wrong | {
         "a running job's change was lost": cluster.status("a")["priority"] != 1,
         "the shares did not follow": unfair([its_time / max(sum(times), 1) for its_time in times], [12 / 13, 1 / 13]),
+        "the shares followed late": unfair([its_time / max(sum(early), 1) for its_time in early], [12 / 13, 1 / 13]),
         "the jobs competed for under 3 s": end - begin < 3000,
         "an answer is wrong": any(call.result().stdout != ANSWER for call in calls),
     }

@@ -123,6 +123,25 @@ Only these changes were read. The Python tests were run once on 59f445d, where t
 At 172652a the script ran once as it stood, and its tightened sweep once. Both held. A third reader found that the tightening
 only restores the first limit for a table's log, and removes no check.
 
+### The audit of priorities
+
+At 51d2487 three cases failed with "the jobs competed for under 3 s". An author of the engine then slowed their store from
+150 to 400 ms an answer (5542552).
+
+**The old test was wrong.** Nothing promises that a job lasts. The slots were full, the raised job held 90 to 91% of them, of
+92 due, and so it ran out of files just too soon. Every other condition held.
+
+**The new one was less strict.** Its limits were the same, and the kills still struck with most files unread. But it
+averaged the shares over 10 s, not 3 to 5, which hid shares that follow late. On a copy of the script:
+
+| Planted mistake | The old test | 5542552 | Now |
+|---|---|---|---|
+| The changes are left out, in each of the three cases | Not tried | Caught: both changes lost, and a share of 50 to 51% | The same checks |
+| The raise comes 1.6 s late, with no fault | Caught: 87% | **Missed**: 89% | Caught: 80% in the first 3 s |
+
+The reviewer added a check that holds the first 3 s to the same limit of one slot. Nobody else has read that addition yet.
+The test then ran once at 51d2487, on a busy machine, and all four cases of priority held.
+
 ## Faults struck late
 
 The lockstep runner reads the events until they hold still. Once starts and finishes lingered for 20 ms, they held
