@@ -139,7 +139,8 @@ averaged the shares over 10 s, not 3 to 5, which hid shares that follow late. On
 | The changes are left out, in each of the three cases | Not tried | Caught: both changes lost, and a share of 50 to 51% | The same checks |
 | The raise comes 1.6 s late, with no fault | Caught: 87% | **Missed**: 89% | Caught: 80% in the first 3 s |
 
-The reviewer added a check that holds the first 3 s to the same limit of one slot. Nobody else has read that addition yet.
+The reviewer added a check that holds the first 3 s to the same limit of one slot. An author of the engine then read that addition:
+it removes no check, and its window lies inside the 3 s that the jobs must compete for.
 The test then ran once at 51d2487, on a busy machine, and all four cases of priority held.
 
 ## Faults struck late
