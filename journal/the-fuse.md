@@ -116,5 +116,10 @@ is made, and repeats exactly, so a batch can be tried again with fewer rows. The
 weighed each NULL at a byte, so it took no sample, and the one part was the whole again. It now weighs them as they are in
 memory, and rows that give no sample are not divided.
 
+**A slow call on a worker is not stopped.** A cancelled `levenshtein` of two texts of a megabyte still held its slot after
+five minutes. The timer could abandon that thread too, but the worker would lose the task's memory for good. Or the budget
+could count the product of the lengths as bytes, but it would then refuse long texts for memory that they do not need. We
+built neither, and [the guarantees](../docs/guarantees.md) state the limit.
+
 **What is left.** A worker's forecasts are estimates: sorting by one list of 4 million items takes it to 553 MiB. Each
 abandoned plan can cost the coordinator up to 800 MiB, so a dozen different ones, sent on purpose, would force a restart.
