@@ -94,9 +94,7 @@ impl Carrier<'_> {
         let groups = groups.map(|halves| halves.map(|half| summaries.written_by(half))).collect();
         let Some(groups) = self.condense(vec![(self.window.clone(), groups)]).await? else { return Ok(None) };
         match Box::pin(self.among(&groups, end_to_end(keys.iter().map(|groups| groups.len())))).await? {
-            Some(carries) if carries.iter().any(|[before, .., after]| before.bytes + after.bytes > 0) => {
-                self.shortened(&carries).await
-            }
+            Some(carries) if carries.iter().any(has_far_summaries) => self.shortened(&carries).await,
             carries => Ok(carries),
         }
     }
@@ -126,4 +124,9 @@ impl Carrier<'_> {
         };
         self.planner.note("condense summaries", work.into_iter().map(strand).collect()).await.map(Some)
     }
+}
+
+/// It goes by producers and not by bytes, because a summary that was empty may not be so after a rerun that differs.
+fn has_far_summaries([before, .., after]: &Carry) -> bool {
+    !(before.read.producers.is_empty() && after.read.producers.is_empty())
 }
