@@ -5,7 +5,7 @@ Written afterwards, from the code and from f1e31b2. No figures were recorded for
 **Problem.** A worker kept the index of every output that it held, and the report of the task that made it. Both grow
 with the outputs, an index also with its buckets and runs, and neither was counted against `--memory`.
 
-**Choice.** The [shelf](../crates/worker/src/shelf.rs) has a 32nd of `--memory` for them, first come first served. An
+**Choice.** The [block store](../crates/worker/src/block_store.rs) has a 32nd of `--memory` for them, first come first served. An
 output that finds no room keeps only its digest and its size.
 
 - Its index is read from the end of its file for each request, on a thread that may wait for the disk. The digest is

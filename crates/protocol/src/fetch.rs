@@ -1,9 +1,9 @@
 //! The conversation between a worker that reads shuffle data and one that holds it.
 //!
-//! A reader sends one [`Request`] for all that it wants from a source, and gets the *shares* back in the order that it
-//! asked for them. A share is what one producer wrote for one read. Shares travel in chunks of bounded size: a frame
-//! that lists the chunk's [`Piece`]s, then the pieces' bytes, bare. So a thousand tiny shares cost one write, and a
-//! huge one needs no huge buffer. After the last share the connection may carry another request.
+//! A reader sends one [`Request`] for all that it wants from a source, and gets the *segments* back in the order that it
+//! asked for them. A segment is what one producer wrote for one read. Shares travel in chunks of bounded size: a frame
+//! that lists the chunk's [`Piece`]s, then the pieces' bytes, bare. So a thousand tiny segments cost one write, and a
+//! huge one needs no huge buffer. After the last segment the connection may carry another request.
 
 use std::io;
 use std::ops::Range;
@@ -20,8 +20,8 @@ use tokio_util::codec::{Decoder, Encoder};
 use crate::Stream;
 use crate::frames::Codec;
 
-/// The most shares in one request, which keeps it within the limit on frames.
-pub const MAX_SHARES: usize = 8192;
+/// The most segments in one request, which keeps it within the limit on frames.
+pub const MAX_SEGMENTS: usize = 8192;
 /// What one chunk carries at most, unless a single block is larger.
 pub const CHUNK_BYTES: usize = 512 << 10;
 /// Small, because a request is read before its sender is known.
@@ -69,15 +69,15 @@ pub enum Answer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
     pub length: u32,
-    /// `None` if the share goes on in the next chunk.
+    /// `None` if the segment goes on in the next chunk.
     pub end: Option<End>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum End {
-    /// The share is complete, and came from this version of the output.
+    /// The segment is complete, and came from this version of the output.
     Whole(#[serde(with = "postcard::fixint::le")] Digest),
-    /// The source does not have the output, or cannot read it. The share's earlier pieces are void.
+    /// The source does not have the output, or cannot read it. The segment's earlier pieces are void.
     Bad,
 }
 

@@ -101,7 +101,7 @@ fn an_outsized_frame_is_refused_before_its_body_comes() {
 #[tokio::test]
 async fn the_largest_request_fits_a_frame() {
     let want = Want { stage: u32::MAX, part: Part::Buckets(u32::MAX..u32::MAX), producers: vec![u32::MAX] };
-    let request = Request { token: None, log: 0, incarnation: 0, job: 0, wants: vec![want; fetch::MAX_SHARES] };
+    let request = Request { token: None, log: 0, incarnation: 0, job: 0, wants: vec![want; fetch::MAX_SEGMENTS] };
     fetch::Connection::new(Vec::new(), Duration::MAX).send(&request, &[]).await.unwrap();
 }
 

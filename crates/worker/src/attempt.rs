@@ -1,6 +1,6 @@
 //! The life of one attempt: fetch, then compute.
 //!
-//! It holds no slot and no operator memory until it has all its shares, so one that waits for a lost output cannot
+//! It holds no slot and no operator memory until it has all its segments, so one that waits for a lost output cannot
 //! starve the rerun that it waits for. Files begin to download while it waits for the slot. Dropping its future aborts
 //! it and deletes its files.
 
@@ -17,11 +17,11 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Worker;
-use crate::client::Errand;
+use crate::block_store::{StoredOutput, TaskResult};
+use crate::client::FetchContext;
 use crate::engine::{Plan, failure, undecodable};
 use crate::event::{Event, Outcome};
 use crate::gather::gather;
-use crate::shelf::{Held, Made};
 use crate::source::backoff;
 
 /// For storing a few MiB of rows through one coordinator.
@@ -29,16 +29,16 @@ const STORE_DEADLINE: Duration = Duration::from_secs(60);
 
 pub struct Launch {
     pub attempt: AttemptId,
-    pub errand: Errand,
+    pub fetch_context: FetchContext,
     pub plan: Arc<Plan>,
     pub task: Bytes,
     /// What it needs, if it has outgrown a slot. Otherwise 0.
     pub memory: u64,
 }
 
-pub async fn run(worker: Arc<Worker>, Launch { attempt, errand, plan, task, memory }: Launch) -> Outcome {
+pub async fn run(worker: Arc<Worker>, Launch { attempt, fetch_context, plan, task, memory }: Launch) -> Outcome {
     let task = Task::decode(&task).map_err(undecodable)?;
-    let input = gather(&worker, errand, &task.reads).await.map_err(disk_failure)?;
+    let input = gather(&worker, fetch_context, &task.reads).await.map_err(disk_failure)?;
     let slots = memory.div_ceil(worker.budget.slot_memory).clamp(1, worker.budget.slots.into());
     let AttemptId { task: id, number } = attempt;
     let label = format!("job{}-stage{}-task{}", id.job, id.stage, id.index);
@@ -77,12 +77,12 @@ pub async fn run(worker: Arc<Worker>, Launch { attempt, errand, plan, task, memo
         let (began, plan) = (Instant::now(), plan.decoded()?);
         let report = engine(&plan, &task, context).map_err(failure)?;
         drop(scratch);
-        let held = (!plan.is_durable()).then(|| Held::open(output)).transpose().map_err(disk_failure)?;
+        let held = (!plan.is_durable()).then(|| StoredOutput::open(output)).transpose().map_err(disk_failure)?;
         let (bytes, compute_ms) = (held.as_ref().map_or(0, |held| held.bytes), began.elapsed().as_millis() as u64);
         let product = Product { digest: report.digest, input_digest, bytes, compute_ms };
-        Ok((Made { product, report: report.encode() }, held))
+        Ok((TaskResult { product, report: report.encode() }, held))
     };
-    let outcome = worker.slots.run(errand.rank, slots, compute).await;
+    let outcome = worker.slots.run(fetch_context.rank, slots, compute).await;
     outcome.unwrap_or_else(|| Err(Failure::Query("the task panicked".into())))
 }
 

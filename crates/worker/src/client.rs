@@ -1,4 +1,4 @@
-//! Gets shares from one source, for as long as that takes. It never gives up: its caller drops it when they move.
+//! Gets segments from one source, for as long as that takes. It never gives up: its caller drops it when they move.
 //!
 //! Connections out are bounded by three limits: fetches in flight, retries in flight, and the pool.
 
@@ -13,37 +13,37 @@ use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use crate::Worker;
+use crate::block_store::Chunk;
 use crate::event::Incarnation;
-use crate::shelf::Chunk;
+use crate::priority_semaphore::PrioritySemaphore;
 use crate::source::{Source, backoff};
-use crate::turnstile::Turnstile;
 
 /// A source that sends no byte for this long has hung.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// Patience doubles with each hang, up to this many times, so that even a very bad link gets a share across.
+/// Patience doubles with each hang, up to this many times, so that even a very bad link gets a segment across.
 const DOUBLINGS: u32 = 3;
 const RETRIES_IN_FLIGHT: usize = 32;
 
 /// Takes in what a source sends.
 pub trait Recipient {
-    /// What it still lacks, up to `MAX_SHARES`. It forgets any share of which it has only a part.
+    /// What it still lacks, up to `MAX_SEGMENTS`. It forgets any segment of which it has only a part.
     fn wants(&mut self) -> Vec<Want>;
     /// The next pieces of what it last wanted.
     async fn take(&mut self, chunk: Chunk) -> io::Result<()>;
 }
 
-/// On whose behalf shares are fetched.
+/// On whose behalf segments are fetched.
 #[derive(Clone, Copy)]
-pub struct Errand {
+pub struct FetchContext {
     pub log: u64,
     pub job: JobId,
     pub rank: u64,
 }
 
 pub struct Client {
-    fetches: Turnstile,
+    fetches: PrioritySemaphore,
     /// Apart from `fetches`, so that dark hosts cannot keep healthy ones waiting.
-    retries: Turnstile,
+    retries: PrioritySemaphore,
     /// Idle connections, least recently used first.
     pool: Mutex<VecDeque<(Incarnation, Connection)>>,
     pooled: usize,
@@ -66,8 +66,8 @@ impl From<io::Error> for Setback {
 impl Client {
     pub fn new(fetches: usize, pooled: usize) -> Self {
         Self {
-            fetches: Turnstile::new(fetches),
-            retries: Turnstile::new(RETRIES_IN_FLIGHT),
+            fetches: PrioritySemaphore::new(fetches),
+            retries: PrioritySemaphore::new(RETRIES_IN_FLIGHT),
             pool: Mutex::default(),
             pooled,
         }
@@ -89,7 +89,12 @@ impl Client {
 }
 
 /// Gives `recipient` all that it wants from `source`. It fails only if this worker's own disk does.
-pub async fn fetch(worker: &Worker, errand: Errand, source: &Source, recipient: &mut impl Recipient) -> io::Result<()> {
+pub async fn fetch(
+    worker: &Worker,
+    fetch_context: FetchContext,
+    source: &Source,
+    recipient: &mut impl Recipient,
+) -> io::Result<()> {
     let (mut hangs, mut rebuffs) = (0, 0);
     loop {
         let wants = recipient.wants();
@@ -97,10 +102,10 @@ pub async fn fetch(worker: &Worker, errand: Errand, source: &Source, recipient: 
             return Ok(());
         }
         let mut head_of_line = source.wait_in_line().await;
-        let turnstile = if head_of_line.is_some() { &worker.client.retries } else { &worker.client.fetches };
-        let turn = turnstile.enter(errand.rank).await;
+        let semaphore = if head_of_line.is_some() { &worker.client.retries } else { &worker.client.fetches };
+        let permit = semaphore.acquire(fetch_context.rank).await;
         if source.incarnation == worker.incarnation {
-            let mut reading = worker.shelf.read(errand.job, &wants);
+            let mut reading = worker.block_store.read(fetch_context.job, &wants);
             while let Some(chunk) = reading.next().await? {
                 recipient.take(chunk).await?;
             }
@@ -111,15 +116,16 @@ pub async fn fetch(worker: &Worker, errand: Errand, source: &Source, recipient: 
         }
 
         let token = worker.gate.worker_token().map(str::to_owned);
-        let request = Request { token, log: errand.log, incarnation: source.incarnation, job: errand.job, wants };
+        let request =
+            Request { token, log: fetch_context.log, incarnation: source.incarnation, job: fetch_context.job, wants };
         let patience = PATIENCE * (1 << DOUBLINGS.min(hangs));
         let answered = || {
             source.answered();
             head_of_line = None;
         };
-        // Boxed, so that the thousand fetches that wait for a turn stay small.
+        // Boxed, so that the thousand fetches that wait for a permit stay small.
         let outcome = Box::pin(exchange(worker, source, &request, patience, answered, recipient)).await;
-        drop(turn);
+        drop(permit);
         match outcome {
             Ok(()) => (hangs, rebuffs) = (0, 0),
             Err(Setback::Busy) => {
@@ -167,7 +173,7 @@ async fn exchange(
         answered();
     }
 
-    let mut shares_left: usize = request.wants.iter().map(|want| want.producers.len()).sum();
+    let mut segments_left: usize = request.wants.iter().map(|want| want.producers.len()).sum();
     loop {
         let pieces = match answer {
             Answer::Chunk(pieces) => pieces,
@@ -176,13 +182,13 @@ async fn exchange(
         };
         let ends = pieces.iter().filter(|piece| piece.end.is_some()).count();
         let begun = ends + usize::from(pieces.last().is_some_and(|piece| piece.end.is_none()));
-        if begun > shares_left {
+        if begun > segments_left {
             return Err(io::Error::other("it sent more than was asked for").into());
         }
-        shares_left -= ends;
+        segments_left -= ends;
         let data = connection.receive_bare(&pieces).await?;
         recipient.take(Chunk { pieces, data }).await.map_err(Setback::Ours)?;
-        if shares_left == 0 {
+        if segments_left == 0 {
             worker.client.give_back(source, connection);
             return Ok(());
         }

@@ -11,14 +11,14 @@ use reweave_scheduler::TaskId;
 use reweave_shuffle::verify;
 
 use crate::Worker;
-use crate::client::{self, Errand, Recipient};
-use crate::shelf::{Chunk, Held};
+use crate::block_store::{Chunk, StoredOutput};
+use crate::client::{self, FetchContext, Recipient};
 use crate::source::{Need, Source};
 
 /// Nothing waits for a copy, so it is given up if its source is in trouble at a check this far apart.
 const CHECK: Duration = Duration::from_secs(1);
 
-pub async fn copy(worker: &Worker, log: u64, task: TaskId, source: Arc<Source>) -> io::Result<Held> {
+pub async fn copy(worker: &Worker, log: u64, task: TaskId, source: Arc<Source>) -> io::Result<StoredOutput> {
     let source = Need::new(source);
     let place = worker.folder.place(&format!("job{}-stage{}-task{}.shuffle", task.job, task.stage, task.index));
     let (file, place) = worker.writers.run(|| Ok((File::create_new(&place.path)?, place))).await?;
@@ -31,14 +31,15 @@ pub async fn copy(worker: &Worker, log: u64, task: TaskId, source: Arc<Source>) 
     };
     tokio::select! {
         // It goes first, since its source may have only seconds left.
-        fetched = client::fetch(worker, Errand { log, job: task.job, rank: 0 }, &source.0, &mut download) => fetched?,
+        fetched = client::fetch(worker, FetchContext { log, job: task.job, rank: 0 }, &source.0, &mut download) => fetched?,
         _ = trouble => return Err(io::Error::other("its holder does not answer")),
     }
     let Some(End::Whole(digest)) = download.end else { return Err(io::Error::other("its holder cannot read it")) };
 
     let (file, length) = (download.file, download.length);
-    let held = Arc::new(worker.writers.run(move || file.set_len(length).and_then(|()| Held::open(place))).await?);
-    let mut reading = worker.shelf.read_all(held.clone());
+    let held =
+        Arc::new(worker.writers.run(move || file.set_len(length).and_then(|()| StoredOutput::open(place))).await?);
+    let mut reading = worker.block_store.read_all(held.clone());
     while let Some(chunk) = reading.next().await? {
         verify(&chunk.data).map_err(io::Error::other)?;
         if chunk.pieces.iter().any(|piece| piece.end.is_some_and(|end| end != End::Whole(digest))) {

@@ -5,15 +5,15 @@ use std::io;
 use reweave_scheduler::{AttemptId, Failure, TaskId};
 use tokio::sync::mpsc;
 
-use crate::shelf::{Held, Made};
+use crate::block_store::{StoredOutput, TaskResult};
 
-pub type Outcome = Result<(Made, Option<Held>), Failure>;
+pub type Outcome = Result<(TaskResult, Option<StoredOutput>), Failure>;
 
 pub enum Event {
     Computing(AttemptId),
     /// Attempts and copies are followed by their tokio task, whose id tells them from aborted namesakes.
     Ended(AttemptId, tokio::task::Id, Outcome),
-    Copied(TaskId, tokio::task::Id, io::Result<Held>),
+    Copied(TaskId, tokio::task::Id, io::Result<StoredOutput>),
     Source(Incarnation, Finding),
     /// The machine is about to be reclaimed.
     Drain,

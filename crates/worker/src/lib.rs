@@ -1,7 +1,7 @@
 //! Fetches input, runs tasks and serves their output.
 //!
 //! ```text
-//!  coordinator <-dial-> session --launches--> attempt: gather --> staging --> slots --> shelf --> server --> peers
+//!  coordinator <-dial-> session --launches--> attempt: gather --> staging --> slots --> block_store --> server --> peers
 //!                          |                             |                                ^
 //!                          +--updates--> locations <-----+--> client --> source           +-- copy
 //! ```
@@ -10,6 +10,7 @@
 //! evidence once. All that it keeps can be recomputed, so it starts with an empty folder and never syncs.
 
 mod attempt;
+mod block_store;
 mod budget;
 mod client;
 mod copy;
@@ -20,15 +21,14 @@ mod folder;
 mod gather;
 mod locations;
 mod options;
+mod priority_semaphore;
 mod server;
 mod session;
-mod shelf;
 mod slots;
 mod source;
 mod staging;
 #[cfg(test)]
 mod tests;
-mod turnstile;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -44,6 +44,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::block_store::BlockStore;
 use crate::budget::Budget;
 use crate::client::Client;
 use crate::engine::Engine;
@@ -52,7 +53,6 @@ use crate::folder::{DiskQueue, Folder};
 use crate::locations::Locations;
 pub use crate::options::Options;
 use crate::session::{Identity, Session};
-use crate::shelf::Shelf;
 use crate::slots::Slots;
 
 /// How many threads write staged input and copies at once.
@@ -97,7 +97,7 @@ struct Worker {
     coordinator: watch::Sender<Coordinator>,
     locations: watch::Sender<Locations>,
     folder: Folder,
-    shelf: Shelf,
+    block_store: BlockStore,
     client: Client,
     slots: Slots,
     staging_bytes: Arc<Semaphore>,
@@ -127,7 +127,7 @@ impl Worker {
             locations: watch::Sender::default(),
             folder: Folder::claim(&options.dir)
                 .with_context(|| format!("cannot use --dir {}", options.dir.display()))?,
-            shelf: Shelf::new(budget.index_bytes, budget.open_outputs),
+            block_store: BlockStore::new(budget.index_bytes, budget.open_outputs),
             client: Client::new(budget.fetches, budget.pooled),
             slots: Slots::start(budget.slots)?,
             staging_bytes: Arc::new(Semaphore::new(budget.staging_bytes)),

@@ -1,6 +1,6 @@
 //! This worker's copy of where outputs are: one table for each stage that it reads, shared by all its readers.
 //!
-//! Every change takes a new version. A reader remembers the version at which it looked, so it can tell that a share
+//! Every change takes a new version. A reader remembers the version at which it looked, so it can tell that a segment
 //! has moved since, and that its complaint about an output would be stale. Tables name sources rather than worker ids,
 //! so they stay usable while there is no coordinator.
 

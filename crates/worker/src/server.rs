@@ -1,4 +1,4 @@
-//! Serves the shelf to peers.
+//! Serves the block store to peers.
 //!
 //! Every connection is in one of three bounded sets, so neither a large cluster nor a stranger can use up descriptors:
 //! - *active*: it is new, or has a request;
@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::Worker;
-use crate::shelf::Reading;
+use crate::block_store::Reading;
 
 const ACTIVE: usize = 256;
 pub const SILENT: usize = 16;
@@ -120,7 +120,7 @@ impl Server {
     }
 
     fn admit(&self, request: &Request) -> Result<Reading, &'static str> {
-        // Held while the outputs are looked up, so that they cannot belong to a later log.
+        // StoredOutput while the outputs are looked up, so that they cannot belong to a later log.
         let coordinator = self.worker.coordinator.borrow();
         if !self.worker.gate.admits_worker(request.token.as_deref()) {
             Err("the worker token is wrong")
@@ -128,10 +128,10 @@ impl Server {
             Err("another process has that address now")
         } else if coordinator.term.is_none_or(|term| term.log != request.log) {
             Err("it works for another cluster")
-        } else if request.wants.iter().map(|want| want.producers.len()).sum::<usize>() > fetch::MAX_SHARES {
+        } else if request.wants.iter().map(|want| want.producers.len()).sum::<usize>() > fetch::MAX_SEGMENTS {
             Err("the request is too large")
         } else {
-            Ok(self.worker.shelf.read(request.job, &request.wants))
+            Ok(self.worker.block_store.read(request.job, &request.wants))
         }
     }
 }

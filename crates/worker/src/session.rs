@@ -1,6 +1,6 @@
 //! The worker's one loop: it obeys the coordinator, starts attempts and copies, and passes on what they find.
 //!
-//! Only this loop changes the shelf, so an output appears or goes in a definite order with the coordinator's orders.
+//! Only this loop changes the block store, so an output appears or goes in a definite order with the coordinator's orders.
 //! It never waits for a disk or a peer, so heartbeats go out on time.
 //!
 //! Work outlasts connections. Without a coordinator, attempts run on and outputs are served; results are kept until
@@ -24,11 +24,11 @@ use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::attempt::{self, Launch, is_disk_full};
-use crate::client::Errand;
+use crate::block_store::{StoredOutput, TaskResult};
+use crate::client::FetchContext;
 use crate::dial::{Link, dial};
 use crate::engine::Plan;
 use crate::event::{Event, Finding, Incarnation, Outcome};
-use crate::shelf::{Held, Made};
 use crate::source::Source;
 use crate::{Coordinator, Worker, copy};
 
@@ -53,7 +53,7 @@ enum Attempt {
         is_computing: bool,
     },
     /// It stays until it is logged.
-    Finished(Made),
+    Finished(TaskResult),
 }
 
 /// All that starts afresh with each connection.
@@ -125,7 +125,8 @@ impl Session {
     /// With a coordinator, a draining worker waits for `Leave`. Without one, it waits only if it has something to give.
     fn has_drained(&self) -> bool {
         self.draining_since.is_some_and(|since| {
-            let is_useless = self.connection.is_none() && self.attempts.is_empty() && self.worker.shelf.is_empty();
+            let is_useless =
+                self.connection.is_none() && self.attempts.is_empty() && self.worker.block_store.is_empty();
             is_useless || since.elapsed() > DRAIN_DEADLINE
         })
     }
@@ -188,7 +189,7 @@ impl Session {
             term: self.term(),
             inventory: Inventory {
                 running: self.attempts.keys().copied().collect(),
-                outputs: self.worker.shelf.inventory(),
+                outputs: self.worker.block_store.inventory(),
                 draining: self.draining_since.is_some(),
             },
         }
@@ -259,7 +260,7 @@ impl Session {
             },
             ToWorker::Order(Order::Drop(task)) => {
                 self.copies.remove(&task);
-                self.worker.shelf.remove(task);
+                self.worker.block_store.remove(task);
             }
             ToWorker::Order(Order::ForgetJob(forgotten)) => self.retain_jobs(|job| job != forgotten),
             ToWorker::Order(Order::Leave) => return Ok(ControlFlow::Break(())),
@@ -276,7 +277,7 @@ impl Session {
         }
         let task = task.context("the worker was not sent the task")?;
         let plan = connection.plans.get(&(job, stage)).context("the worker was not sent the stage")?.clone();
-        let launch = Launch { attempt, errand: Errand { log: term.log, job, rank }, plan, task, memory };
+        let launch = Launch { attempt, fetch_context: FetchContext { log: term.log, job, rank }, plan, task, memory };
         let worker = self.worker.clone();
         let handle = AbortOnDropHandle::new(tokio::spawn(async move {
             let outcome = AssertUnwindSafe(attempt::run(worker.clone(), launch)).catch_unwind().await;
@@ -299,7 +300,7 @@ impl Session {
     fn retain_jobs(&mut self, is_live: impl Fn(JobId) -> bool) {
         self.attempts.retain(|attempt, _| is_live(attempt.task.job));
         self.copies.retain(|task, _| is_live(task.job));
-        self.worker.shelf.retain_jobs(&is_live);
+        self.worker.block_store.retain_jobs(&is_live);
         self.worker.locations.send_modify(|locations| locations.retain_jobs(&is_live));
         if let Some(connection) = &mut self.connection {
             connection.plans.retain(|(job, _), _| is_live(*job));
@@ -349,7 +350,7 @@ impl Session {
     }
 
     fn handle_outcome(&mut self, attempt: AttemptId, outcome: Outcome) {
-        match outcome.and_then(|(made, held)| self.shelve(attempt.task, made, held)) {
+        match outcome.and_then(|(made, held)| self.store_output(attempt.task, made, held)) {
             Ok(made) => {
                 self.tell_finished(attempt, &made);
                 self.attempts.insert(attempt, Attempt::Finished(made));
@@ -366,20 +367,20 @@ impl Session {
     }
 
     /// Readers may be part way through an output that is here already, so that one stays, and is what gets reported.
-    fn shelve(&self, task: TaskId, made: Made, held: Option<Held>) -> Result<Made, Failure> {
+    fn store_output(&self, task: TaskId, made: TaskResult, held: Option<StoredOutput>) -> Result<TaskResult, Failure> {
         let Some(mut held) = held else { return Ok(made) };
         held.made = Some(made.clone());
-        let kept = self.worker.shelf.keep(task, held);
+        let kept = self.worker.block_store.keep(task, held);
         if kept.digest == made.product.digest {
             return Ok(made);
         }
         kept.made.clone().ok_or_else(|| Failure::Transient("its output differs from one that is here".into()))
     }
 
-    fn handle_copy(&mut self, task: TaskId, copied: io::Result<Held>) {
+    fn handle_copy(&mut self, task: TaskId, copied: io::Result<StoredOutput>) {
         self.copies.remove(&task);
         match copied {
-            Ok(held) => self.tell(News::Copied { task, digest: self.worker.shelf.keep(task, held).digest }),
+            Ok(held) => self.tell(News::Copied { task, digest: self.worker.block_store.keep(task, held).digest }),
             Err(error) => {
                 tracing::info!("cannot copy {task:?}: {error}");
                 if is_disk_full(&error) {
@@ -390,7 +391,7 @@ impl Session {
         }
     }
 
-    fn tell_finished(&self, attempt: AttemptId, made: &Made) {
+    fn tell_finished(&self, attempt: AttemptId, made: &TaskResult) {
         if let Some(connection) = &self.connection {
             connection.link.send(FromWorker::Report { attempt, report: made.report.clone() });
         }

@@ -8,12 +8,12 @@ use parking_lot::Mutex;
 use reweave_operators::STACK_BYTES;
 use tokio::sync::oneshot;
 
-use crate::turnstile::Turnstile;
+use crate::priority_semaphore::PrioritySemaphore;
 
 type Work = Box<dyn FnOnce() + Send>;
 
 pub struct Slots {
-    turnstile: Turnstile,
+    semaphore: PrioritySemaphore,
     /// Two attempts that each had some of the slots that they need would wait for each other.
     gathering: tokio::sync::Mutex<()>,
     threads: mpsc::Sender<Work>,
@@ -32,7 +32,7 @@ impl Slots {
                 }
             })?;
         }
-        Ok(Self { turnstile: Turnstile::new(count as usize), gathering: Default::default(), threads })
+        Ok(Self { semaphore: PrioritySemaphore::new(count as usize), gathering: Default::default(), threads })
     }
 
     /// Waits for `count` slots, for one attempt that needs the memory of them all. The lowest rank gets the next. They
@@ -44,14 +44,14 @@ impl Slots {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let alone = if count > 1 { Some(self.gathering.lock().await) } else { None };
-        let mut turns = Vec::new();
+        let mut permits = Vec::new();
         for _ in 0..count {
-            turns.push(self.turnstile.enter(rank).await);
+            permits.push(self.semaphore.acquire(rank).await);
         }
         drop(alone);
         let (sender, result) = oneshot::channel();
         let work = move || {
-            let _turns = turns;
+            let _permits = permits;
             let _ = sender.send(work());
         };
         self.threads.send(Box::new(work)).ok()?;

@@ -45,7 +45,7 @@ async fn a_reader_gets_its_producers_in_order_from_memory_or_from_disk() {
 }
 
 #[tokio::test]
-async fn more_shares_than_fit_one_request_all_arrive_over_one_connection() {
+async fn more_segments_than_fit_one_request_all_arrive_over_one_connection() {
     let coordinator = Coordinator::start().await;
     let (_a, mut source, peer) = coordinator.hire(0, &[]).await;
     let (_b, mut reader, _) = coordinator.hire(1, &[]).await;
@@ -103,7 +103,7 @@ async fn half_of_one_version_is_never_mixed_with_another() {
 }
 
 #[tokio::test]
-async fn a_source_that_stalls_in_a_share_is_reported_and_then_read_exactly() {
+async fn a_source_that_stalls_in_a_segment_is_reported_and_then_read_exactly() {
     let coordinator = Coordinator::start().await;
     let (_a, mut source, peer) = coordinator.hire(0, &[]).await;
     let (_b, mut reader, _) = coordinator.hire(1, &[]).await;

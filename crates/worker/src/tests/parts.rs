@@ -1,4 +1,4 @@
-//! The folder, the shelf and the budget, by themselves.
+//! The folder, the block store and the budget, by themselves.
 
 use std::fs;
 use std::sync::Arc;
@@ -9,9 +9,9 @@ use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Want};
 use reweave_scheduler::TaskId;
 use reweave_shuffle::{Routing, Spread, Writer};
 
+use crate::block_store::{BlockStore, StoredOutput};
 use crate::budget::Budget;
 use crate::folder::Folder;
-use crate::shelf::{Held, Shelf};
 
 #[test]
 fn a_worker_wipes_only_what_a_dead_worker_left() {
@@ -37,7 +37,7 @@ fn a_worker_wipes_only_what_a_dead_worker_left() {
 }
 
 #[tokio::test]
-async fn a_shelf_without_room_reads_indexes_from_the_files_and_checks_them() {
+async fn a_block_store_without_room_reads_indexes_from_the_files_and_checks_them() {
     let dir = tempfile::tempdir().unwrap();
     let folder = Folder::claim(dir.path()).unwrap();
     let write = |path: &std::path::Path, rows| {
@@ -47,23 +47,23 @@ async fn a_shelf_without_room_reads_indexes_from_the_files_and_checks_them() {
         writer.write(RecordBatch::try_from_iter([("n", column)]).unwrap()).unwrap();
         writer.finish().unwrap();
     };
-    let share = async |shelf: &Shelf| {
+    let segment = async |store: &BlockStore| {
         let want = Want { stage: 0, part: Part::Buckets(10..20), producers: vec![0] };
-        let chunk = shelf.read(0, &[want]).next().await.unwrap().unwrap();
+        let chunk = store.read(0, &[want]).next().await.unwrap().unwrap();
         (chunk.pieces[0].end, chunk.data)
     };
     let [(roomy, _), (full, path)] = [1 << 20, 0].map(|room| {
-        let (shelf, place) = (Shelf::new(room, 10), folder.place("output"));
+        let (store, place) = (BlockStore::new(room, 10), folder.place("output"));
         let path = place.path.clone();
         write(&path, 1000);
-        shelf.keep(TaskId { job: 0, stage: 0, index: 0 }, Held::open(place).unwrap());
-        (shelf, path)
+        store.keep(TaskId { job: 0, stage: 0, index: 0 }, StoredOutput::open(place).unwrap());
+        (store, path)
     });
 
-    assert!(!share(&roomy).await.1.is_empty());
-    assert_eq!(share(&full).await, share(&roomy).await);
+    assert!(!segment(&roomy).await.1.is_empty());
+    assert_eq!(segment(&full).await, segment(&roomy).await);
     write(&path, 2000);
-    assert_eq!(share(&full).await, (Some(End::Bad), Vec::new()));
+    assert_eq!(segment(&full).await, (Some(End::Bad), Vec::new()));
 }
 
 #[test]

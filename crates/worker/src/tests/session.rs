@@ -75,7 +75,7 @@ async fn a_silent_coordinator_is_left_for_its_successor_and_never_obeyed_again()
     let (_, mut stale) = old.welcome(TERM, 0).await;
     stale.order(Order::ForgetJob(JOB));
     assert_eq!(soon(stale.any_news()).await, None);
-    assert!(!node.worker.shelf.is_empty());
+    assert!(!node.worker.block_store.is_empty());
 }
 
 #[tokio::test]

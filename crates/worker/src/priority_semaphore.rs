@@ -7,53 +7,53 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 #[derive(Clone)]
-pub struct Turnstile(Arc<Mutex<Queue>>);
+pub struct PrioritySemaphore(Arc<Mutex<Queue>>);
 
 struct Queue {
     free: usize,
     arrivals: u64,
     /// By rank, then by arrival.
-    waiting: BTreeMap<(u64, u64), oneshot::Sender<Turn>>,
+    waiting: BTreeMap<(u64, u64), oneshot::Sender<Permit>>,
 }
 
 /// Passes to the next in line when dropped.
-pub struct Turn(Option<Turnstile>);
+pub struct Permit(Option<PrioritySemaphore>);
 
-impl Turnstile {
-    pub fn new(turns: usize) -> Self {
-        Self(Arc::new(Mutex::new(Queue { free: turns, arrivals: 0, waiting: BTreeMap::new() })))
+impl PrioritySemaphore {
+    pub fn new(permits: usize) -> Self {
+        Self(Arc::new(Mutex::new(Queue { free: permits, arrivals: 0, waiting: BTreeMap::new() })))
     }
 
     /// Safe to cancel.
-    pub async fn enter(&self, rank: u64) -> Turn {
-        let (sender, turn) = oneshot::channel();
+    pub async fn acquire(&self, rank: u64) -> Permit {
+        let (sender, permit) = oneshot::channel();
         {
             let mut queue = self.0.lock();
             if queue.free > 0 {
                 queue.free -= 1;
-                return Turn(Some(self.clone()));
+                return Permit(Some(self.clone()));
             }
             queue.arrivals += 1;
             let place = (rank, queue.arrivals);
             queue.waiting.insert(place, sender);
         }
-        turn.await.expect("a waiter leaves the queue only with a turn")
+        permit.await.expect("a waiter leaves the queue only with a permit")
     }
 }
 
-impl Drop for Turn {
+impl Drop for Permit {
     fn drop(&mut self) {
-        let Some(turnstile) = self.0.take() else { return };
+        let Some(semaphore) = self.0.take() else { return };
         loop {
-            let mut queue = turnstile.0.lock();
+            let mut queue = semaphore.0.lock();
             let Some((_, waiter)) = queue.waiting.pop_first() else {
                 queue.free += 1;
                 return;
             };
             drop(queue);
-            match waiter.send(Turn(Some(turnstile.clone()))) {
+            match waiter.send(Permit(Some(semaphore.clone()))) {
                 Ok(()) => return,
-                // That waiter has given up. Emptying the turn keeps a long line of them from recursing.
+                // That waiter has given up. Emptying the permit keeps a long line of them from recursing.
                 Err(mut unwanted) => unwanted.0 = None,
             }
         }

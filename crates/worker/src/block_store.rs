@@ -1,6 +1,6 @@
 //! The outputs that this worker holds, and how a request for them is read off the disk.
 //!
-//! An output on the shelf never changes. A reader that has begun one keeps its file alive, even if it is dropped.
+//! An output in the block store never changes. A reader that has begun one keeps its file alive, even if it is dropped.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
@@ -32,23 +32,23 @@ const NO_ACCESS_TIME: i32 = 0;
 
 /// What the coordinator is told of a finished attempt.
 #[derive(Clone)]
-pub struct Made {
+pub struct TaskResult {
     pub product: Product,
     pub report: Bytes,
 }
 
-pub struct Held {
+pub struct StoredOutput {
     pub digest: Digest,
     pub bytes: u64,
-    /// What was reported when it was made. A copy has none. This and the index are dropped if the shelf has no room.
-    pub made: Option<Made>,
+    /// What was reported when it was made. A copy has none. This and the index are dropped if the block store has no room.
+    pub made: Option<TaskResult>,
     index: Option<Output>,
     room: Option<OwnedSemaphorePermit>,
     kept: OnceLock<(File, OwnedSemaphorePermit)>,
     place: Place,
 }
 
-impl Held {
+impl StoredOutput {
     /// Reads the file's index, so it blocks.
     pub fn open(place: Place) -> io::Result<Self> {
         let index = Output::open(&place.path)?;
@@ -70,14 +70,14 @@ impl Held {
     }
 }
 
-pub struct Shelf {
-    outputs: RwLock<BTreeMap<TaskId, Arc<Held>>>,
+pub struct BlockStore {
+    outputs: RwLock<BTreeMap<TaskId, Arc<StoredOutput>>>,
     room: Arc<Semaphore>,
     descriptors: Arc<Semaphore>,
     readers: DiskQueue,
 }
 
-impl Shelf {
+impl BlockStore {
     /// It may keep `room` bytes in memory, and `descriptors` files open.
     pub fn new(room: usize, descriptors: usize) -> Self {
         Self {
@@ -88,8 +88,8 @@ impl Shelf {
         }
     }
 
-    /// Shelves `held` unless the task has an output here already. Returns the one that stays.
-    pub fn keep(&self, task: TaskId, mut held: Held) -> Arc<Held> {
+    /// Stores `held` unless the task has an output here already. Returns the one that stays.
+    pub fn keep(&self, task: TaskId, mut held: StoredOutput) -> Arc<StoredOutput> {
         let bytes =
             held.index.as_ref().map_or(0, Output::index_bytes) + held.made.as_ref().map_or(0, |made| made.report.len());
         held.room = self.room.clone().try_acquire_many_owned(bytes.try_into().unwrap_or(u32::MAX)).ok();
@@ -118,21 +118,21 @@ impl Shelf {
     /// Begins to answer a request.
     pub fn read(&self, job: JobId, wants: &[Want]) -> Reading {
         let outputs = self.outputs.read();
-        let mut shares = VecDeque::new();
+        let mut segments = VecDeque::new();
         for Want { stage, part, producers } in wants {
             let held = producers.iter().map(|&index| outputs.get(&TaskId { job, stage: *stage, index }).cloned());
-            shares.extend(held.map(|held| (held, part.clone())));
+            segments.extend(held.map(|held| (held, part.clone())));
         }
-        self.reading(shares)
+        self.reading(segments)
     }
 
-    /// Begins to read all the blocks of an output that need not be on the shelf.
-    pub fn read_all(&self, held: Arc<Held>) -> Reading {
+    /// Begins to read all the blocks of an output that need not be in the block store.
+    pub fn read_all(&self, held: Arc<StoredOutput>) -> Reading {
         self.reading([(Some(held), Part::Buckets(0..u32::MAX))].into())
     }
 
-    fn reading(&self, shares: VecDeque<(Option<Arc<Held>>, Part)>) -> Reading {
-        let cursor = Cursor { shares, spans: VecDeque::new(), descriptors: self.descriptors.clone() };
+    fn reading(&self, segments: VecDeque<(Option<Arc<StoredOutput>>, Part)>) -> Reading {
+        let cursor = Cursor { segments, spans: VecDeque::new(), descriptors: self.descriptors.clone() };
         Reading { cursor: Some(cursor), readers: self.readers.clone() }
     }
 }
@@ -152,12 +152,12 @@ pub struct Reading {
 
 impl Reading {
     pub async fn next(&mut self) -> io::Result<Option<Chunk>> {
-        let Some(mut cursor) = self.cursor.take().filter(|cursor| !cursor.shares.is_empty()) else { return Ok(None) };
-        // Handing over to another thread costs more than reading a small share from the page cache.
+        let Some(mut cursor) = self.cursor.take().filter(|cursor| !cursor.segments.is_empty()) else { return Ok(None) };
+        // Handing over to another thread costs more than reading a small segment from the page cache.
         let mut chunk = cursor.next_chunk(Reach::Cache)?;
         if chunk.pieces.is_empty() {
             (chunk, cursor) = self.readers.run(move || Ok((cursor.next_chunk(Reach::Disk)?, cursor))).await?;
-        } else if !cursor.shares.is_empty() {
+        } else if !cursor.segments.is_empty() {
             tokio::task::yield_now().await;
         }
         self.cursor = Some(cursor);
@@ -174,8 +174,8 @@ enum Reach {
 }
 
 struct Cursor {
-    shares: VecDeque<(Option<Arc<Held>>, Part)>,
-    /// What is left of the first share, or nothing if it has not been begun.
+    segments: VecDeque<(Option<Arc<StoredOutput>>, Part)>,
+    /// What is left of the first segment, or nothing if it has not been begun.
     spans: VecDeque<Range<u64>>,
     descriptors: Arc<Semaphore>,
 }
@@ -184,9 +184,9 @@ impl Cursor {
     /// From the disk there is always at least one piece.
     fn next_chunk(&mut self, reach: Reach) -> io::Result<Chunk> {
         let mut chunk = Chunk::default();
-        while let Some((held, part)) = self.shares.pop_front() {
+        while let Some((held, part)) = self.segments.pop_front() {
             let start = chunk.data.len();
-            let end = match held.as_deref().map(|held| self.read_share(held, &part, reach, &mut chunk.data)) {
+            let end = match held.as_deref().map(|held| self.read_segment(held, &part, reach, &mut chunk.data)) {
                 Some(Ok(end)) => end,
                 Some(Err(_)) if reach == Reach::Cache => None,
                 // That says nothing against the output.
@@ -206,7 +206,7 @@ impl Cursor {
                 chunk.pieces.push(Piece { length, end });
             }
             if end.is_none() {
-                self.shares.push_front((held, part));
+                self.segments.push_front((held, part));
             }
             if end.is_none() || chunk.pieces.len() == PIECES_PER_CHUNK {
                 break;
@@ -215,8 +215,14 @@ impl Cursor {
         Ok(chunk)
     }
 
-    /// Appends as much of a share as the chunk has room for.
-    fn read_share(&mut self, held: &Held, part: &Part, reach: Reach, data: &mut Vec<u8>) -> io::Result<Option<End>> {
+    /// Appends as much of a segment as the chunk has room for.
+    fn read_segment(
+        &mut self,
+        held: &StoredOutput,
+        part: &Part,
+        reach: Reach,
+        data: &mut Vec<u8>,
+    ) -> io::Result<Option<End>> {
         if self.spans.is_empty() {
             held.spans(part, reach, &mut self.spans)?;
         }
