@@ -203,3 +203,36 @@ def test_a_panic_in_an_operator_fails_that_job_alone(data, tmp_path):
 @pytest.mark.parametrize("query", ["SELECT count(*) FROM {}", "SELECT sum(one) FROM (SELECT 1 AS one FROM {})"])
 def test_a_series_of_which_no_column_is_read(cluster, query):
     assert cluster.query(query.format("generate_series(1, 3)")).rows.column(0).to_pylist() == [3]
+
+
+@pytest.mark.parametrize("good, bad", [(0, 2), (0, 500), (1000, 11)])
+def test_too_many_malformed_lines_fail_the_job_though_they_may_be_skipped(refused, cluster, tmp_path, good, bad):
+    (tmp_path / "bad.json").write_text('{"id": 1}\n' * good + '{"id": "seven"}\n' * bad)
+    tables, skip = table(tmp_path / "bad.json"), {"on_malformed": "skip"}
+    error = refused("SELECT * FROM t", FAILED, tables, options=skip)
+    assert f"{bad} of {good + bad} lines" in error and f'bad.json, line {good + 1}: id should be Int64, but is "seven"' in error
+    assert "max_malformed" in cluster.run(f"{tables} SELECT count(*) FROM t", options=skip, code=FAILED).stderr
+
+    allowed = cluster.query(f"{tables} SELECT count(*) AS n FROM t", options=skip | {"max_malformed": 1})
+    assert allowed.rows.to_pylist() == [{"n": good}] and f"bad.json, line {good + 2}:" in allowed.stderr
+
+
+def test_a_large_clean_table_does_not_excuse_a_small_malformed_one(refused, good, tmp_path):
+    (tmp_path / "small.csv").write_text("id\n" + "seven\n" * 20)
+    tables = good + f"CREATE EXTERNAL TABLE s (id INT) STORED AS CSV LOCATION '{tmp_path}/small.csv';"
+    error = refused("SELECT t.* FROM t LEFT JOIN s USING (id) WHERE s.id IS NULL", FAILED, tables, options={"on_malformed": "skip"})
+    assert "small.csv: 20 of 20 lines" in error
+
+
+@pytest.mark.parametrize("store", ["folder", "s3"])
+def test_the_files_of_a_delta_table_are_not_read_without_its_log(tmp_path, s3, store):
+    folder = s3.bucket("lake")
+    root = "s3://lake" if store == "s3" else folder
+    for n in (1, 2):
+        deltalake.write_deltalake(folder / "t", pa.table({"d": [1], "n": [n]}), partition_by=["d"], mode="overwrite")
+    with Cluster(tmp_path, workers=1, env=s3.env) as cluster:
+        for inside in ("t/d=1/", "t/*/*.parquet", "t/d=1/*.parquet", "*/d=1/*.parquet", "t/d={1,1}"):
+            error = cluster.run(f"SELECT n FROM '{root}/{inside}'", code=FAILED).stderr
+            assert f"there is a Delta table at {root}/t," in error
+        one_file = next(folder.glob("t/d=1/*.parquet")).relative_to(folder)
+        assert cluster.query(f"SELECT n FROM '{root}/{one_file}'").rows.num_rows == 1

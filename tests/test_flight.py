@@ -225,7 +225,9 @@ def test_a_header_sets_an_option(cluster, tmp_path):
     script = f"CREATE EXTERNAL TABLE t (n INT) STORED AS JSON LOCATION '{tmp_path}/lines.json'; SELECT n FROM t"
     with flight(cluster, **{f"{OPTION}on_malformed": "skip"}) as connection, connection.cursor() as cursor:
         cursor.execute(script)
-        assert cursor.fetchall() == [(1,)]
+        rows = cursor.fetch_arrow_table()
+    notices = rows.schema.metadata[b"reweave.notices"].decode()
+    assert rows.to_pylist() == [{"n": 1}] and "skipped 1 malformed line" in notices and "lines.json, line 2" in notices
 
 
 def test_a_ticket_is_good_on_the_next_coordinator(tmp_path):

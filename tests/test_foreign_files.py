@@ -125,3 +125,55 @@ def test_a_header_after_blank_lines_is_not_a_row(cluster, tmp_path):
 def test_a_decimal_does_not_wrap_around(cluster, tmp_path, number):
     (tmp_path / "a.csv").write_text(f"a\n{number}\n")
     assert "line 2" in cluster.run(declared("a DECIMAL(10, 2)", "CSV", tmp_path / "a.csv"), code=FAILED).stderr
+
+
+@pytest.mark.parametrize(
+    "name, usual, odd",
+    [
+        ("a.csv", "7", "00501"),
+        ("a.csv", "7", "+4420"),
+        ("a.csv", "7.5", "007"),
+        ("a.csv", "true", "1"),
+        ("a.csv", "9" * 25, "1.5"),
+        ("a.json", "7", '"007"'),
+        ("a.json", "7.5", '"7.5"'),
+        ("a.json", "true", '"true"'),
+        ("a.json", "[7]", '["007"]'),
+    ],
+)
+def test_text_after_the_sample_does_not_become_a_number(cluster, tmp_path, name, usual, odd):
+    header, line = ("x\n", "%s\n") if name == "a.csv" else ("\n", '{"x": %s}\n')
+    (tmp_path / name).write_text(header + line % usual * 20_000 + line % odd)
+    assert "line 20002" in cluster.run(f"SELECT x FROM '{tmp_path / name}'", code=FAILED).stderr
+
+
+def test_a_declared_number_may_have_zeros_and_quotes(cluster, tmp_path):
+    (tmp_path / "a.json").write_text('{"x": "007"}\n')
+    assert rows(cluster, declared("x INT", "JSON", tmp_path / "a.json")) == [{"x": 7}]
+
+
+@pytest.mark.parametrize(
+    "value", ["'infinity'::DATE", "'-infinity'::DATE", "'infinity'::TIMESTAMP", "{'at': ['-infinity'::TIMESTAMPTZ]}"]
+)
+def test_an_infinite_date_is_refused(cluster, tmp_path, value):
+    connect().execute(f"COPY (SELECT 1 AS n, {value} AS x) TO '{tmp_path}/a.parquet'")
+    assert "column x holds infinity" in cluster.run(f"SELECT x FROM '{tmp_path}/a.parquet'", code=FAILED).stderr
+    assert rows(cluster, f"SELECT n FROM '{tmp_path}/a.parquet'") == [{"n": 1}]
+
+
+@pytest.mark.parametrize(
+    "condition, count",
+    [
+        ("CAST(ts AS TIME) >= TIME '22:00:00'", 1),
+        ("TRY_CAST(ts AS TIME) IN (TIME '23:00:00', TIME '01:00:00') OR n > 1000", 1),
+        ("NOT CAST(n AS BOOLEAN)", 1),
+        ("CAST(n AS BOOLEAN) IS NOT DISTINCT FROM false", 1),
+        ("CAST(n AS BOOLEAN) <> true", 1),
+        ("TRY_CAST(n AS TINYINT) IS NOT DISTINCT FROM NULL", 1),
+        ("CAST(ts AS DATE) = DATE '2027-01-04'", 2),
+    ],
+)
+def test_statistics_prune_only_through_casts_that_keep_order(cluster, tmp_path, condition, count):
+    times = [datetime(2027, 1, 4, 8), datetime(2027, 1, 4, 23), datetime(2027, 1, 5, 9)]
+    pq.write_table(pa.table({"ts": times, "n": [-1, 0, 300]}), tmp_path / "a.parquet")
+    assert rows(cluster, f"SELECT count(*) AS n FROM '{tmp_path}/a.parquet' WHERE {condition}") == [{"n": count}]

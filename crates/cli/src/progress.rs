@@ -109,10 +109,7 @@ pub fn stage_line(stage: &StageStatus) -> String {
 /// What happened that the user should know of, then how the job stands.
 pub fn summary(status: &JobStatus) -> Vec<String> {
     let mut lines: Vec<String> = status.stages.iter().flat_map(|stage| stage.splits.clone()).collect();
-    lines.extend(status.notices.iter().map(|notice| format!("note: {notice}")));
-    if status.skipped_lines > 0 {
-        lines.push(format!("skipped {}", plural(status.skipped_lines, "malformed line")));
-    }
+    lines.extend(status.notes());
     let total = |field: fn(&StageStatus) -> u64| status.stages.iter().map(field).sum::<u64>();
     let (tasks, rerun) = (total(|stage| stage.tasks.into()), total(|stage| stage.rerun.into()));
     match status.lost_workers.as_slice() {

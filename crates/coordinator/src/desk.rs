@@ -14,7 +14,7 @@ use reweave_protocol::User;
 use reweave_protocol::api::{JobState, Problem, ProblemKind, WorkerStatus, unix_ms};
 use reweave_protocol::control::{Hello, Peer, Term, ToWorker};
 use reweave_scheduler::{
-    self as scheduler, Command, Event, Inventory, JobId, Millis, News, Probe, Scheduler, StageId, WorkerId,
+    self as scheduler, Command, Event, Failure, Inventory, JobId, Millis, News, Probe, Scheduler, StageId, WorkerId,
 };
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::Instant;
@@ -396,7 +396,16 @@ impl Desk {
         }
     }
 
-    pub fn hear(&mut self, worker: WorkerId, sender: &UnboundedSender<ToWorker>, news: News, report: Option<Bytes>) {
+    pub fn hear(
+        &mut self,
+        worker: WorkerId,
+        sender: &UnboundedSender<ToWorker>,
+        mut news: News,
+        report: Option<Bytes>,
+    ) {
+        if let News::Failed(_, Failure::Transient(error) | Failure::Access(error)) = &mut news {
+            *error = format!("worker {}: {error}", self.workers[&worker].identity.name);
+        }
         let names_a_stranger =
             matches!(news, News::SourceUnreachable { source, .. } if !self.workers.contains_key(&source));
         if self.is_current(worker, sender) && !names_a_stranger {

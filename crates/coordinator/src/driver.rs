@@ -65,7 +65,7 @@ impl Driver {
                 Some(submission) => driver.enqueue(submission).await?,
                 None => ledger::prepared(&driver.job).map_err(failed)?.expect("a successor keeps only prepared jobs"),
             };
-            driver.job.send_modify(|story| story.status.notices = prepared.notices());
+            driver.job.send_modify(|story| story.status.notices.extend(prepared.notices()));
             let settings = wait_for(&driver.job, |story| story.settings.clone()).await;
             driver.compute(&prepared, &settings).await.map_err(failed)?;
             Ok((prepared.destination().cloned(), settings.job_tag))
@@ -125,11 +125,21 @@ impl Runner for Driver {
             let planned = PlannedStage::new(fingerprint, stage);
             self.active.decide(|desk| desk.add_stage(self.id, planned))
         });
+        // Without an id the job has ended, and this future is about to be dropped.
+        let finished = || wait_for(&self.job, |story| story.stages.get(id? as usize)?.finished.clone());
         if let Some((stage, (schema, needs_commit))) = id.zip(result) {
+            let options = wait_for(&self.job, |story| Some(story.settings.as_ref()?.options.clone())).await;
+            if options.skip_malformed {
+                // The last stage may read files too, so the share of bad lines is known only when it has finished.
+                finished().await;
+                let verdict = self.job.borrow().skipped_lines.check(options.max_malformed());
+                if let Err(error) = verdict {
+                    self.active.decide(|desk| desk.end(self.id, Outcome::failure(error)));
+                }
+            }
             self.active.decide(|desk| desk.expect_result(self.id, LastStage { stage, schema, needs_commit }));
         }
-        // Without an id the job has ended, and this future is about to be dropped.
-        wait_for(&self.job, |story| story.stages.get(id? as usize)?.finished.clone()).await
+        finished().await
     }
 }
 

@@ -151,7 +151,9 @@ fn describe(ending: &Ending) -> String {
         Ending::InputChanged => "input_changed".into(),
         Ending::Failed(Failure::DiskFull) => "disk_full".into(),
         Ending::Failed(Failure::NeedsMemory(_)) => "needs_memory".into(),
-        Ending::Failed(Failure::Query(error) | Failure::Transient(error)) => format!("failed: {error}"),
+        Ending::Failed(Failure::Query(error) | Failure::Transient(error) | Failure::Access(error)) => {
+            format!("failed: {error}")
+        }
     }
 }
 

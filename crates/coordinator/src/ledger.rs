@@ -12,12 +12,15 @@ use bytes::Bytes;
 use reweave_operators::{Report, Rows};
 use reweave_planner::{Finished, Settings, Split};
 use reweave_protocol::api::{JobState, JobStatus, StageStatus};
-use reweave_scheduler::{self as scheduler, Evidence, JobId, StageId, WorkerId};
+use reweave_scheduler::{self as scheduler, Ending, Evidence, Failure, JobId, StageId, WorkerId};
 use reweave_sql::Prepared;
 use tokio::sync::watch;
 
 use crate::event::{Event, EventKind};
 use crate::record::{Identity, Outcome, PlannedStage, Record, Script, Ticket, workers_in};
+
+/// An outage of storage fails tasks on every worker, so only the first few are named.
+const MOST_TROUBLED_WORKERS: usize = 5;
 
 #[derive(Default)]
 pub struct Ledger {
@@ -65,7 +68,9 @@ pub struct Story {
     pub events: Vec<Event>,
     /// Whether an attempt ended without a result or was cut short by the job's end. It may still be writing.
     pub has_strays: bool,
-    skipped_lines: reweave_tables::SkippedLines,
+    pub skipped_lines: reweave_tables::SkippedLines,
+    /// The workers whose errors of storage or disk are among `status.notices`.
+    troubled: BTreeSet<WorkerId>,
     /// The workers behind `status.lost_workers`.
     lost: BTreeMap<WorkerId, Arc<str>>,
 }
@@ -257,8 +262,17 @@ impl Story {
             (TaskFinished { attempt, .. }, Some(report)) => {
                 self.stages[attempt.task.stage as usize].accept(attempt.task.index as usize, report);
                 self.status.skipped_lines += self.skipped_lines.merge(&report.skipped_lines);
+                self.status.skipped_examples = self.skipped_lines.examples().cloned().collect();
             }
-            (AttemptEnded { .. }, _) => self.has_strays = true,
+            (AttemptEnded { worker, ending, .. }, _) => {
+                self.has_strays = true;
+                if let Ending::Failed(Failure::Transient(error) | Failure::Access(error)) = ending
+                    && self.troubled.len() < MOST_TROUBLED_WORKERS
+                    && self.troubled.insert(*worker)
+                {
+                    self.status.notices.push(format!("a task failed on {error}"));
+                }
+            }
             (WorkerLost { worker, .. } | WorkerSuspected { worker, evidence: Evidence::Silent }, _) => {
                 self.lost.insert(*worker, name(*worker));
                 self.status.lost_workers = self.lost.values().map(ToString::to_string).collect();

@@ -46,7 +46,7 @@ fn plain_type(data_type: &DataType) -> DataType {
 
 fn plain_schema(schema: &Schema) -> Schema {
     let plain = |field: &FieldRef| field.as_ref().clone().with_data_type(plain_type(field.data_type()));
-    Schema::new(schema.fields().iter().map(plain).collect::<Vec<_>>())
+    Schema::new_with_metadata(schema.fields().iter().map(plain).collect::<Vec<_>>(), schema.metadata().clone())
 }
 
 fn plain_batch(batch: RecordBatch) -> Result<RecordBatch> {

@@ -19,6 +19,8 @@ use tonic::Status;
 use crate::messages::{Any, Blob, FlightInfo, Number, PreparedStatement, Text};
 use crate::{Call, Replies, Result, decode, internal, invalid, ipc, one, status};
 
+/// The protocol has no warnings, so a job's notices are in the metadata of its result's schema, under this key.
+const NOTICES_KEY: &str = "reweave.notices";
 const CANCELLED: i64 = 1;
 const NOT_CANCELLABLE: i64 = 3;
 
@@ -119,11 +121,21 @@ impl Call {
     /// A SELECT's rows, or the number that a COPY wrote.
     pub async fn rows(&self, job: &str) -> Result<Replies<RecordBatch>> {
         let job = self.wait_for_success(job).await?;
-        let Some(commit) = &job.commit else {
-            return Ok(self.read_parts(job));
+        let mut notes = Some(job.notes().join("\n")).filter(|notes| !notes.is_empty());
+        let batches = match &job.commit {
+            None => self.read_parts(job),
+            Some(commit) => {
+                let count: ArrayRef = Arc::new(Int64Array::from(vec![commit.rows as i64]));
+                one(RecordBatch::try_from_iter([("count", count)]).map_err(internal)?)
+            }
         };
-        let count: ArrayRef = Arc::new(Int64Array::from(vec![commit.rows as i64]));
-        Ok(one(RecordBatch::try_from_iter([("count", count)]).map_err(internal)?))
+        let annotate = move |mut batch: RecordBatch| {
+            if let Some(notes) = notes.take() {
+                batch.schema_metadata_mut().insert(NOTICES_KEY.into(), notes);
+            }
+            batch
+        };
+        Ok(batches.map_ok(annotate).boxed())
     }
 
     /// In order, and a part ahead. The first batch is empty, and has the schema.

@@ -12,6 +12,9 @@ pub enum Error {
     Query(String),
     #[error("{0}")]
     Transient(String),
+    /// Storage refuses this worker, or lacks a file for it.
+    #[error("{0}")]
+    Access(String),
     #[error("the disk is full")]
     DiskFull,
     #[error("the task needs a worker with {0} bytes for it")]
@@ -52,6 +55,7 @@ pub(crate) fn by_remedy(error: &DataFusionError) -> Error {
         Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Error::DiskFull,
         Some(_) => Error::Transient(message),
         None if reweave_tables::is_transient(error) => Error::Transient(message),
+        None if reweave_tables::is_inaccessible(error) => Error::Access(message),
         None => Error::Query(reweave_functions::reword(&message)),
     }
 }

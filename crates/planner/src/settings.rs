@@ -36,9 +36,15 @@ pub struct Options {
     pub task_bytes: Option<u64>,
     pub partitions: Option<u32>,
     pub skip_malformed: bool,
+    pub max_malformed: Option<f64>,
 }
 
 impl Options {
+    /// The share of a table's lines that may be skipped.
+    pub fn max_malformed(&self) -> f64 {
+        self.max_malformed.unwrap_or(0.01)
+    }
+
     pub fn set(&mut self, name: &str, value: &str) -> Result<(), String> {
         let expected = |what: &str| format!("option {name} must be {what}, not '{value}'");
         let size = || value.parse::<ByteSize>().map(|size| size.0).map_err(|_| expected("a size, such as 64MiB"));
@@ -51,8 +57,12 @@ impl Options {
             }
             ("on_malformed", "error" | "skip") => self.skip_malformed = value == "skip",
             ("on_malformed", _) => return Err(expected("'error' or 'skip'")),
+            ("max_malformed", _) => {
+                let share = value.parse().ok().filter(|share| (0.0..=1.0).contains(share));
+                self.max_malformed = Some(share.ok_or_else(|| expected("a share of the lines, from 0 to 1"))?);
+            }
             _ => {
-                let known = "broadcast_limit, task_bytes, partitions, on_malformed and priority";
+                let known = "broadcast_limit, task_bytes, partitions, on_malformed, max_malformed and priority";
                 return Err(format!("there is no option '{name}'; the options are {known}"));
             }
         }

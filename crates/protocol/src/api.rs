@@ -102,7 +102,7 @@ pub struct JobStatus {
     pub ended_ms: Option<u64>,
     /// Why a live job is not moving, in words.
     pub waiting_for: Option<String>,
-    /// What the user should know of how the input is read.
+    /// What the user should know of how the input is read, and of workers that could not read it.
     pub notices: Vec<String>,
     /// In the answer to a submission: the id was in use, so nothing new was started.
     pub is_repeat: bool,
@@ -115,6 +115,8 @@ pub struct JobStatus {
     pub row_parts: u32,
     /// Malformed lines that were skipped, each counted once.
     pub skipped_lines: u64,
+    /// Where a few of those are, and what is wrong with them.
+    pub skipped_examples: Vec<String>,
     /// How often a new coordinator took it over.
     pub resumed: u32,
     /// The workers that were lost, or fell silent and never came back, while it ran.
@@ -153,6 +155,18 @@ pub struct StageStatus {
     pub finished_ms: Option<u64>,
     /// Each hot partition that was split, in words.
     pub splits: Vec<String>,
+}
+
+impl JobStatus {
+    /// What every kind of client should be told beside the result, a line each.
+    pub fn notes(&self) -> Vec<String> {
+        let mut notes: Vec<String> = self.notices.iter().map(|notice| format!("note: {notice}")).collect();
+        if self.skipped_lines > 0 {
+            notes.push(format!("skipped {}", plural(self.skipped_lines, "malformed line")));
+            notes.extend(self.skipped_examples.iter().map(|example| format!("  {example}")));
+        }
+        notes
+    }
 }
 
 impl StageStatus {

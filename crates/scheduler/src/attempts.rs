@@ -13,6 +13,8 @@ use crate::*;
 const SLOW_FACTOR: Millis = 3;
 /// A task fails its job when it has failed this many times. The retries span about a minute.
 const MAX_FAILURES: u32 = 8;
+/// A task fails its job when storage has refused its files to this many workers.
+const MAX_DENIALS: usize = 16;
 const FIRST_BACKOFF_MS: Millis = 400;
 /// A worker rests after this many failures in a row, lest one bad disk spend every task's retries.
 const FAILURES_BEFORE_REST: u32 = 3;
@@ -67,6 +69,10 @@ impl Scheduler {
             self.drop_all_copies(id);
             self.void_descendants(id);
         }
+        // Only now is it known that those workers were at fault, and not the files.
+        for denied in self.task(id).setbacks.denied_on.clone() {
+            self.count_failure(denied);
+        }
         let was_finished = self.stage(id).is_finished();
         self.record(Record::TaskFinished { attempt, run, worker, product });
         self.worker_mut(worker).failures = 0;
@@ -114,21 +120,32 @@ impl Scheduler {
         match failure {
             Failure::Query(error) => self.doom(id.task.job, error),
             Failure::DiskFull => self.note_disk(worker, true),
-            Failure::NeedsMemory(_) => {}
+            Failure::NeedsMemory(_) | Failure::Access(_) => {}
             Failure::Transient(_) => {
                 // The jitter keeps tasks that one outage failed together from coming back together.
                 let backoff = FIRST_BACKOFF_MS << (self.task(id.task).setbacks.failures - 1).min(6);
                 let jitter = input_term(id.number, id.task.index, 0) % (backoff / 2);
                 self.retries.insert(id.task, self.now + backoff + jitter);
-
-                let now = self.now;
-                let worker = self.worker_mut(worker);
-                worker.failures += 1;
-                if let Some(excess) = worker.failures.checked_sub(FAILURES_BEFORE_REST) {
-                    worker.rests_until = Some(now + (1_000 << excess.min(5)));
-                }
+                self.count_failure(worker);
             }
         }
+    }
+
+    fn count_failure(&mut self, id: WorkerId) {
+        if !self.workers.contains_key(&id) {
+            return;
+        }
+        let now = self.now;
+        let worker = self.worker_mut(id);
+        worker.failures += 1;
+        if let Some(excess) = worker.failures.checked_sub(FAILURES_BEFORE_REST) {
+            worker.rests_until = Some(now + (1_000 << excess.min(5)));
+        }
+    }
+
+    /// Whether no worker is left that storage has not yet refused this task's files.
+    pub(crate) fn is_denied_everywhere(&self, task: TaskId) -> bool {
+        self.workers.keys().all(|worker| self.task(task).setbacks.denied_on.contains(worker))
     }
 
     /// Takes the attempt off the books, and fails the job if the task has had too many such endings.
@@ -142,6 +159,11 @@ impl Scheduler {
             }
             Ending::Failed(Failure::Transient(error)) if setbacks.failures >= MAX_FAILURES => {
                 format!("failed {} times, last with: {error}", setbacks.failures)
+            }
+            Ending::Failed(Failure::Access(error))
+                if setbacks.denied_on.len() >= MAX_DENIALS || self.is_denied_everywhere(id.task) =>
+            {
+                format!("failed on every worker that tried it, last with: {error}")
             }
             Ending::Failed(Failure::DiskFull) if excused_too_often => "fills every disk that it is given".into(),
             Ending::InputChanged if excused_too_often => "keeps reading input that does not match its digest".into(),

@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::express::Room;
-use crate::graph::{Ticket, Urgency};
+use crate::graph::{Attempt, Ticket, Urgency};
 use crate::*;
 
 /// The `level` of a worker that has a task for each slot.
@@ -102,7 +102,9 @@ impl Scheduler {
         let kept = usize::from(slot_is_free && self.keeps_a_slot_from(ticket.task.job));
         let least_memory = self.least_memory(ticket.task);
         let mut candidates = offers.iter().skip(kept).take_while(|(offer, _)| offer.level < limit).map(|&(_, id)| id);
-        candidates.find(|id| self.workers[id].memory >= least_memory && !self.task(ticket.task).runners.contains(id))
+        let task = self.task(ticket.task);
+        let avoids = |id: &WorkerId| task.setbacks.denied_on.contains(id) && !self.is_denied_everywhere(ticket.task);
+        candidates.find(|id| self.workers[id].memory >= least_memory && !task.runners.contains(id) && !avoids(id))
     }
 
     /// A task that outgrew a worker goes to one that has what it asked for, or else to the largest.
@@ -134,7 +136,9 @@ impl Scheduler {
     /// A task that moves must fetch anew, which with hundreds of sources can take longer than the wait that it spares.
     fn take_back_a_waiting_task(&mut self) -> bool {
         let worth_moving = |&(Reverse(last_start), worker): &(Reverse<Millis>, WorkerId)| {
-            let attempt = self.workers[&worker].next_to_start()?;
+            // The idle worker may be the one that was denied the task's files, and it would come back here for ever.
+            let may_move = |attempt: &Attempt| self.task(attempt.id.task).setbacks.denied_on.is_empty();
+            let attempt = self.workers[&worker].next_to_start().filter(may_move)?;
             let pace = &self.stage(attempt.id.task).pace;
             (pace.mean_ms().max(self.now - last_start) * pace.fetches >= pace.fetch_ms).then_some(attempt)
         };

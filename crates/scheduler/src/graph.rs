@@ -114,6 +114,8 @@ pub(crate) struct Setbacks {
     pub failed_copies: u32,
     /// The memory that it asked for when it outgrew a worker.
     pub needed_memory: u64,
+    /// The workers on which it met [`Failure::Access`].
+    pub denied_on: Vec<WorkerId>,
 }
 
 #[derive(Clone, Copy)]

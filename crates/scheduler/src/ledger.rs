@@ -37,7 +37,7 @@ impl Scheduler {
                     self.task_mut(attempt.task).setbacks.shared_deaths += u32::from(worker.died_in_company);
                 }
                 self.remove_attempt(attempt.task, worker);
-                self.note_ending(attempt.task, run.is_some(), ending);
+                self.note_ending(attempt.task, worker, run.is_some(), ending);
             }
             Record::InputChanged { task } => {
                 self.stage_mut(task).set_product(task, None);
@@ -141,7 +141,7 @@ impl Scheduler {
         }
     }
 
-    fn note_ending(&mut self, id: TaskId, started: bool, ending: &Ending) {
+    fn note_ending(&mut self, id: TaskId, worker: WorkerId, started: bool, ending: &Ending) {
         let task = self.task_mut(id);
         let cause = match ending {
             Ending::Withdrawn => return,
@@ -156,6 +156,7 @@ impl Scheduler {
             Ending::Died => task.setbacks.deaths += 1,
             Ending::InputChanged | Ending::Failed(Failure::DiskFull) => task.setbacks.excused += 1,
             Ending::Failed(Failure::NeedsMemory(bytes)) => task.setbacks.needed_memory = *bytes,
+            Ending::Failed(Failure::Access(_)) => task.setbacks.denied_on.push(worker),
             Ending::Failed(_) => task.setbacks.failures += 1,
             Ending::Withdrawn | Ending::Interrupted => {}
         }

@@ -80,6 +80,8 @@ pub enum Failure {
     DiskFull,
     /// The task outgrew a worker that has less memory for it than this, which it was planned for.
     NeedsMemory(u64),
+    /// Storage refused this worker, or lacked a file for it. Its keys or its mounts may be at fault, so others try.
+    Access(String),
 }
 
 /// What a probe of a worker's host found.

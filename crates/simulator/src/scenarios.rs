@@ -116,6 +116,7 @@ impl Player {
                 let attempt = self.attempt(attempt);
                 let failure = match kind {
                     "transiently" => Failure::Transient("503".into()),
+                    "for-access" => Failure::Access("403".into()),
                     "disk-full" => Failure::DiskFull,
                     "for-memory" => Failure::NeedsMemory(MEMORY),
                     _ => Failure::Query(kind.into()),

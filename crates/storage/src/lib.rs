@@ -56,7 +56,9 @@ pub fn is_transient(error: &object_store::Error) -> bool {
         object_store::Error::Generic { store: "S3", source } => {
             let message = source.to_string();
             let has_status = |status: &str| message.contains(&format!("status code: {status}"));
-            !has_status("4") || has_status("408") || has_status("429") || message.contains("RequestTimeout")
+            // A role's token is renewed by the next request.
+            let may_pass = ["RequestTimeout", "ExpiredToken"].iter().any(|code| message.contains(code));
+            !has_status("4") || has_status("408") || has_status("429") || may_pass
         }
         object_store::Error::JoinError { .. } => true,
         _ => false,

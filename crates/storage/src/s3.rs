@@ -23,6 +23,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 const UPLOAD_BYTES: usize = 1 << 20;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
+const PAUSES_AFTER_REFUSAL: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(100)];
 
 pub(crate) struct Buckets {
     endpoints: HashMap<String, String>,
@@ -93,7 +94,22 @@ impl HttpConnector for SharedClient {
 
 #[async_trait]
 impl HttpService for SharedClient {
+    /// The library retries outages, but takes a refusal as final. One may be a single server's mistake, and a refused
+    /// request has had no effect, so it is safe to send again.
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        for pause in PAUSES_AFTER_REFUSAL {
+            let response = self.send(request.clone()).await?;
+            if !matches!(response.status().as_u16(), 400 | 401 | 403) {
+                return Ok(response);
+            }
+            tokio::time::sleep(pause).await;
+        }
+        self.send(request).await
+    }
+}
+
+impl SharedClient {
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_upload = request.body().content_length() > UPLOAD_BYTES;
         let client = self.clients[usize::from(is_upload)].get_or_init(|| {
             let options = ClientOptions::new()
@@ -106,14 +122,26 @@ impl HttpService for SharedClient {
         let client =
             client.clone().map_err(|why| HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(why)))?;
         let server = request.uri().authority().map(ToString::to_string).unwrap_or_default();
-        let remember = |error: &HttpError| *self.last_failure.lock() = Some((Instant::now(), awaited(&server, error)));
-        let response = client.execute(request).await.inspect_err(remember)?;
-        if !response.status().is_client_error() {
+        // The library retries an interrupted request if that is safe, but not one whose answer it cannot make sense of.
+        let failed = |error: HttpError| {
+            *self.last_failure.lock() = Some((Instant::now(), awaited(&server, &error)));
+            match error.kind() {
+                HttpErrorKind::Unknown | HttpErrorKind::Decode => HttpError::new(HttpErrorKind::Interrupted, error),
+                _ => error,
+            }
+        };
+        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
+        let response = client.execute(request).await.map_err(failed)?;
+        if !is_listing && !response.status().is_client_error() {
             return Ok(response);
         }
-        // A refusal quotes the request, with its key and session token, and errors quote the refusal.
+        // The library resumes a download that breaks off, but no other body. Read here, the request fails and is retried.
         let (head, body) = response.into_parts();
-        let body = body.bytes().await?;
+        let body = body.bytes().await.map_err(failed)?;
+        if !head.status.is_client_error() {
+            return Ok(HttpResponse::from_parts(head, body.into()));
+        }
+        // A refusal quotes the request, with its key and session token, and errors quote the refusal.
         let body = String::from_utf8_lossy(&body);
         let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<')).map_or("", |(code, _)| code);
         Ok(HttpResponse::from_parts(head, code.to_owned().into()))

@@ -108,10 +108,13 @@ async fn what_a_server_says_in_a_refusal_is_not_repeated() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let s3_endpoints = vec![format!("http://{}", listener.local_addr().unwrap())];
     std::thread::spawn(move || {
-        let (mut connection, _) = listener.accept().unwrap();
-        assert!(connection.read(&mut [0; 8192]).unwrap() > 0);
-        let body = "<Error><Code>SignatureDoesNotMatch</Code><Request>x-amz-security-token:hunter2</Request></Error>";
-        write!(connection, "HTTP/1.1 403 Forbidden\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
+        for mut connection in listener.incoming().flatten() {
+            assert!(connection.read(&mut [0; 8192]).unwrap() > 0);
+            let body =
+                "<Error><Code>SignatureDoesNotMatch</Code><Request>x-amz-security-token:hunter2</Request></Error>";
+            let head = format!("HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: {}", body.len());
+            write!(connection, "{head}\r\n\r\n{body}").unwrap();
+        }
     });
     let stores = Stores::new(&StorageOptions { s3_endpoints, ..Default::default() }).unwrap();
     let (store, path) = stores.open(&parse_location("s3://in/a").unwrap(), Access::Read).unwrap();

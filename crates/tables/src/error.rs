@@ -13,9 +13,12 @@ pub enum Error {
     /// The script is wrong whatever the storage holds: an unknown option, say.
     #[error("{0}")]
     Script(String),
-    /// What the storage holds is missing, changed, malformed or out of bounds. Trying again would not help.
+    /// What the storage holds is malformed or out of bounds. Trying again would not help.
     #[error("{0}")]
     Data(String),
+    /// A file is missing, changed or forbidden, as this process sees it. One with other keys or mounts may fare better.
+    #[error("{0}")]
+    Access(String),
     /// The storage did not answer, or not well. It may later.
     #[error("{0}")]
     Transient(String),
@@ -40,7 +43,15 @@ impl Error {
     /// Wraps a library's error, and keeps the kind of whatever caused it.
     pub(crate) fn caused(url: &Url, error: &(dyn std::error::Error + 'static)) -> Error {
         let message = format!("{}: {}", show_location(url), describe(error));
-        if has_transient_cause(error) { Error::Transient(message) } else { Error::Data(message) }
+        match error {
+            _ if has_transient_cause(error) => Error::Transient(message),
+            _ if has_access_cause(error) => Error::Access(message),
+            _ => Error::Data(message),
+        }
+    }
+
+    pub(crate) fn inaccessible(url: &Url, problem: impl Display) -> Error {
+        Error::Access(format!("{}: {problem}", show_location(url)))
     }
 }
 
@@ -49,7 +60,7 @@ impl From<reweave_storage::Error> for Error {
         match error {
             reweave_storage::Error::Invalid(message) => Error::Script(message),
             error if error.is_transient() => Error::Transient(describe(&error)),
-            error => Error::Data(describe(&error)),
+            error => Error::Access(describe(&error)),
         }
     }
 }
@@ -63,6 +74,19 @@ impl From<Error> for DataFusionError {
 /// Whether a task failed only because storage was unavailable, however DataFusion has wrapped that.
 pub fn is_transient(error: &DataFusionError) -> bool {
     has_transient_cause(error)
+}
+
+/// Whether a task failed because storage refused this process, or lacks a file for it. Ask [`is_transient`] first.
+pub fn is_inaccessible(error: &DataFusionError) -> bool {
+    has_access_cause(error)
+}
+
+fn has_access_cause(error: &(dyn std::error::Error + 'static)) -> bool {
+    std::iter::successors(Some(error), |error| error.source()).any(|cause| {
+        matches!(cause.downcast_ref(), Some(Error::Access(_)))
+            || cause.is::<reweave_storage::Error>()
+            || cause.is::<object_store::Error>()
+    })
 }
 
 fn has_transient_cause(error: &(dyn std::error::Error + 'static)) -> bool {

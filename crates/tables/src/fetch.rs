@@ -57,9 +57,11 @@ impl Source {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        let changed = || Error::about(url, "the file has changed since the job was submitted");
+        let changed = || Error::inaccessible(url, "the file has changed since the job was submitted");
         let explain = |error| match error {
-            object_store::Error::NotFound { .. } => Error::about(url, "the file has been deleted"),
+            object_store::Error::NotFound { .. } => {
+                Error::inaccessible(url, "the file has been deleted, or is not mounted here")
+            }
             object_store::Error::Precondition { .. } => changed(),
             error => Error::caused(url, &error),
         };

@@ -27,7 +27,7 @@ mod tests;
 mod text;
 mod types;
 
-pub use error::{Error, Result, is_transient};
+pub use error::{Error, Result, is_inaccessible, is_transient};
 pub use output::{Commit, Destination, WrittenFile, write};
 pub use read::{Reading, read};
 pub use scan::Scan;

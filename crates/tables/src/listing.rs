@@ -2,14 +2,17 @@
 
 use std::collections::HashSet;
 
+use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use glob::{MatchOptions, Pattern};
+use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
-use reweave_storage::{Access, Stores, expand_braces, parse_location, url_of};
+use reweave_storage::{Access, Stores, expand_braces, is_transient, parse_location, show_location, url_of};
 use url::Url;
 
-use crate::{Error, File, Result};
+use crate::delta::LOG_FOLDER;
+use crate::{Error, File, Format, Result};
 
 const LISTINGS_AT_ONCE: usize = 64;
 
@@ -31,8 +34,8 @@ pub(crate) fn expand(locations: &[String]) -> Result<Vec<Url>> {
 }
 
 /// Each file once, in the order of the locations and then of the names.
-pub(crate) async fn list(locations: &[Url], stores: &Stores) -> Result<Vec<Listed>> {
-    let listings: Vec<_> = locations.iter().map(|location| list_one(location, stores)).collect();
+pub(crate) async fn list(locations: &[Url], format: Format, stores: &Stores) -> Result<Vec<Listed>> {
+    let listings: Vec<_> = locations.iter().map(|location| list_one(location, format, stores)).collect();
     let listings: Vec<_> = stream::iter(listings).buffered(LISTINGS_AT_ONCE).try_collect().await?;
 
     // S3 has no empty folders. When a table is spread over buckets, one with no share of it is not a mistake.
@@ -47,14 +50,27 @@ pub(crate) async fn list(locations: &[Url], stores: &Stores) -> Result<Vec<Liste
 }
 
 /// `None` if the location does not exist. A `*` in it stands for any part of one name.
-async fn list_one(location: &Url, stores: &Stores) -> Result<Option<Vec<Listed>>> {
+async fn list_one(location: &Url, format: Format, stores: &Stores) -> Result<Option<Vec<Listed>>> {
     let (store, whole) = stores.open(location, Access::Read)?;
     let folder: Path = whole.parts().take_while(|name| !name.as_ref().contains('*')).collect();
     let location_depth = folder.parts().count();
     let patterns: Vec<Pattern> = whole.parts().skip(location_depth).map(|name| wildcard(name.as_ref())).collect();
 
-    let Some(mut found) = objects_at(&*store, location, &folder).await? else { return Ok(None) };
+    let folder_url = url_of(location, &folder);
+    let enclosing =
+        async { if format == Format::Parquet { enclosing_table(&folder_url, stores).await } else { Ok(None) } };
+    let (found, enclosing) = try_join(objects_at(&*store, location, &folder), enclosing).await?;
+    let Some(mut found) = found else { return Ok(None) };
+    // A single file that is asked for by name means just its own rows.
+    if let Some(table) = enclosing.filter(|_| found.iter().all(|file| file.location != whole)) {
+        return Err(in_delta_table(location, &table));
+    }
     found.sort_unstable_by(|a, b| a.location.cmp(&b.location));
+    let table_of = |file: &ObjectMeta| {
+        let is_below = file.location.parts().skip(location_depth).any(|name| name.as_ref() == LOG_FOLDER);
+        is_below.then(|| file.location.parts().take_while(|name| name.as_ref() != LOG_FOLDER).collect::<Path>())
+    };
+    let tables: Vec<Path> = found.iter().filter_map(table_of).dedup().collect();
     let mut files = Vec::new();
     for ObjectMeta { location: path, size, e_tag, .. } in found {
         let names: Vec<&str> = path.as_ref().split('/').skip(location_depth).collect();
@@ -62,9 +78,10 @@ async fn list_one(location: &Url, stores: &Stores) -> Result<Option<Vec<Listed>>
         if names.len() < patterns.len() || !patterns.iter().zip(&names).all(matches) {
             continue;
         }
-        if names.contains(&"_delta_log") {
-            // Its folder also holds the rows of replaced versions and of unfinished jobs.
-            return Err(Error::about(location, "there is a Delta table here: read it with STORED AS DELTA"));
+        let is_in_log = names.contains(&LOG_FOLDER);
+        let owner = tables.iter().find(|table| path.prefix_matches(table));
+        if let Some(table) = owner.filter(|_| is_in_log || format == Format::Parquet) {
+            return Err(in_delta_table(location, &url_of(location, table)));
         }
         // Some tools mark a folder on S3 with an empty object.
         let is_marker = size == 0 && path.extension().is_none();
@@ -73,6 +90,34 @@ async fn list_one(location: &Url, stores: &Stores) -> Result<Option<Vec<Listed>>
         }
     }
     Ok((patterns.is_empty() || !files.is_empty()).then_some(files))
+}
+
+/// A Delta table's folder also holds the rows of replaced versions and of unfinished jobs.
+fn in_delta_table(location: &Url, table: &Url) -> Error {
+    let table = show_location(table);
+    let remedy = "read it whole, by that path or with STORED AS DELTA, and choose partitions with WHERE";
+    Error::about(
+        location,
+        format!("there is a Delta table at {table}, and only its log says which files count: {remedy}"),
+    )
+}
+
+/// The Delta table in a folder above this location, if there is one. A folder that may not be listed is taken for none.
+pub(crate) async fn enclosing_table(location: &Url, stores: &Stores) -> Result<Option<Url>> {
+    // The allowed prefixes may start inside the table. All that a script learns of what is outside is that it is one.
+    let (store, path) = stores.open(location, Access::Internal)?;
+    let names: Vec<_> = path.parts().collect();
+    // What is under a hidden folder, such as the log's own checkpoints, is no part of a table's data.
+    let first = names.iter().rposition(|name| is_hidden(name.as_ref())).map_or(0, |hidden| hidden + 1);
+    let table_at = async |depth: usize| {
+        let folder: Path = names[..depth].iter().cloned().collect();
+        match store.list(Some(&folder.clone().join(LOG_FOLDER))).try_next().await {
+            Err(error) if is_transient(&error) => Err(Error::caused(location, &error)),
+            entry => Ok(entry.ok().flatten().map(|_| url_of(location, &folder))),
+        }
+    };
+    let searches: Vec<_> = (first..names.len()).map(table_at).collect();
+    Ok(try_join_all(searches).await?.into_iter().flatten().next_back())
 }
 
 /// What is under a folder, or the one file of that name.

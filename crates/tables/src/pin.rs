@@ -86,7 +86,13 @@ async fn survey(listing: &Listing, mut options: TextOptions, location: &Url, sto
     let column_shares = fields.iter().map(share_of).collect();
     let schema = Arc::new(Schema::new(fields));
     Ok(Table {
-        layout: Layout { format, schema: schema.clone(), partition_columns, options },
+        layout: Layout {
+            location: listing.definition.locations.join(", "),
+            format,
+            schema: schema.clone(),
+            partition_columns,
+            options,
+        },
         schema,
         files,
         column_shares,
@@ -109,7 +115,7 @@ async fn list(
         let labels = folders.skip(if is_given { 0 } else { location_depth }).filter_map(partitions::from_folder);
         Found { labels: labels.collect(), file }
     };
-    let found: Vec<Found> = listing::list(locations, stores).await?.into_iter().map(label).collect();
+    let found: Vec<Found> = listing::list(locations, definition.format, stores).await?.into_iter().map(label).collect();
     // The declared columns of a CSV file are its fields, by position.
     if is_given || definition.format == Format::Csv && !declared.is_empty() {
         return Ok((found, definition.partition_columns.clone()));

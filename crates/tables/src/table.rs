@@ -71,6 +71,8 @@ pub struct Table {
 /// All that a reader must know of a table, apart from its files.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
+    /// As the script gives it, for messages about the whole table.
+    pub(crate) location: String,
     pub format: Format,
     pub schema: SchemaRef,
     /// Indexes into `schema` of the columns that are not in the files.

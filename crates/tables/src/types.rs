@@ -4,10 +4,10 @@ use std::borrow::Borrow;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, ListArray, MapArray, StructArray, new_null_array,
+    Array, ArrayData, ArrayRef, AsArray, IntervalMonthDayNanoArray, ListArray, MapArray, StructArray, new_null_array,
 };
 use arrow::compute::CastOptions;
-use arrow::datatypes::{DataType, Field, FieldRef, Fields, IntervalMonthDayNano};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, IntervalMonthDayNano, TimeUnit};
 use datafusion::common::exec_err;
 use datafusion::common::nested_struct::cast_column;
 use datafusion::error::Result;
@@ -133,6 +133,26 @@ pub(crate) fn adapt(column: &ArrayRef, to: &DataType, is_inferred: bool) -> Resu
             adapted
         }
     })
+}
+
+/// DuckDB writes infinite dates and times as the greatest number or its negative, of which every
+/// function would make a finite value. In nanoseconds that number is also a real time, pandas' latest, and is read as that.
+pub(crate) fn has_infinite_time(column: &dyn Array) -> bool {
+    fn is_in(data: &ArrayData) -> bool {
+        // Folding, which does not stop early, lets the compiler use vector instructions.
+        match data.data_type() {
+            DataType::Date32 => {
+                let days = data.buffer::<i32>(0)[..data.len()].iter();
+                days.fold(false, |found, days| found | (days.unsigned_abs() >= i32::MAX as u32))
+            }
+            DataType::Timestamp(unit, _) if *unit != TimeUnit::Nanosecond => {
+                let times = data.buffer::<i64>(0)[..data.len()].iter();
+                times.fold(false, |found, time| found | (time.unsigned_abs() >= i64::MAX as u64))
+            }
+            _ => data.child_data().iter().any(is_in),
+        }
+    }
+    (column.data_type().is_temporal() || column.data_type().is_nested()) && is_in(&column.to_data())
 }
 
 /// Months, days and milliseconds.

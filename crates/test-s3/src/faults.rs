@@ -22,6 +22,9 @@ pub struct Plan {
     /// Answers 500, and does nothing
     #[arg(long, default_value_t, value_name = "RATE")]
     fail: f64,
+    /// Answers 400 ExpiredToken, and does nothing
+    #[arg(long, default_value_t, value_name = "RATE")]
+    expire_token: f64,
     /// Does a PUT, and answers 500
     #[arg(long, default_value_t, value_name = "RATE")]
     fail_after_write: f64,
@@ -31,6 +34,9 @@ pub struct Plan {
     /// Breaks the connection partway through the body of a GET
     #[arg(long, default_value_t, value_name = "RATE")]
     cut: f64,
+    /// Breaks the connection partway through a listing
+    #[arg(long, default_value_t, value_name = "RATE")]
+    cut_listing: f64,
     /// Waits this long before every answer
     #[arg(long, default_value_t)]
     delay_ms: u64,
@@ -52,6 +58,8 @@ enum Fault {
     FailAfterWrite,
     HangAfterWrite,
     Cut,
+    CutListing,
+    ExpireToken,
 }
 
 struct State {
@@ -81,17 +89,22 @@ impl Server {
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }
-        if let Some(Fault::Throttle | Fault::Fail) = fault {
+        let refused = match fault {
+            Some(Fault::Throttle) => Some(refusal(StatusCode::SERVICE_UNAVAILABLE, "SlowDown")),
+            Some(Fault::ExpireToken) => Some(refusal(StatusCode::BAD_REQUEST, "ExpiredToken")),
+            Some(Fault::Fail) => Some(failure()),
+            _ => None,
+        };
+        if let Some(refused) = refused {
             // A client that is still sending would see a broken pipe instead of the answer.
             let _ = BodyExt::collect(request.into_body()).await;
-            let is_throttled = fault == Some(Fault::Throttle);
-            return Ok(if is_throttled { refusal(StatusCode::SERVICE_UNAVAILABLE, "SlowDown") } else { failure() });
+            return Ok(refused);
         }
         let response = self.s3.call(request).await.map_err(|error| io::Error::other(format!("{error:?}")))?;
         Ok(match fault {
             Some(Fault::FailAfterWrite) => failure(),
             Some(Fault::HangAfterWrite) => std::future::pending().await,
-            Some(Fault::Cut) => response.map(cut_short),
+            Some(Fault::Cut | Fault::CutListing) => response.map(cut_short),
             _ => response,
         })
     }
@@ -114,12 +127,16 @@ impl Server {
         }
         let is_write = request.method() == Method::PUT;
         let is_download = request.method() == Method::GET && request.uri().query().is_none();
+        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
+        // A fault that does not apply draws no number, so adding one leaves the draws of existing plans as they were.
         let chances = [
             (Fault::Throttle, plan.throttle, true),
             (Fault::Fail, plan.fail, true),
             (Fault::FailAfterWrite, plan.fail_after_write, is_write),
             (Fault::HangAfterWrite, plan.hang_after_write, is_write),
             (Fault::Cut, plan.cut, is_download),
+            (Fault::CutListing, plan.cut_listing, is_listing && plan.cut_listing > 0.0),
+            (Fault::ExpireToken, plan.expire_token, plan.expire_token > 0.0),
         ];
         let drawn = chances.into_iter().find(|&(_, rate, applies)| applies && random.f64() < rate);
         let fault = drawn.filter(|_| plan.times != Some(0)).map(|(fault, ..)| fault);

@@ -40,6 +40,7 @@ function headline({ status, now_ms, remaining_ms }) {
   const story = [`Submitted by ${status.user} on ${clock(status.submitted_ms)}.`];
   if (commit) story.push(`Committed ${plural(commit.rows, "row")} to ${commit.location} as version ${commit.version}.`);
   if (status.skipped_lines) story.push(`Skipped ${plural(status.skipped_lines, "malformed line")}.`);
+  story.push(...status.skipped_examples.map((example) => `${example}.`));
   if (waiting_for) story.push(`Waiting for ${waiting_for}.`);
   const caveat = { id: "left", title: "At the pace so far. Later stages are planned once these are done." };
   return [

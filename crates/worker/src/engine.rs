@@ -29,6 +29,7 @@ pub fn failure(error: Error) -> Failure {
     match error {
         Error::Query(message) => Failure::Query(message),
         Error::Transient(message) => Failure::Transient(message),
+        Error::Access(message) => Failure::Access(message),
         Error::DiskFull => Failure::DiskFull,
         Error::NeedsMemory(bytes) => Failure::NeedsMemory(bytes),
         Error::Cancelled => Failure::Transient("it was cancelled".into()),

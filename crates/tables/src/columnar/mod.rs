@@ -8,20 +8,16 @@ mod decompress;
 mod expansion;
 mod footer;
 mod pages;
+mod prune;
 mod row_group;
 
-use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, RecordBatch, UInt64Array, new_null_array};
-use arrow::datatypes::{DataType, Field, Fields, Schema};
-use datafusion::common::pruning::PruningStatistics;
-use datafusion::common::{Column, ScalarValue};
-use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
+use arrow::array::{RecordBatch, new_null_array};
+use arrow::datatypes::{DataType, Field, Fields};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
-use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::RowGroupMetaData;
 use reweave_storage::Stores;
@@ -31,7 +27,7 @@ use tokio::task::spawn_blocking;
 use crate::fetch::{REQUESTS_AHEAD, Source, Window};
 use crate::found::{MOST_COLUMNS, Survey, sample, too_many_columns};
 use crate::scan::{Decoded, Portions};
-use crate::types::{adapt, bytes_of, find, merge};
+use crate::types::{adapt, bytes_of, find, has_infinite_time, merge};
 use crate::{Error, File, FilePart, Result, Scan};
 use footer::{Footer, Tail};
 use pages::{Memory, Stored};
@@ -75,6 +71,10 @@ pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart, window: Wind
                 let field = scan.layout.schema.field(column);
                 columns[column] = Some(match root.and_then(|root| roots.binary_search(&root).ok()) {
                     None => new_null_array(field.data_type(), batch.num_rows()),
+                    Some(at) if has_infinite_time(batch.column(at)) => {
+                        let problem = "holds infinity, which Reweave's dates and times lack: write NULL or a far date";
+                        return Err(Error::about(&file.url, format!("column {} {problem}", field.name())));
+                    }
                     Some(at) => adapt(batch.column(at), field.data_type(), scan.layout.options.is_inferred).map_err(
                         |error| Error::about(&file.url, format!("column {}: {}", field.name(), error.message())),
                     )?,
@@ -129,7 +129,7 @@ fn select(scan: &Scan, footer: &Footer, part: &FilePart) -> Vec<(usize, Range<us
     let share = part.share_of(total);
     let (start, end) = (snap(share.start), snap(share.end));
 
-    let may_match = may_match(scan, footer);
+    let may_match = prune::may_match(scan, footer);
     let mut groups = Vec::new();
     for (group, edge) in edges.windows(2).enumerate() {
         let (first, last) = (start.max(edge[0]), end.min(edge[1]));
@@ -138,71 +138,6 @@ fn select(scan: &Scan, footer: &Footer, part: &FilePart) -> Vec<(usize, Range<us
         }
     }
     groups
-}
-
-fn may_match(scan: &Scan, footer: &Footer) -> Option<Vec<bool>> {
-    let builder = PruningPredicateBuilder::new().with_file_schema(scan.layout.schema.clone());
-    builder
-        .try_build(scan.predicate.clone()?)
-        .ok()?
-        .prune(&Statistics { scan, footer, schema: Schema::new(footer.fields.clone()) })
-        .ok()
-}
-
-struct Statistics<'a> {
-    scan: &'a Scan,
-    footer: &'a Footer,
-    schema: Schema,
-}
-
-impl Statistics<'_> {
-    fn groups(&self) -> &[RowGroupMetaData] {
-        self.footer.metadata.row_groups()
-    }
-
-    /// Only bounds that order values as the query does. Those of floats leave out NaN, those of old writers
-    /// compare bytes as signed, and a cast may reorder values.
-    fn of(&self, column: &Column) -> Option<StatisticsConverter<'_>> {
-        let layout = &self.scan.layout;
-        let field =
-            layout.stored_columns().map(|at| layout.schema.field(at)).find(|field| *field.name() == column.name)?;
-        let stored = self.schema.field(find(&self.footer.fields, field.name())?);
-        if stored.data_type() != field.data_type() || field.data_type().is_floating() || field.data_type().is_nested() {
-            return None;
-        }
-        let converter = StatisticsConverter::try_new(stored.name(), &self.schema, self.footer.schema());
-        let converter = converter.ok()?.with_missing_null_counts_as_zero(false);
-        let leaf = converter.parquet_column_index()?;
-        let is_old =
-            |group: &RowGroupMetaData| group.column(leaf).statistics().is_some_and(|s| s.is_min_max_deprecated());
-        (!self.groups().iter().any(is_old)).then_some(converter)
-    }
-}
-
-impl PruningStatistics for Statistics<'_> {
-    fn min_values(&self, column: &Column) -> Option<ArrayRef> {
-        self.of(column)?.row_group_mins(self.groups()).ok()
-    }
-
-    fn max_values(&self, column: &Column) -> Option<ArrayRef> {
-        self.of(column)?.row_group_maxes(self.groups()).ok()
-    }
-
-    fn null_counts(&self, column: &Column) -> Option<ArrayRef> {
-        Some(Arc::new(self.of(column)?.row_group_null_counts(self.groups()).ok()?))
-    }
-
-    fn row_counts(&self) -> Option<ArrayRef> {
-        Some(Arc::new(UInt64Array::from_iter_values(self.groups().iter().map(|group| group.num_rows() as u64))))
-    }
-
-    fn num_containers(&self) -> usize {
-        self.groups().len()
-    }
-
-    fn contained(&self, _: &Column, _: &HashSet<ScalarValue>) -> Option<BooleanArray> {
-        None
-    }
 }
 
 /// What a survey keeps of a footer.

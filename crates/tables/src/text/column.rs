@@ -57,6 +57,8 @@ pub(super) struct Column {
     pub kind: Kind,
     /// The values of other columns are checked all the same, and thrown away.
     pub is_wanted: bool,
+    /// It holds numbers or Booleans only because a sample did. So it takes no value that would have made it text.
+    pub is_guessed_non_text: bool,
     pub words: Vec<i64>,
     pub bytes: Vec<u8>,
     pub children: Vec<Column>,
@@ -112,6 +114,7 @@ impl Column {
             field: field.clone(),
             kind,
             is_wanted,
+            is_guessed_non_text: is_inferred && (field.data_type().is_numeric() || kind == Kind::Boolean),
             words: Vec::new(),
             bytes: Vec::new(),
             width: 1 + children.iter().map(|child| child.width).sum::<usize>(),
@@ -152,6 +155,9 @@ impl Column {
     /// `None` if the text is not a value of this column's type.
     pub fn push_text(&mut self, text: &str) -> Option<()> {
         let trimmed = text.trim_ascii();
+        if self.is_guessed_non_text && !self.keeps_meaning_of(trimmed) {
+            return None;
+        }
         let word = match self.kind {
             Kind::Text => {
                 self.push_bytes(text.as_bytes());
@@ -180,6 +186,18 @@ impl Column {
         };
         self.words.push(word);
         Some(())
+    }
+
+    /// Whether nothing is lost if this text becomes a value of the column's inferred type.
+    fn keeps_meaning_of(&self, text: &str) -> bool {
+        let unsigned = text.strip_prefix('-').unwrap_or(text).as_bytes();
+        match self.kind {
+            Kind::Boolean => text.len() > 1,
+            // These are codes, such as postcodes and telephone numbers.
+            _ if matches!(unsigned, [b'0', b'0'..=b'9', ..] | [b'+', ..]) => false,
+            Kind::Decimal { .. } => unsigned.iter().all(u8::is_ascii_digit),
+            _ => true,
+        }
     }
 
     /// Says that `found` is not a value of this column.

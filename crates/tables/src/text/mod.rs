@@ -19,13 +19,15 @@ use std::sync::{Arc, Mutex};
 use arrow::array::ArrayRef;
 use arrow::error::ArrowError;
 use futures::{FutureExt, StreamExt, stream};
+use memchr::memchr_iter;
+use reweave_storage::show_location;
 
 pub(crate) use options::TextOptions;
 pub(crate) use survey::{Guess, survey};
 
 use crate::fetch::{Source, Window};
 use crate::scan::{BATCH_BYTES, BATCH_ROWS, Decoded, Portions};
-use crate::skipped::{Piece, SkippedLines};
+use crate::skipped::{MOST_EXAMPLES, Piece, SkippedLines};
 use crate::{Error, File, FilePart, Format, Result, Scan};
 use column::Column;
 use lines::Lines;
@@ -57,6 +59,8 @@ struct Rows {
     count: usize,
     skip_malformed: bool,
     skipped: u64,
+    /// For the first few skipped records: where in the latest text each starts, and what is wrong with it.
+    examples: Vec<(usize, String)>,
     /// Parsing stopped before the end of the text, because the batch has values enough.
     is_full: bool,
 }
@@ -73,7 +77,7 @@ impl Rows {
             Format::Csv => Syntax::Csv(csv::Csv::new(options, is_file_start && options.has_header)),
             _ => Syntax::Json(json::Json::default()),
         };
-        Rows { syntax, columns, count: 0, skip_malformed, skipped: 0, is_full: false }
+        Rows { syntax, columns, count: 0, skip_malformed, skipped: 0, examples: Vec::new(), is_full: false }
     }
 
     /// Returns how many bytes were whole records, or where a malformed one starts and what is wrong with it.
@@ -97,7 +101,10 @@ impl Rows {
             match record {
                 Record::Row(length) => (at, self.count) = (at + length, self.count + 1),
                 Record::Ignored(length) => at += length,
-                Record::Malformed(length, _) if self.skip_malformed => {
+                Record::Malformed(length, problem) if self.skip_malformed => {
+                    if self.skipped < MOST_EXAMPLES as u64 {
+                        self.examples.push((at, problem));
+                    }
                     take_back(&mut self.columns, self.count);
                     (at, self.skipped) = (at + length, self.skipped + 1);
                 }
@@ -134,6 +141,11 @@ struct Reader {
     /// For each column of the table, its place among the stored ones.
     places: Vec<Option<usize>>,
     piece: Piece,
+    table_location: String,
+    good_lines: u64,
+    /// The number of the line that the next block starts with, while examples of skipped lines are wanted. Only a piece
+    /// that starts its file can know it.
+    line_number: Option<usize>,
     skipped: Arc<Mutex<SkippedLines>>,
     ends_file: bool,
     is_done: bool,
@@ -163,6 +175,9 @@ pub(crate) fn read(
         rows: Rows::new(layout.format, &layout.options, columns, share.start == 0, scan.skip_malformed),
         places,
         piece: Piece::of(part),
+        table_location: layout.location.clone(),
+        good_lines: 0,
+        line_number: (scan.skip_malformed && share.start == 0).then_some(1),
         skipped,
         ends_file: share.is_empty() || share.end == part.file.size,
         is_done: false,
@@ -174,7 +189,7 @@ pub(crate) fn read(
 
 impl Reader {
     async fn next_batch(&mut self) -> Result<Option<Decoded>> {
-        let mut bytes = 0;
+        let (mut bytes, mut examples) = (0, Vec::new());
         while !self.is_done && (self.rows.count == 0 || self.rows.count < BATCH_ROWS && bytes < BATCH_BYTES) {
             let block = if self.rows.is_full { self.lines.rest() } else { self.lines.next().await? };
             let consumed = match self.rows.parse(block.text, block.is_last) {
@@ -182,10 +197,18 @@ impl Reader {
                 Err((at, problem)) => {
                     let offset = block.offset + at as u64;
                     let line = self.lines.number_of_line_at(offset).await?;
-                    let file = reweave_storage::show_location(&self.file.url);
+                    let file = show_location(&self.file.url);
                     return Err(Error::Data(format!("{file}, line {line}: {problem}")));
                 }
             };
+            let number_at =
+                |at: usize| self.line_number.map(|first| first + memchr_iter(b'\n', &block.text[..at]).count());
+            for (at, problem) in self.rows.examples.drain(..) {
+                let by_offset = || format!("byte {}", block.offset + at as u64);
+                let place = number_at(at).map_or_else(by_offset, |number| format!("line {number}"));
+                examples.push(format!("{}, {place}: {problem}", show_location(&self.file.url)));
+            }
+            self.line_number = number_at(consumed).filter(|_| self.rows.skipped < MOST_EXAMPLES as u64);
             self.is_done = block.is_last && !self.rows.is_full;
             self.lines.consume(consumed);
             bytes += consumed;
@@ -197,10 +220,15 @@ impl Reader {
             // The next piece would take the header for a row.
             return Err(Error::about(&self.file.url, "it starts with too many blank lines"));
         }
-        if self.rows.skipped > 0 {
-            self.skipped.lock().expect("counting does not panic").note(self.piece, self.rows.skipped);
-        }
         let rows = self.rows.count;
+        if self.rows.skip_malformed {
+            self.good_lines += rows as u64;
+            let mut skipped = self.skipped.lock().expect("counting does not panic");
+            let tally = skipped.of_table(&self.table_location);
+            tally.good.note(self.piece, self.good_lines);
+            tally.skipped.note(self.piece, self.rows.skipped);
+            tally.add_examples(examples);
+        }
         let stored = self.rows.finish().map_err(|error| Error::about(&self.file.url, error))?;
         let columns = self.places.iter().map(|place| stored[(*place)?].clone()).collect();
         Ok((rows > 0).then_some(Decoded { rows, columns }))

@@ -97,7 +97,7 @@ pub(crate) async fn survey(
         }
     }
     // A bad file is the business of the queries that read it, unless the columns depend on it.
-    let matters = |head: &Result<Head>| fields.is_empty() || !matches!(head, Err(Error::Data(_)));
+    let matters = |head: &Result<Head>| fields.is_empty() || !matches!(head, Err(Error::Data(_) | Error::Access(_)));
     let heads: Vec<Head> = heads.into_iter().filter(matters).collect::<Result<_>>()?;
 
     if format == Format::Csv {

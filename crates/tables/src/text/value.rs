@@ -2,7 +2,7 @@
 //!
 //! Whether a line is malformed does not depend on the query: the whole line must be valid JSON, and every column of
 //! the table must have a value of its type, once. A missing field is null and an unknown one is ignored. As in
-//! DuckDB, a number may be in quotes, and a text column takes any value, as it is written.
+//! DuckDB, a number may be in quotes if its column is declared, and a text column takes any value, as it is written.
 //! A key may differ from its column's name in case, since SQL lowers names, unless the object has the exact one too.
 
 use std::ops::Range;
@@ -103,6 +103,7 @@ pub(super) fn read_value(parser: &mut Jiter, column: &mut Column) -> Result<(), 
             parser.known_null()?;
             return read_null(column);
         }
+        (Peek::String, _) if column.is_guessed_non_text => parser.known_skip(peek).map(|()| None)?,
         (Peek::String, _) => column.push_text(parser.known_str()?),
         (Peek::Object, Kind::Struct) => {
             read_object(parser, &mut column.children, None)?;
