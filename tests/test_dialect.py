@@ -366,3 +366,8 @@ def test_a_coarse_timestamp_keeps_what_is_added_to_it(cluster):
         FROM (SELECT CAST(TIMESTAMP '2027-01-04 00:00:01' AS TIMESTAMP(0)) AS s)"""
     (row,) = cluster.query(query).rows.to_pylist()
     assert (row["a"].microsecond, row["b"].microsecond) == (1, 500_000)
+
+
+def test_a_computed_format_in_another_notation_fails(cluster, tables):
+    query = "SELECT date_format(ts, 'yyyy-MM-dd' || k) FROM t"
+    assert "as for strftime" in cluster.run(tables.declarations + query, code=1).stderr

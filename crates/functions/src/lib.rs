@@ -43,6 +43,7 @@ pub mod intervals;
 mod markers;
 mod mended;
 pub mod meter;
+pub mod nested;
 pub mod numbers;
 mod percentile_disc;
 mod precision;
@@ -79,16 +80,23 @@ fn build() -> Result<SessionState> {
         .with_config(config()?)
         .with_analyzer_rule(Arc::new(arithmetic::CheckArithmetic))
         .build();
-    let simple =
-        [&numbers::ALL[..], &intervals::ALL, &texts::ALL, &times::ALL, &[precision::CHECKED, OF_ONE_ROW]].concat();
+    let simple = [
+        &numbers::ALL[..],
+        &intervals::ALL,
+        &texts::ALL,
+        &times::ALL,
+        &[precision::CHECKED, OF_ONE_ROW, nested::WITHOUT_HIDDEN_VALUES],
+    ]
+    .concat();
     let markers = [Marker::Sealed, Marker::SpelledOut].map(Marker::function);
     let ours = simple.into_iter().map(Simple::function).chain(markers).chain([blame::function()]);
     for function in ours.chain(arithmetic::functions()).chain(random::functions()) {
         state.register_udf(function)?;
     }
-    let wrap = |function| bounded::bound(function).or_else(|| mended::mend(function));
-    for function in state.scalar_functions().values().filter_map(wrap).collect::<Vec<_>>() {
-        state.register_udf(function)?;
+    for wrap in [mended::mend, bounded::bound] {
+        for function in state.scalar_functions().values().filter_map(wrap).collect::<Vec<_>>() {
+            state.register_udf(function)?;
+        }
     }
     for function in ranks::functions() {
         state.register_udwf(function)?;

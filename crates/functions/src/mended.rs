@@ -11,12 +11,15 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 
+use crate::times::check_time_format;
+
 pub fn mend(function: &Arc<ScalarUDF>) -> Option<Arc<ScalarUDF>> {
     let flaw = match function.name() {
         "coalesce" | "greatest" | "least" => Flaw::RefusesTextBesideTimes,
         "array_has" => Flaw::SimplifiesWrongly,
         "lower" | "upper" => Flaw::ChangesLength,
         "round" => Flaw::Overflows,
+        "to_char" => Flaw::TakesAnyFormat,
         _ => return None,
     };
     Some(Arc::new(Mended { inner: function.clone(), flaw }.into()))
@@ -32,6 +35,8 @@ enum Flaw {
     Overflows,
     /// `ß` becomes `SS`, and a sigma depends on its place. DuckDB and PostgreSQL change one letter into one.
     ChangesLength,
+    /// It returns a format in another language's notation as it stands.
+    TakesAnyFormat,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -75,6 +80,11 @@ impl ScalarUDFImpl for Mended {
                 let changed =
                     texts.as_string::<i32>().iter().map(|text| Some(text?.chars().map(change).collect::<String>()));
                 shaped_like(&call.args[0], cast(&changed.collect::<StringArray>(), call.return_type())?)
+            }
+            [_, formats] if self.flaw == Flaw::TakesAnyFormat => {
+                let formats = formats.cast_to(&DataType::Utf8, None)?.into_array(1)?;
+                formats.as_string::<i32>().iter().flatten().try_for_each(check_time_format)?;
+                self.inner.invoke_with_args(call)
             }
             _ => self.inner.invoke_with_args(call),
         }

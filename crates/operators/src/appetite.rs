@@ -235,7 +235,7 @@ fn every_function_has_been_weighed() {
         scale_interval sealed sha224 sha256 sha384 sha512 shortest signum sin sinh spelled_out split_part sqrt
         starts_with stddev stddev_pop string_agg string_to_array strpos struct substr substr_index sum tan tanh
         to_char to_hex to_local_time translate trunc try_cast_to_type union_extract union_tag unscaled uuid var
-        var_pop version with_metadata xor";
+        var_pop version with_metadata without_hidden_values xor";
     let state = reweave_functions::session_state();
     let scalars = state.scalar_functions().values().map(|it| it.name());
     let names = scalars

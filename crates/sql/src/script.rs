@@ -53,6 +53,7 @@ pub struct Output {
 impl Script {
     pub fn parse(source: Source) -> Result<Script> {
         let tokens = source.tokens()?;
+        source.refuse_unquoted_dates(&tokens)?;
         let mut script = Script { source, ..Script::default() };
         let mut scale = Scale::default();
         for tokens in tokens.split_inclusive(|token| token.token == Token::SemiColon) {

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::LazyLock;
 
+use chrono::NaiveDate;
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer};
 use regex::Regex;
@@ -127,6 +128,19 @@ impl Source {
         }
         tokens.dedup_by(join_digits);
         Ok(tokens)
+    }
+
+    /// An unquoted `${day}` becomes `2027-01-05`, which is a subtraction that gives 2021.
+    pub fn refuse_unquoted_dates(&self, tokens: &[TokenWithSpan]) -> Result<()> {
+        let digits = |token: &TokenWithSpan| if let Token::Number(digits, _) = &token.token { digits.len() } else { 0 };
+        for tokens in tokens.windows(5).filter(|tokens| tokens.iter().map(digits).eq([4, 0, 2, 0, 2])) {
+            let text: String = tokens.iter().map(ToString::to_string).collect();
+            if text.parse::<NaiveDate>().is_ok() {
+                let message = format!("a date needs quotes: write DATE '{text}'. To subtract, put spaces around the -");
+                return Err(self.error_at(tokens[0].span.union(&tokens[4].span).into(), message));
+            }
+        }
+        Ok(())
     }
 
     /// Where `word` first stands at or after `start`, or else anywhere.

@@ -12,11 +12,28 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
 use datafusion::functions_aggregate::expr_fn::{count, first_value};
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Subquery, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Subquery, lit, when};
 use datafusion::optimizer::OptimizerConfig;
 use reweave_functions::OF_ONE_ROW;
 
 use super::{fresh_column, rewrite_expressions};
+
+/// DataFusion forgets a HAVING that holds for no rows. A total that fails its HAVING is a NULL, so a CASE does as well.
+pub fn having_as_case(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    rewrite_expressions(node, |part, _| {
+        if let Expr::ScalarSubquery(subquery) = &part
+            && !subquery.outer_ref_columns.is_empty()
+            && let LogicalPlan::Projection(values) = &*subquery.subquery
+            && let ([value], LogicalPlan::Filter(having)) = (&values.expr[..], &*values.input)
+            && matches!(&*having.input, LogicalPlan::Aggregate(total) if total.group_expr.is_empty())
+        {
+            let value = when(having.predicate.clone(), value.clone().unalias()).end()?.alias("__value");
+            let total = LogicalPlanBuilder::from(having.input.clone()).project([value])?.build()?;
+            return Ok(Transformed::yes(Expr::ScalarSubquery(subquery.with_plan(Arc::new(total)))));
+        }
+        Ok(Transformed::no(part))
+    })
+}
 
 /// Must come before coercion, which refuses such subqueries.
 pub fn as_aggregates(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {

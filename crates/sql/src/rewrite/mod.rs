@@ -9,10 +9,12 @@ mod casts;
 mod comparisons;
 mod correlations;
 mod draws;
+mod equal_projections;
 mod floats;
 mod frames;
 mod grand_totals;
 mod guards;
+mod hidden_values;
 mod in_lists;
 mod inner_sorts;
 mod intervals;
@@ -23,6 +25,7 @@ mod lost_nulls;
 mod mixed_numbers;
 mod multisets;
 mod null_safe_joins;
+mod numbers_as_dates;
 mod percentiles;
 mod rounding;
 mod short_floats;
@@ -63,6 +66,7 @@ pub fn analyze(mut plan: LogicalPlan, state: &SessionState) -> Result<LogicalPla
         subqueries::out_of_inner_joins,
         frames::mend_keys,
         mixed_numbers::decimals_as_doubles,
+        lookups::having_as_case,
         lookups::as_aggregates,
         subqueries::may_be_null,
         lists::not_as_text,
@@ -83,6 +87,8 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
     let mut plan = analyze(plan, state)?;
     // These must see the query as it was written.
     for rewrite in [
+        numbers_as_dates::refuse,
+        hidden_values::clear_in_arguments,
         draws::draw_once,
         averages::add_whole_numbers,
         casts::mend,
@@ -154,9 +160,12 @@ fn optimizer(rules: Vec<Arc<dyn OptimizerRule + Send + Sync>>) -> Optimizer {
                 ReplaceDistinctWithAggregate::new().rewrite(node.map_children(unique_keys::forget)?.data, config)
             })]
         }
-        "eliminate_join" | "eliminate_duplicated_expr" | "optimize_projections" => {
-            vec![ours("forget_unique_keys", forget_unique_keys), rule]
-        }
+        "eliminate_join" | "eliminate_duplicated_expr" => vec![ours("forget_unique_keys", forget_unique_keys), rule],
+        "optimize_projections" => vec![
+            in_order(ApplyOrder::BottomUp, "tell_projections_apart", equal_projections::tell_apart),
+            ours("forget_unique_keys", forget_unique_keys),
+            rule,
+        ],
         "simplify_expressions" => vec![in_order(ApplyOrder::BottomUp, "simplify_expressions", in_lists::simplify)],
         "push_down_filter" => vec![ours("push_down_filter", grand_totals::push_down_filter)],
         "eliminate_cross_join" => vec![ours("before_reordering", null_safe_joins::before_reordering), rule],

@@ -81,6 +81,13 @@ fn rewrite_test(test: Expr, schema: &DFSchema, null: Null) -> Result<Transformed
         Expr::SetComparison(SetComparison { expr, subquery, op: Operator::NotEq, quantifier: SetQuantifier::All }) => {
             (expr, subquery, true)
         }
+        // DataFusion compares the two inside the subquery, where it would take the outer `t.x` for the inner one.
+        Expr::SetComparison(mut test) => {
+            let rows = LogicalPlanBuilder::from(test.subquery.subquery.clone());
+            let value = Expr::Column(rows.schema().columns().remove(0)).alias("__value");
+            test.subquery = like(&test.subquery, rows.project([value])?)?;
+            return Ok(Transformed::yes(Expr::SetComparison(test)));
+        }
         other => return Ok(Transformed::no(other)),
     };
     if has_one_row(&subquery.subquery) {

@@ -258,3 +258,84 @@ fn what_would_be_ignored_or_wrong_is_refused() {
         assert!(error_of(&format!("{TABLES} {query}")).contains(remedy), "{query}");
     }
 }
+
+#[test]
+fn any_and_all_tell_the_outer_column_from_its_namesake() {
+    check("SELECT y FROM u WHERE y >= ALL (SELECT y FROM u WHERE y > 0)", "7");
+    check("SELECT y FROM u WHERE y > ANY (SELECT y FROM u)", "3; 7");
+    check("SELECT y FROM u WHERE y = ALL (SELECT y FROM u WHERE y > 0)", "");
+    check("SELECT k FROM t GROUP BY k HAVING count(*) >= ALL (SELECT count(*) FROM t GROUP BY k)", "1");
+    check("SELECT y, y < ANY (SELECT y FROM u WHERE k = 1) FROM u WHERE k = 1", "1 true; 3 false");
+}
+
+#[test]
+fn equal_projections_are_each_applied() {
+    check("SELECT x + 1 AS x FROM (SELECT x + 1 AS x FROM (SELECT 0 AS x))", "2");
+    check("SELECT x + 1 + 1 AS x FROM (SELECT x + 1 AS x FROM (SELECT x + 1 AS x FROM (SELECT 0 AS x)))", "4");
+    check("SELECT b AS a, a AS b FROM (SELECT b AS a, a AS b FROM (SELECT 1 AS a, 2 AS b))", "1 2");
+    check("SELECT -y AS y FROM (SELECT -y AS y, k FROM (SELECT y + 0 AS y, k FROM u)) WHERE k = 1", "1; 3");
+}
+
+#[test]
+fn a_correlated_total_keeps_its_having() {
+    let of_each = |value: &str, having: &str| {
+        format!("SELECT DISTINCT k, (SELECT {value} FROM u WHERE u.k = t.k AND y > 0 HAVING {having}) FROM t")
+    };
+    check(&of_each("max(y)", "count(*) <= 1"), "1 NULL; 2 1; 3 NULL; NULL NULL");
+    check(&of_each("count(*)", "count(*) > 1"), "1 2; 2 NULL; 3 NULL; NULL NULL");
+    check(&of_each("count(*)", "max(y) IS NULL"), "1 NULL; 2 NULL; 3 0; NULL 0");
+}
+
+#[test]
+fn a_null_struct_list_or_map_shows_nothing_of_what_it_hides() {
+    for (value, read, expected) in [
+        ("{'x': y}", "c.x", "1; NULL"),
+        ("{'s': {'x': y}}", "c['s']['x']", "1; NULL"),
+        ("[y]", "array_append(c, 0)", "[0]; [1, 0]"),
+        ("map(['x'], [y])", "c['x']", "1; NULL"),
+    ] {
+        let rows = format!(
+            "SELECT CASE WHEN b THEN s END AS c FROM (SELECT y = 1 AS b, {value} AS s FROM u WHERE k = 1 LIMIT 2)"
+        );
+        check(&format!("SELECT {read} FROM ({rows})"), expected);
+    }
+}
+
+#[test]
+fn the_names_after_a_star_are_folded_and_must_exist() {
+    check("SELECT * REPLACE (y + 1 AS Y) FROM u WHERE k = 1", "1 2; 1 4");
+    check("SELECT U.* EXCLUDE (K) REPLACE (y + 1 AS Y) FROM u WHERE k = 1", "2; 4");
+    for (star, words) in [
+        ("* REPLACE (1 AS yy)", "did you mean y?"),
+        ("u.* REPLACE (1 AS x)", "no column named x"),
+        ("* EXCLUDE (y) REPLACE (1 AS y)", "no column named y"),
+        ("* REPLACE (1 AS y, 2 AS Y)", "twice"),
+        ("* EXCLUDE (u.k)", "bare names"),
+    ] {
+        assert!(error_of(&format!("{TABLES} SELECT {star} FROM t, u")).contains(words), "{star}");
+    }
+}
+
+#[test]
+fn calls_and_comparisons_that_make_no_sense_are_refused() {
+    for (value, words) in [
+        ("date_format(d, 'yyyy-MM-dd')", "%Y"),
+        ("strftime(d, 'yyyy')", "%Y"),
+        ("last(x, true) OVER (ORDER BY k)", "IGNORE NULLS"),
+        ("first_value() OVER ()", "one argument"),
+        ("lag(DISTINCT x) OVER ()", "no DISTINCT"),
+        ("abs(x) OVER ()", "not an aggregate"),
+        ("year(d) FILTER (WHERE k = 1)", "not an aggregate"),
+        ("sum(2)(x)", "one list"),
+        ("count(DISTINCT *)", "SELECT DISTINCT *"),
+        ("count(t.*)", "name the columns"),
+        ("d >= 2027-01-05", "DATE '2027-01-05'"),
+        ("2027-01-05", "needs quotes"),
+        ("d >= 20270105", "a date is needed"),
+        ("d IN (SELECT y FROM u)", "a date is needed"),
+        ("CASE WHEN k = 1 THEN d ELSE 0 END", "a date is needed"),
+    ] {
+        let error = error_of(&format!("{TABLES} SELECT {value} FROM t, (SELECT DATE '2027-01-04' AS d)"));
+        assert!(error.contains(words), "{value}: {error}");
+    }
+}

@@ -83,8 +83,10 @@ fn is_unsound(step: &LogicalPlan, subquery: &LogicalPlan, purpose: Use) -> Resul
 fn is_result(step: &LogicalPlan, subquery: &LogicalPlan, purpose: Use) -> bool {
     let passes_on = match subquery {
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => true,
-        // A total that fails its HAVING becomes a NULL, and not no row.
-        LogicalPlan::Filter(_) => purpose == Use::Value,
+        // DataFusion loses a HAVING over a grand total, but keeps one over groups.
+        LogicalPlan::Filter(_) => {
+            purpose == Use::Value && !matches!(step, LogicalPlan::Aggregate(total) if total.group_expr.is_empty())
+        }
         _ => false,
     };
     std::ptr::eq(step, subquery) || passes_on && is_result(step, subquery.inputs()[0], purpose)

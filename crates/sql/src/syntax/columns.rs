@@ -77,6 +77,7 @@ impl Walk<'_> {
         let mut from = std::mem::take(&mut select.from);
         let mut sides = Sides::new(from.iter_mut().any(using::shares_columns));
         from.iter_mut().try_for_each(|tables| self.joins(tables, &mut sides))?;
+        sides.check_stars(&mut select.projection)?;
         let outputs = sides.outputs(&select.projection);
         let mut names = sides.names(0);
         groups::name_places(select, &names)?;

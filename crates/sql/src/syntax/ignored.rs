@@ -1,11 +1,7 @@
 //! Refuses the clauses that DataFusion parses and then ignores, which would answer another question than was asked.
 
 use datafusion::common::{Result, plan_err};
-use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArgumentClause, FunctionArguments, GroupByExpr, Query, Select, SelectItem, TableFactor,
-};
-
-use super::{name_of_call, plain_arguments, text_of};
+use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Query, Select, SelectItem, TableFactor};
 
 pub fn in_query(query: &Query) -> Result<()> {
     match query.pipe_operators.first() {
@@ -54,39 +50,15 @@ pub fn in_table(table: &TableFactor) -> Result<()> {
     }
 }
 
-pub fn in_expression(expr: &mut Expr) -> Result<()> {
-    let call = match expr {
-        Expr::Function(call) => call,
+pub fn in_expression(expr: &Expr) -> Result<()> {
+    match expr {
         // DataFusion reads it as `~`. These are the patterns that PostgreSQL and DuckDB read in two other ways.
         Expr::SimilarTo { .. } => {
-            return plan_err!(
-                r"SIMILAR TO takes a constant without % _ . ^ $ \ && -- or ~~; write LIKE, or x ~ '^pattern$'"
-            );
+            plan_err!(r"SIMILAR TO takes a constant without % _ . ^ $ \ && -- or ~~; write LIKE, or x ~ '^pattern$'")
         }
         Expr::InSubquery { expr, .. } if matches!(**expr, Expr::Tuple(_)) => {
-            return plan_err!("(a, b) IN (SELECT ...) works only in WHERE and without NOT; write EXISTS or NOT EXISTS");
+            plan_err!("(a, b) IN (SELECT ...) works only in WHERE and without NOT; write EXISTS or NOT EXISTS")
         }
-        _ => return Ok(()),
-    };
-    if let FunctionArguments::List(list) = &call.args
-        && let Some(clause) = list.clauses.iter().find(|clause| matches!(clause, FunctionArgumentClause::Having(_)))
-    {
-        return plan_err!("{clause} is not supported inside a call");
+        _ => Ok(()),
     }
-    // DataFusion would give the percentile of the key, and DuckDB that of the first argument.
-    if ["percentile", "quantile"].iter().any(|word| name_of_call(call).contains(word))
-        && let FunctionArguments::List(list) = &call.args
-        && let ([value, _, ..], [FunctionArgumentClause::OrderBy(keys)]) = (&list.args[..], &list.clauses[..])
-        && keys.iter().any(|key| key.expr.to_string() != value.to_string())
-    {
-        return plan_err!("a percentile of {value} can be ordered only by {value}");
-    }
-    // PostgreSQL's 'YYYY-MM' would come out as it stands.
-    if name_of_call(call) == "to_char"
-        && let [_, format] = &mut plain_arguments(&mut call.args)[..]
-        && text_of(format).is_some_and(|format| format.contains(['Y', 'M', 'D', 'H']) && !format.contains('%'))
-    {
-        return plan_err!("the format of to_char is written as for strftime, such as '%Y-%m-%d %H:%M'");
-    }
-    Ok(())
 }

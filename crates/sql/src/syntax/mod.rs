@@ -4,6 +4,7 @@
 //! Named windows aside, no step copies a part of the tree. So the size that was checked stays true, and `random()` is
 //! still drawn once.
 
+mod calls;
 mod columns;
 mod draws;
 mod groups;
@@ -86,6 +87,10 @@ impl VisitorMut for Mend {
     fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> Flow {
         spellings::in_table(table);
         flow(ignored::in_table(table))
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> Flow {
+        flow(if let Expr::Function(call) = expr { calls::check(call) } else { Ok(()) })
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> Flow {

@@ -241,7 +241,7 @@ fn as_to_char_reads(format: &str) -> String {
     format.split("%%").map(respell).join("%%")
 }
 
-fn synonym(name: &str) -> Option<&'static str> {
+pub fn synonym(name: &str) -> Option<&'static str> {
     Some(match name {
         // DataFusion's own turn dates into text, and decimals into floats.
         "ifnull" | "nvl" => "coalesce",
@@ -261,7 +261,7 @@ fn synonym(name: &str) -> Option<&'static str> {
     })
 }
 
-fn definition(name: &str, arguments: usize) -> Option<String> {
+pub fn definition(name: &str, arguments: usize) -> Option<String> {
     let template = match (name, arguments) {
         ("year" | "quarter" | "month" | "week" | "day" | "hour" | "minute" | "second" | "epoch" | "isodow", 1) => {
             return Some(format!("date_part('{name}', $1)"));

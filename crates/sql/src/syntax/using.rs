@@ -4,7 +4,7 @@
 //! takes that of the table whose name sorts first. So it never sees USING or NATURAL: such joins are written out with
 //! ON, and their columns with qualifiers.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::{
@@ -14,6 +14,7 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 
 use super::{Names, column_name, fill, identifier, last_name, normalized, star_without, take};
+use crate::error::suggest;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
@@ -181,6 +182,31 @@ impl Sides {
         }
     }
 
+    /// DataFusion does not fold the case of the names after a `*`, and ignores a replacement that matches no column.
+    pub fn check_stars(&self, items: &mut [SelectItem]) -> Result<()> {
+        for item in items {
+            let shown = self.outputs([&*item]);
+            let (SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options)) = item else { continue };
+            if excluded_names(options).any(|name| name.0.len() > 1) {
+                return plan_err!("EXCLUDE takes bare names; write t.* EXCLUDE (x) for one table's column");
+            }
+            (options.opt_exclude, options.opt_except) = (star_without(&excluded_by(options)).opt_exclude, None);
+            let mut replaced = HashSet::new();
+            for replacement in options.opt_replace.iter_mut().flat_map(|all| &mut all.items) {
+                let name = normalized(&replacement.column_name);
+                if !shown.contains(&name) {
+                    let hint = suggest(&name, shown.iter().map(String::as_str));
+                    return plan_err!("there is no column named {name} to replace{hint}");
+                }
+                replacement.column_name = identifier(&name);
+                if let Some(name) = replaced.replace(name) {
+                    return plan_err!("{name} is replaced twice");
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// `*` becomes `a.* REPLACE (coalesce(a.k, b.k) AS k), b.* EXCLUDE (k)`.
     pub fn write_out_stars(&self, items: &mut Vec<SelectItem>) -> Result<()> {
         for item in std::mem::take(items) {
@@ -196,7 +222,7 @@ impl Sides {
         let (excluded, replaced) = (excluded_by(options), options.opt_replace.iter().flat_map(|all| &all.items));
         let replaced: HashMap<_, _> = replaced.map(|item| (normalized(&item.column_name), &item.expr)).collect();
         let is_unknown = |name: &&String| !self.columns.iter().any(|column| column.name == **name);
-        if let Some(name) = excluded.iter().chain(replaced.keys()).find(is_unknown) {
+        if let Some(name) = excluded.iter().find(is_unknown) {
             return plan_err!("there is no column named {name}");
         }
         let tables = self.tables.iter().enumerate().filter_map(|(place, (table, all))| {
@@ -225,11 +251,14 @@ fn first_of(mut columns: Vec<Expr>) -> Expr {
     fill(&if columns.len() == 1 { places } else { format!("coalesce({places})") }, &mut columns)
 }
 
-fn excluded_by(options: &WildcardAdditionalOptions) -> Vec<String> {
-    let excluded = options.opt_exclude.iter().flat_map(|names| match names {
+fn excluded_names(options: &WildcardAdditionalOptions) -> impl Iterator<Item = &ObjectName> {
+    options.opt_exclude.iter().flat_map(|names| match names {
         ExcludeSelectItem::Single(name) => std::slice::from_ref(name),
         ExcludeSelectItem::Multiple(names) => names,
-    });
+    })
+}
+
+fn excluded_by(options: &WildcardAdditionalOptions) -> Vec<String> {
     let excepted = options.opt_except.iter().flat_map(|all| all.additional_elements.iter().chain([&all.first_element]));
-    excluded.map(last_name).chain(excepted.map(normalized)).collect()
+    excluded_names(options).map(last_name).chain(excepted.map(normalized)).collect()
 }

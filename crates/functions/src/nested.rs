@@ -1,0 +1,31 @@
+//! Functions of structs, lists and maps.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Array, AsArray, StructArray, UInt32Array};
+use datafusion::arrow::compute::{is_null, nullif, take};
+
+use crate::simple::{Naming, Simple, as_first};
+
+/// Returns the same values, laid out so that a NULL struct has NULL fields, and a NULL list or map has no items.
+pub const WITHOUT_HIDDEN_VALUES: Simple = Simple {
+    name: "without_hidden_values",
+    naming: Naming::Argument,
+    result: as_first,
+    body: |arguments, _| {
+        let values = &arguments[0];
+        let Some(nulls) = values.nulls().filter(|nulls| nulls.null_count() > 0) else { return Ok(values.clone()) };
+        let Some(structs) = values.as_struct_opt() else {
+            let rows = UInt32Array::new((0..values.len() as u32).collect(), Some(nulls.clone()));
+            return Ok(take(values, &rows, None)?);
+        };
+        let hidden = is_null(values)?;
+        let fields = structs.columns().iter().map(|field| nullif(field, &hidden)).collect::<Result<_, _>>()?;
+        Ok(Arc::new(StructArray::try_new_with_length(
+            structs.fields().clone(),
+            fields,
+            Some(nulls.clone()),
+            values.len(),
+        )?))
+    },
+};
