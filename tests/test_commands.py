@@ -131,6 +131,22 @@ def test_a_cancelled_job_commits_nothing_and_frees_its_slot(tmp_path, how):
     assert not deltalake.DeltaTable.is_deltatable(str(tmp_path / "out"))
 
 
+def test_the_next_job_does_not_wait_for_a_cancelled_call_that_cannot_stop(tmp_path, data):
+    texts = "repeat(CAST(value AS VARCHAR), 1000000), repeat(CAST(value + 1 AS VARCHAR), 1000000)"
+    with Cluster(tmp_path, workers=3) as cluster:
+        job = cluster.submit(f"SELECT levenshtein({texts}) FROM generate_series(1, 1)")
+        (start,) = wait_for(lambda: cluster.events(job).of("task_started"), "the call to begin")
+        stuck = psutil.Process(cluster.workers[start["worker"]].process.pid)
+        wait_for(lambda: stuck.cpu_times().user > 1, "the call to be under way")
+        cluster.command("cancel", job.id)
+        job.wait(code=1)
+
+        # The call takes many times longer than this waits.
+        cluster.run(job_files("nightly"), parameters={"input": data.folder, "output": tmp_path / "out"})
+        states = {worker["name"]: worker["state"] for worker in cluster.records("workers")}
+        assert states[start["worker"]] == "aborting"
+
+
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL], ids=lambda ending: ending.name)
 def test_a_local_cluster_ends_with_its_command(tmp_path, ending):
     job = Job(tmp_path, ENDLESS, arguments=["--workers", 2, "--dir", tmp_path / "scratch"])

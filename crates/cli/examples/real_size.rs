@@ -194,7 +194,7 @@ impl StandIn {
             let message = tokio::select! {
                 message = link.try_next() => message?.context("closed")?,
                 _ = heartbeat.tick() => {
-                    link.send(FromWorker::News(News::Heartbeat { disk_full: false })).await?;
+                    link.send(FromWorker::News(News::Heartbeat(Default::default()))).await?;
                     continue;
                 }
             };

@@ -185,7 +185,8 @@ impl StageStatus {
 pub struct WorkerStatus {
     pub name: String,
     pub address: String,
-    /// `ready`, `draining`, `disk_full`, `resting`, `disconnected`, `stalled`, `silent` or `partitioned`.
+    /// `ready`, `draining`, `disk_full`, `resting`, `disconnected`, `stalled`, `silent`, `partitioned`, or `aborting`
+    /// while all its slots are taken by attempts that have been told to stop.
     pub state: String,
     pub slots: u32,
     pub slot_memory: u64,

@@ -38,6 +38,8 @@ pub(crate) struct Worker {
     pub announced: Option<Evidence>,
 
     pub slots: u32,
+    /// The slots that aborted attempts have not yet given back.
+    pub abandoned_slots: u32,
     pub memory: u64,
     pub connected: bool,
     pub last_heard: Millis,
@@ -82,6 +84,7 @@ impl Worker {
             None if self.draining => "draining",
             None if self.exile.is_some() => "partitioned",
             None if self.full_since.is_some() => "disk_full",
+            None if self.abandoned_slots >= self.slots => "aborting",
             None if self.rests_until.is_some() => "resting",
             None => return None,
         })
@@ -91,13 +94,13 @@ impl Worker {
         self.hindrance().is_none()
     }
 
-    /// The attempts that are not blocked.
+    /// The attempts that are not blocked, and the aborted ones that still take a slot.
     pub fn load(&self) -> u32 {
-        self.attempts.values().filter(|attempt| !attempt.blocked).count() as u32
+        self.attempts.values().filter(|attempt| !attempt.blocked).count() as u32 + self.abandoned_slots
     }
 
     pub fn computing(&self) -> u32 {
-        self.attempts.values().filter(|attempt| attempt.has_started()).count() as u32
+        self.attempts.values().filter(|attempt| attempt.has_started()).count() as u32 + self.abandoned_slots
     }
 
     /// An attempt that lacks none of its inputs, and has not started.
@@ -192,6 +195,17 @@ impl Scheduler {
         if worker.suspicion.is_some() {
             self.judge(id);
         }
+    }
+
+    pub(crate) fn handle_heartbeat(&mut self, id: WorkerId, heartbeat: Heartbeat) {
+        self.note_disk(id, heartbeat.disk_full);
+        if self.workers[&id].abandoned_slots != heartbeat.abandoned_slots {
+            self.worker_mut(id).abandoned_slots = heartbeat.abandoned_slots;
+            if heartbeat.abandoned_slots >= self.workers[&id].slots {
+                self.withdraw_unstarted(id);
+            }
+        }
+        self.look_for_slow_attempts(id);
     }
 
     pub(crate) fn check_health(&mut self) {

@@ -125,10 +125,7 @@ impl Scheduler {
     fn hear(&mut self, worker: WorkerId, news: News) {
         self.heard_from(worker);
         match news {
-            News::Heartbeat { disk_full } => {
-                self.note_disk(worker, disk_full);
-                self.look_for_slow_attempts(worker);
-            }
+            News::Heartbeat(heartbeat) => self.handle_heartbeat(worker, heartbeat),
             News::Computing(attempt) => _ = self.start(worker, attempt),
             News::Finished(attempt, product) => {
                 self.finish(worker, attempt, product);

@@ -134,7 +134,7 @@ impl Scheduler {
     /// A blocked attempt makes room for another, which the next loss may block too, and each keeps its staged input.
     fn has_room_to_block(&self, attempt: Attempt) -> bool {
         let worker = &self.workers[&attempt.worker];
-        let blocked = || worker.attempts.len() as u32 - worker.load();
+        let blocked = || worker.attempts.values().filter(|it| it.blocked).count() as u32;
         attempt.blocked || !worker.connected || blocked() < BLOCKED_PER_SLOT * worker.slots
     }
 

@@ -95,12 +95,18 @@ pub enum Probe {
     Gone,
 }
 
+/// What a worker says of itself at regular intervals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub disk_full: bool,
+    /// The slots that are still taken by aborted attempts, which cannot stop in the middle of a call.
+    pub abandoned_slots: u32,
+}
+
 /// What a worker tells the scheduler. Each is also a sign of life.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum News {
-    Heartbeat {
-        disk_full: bool,
-    },
+    Heartbeat(Heartbeat),
     /// The attempt has all its input, and took a slot.
     Computing(AttemptId),
     Finished(AttemptId, Product),

@@ -64,6 +64,7 @@ struct Player {
     attempts: BTreeMap<AttemptId, (WorkerId, Option<Digest>)>,
     inventories: BTreeMap<WorkerId, Inventory>,
     talking: BTreeSet<WorkerId>,
+    heartbeats: BTreeMap<WorkerId, Heartbeat>,
 }
 
 fn worker(name: &str) -> WorkerId {
@@ -145,12 +146,16 @@ impl Player {
             }
             ["returns"] => {
                 self.talking.insert(id);
-                Event::News(id, News::Heartbeat { disk_full: false })
+                self.heartbeat(id)
             }
             ["is", "killed"] | ["stalls"] | ["goes", "dark"] => {
                 self.talking.remove(&id);
                 let probes = [("is", Probe::Gone), ("stalls", Probe::HostAnswers), ("goes", Probe::Silent)];
                 Event::Probe(id, probes.into_iter().find(|(word, _)| *word == words[0]).unwrap().1)
+            }
+            ["has", count, "abandoned", "slots"] => {
+                self.heartbeats.entry(id).or_default().abandoned_slots = count.parse().unwrap();
+                self.heartbeat(id)
             }
             ["disconnects"] => Event::Disconnected(id),
             ["drains"] => Event::News(id, News::Draining),
@@ -166,6 +171,10 @@ impl Player {
             _ => panic!("a worker cannot do this: {words:?}"),
         };
         self.tell(event);
+    }
+
+    fn heartbeat(&self, id: WorkerId) -> Event {
+        Event::News(id, News::Heartbeat(self.heartbeats.get(&id).copied().unwrap_or_default()))
     }
 
     /// The words are `durable`, `growing` (each task is ten times the last), and `reads STAGE` or `follows STAGE`
@@ -191,7 +200,7 @@ impl Player {
             self.now += TICK_MS - 1;
             self.tell(Event::Tick);
             for id in self.talking.clone() {
-                self.apply(Event::News(id, News::Heartbeat { disk_full: false }));
+                self.apply(self.heartbeat(id));
             }
         }
     }

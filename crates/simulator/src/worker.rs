@@ -46,7 +46,7 @@ impl World<'_> {
             self.break_link(id);
         }
         let disk_full = now < self.worker(id).full_until;
-        self.say(id, News::Heartbeat { disk_full });
+        self.say(id, News::Heartbeat(Heartbeat { disk_full, ..Heartbeat::default() }));
         self.wake(id);
     }
 

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use reweave_protocol::control::{FromWorker, Hello, Peer, Term, ToWorker};
-use reweave_scheduler::{AttemptId, Failure, Inventory, JobId, News, Order, StageId, TaskId, WorkerId};
+use reweave_scheduler::{AttemptId, Failure, Heartbeat, Inventory, JobId, News, Order, StageId, TaskId, WorkerId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -137,7 +137,8 @@ impl Session {
 
     fn handle_tick(&mut self) {
         let Some(connection) = &self.connection else { return };
-        self.tell(News::Heartbeat { disk_full: self.worker.folder.is_full() });
+        let (disk_full, abandoned_slots) = (self.worker.folder.is_full(), self.worker.slots.abandoned());
+        self.tell(News::Heartbeat(Heartbeat { disk_full, abandoned_slots }));
         if self.dialling.is_none() && connection.last_heard.elapsed() > SILENCE {
             self.redial(Some(connection.link.address.clone()));
         }

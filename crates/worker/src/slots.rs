@@ -2,13 +2,17 @@
 
 use std::io;
 use std::panic::AssertUnwindSafe;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Weak, mpsc};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use reweave_operators::STACK_BYTES;
 use tokio::sync::oneshot;
 
-use crate::priority_semaphore::PrioritySemaphore;
+use crate::priority_semaphore::{Permit, PrioritySemaphore};
+
+/// Most aborted work stops well within this time, and moving the tasks that wait for its slot would only delay them.
+const TIME_TO_STOP: Duration = Duration::from_millis(250);
 
 type Work = Box<dyn FnOnce() + Send>;
 
@@ -17,6 +21,22 @@ pub struct Slots {
     /// Two attempts that each had some of the slots that they need would wait for each other.
     gathering: tokio::sync::Mutex<()>,
     threads: mpsc::Sender<Work>,
+    /// The permits of work that nobody waits for any more, and since when.
+    abandoned: Mutex<Vec<(Weak<[Permit]>, Instant)>>,
+}
+
+/// Notes work as abandoned if its caller stops waiting while it still has its slots.
+struct Caller<'a> {
+    slots: &'a Slots,
+    permits: Weak<[Permit]>,
+}
+
+impl Drop for Caller<'_> {
+    fn drop(&mut self) {
+        let mut abandoned = self.slots.abandoned.lock();
+        abandoned.push((self.permits.clone(), Instant::now()));
+        abandoned.retain(|(permits, _)| permits.strong_count() > 0);
+    }
 }
 
 impl Slots {
@@ -32,7 +52,15 @@ impl Slots {
                 }
             })?;
         }
-        Ok(Self { semaphore: PrioritySemaphore::new(count as usize), gathering: Default::default(), threads })
+        let semaphore = PrioritySemaphore::new(count as usize);
+        Ok(Self { semaphore, gathering: Default::default(), threads, abandoned: Mutex::default() })
+    }
+
+    /// How many slots are taken by work that was aborted and has not stopped.
+    pub fn abandoned(&self) -> u32 {
+        let abandoned = self.abandoned.lock();
+        let overdue = abandoned.iter().filter(|(_, since)| since.elapsed() > TIME_TO_STOP);
+        overdue.filter_map(|(permits, _)| permits.upgrade()).map(|permits| permits.len() as u32).sum()
     }
 
     /// Waits for `count` slots, for one attempt that needs the memory of them all. The lowest rank gets the next. They
@@ -49,6 +77,8 @@ impl Slots {
             permits.push(self.semaphore.acquire(rank).await);
         }
         drop(alone);
+        let permits: Arc<[Permit]> = permits.into();
+        let _caller = Caller { slots: self, permits: Arc::downgrade(&permits) };
         let (sender, result) = oneshot::channel();
         let work = move || {
             let _permits = permits;
