@@ -101,6 +101,20 @@ pub struct Heartbeat {
     pub disk_full: bool,
     /// The slots that are still taken by aborted attempts, which cannot stop in the middle of a call.
     pub abandoned_slots: u32,
+    /// The time since its last heartbeat, which the next three fields cover.
+    pub elapsed_ms: Millis,
+    /// For how long its slots had work, all together.
+    pub computing_ms: Millis,
+    /// How much of that time they had a core, and did not wait for one, for a disk or for a store.
+    pub cpu_ms: Millis,
+    /// The shuffle bytes that it received and served.
+    pub transferred_bytes: u64,
+    /// The longest that one of its slots, or its disk, has now had work and made no progress at all.
+    pub stalled_ms: Millis,
+    /// How many sources have owed it an answer for a whole heartbeat or longer.
+    pub overdue_sources: u32,
+    /// Of those, the one that it has waited for longest.
+    pub most_overdue: Option<WorkerId>,
 }
 
 /// What a worker tells the scheduler. Each is also a sign of life.
@@ -116,8 +130,8 @@ pub enum News {
         source: WorkerId,
         retries: u32,
     },
-    /// Takes a report back: the source has answered again, or nothing waits for it any more. A new connection takes
-    /// all reports back, so those that still hold are sent again.
+    /// Takes a report back: the source has answered again. A new connection takes all reports back, so those that
+    /// still hold are sent again.
     SourceReachable {
         source: WorkerId,
     },

@@ -19,6 +19,7 @@ use rustix::io::{ReadWriteFlags, preadv2};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::folder::{DiskQueue, Place};
+use crate::meter::Meter;
 
 /// How many threads read the disk at once.
 const READERS: usize = 8;
@@ -79,12 +80,12 @@ pub struct BlockStore {
 
 impl BlockStore {
     /// It may keep `room` bytes in memory, and `descriptors` files open.
-    pub fn new(room: usize, descriptors: usize) -> Self {
+    pub fn new(room: usize, descriptors: usize, meter: &Meter) -> Self {
         Self {
             outputs: RwLock::default(),
             room: Arc::new(Semaphore::new(room)),
             descriptors: Arc::new(Semaphore::new(descriptors)),
-            readers: DiskQueue::new(READERS),
+            readers: DiskQueue::new(READERS, meter),
         }
     }
 

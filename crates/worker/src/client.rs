@@ -95,7 +95,7 @@ pub async fn fetch(
     source: &Source,
     recipient: &mut impl Recipient,
 ) -> io::Result<()> {
-    let (mut hangs, mut rebuffs) = (0, 0);
+    let (mut hangs, mut rebuffs, mut call) = (0, 0, None);
     loop {
         let wants = recipient.wants();
         if wants.is_empty() {
@@ -104,11 +104,15 @@ pub async fn fetch(
         let mut head_of_line = source.wait_in_line().await;
         let semaphore = if head_of_line.is_some() { &worker.client.retries } else { &worker.client.fetches };
         let permit = semaphore.acquire(fetch_context.rank).await;
+        // The wait for a permit is not the source's doing, but its rebuffs and failures are.
+        call.get_or_insert_with(|| worker.meter.fetches.begin(source.incarnation));
         if source.incarnation == worker.incarnation {
             let mut reading = worker.block_store.read(fetch_context.job, &wants);
             while let Some(chunk) = reading.next().await? {
+                worker.meter.count_transfer(chunk.data.len());
                 recipient.take(chunk).await?;
             }
+            call = None;
             continue;
         }
         if head_of_line.is_none() && source.is_troubled() {
@@ -127,7 +131,7 @@ pub async fn fetch(
         let outcome = Box::pin(exchange(worker, source, &request, patience, answered, recipient)).await;
         drop(permit);
         match outcome {
-            Ok(()) => (hangs, rebuffs) = (0, 0),
+            Ok(()) => (hangs, rebuffs, call) = (0, 0, None),
             Err(Setback::Busy) => {
                 sleep(backoff(rebuffs)).await;
                 rebuffs += 1;
@@ -187,6 +191,7 @@ async fn exchange(
         }
         segments_left -= ends;
         let data = connection.receive_bare(&pieces).await?;
+        worker.meter.count_transfer(data.len());
         recipient.take(Chunk { pieces, data }).await.map_err(Setback::Ours)?;
         if segments_left == 0 {
             worker.client.give_back(source, connection);

@@ -17,6 +17,8 @@ use parking_lot::Mutex;
 use rustix::fs::{StatVfs, fstatvfs};
 use tokio::sync::Semaphore;
 
+use crate::meter::{Calls, Meter};
+
 const LOCK: &str = "reweave.lock";
 /// The disk is full when less than this is free, or less than a twentieth of a small disk.
 const RESERVE_BYTES: u64 = 128 << 20;
@@ -95,16 +97,20 @@ impl Drop for Place {
 
 /// Calls that wait for the disk, a few at a time and each on a thread that may block.
 #[derive(Clone)]
-pub struct DiskQueue(Arc<Semaphore>);
+pub struct DiskQueue {
+    permits: Arc<Semaphore>,
+    calls: Calls<()>,
+}
 
 impl DiskQueue {
-    pub fn new(depth: usize) -> Self {
-        Self(Arc::new(Semaphore::new(depth)))
+    pub fn new(depth: usize, meter: &Meter) -> Self {
+        Self { permits: Arc::new(Semaphore::new(depth)), calls: meter.disk.clone() }
     }
 
     pub async fn run<T: Send + 'static>(&self, call: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
-        let turn = self.0.clone().acquire_owned().await;
-        tokio::task::spawn_blocking(move || call().inspect(|_| drop(turn))).await?
+        // Both last until the call returns, even if its caller stops waiting.
+        let guards = (self.permits.clone().acquire_owned().await, self.calls.begin(()));
+        tokio::task::spawn_blocking(move || call().inspect(|_| drop(guards))).await?
     }
 }
 

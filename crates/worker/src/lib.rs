@@ -20,6 +20,7 @@ mod event;
 mod folder;
 mod gather;
 mod locations;
+mod meter;
 mod options;
 mod priority_semaphore;
 mod server;
@@ -51,6 +52,7 @@ use crate::engine::Engine;
 use crate::event::{Event, Events};
 use crate::folder::{DiskQueue, Folder};
 use crate::locations::Locations;
+use crate::meter::Meter;
 pub use crate::options::Options;
 use crate::session::{Identity, Session};
 use crate::slots::Slots;
@@ -102,6 +104,7 @@ struct Worker {
     slots: Slots,
     staging_bytes: Arc<Semaphore>,
     writers: DiskQueue,
+    meter: Meter,
 }
 
 /// The coordinator that last welcomed a worker, which is the newest that it has obeyed.
@@ -116,6 +119,7 @@ impl Worker {
     fn new(options: &Options, engine: Engine) -> anyhow::Result<(Arc<Self>, mpsc::UnboundedReceiver<Event>)> {
         let budget = Budget::new(options.memory, options.slots)?;
         let (events, receiver) = Events::channel();
+        let meter = Meter::default();
         let worker = Self {
             incarnation: rand::random(),
             budget,
@@ -127,11 +131,12 @@ impl Worker {
             locations: watch::Sender::default(),
             folder: Folder::claim(&options.dir)
                 .with_context(|| format!("cannot use --dir {}", options.dir.display()))?,
-            block_store: BlockStore::new(budget.index_bytes, budget.open_outputs),
+            block_store: BlockStore::new(budget.index_bytes, budget.open_outputs, &meter),
             client: Client::new(budget.fetches, budget.pooled),
             slots: Slots::start(budget.slots)?,
             staging_bytes: Arc::new(Semaphore::new(budget.staging_bytes)),
-            writers: DiskQueue::new(DISK_WRITERS),
+            writers: DiskQueue::new(DISK_WRITERS, &meter),
+            meter,
         };
         Ok((Arc::new(worker), receiver))
     }

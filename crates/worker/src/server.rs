@@ -116,6 +116,7 @@ impl Server {
             };
             let Some(chunk) = chunk else { return Ok(()) };
             connection.send(&Answer::Chunk(chunk.pieces), &chunk.data).await?;
+            self.worker.meter.count_transfer(chunk.data.len());
         }
     }
 

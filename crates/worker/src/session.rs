@@ -81,6 +81,7 @@ pub struct Session {
     /// Kept here, so that a source's troubles are remembered across connections.
     sources: HashMap<Incarnation, Arc<Source>>,
     draining_since: Option<Instant>,
+    last_measured: Instant,
 }
 
 impl Session {
@@ -94,6 +95,7 @@ impl Session {
             copies: HashMap::new(),
             sources: HashMap::new(),
             draining_since: None,
+            last_measured: Instant::now(),
         }
     }
 
@@ -136,11 +138,28 @@ impl Session {
     }
 
     fn handle_tick(&mut self) {
+        let heartbeat = self.measure();
+        self.tell(News::Heartbeat(heartbeat));
         let Some(connection) = &self.connection else { return };
-        let (disk_full, abandoned_slots) = (self.worker.folder.is_full(), self.worker.slots.abandoned());
-        self.tell(News::Heartbeat(Heartbeat { disk_full, abandoned_slots }));
         if self.dialling.is_none() && connection.last_heard.elapsed() > SILENCE {
             self.redial(Some(connection.link.address.clone()));
+        }
+    }
+
+    fn measure(&mut self) -> Heartbeat {
+        let Worker { folder, slots, meter, .. } = &*self.worker;
+        let (usage, overdue) = (slots.take_usage(), meter.overdue_sources());
+        let ms = |duration: Duration| duration.as_millis() as u64;
+        Heartbeat {
+            disk_full: folder.is_full(),
+            abandoned_slots: slots.abandoned(),
+            elapsed_ms: ms(std::mem::replace(&mut self.last_measured, Instant::now()).elapsed()),
+            computing_ms: ms(usage.busy),
+            cpu_ms: ms(usage.cpu),
+            transferred_bytes: meter.take_transferred_bytes(),
+            stalled_ms: ms(usage.stall.max(meter.disk_stall())),
+            overdue_sources: overdue.len() as u32,
+            most_overdue: overdue.iter().find_map(|source| self.connection.as_ref()?.ids.get(source).copied()),
         }
     }
 

@@ -53,7 +53,7 @@ async fn a_block_store_without_room_reads_indexes_from_the_files_and_checks_them
         (chunk.pieces[0].end, chunk.data)
     };
     let [(roomy, _), (full, path)] = [1 << 20, 0].map(|room| {
-        let (store, place) = (BlockStore::new(room, 10), folder.place("output"));
+        let (store, place) = (BlockStore::new(room, 10, &Default::default()), folder.place("output"));
         let path = place.path.clone();
         write(&path, 1000);
         store.keep(TaskId { job: 0, stage: 0, index: 0 }, StoredOutput::open(place).unwrap());
