@@ -147,3 +147,12 @@ def test_malformed_lines_are_added_to_the_same_good_ones(tmp_path):
 def test_bad_arguments_are_bad_usage(tmp_path, arguments):
     assert reweave("generate", tmp_path, "--scans", 1000, *arguments, check=False).returncode == 2
     assert not list(tmp_path.iterdir())
+
+
+def test_totals_are_those_of_the_view_of_delays(tmp_path):
+    db = Dataset.generate(tmp_path / "data", SCANS, "--totals", tmp_path / "totals.csv").connect()
+    totals = f"read_csv('{tmp_path}/totals.csv')"
+    assert one(db, f"SELECT sum(lines) FROM {totals}") == SCANS
+    expected = db.sql("SELECT hub_id, count(*), count(delay_ms), sum(delay_ms) FROM delays GROUP BY ALL").fetchall()
+    counted = db.sql(f"SELECT hub_id, rows, delays, total_delay_ms FROM {totals} WHERE rows > 0").fetchall()
+    assert set(counted) == set(expected)

@@ -1,104 +1,175 @@
-"""Prints the row count and SHA-256 of the nightly report: DuckDB's, or that in a Delta table that Reweave wrote.
+"""Checks answers that are too large for one DuckDB. As a command, it prints DuckDB's nightly report for some hubs.
 
-The input need not fit this machine. It is generated a shard at a time, and only the columns that the job reads are
-kept. Hubs are then reduced a few at a time, which is sound because every window and group of the job is within a hub.
+Whole hubs can be checked apart, because every window and group of the job is within a hub. The command needs no
+cluster: it generates those hubs' files and the parcels a few at a time, and keeps only what the hubs need.
 """
 
 import argparse
+import csv
 import hashlib
 import json
+import os
 import re
 import shutil
 import subprocess
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import duckdb
 
 JOBS = Path(__file__).resolve().parents[2] / "jobs"
-SCANS_PER_SHARD = 50_000_000
-
-# For a hub too large for DuckDB's window: a rank is one more than the number of rows with a greater delay.
-RANKED_BY_COUNTING = """
-    CREATE VIEW ranked AS
-    WITH counts AS (SELECT delay_ms, count(*) AS n FROM delays GROUP BY delay_ms),
-         ranks AS (SELECT delay_ms, (sum(n) OVER (ORDER BY delay_ms DESC NULLS LAST) - n + 1)::BIGINT AS delay_rank
-                   FROM counts)
-    SELECT d.*, delay_rank, (SELECT count(delay_ms) FROM delays) AS hub_scans
-    FROM delays d JOIN ranks r ON d.delay_ms IS NOT DISTINCT FROM r.delay_ms
-"""
+# With this many shards, shard N is just the scan file N and the parcel file N.
+ONE_FILE_SHARDS = 10**9
+FILES_AT_ONCE = 16
+SUMS = ("lines", "rows", "delays", "total_delay_ms")
 
 
-def fingerprint(rows):
-    lines = sorted(",".join(map(str, row)) for row in rows)
-    return {"rows": len(lines), "sha256": hashlib.sha256("\n".join(lines).encode()).hexdigest()}
+def written(table):
+    """A Delta table in a folder that has had only one write."""
+    logs = sorted((table / "_delta_log").glob("*.json"))
+    actions = [json.loads(line) for log in logs for line in log.read_text().splitlines()]
+    return duckdb.read_parquet([str(table / action["add"]["path"]) for action in actions if "add" in action])
 
 
-def written_rows(table):
-    """The rows of a Delta table's first version, in a folder."""
-    actions = map(json.loads, (table / "_delta_log" / f"{0:020}.json").read_text().splitlines())
-    files = [str(table / action["add"]["path"]) for action in actions if "add" in action]
-    return duckdb.read_parquet(files).fetchall()
+def fingerprint(answer):
+    """The row count and a hash that does not depend on the rows' order."""
+    (rows,) = answer.count("*").fetchone()
+    if rows > 1_000_000:
+        (total,) = answer.aggregate(f"sum(hash({', '.join(answer.columns)}))").fetchone()
+        return f"{rows} rows, sum of hashes {total % 2**64:016x}"
+    lines = sorted(",".join(map(str, row)) for row in answer.fetchall())
+    digest = hashlib.sha256("\n".join(lines).encode()).hexdigest()
+    return f"{rows} rows, SHA-256 {digest[:16]}"
 
 
-def keep_needed_columns(db, tables, options):
-    columns = dict(re.findall(r"(\w+) +(\w+)", re.search(r"TABLE scans \((.*?)\)", tables, re.S)[1]))
-    shards = -(-options.scans // SCANS_PER_SHARD)
-    made = options.dir / "generated"
-    for shard in range(shards):
-        generate = [options.reweave, "generate", made, "--scans", str(options.scans), "--shard", f"{shard}/{shards}"]
-        subprocess.run(generate, check=True, stdout=subprocess.DEVNULL)
-        db.execute(f"""
-            COPY (SELECT scan_id, parcel_id, hub_id, leg, event, scanned_at
-                  FROM read_json('{made}/scans/*.zst', format = 'newline_delimited', columns = {columns}))
-            TO '{options.dir}/scans-{shard}.parquet' (COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION v2)""")
-        shutil.rmtree(made / "scans")
+def read_totals(files):
+    """Adds up what `reweave generate --totals` counted for each hub. The files have lost their headers."""
+    totals = defaultdict(Counter)
+    for file in files:
+        for hub, _first_file, _end_file, *sums in csv.reader(file.read_text().splitlines()):
+            totals[int(hub) if hub else None].update(dict(zip(SUMS, map(int, sums), strict=True)))
+    return totals
 
 
-def batches(sizes, most_rows):
-    """Runs of neighbouring hubs as (condition, rows). Only a hub on its own has more than `most_rows`."""
-    yield "hub_id IS NULL", sizes.pop(None, 0)
-    hubs = sorted(sizes)
-    while hubs:
-        first = last = hubs.pop(0)
-        rows = sizes[first]
-        while hubs and rows + sizes[hubs[0]] <= most_rows:
-            last = hubs.pop(0)
-            rows += sizes[last]
-        yield f"hub_id BETWEEN {first} AND {last}", rows
+def wrong_totals(answer, totals):
+    """The hubs whose rows or delays do not add up to the generator's."""
+    found = answer.aggregate("hub_id, sum(scans), coalesce(sum(total_delay_ms), 0)").fetchall()
+    expected = {(hub, sums["rows"], sums["total_delay_ms"]) for hub, sums in totals.items() if sums["rows"]}
+    return {hub for hub, *_ in expected ^ set(found)}
+
+
+def wrong_ranks(answer, totals):
+    """The hubs whose ranks do not fit the generator's count of their delays.
+
+    Scans without a delay come last, so their rank is one more than that count. The tail is a twentieth of the count,
+    and only the ties at its end can add to it.
+    """
+    last_rank = "max(worst_rank) FILTER (total_delay_ms IS NULL)"
+    ranks = answer.aggregate(f"hub_id, min(worst_rank), {last_rank}, sum(tail_scans)").fetchall()
+
+    def fits(first, last, tail, sums):
+        most_ties = 10 + sums["delays"] // 1_000_000
+        after_delays = sums["delays"] + 1 if sums["rows"] > sums["delays"] else None
+        return first == 1 and last == after_delays and 0 <= tail - sums["delays"] // 20 <= most_ties
+
+    return {hub for hub, *found in ranks if not fits(*found, totals[hub])}
+
+
+def wrong_late_scans(answer, totals):
+    """The hubs whose count of delays is not the generator's, or whose rows are not the first hundredth of them."""
+    hubs = answer.aggregate("hub_id, min(hub_scans), max(hub_scans), min(delay_rank), count(*)").fetchall()
+
+    def fits(least, most, first, rows, delays):
+        return least == most == delays and first == 1 and 0 <= rows - delays // 100 <= 10 + delays // 1_000_000
+
+    right = {hub for hub, *found in hubs if fits(*found, totals[hub]["delays"])}
+    return ({hub for hub, *_ in hubs} | {hub for hub, sums in totals.items() if sums["delays"] >= 100}) - right
+
+
+def wrong_hubs(answer, reference):
+    """The hubs of the reference whose rows are not exactly DuckDB's."""
+    expected = Counter(map(tuple, reference["rows"]))
+    found = Counter(answer.filter(f"hub_id IN {tuple(reference['hubs'])}").fetchall())
+    return {row[0] for row in (expected - found) + (found - expected)}
+
+
+def check(job, answer, totals, scans, reference):
+    """Yields each check that applies to this job, with what failed it."""
+    lines = sum(sums["lines"] for sums in totals.values())
+    yield "input complete", {lines} - {scans}
+    if job == "late-scans":
+        yield "counts and ranks", wrong_late_scans(answer, totals)
+    else:
+        yield "totals", wrong_totals(answer, totals)
+    if job == "nightly":
+        yield "ranks", wrong_ranks(answer, totals)
+        if reference:
+            yield f"hubs {reference['hubs']} against DuckDB", wrong_hubs(answer, reference)
+
+
+class Generator:
+    def __init__(self, options):
+        self.folder = options.dir / "generated"
+        self.command = [options.reweave, "generate", self.folder, "--scans", str(options.scans)]
+        self.command += ["--seed", str(options.seed)]
+
+    def make(self, number, *arguments):
+        shard = ["--shard", f"{number}/{ONE_FILE_SHARDS}"]
+        subprocess.run([*self.command, *shard, *arguments], check=True, capture_output=True)
+
+    def files_of(self, hubs):
+        totals = self.folder.parent / "totals.csv"
+        self.make(ONE_FILE_SHARDS - 1, "--totals", totals)
+        rows = [row for row in csv.DictReader(totals.read_text().splitlines()) if row["hub_id"] in map(str, hubs)]
+        return [number for row in rows for number in range(int(row["first_file"]), int(row["end_file"]))]
+
+    def batches(self, numbers):
+        """Fills the folder with a few of these files at a time."""
+        for first in range(0, len(numbers), FILES_AT_ONCE):
+            shutil.rmtree(self.folder)
+            with ThreadPoolExecutor(os.cpu_count()) as pool:
+                list(pool.map(self.make, numbers[first : first + FILES_AT_ONCE]))
+            yield self.folder
 
 
 def reference_rows(options):
     tables = re.sub(r"--.*", "", (JOBS / "tables.sql").read_text())
-    delays, ranked = re.findall(r"CREATE VIEW[^;]*", tables)
+    columns = dict(re.findall(r"(\w+) +(\w+)", re.search(r"TABLE scans \((.*?)\)", tables, re.S)[1]))
     query = re.search(r"COPY \((.*)\) TO", (JOBS / "nightly.sql").read_text(), re.S)[1]
     options.dir.mkdir(parents=True)
     db = duckdb.connect(config={"temp_directory": str(options.dir / "spill")})
     db.execute("SET enable_progress_bar = false")
-    keep_needed_columns(db, tables, options)
+    generator = Generator(options)
 
-    db.execute(f"CREATE TABLE parcels AS FROM '{options.dir}/generated/parcels/*.parquet'")
-    scans = f"'{options.dir}/scans-*.parquet'"
-    sizes = dict(db.sql(f"SELECT hub_id, count(*) FROM {scans} GROUP BY hub_id").fetchall())
-    for condition, rows in batches(sizes, options.most_rows):
-        db.execute(f"CREATE OR REPLACE VIEW scans AS FROM {scans} WHERE {condition}")
-        for view in delays, ranked if rows <= options.most_rows else RANKED_BY_COUNTING:
-            db.execute(view.replace("CREATE", "CREATE OR REPLACE"))
-        yield from db.sql(query).fetchall()
+    def keep(table, rows):
+        db.execute(f"CREATE TABLE IF NOT EXISTS {table} AS {rows} LIMIT 0; INSERT INTO {table} {rows}")
+
+    for folder in generator.batches(generator.files_of(options.hubs)):
+        files = f"read_json('{folder}/scans/*.zst', format = 'newline_delimited', columns = {columns})"
+        needed = "scan_id, parcel_id, hub_id, leg, event, scanned_at"
+        keep("scans", f"SELECT {needed} FROM {files} WHERE hub_id IN {tuple(options.hubs)}")
+    db.execute("CREATE TABLE scanned AS SELECT DISTINCT parcel_id FROM scans")
+    for folder in generator.batches(range(ONE_FILE_SHARDS)):
+        if not any((folder / "parcels").iterdir()):
+            break
+        keep("parcels", f"FROM '{folder}/parcels/*.parquet' SEMI JOIN scanned USING (parcel_id)")
+    for view in re.findall(r"CREATE VIEW[^;]*", tables):
+        db.execute(view)
+    rows = db.sql(query).fetchall()
     shutil.rmtree(options.dir)
+    return rows
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    commands = parser.add_subparsers(dest="command", required=True)
-    commands.add_parser("written").add_argument("table", type=Path)
-    reference = commands.add_parser("reference")
-    reference.add_argument("--scans", type=int, required=True)
-    reference.add_argument("--dir", type=Path, required=True, help="a new folder, with room for 11 bytes a scan")
-    reference.add_argument("--reweave", default="reweave")
-    reference.add_argument("--most-rows", type=int, default=80_000_000, help="for one run of DuckDB's window")
+    parser.add_argument("--scans", type=lambda text: int(float(text)), required=True, help="such as 16e9")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--hubs", type=int, nargs="+", required=True, help="hub N has about 0.1 / N of the scans")
+    parser.add_argument("--dir", type=Path, required=True, help="a new folder, with room for 2 GB")
+    parser.add_argument("--reweave", default="reweave")
     options = parser.parse_args()
-    rows = written_rows(options.table) if options.command == "written" else reference_rows(options)
-    print(json.dumps(fingerprint(rows)))
+    print(json.dumps({"hubs": options.hubs, "rows": reference_rows(options)}))
 
 
 if __name__ == "__main__":

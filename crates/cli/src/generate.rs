@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use reweave_generator::{Options, Shard};
 
@@ -29,6 +29,9 @@ pub struct Arguments {
     /// Write only every Nth file, starting at number I (from 0), so that N machines can share the work
     #[arg(long, value_name = "I/N", default_value = "0/1")]
     shard: Shard,
+    /// Save each hub's count of scans and sum of delays as CSV, to check a job's answer against
+    #[arg(long, value_name = "FILE")]
+    totals: Option<PathBuf>,
 }
 
 fn parse_rate(text: &str) -> Result<f64, &'static str> {
@@ -36,9 +39,13 @@ fn parse_rate(text: &str) -> Result<f64, &'static str> {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { dir, scans, seed, uniform, hot_hub, malformed, shard } = arguments;
+    let Arguments { dir, scans, seed, uniform, hot_hub, malformed, shard, totals } = arguments;
     let start = Instant::now();
     let written = reweave_generator::generate(&dir, &Options { scans, seed, uniform, hot_hub, malformed, shard })?;
+    if let Some(file) = totals {
+        std::fs::write(&file, written.totals.to_string())
+            .with_context(|| format!("cannot write {}", file.display()))?;
+    }
     let size = ByteSize(written.bytes).display().si();
     say!("wrote {} files ({size}) to {} in {:.1?}", written.files, dir.display(), start.elapsed());
     Ok(())

@@ -7,17 +7,20 @@ mod files;
 mod parcels;
 mod random;
 mod scans;
+mod totals;
 mod world;
 
 use std::cmp::Reverse;
 use std::fs::{self, File};
 use std::path::Path;
 use std::str::FromStr;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
 
+pub use crate::totals::Totals;
 use crate::world::{HUBS, World};
 
 #[derive(Clone, Debug)]
@@ -65,10 +68,11 @@ impl FromStr for Shard {
 }
 
 /// What one call wrote.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Written {
     pub files: usize,
     pub bytes: u64,
+    pub totals: Totals,
 }
 
 /// Writes this shard's part of `folder/scans/` and `folder/parcels/`, on all cores.
@@ -79,8 +83,15 @@ pub fn generate(folder: &Path, options: &Options) -> Result<Written> {
     let parcel_files = files::of_parcels(&world);
 
     let scans = Table { folder: &folder.join("scans"), ending: "json.zst", rows: scan_files.iter().map(|f| f.lines) };
-    let mut written =
-        scans.write(options.shard, |number, file| scans::write(&world, number, &scan_files[number], file))?;
+    let totals = Mutex::new(Totals::new(&world, &scan_files));
+    let doubled = parcels::doubled_ids(&world);
+    let mut written = scans.write(options.shard, |number, file| {
+        let sums = scans::write(&world, &doubled, number, &scan_files[number], file)?;
+        let mut totals = totals.lock().expect("a writer panicked");
+        sums.into_iter().for_each(|(hub, sums)| totals.add(hub, sums));
+        Ok(())
+    })?;
+    written.totals = totals.into_inner().expect("a writer panicked");
 
     let rows = parcel_files.iter().map(|rows| rows.end - rows.start);
     let parcels = Table { folder: &folder.join("parcels"), ending: "parquet", rows };
@@ -136,6 +147,6 @@ impl<Rows: ExactSizeIterator<Item = u64>> Table<'_, Rows> {
             let threads: Vec<_> = (0..cores).map(|_| scope.spawn(drain_queue)).collect();
             threads.into_iter().map(|thread| thread.join().expect("a writer panicked")).sum::<Result<u64>>()
         })?;
-        Ok(Written { files: queue.len(), bytes })
+        Ok(Written { files: queue.len(), bytes, ..Written::default() })
     }
 }

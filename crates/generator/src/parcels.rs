@@ -1,5 +1,6 @@
 //! The parcel table: every parcel, a few of them twice, and parcel 0, shuffled over all files.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,6 +23,12 @@ pub fn rows(world: &World) -> u64 {
 
 fn doubled(world: &World) -> u64 {
     world.parcels.div_ceil(PARCELS_PER_DOUBLE)
+}
+
+/// The ids of the parcels that are in the table twice.
+pub fn doubled_ids(world: &World) -> HashSet<u64> {
+    let doubles = Permutation::new(world.options.seed, Purpose::DoubledParcels, world.parcels);
+    (0..doubled(world)).map(|extra| world.parcel(doubles.at(extra)).id).collect()
 }
 
 pub fn write(world: &World, range: Range<u64>, file: File) -> Result<()> {

@@ -2,6 +2,7 @@
 //!
 //! Malformed lines draw on their own random numbers, so skipping them gives exactly the data made without them.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::Write;
 
@@ -10,6 +11,7 @@ use arrow::temporal_conversions::timestamp_ms_to_datetime;
 
 use crate::files::ScanFile;
 use crate::random::{Purpose, Random};
+use crate::totals::Sums;
 use crate::world::{DAY_MS, HOUR_MS, Hub, START_MS, World};
 
 const FIRST_SCAN_ID: u64 = 10_000_000_000;
@@ -21,7 +23,14 @@ const DAYS: u64 = 36;
 const ZSTD_LEVEL: i32 = 1;
 const BUFFER_BYTES: usize = 128 * 1024;
 
-pub fn write(world: &World, number: usize, plan: &ScanFile, file: File) -> Result<()> {
+/// Returns the sums of the lines that name the file's hub, and of those that name none.
+pub fn write(
+    world: &World,
+    doubled_parcels: &HashSet<u64>,
+    number: usize,
+    plan: &ScanFile,
+    file: File,
+) -> Result<[(Option<u32>, Sums); 2]> {
     let mut random = Random::new(world.options.seed, Purpose::Scans, number as u64);
     let mut damage = Random::new(world.options.seed, Purpose::MalformedLines, number as u64);
     let mut encoder = zstd::Encoder::new(file, ZSTD_LEVEL)?;
@@ -29,12 +38,16 @@ pub fn write(world: &World, number: usize, plan: &ScanFile, file: File) -> Resul
 
     let mut lines = Lines::new();
     let mut previous = None;
+    let (mut with_hub, mut without_hub) = (Sums::default(), Sums::default());
     for line in plan.first_line..plan.first_line + plan.lines {
         let scan = match previous.take() {
             Some(sent_twice) if random.chance(0.001) => sent_twice,
             _ => *previous.insert(Scan::draw(world, &world.hubs[plan.hub], FIRST_SCAN_ID + line, &mut random)),
         };
         lines.scan(&scan);
+        let copies = 1 + u64::from(scan.parcel_id.is_some_and(|id| doubled_parcels.contains(&id)));
+        let sums = if scan.hub_id.is_some() { &mut with_hub } else { &mut without_hub };
+        sums.count(if scan.event == Some("TEST") { 0 } else { copies }, scan.delay_ms);
         if damage.chance(world.options.malformed) {
             lines.malformed(&scan, &mut damage);
         }
@@ -45,7 +58,7 @@ pub fn write(world: &World, number: usize, plan: &ScanFile, file: File) -> Resul
     }
     encoder.write_all(&lines.bytes)?;
     encoder.finish()?;
-    Ok(())
+    Ok([(Some(world.hubs[plan.hub].id), with_hub), (None, without_hub)])
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +69,8 @@ struct Scan {
     leg: u64,
     event: Option<&'static str>,
     scanned_ms: u64,
+    /// It is not written, and a scan of no known parcel has none.
+    delay_ms: Option<i64>,
     scanner: (u64, u64),
     operator_id: u64,
     /// Degrees north and west, in hundred-thousandths.
@@ -93,6 +108,7 @@ impl Scan {
             leg: stop.leg,
             event,
             scanned_ms,
+            delay_ms: (parcel_id == Some(parcel.id)).then(|| scanned_ms as i64 - due_ms as i64),
             scanner: (hub.id.into(), random.below(1000)),
             operator_id: random.below(1_000_000),
             position: (

@@ -1,0 +1,66 @@
+"""A trial is one job on one build, with its options and faults. It is written as `BUILD[,NAME=VALUE]...`.
+
+| Name | Value |
+|---|---|
+| `job` | `nightly` (the default), `late-scans` or `plain` |
+| `lose`, `freeze`, `stall` | How many workers are silently lost, frozen with their machine, or stopped as a process |
+| `every` | Seconds between silent losses, from a random phase |
+| `during` | `FROM-UNTIL`, in seconds. The default is the duration of the latest calm trial of the same build and job |
+| `seed` | Of the victims and the times |
+| In capitals | A variable in the environment of the coordinator and the workers |
+| Any other | An option of the job |
+
+Every machine draws the same faults from a trial and carries out its own, so a fault needs no message and comes on time.
+"""
+
+import random
+from dataclasses import dataclass
+
+FAULT_KINDS = ("lose", "freeze", "stall")
+# A trial with `every` and no `during` goes on losing workers for this long.
+LONGEST_JOB_S = 3600
+
+
+@dataclass(order=True)
+class Fault:
+    after_s: float
+    kind: str
+    worker: int
+
+
+class Trial:
+    def __init__(self, text):
+        self.text = text
+        self.build, *pairs = text.split(",")
+        settings = dict(pair.split("=", 1) for pair in pairs)
+        self.job = settings.pop("job", "nightly")
+        self.seed = int(settings.pop("seed", 1))
+        self.victims = {kind: int(settings.pop(kind, 0)) for kind in FAULT_KINDS}
+        self.every_s = float(settings.pop("every", 0))
+        self.during_s = tuple(map(float, settings.pop("during").split("-"))) if "during" in settings else None
+        self.environment = {name: value for name, value in settings.items() if name.isupper()}
+        self.options = {"broadcast_limit": "0"} | {n: value for n, value in settings.items() if not n.isupper()}
+
+    def is_calm(self):
+        return not self.every_s and not any(self.victims.values())
+
+    def is_baseline_of(self, other):
+        """Whether this is the other trial without its faults."""
+        same = ("build", "job", "environment", "options")
+        return self.is_calm() and all(getattr(self, name) == getattr(other, name) for name in same)
+
+    def needs_baseline(self):
+        return any(self.victims.values()) and not self.during_s
+
+    def draw_faults(self, workers, calm_s):
+        """The faults in order of time. No machine has two, unless there are more faults than machines."""
+        draw = random.Random(self.seed)
+        first, last = self.during_s or (0, calm_s)
+        times = [(draw.uniform(first, last), kind) for kind, count in self.victims.items() for _ in range(count)]
+        if self.every_s:
+            after_s = first + draw.uniform(0, self.every_s)
+            while after_s < (last if self.during_s else LONGEST_JOB_S):
+                times.append((after_s, "lose"))
+                after_s += self.every_s
+        victims = draw.sample(range(workers), workers)
+        return [Fault(*fault, victims[index % workers]) for index, fault in enumerate(sorted(times))]
