@@ -35,6 +35,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Sealing deep expressions](sealing-deep-expressions.md)
 - [Pinning and dividing tables](pinning-and-dividing-tables.md)
 - [Writing Delta tables](delta-output.md)
+- [Sharing a table: what a commit checks, and when](sharing-a-table.md)
 - [When the store's answer is lost](lost-answers-from-the-store.md)
 
 **Speed**

@@ -207,6 +207,13 @@ files. The `deltalake` package starts its threads once, and had done so inside a
 from which no server of ours can be reached. It failed again when run straight after one silent loss. The table is now
 read from S3 by a new process. What is read, and what it is compared with, are unchanged.
 
+## A previous table with other columns
+
+Every trial starts from a table whose one column is `previous`, and relied on `COPY` redefining it in silence, which is
+now refused. A trial's script therefore ends with `overwrite_schema`, which asks for the commit that it made before. The
+table of `test_jobs_that_write_one_table_commit_one_after_another` starts with both of the jobs' columns in place of one.
+The faults, seeds, limits and checks are unchanged.
+
 ## What the bounds leave open
 
 `lag` and `lead` read as many neighbouring rows as their offset. In trap 4, with an offset of 1,000, a task read all

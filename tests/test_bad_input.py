@@ -11,6 +11,7 @@ from harness import Cluster, Dataset, assert_same_rows, job_files, read_delta, r
 
 BAD_SCRIPT, FAILED = 2, 1
 PREVIOUS = pa.table({"previous": [1, 2, 3]})
+REDEFINE = "OPTIONS ('overwrite_schema' 'true')"
 GOOD_LINES = "".join(f'{{"id": {n}, "name": "parcel {n * 7919 % 10007}"}}\n' for n in range(20_000))
 
 
@@ -21,7 +22,7 @@ def refused(cluster, tmp_path):
     def run(query, code, tables="", **how):
         output = tmp_path / "out"
         deltalake.write_deltalake(output, PREVIOUS)
-        result = cluster.run(f"{tables}\nCOPY ({query}) TO '{output}' STORED AS DELTA;", code=code, **how)
+        result = cluster.run(f"{tables}\nCOPY ({query}) TO '{output}' STORED AS DELTA {REDEFINE};", code=code, **how)
         assert "panicked" not in result.stderr and not result.events.of("job_committed")
         assert deltalake.DeltaTable(output).version() == 0
         assert_same_rows(PREVIOUS, read_delta(output))

@@ -131,7 +131,7 @@ def test_another_writer_commits_while_the_coordinator_is_dead(tmp_path, step):
 @pytest.mark.parametrize("clusters", [1, 2])
 def test_jobs_that_write_one_table_commit_one_after_another(tmp_path, data, clusters):
     output = tmp_path / "out"
-    deltalake.write_deltalake(output, pa.table({"job": [-1]}))
+    deltalake.write_deltalake(output, pa.table({"job": [-1], "parcel_id": [-1]}))
     script = f"""
         CREATE EXTERNAL TABLE parcels STORED AS PARQUET LOCATION '{data.folder}/parcels/';
         COPY (SELECT ${{job}} AS job, parcel_id FROM parcels) TO '{output}' STORED AS DELTA"""

@@ -41,6 +41,11 @@ def test_writing_jobs(tmp_path):
     assert DeltaTable(tmp_path / "latest").metadata().partition_columns == ["event"]
 
 
+def test_tables(tmp_path):
+    follow("docs/tables.md", tmp_path)
+    assert DeltaTable(tmp_path / "daily").version() == 3
+
+
 def test_scheduling(tmp_path):
     [operator] = blocks("docs/scheduling.md", "python")
     command = re.search(r'bash_command="(.*)"', operator)[1].replace("{{ ds }}", "2027-01-05")

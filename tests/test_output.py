@@ -12,6 +12,8 @@ import pyarrow.parquet
 import pytest
 from harness import Cluster, assert_same_rows, connect, job_files, read_delta, wait_for
 
+REDEFINE = "OPTIONS ('overwrite_schema' 'true')"
+
 
 def copy(query, location, clauses=""):
     return f"COPY ({query}) TO '{location}' STORED AS DELTA {clauses};"
@@ -89,7 +91,7 @@ def test_a_reader_of_the_old_version_can_finish(cluster, tmp_path):
     output = tmp_path / "out"
     cluster.run(copy(numbers(1, 1000), output))
     opened_before = deltalake.DeltaTable(output).to_pyarrow_dataset()
-    result = cluster.run(copy("SELECT 'other columns' AS text", output))
+    result = cluster.run(copy("SELECT 'other columns' AS text", output, REDEFINE))
 
     assert result.events.of("job_committed", version=1)
     check_readers(pa.table({"text": ["other columns"]}), output)
@@ -101,7 +103,7 @@ def test_it_replaces_another_programs_table_which_can_then_go_on(cluster, tmp_pa
     output = tmp_path / "out"
     deltalake.write_deltalake(output, pa.table({"n": [-1, -2], "part": ["a b", "c"]}), partition_by=["part"])
     deltalake.DeltaTable(output).create_checkpoint()
-    cluster.run(copy(numbers(1, 3), output))
+    cluster.run(copy(numbers(1, 3), output, REDEFINE))
     deltalake.write_deltalake(output, pa.table({"n": [4]}), mode="append")
     check_readers(pa.table({"n": [1, 2, 3, 4]}), output)
 
@@ -128,7 +130,7 @@ def test_a_job_leaves_no_shuffle_files_and_no_stray_output(tmp_path, fails):
 
         before = files_of_workers()
         cluster.run(copy(numbers(1, 3), output))
-        script = parquet_of(rows, tmp_path) + copy(query, output)
+        script = parquet_of(rows, tmp_path) + copy(query, output, REDEFINE)
         result = cluster.run(script, options={"task_bytes": 20_000}, code=int(fails))
         assert result.events.of("task_finished", stage=0)
 

@@ -10,6 +10,7 @@ import contextlib
 import heapq
 import itertools
 import random
+import re
 import shutil
 import time
 from pathlib import Path
@@ -55,7 +56,9 @@ class Trial:
     ):
         self.folder, self.data = Path(folder), data
         self.random = random.Random(seed)
-        self.script = script or job_files(job)
+        # The previous table has other columns, so that a mixture of the two could not pass for either.
+        script = script or "".join(file.read_text() for file in job_files(job))
+        self.script = re.sub(r"AS DELTA;?\s*$", "AS DELTA OPTIONS ('overwrite_schema' 'true')", script)
         self.check = check or (lambda table: assert_same_rows(data.answer(job), table))
         self.options = OPTIONS | (options or {})
         self._setting = workers, namespaces, s3, cluster

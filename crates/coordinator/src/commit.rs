@@ -3,13 +3,15 @@
 //! The table's log cannot be fenced, so a late commit is made harmless instead. A coordinator only ever tries the
 //! version named by a logged intent, and logs another only after seeing that somebody else has that version. So every
 //! coordinator that tries at all tries the same commit, or one that is bound to fail.
+//!
+//! Every check is made before an intent is logged, so nothing but the storage can hold a job up after one.
 
 use std::time::Duration;
 
 use reweave_protocol::api::Commit;
 use reweave_scheduler::JobId;
 use reweave_storage::show_location;
-use reweave_tables::{self as tables, Destination, WrittenFile};
+use reweave_tables::{self as tables, Destination, Draft, WrittenFile};
 use tokio::time::{sleep, timeout};
 
 use crate::active::Active;
@@ -22,35 +24,51 @@ const STRAYS_TIME: Duration = Duration::from_secs(10);
 
 pub async fn commit(active: &Active, id: JobId, job: &Job, destination: &Destination, tag: &str) -> Outcome {
     let (options, stores) = (&active.process.options, &active.process.stores);
-    let files = files(job);
-    let mut intent = job.borrow().intent;
-    // After the intent the commit may have happened, or may yet, so reporting a failure could be a lie.
+    let files = &files(job);
     let complain = |error: tables::Error| {
         tracing::warn!(job = job.borrow().status.id, "cannot commit yet: {error}");
         job.send_modify(|story| story.status.waiting_for = Some(format!("the output's storage: {error}")));
     };
+    // After the intent the commit may have happened, or may yet, so reporting a failure could be a lie.
+    let settle = |version| insist(move || destination.commit_at(version, tag, files, stores), complain);
+    let inherited = job.borrow().intent;
+    let mut settled = match inherited {
+        Some(version) => Some((version, settle(version).await)),
+        None => None,
+    };
+    let mut draft = Draft::new(destination, tag, files, stores);
+    let mut pause = Backoff::default();
     loop {
-        if let Some(version) = intent
-            && let tables::Commit::Ours = insist(|| destination.commit_at(version, tag, &files, stores), complain).await
-        {
-            options.crash_if_at(CommitStep::AfterCommit);
-            let (location, rows) = (show_location(&destination.location), files.iter().map(|it| it.rows).sum());
-            return Outcome::Succeeded(Some(Commit { location, version, files: files.len() as u64, rows }));
-        }
-        let next_version = || async {
-            match destination.next_version(stores).await {
-                Err(error) if intent.is_some() || error.is_transient() => Err(error),
-                settled => Ok(settled),
+        match settled.take() {
+            Some((version, tables::Commit::Ours)) => {
+                options.crash_if_at(CommitStep::AfterCommit);
+                let (location, rows) = (show_location(&destination.location), files.iter().map(|it| it.rows).sum());
+                return Outcome::Succeeded(Some(Commit { location, version, files: files.len() as u64, rows }));
             }
-        };
-        let version = match insist(next_version, complain).await {
-            Ok(next) => next.max(intent.map_or(0, |taken| taken + 1)),
+            Some((_, tables::Commit::Taken)) => active.decide(|desk| desk.withdraw_intent(id)),
+            None => {}
+        }
+        let version = match draft.update().await {
+            // The log would seem to hold this intent already.
+            Ok(version) if job.borrow().intent.is_some_and(|taken| version <= taken) => {
+                return Outcome::failure("the output table was deleted while the job was committing");
+            }
+            Ok(version) => version,
+            Err(error) if error.is_transient() => {
+                complain(error);
+                pause.wait().await;
+                continue;
+            }
             Err(error) => return Outcome::failure(error),
         };
         options.crash_if_at(CommitStep::BeforeIntent);
         active.decide(|desk| desk.intend(id, version));
-        intent = Some(wait_for(job, |story| story.intent.filter(|&logged| logged == version)).await);
+        wait_for(job, |story| story.intent.filter(|&logged| logged == version)).await;
         options.crash_if_at(CommitStep::AfterIntent);
+        settled = Some(match draft.commit().await {
+            Ok(owner) => (version, owner),
+            Err(_) => (version, settle(version).await),
+        });
     }
 }
 
@@ -85,15 +103,25 @@ fn files(job: &Job) -> Vec<WrittenFile> {
     job.borrow().results().flat_map(|report| report.files.iter().cloned()).collect()
 }
 
-/// Tries until it works, with pauses that grow to a few seconds.
+/// Tries until it works.
 pub async fn insist<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F, complain: impl Fn(E)) -> T {
-    let mut pause = Duration::from_millis(100);
+    let mut pause = Backoff::default();
     loop {
         match attempt().await {
             Ok(done) => return done,
             Err(error) => complain(error),
         }
-        sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
-        pause = (pause * 2).min(Duration::from_secs(5));
+        pause.wait().await;
+    }
+}
+
+/// Pauses that grow to a few seconds.
+#[derive(Default)]
+struct Backoff(Duration);
+
+impl Backoff {
+    async fn wait(&mut self) {
+        self.0 = (self.0 * 2).clamp(Duration::from_millis(100), Duration::from_secs(5));
+        sleep(self.0.mul_f64(rand::random_range(0.5..1.0))).await;
     }
 }

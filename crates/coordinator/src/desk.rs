@@ -325,7 +325,13 @@ impl Desk {
         }
     }
 
-    /// The first outcome stands. After the intent only success is possible, and anything else returns false.
+    /// Lets the job fail or be cancelled again. The version that it intended must be known to be another's, so that no
+    /// coordinator can commit it without logging a new intent.
+    pub fn withdraw_intent(&mut self, id: JobId) {
+        self.jobs.entry(id).and_modify(|job| job.phase = Phase::Computed);
+    }
+
+    /// The first outcome stands. While an intent holds only success is possible, and anything else returns false.
     pub fn end(&mut self, id: JobId, outcome: Outcome) -> bool {
         match (self.jobs.get(&id).map(|job| &job.phase), &outcome) {
             (Some(Phase::Committing), Outcome::Failed { .. } | Outcome::Cancelled { .. }) => return false,

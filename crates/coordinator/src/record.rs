@@ -24,7 +24,7 @@ pub enum Record {
     /// The latest reports of this stage are the job's result, and can no longer change. The bytes are an Arrow IPC
     /// stream with the result's schema and no rows.
     Computed(JobId, StageId, Bytes),
-    /// The point of no return: the result is to be this version of the table.
+    /// The result is to be this version of the table. The job cannot fail until that version proves to be another's.
     Intent(JobId, u64),
     Ended(JobId, Outcome),
     /// The history has the job, so the log need not keep it.

@@ -106,7 +106,7 @@ pub enum Sink {
     },
     Table {
         schema: SchemaRef,
-        destination: Destination,
+        destination: Box<Destination>,
         job_tag: String,
     },
 }

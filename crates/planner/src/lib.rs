@@ -105,7 +105,7 @@ pub async fn drive(prepared: &Prepared, settings: &Settings, runner: &dyn Runner
             if !destination.partition_by.is_empty() && !rows.ordered {
                 rows = planner.gather_partitions(rows, &schema, &destination.partition_by).await?;
             }
-            let (destination, job_tag) = (destination.clone(), settings.job_tag.clone());
+            let (destination, job_tag) = (Box::new(destination.clone()), settings.job_tag.clone());
             ("write", Sink::Table { schema: schema.clone(), destination, job_tag })
         }
     };

@@ -236,7 +236,9 @@ impl Planner<'_> {
         schema: &Schema,
         names: &[String],
     ) -> Result<Fragment> {
-        let keys = names.iter().map(|name| schema.index_of(name)).try_collect()?;
+        // The table may spell a column in another case than the query does.
+        let position = |name: &String| schema.fields().iter().position(|it| it.name().eq_ignore_ascii_case(name));
+        let keys = names.iter().filter_map(position).collect();
         let division = Division { keys, key_names: names.to_vec(), ..Division::default() };
         Ok(self.divide(rows, &division).await?.read())
     }

@@ -46,7 +46,7 @@ pub use information_schema::{CATALOG as DEFAULT_CATALOG, Listing, SCHEMA as DEFA
 pub use placeholders::{Description, bind, describe};
 pub use scan::{scanned_table, scans_text};
 use scope::{Pinned, Scope};
-use script::Script;
+use script::{Output, Script};
 use source::Source;
 pub use statements::{Declared, declared_by, explained_by, split};
 
@@ -82,7 +82,10 @@ pub async fn prepare(
         None => None,
         Some(output) => {
             let location = parse_location(&scope::locate(&output.location, folder))?;
-            Some(Destination::prepare(&location, plan.schema().as_arrow(), &output.partition_by, stores).await?)
+            let (rows, Output { partition_by, options, .. }) = (plan.schema().as_arrow(), output);
+            let mut destination = Destination::prepare(&location, rows, partition_by, options, stores).await?;
+            scan::for_each_scan(&plan, |table, filters| destination.add_scan(table, filters));
+            Some(destination)
         }
     };
     let catalog = catalog.script.source.clone();

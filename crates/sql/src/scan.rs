@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
-use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableScan, TableSource};
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableSource};
 use reweave_tables::{Format, Table};
 
 pub struct PinnedTable(pub Arc<Table>);
@@ -27,6 +28,19 @@ impl TableSource for PinnedTable {
 /// The table that `scan` reads, unless its rows are generated.
 pub fn scanned_table(scan: &TableScan) -> Option<&Table> {
     scan.source.downcast_ref::<PinnedTable>().map(|pinned| &*pinned.0)
+}
+
+/// Visits each scan of a table with its filters, those of subqueries too.
+pub fn for_each_scan(plan: &LogicalPlan, mut visit: impl FnMut(&Table, &[Expr])) {
+    let visited = plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::TableScan(scan) = node
+            && let Some(table) = scanned_table(scan)
+        {
+            visit(table, &scan.filters);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    visited.expect("no visit fails");
 }
 
 /// Whether the scan parses text, which costs far more than reading its columns back from a shuffle.

@@ -2,13 +2,14 @@
 //!
 //! This is the allow-list. A statement that is not named here, such as SET, INSERT or DROP, never reaches DataFusion.
 
-use datafusion::common::{Result as DataFusionResult, TableReference, plan_err};
+use datafusion::common::{DataFusionError, Result as DataFusionResult, TableReference, plan_err};
 use datafusion::sql::parser::{CopyToSource, CopyToStatement, CreateExternalTable, DFParserBuilder, Statement};
 use datafusion::sql::planner::{IdentNormalizer, object_name_to_table_reference};
-use datafusion::sql::sqlparser::ast::{ObjectName, Statement as Sql};
+use datafusion::sql::sqlparser::ast::{ObjectName, Statement as Sql, Value};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Word};
 use reweave_functions::meter::contained;
+use reweave_tables::WriteOptions;
 
 use crate::Result;
 use crate::explain::explain;
@@ -48,6 +49,7 @@ pub enum Asks {
 pub struct Output {
     pub location: String,
     pub partition_by: Vec<String>,
+    pub options: WriteOptions,
 }
 
 impl Script {
@@ -176,11 +178,11 @@ fn output_of(copy: &CopyToStatement) -> DataFusionResult<Output> {
             "COPY writes a Delta table: end it with STORED AS DELTA. For a CSV file, run the SELECT with --format csv > FILE"
         );
     }
-    if let Some((option, _)) = copy.options.first() {
-        return plan_err!("COPY takes no options, and was given {option}");
-    }
+    let text = |value: &Value| value.clone().into_string().unwrap_or_else(|| value.to_string());
+    let options = WriteOptions::parse(copy.options.iter().map(|(name, value)| (name.as_str(), text(value))));
     Ok(Output {
         location: copy.target.clone(),
+        options: options.map_err(DataFusionError::Plan)?,
         partition_by: copy.partitioned_by.iter().map(|name| column_name(name)).collect(),
     })
 }

@@ -1,7 +1,7 @@
 //! Tables in durable storage: JSON lines, CSV, Parquet and Delta in, Delta out.
 //!
 //! ```text
-//! coordinator   Definition --pin--> Table --divide--> FileParts         Destination --commit_at--> a version
+//! coordinator   Definition --pin--> Table --divide--> FileParts         Destination --commit--> a version
 //!                                                         |                              ^
 //! worker                                                read --> rows ... rows --> write: WrittenFiles
 //! ```
@@ -28,7 +28,7 @@ mod text;
 mod types;
 
 pub use error::{Error, Result, is_inaccessible, is_transient};
-pub use output::{Commit, Destination, WrittenFile, write};
+pub use output::{Commit, Destination, Draft, WriteOptions, WrittenFile, write};
 pub use read::{Reading, read};
 pub use scan::Scan;
 pub use skipped::SkippedLines;

@@ -24,18 +24,18 @@ pub(crate) async fn pin(definition: &Definition, stores: &Stores) -> Result<Tabl
     let mut fields: Vec<Field> =
         declared.map(|field| Field::new(field.name(), plain(field.data_type()), field.is_nullable())).collect();
 
-    let (found, partition_names) = match format {
+    let (found, partition_names, delta_version) = match format {
         Format::Delta if locations.len() > 1 => return Err(Error::Script("a Delta table has one location".into())),
         Format::Delta => delta::pin(location, &mut fields, stores).await?,
-        _ => list(definition, &locations, &fields, stores).await?,
+        _ => list(definition, &locations, &fields, stores).await.map(|(found, names)| (found, names, None))?,
     };
     let listing = Listing { definition: definition.clone(), fields, partition_names, found };
     if let Some(table) = recent::recall(&listing) {
-        return Ok(table);
+        return Ok(Table { delta_version, ..table });
     }
     let table = survey(&listing, options, location, stores).await?;
     recent::remember(listing, &table);
-    Ok(table)
+    Ok(Table { delta_version, ..table })
 }
 
 async fn survey(listing: &Listing, mut options: TextOptions, location: &Url, stores: &Stores) -> Result<Table> {
@@ -97,6 +97,7 @@ async fn survey(listing: &Listing, mut options: TextOptions, location: &Url, sto
         files,
         column_shares,
         grain: survey.grain,
+        delta_version: None,
         notices: survey.notices.iter().map(|notice| format!("{}: {notice}", show_location(location))).collect(),
     })
 }

@@ -13,6 +13,7 @@ use reweave_storage::Stores;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
+use crate::delta::PinnedVersion;
 use crate::text::TextOptions;
 use crate::{Error, Result, partitions, pin};
 
@@ -64,6 +65,7 @@ pub struct Table {
     pub(crate) column_shares: Vec<f64>,
     /// The scanned bytes of the largest row group that was sampled. Text has none.
     pub grain: u64,
+    pub(crate) delta_version: Option<PinnedVersion>,
     /// Where the inferred columns are probably not what the user expects.
     pub notices: Vec<String>,
 }

@@ -7,17 +7,17 @@ mod scales;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Field;
 use arrow::error::ArrowError;
 use arrow::json::writer::{JsonArray, WriterBuilder};
-use deltalake_core::DeltaTable;
 use deltalake_core::kernel::Snapshot;
 use deltalake_core::logstore::{LogStoreRef, StorageConfig, default_logstore};
+use deltalake_core::{DeltaTable, DeltaTableError};
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectMeta, ObjectStore};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use reweave_storage::{Access, Stores, parse_location, url_of};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -52,13 +52,27 @@ pub(crate) struct Log {
     runtime: Handle,
 }
 
-/// One version of a table.
+/// One version of a table, whose files are not yet replayed.
 pub(crate) struct Version {
     pub snapshot: Snapshot,
+    pub header: Header,
+    scales: Arc<Scales>,
+}
+
+/// What a version says of the table as a whole.
+#[derive(Clone, Debug)]
+pub(crate) struct Header {
     pub protocol: Protocol,
     /// The `metaData` action, whole, so that a commit can carry over what it does not understand.
     pub metadata: Value,
-    pub files: Vec<LiveFile>,
+}
+
+/// The newest version of a table when a job pinned it. A job that also writes the table checks the commits after it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PinnedVersion {
+    pub location: Url,
+    pub table_id: String,
+    pub number: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,20 +86,22 @@ pub(crate) struct Protocol {
     pub writer_features: Option<Vec<String>>,
 }
 
-#[derive(Deserialize)]
+/// The parts of an `add` action that we use.
+#[derive(Clone, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(crate) struct LiveFile {
     /// A URI, exactly as the log spells it: a `remove` with another spelling would remove nothing.
     pub path: String,
     pub size: u64,
     pub deletion_vector: Option<Value>,
-    pub file_constant_values: Constants,
+    pub partition_values: Option<BTreeMap<String, Option<String>>>,
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub(crate) struct Constants {
-    pub partition_values: Option<BTreeMap<String, Option<String>>>,
+impl LiveFile {
+    /// Delta reads an empty text as NULL.
+    pub fn partition_value(&self, column: &str) -> Option<String> {
+        self.partition_values.as_ref()?.get(column)?.clone().filter(|value| !value.is_empty())
+    }
 }
 
 impl Log {
@@ -117,25 +133,41 @@ impl Log {
         Ok(files.into_iter().filter_map(|file| Some((version_of(&file.location)?, file))).collect())
     }
 
-    pub async fn newest(&self) -> Result<Option<u64>> {
-        Ok(self.commits().await?.into_iter().map(|(version, _)| version).max())
+    /// The actions of a commit, if there is one at that version.
+    pub async fn actions_at(&self, version: u64) -> Result<Option<Vec<Value>>> {
+        let bytes = match self.scales().get(&self.commit_path(version)).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            found => found.map_err(|error| self.explain(error))?.bytes().await.map_err(|error| self.explain(error))?,
+        };
+        let actions = serde_json::Deserializer::from_slice(&bytes).into_iter().collect::<Result<_, _>>();
+        actions.map(Some).map_err(|error| self.explain(error))
     }
 
-    pub async fn load(&self, version: u64) -> Result<Version> {
+    /// Loads that version, or else the newest. Returns `None` if there is no table.
+    pub async fn load(&self, version: Option<u64>) -> Result<Option<Version>> {
+        // The library takes a folder that does not exist for an error.
+        if version.is_none() && self.folder().is_some_and(|folder| matches!(folder.try_exists(), Ok(false))) {
+            return Ok(None);
+        }
         let scales = self.scales();
-        let log_store = self.log_store(scales.clone());
-        let snapshot = Snapshot::try_new(&*log_store, Some(version)).await.map_err(|error| self.explain(error))?;
-        let (mut batches, mut files) = (snapshot.files(&*log_store, None), Vec::new());
+        let snapshot = match Snapshot::try_new(&*self.log_store(scales.clone()), version).await {
+            Err(DeltaTableError::NotATable(_)) if version.is_none() => return Ok(None),
+            loaded => loaded.map_err(|error| self.explain(error))?,
+        };
+        let protocol = serde_json::to_value(snapshot.protocol()).and_then(serde_json::from_value);
+        let protocol = protocol.map_err(|error| self.explain(error))?;
+        let metadata = serde_json::to_value(snapshot.metadata()).map_err(|error| self.explain(error))?;
+        Ok(Some(Version { snapshot, header: Header { protocol, metadata }, scales }))
+    }
+
+    pub async fn files(&self, Version { snapshot, scales, .. }: &Version) -> Result<Vec<LiveFile>> {
+        let (mut batches, mut files) = (snapshot.files(&*self.log_store(scales.clone()), None), Vec::new());
         while let Some(batch) = batches.try_next().await.map_err(|error| self.explain(error))? {
             let entries = entries_as_json(&batch).map_err(|error| self.explain(error))?;
             scales.add((batch.num_rows() * FILE_BYTES + entries.len()) as u64)?;
             files.extend(serde_json::from_slice::<Vec<LiveFile>>(&entries).map_err(|error| self.explain(error))?);
         }
-        drop(batches);
-        let protocol = serde_json::to_value(snapshot.protocol()).and_then(serde_json::from_value);
-        let protocol = protocol.map_err(|error| self.explain(error))?;
-        let metadata = serde_json::to_value(snapshot.metadata()).map_err(|error| self.explain(error))?;
-        Ok(Version { snapshot, protocol, metadata, files })
+        Ok(files)
     }
 
     /// Spares later readers the replay of all commits up to this one.
@@ -156,7 +188,7 @@ impl Log {
     }
 
     /// The store, for reading as much of the log as one replay may.
-    pub fn scales(&self) -> Arc<Scales> {
+    fn scales(&self) -> Arc<Scales> {
         Arc::new(Scales::new(self.location.clone(), self.store.clone(), self.runtime.clone()))
     }
 
@@ -168,16 +200,23 @@ impl Log {
 
 /// The library hands the files over as Arrow rows, and JSON is the shortest way from there to a struct.
 fn entries_as_json(batch: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
-    let wanted = ["path", "size", "deletionVector", "fileConstantValues"].map(|name| batch.schema().index_of(name));
+    let constants = batch["fileConstantValues"].as_struct();
+    let columns = ["path", "size", "deletionVector", "partitionValues"].into_iter().filter_map(|name| {
+        Some((name, batch.column_by_name(name).or_else(|| constants.column_by_name(name))?.clone()))
+    });
     let mut writer = WriterBuilder::new().with_explicit_nulls(true).build::<_, JsonArray>(Vec::new());
-    writer.write(&batch.project(&wanted.into_iter().collect::<Result<Vec<_>, _>>()?)?)?;
+    writer.write(&RecordBatch::try_from_iter(columns)?)?;
     writer.finish()?;
     Ok(writer.into_inner())
 }
 
-impl Version {
+impl Header {
     pub fn property(&self, name: &str) -> Option<&str> {
         self.metadata["configuration"][name].as_str()
+    }
+
+    pub fn partition_columns(&self) -> Vec<String> {
+        Vec::deserialize(&self.metadata["partitionColumns"]).unwrap_or_default()
     }
 
     pub fn maps_columns(&self) -> bool {
@@ -186,18 +225,21 @@ impl Version {
 }
 
 /// The files and partition columns of the newest version. Its schema goes into `fields`, unless they are declared.
-pub(crate) async fn pin(location: &Url, fields: &mut Vec<Field>, stores: &Stores) -> Result<(Vec<Found>, Vec<String>)> {
+pub(crate) async fn pin(
+    location: &Url,
+    fields: &mut Vec<Field>,
+    stores: &Stores,
+) -> Result<(Vec<Found>, Vec<String>, Option<PinnedVersion>)> {
     let log = Log::open(location, Access::Read, stores)?;
-    let newest = log
-        .newest()
-        .await?
-        .ok_or_else(|| Error::about(location, "there is no Delta table here: check the location and STORED AS"))?;
-    let mut version = log.load(newest).await?;
+    let no_table = || Error::about(location, "there is no Delta table here: check the location and STORED AS");
+    let version = log.load(None).await?.ok_or_else(no_table)?;
+    let (table_id, number) = (version.snapshot.metadata().id().to_owned(), version.snapshot.version());
+    let mut files = log.files(&version).await?;
 
-    let mut features = version.protocol.reader_features.iter().flatten().map(String::as_str);
+    let mut features = version.header.protocol.reader_features.iter().flatten().map(String::as_str);
     let unreadable = (features.find(|feature| !READABLE.contains(feature)))
-        .or(version.maps_columns().then_some("column mapping"))
-        .or(version.files.iter().any(|file| file.deletion_vector.is_some()).then_some("deletion vectors"));
+        .or(version.header.maps_columns().then_some("column mapping"))
+        .or(files.iter().any(|file| file.deletion_vector.is_some()).then_some("deletion vectors"));
     if let Some(feature) = unreadable {
         return Err(Error::about(location, format!("this Delta table uses {feature}, which Reweave cannot read")));
     }
@@ -207,13 +249,13 @@ pub(crate) async fn pin(location: &Url, fields: &mut Vec<Field>, stores: &Stores
         fields.extend(schema.fields().iter().map(|field| Field::new(field.name(), plain(field.data_type()), true)));
     }
     let partition_columns = version.snapshot.metadata().partition_columns();
-    version.files.sort_unstable_by(|a, b| a.path.cmp(&b.path));
-    let found = version.files.into_iter().map(|file| {
-        let mut values = file.file_constant_values.partition_values.unwrap_or_default();
-        let mut label = |name: &String| (name.clone(), values.remove(name).flatten().filter(|value| !value.is_empty()));
-        let labels = partition_columns.iter().map(&mut label).collect();
+    files.sort_unstable_by(|a, b| a.path.cmp(&b.path));
+    let found = files.into_iter().map(|file| {
+        let labels = partition_columns.iter().map(|name| (name.clone(), file.partition_value(name))).collect();
         Ok(Found { file: File::new(log.resolve(&file.path)?, file.size, None), labels })
     });
     let is_partition = |name: &&String| partition_columns.iter().any(|column| column.eq_ignore_ascii_case(name));
-    Ok((found.collect::<Result<_>>()?, fields.iter().map(Field::name).filter(is_partition).cloned().collect()))
+    let partition_names = fields.iter().map(Field::name).filter(is_partition).cloned().collect();
+    let pinned = PinnedVersion { location: location.clone(), table_id, number };
+    Ok((found.collect::<Result<_>>()?, partition_names, Some(pinned)))
 }

@@ -1,35 +1,51 @@
-//! The output of a job: a Delta table whose contents one commit replaces.
+//! The output of a job: one commit to a Delta table, which adds the job's files and removes those that they replace.
 //!
 //! Workers [`write`] files whose names say which job and attempt made them. No reader sees a file until a commit
 //! lists it, so an attempt may die or be repeated freely, and what it leaves can be found by name and deleted.
 
+mod cleanup;
 mod commit;
+mod condition;
+mod header;
+mod options;
 mod schema;
 mod write;
 
-use std::collections::HashSet;
-use std::time::{Duration, SystemTime};
+use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
-use futures::{StreamExt, TryStreamExt, stream};
+use datafusion::logical_expr::Expr;
+use itertools::Itertools;
 use object_store::{ObjectMeta, ObjectStoreExt};
-use reweave_storage::{Access, Stores, url_of};
+use reweave_storage::{Access, Stores, show_location};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-pub use commit::Commit;
+pub use commit::{Commit, Draft};
+pub use options::WriteOptions;
 pub use write::write;
 
-use crate::delta::{LOG_FOLDER, Log};
-use crate::listing::{is_hidden, objects_at};
-use crate::{Error, Result};
+use crate::delta::{LOG_FOLDER, Log, PinnedVersion};
+use crate::listing::{enclosing_table, is_hidden, objects_at};
+use crate::types::find;
+use crate::{Error, Result, Table};
+use condition::Condition;
+use options::Mode;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Destination {
     pub location: Url,
-    /// The query's columns, in the types that Delta has.
+    /// The columns that the table will have. The query's are matched to them by name.
     pub schema: SchemaRef,
     pub partition_by: Vec<String>,
+    options: WriteOptions,
+    replace_where: Option<Condition>,
+    /// The table's CHECK constraints, which the workers enforce.
+    constraints: Vec<Condition>,
+    /// Set if the job reads the table that it writes.
+    read_version: Option<PinnedVersion>,
+    /// For each scan of that table, the partitions that it reads.
+    read_partitions: Vec<Condition>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,56 +59,92 @@ pub struct WrittenFile {
 
 impl Destination {
     /// Checks, before any work is done, that a commit could succeed. It leaves nothing behind.
-    pub async fn prepare(location: &Url, schema: &Schema, partition_by: &[String], stores: &Stores) -> Result<Self> {
-        let (schema, partition_by) = schema::for_delta(schema, partition_by).map_err(Error::Script)?;
+    pub async fn prepare(
+        location: &Url,
+        rows: &Schema,
+        partition_by: &[String],
+        options: &WriteOptions,
+        stores: &Stores,
+    ) -> Result<Self> {
+        schema::for_delta(rows, partition_by).map_err(Error::Script)?;
         let log = Log::open(location, Access::Write, stores)?;
         check_writable(&log).await?;
-        match log.newest().await? {
-            Some(version) => commit::check_replaceable(&log, &log.load(version).await?)?,
-            None => {
-                let files = objects_at(&*log.store, location, &log.root).await?.unwrap_or_default();
-                let is_foreign = |file: &&ObjectMeta| {
-                    let name = file.location.filename().unwrap_or_default();
-                    // A first job that runs beside this one may have committed since the log was listed.
-                    let is_commit = file.location.prefix_matches(&log.root.clone().join(LOG_FOLDER));
-                    let is_marker = file.size == 0 && file.location == log.root && location.has_host();
-                    job_of(file).is_none() && !is_hidden(name) && !is_commit && !is_marker
-                };
-                if let Some(file) = files.iter().find(is_foreign) {
-                    let problem = format!(
-                        "it is not a Delta table, and not empty: it holds /{}; write to a new folder",
-                        file.location
-                    );
-                    return Err(Error::about(location, problem));
-                }
-            }
+        if let Some(outer) = enclosing_table(location, stores).await? {
+            let outer = show_location(&outer);
+            let remedy = "to write some of its partitions, COPY to that table with the option replace_where";
+            return Err(Error::about(location, format!("it is inside the Delta table {outer}; {remedy}")));
         }
-        Ok(Destination { location: location.clone(), schema, partition_by })
+        let table = log.load(None).await?.map(|version| version.header);
+        if table.is_none() {
+            check_empty(&log).await?;
+        }
+
+        let refuse = |problem: String| Error::about(location, problem);
+        let header = header::after_write(table.as_ref(), rows, partition_by, options).map_err(refuse)?;
+        let (schema, partition_by) = (header.schema().map_err(refuse)?, header.partition_columns());
+        let absent = schema.fields().iter().filter(|field| find(rows.fields(), field.name()).is_none());
+        let absent =
+            absent.filter(|field| !options.merge_schema || !field.is_nullable() || partition_by.contains(field.name()));
+        let absent = absent.map(|field| field.name()).join(", ");
+        if !absent.is_empty() {
+            let remedy = "select NULL for it, or redefine the table with OPTIONS ('overwrite_schema' 'true')";
+            return Err(refuse(format!("the query has no column {absent}, which the table has; {remedy}")));
+        }
+        if partition_by.is_empty() && options.mode == Mode::OverwritePartitions {
+            return Err(Error::Script("overwrite_partitions needs a table that is PARTITIONED BY some column".into()));
+        }
+
+        let constraints = header.constraints().map(|(name, text)| Condition::of_constraint(name, text, &schema));
+        let constraints = constraints.collect::<Result<_, _>>().map_err(refuse)?;
+        let replace_where = options.replace_where.as_ref();
+        let replace_where = replace_where.map(|text| Condition::of_replace_where(text, &schema, &partition_by));
+        Ok(Destination {
+            location: location.clone(),
+            replace_where: replace_where.transpose().map_err(Error::Script)?,
+            schema: Arc::new(schema),
+            partition_by,
+            options: options.clone(),
+            constraints,
+            read_version: None,
+            read_partitions: Vec::new(),
+        })
     }
 
-    /// Deletes the files that the job wrote, apart from `keep` and any that the table holds. Returns how many.
-    pub async fn clean_up(&self, job_tag: &str, keep: &[WrittenFile], stores: &Stores) -> Result<usize> {
-        let log = Log::open(&self.location, Access::Write, stores)?;
-        let keep: HashSet<&str> = keep.iter().filter_map(|file| file.path.rsplit('/').next()).collect();
-        let job = escape(job_tag);
-        let is_spare = |file: &ObjectMeta| {
-            job_of(file) == Some(&job) && !keep.contains(file.location.filename().unwrap_or_default())
+    /// Notes that the job reads `table` with these filters. If that is the table which it writes, the commit will check
+    /// that those rows have not changed.
+    pub fn add_scan(&mut self, table: &Table, filters: &[Expr]) {
+        let real_path = |url: &Url| url.to_file_path().ok()?.canonicalize().ok();
+        let is_same =
+            |url: &Url| *url == self.location || real_path(url).is_some_and(|it| Some(it) == real_path(&self.location));
+        let Some(pinned) = table.delta_version.as_ref().filter(|pinned| is_same(&pinned.location)) else { return };
+        if self.read_version.as_ref().is_none_or(|known| pinned.number < known.number) {
+            self.read_version = Some(pinned.clone());
+        }
+        // A script may declare a column with another type than the table gives it.
+        let is_partition_column = |name: &str| {
+            let [ours, theirs] = [&self.schema, &table.schema].map(|it| find(it.fields(), name).map(|at| it.field(at)));
+            ours.zip(theirs).is_some_and(|(ours, theirs)| {
+                self.partition_by.contains(ours.name()) && ours.data_type() == theirs.data_type()
+            })
         };
-        delete_unreferenced(&log, is_spare, SystemTime::now()).await
+        let partitions = Condition::of_filters(filters, is_partition_column);
+        self.read_partitions.push(partitions);
     }
+}
 
-    /// Deletes the files of ours that no version has held for `older_than`, apart from those of live jobs. Until
-    /// then a reader of an old version can finish. Returns how many.
-    pub async fn expire(&self, older_than: Duration, live_job_tags: &[String], stores: &Stores) -> Result<usize> {
-        let log = Log::open(&self.location, Access::Write, stores)?;
-        stores.sweep(&url_of(&log.location, &log.root.clone().join(LOG_FOLDER)), Access::Write).await?;
-        let cutoff = SystemTime::now().checked_sub(older_than).unwrap_or(SystemTime::UNIX_EPOCH);
-        let live: HashSet<String> = live_job_tags.iter().map(|tag| escape(tag)).collect();
-        let is_spare = |file: &ObjectMeta| {
-            job_of(file).is_some_and(|job| !live.contains(job)) && SystemTime::from(file.last_modified) <= cutoff
-        };
-        delete_unreferenced(&log, is_spare, cutoff).await
-    }
+/// Refuses to make a table of a folder that holds anything but the files of jobs that are making one.
+async fn check_empty(log: &Log) -> Result<()> {
+    let files = objects_at(&*log.store, &log.location, &log.root).await?.unwrap_or_default();
+    let is_foreign = |file: &&ObjectMeta| {
+        let name = file.location.filename().unwrap_or_default();
+        // A first job that runs beside this one may have committed since the log was listed.
+        let is_commit = file.location.prefix_matches(&log.root.clone().join(LOG_FOLDER));
+        let is_marker = file.size == 0 && file.location == log.root && log.location.has_host();
+        cleanup::job_of(file).is_none() && !is_hidden(name) && !is_commit && !is_marker
+    };
+    let Some(file) = files.iter().find(is_foreign) else { return Ok(()) };
+    let problem = format!("it is not a Delta table, and not empty: it holds /{}; write to a new folder", file.location);
+    Err(Error::about(&log.location, problem))
 }
 
 async fn check_writable(log: &Log) -> Result<()> {
@@ -103,50 +155,13 @@ async fn check_writable(log: &Log) -> Result<()> {
         let _ = log.store.delete(&probe).await;
         return Ok(());
     };
+    check_log_folder(log, &folder)
+}
+
+fn check_log_folder(log: &Log, table: &std::path::Path) -> Result<()> {
+    let folder = table.join(LOG_FOLDER);
     let existing = folder.ancestors().find(|ancestor| ancestor.exists()).unwrap_or(&folder);
     let unwritable =
         |error: std::io::Error| Error::about(&log.location, format!("it is not writable: {}", error.kind()));
     tempfile::tempfile_in(existing).map(drop).map_err(unwritable)
-}
-
-/// Deletes the files that `is_spare`, unless a version that was current at or after `since` holds them.
-async fn delete_unreferenced(log: &Log, is_spare: impl Fn(&ObjectMeta) -> bool, since: SystemTime) -> Result<usize> {
-    let mut files: Vec<ObjectMeta> =
-        log.store.list(Some(&log.root)).try_collect().await.map_err(|error| log.explain(error))?;
-    // A folder below may be another table, whose log is not this one.
-    let is_direct = |file: &ObjectMeta| {
-        let below = file.location.as_ref().split('/').skip(log.root.parts().count());
-        below.filter(|name| !name.contains('=')).count() == 1
-    };
-    files.retain(|file| is_spare(file) && is_direct(file));
-    if files.is_empty() {
-        return Ok(0);
-    }
-    let held = commit::files_held_since(log, since).await?;
-    files.retain(|file| !held.contains(&url_of(&log.location, &file.location)));
-    let count = files.len();
-    let mut deletions = log.store.delete_stream(stream::iter(files).map(|file| Ok(file.location)).boxed());
-    while let Some(deletion) = deletions.next().await {
-        match deletion {
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-            Err(error) => return Err(log.explain(error)),
-        }
-    }
-    Ok(count)
-}
-
-fn file_name(job_tag: &str, attempt_tag: &str, number: usize) -> String {
-    format!("reweave.{}.{}.{number}.parquet", escape(job_tag), escape(attempt_tag))
-}
-
-/// The escaped tag of the job that wrote a file, or the draft of one.
-fn job_of(file: &ObjectMeta) -> Option<&str> {
-    let (job, rest) = file.location.filename()?.trim_start_matches('.').strip_prefix("reweave.")?.split_once('.')?;
-    rest.contains(".parquet").then_some(job)
-}
-
-/// A tag without dots, so that no job's files can be taken for another's.
-fn escape(tag: &str) -> String {
-    let plain = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'-';
-    tag.bytes().map(|byte| if plain(byte) { char::from(byte).to_string() } else { format!("_{byte:02x}") }).collect()
 }

@@ -1,19 +1,22 @@
 //! Delta has fewer types than Arrow. Each column is written as the nearest one, or refused before the job runs.
 //!
 //! Timestamps keep microseconds, and stay without a zone if they had none. Unsigned integers widen; a 64-bit one
-//! cannot, and fails the job if it passes 2^63.
+//! cannot, and fails the job if it passes 2^63. A table that exists keeps its own types: a column of the same kind is
+//! cast to them, and a value that the cast would change fails the job.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
-use deltalake_core::kernel::StructType;
-use deltalake_core::kernel::engine::arrow_conversion::TryIntoKernel;
+use arrow::array::{Array, ArrayRef, AsArray, make_array, new_null_array};
+use arrow::compute::cast_with_options;
+use arrow::datatypes::{DataType, Decimal128Type, Field, Schema, TimeUnit};
+use arrow::error::ArrowError;
+use datafusion::common::{Result, exec_err};
 
-use crate::types::{map_of, plain};
+use crate::types::{adapt, find, plain, strictly};
 
-/// The schema to write, and the partition columns as it spells them.
-pub(super) fn for_delta(schema: &Schema, partition_by: &[String]) -> Result<(SchemaRef, Vec<String>), String> {
+/// The columns of a new table for these rows, and the partition columns as it spells them.
+pub(super) fn for_delta(schema: &Schema, partition_by: &[String]) -> Result<(Schema, Vec<String>), String> {
     let mut names = HashSet::new();
     let mut fields = Vec::new();
     for field in schema.fields() {
@@ -39,13 +42,12 @@ pub(super) fn for_delta(schema: &Schema, partition_by: &[String]) -> Result<(Sch
     if partition_columns.len() == fields.len() {
         return Err("the output needs a column that it is not partitioned by".into());
     }
-    let schema = Arc::new(Schema::new(fields));
-    to_json(&schema)?;
-    Ok((schema, partition_columns))
+    Ok((Schema::new(fields), partition_columns))
 }
 
-fn nearest(data_type: &DataType) -> Option<DataType> {
+pub(super) fn nearest(data_type: &DataType) -> Option<DataType> {
     use DataType::*;
+    let child = |name: &str, field: &Field| Some(Field::new(name, nearest(field.data_type())?, field.is_nullable()));
     Some(match data_type {
         Boolean | Int8 | Int16 | Int32 | Int64 | Float32 | Float64 | Utf8 | Binary | Date32 => data_type.clone(),
         Null => Utf8,
@@ -61,24 +63,54 @@ fn nearest(data_type: &DataType) -> Option<DataType> {
             Decimal128(precision.min(38), scale)
         }
         // Parquet's name for the items, which is what readers expect.
-        List(item) => List(Arc::new(Field::new("element", nearest(item.data_type())?, true))),
+        List(item) => List(Arc::new(child("element", item)?)),
         Struct(fields) if !fields.is_empty() => {
-            let child = |field: &Arc<Field>| Some(Field::new(field.name(), nearest(field.data_type())?, true));
-            Struct(fields.iter().map(child).collect::<Option<_>>()?)
+            Struct(fields.iter().map(|field| child(field.name(), field)).collect::<Option<_>>()?)
         }
-        Map(entries, _) => {
-            let Struct(pair) = entries.data_type() else { return None };
-            map_of(nearest(pair[0].data_type())?, nearest(pair[1].data_type())?)
-        }
+        Map(entries, _) => Map(Arc::new(child("entries", entries)?), false),
         _ => return None,
     })
 }
 
-/// The schema as the log holds it.
-pub(super) fn to_json(schema: &Schema) -> Result<String, String> {
-    let schema: StructType =
-        schema.try_into_kernel().map_err(|error| format!("a Delta table cannot hold this: {error}"))?;
-    serde_json::to_string(&schema).map_err(|error| error.to_string())
+/// Whether a column may be cast to a table's type. Its values are checked by [`cast_exactly`].
+pub(super) fn is_same_kind(from: &DataType, to: &DataType) -> bool {
+    use DataType::*;
+    match (from, to) {
+        (Null, _) => true,
+        (List(from), List(to)) | (Map(from, _), Map(to, _)) => is_same_kind(from.data_type(), to.data_type()),
+        (Struct(from), Struct(to)) => {
+            let fits = |field: &Field, at: usize| is_same_kind(field.data_type(), to[at].data_type());
+            from.len() == to.len() && from.iter().all(|field| find(to, field.name()).is_some_and(|at| fits(field, at)))
+        }
+        // A day is commonly given as text, as in `'${day}' AS day`.
+        (Utf8, Date32) | (Date32 | Date64 | Timestamp(..), Date32 | Timestamp(..)) => true,
+        _ => from.is_numeric() && to.is_numeric() || nearest(from).as_ref() == Some(to),
+    }
+}
+
+pub(super) fn cast_exactly(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    if column.logical_null_count() == column.len() {
+        return Ok(new_null_array(to, column.len()));
+    }
+    let from = nearest(&plain(column.data_type())).expect("the column was accepted before the job ran");
+    let column = cast_with_options(column, &from, &strictly())?;
+    let cast = adapt(&column, to, false)?;
+    if from != *to && *adapt(&cast, &from, false)? != *column {
+        return exec_err!("a value would change if it were cast from {from} to {to}; cast it in the query");
+    }
+    check_precision(&cast)?;
+    Ok(cast)
+}
+
+/// A cast to the same type looks at no value, and Parquet would cut a decimal that is longer than its type.
+fn check_precision(column: &dyn Array) -> Result<(), ArrowError> {
+    match column.data_type() {
+        DataType::Decimal128(digits, _) => column.as_primitive::<Decimal128Type>().validate_decimal_precision(*digits),
+        nested if nested.is_nested() => {
+            column.to_data().child_data().iter().try_for_each(|child| check_precision(&make_array(child.clone())))
+        }
+        _ => Ok(()),
+    }
 }
 
 pub(super) fn has_timestamps_without_zone(data_type: &DataType) -> bool {

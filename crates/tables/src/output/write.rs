@@ -7,10 +7,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, RecordBatch, make_array};
-use arrow::compute::{cast_with_options, interleave_record_batch};
-use arrow::datatypes::{DataType, Decimal128Type, SchemaRef};
-use arrow::error::ArrowError;
+use arrow::array::{Array, RecordBatch, new_null_array};
+use arrow::compute::interleave_record_batch;
+use arrow::datatypes::{DataType, SchemaRef};
 use arrow::row::{RowConverter, SortField};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::error::Result;
@@ -24,9 +23,11 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use reweave_storage::{Access, Stores, url_of};
 use tokio::task::JoinSet;
 
-use super::{Destination, WrittenFile, file_name};
+use super::cleanup::file_name;
+use super::schema::cast_exactly;
+use super::{Destination, WrittenFile};
 use crate::scan::BATCH_ROWS;
-use crate::types::{bytes_of, strictly};
+use crate::types::{bytes_of, find};
 use crate::{Error, partitions};
 
 /// The most Arrow bytes in one file, however much memory there is.
@@ -57,7 +58,7 @@ pub async fn write(
     let (mut held, mut held_bytes) = (Vec::new(), 0);
     while let Some(batch) = rows.try_next().await? {
         if batch.num_rows() > 0 {
-            let batch = cast(&batch, &to.schema)?;
+            let batch = conform(&batch, to)?;
             held_bytes += batch.columns().iter().map(|column| bytes_of(column)).sum::<usize>();
             held_bytes += batch.num_rows() * PLACE_BYTES;
             held.push(batch);
@@ -71,24 +72,25 @@ pub async fn write(
     Ok(writer.files)
 }
 
-fn cast(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
-    let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
-        cast_with_options(column, field.data_type(), &strictly())
-            .and_then(|column| check_precision(&column).map(|()| column))
-            .map_err(|error| Error::Data(format!("{} does not fit in a Delta table: {error}", field.name())))
-    });
-    Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)
-}
-
-/// A cast to the same type looks at no value, and Parquet would cut a decimal that is longer than its type.
-fn check_precision(column: &dyn Array) -> Result<(), ArrowError> {
-    match column.data_type() {
-        DataType::Decimal128(digits, _) => column.as_primitive::<Decimal128Type>().validate_decimal_precision(*digits),
-        nested if nested.is_nested() => {
-            column.to_data().child_data().iter().try_for_each(|child| check_precision(&make_array(child.clone())))
+/// The rows in the table's columns and types, if they keep its rules.
+fn conform(batch: &RecordBatch, to: &Destination) -> Result<RecordBatch> {
+    let columns = to.schema.fields().iter().map(|field| {
+        let (name, data_type) = (field.name(), field.data_type());
+        let column = match find(batch.schema_ref().fields(), name) {
+            Some(at) => cast_exactly(batch.column(at), data_type),
+            None => Ok(new_null_array(data_type, batch.num_rows())),
+        };
+        match column {
+            Err(error) => Err(format!("{name} does not fit in the Delta table: {}", error.message())),
+            Ok(column) if column.null_count() > 0 && !field.is_nullable() => {
+                Err(format!("{name} is NOT NULL in the table, but the query gives a NULL"))
+            }
+            Ok(column) => Ok(column),
         }
-        _ => Ok(()),
-    }
+    });
+    let batch = RecordBatch::try_new(to.schema.clone(), columns.collect::<Result<_, _>>().map_err(Error::Data)?)?;
+    to.constraints.iter().chain(&to.replace_where).try_for_each(|condition| condition.enforce(&batch))?;
+    Ok(batch)
 }
 
 struct Writer<'a> {
@@ -163,7 +165,7 @@ impl Writer<'_> {
         let columns = self.to.partition_by.iter().zip(&partition_values);
         let folders: String =
             columns.map(|(name, value)| partitions::to_folder(name, value.as_deref()) + "/").collect();
-        let path = folders + &file_name(self.job_tag, self.attempt_tag, self.files.len());
+        let path = folders + &file_name(&self.to.location, self.job_tag, self.attempt_tag, self.files.len());
         let (store, root) = self.stores.open(&self.to.location, Access::Write).map_err(Error::from)?;
         let target = Path::parse(format!("{root}/{path}")).map_err(|error| Error::about(&self.to.location, error))?;
         let url = url_of(&self.to.location, &target);

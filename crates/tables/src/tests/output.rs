@@ -16,15 +16,17 @@ impl Place {
         let location =
             reweave_storage::parse_location(&reweave_storage::absolute_location(location, self.folder.path()))?;
         let partition_by: Vec<_> = partition_by.iter().map(|name| name.to_string()).collect();
-        Destination::prepare(&location, &rows.schema(), &partition_by, &self.stores).await
+        let options = WriteOptions::parse([("overwrite_schema", "true".into())]).unwrap();
+        Destination::prepare(&location, &rows.schema(), &partition_by, &options, &self.stores).await
     }
 
     /// Runs a job of one task into `t`.
     async fn replace(&self, job: &str, rows: RecordBatch, partition_by: &[&str]) -> Destination {
         let to = self.destination("t", &rows, partition_by).await.unwrap();
         let files = self.write(&to, job, "1", &[rows]).await;
-        let version = to.next_version(&self.stores).await.unwrap();
-        assert_eq!(to.commit_at(version, job, &files, &self.stores).await.unwrap(), Commit::Ours);
+        let mut draft = Draft::new(&to, job, &files, &self.stores);
+        draft.update().await.unwrap();
+        assert_eq!(draft.commit().await.unwrap(), Commit::Ours);
         to
     }
 
@@ -61,7 +63,7 @@ async fn a_commit_replaces_rows_and_schema_and_spares_readers() {
 async fn files_expire_from_when_they_were_replaced_not_written() {
     let place = Place::new();
     place.replace("old", numbers(0..1), &[]).await;
-    let file = std::fs::File::open(place.path("t/reweave.old.1.0.parquet")).unwrap();
+    let file = std::fs::File::open(place.table(Format::Delta, "t", "").await.files[0].url.path()).unwrap();
     file.set_modified(std::time::SystemTime::UNIX_EPOCH).unwrap();
     let to = place.replace("new", numbers(1..2), &[]).await;
     assert_eq!(to.expire(Duration::from_secs(60), &[], &place.stores).await.unwrap(), 0);
@@ -82,7 +84,7 @@ async fn a_version_has_one_owner_who_may_ask_again() {
         let outcomes = futures::future::join_all([0, 1, 0, 1].map(commit)).await;
         assert!(outcomes[0] != outcomes[1] && outcomes[..2] == outcomes[2..], "{outcomes:?}");
         assert_eq!(commit(0).await, outcomes[0]);
-        assert_eq!(to.next_version(&place.stores).await.unwrap(), version + 1);
+        assert_eq!(Draft::new(&to, "next", &[], &place.stores).update().await.unwrap(), version + 1);
         if version == 0 {
             assert_eq!(place.contents("t").await, [if outcomes[0] == Commit::Ours { "0" } else { "1" }]);
         }
@@ -103,7 +105,11 @@ async fn a_table_outlives_its_early_commits() {
 async fn a_large_commit_is_never_replayed() {
     let place = Place::new();
     let to = place.destination("t", &numbers(0..1), &[]).await.unwrap();
-    let file = |n| WrittenFile { path: format!("{n:0>1000}"), bytes: 1, rows: 1, partition_values: Vec::new() };
+    let folder = format!("{0}/{0}/{0}/{0}", "x".repeat(250));
+    let file = |n: usize| {
+        place.put(&format!("t/{folder}/{n}"), "1");
+        WrittenFile { path: format!("{folder}/{n}"), bytes: 1, rows: 1, partition_values: Vec::new() }
+    };
     to.commit_at(0, "large", &(0..9000).map(file).collect::<Vec<_>>(), &place.stores).await.unwrap();
     place.replace("small", numbers(0..1), &[]).await;
     place.put("t/_delta_log/00000000000000000000.json", "a replay would fail here");
@@ -117,13 +123,32 @@ async fn cleaning_up_takes_only_the_jobs_losing_files() {
     let winner = place.write(&to, "job", "1", &[numbers(0..1)]).await;
     let loser = place.write(&to, "job", "2", &[numbers(0..1)]).await;
     let other = place.write(&to, "job.2", "1", &[numbers(0..1)]).await;
-    place.put("t/.reweave.job.3.0.parquet.0123.tmp", "the draft of a killed worker");
+    place.put(&format!("t/.{}.0123.tmp", loser[0].path), "the draft of a killed worker");
     to.commit_at(0, "job", &winner, &place.stores).await.unwrap();
 
     assert_eq!(to.clean_up("job", &winner, &place.stores).await.unwrap(), 2);
     assert_eq!([&loser, &other].map(|files| place.path("t").join(&files[0].path).exists()), [false, true]);
     assert_eq!(to.clean_up("job", &[], &place.stores).await.unwrap(), 0);
     assert_eq!(place.contents("t").await, ["0"]);
+}
+
+#[tokio::test]
+async fn no_file_of_another_table_is_deleted() {
+    let place = Place::new();
+    let to = place.replace("moved", numbers(0..1), &[]).await;
+    // Its files' names say that they are t's, and only its log says otherwise.
+    std::fs::rename(place.path("t"), place.path("away")).unwrap();
+    place.replace("outer", numbers(1..2), &[]).await;
+    std::fs::rename(place.path("away"), place.path("t/day=2")).unwrap();
+    // Here no log is in sight, and only the names tell.
+    let rows = batch("n Int64; day Int64", r#"{"n":3,"day":3}"#);
+    let other = place.destination("other", &rows, &["day"]).await.unwrap();
+    let files = place.write(&other, "linked", "1", &[rows]).await;
+    other.commit_at(0, "linked", &files, &place.stores).await.unwrap();
+    std::os::unix::fs::symlink(place.path("other/day=3"), place.path("t/day=3")).unwrap();
+
+    assert_eq!(to.expire(Duration::ZERO, &[], &place.stores).await.unwrap(), 0);
+    assert_eq!([place.contents("t/day=2").await, place.contents("other").await], [["0"], ["3|3"]]);
 }
 
 #[tokio::test]

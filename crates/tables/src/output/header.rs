@@ -1,0 +1,172 @@
+//! What a write does to a table's protocol and metadata, and the tables that it must leave alone.
+//!
+//! Invariant: an existing table keeps its columns, types, partitioning, comments and protocol, unless `merge_schema`
+//! or `overwrite_schema` says otherwise. The same function decides this before the job runs and again at its commit.
+
+use arrow::datatypes::{Field, Schema};
+use deltalake_core::kernel::StructType;
+use deltalake_core::kernel::engine::arrow_conversion::{TryIntoArrow, TryIntoKernel};
+use itertools::Itertools;
+use serde_json::{Value, json};
+
+use super::options::{Mode, WriteOptions};
+use super::schema::{for_delta, has_timestamps_without_zone, is_same_kind, nearest};
+use crate::delta::{Header, Protocol};
+use crate::types::{find, plain};
+
+const WITHOUT_ZONE: &str = "timestampNtz";
+
+/// The features that came with writer versions 2 to 6, before tables listed them by name.
+const LEGACY_FEATURES: [(u32, &str); 7] = [
+    (2, "appendOnly"),
+    (2, "invariants"),
+    (3, "checkConstraints"),
+    (4, "changeDataFeed"),
+    (4, "generatedColumns"),
+    (5, "columnMapping"),
+    (6, "identityColumns"),
+];
+/// Later features that ask nothing of a commit that only adds and removes whole files.
+const HARMLESS_FEATURES: [&str; 7] = [
+    "deletionVectors",
+    "domainMetadata",
+    WITHOUT_ZONE,
+    "typeWidening",
+    "v2Checkpoint",
+    "vacuumProtocolCheck",
+    "variantType",
+];
+/// Keys in a column's metadata that ask something of every writer, and the features that they belong to.
+const COLUMN_FEATURES: [(&str, &str); 3] = [
+    ("delta.generationExpression", "generated columns"),
+    ("delta.identity.start", "identity columns"),
+    ("delta.invariants", "column invariants"),
+];
+const REDEFINE: &str = "to redefine the table, overwrite all of it with OPTIONS ('overwrite_schema' 'true')";
+
+/// The header that the table has once these rows are written to it, or why they cannot be.
+pub(super) fn after_write(
+    table: Option<&Header>,
+    rows: &Schema,
+    partition_by: &[String],
+    options: &WriteOptions,
+) -> Result<Header, String> {
+    let header = match table.filter(|_| !options.overwrite_schema) {
+        Some(table) => table.extended_for(rows, partition_by, options.merge_schema)?,
+        None => {
+            let (schema, partition_by) = for_delta(rows, partition_by)?;
+            let mut header = table.cloned().unwrap_or_else(Header::of_new_table);
+            header.metadata["partitionColumns"] = json!(partition_by);
+            header.set_columns(Vec::new(), &schema)?;
+            header
+        }
+    };
+    match header.unsupported_feature(options.mode) {
+        Some(feature) => Err(format!("this Delta table uses {feature}, so Reweave cannot write it in this way")),
+        None => Ok(header),
+    }
+}
+
+impl Header {
+    fn of_new_table() -> Header {
+        let protocol =
+            Protocol { min_reader_version: 1, min_writer_version: 2, reader_features: None, writer_features: None };
+        let metadata = json!({
+            "id": uuid::Uuid::new_v4().to_string(),
+            "format": {"provider": "parquet", "options": {}},
+            "configuration": {},
+            "createdTime": chrono::Utc::now().timestamp_millis(),
+        });
+        Header { protocol, metadata }
+    }
+
+    fn schema_text(&self) -> &str {
+        self.metadata["schemaString"].as_str().unwrap_or_default()
+    }
+
+    /// The columns with their types and NOT NULL, and without their comments.
+    pub(super) fn schema(&self) -> Result<Schema, String> {
+        let schema: StructType = serde_json::from_str(self.schema_text()).map_err(|error| error.to_string())?;
+        let schema: Schema = (&schema).try_into_arrow().map_err(|error| error.to_string())?;
+        let fields = schema.fields().iter().map(|field| match nearest(field.data_type()) {
+            Some(data_type) => Ok(Field::new(field.name(), data_type, field.is_nullable())),
+            None => Err(format!("Reweave cannot write the column {}, which is {}", field.name(), field.data_type())),
+        });
+        Ok(Schema::new(fields.collect::<Result<Vec<_>, _>>()?))
+    }
+
+    /// The name and the condition of each CHECK constraint.
+    pub(super) fn constraints(&self) -> impl Iterator<Item = (&str, &str)> {
+        let properties = self.metadata["configuration"].as_object().into_iter().flatten();
+        properties.filter_map(|(key, value)| Some((key.strip_prefix("delta.constraints.")?, value.as_str()?)))
+    }
+
+    fn extended_for(&self, rows: &Schema, partition_by: &[String], may_add: bool) -> Result<Header, String> {
+        let [kept, given] = [&self.partition_columns(), partition_by].map(|names| names.join(", "));
+        if !given.is_empty() && !given.eq_ignore_ascii_case(&kept) {
+            let kept = if kept.is_empty() { "not partitioned".into() } else { format!("partitioned by ({kept})") };
+            return Err(format!("the table is {kept}, but the COPY says PARTITIONED BY ({given}); {REDEFINE}"));
+        }
+        let (schema, mut added) = (self.schema()?, Vec::new());
+        for field in rows.fields() {
+            let (name, from) = (field.name(), plain(field.data_type()));
+            match find(schema.fields(), name).map(|at| schema.field(at).data_type()) {
+                Some(to) if is_same_kind(&from, to) => {}
+                Some(to) => return Err(format!("{name} is {to} in the table, but {from} in the query; {REDEFINE}")),
+                None => added.push(field.clone()),
+            }
+        }
+        let mut header = self.clone();
+        if !added.is_empty() {
+            if !may_add {
+                let names = added.iter().map(|field| field.name()).join(", ");
+                return Err(format!(
+                    "the table has no column {names}; to add columns, give OPTIONS ('merge_schema' 'true'); {REDEFINE}"
+                ));
+            }
+            let kept = serde_json::from_str::<Value>(self.schema_text()).map_err(|error| error.to_string())?;
+            let kept = kept["fields"].as_array().cloned().unwrap_or_default();
+            header.set_columns(kept, &for_delta(&Schema::new(added), &[])?.0)?;
+        }
+        Ok(header)
+    }
+
+    /// The `kept` columns stay JSON, so that they lose nothing of what other programs have noted in them.
+    fn set_columns(&mut self, mut kept: Vec<Value>, added: &Schema) -> Result<(), String> {
+        let columns: StructType =
+            added.try_into_kernel().map_err(|error| format!("a Delta table cannot hold this: {error}"))?;
+        kept.extend(columns.fields().map(|column| json!(column)));
+        self.metadata["schemaString"] = json!({"type": "struct", "fields": kept}).to_string().into();
+        if added.fields().iter().any(|field| has_timestamps_without_zone(field.data_type())) {
+            require(&mut self.protocol, WITHOUT_ZONE);
+        }
+        Ok(())
+    }
+
+    /// Names a rule of the table that our commit would break.
+    fn unsupported_feature(&self, mode: Mode) -> Option<&str> {
+        let is_known =
+            |name: &&str| HARMLESS_FEATURES.contains(name) || LEGACY_FEATURES.iter().any(|(_, old)| old == name);
+        let is_append_only = self.property("delta.appendOnly").is_some_and(|it| it.eq_ignore_ascii_case("true"));
+        let of_a_column = COLUMN_FEATURES.iter().find(|(key, _)| self.schema_text().contains(&format!("\"{key}\"")));
+        (self.protocol.writer_features.iter().flatten().map(String::as_str).find(|name| !is_known(name)))
+            .or((self.protocol.min_writer_version > 7).then_some("a newer protocol"))
+            .or(self.maps_columns().then_some("column mapping"))
+            .or((is_append_only && mode != Mode::Append).then_some("delta.appendOnly"))
+            .or(of_a_column.map(|(_, feature)| *feature))
+    }
+}
+
+/// Adds a feature that readers and writers must both know, and keeps all that the table required before.
+fn require(protocol: &mut Protocol, feature: &str) {
+    let implied = LEGACY_FEATURES.iter().filter(|(since, _)| *since <= protocol.min_writer_version);
+    let writers = protocol.writer_features.get_or_insert_with(|| implied.map(|(_, name)| name.to_string()).collect());
+    let maps_columns = (protocol.min_reader_version == 2).then(|| "columnMapping".to_owned());
+    let readers = protocol.reader_features.get_or_insert_with(|| maps_columns.into_iter().collect());
+    for features in [writers, readers] {
+        if !features.iter().any(|known| known == feature) {
+            features.push(feature.to_owned());
+        }
+    }
+    (protocol.min_reader_version, protocol.min_writer_version) = (3, 7);
+}
