@@ -23,6 +23,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from deltalake import DeltaTable, write_deltalake
 from fairness import ANSWER, FILES, busy, starts, unfair
+from workload import REDEFINE
 
 KILL_AT = 3 << 30
 TEMPORARY = ".00000000000000000009.json.b4008123821f23a{}.tmp"  # As a commit was seen to name it.
@@ -195,7 +196,7 @@ def check_newest(cluster, location, folder, victims):
         cluster.strike(victims if number % 4 == 2 else [])
         expect(step, table, due)
     for value in range(3):
-        cluster.query(f"COPY (SELECT {value} AS d) TO '{location}/delta' STORED AS DELTA")
+        cluster.query(f"COPY (SELECT {value} AS d) TO '{location}/delta' STORED AS DELTA {REDEFINE}")
         expect(f"COPY {value}", "delta", f"d {value}")
     return wrong
 

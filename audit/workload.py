@@ -12,6 +12,8 @@ CREATE EXTERNAL TABLE items (item BIGINT, maker VARCHAR, weight BIGINT) STORED A
 CREATE EXTERNAL TABLE refunds (id BIGINT, item BIGINT, cents BIGINT) STORED AS JSON LOCATION 's3://input/refunds/';
 """
 SALES = "CREATE OR REPLACE VIEW sales AS SELECT * FROM all_sales WHERE id % 101 <> {salt};"
+# Jobs with different columns replace one table.
+REDEFINE = "OPTIONS ('overwrite_schema' 'true')"
 
 QUERIES = {
     "skewed_join": """
@@ -100,7 +102,7 @@ def generate(folder, seed, scale=1):
 def script(job):
     query = f"SELECT '{job['id']}' AS job, * FROM ({QUERIES.get(job['query'], DOOMED)})"
     if job["table"]:
-        query = f"COPY ({query}) TO 's3://output/{job['table']}' STORED AS DELTA"
+        query = f"COPY ({query}) TO 's3://output/{job['table']}' STORED AS DELTA {REDEFINE}"
     return f"{TABLES}{SALES.format(salt=job['salt'])}\n{query};"
 
 
