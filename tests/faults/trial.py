@@ -28,6 +28,7 @@ PREVIOUS = pa.table({"previous": [1, 2, 3]})
 # Many tasks in every stage, and the hot hub split, on a small input.
 OPTIONS = {"broadcast_limit": 0, "task_bytes": 400_000}
 STEP_S = 0.01
+REDEFINE = "OPTIONS ('overwrite_schema' 'true')"
 # The coordinator lets starts and finishes linger for 20 ms before it logs them, and only then do they show as events.
 LINGER_S = 0.03
 SMALL_DISK = ["unshare", "--mount", "sh", "-c", 'mkdir -p "$0" && mount -t tmpfs -o size=128m disk "$0" && exec "$@"']
@@ -58,7 +59,7 @@ class Trial:
         self.random = random.Random(seed)
         # The previous table has other columns, so that a mixture of the two could not pass for either.
         script = script or "".join(file.read_text() for file in job_files(job))
-        self.script = re.sub(r"AS DELTA;?\s*$", "AS DELTA OPTIONS ('overwrite_schema' 'true')", script)
+        self.script = re.sub(r"(AS DELTA( PARTITIONED BY \(.*\))?);?\s*$", rf"\1 {REDEFINE}", script)
         self.check = check or (lambda table: assert_same_rows(data.answer(job), table))
         self.options = OPTIONS | (options or {})
         self._setting = workers, namespaces, s3, cluster
