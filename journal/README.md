@@ -10,6 +10,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [The planner is a function that waits](planning-as-a-function-that-waits.md)
 - [Lineage, with a few copies](recovery-policies.md)
 - [The job log is also the lock](job-log-and-takeover.md)
+- [Setting jobs aside, and planning again](setting-jobs-aside.md)
 - [Which builds may meet](which-builds-may-meet.md)
 
 **Splitting hot keys**

@@ -78,13 +78,14 @@ def test_a_reader_that_has_seen_enough_is_no_error(form, stderr):
 def test_a_used_id_says_so(tmp_path, id):
     with Cluster(tmp_path, workers=1) as cluster:
 
-        def run(number):
-            (tmp_path / "q.sql").write_text("SELECT ${n}")
-            return cluster.command("run", tmp_path / "q.sql", f"--job-id={id}", f"--set=n={number}").stderr
+        def run(number, script="SELECT ${n}"):
+            (tmp_path / "q.sql").write_text(script)
+            return cluster.command("run", tmp_path / "q.sql", f"--job-id={id}", f"--set=n={number}", check=False)
 
-        first, same, other = run(1), run(1), run(2)
-    assert "already" not in first and "already submitted" in same and "another script" not in same
-    assert "with another script" in other
+        first, same, *others = run(1), run(1), run(2), run(1, "SELECT -${n}")
+    assert "already" not in first.stderr and "already submitted" in same.stderr and same.returncode == 0
+    for other in others:
+        assert (other.returncode, other.stdout) == (2, "") and "another script or other --set values" in other.stderr
 
 
 def test_a_wait_for_a_coordinator_is_told_and_ends_at_the_first_interrupt():

@@ -200,6 +200,7 @@ def test_only_the_owner_or_an_admin_cancels_a_job_or_reads_its_rows(cluster):
         wait_for(lambda id=job.id: "is running" in command("alice", "status", id).stdout, "the job to start")
         assert "belongs to alice" in command("bob", "cancel", job.id).stderr
         assert "belongs to alice" in cluster.run("SELECT 1", id=job.id, env=as_user("bob"), code=2).stderr
+        assert "belongs to alice" in cluster.run(ENDLESS, id=job.id, env=as_user("admin"), code=2).stderr
         assert cluster.records("status", job.id)[0]["state"] == "running"
         assert command(canceller, "cancel", job.id).returncode == 0
         assert f"cancelled by {canceller}" in job.wait(1).stderr

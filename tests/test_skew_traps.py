@@ -282,3 +282,15 @@ def test_each_of_fifty_warm_keys_is_named(cluster, tmp_path):
     tables = Tables(tmp_path).add("t", "SELECT i AS id, i % 50 AS k, i AS o FROM range(30000) r(i)", rows_per_file=5000)
     result = tables.check(cluster, windows("rank()"), task_bytes=8000)
     assert {split["key"] for split in splits(result)} == {f"k = {key}" for key in range(50)}
+
+
+@pytest.mark.parametrize("order", ["ASC NULLS FIRST", "ASC NULLS LAST", "DESC NULLS FIRST", "DESC NULLS LAST"])
+@pytest.mark.parametrize("value", ["{'a': a, 'b': b}", "[a, b]", "[{'a': a}, {'a': b}]", "{'l': [a, b]}"])
+def test_nested_values_with_nulls_are_routed_as_they_are_sorted(cluster, tmp_path, value, order):
+    columns = "i AS id, nullif(i * 7 % 5, 2) AS a, nullif(i * 3 % 11, 4) AS b"
+    tables = Tables(tmp_path).add("t", f"SELECT {columns} FROM range(600) r(i)")
+    nested = f"(SELECT id, CASE WHEN id % 17 > 0 THEN {value} END AS v FROM t)"
+    place = f"row_number() OVER (ORDER BY v {order}, id ROWS CURRENT ROW)"
+    query = f"SELECT id, {place} AS r FROM {nested} ORDER BY v {order}, id"
+    result = cluster.run(tables.declarations + query, options={"task_bytes": 3000})
+    assert splits(result) and result.rows.to_pylist() == tables.answer(query).to_pylist()

@@ -23,7 +23,7 @@ use crate::usage;
 pub struct Arguments {
     #[command(flatten)]
     script: Script,
-    /// The same id again attaches to that job or returns its result, and never runs it twice
+    /// The same id again attaches to that job or returns its result. With another script, it is an error
     #[arg(long, env = "REWEAVE_JOB_ID", value_name = "ID")]
     job_id: Option<String>,
     /// Save the job's events here, one JSON object a line
@@ -99,7 +99,7 @@ pub async fn follow(
             let status = client.submit(submission).await?;
             // Nobody else knows an id that was made up, so there only our own request was repeated.
             if status.is_repeat && !api::is_made_up(id) {
-                progress.say(&already_submitted(&status, submission));
+                progress.say(&already_submitted(&status));
             }
             wait(client, submission, status, &mut progress).await
         };
@@ -137,13 +137,9 @@ pub async fn follow(
     })
 }
 
-fn already_submitted(status: &JobStatus, submission: &Submission) -> String {
-    let is_same = reweave_sql::filled(&submission.script, &submission.parameters).is_ok_and(|it| it == status.script);
-    let which = if is_same || status.script.is_empty() { "" } else { ", with another script" };
+fn already_submitted(status: &JobStatus) -> String {
     let (id, age) = (&status.id, api::duration(api::unix_ms().saturating_sub(status.submitted_ms)));
-    format!(
-        "note: job {id} was already submitted {age} ago{which}, and this is its outcome. To run anew, use a new --job-id"
-    )
+    format!("note: job {id} was already submitted {age} ago, and this is its outcome. To run anew, use a new --job-id")
 }
 
 async fn wait(
@@ -157,6 +153,7 @@ async fn wait(
         if status.state.has_ended() {
             return Ok(status);
         }
+        status.check_outcome_is_knowable()?;
         status = match client.status(&submission.id, progress.refresh_interval()).await {
             // The coordinator changed before the job was in the log.
             Err(Problem { kind: ProblemKind::NotFound, .. }) if status.state == JobState::Preparing => {
@@ -169,6 +166,8 @@ async fn wait(
                     "the coordinator has another state, without the job",
                 ));
             }
+            // The coordinator forgot the job, and the id has been used since. A submission checks that it is ours.
+            Ok(other) if other.submitted_ms != status.submitted_ms => client.submit(submission).await?,
             other => other?,
         };
     }

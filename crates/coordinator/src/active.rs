@@ -7,12 +7,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use bytes::Bytes;
-use futures::TryStreamExt;
 use parking_lot::Mutex;
 use reweave_protocol::api::unix_ms;
-use reweave_scheduler::{self as scheduler, TICK_MS, WorkerId};
+use reweave_scheduler::{TICK_MS, WorkerId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -20,11 +19,11 @@ use tokio_util::sync::CancellationToken;
 use crate::desk::{Desk, Outbox};
 use crate::history::History;
 use crate::ledger::Ledger;
-use crate::log::{LEASE_INTERVAL, Log, TAKEOVER_AFTER, Unreadable};
+use crate::log::{LEASE_INTERVAL, Log, TAKEOVER_AFTER};
 use crate::options::CommitStep;
-use crate::probe;
 use crate::process::Process;
 use crate::record::{self, Outcome, Record};
+use crate::{probe, recovery};
 
 const LINGER: Duration = Duration::from_millis(20);
 
@@ -47,8 +46,10 @@ impl Active {
         let (term, floor, batches) = (log.term(), log.floor(), log.history());
         let restoring = tokio::spawn(async move {
             let history = History::open(process.state.clone(), process.rows.clone());
-            let (history, (ledger, decisions)) = tokio::try_join!(history, replay(batches))?;
-            let desk = tokio::task::block_in_place(|| Desk::restore(process.options.clone(), term, &ledger, decisions));
+            let (history, (mut ledger, decisions)) = tokio::try_join!(history, recovery::replay(batches))?;
+            // The record that such a job was archived may be among those that are lost.
+            ledger.jobs.retain(|_, job| !(job.borrow().is_damaged && history.has(&job.borrow().status.id)));
+            let desk = tokio::task::block_in_place(|| recovery::restore_desk(&process, term, &ledger, &decisions));
             let (desk, ledger, over) = (Mutex::new(desk), Mutex::new(ledger), process.stopped.child_token());
             let (has_mail, is_awaited, last_write) = (Notify::new(), Notify::new(), Mutex::new(Instant::now()));
             anyhow::Ok(Arc::new(Active { process, desk, ledger, history, over, has_mail, is_awaited, last_write }))
@@ -84,7 +85,10 @@ impl Active {
             }
             let Outbox { records, messages, .. } = {
                 let mut desk = self.desk.lock();
-                ensure!(!desk.broken, "the scheduler broke an invariant, and will be restored from the log");
+                if let Some(panic) = desk.broken {
+                    self.process.panics.lock().push((Instant::now(), panic));
+                    return Err(panic.into());
+                }
                 std::mem::take(&mut desk.outbox)
             };
             if !records.is_empty() || Instant::now() >= lease_due {
@@ -118,7 +122,7 @@ impl Active {
     pub fn decide<T>(&self, decide: impl FnOnce(&mut Desk) -> T) -> T {
         let mut desk = self.desk.lock();
         let decided = decide(&mut desk);
-        if !desk.outbox.records.is_empty() || !desk.outbox.messages.is_empty() || desk.broken {
+        if !desk.outbox.records.is_empty() || !desk.outbox.messages.is_empty() || desk.broken.is_some() {
             self.has_mail.notify_one();
         }
         if desk.outbox.is_awaited {
@@ -160,23 +164,4 @@ impl Active {
             let _ = self.process.stores.sweep(&self.process.location, reweave_storage::Access::Internal).await;
         }
     }
-}
-
-async fn replay(
-    batches: impl futures::Stream<Item = Result<(u64, Vec<u8>)>>,
-) -> Result<(Ledger, Vec<scheduler::Record>)> {
-    let (mut ledger, mut decisions) = (Ledger::default(), Vec::new());
-    let mut batches = std::pin::pin!(batches);
-    while let Some((slot, batch)) = batches.try_next().await? {
-        for (time_ms, record) in record::decode(&batch).context(Unreadable(slot))? {
-            if let Record::Decision(decision, _) = &record
-                && ledger.can_follow(decision)
-            {
-                decisions.push(decision.clone());
-            }
-            ledger.apply(slot, time_ms, record)?;
-        }
-    }
-    ledger.forget_unprepared();
-    Ok((ledger, decisions))
 }

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::active::Active;
 use crate::ledger::{Job, prepared, wait_for};
 use crate::options::CommitStep;
-use crate::record::Outcome;
+use crate::record::{Outcome, Record, Target};
 
 /// How long an aborted attempt is given to stop writing. What it writes later is left to expire.
 const STRAYS_TIME: Duration = Duration::from_secs(10);
@@ -62,7 +62,12 @@ pub async fn commit(active: &Active, id: JobId, job: &Job, destination: &Destina
             Err(error) => return Outcome::failure(error),
         };
         options.crash_if_at(CommitStep::BeforeIntent);
-        active.decide(|desk| desk.intend(id, version));
+        let target = Target { table: destination.location.to_string(), job_tag: tag.to_owned() };
+        let target = Record::Target(id, job.borrow().ticket(), target);
+        active.decide(|desk| {
+            desk.record(target);
+            desk.intend(id, version)
+        });
         wait_for(job, |story| story.intent.filter(|&logged| logged == version)).await;
         options.crash_if_at(CommitStep::AfterIntent);
         settled = Some(match draft.commit().await {
@@ -78,7 +83,8 @@ pub async fn tidy(active: &Active, job: &Job) {
     let process = &active.process;
     let Some(tag) = job.borrow().settings.as_ref().map(|settings| settings.job_tag.clone()) else { return };
     let Some(destination) = prepared(job).ok().flatten().and_then(|it| it.destination().cloned()) else { return };
-    let (committed, has_strays) = (job.borrow().status.commit.is_some(), job.borrow().has_strays);
+    let committed = job.borrow().status.commit.is_some();
+    let has_strays = job.borrow().has_strays;
     let keep = if committed { files(job) } else { Vec::new() };
     let tidy = async {
         destination.clean_up(&tag, &keep, &process.stores).await?;

@@ -44,7 +44,7 @@ pub struct Desk {
     clock: Instant,
     pub outbox: Outbox,
     /// Set if the scheduler broke an invariant. Then it decides nothing more, and a new one is restored from the log.
-    pub broken: bool,
+    pub broken: Option<SchedulerPanic>,
     jobs: BTreeMap<JobId, LiveJob>,
     next_job: JobId,
     workers: HashMap<WorkerId, Worker>,
@@ -55,11 +55,28 @@ pub struct Desk {
     gathers_until: Millis,
 }
 
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the scheduler broke an invariant, and will be restored from the log")]
+pub struct SchedulerPanic {
+    /// The job that the event was about, if it was about one.
+    pub job: Option<JobId>,
+}
+
 struct LiveJob {
     user: String,
     priority: i32,
     phase: Phase,
     last_stage: Option<LastStage>,
+    /// The stages whose rows the planner copies into later ones.
+    planner_inputs: HashSet<StageId>,
+    /// How often the job has had to be planned again, because one of those stages was voided.
+    replans: u32,
+}
+
+impl LiveJob {
+    fn new(user: String, priority: i32, phase: Phase) -> Self {
+        Self { user, priority, phase, last_stage: None, planner_inputs: HashSet::new(), replans: 0 }
+    }
 }
 
 /// The stage whose reports will be the job's result.
@@ -74,9 +91,13 @@ pub struct LastStage {
 enum Phase {
     Preparing,
     Queued(Arc<Script>),
-    Running { stages: HashMap<u128, StageId> },
+    Running {
+        stages: HashMap<u128, StageId>,
+    },
     Computed,
     Committing,
+    /// See [`Record::SetAside`].
+    SetAside,
 }
 
 struct Worker {
@@ -93,22 +114,25 @@ pub struct Link {
 }
 
 impl Desk {
-    pub fn restore(options: Arc<Options>, term: Term, ledger: &Ledger, decisions: Vec<scheduler::Record>) -> Self {
+    pub fn restore(options: Arc<Options>, term: Term, ledger: &Ledger, decisions: &[scheduler::Record]) -> Self {
         let mut jobs = BTreeMap::new();
         for (&id, job) in &ledger.jobs {
             let story = job.borrow();
             let fingerprints = story.stages.iter().map(|stage| stage.planned.fingerprint);
             let phase = match (story.status.state, &story.script) {
+                (state, _) if story.is_damaged && !state.has_ended() => Phase::SetAside,
                 (JobState::Queued, Some(script)) => Phase::Queued(script.clone()),
                 (JobState::Running, _) if story.computed.is_some() => Phase::Computed,
                 (JobState::Running, _) => Phase::Running { stages: fingerprints.zip(0..).collect() },
                 (JobState::Committing, _) => Phase::Committing,
                 _ => continue,
             };
-            let (user, priority) = (story.status.user.clone(), story.status.priority);
-            jobs.insert(id, LiveJob { user, priority, phase, last_stage: None });
+            let inputs = (0..).zip(&story.stages).filter(|(_, stage)| stage.planned.feeds_planner).map(|(id, _)| id);
+            let job = LiveJob::new(story.status.user.clone(), story.status.priority, phase);
+            jobs.insert(id, LiveJob { planner_inputs: inputs.collect(), replans: story.replans, ..job });
         }
-        let decisions = decisions.into_iter().filter(|it| it.job().is_none_or(|job| jobs.contains_key(&job)));
+        let is_running = |job| jobs.get(&job).is_some_and(|job| matches!(job.phase, Phase::Running { .. }));
+        let decisions = decisions.iter().filter(|it| it.job().is_none_or(is_running)).cloned();
         let scheduler = Scheduler::restore(options.scheduler_config(), 0, decisions);
         let worker = |identity: &Arc<Identity>| Worker { identity: identity.clone(), link: None, probe: None };
         Self {
@@ -117,7 +141,7 @@ impl Desk {
             term,
             clock: Instant::now(),
             outbox: Outbox::default(),
-            broken: false,
+            broken: None,
             jobs,
             // The epoch is a slot number, and no slot holds a million submissions, so no id is ever reused.
             next_job: term.epoch << 20,
@@ -149,9 +173,18 @@ impl Desk {
     }
 
     fn step_with_report(&mut self, event: Event, mut report: Option<Bytes>) {
+        if self.broken.is_some() {
+            return;
+        }
         let now = self.now();
-        let step = AssertUnwindSafe(|| (!self.broken).then(|| self.scheduler.step(now, event)));
-        let Ok(Some(commands)) = catch_unwind(step) else { return self.broken = true };
+        let job = job_of(&event);
+        let is_planted = job.and_then(|job| self.jobs.get(&job)).map(|job| job.priority);
+        let is_planted = is_planted.is_some() && is_planted == self.options.panic_at_priority;
+        let step = AssertUnwindSafe(|| {
+            assert!(!(is_planted && matches!(event, Event::News(..))), "panicking, as --panic-at-priority asks");
+            self.scheduler.step(now, event)
+        });
+        let Ok(commands) = catch_unwind(step) else { return self.broken = Some(SchedulerPanic { job }) };
         let mut advanced = Vec::new();
         for command in commands {
             match command {
@@ -185,6 +218,12 @@ impl Desk {
                 tracing::warn!(worker = &*worker.identity.name, ?evidence, "worker lost");
                 (worker.link, worker.probe) = (None, None);
             }
+            scheduler::Record::InputChanged { task } => {
+                if let Some(job) = self.jobs.get_mut(&task.job).filter(|job| job.planner_inputs.contains(&task.stage)) {
+                    (job.last_stage, job.replans) = (None, job.replans + 1);
+                    self.record(Record::Replan(task.job, task.stage));
+                }
+            }
             _ => {}
         }
         self.record(Record::Decision(decision, report));
@@ -212,7 +251,7 @@ impl Desk {
         }
         let id = self.next_job;
         self.next_job += 1;
-        self.jobs.insert(id, LiveJob { user: name.clone(), priority, phase: Phase::Preparing, last_stage: None });
+        self.jobs.insert(id, LiveJob::new(name.clone(), priority, Phase::Preparing));
         self.record(Record::Submitted(id, ticket.clone()));
         self.introduced.clear();
         Ok(id)
@@ -237,7 +276,7 @@ impl Desk {
     }
 
     fn running(&self) -> impl Iterator<Item = &LiveJob> {
-        self.jobs.values().filter(|job| !matches!(job.phase, Phase::Preparing | Phase::Queued(_)))
+        self.jobs.values().filter(|job| !matches!(job.phase, Phase::Preparing | Phase::Queued(_) | Phase::SetAside))
     }
 
     /// Starts queued jobs: by priority, then the user with the fewest running, then age. Jobs of a lower priority do
@@ -288,10 +327,13 @@ impl Desk {
 
     /// Returns `None` if the job has ended.
     pub fn add_stage(&mut self, job: JobId, planned: PlannedStage) -> Option<StageId> {
-        let Phase::Running { stages } = &mut self.jobs.get_mut(&job)?.phase else { return None };
+        let LiveJob { phase: Phase::Running { stages }, planner_inputs, .. } = self.jobs.get_mut(&job)? else {
+            return None;
+        };
         let next = stages.len() as StageId;
         let stage = *stages.entry(planned.fingerprint).or_insert(next);
         if stage == next {
+            planner_inputs.extend(planned.feeds_planner.then_some(stage));
             let shape = Arc::new(planned.shape());
             self.record(Record::Stage(job, stage, Arc::new(planned)));
             self.step(Event::StagePlanned { job, stage, shape });
@@ -300,14 +342,16 @@ impl Desk {
     }
 
     /// Said in advance, so that the last report, the result and the end of a query take one write of the log.
-    pub fn expect_result(&mut self, id: JobId, last_stage: LastStage) {
-        self.jobs.entry(id).and_modify(|job| job.last_stage = Some(last_stage));
+    /// It is ignored if the plan was made before the latest of the job's `replans`.
+    pub fn expect_result(&mut self, id: JobId, replans: u32, last_stage: LastStage) {
+        let Some(job) = self.jobs.get_mut(&id).filter(|job| job.replans == replans) else { return };
+        job.last_stage = Some(last_stage);
         self.take_result(id);
     }
 
     /// Fixes the job's result and frees its workers, if its last stage is finished.
     fn take_result(&mut self, id: JobId) {
-        let Some(job) = self.jobs.get_mut(&id).filter(|_| !self.broken) else { return };
+        let Some(job) = self.jobs.get_mut(&id).filter(|_| self.broken.is_none()) else { return };
         let Some(last) = job.last_stage.take_if(|last| self.scheduler.is_finished(id, last.stage)) else { return };
         job.phase = Phase::Computed;
         self.record(Record::Computed(id, last.stage, last.schema));
@@ -335,6 +379,7 @@ impl Desk {
     pub fn end(&mut self, id: JobId, outcome: Outcome) -> bool {
         match (self.jobs.get(&id).map(|job| &job.phase), &outcome) {
             (Some(Phase::Committing), Outcome::Failed { .. } | Outcome::Cancelled { .. }) => return false,
+            (Some(Phase::SetAside), Outcome::Cancelled { .. }) => return false,
             (Some(Phase::Running { .. }), _) => self.step(Event::JobEnded(id)),
             _ => {}
         }
@@ -460,6 +505,16 @@ impl Desk {
             (worker.id, status)
         };
         self.scheduler.workers().into_iter().map(describe).collect()
+    }
+}
+
+fn job_of(event: &Event) -> Option<JobId> {
+    match event {
+        Event::JobSubmitted { job, .. } | Event::StagePlanned { job, .. } | Event::JobEnded(job) => Some(*job),
+        Event::News(_, News::Computing(attempt) | News::Finished(attempt, _) | News::Failed(attempt, _)) => {
+            Some(attempt.task.job)
+        }
+        _ => None,
     }
 }
 

@@ -17,11 +17,11 @@ use reweave_scheduler::JobId;
 use reweave_sql::Prepared;
 
 use crate::active::Active;
-use crate::commit;
 use crate::desk::LastStage;
 use crate::ledger::{self, Job, wait_for};
 use crate::planning::{apart, failed, fingerprint, prepare};
 use crate::record::{Outcome, PlannedStage, Record, Script};
+use crate::{commit, recovery};
 
 /// How long a job that needs a waiter goes on without one.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
@@ -55,6 +55,11 @@ pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<Submi
 
 impl Driver {
     async fn run(&self, submission: Option<Submission>) -> Outcome {
+        if submission.is_none()
+            && let Some(outcome) = recovery::settle(&self.active, self.id, &self.job).await
+        {
+            return outcome;
+        }
         let driver = self.clone();
         let script = match &submission {
             Some(submission) => fingerprint((&submission.script, &submission.parameters)),
@@ -98,11 +103,20 @@ impl Driver {
     }
 
     async fn compute(&self, prepared: &Prepared, settings: &Settings) -> Result<()> {
-        if self.job.borrow().computed.is_some() {
-            return Ok(());
+        while self.job.borrow().computed.is_none() {
+            let replans = self.job.borrow().replans;
+            let runner = StageRunner { driver: self.clone(), replans };
+            let planning = async {
+                reweave_planner::drive(prepared, settings, &runner).await?;
+                std::future::pending::<Result<()>>().await
+            };
+            // A new plan finds the stages that did not use the voided rows in the log, as a successor's does.
+            tokio::select! {
+                biased;
+                () = wait_for(&self.job, |story| (story.computed.is_some() || story.replans > replans).then_some(())) => {}
+                failed = planning => failed?,
+            }
         }
-        reweave_planner::drive(prepared, settings, self).await?;
-        wait_for(&self.job, |story| story.computed.is_some().then_some(())).await;
         Ok(())
     }
 
@@ -110,34 +124,44 @@ impl Driver {
     async fn retire(&self) {
         let status = self.job.borrow().status.clone();
         tracing::info!(job = status.id, user = status.user, error = status.error, "job {}", status.state.name());
-        commit::tidy(&self.active, &self.job).await;
+        // It is not known which of a damaged job's files were committed. The others expire after a later job.
+        if !self.job.borrow().is_damaged {
+            commit::tidy(&self.active, &self.job).await;
+        }
         let complain = |error| tracing::warn!(job = status.id, "cannot archive the job: {error:#}");
         commit::insist(|| self.active.history.add(self.id, &self.job), complain).await;
         self.active.decide(|desk| desk.record(Record::Archived(self.id)));
     }
 }
 
+/// Runs the stages of one plan of a job.
+struct StageRunner {
+    driver: Driver,
+    replans: u32,
+}
+
 #[async_trait]
-impl Runner for Driver {
+impl Runner for StageRunner {
     async fn run(&self, stage: Stage) -> Arc<Finished> {
+        let Driver { active, id: job, job: story } = &self.driver;
         let (fingerprint, result) = (stage.fingerprint(), result_of(&stage));
-        let id = self.active.decide(|desk| desk.known_stage(self.id, fingerprint)).or_else(|| {
+        let id = active.decide(|desk| desk.known_stage(*job, fingerprint)).or_else(|| {
             let planned = PlannedStage::new(fingerprint, stage);
-            self.active.decide(|desk| desk.add_stage(self.id, planned))
+            active.decide(|desk| desk.add_stage(*job, planned))
         });
         // Without an id the job has ended, and this future is about to be dropped.
-        let finished = || wait_for(&self.job, |story| story.stages.get(id? as usize)?.finished.clone());
+        let finished = || wait_for(story, |story| story.stages.get(id? as usize)?.finished.clone());
         if let Some((stage, (schema, needs_commit))) = id.zip(result) {
-            let options = wait_for(&self.job, |story| Some(story.settings.as_ref()?.options.clone())).await;
+            let options = wait_for(story, |story| Some(story.settings.as_ref()?.options.clone())).await;
             if options.skip_malformed {
                 // The last stage may read files too, so the share of bad lines is known only when it has finished.
                 finished().await;
-                let verdict = self.job.borrow().skipped_lines.check(options.max_malformed());
+                let verdict = story.borrow().skipped_lines.check(options.max_malformed());
                 if let Err(error) = verdict {
-                    self.active.decide(|desk| desk.end(self.id, Outcome::failure(error)));
+                    active.decide(|desk| desk.end(*job, Outcome::failure(error)));
                 }
             }
-            self.active.decide(|desk| desk.expect_result(self.id, LastStage { stage, schema, needs_commit }));
+            active.decide(|desk| desk.expect_result(*job, self.replans, LastStage { stage, schema, needs_commit }));
         }
         finished().await
     }

@@ -12,7 +12,7 @@ use reweave_scheduler::JobId;
 use reweave_sql::{Catalog, Description};
 use reweave_storage::{Slots, Stores};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::active::Active;
 use crate::event::Event;
@@ -65,7 +65,7 @@ impl Coordinator {
         let Process { state, address, .. } = &*self.process;
         let slots = Arc::new(Slots::new(state.store.clone(), state.root.clone().join("log")));
         let me = Holder::here(*address);
-        let (mut has_served, mut was_fenced) = (false, false);
+        let (mut has_served, mut was_fenced, started) = (false, false, Instant::now());
         loop {
             let term = async {
                 let mut log = Log::acquire(slots.clone(), me.clone(), was_fenced).await?;
@@ -79,7 +79,10 @@ impl Coordinator {
             };
             let Err(error) = term.await;
             let is_denied = error.downcast_ref().is_some_and(|error: &reweave_storage::Error| !error.is_transient());
-            if !has_served && (is_denied || error.is::<Unreadable>()) {
+            // Once the log has a holder the flags were right, and a store that is full, say, may be mended.
+            let is_new = async || !slots.list().await.is_ok_and(|stored| !stored.is_empty());
+            let is_misconfigured = is_denied && started.elapsed() < TAKEOVER_AFTER && is_new().await;
+            if !has_served && (is_misconfigured || error.is::<Unreadable>()) {
                 let reason = format!("cannot use --state: {}", reweave_storage::describe(&*error));
                 self.role.send_replace(Role::Failed(reason));
                 return;
@@ -147,7 +150,9 @@ impl Coordinator {
         let (priority, _) = planning::read_options(&submission)?;
         let (active, name) = (self.active()?, submission.id.clone());
         let (submitted_ms, needs_waiter) = (api::unix_ms(), submission.needs_waiter);
-        let ticket = Ticket { name: name.clone(), user: user.name.clone(), priority, submitted_ms, needs_waiter };
+        let script_hash = planning::script_hash(&submission);
+        let ticket =
+            Ticket { name: name.clone(), user: user.name.clone(), script_hash, priority, submitted_ms, needs_waiter };
         let opened = active.decide(|desk| match find(&active, &name) {
             Ok(_) => Ok(None),
             Err(_) => desk.submit(&ticket, user).map(|id| Some((id, active.ledger.lock().open(id, &ticket).clone()))),
@@ -157,7 +162,16 @@ impl Coordinator {
             tracing::info!(job = name, user = user.name, "job submitted");
             driver::spawn(&active, id, job, Some(submission));
         }
-        Ok(JobStatus { is_repeat, ..self.own_status(&name, user).await? })
+        // Otherwise the client would take another job's success for its own.
+        let status = self.status(&name).await?;
+        let conflict = if status.user != ticket.user {
+            format!("job {name} belongs to {}", status.user)
+        } else if status.script_hash != ticket.script_hash {
+            format!("job {name} was already submitted with another script or other --set values")
+        } else {
+            return Ok(JobStatus { is_repeat, ..status });
+        };
+        Err(Problem::new(ProblemKind::BadRequest, format!("{conflict}, so nothing was run: use a new --job-id")))
     }
 
     /// Fails unless the user owns the job, or is an admin.
@@ -179,12 +193,13 @@ impl Coordinator {
         }
     }
 
-    /// The status, once the job has ended or `limit` has passed.
+    /// The status, once the job has ended, its outcome is unknown, or `limit` has passed.
     pub async fn wait(&self, name: &str, limit: Duration) -> Result<JobStatus, Problem> {
         let active = self.active()?;
         if let Found::Live(_, job) = find(&active, name)? {
             let _waiter = job.borrow().waiters.as_ref().filter(|_| !limit.is_zero()).map(Waiters::join);
-            let ended = wait_for(&job, |story| story.status.state.has_ended().then_some(()));
+            let is_over = |state: JobState| state.has_ended() || state == JobState::Unknown;
+            let ended = wait_for(&job, |story| is_over(story.status.state).then_some(()));
             let _ = active.over.run_until_cancelled(timeout(limit, ended)).await.ok_or_else(standby)?;
         }
         self.status(name).await
@@ -193,7 +208,7 @@ impl Coordinator {
     /// Returns once the job is cancelled for good. Cancelling twice, or cancelling a failed job, is no error.
     pub async fn cancel(&self, name: &str, user: &User) -> Result<JobStatus, Problem> {
         let active = self.active()?;
-        self.own_status(name, user).await?;
+        self.own_status(name, user).await?.check_outcome_is_knowable()?;
         if let Found::Live(id, _) = find(&active, name)?
             && !active.decide(|desk| desk.end(id, Outcome::Cancelled { by: user.name.clone() }))
         {

@@ -4,10 +4,11 @@
 //! and workers are told only what is here, so nobody hears anything that a successor could take back.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use reweave_operators::{Report, Rows};
 use reweave_planner::{Finished, Settings, Split};
@@ -17,7 +18,9 @@ use reweave_sql::Prepared;
 use tokio::sync::watch;
 
 use crate::event::{Event, EventKind};
-use crate::record::{Identity, Outcome, PlannedStage, Record, Script, Ticket, workers_in};
+use crate::record::{Identity, Outcome, PlannedStage, Record, Script, Target, Ticket, workers_in};
+
+pub const DAMAGED: &str = "some of its records in the job log were damaged or missing; run it again with a new id";
 
 /// An outage of storage fails tasks on every worker, so only the first few are named.
 const MOST_TROUBLED_WORKERS: usize = 5;
@@ -63,6 +66,12 @@ pub struct Story {
     /// The stage that holds the result, and the result's schema.
     pub computed: Option<(StageId, Bytes)>,
     pub intent: Option<u64>,
+    /// How many [`Record::Replan`]s it has had.
+    pub replans: u32,
+    /// Set if some of its records are lost. Its stages and files are then unknown, and only its end still applies.
+    pub is_damaged: bool,
+    /// The copy that came with an intent.
+    target: Option<Target>,
     /// A finished query's rows.
     pub rows: Vec<Rows>,
     pub events: Vec<Event>,
@@ -102,7 +111,8 @@ pub struct StageStory {
     pub planned: Arc<PlannedStage>,
     status: StageStatus,
     tasks: Vec<TaskStory>,
-    /// Each task's first report. The planner sees only these, so that it plans the same again after a takeover.
+    /// Each task's first report, so that the planner plans the same again after a takeover. But rows that it copies
+    /// into later stages must be the latest.
     pub finished: Option<Arc<Finished>>,
 }
 
@@ -116,9 +126,9 @@ impl Ledger {
     /// Makes a job known, unless it is. This alone may come before its record, so that its client can wait on it.
     pub fn open(&mut self, id: JobId, ticket: &Ticket) -> &Job {
         self.jobs.entry(id).or_insert_with(|| {
-            let Ticket { name, user, priority, submitted_ms, needs_waiter } = ticket.clone();
+            let Ticket { name, user, script_hash, priority, submitted_ms, needs_waiter } = ticket.clone();
             watch::Sender::new(Story {
-                status: JobStatus { id: name, user, priority, submitted_ms, ..Default::default() },
+                status: JobStatus { id: name, user, script_hash, priority, submitted_ms, ..Default::default() },
                 waiters: needs_waiter.then(Waiters::default),
                 ..Default::default()
             })
@@ -127,7 +137,8 @@ impl Ledger {
 
     /// Their scripts were never logged, so only their clients can bring them back.
     pub fn forget_unprepared(&mut self) {
-        self.jobs.retain(|_, job| job.borrow().status.state != JobState::Preparing);
+        let is_unprepared = |story: &Story| story.status.state == JobState::Preparing && story.target.is_none();
+        self.jobs.retain(|_, job| !is_unprepared(&job.borrow()));
     }
 
     pub fn oldest_needed_slot(&self) -> Option<u64> {
@@ -140,8 +151,40 @@ impl Ledger {
             && workers_in(decision).all(|worker| self.workers.contains_key(&worker))
     }
 
+    /// Records may be missing here. Any job that has not ended may have had some.
+    pub fn note_gap(&mut self) {
+        self.jobs.values().for_each(|job| job.send_modify(|story| story.is_damaged |= !story.status.state.has_ended()));
+    }
+
+    /// A record that makes no sense damages its own job, and no other.
     pub fn apply(&mut self, slot: u64, time_ms: u64, record: Record) -> Result<()> {
+        let job = record.job();
+        let applied = catch_unwind(AssertUnwindSafe(|| self.try_apply(slot, time_ms, record)));
+        let applied = applied.unwrap_or_else(|_| Err(anyhow!("a record does not fit its job")));
+        applied.inspect_err(|_| job.into_iter().for_each(|job| self.change(job, |story| story.is_damaged = true)))
+    }
+
+    fn try_apply(&mut self, slot: u64, time_ms: u64, record: Record) -> Result<()> {
+        let is_damaged = record.job().and_then(|job| self.jobs.get(&job)).is_some_and(|job| job.borrow().is_damaged);
         match record {
+            Record::Target(job, ticket, target) => self.open(job, &ticket).send_modify(|story| {
+                story.is_damaged |= story.first_slot.is_none() || story.settings.is_none();
+                story.first_slot.get_or_insert(slot);
+                story.target = Some(target);
+            }),
+            Record::SetAside(job, ticket, target) => self.open(job, &ticket).send_modify(|story| {
+                (story.is_damaged, story.first_slot, story.target) = (true, Some(slot), target);
+            }),
+            Record::Ended(job, Outcome::Succeeded(None)) if is_damaged => {
+                self.change(job, |story| story.end(time_ms, Outcome::failure(DAMAGED)))
+            }
+            Record::Ended(job, outcome) => self.change(job, |story| story.end(time_ms, outcome)),
+            Record::Archived(job) => drop(self.jobs.remove(&job)),
+            _ if is_damaged => {}
+            Record::Replan(job, stage) => self.change(job, |story| {
+                (story.replans, story.has_strays) = (story.replans + 1, true);
+                story.stages[stage as usize].finished = None;
+            }),
             Record::Submitted(job, ticket) => self.open(job, &ticket).send_modify(|it| it.first_slot = Some(slot)),
             Record::Prepared(job, script) => self.change(job, |story| {
                 story.status.state = JobState::Queued;
@@ -166,9 +209,7 @@ impl Ledger {
                 story.status.state = JobState::Committing;
                 story.intent = Some(version);
             }),
-            Record::Ended(job, outcome) => self.change(job, |story| story.end(time_ms, outcome)),
             Record::Priority(job, priority) => self.change(job, |story| story.status.priority = priority),
-            Record::Archived(job) => drop(self.jobs.remove(&job)),
             Record::Worker(worker, identity) => drop(self.workers.insert(worker, identity)),
             Record::Resumed => self.for_live_jobs(|story| {
                 story.status.resumed += 1;
@@ -215,6 +256,20 @@ fn quietly(job: &Job, change: impl FnOnce(&mut Story)) {
 impl Story {
     pub fn full_status(&self) -> JobStatus {
         JobStatus { stages: self.stages.iter().map(|stage| stage.status.clone()).collect(), ..self.status.clone() }
+    }
+
+    pub fn ticket(&self) -> Ticket {
+        let JobStatus { id: name, user, script_hash, priority, submitted_ms, .. } = self.status.clone();
+        Ticket { name, user, script_hash, priority, submitted_ms, needs_waiter: false }
+    }
+
+    /// Where its commit would be, if it writes a table and has started.
+    pub fn target(&self) -> Option<Target> {
+        self.target.clone().or_else(|| {
+            let prepared: Prepared = serde_json::from_slice(&self.script.as_ref()?.prepared).ok()?;
+            let table = prepared.destination()?.location.to_string();
+            Some(Target { table, job_tag: self.settings.as_ref()?.job_tag.clone() })
+        })
     }
 
     /// The reports that hold the job's files or rows, in task order.
@@ -341,8 +396,10 @@ impl StageStory {
     fn finish(&mut self, time_ms: u64) {
         self.status.finished_ms.get_or_insert(time_ms);
         self.finished.get_or_insert_with(|| {
-            let first = |task: &TaskStory| task.first.clone().expect("every task of a finished stage has a report");
-            Arc::new(Finished { stage: self.status.stage, reports: self.tasks.iter().map(first).collect() })
+            let report = |task: &TaskStory| if self.planned.feeds_planner { &task.latest } else { &task.first }.clone();
+            let reports = self.tasks.iter().map(report).collect::<Option<_>>();
+            let reports = reports.expect("every task of a finished stage has a report");
+            Arc::new(Finished { stage: self.status.stage, reports })
         });
     }
 }

@@ -3,6 +3,8 @@
 //! Whoever writes the next slot is active. A successor writes a *claim* there, so the old holder's next write fails
 //! and it learns that it was fenced. Every slot names a *floor*, below which no live job has records. Slots below the
 //! floor are deleted, except claims: a holder may sleep for any length of time, and must still hit its fence.
+//!
+//! A slot that is missing or fails its checksum is a *gap*. It does not stop the slots after it from being read.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use reweave_protocol::control::Term;
 use reweave_storage::Slots;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
+use twox_hash::XxHash3_64;
 
 use crate::holder::Holder;
 
@@ -31,7 +34,7 @@ const SLOT_BYTES: usize = 4 << 20;
 const SLOTS_SPARED: u64 = 32;
 const PARALLEL_REQUESTS: usize = 64;
 /// Changes whenever an older coordinator's records can no longer be read.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Slot {
@@ -51,7 +54,7 @@ enum Content {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("slot {0} of the job log is damaged, or from another version of Reweave")]
+#[error("slot {0} of the job log is from another version of Reweave")]
 pub struct Unreadable(pub u64);
 
 #[derive(Debug, thiserror::Error)]
@@ -74,27 +77,40 @@ impl Log {
     /// other gone must not take turns for ever.
     pub async fn acquire(slots: Arc<Slots>, me: Holder, mut patient: bool) -> Result<Log> {
         loop {
-            let Some(mut last) = slots.list().await?.into_iter().max() else {
-                match Self::claim(&slots, 0, &me, rand::random(), 0).await? {
+            let stored = slots.list().await?;
+            let (mut last, mut newest) = (stored.last().copied(), None);
+            for &number in stored.iter().rev() {
+                newest = read(&slots, number).await?;
+                if newest.is_some() {
+                    break;
+                }
+            }
+            let (Some(last), Some(slot)) = (last.as_mut(), newest.as_mut()) else {
+                let first = last.map_or(0, |last| last + 1);
+                match Self::claim(&slots, first, &me, rand::random(), first).await? {
                     Some(log) => return Ok(log),
                     None => continue,
                 }
             };
             // A long job leaves too many slots to list them each time. Listing again mends any wrong turn from here.
             let mut since = Instant::now();
-            while let Some(slot) = read(&slots, last).await? {
+            while let Some(bytes) = slots.get(*last).await? {
+                // The holder and the floor of an earlier slot can stand in for those of a damaged one.
+                if let Some(newer) = decode(*last, &bytes)? {
+                    *slot = newer;
+                }
                 let listens = slot.holder.listens(&me).await;
                 patient &= listens != Some(true);
                 if since.elapsed() >= TAKEOVER_AFTER || (!patient && listens == Some(false)) {
-                    match Self::claim(&slots, last + 1, &me, slot.log, slot.floor).await? {
+                    match Self::claim(&slots, *last + 1, &me, slot.log, slot.floor).await? {
                         Some(log) => return Ok(log),
                         None => break,
                     }
                 }
                 sleep(WATCH_INTERVAL).await;
-                let newest = skip_ahead(&slots, last).await?;
-                if newest > last {
-                    (last, since) = (newest, Instant::now());
+                let newest = skip_ahead(&slots, *last).await?;
+                if newest > *last {
+                    (*last, since) = (newest, Instant::now());
                 }
             }
         }
@@ -102,7 +118,7 @@ impl Log {
 
     async fn claim(slots: &Arc<Slots>, number: u64, me: &Holder, log: u64, floor: u64) -> Result<Option<Log>> {
         let header = Slot { format: FORMAT, log, holder: me.clone(), floor, content: Content::Claim(rand::random()) };
-        if !slots.create(number, postcard::to_stdvec(&header)?.into()).await? {
+        if !slots.create(number, encode(&header)?).await? {
             return Ok(None);
         }
         // A claimant that slept may have filled a slot that was written and deleted meanwhile. Then there are later ones.
@@ -119,25 +135,23 @@ impl Log {
         self.header.floor
     }
 
-    /// Every batch from the floor to this holder's claim, each with the slot that it starts in.
-    pub fn history(&self) -> impl Stream<Item = Result<(u64, Vec<u8>)>> + use<> {
+    /// Every batch from the floor to this holder's claim, each with the slot that it starts in. A gap is a `None`.
+    pub fn history(&self) -> impl Stream<Item = Result<(u64, Option<Vec<u8>>)>> + use<> {
         let slots = self.slots.clone();
         let mut batch: Option<(u64, Vec<u8>)> = None;
         stream::iter(self.header.floor..self.epoch)
             .map(move |number| {
                 let slots = slots.clone();
-                async move {
-                    let slot = read(&slots, number).await?;
-                    Ok((number, slot.with_context(|| format!("slot {number} of the job log is missing"))?))
-                }
+                async move { Ok((number, read(&slots, number).await?)) }
             })
             .buffered(PARALLEL_REQUESTS)
             .try_filter_map(move |(number, slot)| {
-                let whole = match slot.content {
-                    Content::Claim(_) => batch.take().and(None),
-                    Content::Part { bytes, last } => {
+                let whole = match slot.map(|slot| slot.content) {
+                    None => Some((batch.take().map_or(number, |(first, _)| first), None)),
+                    Some(Content::Claim(_)) => batch.take().and(None),
+                    Some(Content::Part { bytes, last }) => {
                         batch.get_or_insert((number, Vec::new())).1.extend_from_slice(&bytes);
-                        batch.take_if(|_| last)
+                        batch.take_if(|_| last).map(|(first, bytes)| (first, Some(bytes)))
                     }
                 };
                 std::future::ready(Ok(whole))
@@ -154,7 +168,7 @@ impl Log {
         loop {
             let bytes = batch.split_to(batch.len().min(SLOT_BYTES));
             let slot = Slot { content: Content::Part { bytes, last: batch.is_empty() }, ..self.header.clone() };
-            let write = self.slots.create(self.next, postcard::to_stdvec(&slot)?.into());
+            let write = self.slots.create(self.next, encode(&slot)?);
             let ours = timeout(WRITE_TIMEOUT, write).await.context("the job log's storage does not answer")??;
             ensure!(ours, Fenced);
             self.stored.insert(self.next);
@@ -199,10 +213,26 @@ async fn skip_ahead(slots: &Slots, mut taken: u64) -> Result<u64> {
     Ok(taken)
 }
 
+/// Gives `None` if the slot is missing or damaged.
 async fn read(slots: &Slots, number: u64) -> Result<Option<Slot>> {
-    let Some(bytes) = slots.get(number).await? else { return Ok(None) };
-    let slot = postcard::from_bytes(&bytes).ok().filter(|slot: &Slot| slot.format == FORMAT);
-    slot.context(Unreadable(number)).map(Some)
+    slots.get(number).await?.map_or(Ok(None), |bytes| decode(number, &bytes))
+}
+
+fn encode(slot: &Slot) -> Result<Bytes> {
+    let mut bytes = postcard::to_stdvec(slot)?;
+    bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
+    Ok(bytes.into())
+}
+
+/// Another version's slots are an error, since taking them for damage would forget every live job.
+fn decode(number: u64, bytes: &[u8]) -> Result<Option<Slot>> {
+    let intact = bytes.split_last_chunk().filter(|(body, sum)| XxHash3_64::oneshot(body).to_le_bytes() == **sum);
+    match (intact, postcard::take_from_bytes::<Slot>(bytes)) {
+        (Some(_), Ok((slot, _))) if slot.format == FORMAT => Ok(Some(slot)),
+        // Format 2 had no checksum.
+        (Some(_), _) | (None, Ok((Slot { format: 2, .. }, []))) => Err(Unreadable(number).into()),
+        (None, _) => Ok(None),
+    }
 }
 
 #[cfg(test)]

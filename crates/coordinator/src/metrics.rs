@@ -46,7 +46,7 @@ impl Counters {
 pub fn render(counters: &Counters, is_active: bool, workers: &[WorkerStatus], states: &[JobState]) -> String {
     let mut worker_states = BTreeMap::from([("ready", 0)]);
     workers.iter().for_each(|worker| *worker_states.entry(&worker.state).or_default() += 1);
-    let live = [JobState::Preparing, JobState::Queued, JobState::Running, JobState::Committing];
+    let live = [JobState::Preparing, JobState::Queued, JobState::Running, JobState::Committing, JobState::Unknown];
     let live = live.map(|state| (state.name(), states.iter().filter(|&&other| other == state).count()));
     let ended = [("succeeded", counters.succeeded), ("failed", counters.failed), ("cancelled", counters.cancelled)];
     [

@@ -47,6 +47,9 @@ pub struct Options {
     /// Die at this step of a commit, to test recovery
     #[arg(long, env = "REWEAVE_CRASH_AT", hide = true)]
     pub crash_at: Option<CommitStep>,
+    /// Make the scheduler panic at each report from a job of this priority, to test recovery
+    #[arg(long, env = "REWEAVE_PANIC_AT_PRIORITY", hide = true)]
+    pub panic_at_priority: Option<i32>,
     /// The coordinator ends with its one client, so the job log and the history stay in memory.
     #[arg(skip)]
     pub throwaway: bool,

@@ -32,6 +32,12 @@ pub fn fingerprint(script: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(script)
 }
 
+/// Tells whether a job id is used again for the same work. It is stored, so it must not change between versions.
+pub fn script_hash(submission: &Submission) -> String {
+    let text = serde_json::json!([submission.script, submission.parameters]).to_string();
+    format!("{:032x}", twox_hash::XxHash3_128::oneshot(text.as_bytes()))
+}
+
 /// Runs work on a thread of its own, so that it can hog a core, panic or be abandoned without harm to other jobs.
 /// Dropping the future stops the work at its next `await`.
 pub async fn apart<T: Send + 'static>(

@@ -11,10 +11,12 @@ use reweave_protocol::Gate;
 use reweave_sql::Catalog;
 use reweave_storage::{Access, Stores, parse_location};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use url::Url;
 
+use crate::desk::SchedulerPanic;
 use crate::history::Folder;
 use crate::metrics::Counters;
 use crate::options::Options;
@@ -30,6 +32,8 @@ pub struct Process {
     pub state: Folder,
     pub rows: Folder,
     pub counters: Mutex<Counters>,
+    /// When the scheduler has panicked.
+    pub panics: Mutex<Vec<(Instant, SchedulerPanic)>>,
     pub drivers: TaskTracker,
     /// Scripts that are only explained or described take a thread each, and the queue of jobs does not count them.
     pub previews: Semaphore,
@@ -82,6 +86,7 @@ impl Process {
             state,
             rows,
             counters: Mutex::default(),
+            panics: Mutex::default(),
             drivers: TaskTracker::new(),
             previews: Semaphore::new(64),
             closing: CancellationToken::new(),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
+use reweave_operators::Sink;
 use reweave_planner::{Settings, Split, Stage};
 use reweave_protocol::api::Commit;
 use reweave_scheduler::{self as scheduler, Dependency, JobId, StageId, StageShape, TaskShape, WorkerId};
@@ -36,9 +37,29 @@ pub enum Record {
     Resumed,
     /// Replaces the ticket's priority, at any time before the job's end.
     Priority(JobId, i32),
+    /// A differing rerun has voided the rows of this stage, which the planner may have used. The job is planned again.
+    Replan(JobId, StageId),
+    /// Comes with each intent, so that the job can be settled even if its first records are damaged.
+    Target(JobId, Ticket, Target),
+    /// Some of the job's records are lost or unusable, so it runs nothing more. Its earlier records are not needed.
+    SetAside(JobId, Ticket, Option<Target>),
 }
 
 impl Record {
+    /// The job that this is about, unless it concerns all of them.
+    pub fn job(&self) -> Option<JobId> {
+        use Record::*;
+        match self {
+            Submitted(job, _) | Prepared(job, _) | Started(job, _) | Stage(job, ..) | StageFinished(job, _) => {
+                Some(*job)
+            }
+            Computed(job, ..) | Intent(job, ..) | Ended(job, _) | Archived(job) | Priority(job, _) => Some(*job),
+            Replan(job, _) | Target(job, ..) | SetAside(job, ..) => Some(*job),
+            Decision(decision, _) => decision.job(),
+            Worker(..) | Resumed => None,
+        }
+    }
+
     /// Whether a job or a client may be held up until this is durable.
     pub fn is_awaited(&self) -> bool {
         use scheduler::Record::{TaskFinished, TaskStarted};
@@ -50,14 +71,22 @@ impl Record {
 }
 
 /// Who asked for a job, and how.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ticket {
     /// The id that users know it by.
     pub name: String,
     pub user: String,
+    pub script_hash: String,
     pub priority: i32,
     pub submitted_ms: u64,
     pub needs_waiter: bool,
+}
+
+/// Where a job's commit would be found.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Target {
+    pub table: String,
+    pub job_tag: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,11 +121,13 @@ pub struct Identity {
 }
 
 /// A stage, encoded as workers will get it.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct PlannedStage {
     pub fingerprint: u128,
     pub title: String,
     pub durable: bool,
+    /// Whether the planner copies its rows into later stages, which are then wrong if those rows are voided.
+    pub feeds_planner: bool,
     pub plan: Bytes,
     pub tasks: Vec<Bytes>,
     pub outline: Arc<[PlannedTask]>,
@@ -118,6 +149,7 @@ impl PlannedStage {
             fingerprint,
             outline: outline.collect(),
             durable: stage.plan.is_durable(),
+            feeds_planner: stage.plan.branches.iter().any(|branch| matches!(branch.sink, Sink::Value { .. })),
             plan: stage.plan.encode(),
             tasks: stage.tasks.into_iter().map(|task| task.encode()).collect(),
             title: stage.title,

@@ -9,12 +9,11 @@ use std::ops::{BitOr, Shl};
 use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{SortOptions, cast, take};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type, SchemaRef};
-use arrow::row::{RowConverter, SortField};
 use datafusion::common::Result;
 use datafusion::physical_plan::aggregates::group_values::new_group_values;
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use itertools::Itertools;
-use reweave_shuffle::SortKey;
+use reweave_shuffle::{SortKey, encode_order};
 
 use crate::batches::{BATCH_ROWS, Batches, bytes_of};
 use crate::expression::schema_of;
@@ -249,7 +248,7 @@ fn dense_ranks(array: &ArrayRef) -> Result<Vec<u64>> {
         ranks.extend(groups.iter().map(|&group| group as u64));
     }
     let distinct = distinct.emit(datafusion::logical_expr::EmitTo::All)?;
-    let rows = RowConverter::new(vec![SortField::new(distinct[0].data_type().clone())])?.convert_columns(&distinct)?;
+    let rows = encode_order([(&distinct[0], SortOptions::default())])?;
     let mut sorted: Vec<_> = rows.iter().zip(0usize..).collect();
     sorted.sort_unstable();
     let mut rank_of_group = vec![0; sorted.len()];

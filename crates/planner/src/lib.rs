@@ -14,7 +14,8 @@
 //! | `join`, `aggregate`, `window`, `limit` | What each operator does with a key that is too large for one task |
 //!
 //! Two invariants carry recovery:
-//! - **Estimates affect balance, never answers.** Every plan is right for any data, including a rerun's.
+//! - **Estimates affect balance, never answers.** Every plan is right for any data, including a rerun's. The one
+//!   exception is the rows of a `Sink::Value`, and the runner must plan the job again if a rerun voids those.
 //! - **The same reports give the same stages**, and stages are named by their content. So resuming a job is running
 //!   the planner again, and a subplan that is used twice runs once.
 

@@ -108,6 +108,14 @@ impl Planner<'_> {
         }
     }
 
+    /// Output statistics describe only a task's first run, so they must not decide an answer. The rows of a
+    /// [`Sink::Value`] may: if a differing rerun voids them, the job is planned again.
+    async fn is_empty(&self, rows: &Fragment) -> Result<bool> {
+        let first = self.limit(rows.clone().truncate(0), 0, Some(1)).await?;
+        let finished = self.run(first, "check the end", |_| Sink::Value { most_bytes: self.value_bytes }).await?;
+        Ok(finished.reports.iter().all(|report| report.rows_out == 0))
+    }
+
     /// Each round is a stage or more, over the rows that the last round added.
     pub(crate) async fn lower_recursion(&self, plan: &RecursiveQuery) -> Result<Fragment> {
         let mut added = self.lower(&plan.static_term).await?;
@@ -126,7 +134,7 @@ impl Planner<'_> {
             }
             let (round, count) = self.share(added).await?;
             let so_far = all.map_or(Ok(round.clone()), |all| all.union(round.clone()))?;
-            if count == 0 {
+            if count == 0 && self.is_empty(&round).await? {
                 return Ok(so_far);
             }
             all = Some(so_far);

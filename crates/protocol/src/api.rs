@@ -22,7 +22,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Submission {
-    /// The same id again attaches to that job. If it is empty, the coordinator makes one up.
+    /// The same id again attaches to that job, and is refused with another script, other parameters or another user.
+    /// If it is empty, the coordinator makes one up.
     pub id: String,
     pub script: String,
     /// The values of `${name}`.
@@ -65,6 +66,9 @@ pub enum JobState {
     Running,
     /// Past the point of no return: it can no longer fail or be cancelled.
     Committing,
+    /// The job log is damaged where this job may have decided to commit. It runs nothing more, and ends once its table
+    /// shows that it has committed or that it never can.
+    Unknown,
     Succeeded,
     Failed,
     Cancelled,
@@ -81,6 +85,7 @@ impl JobState {
             Self::Queued => "queued",
             Self::Running => "running",
             Self::Committing => "committing",
+            Self::Unknown => "unknown",
             Self::Succeeded => "succeeded",
             Self::Failed => "failed",
             Self::Cancelled => "cancelled",
@@ -97,6 +102,8 @@ pub struct JobStatus {
     pub priority: i32,
     /// Empty if the script was rejected, since it may have been rejected for holding a secret.
     pub script: String,
+    /// A hash of the script and the parameters that were submitted.
+    pub script_hash: String,
     pub submitted_ms: u64,
     pub started_ms: Option<u64>,
     pub ended_ms: Option<u64>,
@@ -122,6 +129,18 @@ pub struct JobStatus {
     /// The workers that were lost, or fell silent and never came back, while it ran.
     pub lost_workers: Vec<String>,
     pub stages: Vec<StageStatus>,
+}
+
+impl JobStatus {
+    /// Fails if waiting for the job would not tell its outcome.
+    pub fn check_outcome_is_knowable(&self) -> Result<(), Problem> {
+        if self.state != JobState::Unknown {
+            return Ok(());
+        }
+        let reason = "the job log is damaged, and the job's table does not have its commit. The next commit to that \
+                      table settles it, such as one of the same script under a new id";
+        Err(Problem::new(ProblemKind::Unavailable, reason))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

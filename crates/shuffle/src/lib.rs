@@ -31,7 +31,7 @@ pub use block::{Corrupt, verify, whole_blocks};
 pub use column::typical_width;
 pub use output::Output;
 pub use reader::{Reader, Staged};
-pub use routing::{Cut, MAX_BUCKETS, Point, Routing, SortKey, Spread};
+pub use routing::{Cut, MAX_BUCKETS, Point, Routing, SortKey, Spread, encode_order};
 use serde::{Deserialize, Serialize};
 pub use writer::{Census, MAX_SAMPLED_ORDER_BYTES, Sample, Writer};
 

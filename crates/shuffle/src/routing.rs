@@ -135,11 +135,27 @@ impl Routing {
         if self.order.is_empty() {
             return Ok(None);
         }
-        let columns: Vec<ArrayRef> = self.order.iter().map(|key| batch.column(key.column).clone()).collect();
-        let fields = self.order.iter().zip(&columns);
-        let fields = fields.map(|(key, column)| SortField::new_with_options(column.data_type().clone(), key.options()));
-        RowConverter::new(fields.collect())?.convert_columns(&columns).map(Some)
+        encode_order(self.order.iter().map(|key| (batch.column(key.column), key.options()))).map(Some)
     }
+}
+
+/// Encodes rows so that they compare as bytes. This defines the order for both the routing and the sort.
+///
+/// `nulls_first` places only a column's own NULLs. One inside a struct or a list is larger than any value, as in
+/// PostgreSQL and DuckDB. Arrow has a single option for both, so a nested column follows one that says if it is NULL.
+pub fn encode_order<'a>(columns: impl IntoIterator<Item = (&'a ArrayRef, SortOptions)>) -> Result<Rows, ArrowError> {
+    let (mut arrays, mut fields) = (Vec::<ArrayRef>::new(), Vec::new());
+    for (array, mut options) in columns {
+        if array.data_type().is_nested() {
+            arrays.push(std::sync::Arc::new(arrow::compute::is_null(array)?));
+            let nulls_in_place = SortOptions { descending: options.nulls_first, ..options };
+            fields.push(SortField::new_with_options(DataType::Boolean, nulls_in_place));
+            options.nulls_first = options.descending;
+        }
+        arrays.push(array.clone());
+        fields.push(SortField::new_with_options(array.data_type().clone(), options));
+    }
+    RowConverter::new(fields)?.convert_columns(&arrays)
 }
 
 pub(crate) struct Router<'a> {

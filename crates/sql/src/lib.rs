@@ -92,11 +92,6 @@ pub async fn prepare(
     Ok(Prepared { catalog, script: script.source, tables, now, destination, plan: Some(plan) })
 }
 
-/// What [`Prepared::text`] would be.
-pub fn filled(script: &str, parameters: &BTreeMap<String, String>) -> Result<String> {
-    Ok(Source::fill(script, parameters)?.text)
-}
-
 impl Prepared {
     /// The script, with its `${names}` filled.
     pub fn text(&self) -> &str {

@@ -28,7 +28,7 @@ mod text;
 mod types;
 
 pub use error::{Error, Result, is_inaccessible, is_transient};
-pub use output::{Commit, Destination, Draft, WriteOptions, WrittenFile, write};
+pub use output::{Commit, Destination, Draft, FoundCommit, WriteOptions, WrittenFile, find_commit, write};
 pub use read::{Reading, read};
 pub use scan::Scan;
 pub use skipped::SkippedLines;

@@ -11,7 +11,7 @@ const TERM: Term = Term { log: 7, epoch: 0 };
 
 fn desk(max_running: usize, max_queued: usize) -> Desk {
     let options = Options { max_running, max_queued, ..Default::default() };
-    Desk::restore(Arc::new(options), TERM, &Ledger::default(), Vec::new())
+    Desk::restore(Arc::new(options), TERM, &Ledger::default(), &[])
 }
 
 fn hello(name: &str, incarnation: u64, address: &str) -> Hello {
@@ -33,7 +33,7 @@ fn connect(desk: &mut Desk, hello: Hello) -> Result<WorkerId, String> {
 }
 
 fn submit(desk: &mut Desk, user: &str, priority: i32) -> Result<JobId, ProblemKind> {
-    let ticket = Ticket { name: String::new(), user: user.into(), priority, submitted_ms: 0, needs_waiter: false };
+    let ticket = Ticket { user: user.into(), priority, ..Default::default() };
     let user = User { name: user.into(), admin: user == "admin", highest_priority: 1 };
     let id = desk.submit(&ticket, &user).map_err(|problem| problem.kind)?;
     desk.enqueue(id, Arc::new(Script { text: String::new(), options: Default::default(), prepared: Bytes::new() }));
@@ -56,8 +56,7 @@ fn story(desk: &mut Desk) -> Vec<String> {
 
 fn two_tasks() -> PlannedStage {
     let outline = (0..2).map(|task| PlannedTask { task, reads: Vec::new(), input_bytes: 1 }).collect();
-    let (title, plan, tasks, splits, bucket_bytes) = Default::default();
-    PlannedStage { fingerprint: 0, title, durable: false, plan, tasks, outline, splits, bucket_bytes }
+    PlannedStage { outline, ..Default::default() }
 }
 
 fn cancel(desk: &mut Desk, job: JobId) -> bool {
@@ -91,7 +90,7 @@ fn a_full_queue_does_not_keep_out_a_higher_priority() {
 #[test]
 fn one_user_can_neither_fill_the_queue_nor_outrank_the_rest() {
     let options = Options { max_per_user: 2, ..Default::default() };
-    let mut desk = Desk::restore(Arc::new(options), TERM, &Ledger::default(), Vec::new());
+    let mut desk = Desk::restore(Arc::new(options), TERM, &Ledger::default(), &[]);
     assert_eq!(submit(&mut desk, "ann", 2), Err(ProblemKind::Forbidden));
     let answers = ["ann", "ann", "ann", "bob", "admin", "admin", "admin"].map(|user| submit(&mut desk, user, 1));
     assert_eq!(answers, [Ok(0), Ok(1), Err(ProblemKind::Busy), Ok(2), Ok(3), Ok(4), Ok(5)]);
@@ -106,7 +105,7 @@ fn starts(desk: &mut Desk) -> Vec<u32> {
 }
 
 fn desk_expecting(expected_workers: u32) -> Desk {
-    Desk::restore(Arc::new(Options { expected_workers, ..Default::default() }), TERM, &Ledger::default(), Vec::new())
+    Desk::restore(Arc::new(Options { expected_workers, ..Default::default() }), TERM, &Ledger::default(), &[])
 }
 
 #[test]
@@ -155,7 +154,7 @@ fn a_successor_plans_a_new_job_for_all_the_workers_that_it_inherits() {
         }
         ledger.apply(0, time_ms, record).unwrap();
     }
-    let mut new = Desk::restore(old.options, Term { epoch: 1, ..TERM }, &ledger, decisions);
+    let mut new = Desk::restore(old.options, Term { epoch: 1, ..TERM }, &ledger, &decisions);
     let job = submit(&mut new, "bob", 0).unwrap();
     let has_started = workers().map(|hello| {
         connect(&mut new, hello).unwrap();
@@ -171,7 +170,7 @@ fn the_last_report_of_a_query_ends_it_and_nothing_before_that_hurries_the_log() 
     let sender = desk.workers[&worker].link.as_ref().unwrap().sender.clone();
     let job = submit(&mut desk, "ann", 0).unwrap();
     let stage = desk.add_stage(job, PlannedStage { durable: true, ..two_tasks() }).unwrap();
-    desk.expect_result(job, LastStage { stage, schema: Bytes::new(), needs_commit: false });
+    desk.expect_result(job, 0, LastStage { stage, schema: Bytes::new(), needs_commit: false });
     assert!(std::mem::take(&mut desk.outbox).is_awaited);
 
     let is_awaited = [0, 1].map(|index| {

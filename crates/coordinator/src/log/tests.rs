@@ -18,7 +18,7 @@ async fn acquire(slots: &Arc<Slots>, host: &str) -> Log {
 }
 
 async fn batches(log: &Log) -> Vec<Vec<u8>> {
-    log.history().map_ok(|(_, batch)| batch).try_collect().await.unwrap()
+    log.history().map_ok(|(_, batch)| batch.unwrap()).try_collect().await.unwrap()
 }
 
 async fn write_and_forget(log: &mut Log, batches: u64) {

@@ -9,6 +9,7 @@ mod condition;
 mod header;
 mod options;
 mod schema;
+mod search;
 mod write;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use url::Url;
 
 pub use commit::{Commit, Draft};
 pub use options::WriteOptions;
+pub use search::{FoundCommit, find_commit};
 pub use write::write;
 
 use crate::delta::{LOG_FOLDER, Log, PinnedVersion};
