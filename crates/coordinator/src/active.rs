@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::desk::{Desk, Outbox};
 use crate::history::History;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Story};
 use crate::log::{LEASE_INTERVAL, Log, TAKEOVER_AFTER};
 use crate::options::CommitStep;
 use crate::process::Process;
@@ -48,7 +48,8 @@ impl Active {
             let history = History::open(process.state.clone(), process.rows.clone());
             let (history, (mut ledger, decisions)) = tokio::try_join!(history, recovery::replay(batches))?;
             // The record that such a job was archived may be among those that are lost.
-            ledger.jobs.retain(|_, job| !(job.borrow().is_damaged && history.has(&job.borrow().status.id)));
+            let is_archived = |story: &Story| story.is_damaged && history.has(&story.status.id);
+            ledger.jobs.retain(|_, job| !is_archived(&job.borrow()));
             let desk = tokio::task::block_in_place(|| recovery::restore_desk(&process, term, &ledger, &decisions));
             let (desk, ledger, over) = (Mutex::new(desk), Mutex::new(ledger), process.stopped.child_token());
             let (has_mail, is_awaited, last_write) = (Notify::new(), Notify::new(), Mutex::new(Instant::now()));

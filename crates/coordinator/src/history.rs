@@ -98,7 +98,8 @@ impl History {
     }
 
     pub async fn add(&self, id: JobId, job: &Job) -> Result<()> {
-        let (status, parts) = (job.borrow().full_status(), job.borrow().rows.clone());
+        let status = job.borrow().full_status();
+        let parts = job.borrow().rows.clone();
         let events = job.borrow().events.clone();
         let events = tokio::task::spawn_blocking(move || {
             let mut lines = BufWriter::new(zstd::Encoder::new(Vec::new(), 1)?);

@@ -33,6 +33,8 @@ pub struct Ledger {
 }
 
 /// Those who wait on a job are woken by every record but the scheduler's decisions, which are many.
+///
+/// Never borrow it twice in one statement: a writer that comes in between would deadlock with the second borrow.
 pub type Job = watch::Sender<Story>;
 
 pub async fn wait_for<T>(job: &Job, mut find: impl FnMut(&Story) -> Option<T>) -> T {

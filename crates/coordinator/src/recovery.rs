@@ -103,16 +103,18 @@ pub fn restore_desk(process: &Process, term: Term, ledger: &Ledger, decisions: &
 ///
 /// A log that has lost its last slots looks whole, so the table is asked about every job that has no intent.
 pub async fn settle(active: &Active, id: JobId, job: &Job) -> Option<Outcome> {
-    let (is_damaged, has_intent) = (job.borrow().is_damaged, job.borrow().intent.is_some());
-    let (target, submitted_ms) = (job.borrow().target(), job.borrow().status.submitted_ms);
-    let Some((table, tag)) = target.and_then(|it| Some((it.table.parse().ok()?, it.job_tag))) else {
+    let (is_damaged, has_intent, ticket, target) = {
+        let story = job.borrow();
+        (story.is_damaged, story.intent.is_some(), story.ticket(), story.target())
+    };
+    let Some((table, tag)) = target.clone().and_then(|it| Some((it.table.parse().ok()?, it.job_tag))) else {
         return is_damaged.then(|| Outcome::failure(DAMAGED));
     };
     if has_intent && !is_damaged {
         return None;
     }
     let look = || async {
-        match find_commit(&table, &tag, submitted_ms, &active.process.stores).await {
+        match find_commit(&table, &tag, ticket.submitted_ms, &active.process.stores).await {
             Err(error) if is_damaged || error.is_transient() => Err(error),
             found => Ok(found.unwrap_or_default()),
         }
@@ -126,8 +128,7 @@ pub async fn settle(active: &Active, id: JobId, job: &Job) -> Option<Outcome> {
         job.send_modify(|story| story.status.waiting_for = None);
         if let Some(reweave_tables::FoundCommit { version, files, rows }) = found {
             // The committed files may not be those that the log knows of, and must not be tidied away.
-            let set_aside = Record::SetAside(id, job.borrow().ticket(), job.borrow().target());
-            active.decide(|desk| desk.record(set_aside));
+            active.decide(|desk| desk.record(Record::SetAside(id, ticket, target)));
             return Some(Outcome::Succeeded(Some(Commit { location: show_location(&table), version, files, rows })));
         }
         // An intent names a version that was free then, so none can name a later one than is free now.
