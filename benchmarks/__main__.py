@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness import ROOT
 
-from . import jobs, losses, operators, overruns, queries, sharing
+from . import jobs, losses, operators, overruns, queries, sharing, stores
 from .bench import Bench
 
 BENCHMARKS = [
@@ -21,6 +21,8 @@ BENCHMARKS = [
     jobs.memory,
     overruns.overruns,
     jobs.scaling,
+    stores.stores,
+    stores.listing,
     losses.faults,
     losses.predictions,
     losses.stress,

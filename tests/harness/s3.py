@@ -2,6 +2,7 @@
 
 import http.client
 import json
+from collections import Counter
 from pathlib import Path
 from urllib.parse import urlencode
 
@@ -44,10 +45,14 @@ class S3:
         """How often each fault has struck."""
         return {name.replace("-", "_"): count for name, count in self._control("GET").items()}
 
-    def _control(self, method, query=""):
+    def requests(self):
+        """How many `downloads` and `listings` have been asked for."""
+        return Counter(self._control("GET", path="_requests"))
+
+    def _control(self, method, query="", path="_faults"):
         connection = http.client.HTTPConnection(self.address)
         try:
-            connection.request(method, f"/_faults?{query}")
+            connection.request(method, f"/{path}?{query}")
             return json.load(connection.getresponse())
         finally:
             connection.close()

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
-use itertools::Itertools;
 use object_store::ObjectStoreExt;
-use reweave_storage::{Access, Stores, describe, expand_braces, parse_location};
+use reweave_storage::{Access, Stores, describe, expand_braces, list_folder, parse_location};
 use reweave_tables::{Definition, Error, Format};
 
 use crate::Result;
@@ -26,7 +25,8 @@ fn format_of(name: &str) -> Option<Format> {
 /// A Delta log decides. Otherwise the first data file does, with the `name=value` folders above it.
 async fn inspect_folder(location: &str, stores: &Stores) -> Result<(Format, Vec<String>)> {
     let first = expand_braces(location)?.into_iter().next().unwrap_or_default();
-    let (store, folder) = stores.open(&parse_location(&first)?, Access::Read)?;
+    let url = parse_location(&first)?;
+    let (store, folder) = stores.open(&url, Access::Read)?;
     if store.head(&folder).await.is_ok_and(|file| file.size > 0) {
         let declare = "declare it with CREATE EXTERNAL TABLE name STORED AS CSV LOCATION '...'";
         let remedy = match location.rsplit('.').next() {
@@ -43,9 +43,8 @@ async fn inspect_folder(location: &str, stores: &Stores) -> Result<(Format, Vec<
     if store.list(Some(&folder.clone().join("_delta_log"))).try_next().await.map_err(unreadable)?.is_some() {
         return Ok((Format::Delta, Vec::new()));
     }
-    let files: Vec<_> =
-        store.list(Some(&folder)).map_ok(|file| file.location).try_collect().await.map_err(unreadable)?;
-    let found = files.iter().sorted().find_map(|file| {
+    let files = list_folder(store, &url, &folder).await.map_err(unreadable)?;
+    let found = files.iter().map(|file| &file.location).find_map(|file| {
         let names: Vec<String> = file.prefix_match(&folder)?.map(|name| name.as_ref().to_owned()).collect();
         let (name, folders) = names.split_last().filter(|_| !names.iter().any(|name| name.starts_with(['_', '.'])))?;
         let partition_columns = folders.iter().filter_map(|folder| Some(folder.split_once('=')?.0.to_owned()));

@@ -6,6 +6,7 @@
 mod braces;
 mod create;
 mod folder;
+mod list;
 mod location;
 mod options;
 mod s3;
@@ -22,6 +23,7 @@ use url::Url;
 
 pub use braces::expand_braces;
 pub use create::{Slots, create_if_absent};
+pub use list::list_folder;
 pub use location::{absolute_location, parse_location, show_location, url_of};
 pub use options::StorageOptions;
 pub use wording::describe;

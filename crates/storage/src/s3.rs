@@ -7,18 +7,18 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    SpawnedReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
 use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Result;
 use crate::options::ANY_BUCKET;
 use crate::wording::awaited;
 
-/// Reads are small ranges, so a silent server is given up on soon. An upload may be a whole Parquet file.
+/// A read that runs out of time is resumed, so a silent server can be given up on soon. An upload may be a whole Parquet file.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 const UPLOAD_BYTES: usize = 1 << 20;
@@ -117,7 +117,7 @@ impl SharedClient {
                 .with_timeout(if is_upload { UPLOAD_TIMEOUT } else { REQUEST_TIMEOUT })
                 .with_pool_max_idle_per_host(4)
                 .with_pool_idle_timeout(Duration::from_secs(15));
-            SpawnedReqwestConnector::new(self.runtime.clone()).connect(&options).map_err(|error| error.to_string())
+            ReqwestConnector::default().connect(&options).map_err(|error| error.to_string())
         });
         let client =
             client.clone().map_err(|why| HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(why)))?;
@@ -131,7 +131,10 @@ impl SharedClient {
             }
         };
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
-        let response = client.execute(request).await.map_err(failed)?;
+        // The connection belongs to the runtime that opens it. The body is left to the caller, so the server sends no
+        // faster than that reads; the library's own connector for this would buffer all of it.
+        let response = AbortOnDropHandle::new(self.runtime.spawn(async move { client.execute(request).await })).await;
+        let response = response.map_err(|error| HttpError::new(HttpErrorKind::Interrupted, error))?.map_err(failed)?;
         if !is_listing && !response.status().is_client_error() {
             return Ok(response);
         }

@@ -6,17 +6,21 @@
 //!
 //! A store takes tens of milliseconds to answer, in which a core parses megabytes. So a task requests all that it will
 //! read, in order and from one file into the next, as far ahead as its [`Window`] allows.
+//!
+//! S3 limits requests and charges for each, so they are long. Their size does not depend on the window: an answer is
+//! taken from its connection a chunk at a time, as room is made, and meanwhile the server waits.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::channel::mpsc;
+use bytes::{BufMut, Bytes, BytesMut};
+use futures::channel::{mpsc, oneshot};
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore};
-use reweave_storage::{Access, Stores};
+use object_store::{GetOptions, GetResult, ObjectStore};
+use reweave_storage::{Access, Stores, show_location};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -25,9 +29,15 @@ use crate::{Error, File, Result};
 
 /// Bounds a task's connections, however small its files are.
 pub(crate) const REQUESTS_AHEAD: usize = 16;
-const CHUNK_BYTES: u64 = 2 << 20;
+const CHUNK_BYTES: u64 = 1 << 20;
+/// Shorter requests would pass S3's 5,500 a second on a cluster of 600 cores. Longer ones would leave a large file with
+/// too few connections, each of which gives less than a core can parse.
+const REQUEST_BYTES: u64 = 16 << 20;
 /// Chunks that are fetched on demand start small, since one is often enough, and grow, since each costs a wait.
 const CHUNK_BYTES_ON_DEMAND: Range<u64> = 256 << 10..8 << 20;
+
+const CHANGED: &str = "the file has changed since the job was submitted";
+const MISSING: &str = "the file has been deleted, or is not mounted here";
 
 pub(crate) type Fetch<T = Bytes> = BoxFuture<'static, Result<T>>;
 
@@ -50,27 +60,69 @@ impl Source {
     }
 
     async fn get(self, range: Range<u64>) -> Result<Bytes> {
+        if range.is_empty() && range.end <= self.file.size {
+            return Ok(Bytes::new());
+        }
+        self.request(range).await?.bytes().await.map_err(|error| self.explain(error))
+    }
+
+    async fn request(&self, range: Range<u64>) -> Result<GetResult> {
         let File { url, size, version, .. } = &*self.file;
         if range.end > *size {
             return Err(Error::about(url, "the file is corrupt: it points past its own end"));
         }
-        if range.is_empty() {
-            return Ok(Bytes::new());
-        }
-        let changed = || Error::inaccessible(url, "the file has changed since the job was submitted");
-        let explain = |error| match error {
-            object_store::Error::NotFound { .. } => {
-                Error::inaccessible(url, "the file has been deleted, or is not mounted here")
-            }
-            object_store::Error::Precondition { .. } => changed(),
-            error => Error::caused(url, &error),
-        };
         let options = GetOptions::new().with_range(Some(range)).with_if_match(version.clone());
-        let found = self.store.get_opts(&self.path, options).await.map_err(explain)?;
-        if found.meta.size != *size {
-            return Err(changed());
+        let found = self.store.get_opts(&self.path, options).await.map_err(|error| self.explain(error))?;
+        if found.meta.size == *size { Ok(found) } else { Err(Error::inaccessible(url, CHANGED)) }
+    }
+
+    fn explain(&self, error: object_store::Error) -> Error {
+        let url = &self.file.url;
+        match error {
+            object_store::Error::NotFound { .. } => Error::inaccessible(url, MISSING),
+            object_store::Error::Precondition { .. } => Error::inaccessible(url, CHANGED),
+            error => Error::caused(url, &error),
         }
-        found.bytes().await.map_err(explain)
+    }
+}
+
+/// One long request, whose answer is taken a chunk at a time.
+struct Download {
+    source: Source,
+    /// What has not yet come from the store.
+    range: Range<u64>,
+    body: Option<BoxStream<'static, object_store::Result<Bytes>>>,
+    /// What has come and has not yet been taken.
+    received: Bytes,
+}
+
+impl Download {
+    async fn take(&mut self, length: u64) -> Result<Bytes> {
+        if self.body.is_none() && self.range.start + length == self.range.end {
+            return self.source.clone().get(self.range.clone()).await;
+        }
+        let mut chunk = BytesMut::with_capacity(length as usize).limit(length as usize);
+        while chunk.has_remaining_mut() {
+            if self.received.is_empty() {
+                self.received = self.receive().await?;
+                self.range.start += self.received.len() as u64;
+            }
+            chunk.put(self.received.split_to(self.received.len().min(chunk.remaining_mut())));
+        }
+        Ok(chunk.into_inner().freeze())
+    }
+
+    async fn receive(&mut self) -> Result<Bytes> {
+        // A slow query can leave an answer unread for longer than the store's client will resume it. That is no fault of
+        // the store's, so only a failure of a new request counts.
+        if let Some(body) = &mut self.body
+            && let Some(Ok(bytes)) = body.next().await
+        {
+            return Ok(bytes);
+        }
+        let body = self.body.insert(self.source.request(self.range.clone()).await?.into_stream());
+        let bytes = body.try_next().await.map_err(|error| self.source.explain(error))?;
+        bytes.ok_or_else(|| Error::Transient(format!("{}: the answer was empty", show_location(&self.source.file.url))))
     }
 }
 
@@ -102,7 +154,7 @@ impl Window {
         requests: usize,
         download: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Fetch<T> {
-        let least = u64::from(self.bytes.div_ceil(REQUESTS_AHEAD as u32)) * requests.max(1) as u64;
+        let least = u64::from(self.bytes.div_ceil(REQUESTS_AHEAD as u32)) * requests as u64;
         let share = bytes.max(least).min(self.bytes.into());
         let room = self.room.clone().acquire_many_owned(share as u32).await;
         let runtime = self.runtime.clone();
@@ -134,12 +186,27 @@ impl Chunks {
         let (start, end) = (self.demanded.end, end.min(source.file.size));
         (self.requested, self.demanded) = (Some(requested), end..end);
         async move {
-            // Even an empty file takes its turn, or all of them would be open at once.
-            for start in (start..end.max(start + 1)).step_by(CHUNK_BYTES as usize) {
-                let end = end.min(start + CHUNK_BYTES);
-                if sender.unbounded_send(window.request(end - start, 1, source.clone().get(start..end)).await).is_err()
-                {
-                    return;
+            // A disk charges nothing for a request, and its client would stream a long one in tiny reads.
+            let request_bytes = if source.file.url.has_host() { REQUEST_BYTES } else { CHUNK_BYTES };
+            for range in divided(start..end, request_bytes) {
+                let download =
+                    Download { source: source.clone(), range: range.clone(), body: None, received: Bytes::new() };
+                // Each chunk gets the download from the one before it.
+                let mut turn = std::future::ready(Ok(download)).boxed();
+                for chunk in divided(range.clone(), CHUNK_BYTES) {
+                    let ((pass_on, next_turn), length) = (oneshot::channel(), chunk.end - chunk.start);
+                    let turn = std::mem::replace(&mut turn, next_turn.boxed());
+                    let take = async move {
+                        let mut download =
+                            turn.await.map_err(|_| Error::Transient("an earlier chunk failed".into()))?;
+                        let bytes = download.take(length).await?;
+                        let _ = pass_on.send(download);
+                        Ok(bytes)
+                    };
+                    let requests = usize::from(chunk.end == range.end);
+                    if sender.unbounded_send(window.request(length, requests, take).await).is_err() {
+                        return;
+                    }
                 }
             }
         }
@@ -159,4 +226,10 @@ impl Chunks {
         }
         self.source.fetch(start..self.demanded.end).await.map(Some)
     }
+}
+
+/// An empty range has one part, so that even an empty file takes its turn. Otherwise all of them would be open at once.
+fn divided(range: Range<u64>, most: u64) -> impl Iterator<Item = Range<u64>> {
+    let starts = (range.start..range.end.max(range.start + 1)).step_by(most as usize);
+    starts.map(move |start| start..range.end.min(start + most))
 }

@@ -1,6 +1,7 @@
 //! Finds the data files of a table: all that are under its locations, except names that start with `_` or `.`.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -8,7 +9,9 @@ use glob::{MatchOptions, Pattern};
 use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
-use reweave_storage::{Access, Stores, expand_braces, is_transient, parse_location, show_location, url_of};
+use reweave_storage::{
+    Access, Stores, expand_braces, is_transient, list_folder, parse_location, show_location, url_of,
+};
 use url::Url;
 
 use crate::delta::LOG_FOLDER;
@@ -59,13 +62,12 @@ async fn list_one(location: &Url, format: Format, stores: &Stores) -> Result<Opt
     let folder_url = url_of(location, &folder);
     let enclosing =
         async { if format == Format::Parquet { enclosing_table(&folder_url, stores).await } else { Ok(None) } };
-    let (found, enclosing) = try_join(objects_at(&*store, location, &folder), enclosing).await?;
-    let Some(mut found) = found else { return Ok(None) };
+    let (found, enclosing) = try_join(objects_at(&store, location, &folder), enclosing).await?;
+    let Some(found) = found else { return Ok(None) };
     // A single file that is asked for by name means just its own rows.
     if let Some(table) = enclosing.filter(|_| found.iter().all(|file| file.location != whole)) {
         return Err(in_delta_table(location, &table));
     }
-    found.sort_unstable_by(|a, b| a.location.cmp(&b.location));
     let table_of = |file: &ObjectMeta| {
         let is_below = file.location.parts().skip(location_depth).any(|name| name.as_ref() == LOG_FOLDER);
         is_below.then(|| file.location.parts().take_while(|name| name.as_ref() != LOG_FOLDER).collect::<Path>())
@@ -120,9 +122,13 @@ pub(crate) async fn enclosing_table(location: &Url, stores: &Stores) -> Result<O
     Ok(try_join_all(searches).await?.into_iter().flatten().next_back())
 }
 
-/// What is under a folder, or the one file of that name.
-pub(crate) async fn objects_at(store: &dyn ObjectStore, url: &Url, path: &Path) -> Result<Option<Vec<ObjectMeta>>> {
-    let found: Vec<_> = store.list(Some(path)).try_collect().await.map_err(|error| Error::caused(url, &error))?;
+/// What is under a folder, in the order of the names, or the one file of that name.
+pub(crate) async fn objects_at(
+    store: &Arc<dyn ObjectStore>,
+    url: &Url,
+    path: &Path,
+) -> Result<Option<Vec<ObjectMeta>>> {
+    let found = list_folder(store.clone(), url, path).await.map_err(|error| Error::caused(url, &error))?;
     if !found.is_empty() || path.is_root() || !url.has_host() && std::path::Path::new(&format!("/{path}")).is_dir() {
         return Ok(Some(found));
     }

@@ -4,11 +4,13 @@
 //! The pieces of a file hold each of its rows exactly once. Sizes are estimates, which affect only balance.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::str::FromStr;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::physical_expr::PhysicalExpr;
+use itertools::Itertools;
 use reweave_storage::Stores;
 use serde::{Deserialize, Serialize};
 use url::Url;
@@ -166,6 +168,19 @@ impl Table {
     /// Tasks of at most `task_bytes`, in the order of the files. Only a file that cannot be split makes a larger
     /// one. No files make no tasks.
     pub fn divide(&self, files: &[&File], task_bytes: u64) -> Vec<Vec<FilePart>> {
+        let hashed = |index: u64| BuildHasherDefault::<DefaultHasher>::new().hash_one(index);
+        // A trial: the variable chooses among the candidates.
+        match std::env::var("REWEAVE_SPREAD").as_deref() {
+            Ok("hash") => {
+                (0..).zip(self.pack(files, task_bytes)).sorted_by_key(|it| hashed(it.0)).map(|it| it.1).collect()
+            }
+            Ok("tasks") => spread(self.pack(files, task_bytes)).collect(),
+            Ok("files") => self.pack(&spread(files.to_vec()).collect_vec(), task_bytes),
+            _ => self.pack(files, task_bytes),
+        }
+    }
+
+    fn pack(&self, files: &[&File], task_bytes: u64) -> Vec<Vec<FilePart>> {
         let mut tasks: Vec<Vec<FilePart>> = Vec::new();
         let mut filled = 0;
         for &file in files {
@@ -183,4 +198,11 @@ impl Table {
         }
         tasks
     }
+}
+
+/// Reorders neighbours so that every stretch of the result draws evenly on all of the original order. Item `i` goes to
+/// the place of the fraction of `i` times the golden ratio, which of all sequences leaves the most even gaps.
+fn spread<T>(items: Vec<T>) -> impl Iterator<Item = T> {
+    const GOLDEN_RATIO: u64 = 0x9E37_79B9_7F4A_7C15;
+    (0_u64..).zip(items).sorted_by_key(|(index, _)| index.wrapping_mul(GOLDEN_RATIO)).map(|(_, item)| item)
 }

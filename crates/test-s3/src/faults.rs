@@ -1,9 +1,9 @@
 //! The ways in which a store lets its clients down, drawn from a seed and counted, so a test can check that they fired.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
@@ -40,6 +40,12 @@ pub struct Plan {
     /// Waits this long before every answer
     #[arg(long, default_value_t)]
     delay_ms: u64,
+    /// Sends at most this many MB a second, over all connections together
+    #[arg(long, value_name = "MB")]
+    bandwidth: Option<f64>,
+    /// Answers 503 SlowDown to downloads beyond this many a second from one folder, as S3 does for a prefix
+    #[arg(long, value_name = "N")]
+    prefix_limit: Option<u32>,
     /// Spares the requests whose path and query lack this text
     #[arg(long, default_value_t, value_name = "TEXT")]
     only: String,
@@ -60,12 +66,20 @@ enum Fault {
     Cut,
     CutListing,
     ExpireToken,
+    PrefixLimit,
 }
 
+#[derive(Default)]
 struct State {
     plan: Plan,
     random: fastrand::Rng,
     fired: BTreeMap<Fault, u64>,
+    /// How many downloads and listings have been asked for.
+    requests: BTreeMap<&'static str, u64>,
+    /// For each folder, the times of its downloads in the last second.
+    recent_reads: HashMap<String, VecDeque<Instant>>,
+    /// When all that has been let through so far will have been sent, at the plan's bandwidth.
+    link_free_at: Option<Instant>,
 }
 
 pub struct Server {
@@ -77,7 +91,7 @@ impl Server {
     pub fn new(s3: S3Service, plan: Plan) -> Server {
         Server {
             s3,
-            state: Mutex::new(State { random: fastrand::Rng::with_seed(plan.seed), plan, fired: BTreeMap::new() }),
+            state: Mutex::new(State { random: fastrand::Rng::with_seed(plan.seed), plan, ..State::default() }),
         }
     }
 
@@ -85,12 +99,16 @@ impl Server {
         if request.uri().path() == "/_faults" {
             return Ok(self.control(&request));
         }
+        if request.uri().path() == "/_requests" {
+            let requests = serde_json::to_string(&self.state.lock().unwrap().requests);
+            return Ok(Response::new(requests.expect("names and numbers").into()));
+        }
         let (fault, delay) = self.draw(&request);
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }
         let refused = match fault {
-            Some(Fault::Throttle) => Some(refusal(StatusCode::SERVICE_UNAVAILABLE, "SlowDown")),
+            Some(Fault::Throttle | Fault::PrefixLimit) => Some(refusal(StatusCode::SERVICE_UNAVAILABLE, "SlowDown")),
             Some(Fault::ExpireToken) => Some(refusal(StatusCode::BAD_REQUEST, "ExpiredToken")),
             Some(Fault::Fail) => Some(failure()),
             _ => None,
@@ -105,8 +123,26 @@ impl Server {
             Some(Fault::FailAfterWrite) => failure(),
             Some(Fault::HangAfterWrite) => std::future::pending().await,
             Some(Fault::Cut | Fault::CutListing) => response.map(cut_short),
+            _ if self.state.lock().unwrap().plan.bandwidth.is_some() => response.map(|body| self.paced(body)),
             _ => response,
         })
+    }
+
+    /// Connections take turns by the chunk, so they share the bandwidth evenly.
+    fn paced(self: Arc<Self>, body: Body) -> Body {
+        let chunks = StreamExt::then(body, move |chunk| {
+            let State { plan, link_free_at, .. } = &mut *self.state.lock().unwrap();
+            let bytes = chunk.as_ref().map_or(0, |chunk| chunk.len()) as f64;
+            let time = Duration::from_secs_f64(plan.bandwidth.map_or(0.0, |mb| bytes / mb / 1e6));
+            // A lone connection asks for its next chunk a little late, since timers are coarse. It may make that up.
+            let earliest = Instant::now() - Duration::from_millis(5);
+            let sent_at = *link_free_at.insert(link_free_at.unwrap_or(earliest).max(earliest) + time);
+            Box::pin(async move {
+                tokio::time::sleep_until(sent_at.into()).await;
+                chunk.map(Frame::data)
+            })
+        });
+        Body::http_body_unsync(StreamBody::new(chunks))
     }
 
     fn control(&self, request: &Request<Body>) -> Response<Body> {
@@ -121,13 +157,26 @@ impl Server {
     }
 
     fn draw(&self, request: &Request<Body>) -> (Option<Fault>, Duration) {
-        let State { plan, random, fired } = &mut *self.state.lock().unwrap();
+        let State { plan, random, fired, requests, recent_reads, .. } = &mut *self.state.lock().unwrap();
         if !request.uri().to_string().contains(&plan.only) {
             return (None, Duration::ZERO);
         }
         let is_write = request.method() == Method::PUT;
         let is_download = request.method() == Method::GET && request.uri().query().is_none();
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
+        if is_download || is_listing {
+            *requests.entry(if is_download { "downloads" } else { "listings" }).or_default() += 1;
+        }
+        if let Some(limit) = plan.prefix_limit.filter(|_| is_download) {
+            let folder = request.uri().path().rsplit_once('/').map_or("", |(folder, _)| folder);
+            let reads = recent_reads.entry(folder.to_owned()).or_default();
+            reads.retain(|time| time.elapsed() < Duration::from_secs(1));
+            if reads.len() >= limit as usize {
+                *fired.entry(Fault::PrefixLimit).or_default() += 1;
+                return (Some(Fault::PrefixLimit), Duration::ZERO);
+            }
+            reads.push_back(Instant::now());
+        }
         // A fault that does not apply draws no number, so adding one leaves the draws of existing plans as they were.
         let chances = [
             (Fault::Throttle, plan.throttle, true),

@@ -15,6 +15,7 @@
 //! curl -X POST 'http://127.0.0.1:PORT/_faults?fail-after-write=1&only=_delta_log&times=1'
 //! curl -X POST  http://127.0.0.1:PORT/_faults      # none
 //! curl          http://127.0.0.1:PORT/_faults      # how often each has fired: {"cut":3,"throttle":7}
+//! curl          http://127.0.0.1:PORT/_requests    # {"downloads":120,"listings":2}
 //! ```
 
 mod faults;

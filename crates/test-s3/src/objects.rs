@@ -1,11 +1,14 @@
 //! Objects as plain files. `s3s-fs` does the rarer operations; the common ones are here, because its conditional
 //! write is not atomic, and it hashes a whole file to answer for any part of it.
 
+use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
 use std::io;
+use std::ops::ControlFlow;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -21,13 +24,15 @@ type Reply<T> = S3Result<S3Response<T>>;
 pub struct Objects {
     root: PathBuf,
     library: s3s_fs::FileSystem,
+    /// Folders as they were last read, with the times of their last changes. Otherwise each page would cost a whole folder.
+    folders: Mutex<HashMap<PathBuf, (SystemTime, Arc<[String]>)>>,
 }
 
 impl Objects {
     pub fn new(root: &Path) -> io::Result<Objects> {
         fs::create_dir_all(root)?;
         let library = s3s_fs::FileSystem::new(root).map_err(|error| io::Error::other(format!("{error:?}")))?;
-        Ok(Objects { root: root.to_owned(), library })
+        Ok(Objects { root: root.to_owned(), library, folders: Mutex::default() })
     }
 
     fn path(&self, bucket: &str, key: &str) -> S3Result<PathBuf> {
@@ -38,6 +43,42 @@ impl Objects {
             return Err(s3_error!(InvalidArgument, "the key leaves the bucket"));
         }
         Ok(self.root.join(bucket).join(key))
+    }
+
+    /// What is in a folder, in the order of keys. The names of folders end in a slash.
+    fn names_in(&self, folder: &Path) -> Arc<[String]> {
+        let Ok(changed) = fs::metadata(folder).and_then(|folder| folder.modified()) else { return Arc::default() };
+        if let Some((_, names)) = self.folders.lock().unwrap().get(folder).filter(|(time, _)| *time == changed) {
+            return names.clone();
+        }
+        // Times are coarse, so another change soon after the last could leave it the same.
+        let has_settled = changed.elapsed().is_ok_and(|age| age > Duration::from_millis(100));
+        let name = |entry: fs::DirEntry| {
+            let is_folder = !entry.file_type().ok()?.is_file() && entry.path().is_dir();
+            Some(entry.file_name().into_string().ok()? + if is_folder { "/" } else { "" })
+        };
+        let mut names: Vec<String> = fs::read_dir(folder).into_iter().flatten().flatten().filter_map(name).collect();
+        names.sort_unstable();
+        let names: Arc<[String]> = names.into();
+        if has_settled {
+            self.folders.lock().unwrap().insert(folder.to_owned(), (changed, names.clone()));
+        }
+        names
+    }
+
+    /// Visits the keys under `folder`, which is empty or ends in a slash, in order from the first that is past `after`.
+    fn walk(
+        &self,
+        bucket: &Path,
+        folder: &str,
+        after: &str,
+        visit: &mut impl FnMut(String) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
+        let names = self.names_in(&bucket.join(folder));
+        let is_done = |key: String| *key <= *after && !(key.ends_with('/') && after.starts_with(&key));
+        let first = names.partition_point(|name| is_done(format!("{folder}{name}")));
+        let mut keys = names[first..].iter().map(|name| format!("{folder}{name}"));
+        keys.try_for_each(|key| if key.ends_with('/') { self.walk(bucket, &key, after, visit) } else { visit(key) })
     }
 
     fn open(&self, bucket: &str, key: &str, if_match: Option<&ETagCondition>) -> S3Result<(File, Metadata)> {
@@ -131,24 +172,25 @@ impl S3 for Objects {
         let input = request.input;
         let prefix = input.prefix.as_deref().unwrap_or_default();
         let bucket = self.path(&input.bucket, "")?;
-        let folder = self.path(&input.bucket, prefix.rsplit_once('/').map_or("", |(folder, _)| folder))?;
-        let after = input.continuation_token.as_ref().max(input.start_after.as_ref());
-
-        // Each key, or the common prefix that it falls under.
-        let entry = |file: walkdir::DirEntry| {
-            let key = file.path().strip_prefix(&bucket).ok()?.to_str()?;
-            let rest = key.strip_prefix(prefix).filter(|_| file.file_type().is_file())?;
-            match input.delimiter.as_deref().and_then(|delimiter| Some(rest.find(delimiter)? + delimiter.len())) {
-                Some(length) => Some((key[..prefix.len() + length].to_owned(), None)),
-                None => Some((key.to_owned(), Some(file))),
-            }
-        };
-        let files = walkdir::WalkDir::new(folder).follow_links(true).into_iter().flatten();
-        let mut entries: Vec<_> =
-            block_in_place(|| files.filter_map(entry).filter(|(key, _)| Some(key) > after).collect());
-        entries.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        entries.dedup_by(|a, b| a.0 == b.0);
+        let folder = &prefix[..prefix.rfind('/').map_or(0, |slash| slash + 1)];
+        self.path(&input.bucket, folder)?;
+        let after = input.continuation_token.as_deref().max(input.start_after.as_deref()).unwrap_or_default();
         let page = input.max_keys.unwrap_or(1000).clamp(1, 1000) as usize;
+
+        // Each key with its file, or the common prefix that it falls under.
+        let mut entries: Vec<(String, Option<PathBuf>)> = Vec::new();
+        let mut visit = |key: String| {
+            let Some(rest) = key.strip_prefix(prefix) else { return ControlFlow::Continue(()) };
+            let entry = match input.delimiter.as_deref().and_then(|it| Some(rest.find(it)? + it.len())) {
+                Some(length) => (key[..prefix.len() + length].to_owned(), None),
+                None => (key.clone(), Some(bucket.join(&key))),
+            };
+            if *entry.0 > *after && entries.last() != Some(&entry) {
+                entries.push(entry);
+            }
+            if entries.len() > page { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        let _ = block_in_place(|| self.walk(&bucket, folder, after, &mut visit));
         let next_continuation_token = (entries.len() > page).then(|| entries[page - 1].0.clone());
 
         let (mut contents, mut prefixes) = (Vec::new(), Vec::new());

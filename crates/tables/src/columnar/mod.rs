@@ -92,7 +92,7 @@ pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart, window: Wind
                 ranges.iter().map(|range| range.end - range.start).sum::<u64>() + std::mem::take(&mut footer_bytes);
             let (tail, window, decoded) = (tail.clone(), window.clone(), decoded.clone());
             async move {
-                let stored = window.request(bytes, ranges.len(), fetch_all(tail, ranges)).await;
+                let stored = window.request(bytes, ranges.len().max(1), fetch_all(tail, ranges)).await;
                 Ok(stored.map_ok(|stored| stream::iter(group.read(stored)).map(decoded)).try_flatten_stream().boxed())
             }
         }))

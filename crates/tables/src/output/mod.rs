@@ -136,7 +136,7 @@ impl Destination {
 
 /// Refuses to make a table of a folder that holds anything but the files of jobs that are making one.
 async fn check_empty(log: &Log) -> Result<()> {
-    let files = objects_at(&*log.store, &log.location, &log.root).await?.unwrap_or_default();
+    let files = objects_at(&log.store, &log.location, &log.root).await?.unwrap_or_default();
     let is_foreign = |file: &&ObjectMeta| {
         let name = file.location.filename().unwrap_or_default();
         // A first job that runs beside this one may have committed since the log was listed.
