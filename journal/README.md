@@ -46,6 +46,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Where TPC-H's time went](where-tpch-time-went.md)
 - [Where a small query's time went](where-a-small-querys-time-went.md)
 - [A core should not wait for the store](downloading-ahead.md)
+- [Keeping every store busy, with few requests](spreading-a-scan.md)
 - [Three figures got worse: the machine, or the code?](the-machine-or-the-code.md)
 
 **Memory**

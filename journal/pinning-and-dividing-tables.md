@@ -16,7 +16,7 @@ not fit the sampled type is an error, never a changed value.
 input of the next block too, and a test found the estimate off by more than a factor of two. It now comes from a
 mebibyte of text.
 
-**Ranges, not streams.** Files are fetched in ranges of 2 MiB, [well ahead](downloading-ahead.md), each with the pinned ETag. One
+**Ranges, not streams.** Files are fetched in ranges (then of 2 MiB, [now of 16](spreading-a-scan.md)), [well ahead](downloading-ahead.md), each with the pinned ETag. One
 long response would sit idle while a slow query computes, and needs a timeout that cannot tell that from a dead server.
 A range has a short timeout, is retried alone, and works the same on a folder. This was not timed against streaming.
 

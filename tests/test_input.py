@@ -231,3 +231,33 @@ def test_a_task_that_waits_for_the_slot_asks_for_its_files_meanwhile(tmp_path):
             for store in stores.values():
                 store.misbehave()
             assert job.wait().rows["n"].to_pylist() == [1, 1]
+
+
+@pytest.mark.parametrize("memory", ["512MiB", "4GiB"])
+def test_s3_is_read_in_long_requests_whatever_the_workers_memory(tmp_path, s3, memory):
+    (s3.bucket("lake") / "t.json").write_text(('{"n": 1}'.ljust(1023) + "\n") * 48 * 1024)
+    with Cluster(tmp_path, workers=0, memory=memory, env=s3.env) as cluster:
+        script = select("s3://lake/t.json", "JSON", "(n INT)", "SELECT sum(n) AS n FROM t")
+        job = cluster.submit(script, options={"task_bytes": "1GiB"})
+        job.client.wait_until(lambda: cluster.events(job), "the files to be pinned")
+        before = s3.requests()
+        cluster.add_worker()
+        assert job.wait().rows["n"].to_pylist() == [48 * 1024]
+    assert (s3.requests() - before)["downloads"] == 3
+
+
+def test_a_scan_is_spread_over_prefixes_and_outlasts_their_limits(tmp_path, s3):
+    """One task would ask for a prefix's 24 files at once if it read them in order, and only 12 are allowed a second."""
+    days, files = 8, 24
+    for day in range(days):
+        (folder := s3.bucket("lake") / "t" / f"day={day}").mkdir(parents=True)
+        for number in range(files):
+            (folder / f"{number:02}.json").write_text('{"n": 1}\n')
+    with Cluster(tmp_path, workers=1, env=s3.env) as cluster:
+        s3.misbehave(prefix_limit=12)
+        script = select("s3://lake/t", "JSON", "(n INT, day INT)", "SELECT day FROM t").removesuffix(";")
+        assert len(set(cluster.query(f"{script} LIMIT 32").rows["day"].to_pylist())) == days
+        assert not s3.fired()
+        result = cluster.query(f"{script} WHERE day = 3")
+    assert result.rows["day"].to_pylist() == [3] * files
+    assert s3.fired()["prefix_limit"] and not result.events.reruns()

@@ -15,7 +15,7 @@ use futures::future::{BoxFuture, try_join_all};
 use itertools::Itertools;
 use reweave_operators::{Expression, Node, Operator, Task};
 use reweave_sql::scanned_table;
-use reweave_tables::{FilePart, Table};
+use reweave_tables::{FilePart, Table, spread_over_stores};
 
 use crate::Planner;
 use crate::fragment::{Fragment, Strand, whole};
@@ -151,7 +151,7 @@ impl Planner<'_> {
         // Cutting up every file of a huge table, to keep a few of the parts, would be most of the planner's memory.
         let some_files = files.iter().copied().step_by(1 + files.len() / MOST_PILOT_FILES).collect_vec();
         let smaller = tasks_of(&some_files, task_bytes / PILOT_SLIMNESS);
-        let strand = Strand::with_pilots_from(node, tasks_of(&files, task_bytes), &smaller);
+        let strand = Strand::with_pilots_from(node, tasks_of(&spread_over_stores(&files), task_bytes), &smaller);
         Ok(Fragment::new(vec![strand], table.decoded_bytes(&files, projection)).step("scan"))
     }
 

@@ -32,4 +32,4 @@ pub use output::{Commit, Destination, Draft, FoundCommit, WriteOptions, WrittenF
 pub use read::{Reading, read};
 pub use scan::Scan;
 pub use skipped::SkippedLines;
-pub use table::{Definition, File, FilePart, Format, Layout, Table};
+pub use table::{Definition, File, FilePart, Format, Layout, Table, spread_over_stores};

@@ -4,7 +4,6 @@
 //! The pieces of a file hold each of its rows exactly once. Sizes are estimates, which affect only balance.
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -168,19 +167,6 @@ impl Table {
     /// Tasks of at most `task_bytes`, in the order of the files. Only a file that cannot be split makes a larger
     /// one. No files make no tasks.
     pub fn divide(&self, files: &[&File], task_bytes: u64) -> Vec<Vec<FilePart>> {
-        let hashed = |index: u64| BuildHasherDefault::<DefaultHasher>::new().hash_one(index);
-        // A trial: the variable chooses among the candidates.
-        match std::env::var("REWEAVE_SPREAD").as_deref() {
-            Ok("hash") => {
-                (0..).zip(self.pack(files, task_bytes)).sorted_by_key(|it| hashed(it.0)).map(|it| it.1).collect()
-            }
-            Ok("tasks") => spread(self.pack(files, task_bytes)).collect(),
-            Ok("files") => self.pack(&spread(files.to_vec()).collect_vec(), task_bytes),
-            _ => self.pack(files, task_bytes),
-        }
-    }
-
-    fn pack(&self, files: &[&File], task_bytes: u64) -> Vec<Vec<FilePart>> {
         let mut tasks: Vec<Vec<FilePart>> = Vec::new();
         let mut filled = 0;
         for &file in files {
@@ -200,9 +186,30 @@ impl Table {
     }
 }
 
-/// Reorders neighbours so that every stretch of the result draws evenly on all of the original order. Item `i` goes to
-/// the place of the fraction of `i` times the golden ratio, which of all sequences leaves the most even gaps.
-fn spread<T>(items: Vec<T>) -> impl Iterator<Item = T> {
+/// Reorders files on S3 so that every stretch of the result draws on each bucket and each prefix in proportion. In their
+/// own order, all running tasks would read neighbouring files, from one store or one of S3's limited prefixes.
+///
+/// Files are spread, and not tasks, so that every task has a mix, and it does not matter in which order tasks start.
+pub fn spread_over_stores<'a>(files: &[&'a File]) -> Vec<&'a File> {
+    // The fractions of the multiples of the golden ratio leave the most even gaps, at every scale.
     const GOLDEN_RATIO: u64 = 0x9E37_79B9_7F4A_7C15;
-    (0_u64..).zip(items).sorted_by_key(|(index, _)| index.wrapping_mul(GOLDEN_RATIO)).map(|(_, item)| item)
+    if files.iter().all(|file| !file.url.has_host()) {
+        return files.to_vec();
+    }
+    let places = (0..files.len()).sorted_by_key(|&index| (index as u64).wrapping_mul(GOLDEN_RATIO));
+    places.map(|index| files[index]).collect()
+}
+
+#[test]
+fn any_stretch_of_spread_files_draws_evenly_on_the_buckets() {
+    for (buckets, files_each) in [(16, 33), (40, 800), (320, 1250)] {
+        let url = |number: usize| format!("s3://in{}/{number}", number / files_each).parse().unwrap();
+        let files = (0..buckets * files_each).map(|number| File::new(url(number), 1, None)).collect_vec();
+        let spread = spread_over_stores(&files.iter().collect_vec());
+        assert_eq!(spread.iter().unique().count(), files.len());
+        for stretch in spread.chunks_exact(8 * buckets) {
+            let counts = stretch.iter().counts_by(|file| file.url.host_str());
+            assert!(counts.len() == buckets && counts.values().all(|&count| count <= 11), "{counts:?}");
+        }
+    }
 }

@@ -117,3 +117,38 @@ async fn an_outage_is_transient_and_a_refusal_is_not() {
     server.faults("throttle=1");
     assert!(is_transient(&place.scan(&table, How::default()).await.unwrap_err().context("in an operator")));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_folder_is_listed_in_ranges_that_lose_and_double_nothing() {
+    let mut place = Place::new();
+    let [_server] = place.serve(["lake"], &[]);
+    // Among them are keys at which the listing is cut, and keys on both sides of the letters and digits.
+    let mut names: Vec<String> = ["q", "pb", "part-1", "part-02", "part-0:", "é", "!", "~"].map(String::from).into();
+    names.extend((0..12_000).map(|n| format!("part-{n:05}")));
+    names.extend((0..4000_u64).map(|n| format!("day={}/{:016x}", n % 3, n.wrapping_mul(0x9E37_79B9_7F4A_7C15))));
+    names.iter().for_each(|name| place.put(&format!("lake/lake/t/{name}"), ""));
+    place.put("lake/lake/u/beyond", "");
+    let url = parse_location("s3://lake/t").unwrap();
+    let (store, folder) = place.stores.open(&url, Access::Read).unwrap();
+    let listed = reweave_storage::list_folder(store, &url, &folder).await.unwrap();
+    names.sort();
+    assert!(listed.iter().map(|file| &file.location.as_ref()["t/".len()..]).eq(&names));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_requests_are_made_only_as_the_window_reaches_them() {
+    let mut place = Place::new();
+    let [server] = place.serve(["lake"], &[]);
+    place.put("lake/lake/t/a.json", format!("{:1023}\n", r#"{"n":1}"#).repeat(32 << 10));
+    let table = place.table(Format::Json, "s3://lake/t", "n Int64").await;
+    let scan = How { ahead_bytes: Some(2 << 20), ..How::default() }.scan_of(&table);
+    let parts = table.divide(&table.files_matching(None), u64::MAX / 2).concat();
+    let mut reading = read(scan, parts, place.stores.clone(), Arc::default());
+    let mut rows = reading.try_next().await.unwrap().unwrap().num_rows();
+    // The second half is a request of its own, which cannot have been made yet. It is cut, and resumed.
+    server.faults("cut=1&times=1");
+    while let Some(batch) = reading.try_next().await.unwrap() {
+        rows += batch.num_rows();
+    }
+    assert_eq!((rows, server.faults("")["cut"].as_u64()), (32 << 10, Some(1)));
+}

@@ -1,0 +1,64 @@
+# Keeping every store busy, with few requests
+
+**Problem.** On the Long run, 3 to 6 of 40 stores were sending at any moment, because tasks start in the order of the
+files. Scrambling the tasks took the job from 432 s to 131 s. Two limits of Amazon's S3 were untried: ranges of 2 MiB
+would need 16,000 requests a second at the real size, where a prefix allows 5,500, and a listing is one request after
+another.
+
+## The order
+
+`benchmarks/run stores` runs `plain.sql` over 20 GB on 16 workers, from 16 stores of 10 MB/s that hold equal shares.
+The figure is the whole job's time over the 21.4 s that the stores need to send the files. The machine had a load of
+about 30 on its 32 cores. TRIAL has all the candidates.
+
+| Order | Workers of 4 GiB | Of 512 MiB |
+|---|---|---|
+| The files' own (f2a942f, one run) | 2.38 | 2.33 |
+| Tasks sorted by a hash | 1.27, 1.24, 1.31 | 1.40, 1.40, 1.40 |
+| Tasks by the golden ratio | 1.21, 1.20, 1.25 | 1.41, 1.35, 1.29 |
+| **Files by the golden ratio, then packed into tasks** | **1.18, 1.20, 1.22** | 1.33, 1.34, 1.34 |
+
+File `i` goes to the place of the fraction of `i` times the golden ratio. Files are listed by bucket and then by key, so
+any stretch of the new order has each bucket's share, and each prefix's at any depth, without the planner knowing where
+S3 has cut its partitions. A hash gives that only on average.
+
+Spreading files and spreading tasks differ by no more than the noise. Files were chosen because the scheduler starts large
+tasks first: a store with large files would have large tasks, which would start together again. With mixed tasks the
+order of starting cannot matter. The cost is that a task's files are no longer neighbours. Tables in folders keep their
+order, and so does the planner's sample, which must be evenly spaced in the original order.
+
+**What is left.** At 512 MiB a task is only 12 MiB ahead, so it has one or two files open, and by chance some store is
+asked for nothing.
+
+**A trap.** Dealt by file number, as `generate --shard` does, the fullest of 16 stores holds 1.53 times the mean. Every
+order but the original then came within 1.04 to 1.16 of that store's time, which hides the differences.
+
+## The requests
+
+Larger ranges alone would not do: a worker of 512 MiB has 12 MiB for each task's downloads. So the size of a request is
+now apart from the window. A request is for up to 16 MiB, and its answer is taken from the connection 1 MiB at a time, as
+the window makes room; TCP holds the server back meanwhile. An answer that is left unread past its timeout is asked for
+again from where it stopped.
+
+The run above went from 1,919 requests to 627, at either memory. At the real size, 6.2 TB in at most 400,000 files need
+fewer than 6.2 TB / 16 MiB + 400,000 = 770,000 requests, and about 520,000 with the generator's sizes. That is a
+calculation: 2,800 a second if the scan takes the 185 s that Long suggests, and 5,000 only if it took 104 s.
+
+**A wrong guess.** The library's connector for another runtime was assumed to pass on backpressure. It buffers the whole
+answer, so now only the request is sent from the I/O runtime, and the reader polls the body.
+
+**Not chosen:** one request for each file. A connection to S3 gives less than a core can parse of uncompressed text, so a
+large file needs several.
+
+## The listing
+
+`benchmarks/run listing`: 400,000 files in one folder, from a store that answers after 100 ms, until the plan is shown.
+
+| | Seconds | Requests |
+|---|---|---|
+| Page after page (f2a942f) | 43.9 | 400 |
+| In key ranges | 5.1, 5.3, 4.9 | 664, 687, 674 |
+
+After each page, a listing hands the far part of its range to a new one (`crates/storage/src/list.rs`). It cuts just
+after a prefix of the keys that it has seen, so it assumes nothing of their alphabet. Listing by folder would not help a
+flat table, which the nightly job's is. None of this has been run against Amazon's own S3.
