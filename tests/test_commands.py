@@ -275,3 +275,22 @@ def test_the_demo_kills_a_worker_and_says_what_was_redone(tmp_path):
     done = reweave("demo", cwd=tmp_path, env={"TMPDIR": str(tmp_path)})
     said = done.stdout + done.stderr
     assert "lost w" in said and " reran " in said and "reran 0 " not in said and "route_rank" in done.stdout
+
+
+def test_a_running_job_says_its_time_left_and_the_slots_that_it_wants(tmp_path, data):
+    def slots_wanted():
+        return int(re.search(r"^reweave_slots_wanted (\d+)$", cluster.get("/metrics"), re.MULTILINE)[1])
+
+    with Cluster(tmp_path, workers=0) as cluster:
+        assert slots_wanted() == 0
+        parameters = {"input": data.folder, "output": tmp_path / "report"}
+        job = cluster.submit(job_files("nightly"), parameters=parameters, options={"task_bytes": 50_000})
+        wait_for(lambda: slots_wanted() == 1, "the job to ask for its first worker")
+        worker = cluster.add_worker().process
+        wait_for(lambda: len(cluster.events(job).of("task_finished")) >= 20, "some tasks to finish")
+        worker.pause()
+        wait_for(lambda: cluster.events(job).of("time_estimated"), "an estimate to be recorded")
+        assert "left in the whole job" in cluster.command("status", job.id).stdout and slots_wanted() > 0
+        worker.resume()
+        job.wait()
+        assert cluster.records("status", job.id)[0]["remaining_ms"] is None and slots_wanted() == 0

@@ -10,8 +10,12 @@ use reweave_protocol::api::{JobState, JobStatus, StageStatus, duration, plural, 
 /// How often a log that nobody watches hears of an unfinished stage.
 const PLAIN_INTERVAL: Duration = Duration::from_secs(10);
 
+const MOST_SKEW_LINES: usize = 3;
+
 pub struct Progress {
     terminal: Option<MultiProgress>,
+    /// The line below the stages, with the whole job's time left.
+    footer: Line,
     lines: Vec<Line>,
     waiting_for: Option<String>,
     quiet_until: Instant,
@@ -31,6 +35,7 @@ impl Progress {
     /// Shows nothing of a job that ends within `delay`.
     pub fn after(delay: Duration) -> Self {
         Self {
+            footer: Line { bar: None, printed: Instant::now(), finished: false },
             quiet_until: Instant::now() + delay,
             terminal: std::io::stderr().is_terminal().then(MultiProgress::new),
             lines: Vec::new(),
@@ -67,7 +72,7 @@ impl Progress {
             if index == self.lines.len() {
                 let style = ProgressStyle::with_template("{bar:20.cyan/dim} {wide_msg}").expect("a valid template");
                 let bar = ProgressBar::new(stage.tasks.into()).with_style(style.progress_chars("━╸─"));
-                let bar = self.terminal.as_ref().map(|terminal| terminal.add(bar));
+                let bar = self.terminal.as_ref().map(|terminal| terminal.insert(index, bar));
                 self.lines.push(Line { bar, printed: Instant::now(), finished: false });
             }
             let line = &mut self.lines[index];
@@ -81,6 +86,22 @@ impl Progress {
                 say!("{}", stage_line(stage));
             }
         }
+        self.show_time_left(time_left(status));
+    }
+
+    fn show_time_left(&mut self, words: Option<String>) {
+        let Line { bar, printed, .. } = &mut self.footer;
+        match (words, &self.terminal) {
+            (Some(words), Some(terminal)) => {
+                let style = ProgressStyle::with_template("{wide_msg}").expect("a valid template");
+                bar.get_or_insert_with(|| terminal.add(ProgressBar::no_length().with_style(style))).set_message(words)
+            }
+            (Some(words), None) if printed.elapsed() >= PLAIN_INTERVAL => {
+                *printed = Instant::now();
+                say!("{words}");
+            }
+            _ => bar.take().iter().for_each(ProgressBar::finish_and_clear),
+        }
     }
 }
 
@@ -92,6 +113,10 @@ impl Drop for Progress {
             say!("");
         }
     }
+}
+
+fn time_left(status: &JobStatus) -> Option<String> {
+    status.remaining_ms.map(|ms| format!("about {} left in the whole job", duration(ms)))
 }
 
 pub fn stage_line(stage: &StageStatus) -> String {
@@ -108,7 +133,17 @@ pub fn stage_line(stage: &StageStatus) -> String {
 
 /// What happened that the user should know of, then how the job stands.
 pub fn summary(status: &JobStatus) -> Vec<String> {
-    let mut lines: Vec<String> = status.stages.iter().flat_map(|stage| stage.splits.clone()).collect();
+    let mut lines = status.skew();
+    lines.truncate(MOST_SKEW_LINES);
+    if let others @ 1.. = status.split_count() - lines.len() {
+        lines.push(format!(
+            "{} also too large for one task: `reweave events` lists them",
+            match others {
+                1 => "1 other partition was".into(),
+                _ => format!("{others} other partitions were"),
+            }
+        ));
+    }
     lines.extend(status.notes());
     let total = |field: fn(&StageStatus) -> u64| status.stages.iter().map(field).sum::<u64>();
     let (tasks, rerun) = (total(|stage| stage.tasks.into()), total(|stage| stage.rerun.into()));
@@ -133,6 +168,7 @@ pub fn summary(status: &JobStatus) -> Vec<String> {
         JobState::Cancelled => format!("job {id} was {state} after {elapsed}, and committed nothing"),
         _ => format!("job {id} is {state}, {elapsed} after it was submitted"),
     });
+    lines.extend(time_left(status));
     lines
 }
 
@@ -152,6 +188,18 @@ fn count(number: u64) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_summary_names_the_largest_skew_first_and_stays_short() {
+        let stage = |name: &str, largest_split_rows, count| {
+            let splits = (0..count).map(|key| format!("{name} {key}")).collect();
+            StageStatus { splits, largest_split_rows, ..Default::default() }
+        };
+        let status = JobStatus { stages: vec![stage("parcel", 2, 1), stage("hub", 30, 260)], ..Default::default() };
+        let others = "259 other partitions were also too large for one task: `reweave events` lists them";
+        assert_eq!(summary(&status)[..3], ["hub 0", "parcel 0", others]);
+        assert_eq!(summary(&status).len(), 4);
+    }
 
     #[test]
     fn the_summary_says_what_a_loss_cost() {

@@ -311,6 +311,12 @@ impl Desk {
         gathering || self.scheduler.is_waiting_for_workers()
     }
 
+    /// The slots that each running job would have if they were shared evenly.
+    pub fn slots_per_job(&self) -> f64 {
+        let slots = self.scheduler.workers().iter().filter(|it| it.hindrance.is_none()).map(|it| it.slots).sum::<u32>();
+        f64::from(slots) / self.running().count().max(1) as f64
+    }
+
     /// What a job that started now would be planned for.
     pub fn settings(&self, options: reweave_planner::Options) -> Settings {
         let workers = self.scheduler.workers();

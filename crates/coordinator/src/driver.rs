@@ -11,7 +11,7 @@ use arrow::ipc::writer::StreamWriter;
 use async_trait::async_trait;
 use bytes::Bytes;
 use reweave_operators::Sink;
-use reweave_planner::{Finished, Runner, Settings, Stage};
+use reweave_planner::{CostModel, Finished, Runner, Settings, Stage};
 use reweave_protocol::api::{Problem, ProblemKind, Submission};
 use reweave_scheduler::JobId;
 use reweave_sql::Prepared;
@@ -21,7 +21,7 @@ use crate::desk::LastStage;
 use crate::ledger::{self, Job, wait_for};
 use crate::planning::{apart, failed, fingerprint, prepare};
 use crate::record::{Outcome, PlannedStage, Record, Script};
-use crate::{commit, recovery};
+use crate::{commit, recovery, time_left};
 
 /// How long a job that needs a waiter goes on without one.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
@@ -48,6 +48,7 @@ pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<Submi
             () = wait_for(&driver.job, |story| story.status.state.has_ended().then_some(())) => {}
             () = run => {}
             () = driver.cancel_if_abandoned() => {}
+            () = time_left::keep_estimating(&driver.active, id, &driver.job) => {}
         }
         driver.retire().await;
     }));
@@ -164,6 +165,10 @@ impl Runner for StageRunner {
             active.decide(|desk| desk.expect_result(*job, self.replans, LastStage { stage, schema, needs_commit }));
         }
         finished().await
+    }
+
+    fn announce(&self, costs: &CostModel) {
+        ledger::quietly(&self.driver.job, |story| story.costs = Some(Arc::new(costs.clone())));
     }
 }
 

@@ -33,6 +33,10 @@ pub enum EventKind {
         job: String,
         error: String,
     },
+    /// What users were told of the whole job's time left. It comes now and then while the job runs.
+    TimeEstimated {
+        remaining_ms: u64,
+    },
     StagePlanned {
         stage: u32,
         title: Box<str>,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use reweave_operators::{Report, Rows};
-use reweave_planner::{Finished, Settings, Split};
+use reweave_planner::{CostModel, Finished, Settings, Split};
 use reweave_protocol::api::{JobState, JobStatus, StageStatus};
 use reweave_scheduler::{self as scheduler, Ending, Evidence, Failure, JobId, StageId, WorkerId};
 use reweave_sql::Prepared;
@@ -65,6 +65,8 @@ pub struct Story {
     pub script: Option<Arc<Script>>,
     pub settings: Option<Settings>,
     pub stages: Vec<StageStory>,
+    /// From the planner. It is not logged, since a successor's planner gives it again.
+    pub costs: Option<Arc<CostModel>>,
     /// The stage that holds the result, and the result's schema.
     pub computed: Option<(StageId, Bytes)>,
     pub intent: Option<u64>,
@@ -111,7 +113,9 @@ impl Waiters {
 
 pub struct StageStory {
     pub planned: Arc<PlannedStage>,
-    status: StageStatus,
+    pub status: StageStatus,
+    /// What its finished tasks wrote to the shuffle, as it would be in memory.
+    pub decoded_bytes_out: u64,
     tasks: Vec<TaskStory>,
     /// Each task's first report, so that the planner plans the same again after a takeover. But rows that it copies
     /// into later stages must be the latest.
@@ -211,6 +215,9 @@ impl Ledger {
                 story.status.state = JobState::Committing;
                 story.intent = Some(version);
             }),
+            Record::TimeLeft(job, remaining_ms) => {
+                self.change(job, |story| story.tell(time_ms, EventKind::TimeEstimated { remaining_ms }))
+            }
             Record::Priority(job, priority) => self.change(job, |story| story.status.priority = priority),
             Record::Worker(worker, identity) => drop(self.workers.insert(worker, identity)),
             Record::Resumed => self.for_live_jobs(|story| {
@@ -248,7 +255,7 @@ impl Ledger {
     }
 }
 
-fn quietly(job: &Job, change: impl FnOnce(&mut Story)) {
+pub fn quietly(job: &Job, change: impl FnOnce(&mut Story)) {
     job.send_if_modified(|story| {
         change(story);
         false
@@ -258,6 +265,13 @@ fn quietly(job: &Job, change: impl FnOnce(&mut Story)) {
 impl Story {
     pub fn full_status(&self) -> JobStatus {
         JobStatus { stages: self.stages.iter().map(|stage| stage.status.clone()).collect(), ..self.status.clone() }
+    }
+
+    /// How many slots it could keep busy now. One that is between stages, or has yet to start, wants one.
+    pub fn slots_wanted(&self) -> u32 {
+        let unfinished = self.stages.iter().map(|stage| stage.status.tasks - stage.status.finished).sum::<u32>();
+        let needs_workers = matches!(self.status.state, JobState::Preparing | JobState::Queued | JobState::Running);
+        if needs_workers { unfinished.max(1) } else { 0 }
     }
 
     pub fn ticket(&self) -> Ticket {
@@ -294,6 +308,7 @@ impl Story {
             input_bytes: planned.outline.iter().map(|task| task.input_bytes).sum(),
             planned_ms: time_ms,
             splits: planned.splits.iter().map(ToString::to_string).collect(),
+            largest_split_rows: planned.splits.first().map_or(0, |split| split.rows),
             ..Default::default()
         };
         let (title, tasks) = (planned.title.as_str().into(), planned.outline.clone());
@@ -304,7 +319,7 @@ impl Story {
             self.tell(time_ms, EventKind::PartitionSplit { stage, source, pieces, rows, share, key });
         }
         let tasks = vec![TaskStory::default(); planned.tasks.len()];
-        self.stages.push(StageStory { planned, status, tasks, finished: None });
+        self.stages.push(StageStory { planned, status, decoded_bytes_out: 0, tasks, finished: None });
     }
 
     fn count(
@@ -374,7 +389,14 @@ impl Story {
             Some(error) => EventKind::JobFailed { job, error },
         };
         self.tell(time_ms, event);
-        self.status = JobStatus { state, error, ended_ms: Some(time_ms), waiting_for: None, ..self.status.clone() };
+        self.status = JobStatus {
+            state,
+            error,
+            ended_ms: Some(time_ms),
+            waiting_for: None,
+            remaining_ms: None,
+            ..self.status.clone()
+        };
     }
 }
 
@@ -392,6 +414,7 @@ impl StageStory {
             status.rows_in += report.rows_in;
             status.rows_out += report.rows_out;
             status.bytes_out += report.bytes_out;
+            self.decoded_bytes_out += report.census.bytes;
         }
     }
 

@@ -16,7 +16,7 @@
 //! A job has three shapes, one for each reader. The log's `record`s are for a successor, and their format is fixed. The
 //! `ledger` adds them up for the drivers and for clients' questions. `event`s are for users, and go into the `history`.
 //!
-//! Each file uses only those after it: `server`, `routes`, `handle`, `driver`, `recovery`, `commit`, `link`, `active`, `process`,
+//! Each file uses only those after it: `server`, `routes`, `handle`, `driver`, `time_left`, `recovery`, `commit`, `link`, `active`, `process`,
 //! `desk`, `history`, `ledger`, `record`, and the rest, which stand alone.
 
 mod active;
@@ -39,6 +39,7 @@ mod record;
 mod recovery;
 mod routes;
 mod server;
+mod time_left;
 
 pub use event::{Event, EventKind, PlannedRead, PlannedTask};
 pub use handle::Coordinator;

@@ -43,7 +43,13 @@ impl Counters {
     }
 }
 
-pub fn render(counters: &Counters, is_active: bool, workers: &[WorkerStatus], states: &[JobState]) -> String {
+pub fn render(
+    counters: &Counters,
+    is_active: bool,
+    workers: &[WorkerStatus],
+    states: &[JobState],
+    slots_wanted: u32,
+) -> String {
     let mut worker_states = BTreeMap::from([("ready", 0)]);
     workers.iter().for_each(|worker| *worker_states.entry(&worker.state).or_default() += 1);
     let live = [JobState::Preparing, JobState::Queued, JobState::Running, JobState::Committing, JobState::Unknown];
@@ -53,6 +59,7 @@ pub fn render(counters: &Counters, is_active: bool, workers: &[WorkerStatus], st
         single("active", "Whether this coordinator is the active one.", u8::from(is_active)),
         by_state("workers", "Workers that are not lost.", worker_states),
         single("slots", "Slots of those workers.", workers.iter().map(|worker| worker.slots).sum::<u32>()),
+        single("slots_wanted", "Slots that live jobs could keep busy now. Scale the workers by it.", slots_wanted),
         single("tasks_running", "Attempts on workers.", workers.iter().map(|worker| worker.running).sum::<u32>()),
         by_state("jobs", "Live jobs.", live),
         by_state("jobs_ended_total", "Jobs that ended.", ended),

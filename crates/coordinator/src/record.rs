@@ -43,6 +43,8 @@ pub enum Record {
     Target(JobId, Ticket, Target),
     /// Some of the job's records are lost or unusable, so it runs nothing more. Its earlier records are not needed.
     SetAside(JobId, Ticket, Option<Target>),
+    /// The milliseconds that the job was said to have left. It is logged only so that estimates can be judged later.
+    TimeLeft(JobId, u64),
 }
 
 impl Record {
@@ -54,7 +56,7 @@ impl Record {
                 Some(*job)
             }
             Computed(job, ..) | Intent(job, ..) | Ended(job, _) | Archived(job) | Priority(job, _) => Some(*job),
-            Replan(job, _) | Target(job, ..) | SetAside(job, ..) => Some(*job),
+            Replan(job, _) | Target(job, ..) | SetAside(job, ..) | TimeLeft(job, _) => Some(*job),
             Decision(decision, _) => decision.job(),
             Worker(..) | Resumed => None,
         }
@@ -65,7 +67,10 @@ impl Record {
         use scheduler::Record::{TaskFinished, TaskStarted};
         !matches!(
             self,
-            Self::Submitted(..) | Self::Archived(_) | Self::Decision(TaskStarted { .. } | TaskFinished { .. }, _)
+            Self::Submitted(..)
+                | Self::Archived(_)
+                | Self::TimeLeft(..)
+                | Self::Decision(TaskStarted { .. } | TaskFinished { .. }, _)
         )
     }
 }
@@ -133,6 +138,7 @@ pub struct PlannedStage {
     pub outline: Arc<[PlannedTask]>,
     pub splits: Vec<Split>,
     pub bucket_bytes: Vec<u64>,
+    pub last_operator: Option<usize>,
 }
 
 impl PlannedStage {
@@ -155,6 +161,7 @@ impl PlannedStage {
             title: stage.title,
             splits: stage.splits,
             bucket_bytes: stage.bucket_bytes,
+            last_operator: stage.last_operator,
         }
     }
 

@@ -103,7 +103,8 @@ async fn metrics(here: Here) -> String {
     let (active, workers) = (here.active().ok(), here.workers().unwrap_or_default());
     let jobs = active.as_ref().map(|active| active.ledger.lock().jobs.clone()).unwrap_or_default();
     let states: Vec<_> = jobs.values().map(|job| job.borrow().status.state).collect();
-    metrics::render(&here.process.counters.lock(), active.is_some(), &workers, &states)
+    let slots_wanted = jobs.values().map(|job| job.borrow().slots_wanted()).sum();
+    metrics::render(&here.process.counters.lock(), active.is_some(), &workers, &states, slots_wanted)
 }
 
 fn json<T>(answer: Result<T, Problem>) -> Answer<Json<T>> {

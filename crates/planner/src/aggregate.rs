@@ -25,7 +25,7 @@ use crate::pieces::{Division, Pieces};
 use crate::sieve::Sifting;
 
 /// A guess at how much a partial aggregate shrinks its input.
-const SHRINKAGE: u64 = 8;
+pub const SHRINKAGE: u64 = 8;
 
 /// Whether a group's state stays small, and can be put together from parts in any order.
 pub fn is_algebraic(function: &AggregateUDF) -> bool {

@@ -28,6 +28,8 @@ pub struct Fragment {
     pub held_bytes: u64,
     /// Whether the query asked for the order that the rows have, task after task.
     pub ordered: bool,
+    /// See [`Stage::last_operator`](crate::Stage).
+    pub last_operator: Option<usize>,
     pub steps: Vec<&'static str>,
     pub splits: Vec<Split>,
     pub bucket_bytes: Vec<u64>,

@@ -9,7 +9,7 @@ use reweave_sql::scanned_table;
 use crate::Planner;
 
 /// What a filter is taken to keep.
-const FILTER_SHARE: f64 = 0.25;
+pub const FILTER_SHARE: f64 = 0.25;
 
 #[derive(Clone, Copy)]
 pub struct Guess {

@@ -11,6 +11,7 @@
 //! | `pieces` | How it is cut by key and order: pilot, recut, merge |
 //! | `carry` | How each piece of a window's key learns of the others |
 //! | `guess`, `sieve` | How large a side of a join may be, and how its keys thin the other |
+//! | `cost` | Nothing: it estimates the work that is in no stage yet |
 //! | `join`, `aggregate`, `window`, `limit` | What each operator does with a key that is too large for one task |
 //!
 //! Two invariants carry recovery:
@@ -22,6 +23,7 @@
 mod aggregate;
 mod carry;
 mod columns;
+mod cost;
 mod exchange;
 mod explain;
 mod fragment;
@@ -42,6 +44,7 @@ mod window;
 use std::collections::HashSet;
 use std::sync::Arc;
 
+pub use cost::CostModel;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::DataFusionError;
 use datafusion::execution::SessionState;
@@ -81,6 +84,7 @@ struct Planner<'a> {
     slot_memory: u64,
     runner: &'a dyn Runner,
     repeated: &'a HashSet<LogicalPlan>,
+    costs: &'a CostModel,
     /// The most that a scalar subquery may give.
     value_bytes: u64,
     /// Inside a recursive query: its name, and the rows of the last round.
@@ -92,9 +96,11 @@ pub async fn drive(prepared: &Prepared, settings: &Settings, runner: &dyn Runner
     let (state, plan) = prepared.plan().await?;
     let repeated = subquery::repeated_subplans(&plan)?;
     let value_bytes = subquery::bytes_for_each_value(&plan)?;
+    let costs = &CostModel::new(&plan, &repeated, settings.broadcast_limit())?;
+    runner.announce(costs);
     let (slot_memory, work_tables) = (settings.slot_memory, Vec::new());
     let planner =
-        Planner { state: &state, settings, slot_memory, runner, repeated: &repeated, value_bytes, work_tables };
+        Planner { state: &state, settings, slot_memory, runner, repeated: &repeated, costs, value_bytes, work_tables };
     let mut rows = planner.lower(&plan).await?;
 
     // DataFusion sometimes promises that a column has no NULLs when it can.
@@ -110,6 +116,7 @@ pub async fn drive(prepared: &Prepared, settings: &Settings, runner: &dyn Runner
             ("write", Sink::Table { schema: schema.clone(), destination, job_tag })
         }
     };
+    rows.last_operator = Some(costs.result());
     let finished = planner.run(rows, verb, |_| sink.clone()).await?;
     Ok(Outcome { stage: finished.stage, schema })
 }

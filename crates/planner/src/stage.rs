@@ -10,13 +10,16 @@ use reweave_operators::{Branch, Report, Sink, StagePlan, Task};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
-use crate::Planner;
 use crate::fragment::Fragment;
+use crate::{CostModel, Planner};
 
 #[async_trait]
 pub trait Runner: Send + Sync {
     /// Runs the stage, unless one with its fingerprint has run. If the job fails, the planner is simply dropped.
     async fn run(&self, stage: Stage) -> Arc<Finished>;
+
+    /// Tells of the job's operators, before its first stage.
+    fn announce(&self, _costs: &CostModel) {}
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +32,8 @@ pub struct Stage {
     pub bucket_bytes: Vec<u64>,
     /// A guess at the size of its output.
     pub expected_bytes: u64,
+    /// The position in the [`CostModel`] of the last logical operator that it completes, if it completes any.
+    pub last_operator: Option<usize>,
 }
 
 impl Stage {
@@ -103,9 +108,9 @@ impl Planner<'_> {
             return Err(internal_datafusion_err!("planned a stage with no tasks: {title}"));
         }
         let plan = StagePlan { branches, seed: self.settings.seed, memory: self.slot_memory };
-        let Fragment { mut splits, bucket_bytes, bytes: expected_bytes, .. } = fragment;
-        splits.sort_by(|a, b| b.share.total_cmp(&a.share));
-        let mut stage = Stage { title, plan, tasks, splits, bucket_bytes, expected_bytes };
+        let Fragment { mut splits, bucket_bytes, bytes: expected_bytes, last_operator, .. } = fragment;
+        splits.sort_by_key(|split| std::cmp::Reverse(split.rows));
+        let mut stage = Stage { title, plan, tasks, splits, bucket_bytes, expected_bytes, last_operator };
         // Different stages must draw different random numbers.
         stage.plan.seed = stage.fingerprint() as u64;
         Ok(self.runner.run(stage).await)

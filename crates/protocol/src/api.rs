@@ -107,6 +107,8 @@ pub struct JobStatus {
     pub submitted_ms: u64,
     pub started_ms: Option<u64>,
     pub ended_ms: Option<u64>,
+    /// About how long the whole job has left, stages that are yet to be planned included.
+    pub remaining_ms: Option<u64>,
     /// Why a live job is not moving, in words.
     pub waiting_for: Option<String>,
     /// What the user should know of how the input is read, and of workers that could not read it.
@@ -132,6 +134,17 @@ pub struct JobStatus {
 }
 
 impl JobStatus {
+    /// The largest partition that each stage split, in words. The largest of all comes first.
+    pub fn skew(&self) -> Vec<String> {
+        let mut stages: Vec<_> = self.stages.iter().filter(|stage| !stage.splits.is_empty()).collect();
+        stages.sort_by_key(|stage| std::cmp::Reverse(stage.largest_split_rows));
+        stages.iter().map(|stage| stage.splits[0].clone()).collect()
+    }
+
+    pub fn split_count(&self) -> usize {
+        self.stages.iter().map(|stage| stage.splits.len()).sum()
+    }
+
     /// Fails if waiting for the job would not tell its outcome.
     pub fn check_outcome_is_knowable(&self) -> Result<(), Problem> {
         if self.state != JobState::Unknown {
@@ -172,8 +185,9 @@ pub struct StageStatus {
     pub cpu_ms: u64,
     pub planned_ms: u64,
     pub finished_ms: Option<u64>,
-    /// Each hot partition that was split, in words.
+    /// Each hot partition that was split, in words, the largest first.
     pub splits: Vec<String>,
+    pub largest_split_rows: u64,
 }
 
 impl JobStatus {
@@ -189,12 +203,16 @@ impl JobStatus {
 }
 
 impl StageStatus {
-    /// How much longer it will take at its pace so far, once it has one.
-    pub fn remaining_ms(&self, now_ms: u64) -> Option<u64> {
-        let done = match self.input_bytes {
+    pub fn finished_share(&self) -> f64 {
+        match self.input_bytes {
             0 => f64::from(self.finished) / f64::from(self.tasks),
             all => self.finished_input_bytes as f64 / all as f64,
-        };
+        }
+    }
+
+    /// How much longer it will take at its pace so far, once it has one.
+    pub fn remaining_ms(&self, now_ms: u64) -> Option<u64> {
+        let done = self.finished_share();
         let elapsed_ms = now_ms.saturating_sub(self.planned_ms) as f64;
         (self.finished_ms.is_none() && done > 0.0).then(|| (elapsed_ms * (1.0 - done) / done) as u64)
     }

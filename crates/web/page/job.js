@@ -32,9 +32,8 @@ export function jobView(main) {
   };
 }
 
-function headline({ status, now_ms, remaining_ms }) {
+function headline({ status, now_ms }) {
   const total = (field) => status.stages.reduce((sum, stage) => sum + stage[field], 0);
-  const left = status.ended_ms ? [] : remaining_ms.filter((ms) => ms !== null);
   const fact = (value, label, ...attributes) => element("div.fact", ...attributes, element("b", value), label);
   const { commit, waiting_for, error } = status;
   const story = [`Submitted by ${status.user} on ${clock(status.submitted_ms)}.`];
@@ -42,11 +41,11 @@ function headline({ status, now_ms, remaining_ms }) {
   if (status.skipped_lines) story.push(`Skipped ${plural(status.skipped_lines, "malformed line")}.`);
   story.push(...status.skipped_examples.map((example) => `${example}.`));
   if (waiting_for) story.push(`Waiting for ${waiting_for}.`);
-  const caveat = { id: "left", title: "At the pace so far. Later stages are planned once these are done." };
+  const caveat = { id: "left", title: "For the whole job, at its recent pace. Stages that are yet to be planned are estimated." };
   return [
     element("div.title", element("h1", status.id, badge(status.state)), element("p.quiet", story.join(" "))),
     fact(duration(now_ms - status.submitted_ms), "elapsed"),
-    left.length > 0 && fact(duration(Math.max(...left)), "left in these stages", caveat),
+    typeof status.remaining_ms === "number" && fact(duration(status.remaining_ms), "left in the job", caveat),
     fact(duration(total("cpu_ms")), "of CPU"),
     fact(exact(total("tasks")), "tasks"),
     fact(exact(total("rerun")), "run again"),

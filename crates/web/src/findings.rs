@@ -76,9 +76,8 @@ impl Job<'_> {
     }
 
     fn skew(&self) -> Option<String> {
-        let mut splits = self.status.stages.iter().flat_map(|stage| &stage.splits);
-        let first = splits.next()?;
-        Some(match splits.count() {
+        let first = self.status.skew().into_iter().next()?;
+        Some(match self.status.split_count() - 1 {
             0 => format!("The data was skewed: {first}."),
             others => {
                 format!("The data was skewed: {first}. {} too large for one task.", were(others, "other partition"))

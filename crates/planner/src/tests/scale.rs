@@ -70,9 +70,17 @@ impl Runner for Idle {
 #[tokio::test]
 async fn rows_that_are_only_stored_are_not_relayed_however_many_partitions_are_asked_for() {
     let (state, settings) = (&SessionContext::new().state(), &settings("partitions=10000", 16, 2 << 30));
-    let (runner, repeated) = (&Idle::default(), &Default::default());
-    let planner =
-        Planner { state, settings, slot_memory: 2 << 30, runner, repeated, value_bytes: 0, work_tables: Vec::new() };
+    let (runner, repeated, costs) = (&Idle::default(), &Default::default(), &Default::default());
+    let planner = Planner {
+        state,
+        settings,
+        slot_memory: 2 << 30,
+        runner,
+        repeated,
+        costs,
+        value_bytes: 0,
+        work_tables: Vec::new(),
+    };
     let tasks = Strand::new(reader(&[]), vec![Task::default(); 10_000], whole);
     planner.store(Fragment::new(vec![tasks], 1 << 30)).await.unwrap();
     assert_eq!(runner.0.load(Relaxed), 1);

@@ -1,0 +1,119 @@
+//! Estimates when a running job will end: the CPU time that it still needs, over the rate at which it has been getting it.
+//!
+//! A stage with finished tasks is extrapolated from them, and the planner's cost model stands in for all the rest. The
+//! rate is measured, so it takes in the size of the cluster, other jobs, losses, and waits for storage and the network.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use reweave_protocol::api::JobState;
+use reweave_scheduler::JobId;
+use tokio::time::{Instant, sleep};
+
+use crate::active::Active;
+use crate::ledger::{Job, Story, quietly};
+use crate::record::Record;
+
+const INTERVAL: Duration = Duration::from_millis(250);
+/// The rate is measured over this part of the job's time so far.
+const WINDOW_SHARE: f64 = 1.0 / 3.0;
+/// A scan may wait for slow storage, which says nothing of later stages. Those are taken to use this much of a slot.
+const LEAST_SLOT_USE: f64 = 0.4;
+/// The logged estimates are at least a second apart, and at least this part of the job's time so far.
+const LOG_SHARE: f64 = 0.05;
+
+/// Milliseconds of CPU.
+#[derive(Clone, Copy, Default)]
+struct Work {
+    done: f64,
+    left_in_scans: f64,
+    left_elsewhere: f64,
+}
+
+/// Never returns.
+pub async fn keep_estimating(active: &Active, id: JobId, job: &Job) {
+    // A successor measures the rate from what it has inherited.
+    let done = job.borrow().stages.iter().map(|stage| stage.status.cpu_ms as f64).sum();
+    let mut history = History::from([(Duration::ZERO, Work { done, left_in_scans: 1.0, left_elsewhere: 0.0 })]);
+    let (mut began, mut logged) = (Instant::now(), (Duration::ZERO, done));
+    loop {
+        sleep(INTERVAL).await;
+        let Some(work) = work_of(&job.borrow()) else {
+            began = Instant::now();
+            continue;
+        };
+        let (slots, elapsed) = (active.decide(|desk| desk.slots_per_job()), began.elapsed());
+        let remaining_ms = estimate(&mut history, elapsed, work, slots);
+        quietly(job, |story| story.status.remaining_ms = remaining_ms.filter(|_| !story.status.state.has_ended()));
+
+        let is_due = elapsed - logged.0 >= elapsed.mul_f64(LOG_SHARE).max(Duration::from_secs(1));
+        if let Some(remaining_ms) = remaining_ms.filter(|_| is_due && work.done > logged.1) {
+            logged = (elapsed, work.done);
+            active.decide(|desk| desk.record(Record::TimeLeft(id, remaining_ms)));
+        }
+    }
+}
+
+/// The job's work at recent times.
+type History = VecDeque<(Duration, Work)>;
+
+/// Gives `None` until a task has finished. While the job stands still, the estimate grows.
+fn estimate(history: &mut History, now: Duration, work: Work, slots: f64) -> Option<u64> {
+    if history.back().is_none_or(|(_, last)| last.done != work.done) {
+        history.push_back((now, work));
+    }
+    // One change from before the window is kept, so that tasks which are longer than the window have a rate too.
+    while history.get(1).is_some_and(|(time, _)| *time < now.mul_f64(1.0 - WINDOW_SHARE)) && history.len() > 2 {
+        history.pop_front();
+    }
+    let &(since, then) = history.front().filter(|(_, then)| work.done > then.done)?;
+    let rate = (work.done - then.done) / (now - since).as_millis() as f64;
+    let later_rate = if then.left_in_scans > 0.0 { rate.max(slots * LEAST_SLOT_USE) } else { rate };
+    Some((work.left_in_scans / rate + work.left_elsewhere / later_rate) as u64)
+}
+
+fn work_of(story: &Story) -> Option<Work> {
+    let costs =
+        story.costs.as_ref().filter(|_| matches!(story.status.state, JobState::Running | JobState::Committing))?;
+    let (mut work, mut measured) = (Work::default(), HashMap::new());
+    for stage in story.stages.iter().filter(|stage| stage.status.finished_share() > 0.0) {
+        let (share, cpu_ms) = (stage.status.finished_share(), stage.status.cpu_ms as f64);
+        work.done += cpu_ms;
+        let left = if stage.status.inputs.is_empty() { &mut work.left_in_scans } else { &mut work.left_elsewhere };
+        *left += cpu_ms * (1.0 - share) / share;
+        measured.extend(stage.planned.last_operator.map(|it| (it, stage.decoded_bytes_out as f64 / share)));
+    }
+    // If the stages so far cost more than the model says, the cause may be slow machines, which later stages will
+    // share, or their own data, which they will not. The square root is halfway between the two.
+    let model = costs.estimate(&measured);
+    let excess = (work.done + work.left_in_scans + work.left_elsewhere + 1.0) / (model.measured_ms + 1.0);
+    work.left_elsewhere += model.later_ms * excess.sqrt().clamp(0.5, 3.0);
+    Some(work)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The last estimate in seconds, for a job on 10 slots that got these amounts of CPU in each second.
+    fn after(rates: impl IntoIterator<Item = f64>, left_in_scans: f64, left_elsewhere: f64) -> Option<u64> {
+        let (mut history, mut work) = (History::new(), Work { done: 0.0, left_in_scans, left_elsewhere });
+        let estimates = rates.into_iter().zip(1..).map(|(rate, second)| {
+            work.done += rate * 1e3;
+            estimate(&mut history, Duration::from_secs(second), work, 10.0)
+        });
+        estimates.last()?.map(|ms| ms / 1000)
+    }
+
+    #[test]
+    fn the_estimate_follows_the_recent_rate() {
+        assert_eq!(after([0.0; 9], 0.0, 80e3), None);
+        assert_eq!(after([8.0; 9], 0.0, 80e3), Some(10));
+        assert_eq!(after([[8.0; 30], [2.0; 30]].concat(), 0.0, 80e3), Some(40));
+    }
+
+    #[test]
+    fn slow_storage_is_not_held_against_later_stages() {
+        assert_eq!(after([1.0; 9], 20e3, 80e3), Some(20 + 20));
+    }
+}
