@@ -18,14 +18,14 @@ use crate::guess::FILTER_SHARE;
 #[derive(Clone, Copy)]
 struct Cost(f64, f64);
 
-const READ_TEXT: Cost = Cost(0.0, 1.2);
+const READ_TEXT: Cost = Cost(0.0, 1.5);
 const READ_PARQUET: Cost = Cost(0.0, 1.0);
-const WRITE_RESULT: Cost = Cost(0.0, 5.0);
-const WRITE_SHUFFLE: Cost = Cost(15.0, 1.0);
+const WRITE_RESULT: Cost = Cost(0.0, 3.0);
+const WRITE_SHUFFLE: Cost = Cost(15.0, 1.2);
 const READ_SHUFFLE: Cost = Cost(0.0, 0.4);
 const EXPRESSIONS: Cost = Cost(2.0, 0.0);
-const JOIN: Cost = Cost(25.0, 0.4);
-const SORT: Cost = Cost(40.0, 0.5);
+const JOIN: Cost = Cost(25.0, 0.6);
+const SORT: Cost = Cost(60.0, 1.0);
 const AGGREGATE: Cost = Cost(15.0, 0.4);
 
 impl Cost {
