@@ -1,65 +1,70 @@
-//! The real size without the data: a real coordinator, with its planner, job log and sockets, against stand-in workers
-//! that finish every task at once. The coordinator is killed half-way through the stage that reads the maps, when its
-//! log is long and every output is needed.
+//! The real size without the data: a real coordinator plans and runs one of `jobs/` over 40 TB of hard links, against
+//! stand-in workers that finish every task at once. Their made-up statistics have the workload's hot keys.
 //!
 //! ```text
-//! cargo build --release --workspace --bins --examples && target/release/examples/real_size
+//! cargo build --release --workspace --bins --examples && target/release/examples/real_size jobs/nightly.sql
 //! ```
+//!
+//! It prints how long the workers had nothing to do before each stage, and fails if the coordinator takes over 4 GiB.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
-use std::sync::{LazyLock, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Parser;
 use futures::{SinkExt, TryStreamExt};
-use reweave_operators::{Report, Sink, StagePlan, Task};
-use reweave_protocol::api::{JobState, JobStatus, Submission};
+use reweave_operators::{Branch, Node, Operator, Report, Sink, StagePlan, Task};
+use reweave_protocol::api::{JobState, JobStatus, StageStatus, Submission};
 use reweave_protocol::control::{FromWorker, Hello, Term, ToWorker};
 use reweave_protocol::http::open_control;
 use reweave_protocol::{Client, Gate, VERSION};
 use reweave_scheduler::{AttemptId, Inventory, News, Order, Product, TaskId, input_term};
-use reweave_shuffle::{Census, Point, Sample, Spread};
+use reweave_shuffle::{Census, Point, Routing, Sample, Spread, typical_width};
 use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
 use tokio::task::JoinHandle;
 use tokio::time::{interval, sleep};
 
-/// The files are holes, each as large as the most that one task reads.
-const FILE_BYTES: u64 = 1 << 30;
-/// With 400,000 maps this makes the shuffle about 5 TB, like the nightly job's.
-const READ_PER_SHUFFLED_BYTE: u64 = 90;
 const DIGEST: u64 = 1;
 const JOB: &str = "real-size";
-const SCRIPT: &str = "
-    CREATE EXTERNAL TABLE t (k BIGINT, v BIGINT) STORED AS JSON LOCATION 'input/';
-    SELECT k, rank() OVER (PARTITION BY k ORDER BY v) FROM t";
+const MOST_MEMORY: ByteSize = ByteSize::gib(4);
+/// What a file of scans holds on average, and what a line of it takes uncompressed.
+const SCANS_PER_FILE: u64 = 500_000;
+const BYTES_PER_SCAN: u64 = 200;
+const PARCELS_PER_FILE: u64 = 2_000_000;
+const HUBS: u32 = 400;
+/// What the nightly job's partial aggregates keep of their rows.
+const AGGREGATE_SHARE: f64 = 0.04;
 
 #[derive(Parser)]
 struct Arguments {
+    /// It follows jobs/tables.sql
+    script: PathBuf,
     #[arg(long, default_value_t = 600)]
     workers: usize,
-    #[arg(long, default_value_t = 400_000)]
-    maps: u32,
-    #[arg(long, default_value_t = 10_000)]
-    pieces: u32,
-    /// Kill this many workers at once, in place of the coordinator
+    #[arg(long, default_value_t = 200_000_000_000)]
+    scans: u64,
+    /// Kill the coordinator half-way through the join, when its log is long and every output is needed
+    #[arg(long)]
+    restart: bool,
+    /// Kill this many workers at once at that point
     #[arg(long, default_value_t = 0)]
     lose: usize,
 }
 
+/// For each stage, when each of its tasks reached a stand-in.
+static ARRIVALS: Mutex<BTreeMap<u32, Vec<Instant>>> = Mutex::new(BTreeMap::new());
+
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Arguments { workers, maps, pieces, lose } = Arguments::parse();
+    let Arguments { script, workers, scans, restart, lose } = Arguments::parse();
     let folder = tempfile::tempdir()?;
-    std::fs::create_dir(folder.path().join("input"))?;
-    for number in 0..maps {
-        std::fs::File::create(folder.path().join(format!("input/{number}.json")))?.set_len(FILE_BYTES)?;
-    }
+    link_input(folder.path(), scans)?;
     let address = TcpListener::bind("127.0.0.1:0").await?.local_addr()?.to_string();
     let client = Client::new(vec![address.clone()], Gate::default(), None, Duration::from_secs(600));
     let mut coordinator = start_coordinator(&address, folder.path())?;
@@ -75,41 +80,72 @@ async fn main() -> Result<()> {
     println!("{workers} workers joined in {:.1?}", began.elapsed());
 
     let began = Instant::now();
-    let options = [("partitions".into(), pieces.to_string()), ("task_bytes".into(), FILE_BYTES.to_string())].into();
-    let folder_of_script = Some(folder.path().into());
-    let submission =
-        Submission { id: JOB.into(), script: SCRIPT.into(), options, folder: folder_of_script, ..Default::default() };
-    client.submit(&submission).await?;
-    let is_half_way = |status: &JobStatus| {
-        status.stages.last().is_some_and(|last| !last.inputs.is_empty() && last.finished >= last.tasks / 2)
-    };
-    wait_until(&client, is_half_way).await?;
-    println!("first coordinator, after {:.1?}: {}", began.elapsed(), usage(&coordinator)?);
-
-    let killed = Instant::now();
-    if lose > 0 {
+    let script = include_str!("../../../jobs/tables.sql").to_owned() + &std::fs::read_to_string(script)?;
+    let parameters = ["input", "output"].map(|name| (name.into(), folder.path().join(name).display().to_string()));
+    let options = [("broadcast_limit".into(), "0".into())].into();
+    client
+        .submit(&Submission { id: JOB.into(), script, parameters: parameters.into(), options, ..Default::default() })
+        .await?;
+    if restart || lose > 0 {
+        let is_half_way = |it: &StageStatus| it.inputs.len() > 1 && it.tasks > 1000 && it.finished >= it.tasks / 2;
+        wait_until(&client, |status| status.stages.iter().any(is_half_way)).await?;
+        println!("before the kill: {}", usage(&coordinator)?);
+        let killed = Instant::now();
         stand_ins[..lose].iter().for_each(JoinHandle::abort);
-        wait_until(&client, |status| status.lost_workers.len() == lose).await?;
-    } else {
-        coordinator.kill().await?;
-        coordinator = start_coordinator(&address, folder.path())?;
+        if restart {
+            coordinator.kill().await?;
+            coordinator = start_coordinator(&address, folder.path())?;
+        }
+        let finished = |status: &JobStatus| status.stages.iter().map(|stage| stage.finished).sum::<u32>();
+        let before = finished(&wait_until(&client, |status| status.lost_workers.len() >= lose).await?);
+        wait_until(&client, |status| finished(status) > before).await?;
+        println!("tasks finish again {:.1?} after the kill", killed.elapsed());
     }
-    let finished = |status: &JobStatus| status.stages.iter().map(|stage| stage.finished).sum::<u32>();
-    let before = finished(&wait_until(&client, |_| true).await?);
-    wait_until(&client, |status| finished(status) > before).await?;
-    println!("tasks finish again {:.1?} after the kill", killed.elapsed());
 
     let status = wait_until(&client, |_| false).await?;
-    println!("last coordinator, {:.1?} after the kill: {}", killed.elapsed(), usage(&coordinator)?);
-    ensure!(status.resumed == 1 || !status.lost_workers.is_empty(), "the job was over before the kill");
-    for stage in &status.stages {
-        let seconds = (stage.finished_ms.unwrap_or_default() - stage.planned_ms) as f64 / 1e3;
-        println!(
-            "stage {}: {} tasks, {} rerun, {seconds:.1} s: {}",
-            stage.stage, stage.tasks, stage.rerun, stage.title
-        );
+    let (arrivals, mut last_arrival) = (std::mem::take(&mut *ARRIVALS.lock().expect("nobody panics")), began);
+    for (stage, times) in status.stages.iter().zip(arrivals.values()) {
+        let StageStatus { stage, tasks, rerun, title, splits, .. } = stage;
+        // Stages that run side by side have no gap, and reruns of earlier stages do not count.
+        let all_busy = times[(*tasks as usize).min(workers) - 1];
+        let (gap, splits) = (all_busy.saturating_duration_since(last_arrival), splits.len());
+        last_arrival = last_arrival.max(times[*tasks as usize - 1]);
+        println!("stage {stage:2}: after {gap:7.2?}, {tasks:6} tasks, {rerun} rerun, {splits:3} splits: {title}");
     }
-    println!("the job took {:.1?}, the kill included", began.elapsed());
+    println!("the job took {:.1?}, and the coordinator {}", began.elapsed(), usage(&coordinator)?);
+    Ok(())
+}
+
+/// Generates one usual file of each table, and links to it as often as the real table has files.
+fn link_input(folder: &Path, scans: u64) -> Result<()> {
+    let sample = folder.join("sample");
+    reweave_generator::generate(&sample, &reweave_generator::Options::new(SCANS_PER_FILE))?;
+    let read_all = |table: &str| -> Result<Vec<Vec<u8>>> {
+        std::fs::read_dir(sample.join(table))?.map(|file| Ok(std::fs::read(file?.path())?)).collect()
+    };
+    let files_of_scans = read_all("scans")?.into_iter().filter(|file| file.starts_with(&[0x28, 0xB5, 0x2F, 0xFD]));
+    let scans_file = files_of_scans.flatten().collect::<Vec<u8>>();
+    let parcels = reweave_generator::Options {
+        shard: "0/1000000".parse().map_err(anyhow::Error::msg)?,
+        ..reweave_generator::Options::new(scans)
+    };
+    std::fs::remove_dir_all(&sample)?;
+    reweave_generator::generate(&sample, &parcels)?;
+    let parcels_file = read_all("parcels")?.remove(0);
+    let parcel_files = (scans / 100).div_ceil(PARCELS_PER_FILE);
+    let tables =
+        [("scans", "json.zst", scans_file, scans / SCANS_PER_FILE), ("parcels", "parquet", parcels_file, parcel_files)];
+    for (table, ending, bytes, count) in tables {
+        let path = |number: u64| folder.join(format!("input/{table}/part-{number:06}.{ending}"));
+        std::fs::create_dir_all(folder.join("input").join(table))?;
+        // A file may have only so many links.
+        for number in 0..count {
+            match number % 50_000 {
+                0 => std::fs::write(path(number), &bytes)?,
+                rest => std::fs::hard_link(path(number - rest), path(number))?,
+            }
+        }
+    }
     Ok(())
 }
 
@@ -137,6 +173,7 @@ fn usage(process: &Child) -> Result<String> {
     let (status, stat) = (read("status")?, read("stat")?);
     let peak_kib: u64 =
         status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).context("no peak")?.parse()?;
+    ensure!(ByteSize::kib(peak_kib) <= MOST_MEMORY, "the coordinator took {}", ByteSize::kib(peak_kib));
     let ticks: u64 = stat.split(' ').skip(13).take(2).flat_map(str::parse::<u64>).sum();
     Ok(format!("{:.1} s of CPU, and at most {}", ticks as f64 / 100.0, ByteSize::kib(peak_kib)))
 }
@@ -183,7 +220,7 @@ impl StandIn {
             incarnation: 1,
             address,
             slots: 1,
-            slot_memory: 3 << 30,
+            slot_memory: 1750 << 20,
             term: self.term,
             inventory,
         };
@@ -204,8 +241,9 @@ impl StandIn {
                     self.term = Some(term);
                     replies.extend(self.unlogged.values().flatten().cloned());
                 }
-                ToWorker::Stage { stage, plan, .. } => drop(plans.insert(stage, StagePlan::decode(&plan)?)),
+                ToWorker::Stage { stage, plan, .. } => drop(plans.insert(stage, decoded(stage, &plan))),
                 ToWorker::Task { attempt, task } => {
+                    ARRIVALS.lock().expect("nobody panics").entry(attempt.task.stage).or_default().push(Instant::now());
                     let plan = &plans[&attempt.task.stage];
                     let (report, product) = pretend(plan, &Task::decode(&task)?);
                     self.outputs.extend((!plan.is_durable()).then_some((attempt.task, DIGEST)));
@@ -230,28 +268,79 @@ impl StandIn {
     }
 }
 
-/// What the task would report if its keys were even.
+/// All stand-ins share one copy, since they share this machine's cores too.
+fn decoded(stage: u32, plan: &[u8]) -> Arc<StagePlan> {
+    static KNOWN: Mutex<BTreeMap<u32, Arc<StagePlan>>> = Mutex::new(BTreeMap::new());
+    let decode = || Arc::new(StagePlan::decode(plan).expect("the coordinator encoded it"));
+    KNOWN.lock().expect("nobody panics").entry(stage).or_insert_with(decode).clone()
+}
+
+fn width(node: &Node) -> u64 {
+    // The workload's strings are short.
+    node.types.iter().map(|it| if it.is_string() { 13 } else { typical_width(it) }).sum::<u64>().max(1)
+}
+
+/// How many rows the operator gives, if the task's largest input has `bytes`.
+fn rows_out(node: &Node, bytes: u64) -> f64 {
+    let first_input = || rows_out(&node.inputs[0], bytes);
+    match &node.operator {
+        Operator::Scan { .. } => (bytes / if is_text(node) { BYTES_PER_SCAN } else { width(node) }) as f64,
+        Operator::Read { stored } => (bytes / width(&Node { types: stored.clone(), ..node.clone() })) as f64,
+        Operator::Aggregate(_) => first_input() * AGGREGATE_SHARE,
+        Operator::Summarize(_) => 3.0,
+        _ => first_input(),
+    }
+}
+
+fn is_text(node: &Node) -> bool {
+    match &node.operator {
+        Operator::Scan { layout, .. } => format!("{:?}", layout.format) == "Json",
+        _ => node.inputs.first().is_some_and(is_text),
+    }
+}
+
+/// A row's place in the shuffle, and the name of its key if that is a common one.
+fn draw(node: &Node, routing: &Routing) -> (Point, Option<u32>) {
+    let common = if !routing.order.is_empty() {
+        // One hub has 30% of the rows, and the others roughly follow Zipf's law.
+        Some(if rand::random_bool(0.3) { 1 } else { 1 + f64::from(HUBS).powf(rand::random()) as u32 })
+    } else {
+        (is_text(node) && rand::random_bool(0.02)).then_some(0)
+    };
+    let hash = common.map_or_else(rand::random, |key| (key + 1).wrapping_mul(0x9E37_79B9));
+    let order = match routing.order.is_empty() {
+        true => Box::default(),
+        false if rand::random_bool(0.05) => [0x80; 9].into(),
+        false => rand::random::<[u8; 9]>().into(),
+    };
+    (Point { hash, order }, common)
+}
+
+/// What the task would report on the workload's data.
 fn pretend(plan: &StagePlan, task: &Task) -> (Report, Product) {
-    let bytes = if task.reads.is_empty() { task.bytes / READ_PER_SHUFFLED_BYTE } else { task.bytes };
-    let mut census = Census { bytes, rows: bytes / 32, ..Default::default() };
-    if let Sink::Shuffle { routing, sample_bytes, .. } | Sink::Pilot { routing, sample_bytes } =
-        &plan.branches[task.branch as usize].sink
-    {
-        let count = bytes.div_ceil((*sample_bytes).max(1));
-        let sample = |_| {
-            let point = Point { hash: rand::random(), order: rand::random::<[u8; 9]>().into() };
+    let Branch { node, sink } = &plan.branches[task.branch as usize];
+    let (rows, width) = (rows_out(node, task.bytes) as u64, width(node));
+    let bytes = rows * width;
+    let mut census = Census { bytes, rows, ..Default::default() };
+    if let Sink::Shuffle { routing, sample_bytes, .. } | Sink::Pilot { routing, sample_bytes } = sink {
+        let stride = (*sample_bytes).max(1);
+        for _ in 0..(bytes + rand::random_range(0..stride)) / stride {
+            let ((point, common), tie) = (draw(node, routing), rand::random::<u32>());
             let bucket = match &routing.spread {
-                Spread::Even(buckets) => rand::random_range(0..*buckets as usize),
-                Spread::Cuts(cuts) => cuts.partition_point(|cut| cut.point <= point),
+                Spread::Even(buckets) => ((u64::from(point.hash) * u64::from(*buckets)) >> 32) as usize,
+                Spread::Cuts(cuts) => cuts.partition_point(|cut| (&cut.point, cut.tie) <= (&point, tie)),
             };
-            Sample { bucket: bucket as u16, point, bytes: (bytes / count) as f32, rows: (bytes / count / 32) as f32 }
-        };
-        census.samples = (0..count).map(sample).collect();
+            if census.key_names.len() < 4 {
+                census.key_names.push((point.hash, common.unwrap_or(point.hash).to_string()));
+            }
+            let (bytes, rows) = (stride as f32, stride as f32 / width as f32);
+            census.samples.push(Sample { bucket: bucket as u16, point, bytes, rows });
+        }
     }
     let input_digest =
         task.reads.iter().map(|read| digest_of(read.stage, read.producers.clone())).fold(0, u64::wrapping_add);
     let product = Product { digest: DIGEST, input_digest, bytes: bytes / 3, compute_ms: 2_000 };
-    (Report { digest: DIGEST, bytes_out: product.bytes, census, ..Default::default() }, product)
+    (Report { digest: DIGEST, rows_out: rows, bytes_out: product.bytes, census, ..Default::default() }, product)
 }
 
 fn digest_of(stage: u32, producers: Range<u32>) -> u64 {

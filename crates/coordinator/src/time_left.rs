@@ -32,13 +32,13 @@ struct Work {
 
 /// Never returns.
 pub async fn keep_estimating(active: &Active, id: JobId, job: &Job) {
-    // A successor measures the rate from what it has inherited.
-    let done = job.borrow().stages.iter().map(|stage| stage.status.cpu_ms as f64).sum();
-    let mut history = History::from([(Duration::ZERO, Work { done, left_in_scans: 1.0, left_elsewhere: 0.0 })]);
-    let (mut began, mut logged) = (Instant::now(), (Duration::ZERO, done));
+    // What a predecessor did is no part of the rate.
+    let inherited: f64 = job.borrow().stages.iter().map(|stage| stage.status.cpu_ms as f64).sum();
+    let mut history = History::from([(Duration::ZERO, Work { left_in_scans: 1.0, ..Work::default() })]);
+    let (mut began, mut logged) = (Instant::now(), (Duration::ZERO, 0.0));
     loop {
         sleep(INTERVAL).await;
-        let Some(work) = work_of(&job.borrow()) else {
+        let Some(work) = work_of(&job.borrow()).map(|work| Work { done: work.done - inherited, ..work }) else {
             began = Instant::now();
             continue;
         };
@@ -67,7 +67,9 @@ fn estimate(history: &mut History, now: Duration, work: Work, slots: f64) -> Opt
         history.pop_front();
     }
     let &(since, then) = history.front().filter(|(_, then)| work.done > then.done)?;
-    let rate = (work.done - then.done) / (now - since).as_millis() as f64;
+    let recent_rate = (work.done - then.done) / (now - since).as_millis() as f64;
+    // A stall is more likely to pass than to last.
+    let rate = recent_rate.max(work.done / now.as_millis() as f64 / 2.0);
     let later_rate = if then.left_in_scans > 0.0 { rate.max(slots * LEAST_SLOT_USE) } else { rate };
     Some((work.left_in_scans / rate + work.left_elsewhere / later_rate) as u64)
 }
@@ -109,7 +111,8 @@ mod tests {
     fn the_estimate_follows_the_recent_rate() {
         assert_eq!(after([0.0; 9], 0.0, 80e3), None);
         assert_eq!(after([8.0; 9], 0.0, 80e3), Some(10));
-        assert_eq!(after([[8.0; 30], [2.0; 30]].concat(), 0.0, 80e3), Some(40));
+        assert_eq!(after([[8.0; 30], [4.0; 30]].concat(), 0.0, 80e3), Some(20));
+        assert_eq!(after([[8.0; 30], [0.0; 30]].concat(), 0.0, 80e3), Some(40));
     }
 
     #[test]
