@@ -215,7 +215,8 @@ def test_a_stall_of_20_seconds_reruns_nothing(tmp_path, data, share):
 
 @pytest.mark.long
 def test_a_worker_that_wakes_after_it_was_given_up_does_no_harm(tmp_path, data):
-    with Trial(tmp_path, data) as trial:
+    # Without the option, its work is redone before it is given up.
+    with Trial(tmp_path, data, coordinator_arguments=["--wait-out-silence"]) as trial:
         trial.start(0.3)
         victim, outputs = catalog.stall(trial, for_s=3600)
         trial.mortal.add(victim.name)

@@ -24,7 +24,7 @@ BUGS = [
     ("the coordinator blames workers for its own pause", "lib.rs", ".min(LONGEST_GAP_MS)", ""),
     ("waiting readers keep their worker's room", "need.rs", "self.set_blocked(attempt.worker, id, blocker.is_some());", ""),
     ("waiting readers pile up on a worker", "need.rs", "BLOCKED_PER_SLOT: u32 = 3;", "BLOCKED_PER_SLOT: u32 = 300;"),
-    ("partial partitions are ignored", "lib.rs", "self.check_partitions();", ""),
+    ("partial partitions are ignored", "lib.rs", "self.check_progress();", ""),
     ("a draining worker leaves too early", "outputs.rs", "in_flight == 0 && !holds_needed && ", ""),
     ("a reconnected worker is not sent locations again", "health.rs", "self.unsubscribe(id);", ""),
     ("a successor does not wait for workers", "health.rs", "Worker { last_heard: now, suspicion", "Worker { reach: Reach::Doubtful, last_heard: now, suspicion"),

@@ -10,8 +10,8 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-# A stalled worker is not here: its work must be waited for.
-OUT_OF_REACH = ("silent", "partitioned")
+# A stalled worker is not here: its work must be waited for, until it is called stuck.
+OUT_OF_REACH = ("silent", "partitioned", "slow", "stuck")
 # No attempt may be doubled for slowness sooner. The shipped value is 5 s; the rest is for the events' rounding.
 SPECULATION_FLOOR_MS = 4_500
 

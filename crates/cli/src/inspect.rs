@@ -73,9 +73,18 @@ pub async fn workers(cluster: Cluster) -> Result<()> {
     let row = |worker: WorkerStatus| {
         let (slots, running) = (worker.slots.to_string(), worker.running.to_string());
         let memory = ByteSize(worker.slot_memory).to_string();
-        [worker.name, worker.address, worker.state, slots, memory, running, ago(worker.joined_ms)]
+        [
+            worker.name,
+            worker.address,
+            worker.state,
+            slots,
+            memory,
+            running,
+            ago(worker.joined_ms),
+            worker.detail.unwrap_or_default(),
+        ]
     };
-    let header = ["WORKER", "ADDRESS", "STATE", "SLOTS", "MEMORY A SLOT", "TASKS", "JOINED"];
+    let header = ["WORKER", "ADDRESS", "STATE", "SLOTS", "MEMORY A SLOT", "TASKS", "JOINED", "EVIDENCE"];
     print_columns(header, workers.into_iter().map(row))
 }
 

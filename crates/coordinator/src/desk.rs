@@ -210,8 +210,8 @@ impl Desk {
             }
         }
         match decision {
-            scheduler::Record::WorkerSuspected { worker, evidence } => {
-                tracing::warn!(worker = &*self.workers[&worker].identity.name, ?evidence, "worker suspected")
+            scheduler::Record::WorkerSuspected { worker, evidence, ref detail } => {
+                tracing::warn!(worker = &*self.workers[&worker].identity.name, ?evidence, detail, "worker suspected")
             }
             scheduler::Record::WorkerLost { worker, evidence } => {
                 let worker = self.workers.get_mut(&worker).expect("the scheduler knows only workers of the roster");
@@ -502,6 +502,7 @@ impl Desk {
                 name: identity.name.to_string(),
                 address: identity.address.clone(),
                 state: worker.hindrance.unwrap_or("ready").into(),
+                detail: worker.detail,
                 slots: worker.slots,
                 slot_memory: identity.slot_memory,
                 running: worker.attempts,

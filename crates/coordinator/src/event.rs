@@ -100,6 +100,9 @@ pub enum EventKind {
     WorkerSuspected {
         worker: Arc<str>,
         evidence: Evidence,
+        /// What was measured and what follows, if the worker is excluded.
+        #[serde(default)]
+        detail: Option<Box<str>>,
     },
     WorkerReturned {
         worker: Arc<str>,
@@ -138,7 +141,9 @@ impl EventKind {
             SourceReported { worker, source, retries } => {
                 Self::SourceReported { worker: name(worker), source: name(source), retries }
             }
-            WorkerSuspected { worker, evidence } => Self::WorkerSuspected { worker: name(worker), evidence },
+            WorkerSuspected { worker, evidence, ref detail } => {
+                Self::WorkerSuspected { worker: name(worker), evidence, detail: detail.as_deref().map(Box::from) }
+            }
             WorkerReturned { worker } => Self::WorkerReturned { worker: name(worker), evidence: "answers".into() },
             WorkerLost { worker, evidence } => Self::WorkerLost { worker: name(worker), evidence },
             JobSubmitted { .. } | StagePlanned { .. } | JobEnded { .. } | TaskLaunched { .. } | InputChanged { .. } => {

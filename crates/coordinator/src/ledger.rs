@@ -345,7 +345,7 @@ impl Story {
                     self.status.notices.push(format!("a task failed on {error}"));
                 }
             }
-            (WorkerLost { worker, .. } | WorkerSuspected { worker, evidence: Evidence::Silent }, _) => {
+            (WorkerLost { worker, .. } | WorkerSuspected { worker, evidence: Evidence::Silent, .. }, _) => {
                 self.lost.insert(*worker, name(*worker));
                 self.status.lost_workers = self.lost.values().map(ToString::to_string).collect();
             }

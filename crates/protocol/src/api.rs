@@ -222,9 +222,12 @@ impl StageStatus {
 pub struct WorkerStatus {
     pub name: String,
     pub address: String,
-    /// `ready`, `draining`, `disk_full`, `resting`, `disconnected`, `stalled`, `silent`, `partitioned`, or `aborting`
-    /// while all its slots are taken by attempts that have been told to stop.
+    /// `ready`, `draining`, `disk_full`, `resting`, `disconnected`, `stalled`, `silent`, `partitioned`, `slow`, `stuck`,
+    /// or `aborting` while all its slots are taken by attempts that have been told to stop.
     pub state: String,
+    /// The evidence against a worker that is `partitioned`, `slow` or `stuck`, in words.
+    #[serde(default)]
+    pub detail: Option<String>,
     pub slots: u32,
     pub slot_memory: u64,
     /// Attempts that it is fetching for or computing.

@@ -122,10 +122,12 @@ pub enum Record {
         source: WorkerId,
         retries: u32,
     },
-    /// It comes again if the evidence changes.
+    /// It comes again if the evidence or the verdict changes.
     WorkerSuspected {
         worker: WorkerId,
         evidence: Evidence,
+        /// What was measured and what follows, if the worker is excluded.
+        detail: Option<String>,
     },
     WorkerReturned {
         worker: WorkerId,
@@ -169,7 +171,7 @@ pub enum Reason {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Ending {
-    /// The scheduler took it back: it was moved, overtaken by a twin, or no longer needed.
+    /// The scheduler took it back: it was moved, overtaken by another attempt, or no longer needed.
     Withdrawn,
     /// Its worker went.
     Interrupted,
@@ -196,12 +198,18 @@ pub enum Evidence {
     Gone,
     /// It left after notice.
     Drained,
+    /// It holds up the others, since it fetches, serves or computes far more slowly than they do.
+    Slow,
+    /// It has made no progress at all for longer than a stall may last.
+    Stuck,
 }
 
 pub struct WorkerStatus {
     pub id: WorkerId,
     /// Why it gets no work, in the word that users see.
     pub hindrance: Option<&'static str>,
+    /// Why it is excluded, if it is.
+    pub detail: Option<String>,
     pub slots: u32,
     pub attempts: u32,
     pub outputs: u32,

@@ -81,6 +81,11 @@ impl Scheduler {
             self.reserve_slot(id.job);
         }
         self.consider_copy(id, worker, product);
+        for rival in self.attempts_at(id) {
+            if rival.slow && self.now - rival.started_at > product.compute_ms * SLOW_FACTOR {
+                self.handle_overtaken(rival.worker);
+            }
+        }
     }
 
     /// Voids even results that nobody needs, since some that are needed may stem from them.
@@ -185,16 +190,30 @@ impl Scheduler {
 
     /// Called on a heartbeat and not on a tick, so that time which a worker spends stalled is never held against it.
     pub(crate) fn look_for_slow_attempts(&mut self, worker: WorkerId) {
-        let steady_since = self.workers[&worker].steady_since;
+        let (steady_since, stall_ms) = (self.workers[&worker].steady_since, self.stall_ms(worker));
         for attempt in self.attempts_on(worker).into_iter().filter(|attempt| attempt.has_started() && !attempt.slow) {
             let (task, stage) = (attempt.id.task, self.stage(attempt.id.task));
             let has_yardstick = stage.pace.attempts * 4 >= stage.tasks.len() as u64;
-            let expected = stage.pace.expected_ms(self.shape(task).input_bytes);
-            let limit = self.config.speculation_floor_ms.max(expected.saturating_mul(SLOW_FACTOR));
-            if has_yardstick && self.now - attempt.started_at.max(steady_since) > limit {
-                self.attempt_mut(worker, task).slow = true;
-                self.stale_tasks.insert(task);
+            let expected_ms = stage.pace.expected_ms(self.shape(task).input_bytes);
+            let limit_ms = self.config.speculation_floor_ms.max(expected_ms.saturating_mul(SLOW_FACTOR));
+            let elapsed_ms = self.now - attempt.started_at.max(steady_since);
+            let is_overdue = stall_ms == 0 && elapsed_ms.saturating_sub(attempt.stalled_ms) > limit_ms;
+            if (is_overdue && (has_yardstick || self.stragglers.is_short_of_cpu(worker)))
+                || stall_ms >= self.config.stall_ms()
+            {
+                self.speculate(attempt);
+            } else if stall_ms > 0 {
+                // A stall may have begun and may end between two heartbeats.
+                self.attempt_mut(worker, task).stalled_ms = attempt.stalled_ms.max(stall_ms + HEARTBEAT_MS);
             }
+        }
+    }
+
+    /// Asks for a speculative attempt to race this one, if it has started.
+    pub(crate) fn speculate(&mut self, attempt: Attempt) {
+        if attempt.has_started() {
+            self.attempt_mut(attempt.worker, attempt.id.task).slow = true;
+            self.stale_tasks.insert(attempt.id.task);
         }
     }
 }

@@ -6,6 +6,8 @@ use crate::Millis;
 pub const TICK_MS: Millis = 100;
 /// How often it expects [`News::Heartbeat`](crate::News::Heartbeat) from each worker, at the least.
 pub const HEARTBEAT_MS: Millis = 1_000;
+/// Keeps a heartbeat small, however large the cluster is.
+pub const MOST_OVERDUE_SOURCES: usize = 8;
 /// A task fails its job when this many worker processes have died under it. A death in company counts half.
 pub const MAX_DEATHS: u32 = 5;
 
@@ -13,11 +15,18 @@ pub const MAX_DEATHS: u32 = 5;
 pub struct Config {
     /// A worker that has said nothing for this long is lost.
     pub grace_ms: Millis,
-    /// Treat a silent host like a stalled process, and redo none of its work until the grace ends.
+    /// Redo none of a stalled or silent worker's work until the grace ends.
     pub wait_out_silence: bool,
     /// No attempt is called slow before it has computed for this long.
     pub speculation_floor_ms: Millis,
     pub copies: Copies,
+}
+
+impl Config {
+    /// For how long a worker that makes no progress at all may be waited for. By default that is 25 s.
+    pub fn stall_ms(&self) -> Millis {
+        self.grace_ms * 5 / 9
+    }
 }
 
 /// Which outputs get a second copy as soon as they are made.

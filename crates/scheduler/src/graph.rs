@@ -128,8 +128,11 @@ pub(crate) struct Attempt {
     /// When it was launched, if a slot was free for it, so that it has only its input to wait for.
     pub fetching_since: Option<Millis>,
     pub started_at: Millis,
+    /// The longest stall of its worker's disk or slots while it has computed, which is not held against it.
+    pub stalled_ms: Millis,
     /// It waits for an output that cannot be read now, so it does not count against its worker or its job.
     pub blocked: bool,
+    /// Whether its task deserves a speculative attempt.
     pub slow: bool,
 }
 

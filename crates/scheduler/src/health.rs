@@ -1,4 +1,4 @@
-//! Weighs the evidence about each worker.
+//! Decides whether each worker is there. Whether one that is there is of any use is for `stragglers` to decide.
 //!
 //! | Evidence                          | Its outputs and attempts are             | Lost            |
 //! |-----------------------------------|------------------------------------------|-----------------|
@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::graph::Attempt;
+use crate::stragglers::Exclusion;
 use crate::*;
 
 /// A worker that has said nothing for this long is suspected.
@@ -52,22 +53,13 @@ pub(crate) struct Worker {
     pub draining: bool,
     pub told_to_leave: bool,
     pub full_since: Option<Millis>,
-    /// In a row.
+    /// How many of its attempts have failed since one last succeeded.
     pub failures: u32,
     pub rests_until: Option<Millis>,
-    pub exile: Option<Exile>,
-    pub exiles: u32,
+    pub exclusion: Option<Exclusion>,
 
     pub last_launch: u64,
     pub last_start: Millis,
-}
-
-/// A verdict of `partitions`.
-#[derive(Clone, Copy)]
-pub(crate) struct Exile {
-    pub until: Millis,
-    /// The source that it could not reach, or `None` if it is the source that others cannot.
-    pub accuses: Option<WorkerId>,
 }
 
 impl Worker {
@@ -75,14 +67,22 @@ impl Worker {
         Worker { last_heard: now, suspicion: Some(Evidence::Disconnected), ..Worker::default() }
     }
 
+    /// The gravest evidence against it.
+    fn evidence(&self) -> Option<Evidence> {
+        let exclusion = self.exclusion.as_ref().filter(|_| self.suspicion != Some(Evidence::Silent));
+        exclusion.map(Exclusion::evidence).or(self.suspicion)
+    }
+
     /// Why it gets no work, in the word that users see.
     pub fn hindrance(&self) -> Option<&'static str> {
-        Some(match self.suspicion {
+        Some(match self.evidence() {
             Some(Evidence::Silent) => "silent",
+            Some(Evidence::Partitioned) => "partitioned",
+            Some(Evidence::Slow) => "slow",
+            Some(Evidence::Stuck) => "stuck",
             Some(Evidence::Stalled) => "stalled",
             Some(_) => "disconnected",
             None if self.draining => "draining",
-            None if self.exile.is_some() => "partitioned",
             None if self.full_since.is_some() => "disk_full",
             None if self.abandoned_slots >= self.slots => "aborting",
             None if self.rests_until.is_some() => "resting",
@@ -135,14 +135,14 @@ impl Scheduler {
         self.workers.iter().filter(|(_, worker)| worker.is_in_rotation()).map(|(&id, _)| id)
     }
 
-    pub(crate) fn connect(&mut self, id: WorkerId, slots: u32, memory: u64, inventory: Inventory) {
+    pub(crate) fn handle_connection(&mut self, id: WorkerId, slots: u32, memory: u64, inventory: Inventory) {
         let now = self.now;
         self.workers.entry(id).or_insert_with(|| Worker { host_answers: true, ..Worker::awaited(now) });
         self.forget_connection(id);
         let worker = self.worker_mut(id);
         (worker.connected, worker.slots, worker.memory, worker.told_to_leave) = (true, slots.max(1), memory, false);
         (worker.last_heard, worker.steady_since) = (now, now);
-        self.judge(id);
+        self.update_health(id);
 
         for attempt in self.attempts_on(id) {
             if !inventory.running.contains(&attempt.id) {
@@ -162,46 +162,48 @@ impl Scheduler {
         }
     }
 
-    pub(crate) fn disconnect(&mut self, id: WorkerId) {
+    pub(crate) fn handle_disconnection(&mut self, id: WorkerId) {
         if self.workers[&id].told_to_leave {
             return self.lose(id, Evidence::Drained);
         }
         self.worker_mut(id).connected = false;
         self.forget_connection(id);
-        self.judge(id);
+        self.update_health(id);
     }
 
     /// Forgets what was said on the worker's last connection, and will be said again if it still holds.
     fn forget_connection(&mut self, id: WorkerId) {
         self.unsubscribe(id);
-        self.cuts.retain(|&(reader, _), _| reader != id);
+        self.stragglers.forget_reports(id);
         self.copies.retain(|_, copy| copy.to != id);
     }
 
-    pub(crate) fn probed(&mut self, id: WorkerId, probe: Probe) {
+    pub(crate) fn handle_probe(&mut self, id: WorkerId, probe: Probe) {
         match probe {
             Probe::Gone if self.workers[&id].draining => self.lose(id, Evidence::Drained),
             Probe::Gone => self.lose(id, Evidence::Gone),
             Probe::HostAnswers | Probe::Silent => {
                 self.worker_mut(id).host_answers = probe == Probe::HostAnswers;
-                self.judge(id);
+                self.update_health(id);
             }
         }
     }
 
-    pub(crate) fn heard_from(&mut self, id: WorkerId) {
+    pub(crate) fn handle_sign_of_life(&mut self, id: WorkerId) {
         let worker = self.workers.get_mut(&id).expect("the worker is known");
         worker.last_heard = self.now;
         if worker.suspicion.is_some() {
-            self.judge(id);
+            self.update_health(id);
         }
     }
 
     pub(crate) fn handle_heartbeat(&mut self, id: WorkerId, heartbeat: Heartbeat) {
-        self.note_disk(id, heartbeat.disk_full);
-        if self.workers[&id].abandoned_slots != heartbeat.abandoned_slots {
-            self.worker_mut(id).abandoned_slots = heartbeat.abandoned_slots;
-            if heartbeat.abandoned_slots >= self.workers[&id].slots {
+        let Heartbeat { disk_full, abandoned_slots, .. } = heartbeat;
+        self.stragglers.handle_heartbeat(self.now, id, heartbeat);
+        self.note_disk(id, disk_full);
+        if self.workers[&id].abandoned_slots != abandoned_slots {
+            self.worker_mut(id).abandoned_slots = abandoned_slots;
+            if abandoned_slots >= self.workers[&id].slots {
                 self.withdraw_unstarted(id);
             }
         }
@@ -226,11 +228,11 @@ impl Scheduler {
 
         for id in self.workers_that(|worker| now - worker.last_heard >= QUIET_MS || worker.rests_until.is_some()) {
             self.worker_mut(id).rests_until.take_if(|until| *until <= now);
-            self.judge(id);
+            self.update_health(id);
         }
     }
 
-    pub(crate) fn judge(&mut self, id: WorkerId) {
+    pub(crate) fn update_health(&mut self, id: WorkerId) {
         let worker = &self.workers[&id];
         let quiet_ms = self.now - worker.last_heard;
         let suspicion = if quiet_ms < QUIET_MS {
@@ -245,27 +247,28 @@ impl Scheduler {
         }
         let trusts_silence = self.now >= self.self_doubt.until || worker.reach == Reach::Doubtful;
         let reach = match suspicion {
-            _ if worker.exile.is_some_and(|exile| exile.accuses.is_none()) => Reach::Doubtful,
+            _ if worker.exclusion.as_ref().is_some_and(|exclusion| exclusion.is_bypassed) => Reach::Doubtful,
             Some(Evidence::Silent) if trusts_silence && !self.config.wait_out_silence => Reach::Doubtful,
             Some(_) => Reach::Expected,
             None => Reach::Readable,
         };
-        let evidence = suspicion.or(worker.exile.map(|_| Evidence::Partitioned));
-        // That a worker has not yet found a new coordinator is no news, until it has been quiet for too long.
-        let is_awaited = worker.slots == 0 && quiet_ms < QUIET_MS;
-        if evidence != worker.announced && !is_awaited {
-            self.record(match evidence {
-                Some(evidence) => Record::WorkerSuspected { worker: id, evidence },
-                None => Record::WorkerReturned { worker: id },
-            });
-        }
 
         let now = self.now;
         let worker = self.worker_mut(id);
         if std::mem::replace(&mut worker.suspicion, suspicion).is_some() && suspicion.is_none() {
             worker.steady_since = now;
         }
-        if std::mem::replace(&mut worker.reach, reach) != reach {
+        let (evidence, old_reach) = (worker.evidence(), std::mem::replace(&mut worker.reach, reach));
+        // That a worker has not yet found a new coordinator is no news, until it has been quiet for too long.
+        let is_awaited = worker.slots == 0 && quiet_ms < QUIET_MS;
+        if evidence != worker.announced && !is_awaited {
+            let detail = worker.exclusion.as_ref().map(|exclusion| exclusion.detail.clone());
+            self.record(match evidence {
+                Some(evidence) => Record::WorkerSuspected { worker: id, evidence, detail },
+                None => Record::WorkerReturned { worker: id },
+            });
+        }
+        if reach != old_reach {
             self.copies.retain(|_, copy| copy.to != id);
             self.review_all_on(id);
         }
@@ -282,7 +285,6 @@ impl Scheduler {
             self.end(attempt, if may_be_the_cause { Ending::Died } else { Ending::Interrupted });
         }
         self.forget_connection(id);
-        self.cuts.retain(|&(_, source), _| source != id);
         self.stale_workers.insert(id);
         self.record(Record::WorkerLost { worker: id, evidence });
     }

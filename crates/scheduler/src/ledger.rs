@@ -55,7 +55,7 @@ impl Scheduler {
                     self.remove_holder(task, worker);
                 }
             }
-            Record::WorkerSuspected { worker, evidence } => self.note_announced(worker, Some(evidence)),
+            Record::WorkerSuspected { worker, evidence, .. } => self.note_announced(worker, Some(evidence)),
             Record::WorkerReturned { worker } => self.note_announced(worker, None),
             Record::SourceReported { .. } => {}
         }
@@ -96,7 +96,16 @@ impl Scheduler {
 
     fn add_attempt(&mut self, id: AttemptId, worker: WorkerId) {
         let fetching_since = self.workers.get(&worker).filter(|it| it.load() < it.slots).map(|_| self.now);
-        let attempt = Attempt { id, worker, run: None, fetching_since, started_at: 0, blocked: false, slow: false };
+        let attempt = Attempt {
+            id,
+            worker,
+            run: None,
+            fetching_since,
+            started_at: 0,
+            stalled_ms: 0,
+            blocked: false,
+            slow: false,
+        };
         self.involve(worker, id.task).attempts.insert(id.task, attempt);
         self.job_mut(id.task.job).active += 1;
         let task = self.task_mut(id.task);

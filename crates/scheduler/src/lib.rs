@@ -4,7 +4,7 @@
 //! socket, so the same code runs in the coordinator and in the simulator.
 //!
 //! Read `need` first: it holds the one rule of recovery. `graph` and `ledger` keep the facts that the rule works on,
-//! `health` and `partitions` say which workers count, and `dispatch` hands out what the rule queued: by the jobs'
+//! `health` and `stragglers` say which workers count, and `dispatch` hands out what the rule queued: by the jobs'
 //! `shares`, but for an `express` lane. `attempts`, `outputs` and `locations` deal with what comes of it. The tests are
 //! in `reweave-simulator`, whose `scenarios` show all of this at work.
 //!
@@ -32,8 +32,8 @@ mod ledger;
 mod locations;
 mod need;
 mod outputs;
-mod partitions;
 mod shares;
+mod stragglers;
 mod sums;
 mod vocabulary;
 
@@ -63,8 +63,7 @@ pub struct Scheduler {
     retries: BTreeMap<TaskId, Millis>,
     copies: BTreeMap<TaskId, outputs::Transfer>,
     last_receiver: WorkerId,
-    /// Each (reader, source) that the reader cannot reach, and since when.
-    cuts: BTreeMap<(WorkerId, WorkerId), Millis>,
+    stragglers: stragglers::Stragglers,
     self_doubt: health::SelfDoubt,
 
     // What the current step has still to do, and has done.
@@ -106,10 +105,12 @@ impl Scheduler {
             }
             Event::StagePlanned { job, stage, shape } => self.plan(job, stage, shape),
             Event::JobEnded(job) => self.end_job(job),
-            Event::Connected { worker, slots, memory, inventory } => self.connect(worker, slots, memory, inventory),
-            Event::Disconnected(worker) if self.is_connected(worker) => self.disconnect(worker),
-            Event::News(worker, news) if self.is_connected(worker) => self.hear(worker, news),
-            Event::Probe(worker, probe) if self.workers.contains_key(&worker) => self.probed(worker, probe),
+            Event::Connected { worker, slots, memory, inventory } => {
+                self.handle_connection(worker, slots, memory, inventory)
+            }
+            Event::Disconnected(worker) if self.is_connected(worker) => self.handle_disconnection(worker),
+            Event::News(worker, news) if self.is_connected(worker) => self.handle_news(worker, news),
+            Event::Probe(worker, probe) if self.workers.contains_key(&worker) => self.handle_probe(worker, probe),
             Event::Tick => self.tick(),
             Event::JobSubmitted { .. } | Event::Disconnected(_) | Event::News(..) | Event::Probe(..) => {}
         }
@@ -122,8 +123,8 @@ impl Scheduler {
         std::mem::take(&mut self.commands)
     }
 
-    fn hear(&mut self, worker: WorkerId, news: News) {
-        self.heard_from(worker);
+    fn handle_news(&mut self, worker: WorkerId, news: News) {
+        self.handle_sign_of_life(worker);
         match news {
             News::Heartbeat(heartbeat) => self.handle_heartbeat(worker, heartbeat),
             News::Computing(attempt) => _ = self.start(worker, attempt),
@@ -132,8 +133,8 @@ impl Scheduler {
                 self.drain(worker);
             }
             News::Failed(attempt, failure) => self.fail(worker, attempt, failure),
-            News::SourceUnreachable { source, retries } => self.note_cut(worker, source, retries),
-            News::SourceReachable { source } => _ = self.cuts.remove(&(worker, source)),
+            News::SourceUnreachable { source, retries } => self.handle_cut(worker, source, retries),
+            News::SourceReachable { source } => self.handle_healed_cut(worker, source),
             News::OutputBad { task, holder } => self.drop_copy(task, holder),
             News::Copied { task, digest } => self.copy_ended(worker, task, Some(digest)),
             News::CopyFailed { task } => self.copy_ended(worker, task, None),
@@ -143,7 +144,7 @@ impl Scheduler {
 
     fn tick(&mut self) {
         self.check_health();
-        self.check_partitions();
+        self.check_progress();
         self.check_disks();
         self.stale_tasks.extend(self.retries.extract_if(.., |_, due| *due <= self.now).map(|(task, _)| task));
         for worker in self.workers_that(|worker| worker.draining) {
@@ -201,6 +202,7 @@ impl Scheduler {
         let status = |(&id, worker): (&WorkerId, &health::Worker)| WorkerStatus {
             id,
             hindrance: worker.hindrance(),
+            detail: worker.exclusion.as_ref().map(|exclusion| exclusion.detail.clone()),
             slots: worker.slots,
             attempts: worker.attempts.len() as u32,
             outputs: worker.outputs.len() as u32,

@@ -44,7 +44,7 @@ impl Scheduler {
     }
 
     /// An estimate: by the time that an output is lost, some of its many inputs usually are too.
-    fn redo_ms(&self, id: TaskId) -> Millis {
+    pub(crate) fn redo_ms(&self, id: TaskId) -> Millis {
         self.stage(id).lineage_ms + self.task(id).product.map_or(0, |product| product.compute_ms)
     }
 

@@ -96,7 +96,7 @@ pub enum Probe {
 }
 
 /// What a worker says of itself at regular intervals.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub disk_full: bool,
     /// The slots that are still taken by aborted attempts, which cannot stop in the middle of a call.
@@ -111,10 +111,11 @@ pub struct Heartbeat {
     pub transferred_bytes: u64,
     /// The longest that one of its slots, or its disk, has now had work and made no progress at all.
     pub stalled_ms: Millis,
-    /// How many sources have owed it an answer for a whole heartbeat or longer.
-    pub overdue_sources: u32,
-    /// Of those, the one that it has waited for longest.
-    pub most_overdue: Option<WorkerId>,
+    /// For how long it has heard nothing from the coordinator.
+    pub silence_ms: Millis,
+    /// The sources that have owed it an answer for a whole heartbeat or longer, from the one that it has waited for
+    /// longest, and at most [`MOST_OVERDUE_SOURCES`](crate::MOST_OVERDUE_SOURCES).
+    pub overdue_sources: Vec<WorkerId>,
 }
 
 /// What a worker tells the scheduler. Each is also a sign of life.

@@ -4,6 +4,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use reweave_scheduler::*;
 
+use crate::Sickness;
 use crate::machines::Death;
 use crate::world::{Alarm, COORDINATOR, World};
 
@@ -25,7 +26,9 @@ pub enum Fault {
     Freeze(Millis),
     Cut(Cut, Millis),
     BreakConnection,
+    /// Its cores are ten times slower, for good.
     Slow,
+    Sicken(Sickness, Millis),
     FullDisk(Millis),
     CorruptOutput,
     /// A reader gets whole, sound blocks that are not the ones it asked for.
@@ -96,6 +99,7 @@ impl World<'_> {
                 self.worker(id).slowdown = 10;
                 self.oracle.excuse_slowness(id);
             }
+            (Fault::Sicken(sickness, ms), Some(id)) => self.sicken(id, sickness, ms),
             (Fault::FullDisk(ms), Some(id)) => {
                 self.worker(id).full_until = now + ms;
                 self.oracle.excuse_reruns(id);

@@ -58,7 +58,8 @@ impl World<'_> {
     }
 
     pub fn reaches(&self, reader: WorkerId, source: WorkerId) -> bool {
-        self.is_awake(source) && self.passes(reader, source)
+        let is_too_large = reader != source && (self.drops_large_packets(reader) || self.drops_large_packets(source));
+        self.is_awake(source) && self.passes(reader, source) && !is_too_large
     }
 
     /// Reads what can be read for each attempt whose transfer time has passed, and reports the sources that fail.
@@ -67,9 +68,15 @@ impl World<'_> {
         let mut failing = BTreeMap::new();
         let mut attempts = std::mem::take(&mut self.worker(id).attempts);
         for (attempt_id, attempt) in attempts.iter_mut().filter(|(_, attempt)| attempt.due <= now) {
+            let shape = self.setup.shape(attempt_id.task);
+            let producers: usize = shape.dependencies.iter().map(|input| input.producers.len()).sum();
             for want in std::mem::take(&mut attempt.wants) {
+                let bytes = shape.input_bytes * want.part.len() as u64 / producers as u64;
                 match want.source {
-                    Some(source) if self.reaches(id, source) => {
+                    Some(source) if self.reaches(id, source) && self.lets_through(id, source, bytes) => {
+                        if self.worker(id).reported.remove(&source) {
+                            self.say(id, News::SourceReachable { source });
+                        }
                         let (digest, bad) = self.read(attempt_id.task.job, source, &want);
                         attempt.input_digest = attempt.input_digest.wrapping_add(digest);
                         for index in bad {
@@ -88,12 +95,10 @@ impl World<'_> {
         }
         self.worker(id).attempts = attempts;
 
-        for source in self.worker(id).reported.extract_if(.., |it| !failing.contains_key(it)).collect::<Vec<_>>() {
-            self.say(id, News::SourceReachable { source });
-        }
         for (&source, &since) in &failing {
             let refuses = self.worker(source).death == Some(Death::Process);
-            if (refuses || now - since >= REPORT_AFTER_MS) && self.worker(id).reported.insert(source) {
+            let hangs = now - since >= REPORT_AFTER_MS && !self.reaches(id, source);
+            if (refuses || hangs) && self.worker(id).reported.insert(source) {
                 self.say(id, News::SourceUnreachable { source, retries: 1 });
             }
         }

@@ -17,6 +17,7 @@ mod oracle;
 mod play;
 pub mod replay;
 pub mod seeds;
+mod sickness;
 mod worker;
 pub mod workload;
 mod world;
@@ -29,7 +30,8 @@ mod tests;
 use std::collections::BTreeMap;
 
 pub use faults::Fault;
-use reweave_scheduler::{Config, JobId, Millis, Reason};
+use reweave_scheduler::{Config, JobId, Millis, Reason, WorkerId};
+pub use sickness::Sickness;
 pub use workload::Job;
 
 #[derive(Clone)]
@@ -95,6 +97,8 @@ pub struct Outcome {
     /// The most that any worker took.
     pub peak_memory_bytes: u64,
     pub source_reports: u64,
+    /// How often each worker was excluded, or had its exclusion hardened.
+    pub verdicts: BTreeMap<WorkerId, u64>,
     pub events: u64,
     pub orders: u64,
     /// By the last coordinator: see `Scheduler::reviews`.

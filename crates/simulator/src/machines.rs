@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use reweave_scheduler::*;
 
 use crate::locations::{TableId, Want};
+use crate::sickness::Condition;
 
 #[derive(Default)]
 pub struct Coordinator {
@@ -45,6 +46,7 @@ pub struct Worker {
     pub stalled_until: Millis,
     pub full_until: Millis,
     pub slowdown: Millis,
+    pub condition: Condition,
     pub draining: bool,
     pub link: Option<Link>,
     pub host_answered_at: Millis,
@@ -57,7 +59,7 @@ pub struct Worker {
     /// Counts the changes to the disk that can make a read fail.
     pub deletions: u64,
     pub tables: BTreeMap<(JobId, StageId), TableId>,
-    /// The sources that fail, and since when.
+    /// The sources that fail or keep it waiting, and since when.
     pub failing: BTreeMap<WorkerId, Millis>,
     pub reported: BTreeSet<WorkerId>,
     pub copies: Vec<(Millis, TaskId, WorkerId)>,

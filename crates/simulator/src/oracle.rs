@@ -2,7 +2,8 @@
 //!
 //! It keeps its own books and works everything out the slow and obvious way. It never takes the scheduler's word for a
 //! fault: redoing a worker's work needs an *excuse*, and only a fault that really struck that worker gives one. A
-//! stall, a broken connection, and a crash or pause of the coordinator give none.
+//! stall of the process or its disk gives none, unless it is too long or is the third. Nor do a broken connection, and a
+//! crash or pause of the coordinator.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +14,8 @@ use crate::{Outcome, Setup};
 
 /// What reconnecting and late messages may add to an absence.
 const SLACK_MS: Millis = 3_000;
+/// For how long guarantee 5 has a stall waited out.
+const LONGEST_STALL_MS: Millis = 25_000;
 
 pub struct Oracle<'a> {
     setup: &'a Setup,
@@ -22,13 +25,15 @@ pub struct Oracle<'a> {
     /// By job, then by stage, as far as they are planned.
     tasks: Vec<Vec<Vec<Task>>>,
     ended: BTreeSet<JobId>,
-    /// The workers that the log calls silent or partitioned.
+    /// The workers that the log calls silent, or has excluded.
     doubted: BTreeSet<WorkerId>,
     holdings: BTreeMap<WorkerId, BTreeSet<TaskId>>,
 
     rerunnable: BTreeSet<WorkerId>,
     slow: BTreeSet<WorkerId>,
     absence_ms: BTreeMap<WorkerId, Millis>,
+    /// How long each time was that the worker was absent, or that its disk hung.
+    stalls_ms: BTreeMap<WorkerId, Vec<Millis>>,
     coordinator_absence_ms: Millis,
     failed: BTreeSet<TaskId>,
     misread: BTreeSet<TaskId>,
@@ -59,6 +64,7 @@ impl<'a> Oracle<'a> {
             rerunnable: BTreeSet::new(),
             slow: BTreeSet::new(),
             absence_ms: BTreeMap::new(),
+            stalls_ms: BTreeMap::new(),
             coordinator_absence_ms: 0,
             failed: BTreeSet::new(),
             misread: BTreeSet::new(),
@@ -92,6 +98,11 @@ impl<'a> Oracle<'a> {
 
     pub fn note_absence(&mut self, worker: WorkerId, ms: Millis) {
         *self.absence_ms.entry(worker).or_default() += ms + SLACK_MS;
+        self.note_stall(worker, ms);
+    }
+
+    pub fn note_stall(&mut self, worker: WorkerId, ms: Millis) {
+        self.stalls_ms.entry(worker).or_default().push(ms + SLACK_MS);
     }
 
     fn may_be_lost(&self, worker: WorkerId) -> bool {
@@ -101,13 +112,15 @@ impl<'a> Oracle<'a> {
     fn is_excused(&self, worker: WorkerId) -> bool {
         // A worker that stalls while the coordinator is cut off cannot be told from one that is gone.
         let was_unseen = self.coordinator_absence_ms > 0 && self.absence_ms.contains_key(&worker);
-        self.rerunnable.contains(&worker) || self.may_be_lost(worker) || was_unseen
+        let is_too_much = |stalls: &Vec<Millis>| stalls.len() >= 3 || stalls.iter().sum::<Millis>() >= LONGEST_STALL_MS;
+        let is_limping = self.stalls_ms.get(&worker).is_some_and(is_too_much);
+        self.rerunnable.contains(&worker) || self.may_be_lost(worker) || was_unseen || is_limping
     }
 
     fn nothing_is_excused(&self) -> bool {
         self.slow.is_empty()
             && !self.may_be_lost(0)
-            && !self.rerunnable.iter().chain(self.absence_ms.keys()).any(|&worker| self.is_excused(worker))
+            && !self.rerunnable.iter().chain(self.stalls_ms.keys()).any(|&worker| self.is_excused(worker))
     }
 
     pub fn has_ended(&self, job: JobId) -> bool {
@@ -216,7 +229,10 @@ impl<'a> Oracle<'a> {
             Record::OutputDropped { task, worker, .. } => self.task_mut(task).holders.retain(|&it| it != worker),
             Record::SourceReported { .. } => outcome.source_reports += 1,
             Record::WorkerSuspected { evidence: Evidence::Silent, .. } if self.setup.config.wait_out_silence => {}
-            Record::WorkerSuspected { worker, evidence: Evidence::Silent | Evidence::Partitioned } => {
+            Record::WorkerSuspected { worker, evidence: Evidence::Silent, .. } => _ = self.doubted.insert(worker),
+            Record::WorkerSuspected { worker, detail: Some(_), .. } => {
+                *outcome.verdicts.entry(worker).or_default() += 1;
+                self.require(!self.nothing_is_excused(), "no false alarms: a worker was excluded", record);
                 self.doubted.insert(worker);
             }
             Record::WorkerSuspected { .. } => {}

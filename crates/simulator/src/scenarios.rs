@@ -154,14 +154,30 @@ impl Player {
                 Event::Probe(id, probes.into_iter().find(|(word, _)| *word == words[0]).unwrap().1)
             }
             ["has", count, "abandoned", "slots"] => {
-                self.heartbeats.entry(id).or_default().abandoned_slots = count.parse().unwrap();
-                self.heartbeat(id)
+                self.change_heartbeat(id, |it| it.abandoned_slots = count.parse().unwrap())
             }
             ["disconnects"] => Event::Disconnected(id),
             ["drains"] => Event::News(id, News::Draining),
             ["cannot", "reach", source] => {
+                self.worker_acts(id, &["waits", "for", source]);
                 Event::News(id, News::SourceUnreachable { source: worker(source), retries: 1 })
             }
+            ["reaches", source] => {
+                self.worker_acts(id, &["recovers"]);
+                Event::News(id, News::SourceReachable { source: worker(source) })
+            }
+            ["waits", "for", ref sources @ ..] => {
+                self.change_heartbeat(id, |it| it.overdue_sources = sources.iter().map(|name| worker(name)).collect())
+            }
+            ["moves", rate, "MB/s"] => self.change_heartbeat(id, |it| {
+                (it.elapsed_ms, it.transferred_bytes) = (1_000, rate.parse::<u64>().unwrap() * 1_000_000);
+            }),
+            ["has", percent, "of", "a", "core"] => self.change_heartbeat(id, |it| {
+                let cpu_ms = percent.trim_end_matches('%').parse::<Millis>().unwrap() * 10;
+                (it.elapsed_ms, it.computing_ms, it.cpu_ms) = (1_000, 1_000, cpu_ms);
+            }),
+            ["hangs"] => self.change_heartbeat(id, |it| it.stalled_ms = 1),
+            ["recovers"] => self.change_heartbeat(id, |it| *it = Heartbeat::default()),
             ["finds", task, "bad", "on", holder] => {
                 Event::News(id, News::OutputBad { task: self.task(task), holder: worker(holder) })
             }
@@ -173,8 +189,14 @@ impl Player {
         self.tell(event);
     }
 
+    /// The worker goes on saying so in every heartbeat.
+    fn change_heartbeat(&mut self, id: WorkerId, change: impl FnOnce(&mut Heartbeat)) -> Event {
+        change(self.heartbeats.entry(id).or_default());
+        self.heartbeat(id)
+    }
+
     fn heartbeat(&self, id: WorkerId) -> Event {
-        Event::News(id, News::Heartbeat(self.heartbeats.get(&id).copied().unwrap_or_default()))
+        Event::News(id, News::Heartbeat(self.heartbeats.get(&id).cloned().unwrap_or_default()))
     }
 
     /// The words are `durable`, `growing` (each task is ten times the last), and `reads STAGE` or `follows STAGE`
@@ -199,6 +221,7 @@ impl Player {
         for _ in 0..ms / TICK_MS {
             self.now += TICK_MS - 1;
             self.tell(Event::Tick);
+            self.heartbeats.values_mut().filter(|it| it.stalled_ms > 0).for_each(|it| it.stalled_ms += TICK_MS);
             for id in self.talking.clone() {
                 self.apply(self.heartbeat(id));
             }
@@ -299,7 +322,10 @@ impl Player {
                 Record::TaskFinished { attempt: it, .. } => format!("accept {}", attempt(it)),
                 Record::InputChanged { task: it } => format!("{} is void", task(it)),
                 Record::OutputCopied { task: it, worker, .. } => format!("w{worker} holds {}", task(it)),
-                Record::WorkerSuspected { worker, evidence } => format!("w{worker} is suspected: {evidence:?}"),
+                Record::WorkerSuspected { worker, evidence, detail } => {
+                    let detail = detail.as_ref().map_or(String::new(), |detail| format!(": {detail}"));
+                    format!("w{worker} is suspected: {evidence:?}{detail}")
+                }
                 Record::WorkerReturned { worker } => format!("w{worker} is back"),
                 Record::WorkerLost { worker, evidence } => format!("w{worker} is lost: {evidence:?}"),
                 _ => return None,

@@ -12,9 +12,11 @@ use reweave_scheduler::*;
 
 use crate::faults::Cut;
 use crate::workload::{Flaw, Stage, Work};
-use crate::{Fault, Job, Setup, Violation};
+use crate::{Fault, Job, Setup, Sickness, Violation};
 
 const KINDS_OF_FAULT: u32 = 19;
+/// The seeds from here on also have sick workers. They are apart so that the earlier seeds play as they always have.
+pub const FIRST_SICK_SEED: u64 = 1_000_000;
 /// Beyond any deadline.
 const FOR_EVER_MS: Millis = 1 << 40;
 
@@ -55,6 +57,9 @@ pub fn setup(seed: u64) -> Setup {
         let (time, kind) = (random.random_range(0..span), pick(random, &kinds));
         add_fault(&mut setup, random, time, kind);
     }
+    if seed >= FIRST_SICK_SEED {
+        add_sickness(&mut setup, random, span);
+    }
     if setup.faults.iter().any(|(_, fault)| matches!(fault, Fault::Slow)) {
         // At worst one worker is left to do it all, and that one is ten times too slow.
         setup.deadline_ms += 10 * work;
@@ -64,6 +69,16 @@ pub fn setup(seed: u64) -> Setup {
 
 fn pick<T: Copy>(random: &mut StdRng, choices: &[T]) -> T {
     *choices.choose(random).expect("there are choices")
+}
+
+/// Half of the seeds have no other faults. Then, if the sick worker has enough peers, it may never recover.
+fn add_sickness(setup: &mut Setup, random: &mut StdRng, span: Millis) {
+    if random.random() {
+        setup.faults.clear();
+    }
+    let longest_ms = if setup.faults.is_empty() && setup.workers >= 3 { FOR_EVER_MS } else { 120_000 };
+    let fault = Fault::Sicken(pick(random, &Sickness::ALL), pick(random, &[4_000, 20_000, longest_ms, longest_ms]));
+    setup.faults.push((random.random_range(0..span / 2), fault));
 }
 
 fn add_fault(setup: &mut Setup, random: &mut StdRng, time: Millis, kind: u32) {

@@ -13,6 +13,30 @@ fn ten_thousand_seeds_keep_the_promises() {
     assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
 }
 
+#[test]
+fn three_thousand_seeds_with_a_sick_worker_keep_the_promises() {
+    let broken = seeds::check(seeds::FIRST_SICK_SEED..seeds::FIRST_SICK_SEED + 3_000);
+    assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
+}
+
+/// The sickness never ends. The second job follows at once, and the third when the worker has been readmitted.
+#[test]
+fn a_sick_worker_costs_one_job_some_seconds_and_later_jobs_hardly_any() {
+    let (mut setup, later_ms) = (local(), 100_000);
+    let calm_ms = run(&setup).unwrap().wall_ms[&0];
+    let job = setup.jobs[0].clone();
+    setup.jobs.extend([Job { follows: Some(0), ..job.clone() }, Job { submit_at: later_ms, ..job }]);
+    for (sickness, seed) in Sickness::ALL.into_iter().flat_map(|it| (0..10).map(move |seed| (it, seed))) {
+        let faults = vec![(calm_ms * seed / 15, Fault::Sicken(sickness, 1 << 40))];
+        let Outcome { wall_ms, verdicts, .. } = run(&Setup { seed, faults, ..setup.clone() }).unwrap();
+        let extra_ms =
+            [wall_ms[&0], wall_ms[&1] - wall_ms[&0], wall_ms[&2]].map(|ms| ms.saturating_sub(calm_ms * 5 / 4));
+        let is_met = extra_ms[0] <= 30_000 && extra_ms[1] <= 3_000 && extra_ms[2] <= 3_000;
+        // A lone reader of the sick worker may be asked to make way first.
+        assert!(is_met && (1..=2).contains(&verdicts.len()), "{sickness:?}, seed {seed}: {extra_ms:?} {verdicts:?}");
+    }
+}
+
 /// Three readers wait on a worker for a lost output, and a second loss blocks the one that was ready beside them.
 #[test]
 fn one_loss_after_another_piles_up_no_readers() {

@@ -37,7 +37,7 @@ impl World<'_> {
             return;
         }
         let now = self.now;
-        if self.coordinator_runs() && self.passes(COORDINATOR, id) {
+        if self.coordinator_runs() && self.passes(COORDINATOR, id) && !self.is_clogged(id) {
             self.worker(id).heard_at = now;
             if self.worker(id).link.is_none() && self.passes(id, COORDINATOR) {
                 self.connect(id);
@@ -45,9 +45,15 @@ impl World<'_> {
         } else if now - self.worker(id).heard_at > PATIENCE_MS {
             self.break_link(id);
         }
-        let disk_full = now < self.worker(id).full_until;
-        self.say(id, News::Heartbeat(Heartbeat { disk_full, ..Heartbeat::default() }));
+        let heartbeat = self.heartbeat(id);
+        self.say(id, News::Heartbeat(heartbeat));
         self.wake(id);
+    }
+
+    /// Whether a task is stuck on its way to the worker, and holds up all that was sent after it.
+    fn is_clogged(&self, id: WorkerId) -> bool {
+        let next = self.workers[id as usize].link.as_ref().and_then(|link| link.down.front());
+        self.drops_large_packets(id) && matches!(next, Some((_, Down::Order(Order::Launch { .. }))))
     }
 
     fn connect(&mut self, id: WorkerId) {
@@ -75,6 +81,7 @@ impl World<'_> {
             return;
         }
         while self.passes(COORDINATOR, id)
+            && !self.is_clogged(id)
             && let Some(link) = &mut self.worker(id).link
             && let Some((_, message)) = link.down.pop_front_if(|(arrival, _)| *arrival <= now)
         {
@@ -85,7 +92,9 @@ impl World<'_> {
             }
         }
         let is_done = |(_, attempt): &(&AttemptId, &Attempt)| attempt.started_at.is_some() && attempt.due <= now;
-        while let Some((&attempt, _)) = self.worker(id).attempts.iter().find(is_done) {
+        while let Some((&attempt, _)) = self.worker(id).attempts.iter().find(is_done)
+            && !self.disk_hangs(id)
+        {
             self.complete(id, attempt);
         }
         for (_, task, from) in self.worker(id).copies.extract_if(.., |copy| copy.0 <= now).collect::<Vec<_>>() {
@@ -129,6 +138,7 @@ impl World<'_> {
         let takes_ms = bytes / self.setup.bytes_per_ms + sources as u64 * self.setup.request_us / 1_000;
         let due = self.now.max(self.worker(id).network_free_at) + takes_ms;
         self.worker(id).network_free_at = due;
+        self.worker(id).condition.count_transfer(bytes);
         self.at(due, Alarm::Wake(id));
         due
     }
@@ -147,8 +157,9 @@ impl World<'_> {
             if self.worker(id).debt_ms > compute_ms {
                 self.oracle.excuse_slowness(id);
             }
+            let starvation_ms = self.starvation_ms(id, compute_ms);
             let worker = self.worker(id);
-            let due = now + compute_ms * worker.slowdown + std::mem::take(&mut worker.debt_ms);
+            let due = now + compute_ms * worker.slowdown + starvation_ms + std::mem::take(&mut worker.debt_ms);
             worker.attempts.entry(next).and_modify(|attempt| (attempt.started_at, attempt.due) = (Some(now), due));
             self.say(id, News::Computing(next));
             self.at(due, Alarm::Wake(id));

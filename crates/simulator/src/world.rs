@@ -84,13 +84,13 @@ impl<'a> World<'a> {
         from == to || ![(Some(from), Some(to)), (Some(from), None), (None, Some(to))].into_iter().any(is_cut)
     }
 
-    fn arrival(&mut self) -> Millis {
+    fn arrival(&mut self, id: WorkerId) -> Millis {
         let is_late = self.setup.rough_network && self.random.random_bool(0.02);
-        self.now + if is_late { self.random.random_range(1..700) } else { 1 }
+        self.now + self.retransmission_ms(id) + if is_late { self.random.random_range(1..700) } else { 1 }
     }
 
     pub fn send_up(&mut self, id: WorkerId, message: Up) {
-        let arrival = self.arrival();
+        let arrival = self.arrival(id);
         let is_doubled = self.setup.rough_network && matches!(message, Up::News(_)) && self.random.random_bool(0.05);
         let Some(link) = &mut self.worker(id).link else { return };
         let arrival = link.up.back().map_or(arrival, |(last, _)| arrival.max(*last));
@@ -99,7 +99,7 @@ impl<'a> World<'a> {
     }
 
     pub fn send_down(&mut self, id: WorkerId, link_number: u64, message: Down) {
-        let arrival = self.arrival();
+        let arrival = self.arrival(id);
         let Some(link) = self.worker(id).link.as_mut().filter(|link| link.number == link_number) else { return };
         let last = link.down.back().map(|(last, _)| *last);
         link.down.push_back((arrival.max(last.unwrap_or(0)), message));

@@ -53,6 +53,7 @@ function showWorkers(workers) {
     ["Tasks", (worker) => worker.running, "number"],
     ["Outputs held", (worker) => exact(worker.outputs), "number"],
     ["Joined", (worker) => clock(worker.joined_ms), "number"],
+    ["Evidence", (worker) => worker.detail ?? ""],
   ];
   const byName = new Intl.Collator("en", { numeric: true }).compare;
   workers.sort((a, b) => (a.state === "ready") - (b.state === "ready") || byName(a.name, b.name));

@@ -60,6 +60,8 @@ pub struct Trouble {
     /// When it returned, or another process took its name.
     pub to_ms: Option<u64>,
     pub evidence: Evidence,
+    /// What was measured, if the worker was excluded.
+    detail: Option<Box<str>>,
     pub is_lost: bool,
 }
 
@@ -99,8 +101,10 @@ impl Attempt {
 
 impl Trouble {
     /// What the worker did, to follow its name.
-    pub fn describe(&self) -> &'static str {
-        match (self.evidence, self.is_lost) {
+    pub fn describe(&self) -> String {
+        let deed = match (self.evidence, self.is_lost) {
+            (Evidence::Slow, _) => "was slow",
+            (Evidence::Stuck, _) => "was stuck",
             (Evidence::Gone, _) => "died",
             (Evidence::Drained, _) => "left after notice",
             (Evidence::Partitioned, _) => "was cut off from some of its peers",
@@ -110,7 +114,8 @@ impl Trouble {
             (Evidence::Stalled, true) => "stalled and was given up",
             (Evidence::Disconnected, false) => "lost its connection",
             (Evidence::Disconnected, true) => "lost its connection and was given up",
-        }
+        };
+        self.detail.as_ref().map_or(deed.into(), |detail| format!("{deed} ({detail})"))
     }
 }
 
@@ -130,8 +135,10 @@ impl Chronicle {
             EventKind::TaskStopped { stage, task, attempt, cause, .. } => {
                 self.end(time_ms, (stage, task), attempt, Some(cause.into()))
             }
-            EventKind::WorkerSuspected { worker, evidence, .. } => self.note_trouble(time_ms, &worker, evidence, false),
-            EventKind::WorkerLost { worker, evidence, .. } => self.note_trouble(time_ms, &worker, evidence, true),
+            EventKind::WorkerSuspected { worker, evidence, detail } => {
+                self.note_trouble(time_ms, &worker, evidence, detail, false)
+            }
+            EventKind::WorkerLost { worker, evidence, .. } => self.note_trouble(time_ms, &worker, evidence, None, true),
             EventKind::WorkerReturned { worker, .. } => {
                 if let Some(trouble) = self.open_trouble(&worker) {
                     trouble.to_ms = Some(time_ms);
@@ -203,13 +210,13 @@ impl Chronicle {
     }
 
     /// A suspicion that hardens into a loss is one trouble, which began with the suspicion.
-    fn note_trouble(&mut self, from_ms: u64, name: &str, evidence: Evidence, is_lost: bool) {
+    fn note_trouble(&mut self, from_ms: u64, name: &str, evidence: Evidence, detail: Option<Box<str>>, is_lost: bool) {
         if let Some(trouble) = self.open_trouble(name) {
             if !trouble.is_lost {
-                (trouble.evidence, trouble.is_lost) = (evidence, is_lost);
+                (trouble.evidence, trouble.detail, trouble.is_lost) = (evidence, detail, is_lost);
             }
         } else if let Some(&worker) = self.worker_by_name.get(name) {
-            self.workers[worker].troubles.push(Trouble { from_ms, to_ms: None, evidence, is_lost });
+            self.workers[worker].troubles.push(Trouble { from_ms, to_ms: None, evidence, detail, is_lost });
         }
     }
 

@@ -75,6 +75,10 @@ impl Client {
 
     fn take_pooled(&self, source: &Source) -> Option<Connection> {
         let mut pool = self.pool.lock();
+        if source.is_troubled() {
+            // After a cut has healed, an old connection may go on backing off for many seconds. A new one does not.
+            pool.retain(|(incarnation, _)| *incarnation != source.incarnation);
+        }
         let position = pool.iter().rposition(|(incarnation, _)| *incarnation == source.incarnation)?;
         pool.remove(position).map(|(_, connection)| connection)
     }

@@ -18,7 +18,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use reweave_protocol::control::{FromWorker, Hello, Peer, Term, ToWorker};
-use reweave_scheduler::{AttemptId, Failure, Heartbeat, Inventory, JobId, News, Order, StageId, TaskId, WorkerId};
+use reweave_scheduler::{
+    AttemptId, Failure, Heartbeat, Inventory, JobId, MOST_OVERDUE_SOURCES, News, Order, StageId, TaskId, WorkerId,
+};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -149,6 +151,7 @@ impl Session {
     fn measure(&mut self) -> Heartbeat {
         let Worker { folder, slots, meter, .. } = &*self.worker;
         let (usage, overdue) = (slots.take_usage(), meter.overdue_sources());
+        let id_of = |source| self.connection.as_ref()?.ids.get(source).copied();
         let ms = |duration: Duration| duration.as_millis() as u64;
         Heartbeat {
             disk_full: folder.is_full(),
@@ -158,8 +161,8 @@ impl Session {
             cpu_ms: ms(usage.cpu),
             transferred_bytes: meter.take_transferred_bytes(),
             stalled_ms: ms(usage.stall.max(meter.disk_stall())),
-            overdue_sources: overdue.len() as u32,
-            most_overdue: overdue.iter().find_map(|source| self.connection.as_ref()?.ids.get(source).copied()),
+            silence_ms: self.connection.as_ref().map_or(0, |connection| ms(connection.last_heard.elapsed())),
+            overdue_sources: overdue.iter().filter_map(id_of).take(MOST_OVERDUE_SOURCES).collect(),
         }
     }
 

@@ -25,8 +25,10 @@ pub struct Source {
 
 #[derive(Default)]
 struct Health {
-    /// Since it last answered.
+    /// How many fetches have failed since it last answered, or since the last reader left.
     failures: u32,
+    /// Whether it has been reported as unreachable, and has not answered since.
+    is_reported: bool,
     readers: usize,
 }
 
@@ -60,25 +62,24 @@ impl Source {
         }
         // The session passes on only the first, and the first after each change of coordinator.
         self.report(Finding::Unreachable { retries: health.failures });
-        health.failures += 1;
+        (health.failures, health.is_reported) = (health.failures + 1, true);
     }
 
     pub fn answered(&self) {
-        self.forgive(&mut self.health.lock());
+        let mut health = self.health.lock();
+        health.failures = 0;
+        if std::mem::take(&mut health.is_reported) {
+            self.report(Finding::Reachable);
+        }
     }
 
     pub fn report(&self, finding: Finding) {
         self.events.send(Event::Source(self.incarnation, finding));
     }
-
-    fn forgive(&self, health: &mut Health) {
-        if std::mem::take(&mut health.failures) > 0 {
-            self.report(Finding::Reachable);
-        }
-    }
 }
 
-/// A reader's need of a source. When the last one ends, nobody is retrying, so any report is taken back.
+/// A reader's need of a source. When the last one ends, the next may try at once. A report stands until the source
+/// answers, or a dead source would be reported anew by each reader that came after a pause.
 pub struct Need(pub Arc<Source>);
 
 impl Need {
@@ -93,7 +94,7 @@ impl Drop for Need {
         let mut health = self.0.health.lock();
         health.readers -= 1;
         if health.readers == 0 {
-            self.0.forgive(&mut health);
+            health.failures = 0;
         }
     }
 }

@@ -75,7 +75,10 @@ async fn a_reader_that_misses_a_source_keeps_what_it_has_and_leaves_the_slot_to_
     drop(kept_node);
 
     reader.locate(1..2, None);
-    assert_eq!(reader.news().await, News::SourceReachable { source: 1 });
+    reader.expect_quiet(2).await;
+    // A reader that comes to the dead source after a pause does not report it again.
+    reader.locate(1..2, Some(&lost_peer));
+    reader.expect_quiet(2).await;
     reader.run(first(map(1)), Work::Make(10..20)).await;
     reader.locate(1..2, Some(&itself));
     reader.expect_finished(first(reduce(0))).await;
@@ -216,6 +219,5 @@ async fn a_copy_is_served_like_the_original_and_a_damaged_one_is_refused() {
     drop(original);
     copier.order(copy);
     assert_eq!(copier.news().await, News::SourceUnreachable { source: 0, retries: 0 });
-    assert_eq!(copier.news().await, News::SourceReachable { source: 0 });
     assert_eq!(copier.news().await, News::CopyFailed { task: map(0) });
 }

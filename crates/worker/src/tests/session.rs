@@ -49,7 +49,6 @@ async fn a_waiting_reader_outlasts_its_coordinator_and_reports_again_by_the_new_
 
     control.run(first(map(0)), Work::Make(0..10)).await;
     control.locate(0..1, Some(&itself));
-    assert_eq!(control.news().await, News::SourceReachable { source: 9 });
     control.expect_finished(first(reduce(0))).await;
     control.expect_numbers(0..10);
 }
