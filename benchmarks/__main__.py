@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness import ROOT
 
-from . import jobs, losses, operators, overruns, queries, sharing, stores
+from . import jobs, losses, operators, overruns, queries, sharing, sickness, stores
 from .bench import Bench
 
 BENCHMARKS = [
@@ -25,6 +25,7 @@ BENCHMARKS = [
     stores.listing,
     losses.faults,
     losses.predictions,
+    sickness.sick_workers,
     losses.stress,
     losses.crowd,
     operators.operators,
@@ -37,7 +38,7 @@ ON_REQUEST = [losses.soak]
 
 def main():
     known = {benchmark.__name__: benchmark for benchmark in BENCHMARKS + ON_REQUEST}
-    listing = "\n".join(f"  {name:11} {benchmark.__doc__.splitlines()[0]}" for name, benchmark in known.items())
+    listing = "\n".join(f"  {name:12} {benchmark.__doc__.splitlines()[0]}" for name, benchmark in known.items())
     parser = argparse.ArgumentParser(
         "benchmarks/run",
         description=__doc__,

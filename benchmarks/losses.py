@@ -20,6 +20,7 @@ import time
 import psutil
 from faults import Lineage, Network
 from faults.catalog import REPLACEMENT_S
+from faults.sickness import give_fallible_disk
 from harness import Cluster, assert_same_rows, job_files, read_delta
 from harness.processes import PROGRAMS
 
@@ -32,24 +33,30 @@ LAST_FAULTS = "last-faults"
 
 
 class Run:
-    """A cluster, and the faults that are due to strike it. Only the named victims can be lost silently."""
+    """A cluster, and the faults that are due to strike it. Only the named victims can be lost silently or be sick."""
 
-    def __init__(self, bench, workers, victims=(), **cluster):
+    def __init__(self, bench, workers, victims=(), fallible_disks=False, **cluster):
         self.bench, self.data = bench, bench.dataset()
         self.expected = bench.answer(self.data, "nightly")
         self.struck = 0
-        self._setting = workers, set(victims), cluster
+        self._setting = workers, set(victims), fallible_disks, cluster
         self._due, self._numbers, self._cpu_s = [], itertools.count(), {}
 
     def __enter__(self):
-        workers, victims, settings = self._setting
+        workers, victims, fallible_disks, settings = self._setting
         with contextlib.ExitStack() as stack:
             self.scratch = stack.enter_context(self.bench.scratch())
             self.network = None
             if not Network.why_unavailable():
                 self.network = stack.enter_context(Network(lambda name: name.startswith("c") or name in victims))
             start = time.monotonic()
-            self.cluster = stack.enter_context(Cluster(self.scratch, workers, network=self.network, **settings))
+            self.cluster = stack.enter_context(Cluster(self.scratch, 0, network=self.network, **settings))
+            for _ in range(workers):
+                node = self.cluster.add_worker(start=False)
+                if fallible_disks and node.name in victims:
+                    give_fallible_disk(node)
+                node.start()
+            self.cluster.wait_for_workers()
             self.join_s = time.monotonic() - start
             self._stack = stack.pop_all()
         return self

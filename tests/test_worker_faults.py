@@ -10,7 +10,7 @@ import signal
 from collections import Counter
 
 import pytest
-from faults import Network, Trial, catalog
+from faults import Network, Trial, catalog, sickness
 from harness import JOBS, Dataset, Events, assert_same_rows, job_files, wait_for
 
 namespaces = pytest.mark.skipif(bool(Network.why_unavailable()), reason=str(Network.why_unavailable()))
@@ -318,6 +318,57 @@ def test_a_crawling_attempt_is_overtaken(tmp_path, data):
         catalog.slow_down(trial, victim, slowness=100, turn_s=0.005)
         events = trial.finish().events
     assert keys(events.of("task_started", reason="speculative")) & keys(events.of("task_started", worker=victim.name))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    "kind", [pytest.param(kind, marks=[namespaces] * (kind in sickness.OF_LINKS)) for kind in sickness.ALL]
+)
+def test_a_job_ends_while_a_worker_stays_sick(tmp_path, data, kind):
+    how = {"namespaces": kind in sickness.OF_LINKS, "fallible_disks": kind in sickness.OF_DISKS}
+    with Trial(tmp_path, data, **how) as trial:
+        trial.start(0.1)
+        victim, _ = catalog.sicken(trial, kind)
+        # One whose link is bad enough may not be heard from for the whole grace.
+        trial.mortal.update([victim.name] * (kind in sickness.OF_LINKS))
+        events = trial.finish().events
+        (status,) = [worker for worker in trial.cluster.records("workers") if worker["name"] == victim.name] or [None]
+    # This job is too small to be held up for long by a worker that still moves a megabyte a second.
+    if kind in (sickness.disk_hangs_on_reads, sickness.disk_hangs_on_writes):
+        assert status["state"] == "stuck" and "no progress" in status["detail"]
+        assert {event["worker"] for event in events.of("worker_suspected") if event["detail"]} == {victim.name}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("kind", [sickness.disk_hangs_on_reads, sickness.disk_hangs_on_writes])
+def test_a_disk_that_hangs_for_20_seconds_reruns_nothing(tmp_path, data, kind):
+    with Trial(tmp_path, data, fallible_disks=True) as trial:
+        trial.start(0.1)
+        catalog.sicken(trial, kind, for_s=catalog.STALL_S)
+        events = trial.finish().events
+    assert not events.reruns() and not events.of("worker_suspected")
+
+
+@namespaces
+def test_a_cut_between_peers_that_heals_after_5_seconds_reruns_nothing(tmp_path, data):
+    with Trial(tmp_path, data, namespaces=True) as trial:
+        trial.start(0.2)
+        victim, _ = trial.pick_victim()
+        cut = trial.network.cut([victim], trial.healthy_workers())
+        trial.after(5, cut.heal)
+        events = trial.finish().events
+    assert events.of("source_reported") and not events.reruns()
+
+
+@namespaces
+def test_a_machine_that_freezes_for_20_seconds_is_not_lost_and_comes_back(tmp_path, data):
+    with Trial(tmp_path, data, namespaces=True) as trial:
+        trial.start(0.2)
+        victim, _ = catalog.freeze(trial)
+        events = trial.finish().events
+        trial.run_until(lambda: not trial.timers, "the machine to thaw")
+        trial.cluster.wait_for_workers()
+    assert events.of("worker_suspected", worker=victim.name, evidence="silent")
 
 
 def test_losses_spend_no_retries(tmp_path, data):

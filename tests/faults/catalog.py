@@ -133,6 +133,25 @@ def slow_down(trial, victim, slowness, turn_s):
     trial.must_show(f"{victim} to be slowed", lambda _: len(turns) > 1 and all(turns))
 
 
+def freeze(trial, for_s=STALL_S):
+    """The whole machine stops, kernel and all, and then goes on as if nothing had happened."""
+    victim, outputs = trial.pick_victim()
+    _drops_packets(trial, trial.network.isolate(victim), for_s)
+    trial.hold(victim)
+    trial.after(for_s, lambda: trial.release(victim))
+    return victim, outputs
+
+
+def sicken(trial, sickness, for_s=None):
+    """One of those in `sickness.py`. By default it never ends, so the job must find a way round."""
+    victim, outputs = trial.pick_victim()
+    condition = sickness(trial.network, victim)
+    if for_s:
+        trial.after(for_s, condition.heal)
+    trial.must_show(f"{sickness.__name__} to strike {victim}", lambda _: condition.struck())
+    return victim, outputs
+
+
 def _partition(trial, cut):
     victim, outputs = trial.pick_victim()
     _drops_packets(trial, cut(victim), STALL_S)

@@ -43,7 +43,7 @@ class Network:
         """`None` if namespaces can be made here."""
         if os.geteuid() != 0:
             return "network namespaces need root"
-        if missing := [program for program in ("ip", "nft", "nsenter", "unshare") if not shutil.which(program)]:
+        if missing := [program for program in ("ip", "tc", "nft", "nsenter", "unshare") if not shutil.which(program)]:
             return f"network namespaces need {' and '.join(missing)}"
         try:
             _run("unshare", "--net", "nft", "add table bridge trial")
@@ -52,7 +52,7 @@ class Network:
         return None
 
     def __enter__(self):
-        self._keepers, self._hosts = [], {}
+        self._keepers, self._hosts, self._cables = [], {}, {}
         self._cut_numbers = itertools.count()
         self._home = os.open("/proc/thread-self/ns/net", os.O_RDONLY)
         _libc("unshare", CLONE_NEWNET)
@@ -82,6 +82,7 @@ class Network:
         cable = f"link add port{number} type veth peer name eth0 netns {keeper.pid}\n"
         _run("ip", "-batch", "-", script=f"{cable}link set port{number} master bridge0 up\n")
         _run(*enter, "ip", "-batch", "-", script=f"link set lo up\naddress add {host}/16 dev eth0\nlink set eth0 up\n")
+        self._cables[name] = [([], f"port{number}"), (enter, "eth0")]
         return f"{host}:{PORT}", enter
 
     def cut(self, senders=None, receivers=None, only_calls=False):
@@ -96,9 +97,29 @@ class Network:
         ]
         return Cut(f"cut{next(self._cut_numbers)}", [" ".join(match + [f"tcp dport {PORT}"] * only_calls)])
 
-    def isolate(self, *nodes):
+    def isolate(self, *nodes, only=""):
+        """Drops what these nodes send and what is sent to them, or `only` what matches that rule of nftables."""
         hosts = ", ".join(self._hosts[node.name] for node in nodes)
-        return Cut(f"cut{next(self._cut_numbers)}", [f"ip saddr {{ {hosts} }}", f"ip daddr {{ {hosts} }}"])
+        return Cut(f"cut{next(self._cut_numbers)}", [f"ip {side} {{ {hosts} }} {only}" for side in ("saddr", "daddr")])
+
+    def throttle(self, node, rate):
+        """Limits the node's link, each way, to a rate such as `8mbit`."""
+        return Throttle(self._cables[node.name], rate)
+
+
+class Throttle:
+    def __init__(self, ends, rate):
+        self._ends = ends
+        self._qdisc("add", "root", "tbf", "rate", rate, "burst", "32kb", "latency", "100ms")
+
+    def _qdisc(self, verb, *arguments):
+        return [_run(*enter, "tc", "-j", "-s", "qdisc", verb, "dev", device, *arguments) for enter, device in self._ends]
+
+    def struck(self):
+        return any(json.loads(listing)[0]["overlimits"] for listing in self._qdisc("show"))
+
+    def heal(self):
+        self._qdisc("delete", "root")
 
 
 class Cut:
@@ -122,6 +143,9 @@ class Cut:
         listing = json.loads(_run("nft", "--json", "list", "table", "bridge", self._table))["nftables"]
         steps = [step for item in listing if "rule" in item for step in item["rule"]["expr"]]
         return sum(step["counter"]["packets"] for step in steps if "counter" in step)
+
+    def struck(self):
+        return self.dropped() > 0
 
     def heal(self):
         self._dropped = self.dropped()

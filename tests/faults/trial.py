@@ -23,6 +23,7 @@ from harness.processes import PATIENCE_S
 from .lineage import Lineage
 from .network import Network
 from .reader import Reader
+from .sickness import give_fallible_disk
 
 PREVIOUS = pa.table({"previous": [1, 2, 3]})
 # Many tasks in every stage, and the hot hub split, on a small input.
@@ -38,6 +39,7 @@ class Trial:
     """Runs `job` on `data`, or else `script`, whose table `check` judges. Other arguments go to the `Cluster`.
 
     `namespaces` gives each node a host and a small disk of its own. `s3` puts input, output and job log on a server.
+    `fallible_disks` lets the workers' disks be made slow or hung.
     """
 
     def __init__(
@@ -53,6 +55,7 @@ class Trial:
         workers=4,
         namespaces=False,
         s3=False,
+        fallible_disks=False,
         **cluster,
     ):
         self.folder, self.data = Path(folder), data
@@ -62,6 +65,7 @@ class Trial:
         self.script = re.sub(r"(AS DELTA( PARTITIONED BY \(.*\))?);?\s*$", rf"\1 {REDEFINE}", script)
         self.check = check or (lambda table: assert_same_rows(data.answer(job), table))
         self.options = OPTIONS | (options or {})
+        self.fallible_disks = fallible_disks
         self._setting = workers, namespaces, s3, cluster
 
         self.story = []
@@ -188,6 +192,8 @@ class Trial:
         node = self.cluster.add_worker(start=False)
         if self.network:
             node.prefix = [*node.prefix, *SMALL_DISK, node.folder]
+        if self.fallible_disks:
+            give_fallible_disk(node)
         return node.start()
 
     def healthy_workers(self):

@@ -1,0 +1,98 @@
+"""Makes a worker limp: it still answers, but its disk, its link or its core is of little use.
+
+Each sickness is a function of the network and the node. It begins at once, and returns something that can `heal()` it
+and can say whether it `struck()`. The fault tests and the benchmarks share them.
+"""
+
+import functools
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+HEALTHY, HUNG = -1, 0
+
+
+@functools.cache
+def _disk_library():
+    """Returns its folder too, which is deleted when nothing refers to it any more."""
+    folder = tempfile.TemporaryDirectory(prefix="reweave-sick-disk-")
+    library = Path(folder.name) / "sick_disk.so"
+    subprocess.run(["cc", "-O", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("sick_disk.c")], check=True)
+    return library, folder
+
+
+def give_fallible_disk(node):
+    """Call it before the node starts. Its disk stays healthy until it is made sick, but nothing is ever cached."""
+    node.prefix = [*node.prefix, "env", f"LD_PRELOAD={_disk_library()[0]}", f"SICK_DISK={node.folder}"]
+
+
+class _SickDisk:
+    def __init__(self, node, read_rate=HEALTHY, write_rate=HEALTHY):
+        self._rates, self._struck = (Path(f"{node.folder}.{ending}") for ending in ("rates", "struck"))
+        self._rates.write_text(f"{read_rate} {write_rate}")
+
+    def struck(self):
+        return self._struck.exists()
+
+    def heal(self):
+        self._rates.unlink(missing_ok=True)
+
+
+class _Starvation:
+    """Lets the process run for 2 ms in each 100, as a quota on its CPU would."""
+
+    def __init__(self, node):
+        self._process, self._turns, self._healed = node.process, 0, threading.Event()
+        self._thread = threading.Thread(target=self._take_turns, daemon=True)
+        self._thread.start()
+
+    def _take_turns(self):
+        while self._process.running and not self._healed.is_set():
+            self._process.signal(signal.SIGSTOP)
+            self._healed.wait(0.098)
+            self._process.signal(signal.SIGCONT)
+            time.sleep(0.002)
+            self._turns += 1
+
+    def struck(self):
+        return self._turns > 1
+
+    def heal(self):
+        self._healed.set()
+        self._thread.join()
+
+
+def disk_hangs_on_reads(network, node):
+    return _SickDisk(node, read_rate=HUNG)
+
+
+def disk_hangs_on_writes(network, node):
+    return _SickDisk(node, write_rate=HUNG)
+
+
+def disk_reads_1_mb_a_second(network, node):
+    return _SickDisk(node, read_rate=1_000_000)
+
+
+def link_drops_large_packets(network, node):
+    return network.isolate(node, only="meta length > 1000")
+
+
+def link_loses_30_percent(network, node):
+    return network.isolate(node, only="numgen random mod 100 < 30")
+
+
+def link_has_8_mbit_a_second(network, node):
+    return network.throttle(node, "8mbit")
+
+
+def cpu_is_2_percent(network, node):
+    return _Starvation(node)
+
+
+OF_DISKS = [disk_hangs_on_reads, disk_hangs_on_writes, disk_reads_1_mb_a_second]
+OF_LINKS = [link_drops_large_packets, link_loses_30_percent, link_has_8_mbit_a_second]
+ALL = [*OF_DISKS, *OF_LINKS, cpu_is_2_percent]
