@@ -9,7 +9,7 @@ another.
 
 `benchmarks/run stores` runs `plain.sql` over 20 GB on 16 workers, from 16 stores of 10 MB/s that hold equal shares.
 The figure is the whole job's time over the 21.4 s that the stores need to send the files. The machine had a load of
-about 30 on its 32 cores. TRIAL has all the candidates.
+about 30 on its 32 cores. Commit 084d7a0 has all the candidates.
 
 | Order | Workers of 4 GiB | Of 512 MiB |
 |---|---|---|

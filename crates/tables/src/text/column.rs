@@ -147,6 +147,16 @@ impl Column {
         self.words.push(self.bytes.len() as i64);
     }
 
+    /// Pushes the first `length` bytes. Copying a fixed number and dropping the excess is quicker than a call for a few.
+    #[inline(always)]
+    pub fn push_prefix(&mut self, text: &[u8], length: usize) {
+        let Some(chunk) = text.first_chunk::<32>().filter(|_| length <= 32) else { return self.push_bytes(&text[..length]) };
+        let end = self.bytes.len() + length;
+        self.bytes.extend_from_slice(chunk);
+        self.bytes.truncate(end);
+        self.words.push(end as i64);
+    }
+
     /// Makes one value of what the children have been given since the last.
     pub fn push_nested(&mut self) {
         self.words.push(self.children.first().map_or(0, |child| child.words.len() as i64));

@@ -4,6 +4,7 @@
 //! and line number.
 
 mod column;
+mod columnwise;
 mod csv;
 mod decompress;
 mod json;
@@ -39,6 +40,8 @@ const BATCH_VALUES: usize = 1 << 20;
 /// What a parser found at the start of some text, and how many bytes it takes up.
 enum Record {
     Row(usize),
+    /// This many, in this many bytes.
+    Rows(usize, usize),
     /// A header, a comment or a blank line.
     Ignored(usize),
     Malformed(usize, String),
@@ -100,6 +103,7 @@ impl Rows {
             };
             match record {
                 Record::Row(length) => (at, self.count) = (at + length, self.count + 1),
+                Record::Rows(rows, length) => (at, self.count) = (at + length, self.count + rows),
                 Record::Ignored(length) => at += length,
                 Record::Malformed(length, problem) if self.skip_malformed => {
                     if self.skipped < MOST_EXAMPLES as u64 {

@@ -93,6 +93,17 @@ pub(super) fn float(window: &Window, is_wanted: bool) -> Option<(f64, usize)> {
     Some((value, length))
 }
 
+#[inline(always)]
+pub(super) fn boolean(window: &Window) -> Option<(i64, usize)> {
+    if window.starts_with(b"true") { Some((1, 4)) } else { window.starts_with(b"false").then_some((0, 5)) }
+}
+
+/// The length of a string or a number whose value is not wanted.
+#[inline(always)]
+pub(super) fn length(window: &Window, text: &[u8]) -> Option<usize> {
+    string(text).map(|inside| inside.len() + 2).or_else(|| Some(float(window, false)?.1))
+}
+
 /// A string without escapes. Its length, with the quotes, is two more than that of the result.
 #[inline(always)]
 pub(super) fn string(text: &[u8]) -> Option<&[u8]> {

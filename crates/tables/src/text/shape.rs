@@ -17,22 +17,24 @@ const LITERAL_BYTES: usize = size_of::<u128>();
 
 #[derive(PartialEq)]
 pub(super) struct Shape {
-    steps: Vec<Step>,
+    pub steps: Vec<Step>,
     /// The columns that it has no key for.
-    missing: Vec<usize>,
+    pub missing: Vec<usize>,
+    /// No line that fits is shorter.
+    pub least_bytes: usize,
 }
 
 /// Some bytes that must be there, and what follows them.
 #[derive(PartialEq)]
-struct Step {
+pub(super) struct Step {
     literal: u128,
     mask: u128,
     length: u8,
-    then: Then,
+    pub then: Then,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Then {
+pub(super) enum Then {
     Nothing,
     Unknown,
     Column(usize),
@@ -50,7 +52,8 @@ impl Shape {
         }
         let mut is_present = vec![false; columns];
         gaps.iter().filter_map(|(_, column)| *column).for_each(|column| is_present[column] = true);
-        Shape { steps, missing: (0..columns).filter(|&column| !is_present[column]).collect() }
+        let least_bytes = steps.iter().map(Step::length).sum::<usize>() + gaps.len();
+        Shape { steps, missing: (0..columns).filter(|&column| !is_present[column]).collect(), least_bytes }
     }
 
     /// The length of the first line of `text`, if it fits. If not, some columns may have got a value from it.
@@ -58,15 +61,10 @@ impl Shape {
     pub fn read(&self, text: &[u8], columns: &mut [Column]) -> Option<usize> {
         let mut rest = text;
         for step in &self.steps {
-            let ahead: &[u8; LITERAL_BYTES + size_of::<Window>()] = rest.first_chunk()?;
-            if u128::from_le_bytes(*ahead.first_chunk()?) & step.mask != step.literal {
-                return None;
-            }
-            let literal = usize::from(step.length).min(LITERAL_BYTES);
-            let (window, value) = (ahead[literal..].first_chunk()?, &rest[literal..]);
+            let (window, value) = (step.window_after(rest, 0)?, &rest[step.length()..]);
             let length = match step.then {
                 Then::Nothing => 0,
-                Then::Unknown => skip_quickly(window, value).or_else(|| read_slowly(value, None))?,
+                Then::Unknown => quick::length(window, value).or_else(|| read_slowly(value, None))?,
                 Then::Column(column) => {
                     let column = &mut columns[column];
                     read_quickly(window, value, column).or_else(|| read_slowly(value, Some(column)))?
@@ -82,6 +80,19 @@ impl Shape {
 }
 
 impl Step {
+    #[inline(always)]
+    pub fn length(&self) -> usize {
+        usize::from(self.length).min(LITERAL_BYTES)
+    }
+
+    /// What follows the step's bytes, if they are there at `at`.
+    #[inline(always)]
+    pub fn window_after<'a>(&self, text: &'a [u8], at: usize) -> Option<&'a Window> {
+        let ahead = text.get(at..at + LITERAL_BYTES + size_of::<Window>())?;
+        let is_there = u128::from_le_bytes(*ahead.first_chunk()?) & self.mask == self.literal;
+        ahead[self.length()..].first_chunk().filter(|_| is_there)
+    }
+
     fn expecting(bytes: &[u8]) -> Step {
         let mut literal = [0; LITERAL_BYTES];
         literal[..bytes.len()].copy_from_slice(bytes);
@@ -101,8 +112,7 @@ fn read_quickly(window: &Window, text: &[u8], column: &mut Column) -> Option<usi
             let (seconds, nanoseconds, length) = quick::timestamp(window, is_utc)?;
             (in_unit(seconds, nanoseconds, unit)?, length)
         }
-        Kind::Boolean if window.starts_with(b"true") => (1, 4),
-        Kind::Boolean if window.starts_with(b"false") => (0, 5),
+        Kind::Boolean => quick::boolean(window)?,
         Kind::Text => {
             let inside = quick::string(text)?;
             if column.is_wanted {
@@ -116,11 +126,6 @@ fn read_quickly(window: &Window, text: &[u8], column: &mut Column) -> Option<usi
         column.words.push(word);
     }
     Some(length)
-}
-
-#[inline(always)]
-fn skip_quickly(window: &Window, text: &[u8]) -> Option<usize> {
-    quick::string(text).map(|inside| inside.len() + 2).or_else(|| Some(quick::float(window, false)?.1))
 }
 
 /// Gives one value to the full parser: a null, an escape or a nested value need not cost the whole line its shape.

@@ -151,7 +151,7 @@ fn each_csv_record(head: &Head, options: &TextOptions, mut visit: impl FnMut(&Cs
                 visit(&csv, None);
                 length
             }
-            Record::Row(length) | Record::Ignored(length) => length,
+            Record::Row(length) | Record::Rows(_, length) | Record::Ignored(length) => length,
             Record::Incomplete | Record::Fatal(_) => return,
         };
         text = &text[length..];
