@@ -58,6 +58,12 @@ fn line(random: &mut StdRng) -> Vec<u8> {
     }
     let fields: Vec<_> = keys.iter().map(|&key| format!("\"{}\"{colon}{}", KEYS[key], value(random, key))).collect();
     let mut line = format!("{{{}}}", fields.join(comma)).into_bytes();
+    damage(&mut line, random);
+    line
+}
+
+/// One time in three.
+fn damage(line: &mut Vec<u8>, random: &mut StdRng) {
     let (at, byte) =
         (random.random_range(0..line.len()), *b"\"\\{}[],:0 9.-+eEn\n\r\x00\x1f\x7f\xc3\xff".choose(random).unwrap());
     match random.random_range(0..12) {
@@ -67,7 +73,6 @@ fn line(random: &mut StdRng) -> Vec<u8> {
         3 => drop(line.remove(at)),
         _ => {}
     }
-    line
 }
 
 /// The value as [`show`] has it, or `None` if it is not of the column's type.
@@ -116,17 +121,64 @@ fn expected_row(line: &[u8]) -> Option<Vec<String>> {
     KEYS[..7].iter().map(|&key| expected_value(key, value(key))).collect()
 }
 
+/// Lines as a program writes them, which are read in groups and by patterns: each is one good line with its digits changed.
+/// A few have another value, or are damaged.
+fn steady_lines(random: &mut StdRng) -> Vec<Vec<u8>> {
+    // Lists are never read in a group.
+    let keys: Vec<usize> = (0..KEYS.len()).filter(|&key| key != 6 && random.random_bool(0.8)).collect();
+    let usual = |random: &mut StdRng, key: usize| match key {
+        0 | 1 => (random.random_range(-3200..3200)
+            * if key == 0 { 10_i64.pow(random.random_range(0..15)) } else { 10 })
+        .to_string(),
+        2 | 7 if random.random() => format!("{:.3}", random.random_range(-200.0..200.0)),
+        2 => random.random_range(0..200).to_string(),
+        3 | 7 => ["\"\"", "\"SC-12 a\"", "\"0123456789abcdef0123456789abcdef01\""].choose(random).unwrap().to_string(),
+        4 => "\"2027-01-04T11:06:50.335Z\"".into(),
+        _ => "true".into(),
+    };
+    let values: Vec<String> = keys.iter().map(|&key| usual(random, key)).collect();
+    let mut line = || {
+        let field = |(&key, usual): (&usize, &String)| {
+            let mut change = |it: char| {
+                if it.is_ascii_digit() && key != 4 && random.random_bool(0.1) {
+                    random.random_range('0'..='9')
+                } else {
+                    it
+                }
+            };
+            let changed: String = usual.chars().map(&mut change).collect();
+            format!("\"{}\":{}", KEYS[key], if random.random_bool(0.005) { value(random, key) } else { changed })
+        };
+        let mut line =
+            format!("{{{}}}", keys.iter().zip(&values).map(field).collect::<Vec<_>>().join(",")).into_bytes();
+        if random.random_bool(0.04) {
+            damage(&mut line, random);
+        }
+        line
+    };
+    (0..5000).map(|_| line()).collect()
+}
+
 #[tokio::test]
 async fn the_reader_agrees_with_serde_json() {
+    agrees_with_serde_json(2_000..7_000, |random| (0..10_000).map(|_| line(random)).collect()).await
+}
+
+#[tokio::test]
+async fn the_reader_agrees_with_serde_json_on_lines_that_are_alike() {
+    agrees_with_serde_json(1..2_500, steady_lines).await
+}
+
+async fn agrees_with_serde_json(likely_malformed: std::ops::Range<u64>, lines: impl Fn(&mut StdRng) -> Vec<Vec<u8>>) {
     let place = Place::new();
     let seeds = std::env::var("FUZZ_SEEDS").map_or(20, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         let random = &mut StdRng::seed_from_u64(seed);
-        let text = (0..10_000).map(|_| line(random)).collect::<Vec<_>>().join(&b'\n');
+        let text = lines(random).join(&b'\n');
         let lines = text.split(|&byte| byte == b'\n').filter(|line| !line.iter().all(|byte| b" \t\r".contains(byte)));
         let expected: Vec<_> = lines.map(expected_row).collect();
         let malformed = expected.iter().filter(|row| row.is_none()).count() as u64;
-        assert!((2_000..7_000).contains(&malformed), "{malformed}");
+        assert!(likely_malformed.contains(&malformed), "{malformed}");
 
         place.put("a.json", &text);
         let table = place.table(Format::Json, "a.json", COLUMNS).await;

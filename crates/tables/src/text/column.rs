@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
 use arrow::array::{
-    ArrayRef, Decimal128Array, Float64Array, Int64Array, ListArray, MapArray, NullBufferBuilder, StringArray,
-    StructArray, UInt64Array,
+    ArrayRef, Decimal128Array, Float64Array, Int32Array, Int64Array, ListArray, MapArray, NullBufferBuilder,
+    StringArray, StructArray, UInt64Array,
 };
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::compute::cast_with_options;
@@ -150,7 +150,9 @@ impl Column {
     /// Pushes the first `length` bytes. Copying a fixed number and dropping the excess is quicker than a call for a few.
     #[inline(always)]
     pub fn push_prefix(&mut self, text: &[u8], length: usize) {
-        let Some(chunk) = text.first_chunk::<32>().filter(|_| length <= 32) else { return self.push_bytes(&text[..length]) };
+        let Some(chunk) = text.first_chunk::<32>().filter(|_| length <= 32) else {
+            return self.push_bytes(&text[..length]);
+        };
         let end = self.bytes.len() + length;
         self.bytes.extend_from_slice(chunk);
         self.bytes.truncate(end);
@@ -252,6 +254,8 @@ impl Column {
                 let pairs = StructArray::try_new(fields, children, None)?;
                 Arc::new(MapArray::try_new(entries.clone(), offsets(), pairs, nulls, false)?)
             }
+            // The range of each value has been checked, so it need not be again.
+            DataType::Int32 => Arc::new(Int32Array::new(words.iter().map(|&word| word as i32).collect(), nulls)),
             _ => Arc::new(Int64Array::new(words.into(), nulls)),
         };
         cast_with_options(&array, self.field.data_type(), &strictly())

@@ -1,6 +1,7 @@
 //! JSON lines: one object a line, its fields in any order.
 //!
 //! The [full parser](super::value) defines what a line means. Most lines never reach it, because they fit a [`Shape`].
+//! Those that fit the commonest shape are read in a [`LineGroup`], and the others one at a time.
 
 use jiter::JiterError;
 use memchr::memchr;
@@ -14,8 +15,6 @@ use super::{Record, take_back};
 /// These two bound what a file whose lines have no common shape pays for the search.
 const MOST_SHAPES: usize = 4;
 const MISFITS_PER_LESSON: u64 = 64;
-/// After a group of lines that was not worth reading together, this many are parsed singly.
-const LINES_AFTER_POOR_GROUP: usize = 2048;
 
 #[derive(Default)]
 pub(super) struct Json {
@@ -29,12 +28,13 @@ pub(super) struct Json {
 }
 
 impl Json {
-    /// Parses one or more lines from the start of `text`, as the rows from number `row` on.
+    /// Parses the first line of `text`, or several that end within `most_bytes`, as the rows from number `row` on.
     #[inline]
-    pub fn parse(&mut self, text: &[u8], columns: &mut [Column], row: usize) -> Record {
+    pub fn parse(&mut self, text: &[u8], most_bytes: usize, columns: &mut [Column], row: usize) -> Record {
         self.single_lines = self.single_lines.saturating_sub(1);
-        if self.single_lines == 0 && !self.shapes.is_empty() {
-            let (rows, length) = self.parse_group(text, columns, row);
+        let is_worth_a_group = |(shape, _): &(Shape, u64)| text.len().min(most_bytes) > 4 * shape.shortest_line;
+        if self.single_lines == 0 && self.shapes.first().is_some_and(is_worth_a_group) {
+            let (rows, length) = self.parse_group(&text[..text.len().min(most_bytes)], columns, row);
             if rows > 0 {
                 return Record::Rows(rows, length);
             }
@@ -45,15 +45,14 @@ impl Json {
     /// Returns the rows and the bytes. It stops before a line that is not a row.
     #[inline(never)]
     fn parse_group(&mut self, text: &[u8], columns: &mut [Column], row: usize) -> (usize, usize) {
-        self.group.read(&self.shapes[0].0, text, columns);
+        self.group.read(&mut self.shapes[0].0, text, columns);
         let (count, misfits) = (self.group.count, self.group.misfits);
-        let fitting = count - misfits.count_ones() as usize;
-        self.shapes[0].1 += fitting as u64;
-        let (mut line, mut rows, mut at) = (0, 0, 0);
+        self.shapes[0].1 += count as u64 - u64::from(misfits.count_ones());
+        let (mut line, mut rows, mut at, mut wasted) = (0, 0, 0, count);
         'lines: while line < count {
             let misfit = count.min(line + (misfits >> line).trailing_zeros() as usize);
             self.group.append(line..misfit, text, columns);
-            (rows, at) = (rows + misfit - line, self.group.starts[misfit]);
+            (rows, at, wasted) = (rows + misfit - line, self.group.starts[misfit], wasted - (misfit - line));
             line = count.min(misfit + 1);
             while at < self.group.starts[line] {
                 let Record::Row(length) = self.parse_line(&text[at..], columns, row + rows) else {
@@ -63,9 +62,8 @@ impl Json {
                 (rows, at) = (rows + 1, at + length);
             }
         }
-        if rows.min(fitting) * 2 + 4 < count {
-            self.single_lines = LINES_AFTER_POOR_GROUP;
-        }
+        // The pause is nothing after a stray misfit, and so long after a group of them that trying again costs little.
+        self.single_lines = wasted * wasted / 2;
         (rows, at)
     }
 
@@ -110,7 +108,7 @@ impl Json {
         self.misfits += 1;
         if self.shapes.len() < MOST_SHAPES || self.misfits.is_multiple_of(MISFITS_PER_LESSON) {
             let shape = Shape::of(line, &self.gaps, columns);
-            if self.shapes.iter().all(|(known, _)| *known != shape) {
+            if self.shapes.iter().all(|(known, _)| known.steps != shape.steps) {
                 self.shapes.truncate(MOST_SHAPES - 1);
                 self.shapes.push((shape, 0));
             }

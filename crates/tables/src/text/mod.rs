@@ -10,6 +10,7 @@ mod decompress;
 mod json;
 mod lines;
 mod options;
+mod pattern;
 mod quick;
 mod shape;
 mod survey;
@@ -98,7 +99,7 @@ impl Rows {
                 next_count = at + step;
             }
             let record = match &mut self.syntax {
-                Syntax::Json(json) => json.parse(&text[at..], &mut self.columns, self.count),
+                Syntax::Json(json) => json.parse(&text[at..], next_count - at, &mut self.columns, self.count),
                 Syntax::Csv(csv) => csv.parse(&text[at..], is_last, &mut self.columns),
             };
             match record {

@@ -32,12 +32,18 @@ fn over_nine(bytes: u64) -> u64 {
 #[inline(always)]
 fn leading_digits(word: u64) -> (u64, usize) {
     let digits = word ^ (ONES * b'0' as u64);
-    let count = over_nine(digits).trailing_zeros() / 8;
+    let count = over_nine(digits).trailing_zeros() as usize / 8;
+    (first_digits(digits, count), count)
+}
+
+/// The number that the first `count` bytes of a word spell, which must be digits.
+#[inline(always)]
+fn first_digits(word: u64, count: usize) -> u64 {
     // With zeros shifted in before them, neighbours merge into numbers of two, four and eight digits.
-    let ones = digits.unbounded_shl(64 - 8 * count);
+    let ones = (word & (ONES * 0x0f)).unbounded_shl(64 - 8 * count as u32);
     let twos = (ones.wrapping_mul(10 << 8 | 1) >> 8) & 0x00ff_00ff_00ff_00ff;
     let fours = (twos.wrapping_mul(100 << 16 | 1) >> 16) & 0x0000_ffff_0000_ffff;
-    (fours.wrapping_mul(10_000 << 32 | 1) >> 32, count as usize)
+    fours.wrapping_mul(10_000 << 32 | 1) >> 32
 }
 
 /// A run of 1 to 19 digits.
@@ -70,6 +76,16 @@ pub(super) fn integer(window: &Window) -> Option<(i64, usize)> {
     let (is_negative, value, length) = whole_part(window)?;
     let value = i64::try_from(value).ok().filter(|_| !matches!(window.get(length), Some(b'.' | b'e' | b'E')))?;
     Some((if is_negative { -value } else { value }, length))
+}
+
+/// The number that the first 1 to 16 bytes spell, if they are digits.
+#[inline(always)]
+pub(super) fn known_digits(text: &[u8; 16], count: usize) -> u64 {
+    let number = |at: usize, count: usize| first_digits(word_at(text, at).unwrap_or(0), count);
+    match count {
+        0..=8 => number(0, count.max(1)),
+        _ => number(0, count.min(16) - 8) * POWERS_OF_TEN[8] + number(count.min(16) - 8, 8),
+    }
 }
 
 /// Unless the value `is_wanted`, only its length is right.

@@ -10,18 +10,20 @@ use jiter::Jiter;
 use memchr::memchr;
 
 use super::column::{Column, Kind, in_unit};
+use super::pattern::Pattern;
 use super::quick::{self, Window};
 use super::value::{Gap, read_value};
 
 const LITERAL_BYTES: usize = size_of::<u128>();
 
-#[derive(PartialEq)]
 pub(super) struct Shape {
     pub steps: Vec<Step>,
     /// The columns that it has no key for.
     pub missing: Vec<usize>,
-    /// No line that fits is shorter.
-    pub least_bytes: usize,
+    /// Of the lines that are known to fit.
+    pub shortest_line: usize,
+    /// For each step, how its value was lately spelt.
+    pub patterns: Vec<Option<Pattern>>,
 }
 
 /// Some bytes that must be there, and what follows them.
@@ -52,13 +54,13 @@ impl Shape {
         }
         let mut is_present = vec![false; columns];
         gaps.iter().filter_map(|(_, column)| *column).for_each(|column| is_present[column] = true);
-        let least_bytes = steps.iter().map(Step::length).sum::<usize>() + gaps.len();
-        Shape { steps, missing: (0..columns).filter(|&column| !is_present[column]).collect(), least_bytes }
+        let missing = (0..columns).filter(|&column| !is_present[column]).collect();
+        Shape { patterns: vec![None; steps.len()], steps, missing, shortest_line: line.len() }
     }
 
     /// The length of the first line of `text`, if it fits. If not, some columns may have got a value from it.
     #[inline]
-    pub fn read(&self, text: &[u8], columns: &mut [Column]) -> Option<usize> {
+    pub fn read(&mut self, text: &[u8], columns: &mut [Column]) -> Option<usize> {
         let mut rest = text;
         for step in &self.steps {
             let (window, value) = (step.window_after(rest, 0)?, &rest[step.length()..]);
@@ -75,6 +77,7 @@ impl Shape {
         for &column in &self.missing {
             columns[column].push_null();
         }
+        self.shortest_line = self.shortest_line.min(text.len() - rest.len());
         Some(text.len() - rest.len())
     }
 }
