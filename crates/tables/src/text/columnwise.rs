@@ -19,6 +19,8 @@ use super::shape::{Shape, Step, Then};
 
 /// A set of these lines is one word.
 const LINES: usize = u64::BITS as usize;
+/// Patterns are learned only this often, which bounds what is wasted on fields that have no usual width.
+const GROUPS_PER_LESSON: u64 = 16;
 
 /// Some neighbouring lines, and the values of those that fit.
 pub(super) struct LineGroup {
@@ -29,6 +31,7 @@ pub(super) struct LineGroup {
     pub misfits: u64,
     /// How far each line has been read.
     cursors: [u32; LINES],
+    groups_read: u64,
     /// By column, and last those of unknown keys.
     values: Vec<Values>,
 }
@@ -42,7 +45,7 @@ struct Values {
 
 impl Default for LineGroup {
     fn default() -> Self {
-        Self { count: 0, starts: [0; _], misfits: 0, cursors: [0; _], values: Vec::new() }
+        Self { count: 0, starts: [0; _], misfits: 0, cursors: [0; _], groups_read: 0, values: Vec::new() }
     }
 }
 
@@ -56,6 +59,7 @@ impl LineGroup {
         for (step, pattern) in shape.steps.iter().zip(&mut shape.patterns) {
             self.read_field(text, step, pattern, columns);
         }
+        self.groups_read += 1;
         for line in 0..self.count {
             self.misfits |= u64::from(self.cursors[line] as usize != self.starts[line + 1]) << line;
         }
@@ -84,7 +88,10 @@ impl LineGroup {
             Kind::Integer { .. } | Kind::Text => true,
             kind => kind == Kind::Float && !column.is_wanted,
         });
-        if has_patterns && examples.count_ones() > 3 * matched.count_ones() {
+        if examples.count_ones() > matched.count_ones() {
+            *pattern = None;
+        }
+        if has_patterns && pattern.is_none() && examples != 0 && self.groups_read.is_multiple_of(GROUPS_PER_LESSON) {
             let line = examples.trailing_zeros() as usize;
             let value_bytes = (self.cursors[line] - starts[line]) as usize - step.length();
             *pattern = Pattern::of(&text[starts[line] as usize..], step.length(), value_bytes)
