@@ -92,6 +92,14 @@ pub async fn prepare(
     Ok(Prepared { catalog, script: script.source, tables, now, destination, plan: Some(plan) })
 }
 
+/// The script's query as it was written, with no types coerced and no rule applied. Tests judge the optimizer by it.
+pub async fn unoptimized_plan(script: &str, stores: &Arc<Stores>) -> Result<LogicalPlan> {
+    let (catalog, script, state) =
+        (Script::default(), Script::parse(Source::new(script.into()))?, state_at(Utc::now()));
+    let scope = Scope::new(&catalog, &script, &state);
+    scope.plan_query(&scope.pin(None, stores).await?)
+}
+
 impl Prepared {
     /// The script, with its `${names}` filled.
     pub fn text(&self) -> &str {

@@ -2,6 +2,7 @@
 //! Every task runs twice, and must give the same bytes.
 
 mod memory;
+mod oracles;
 mod runner;
 mod scale;
 

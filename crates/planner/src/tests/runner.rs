@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::ipc::reader::StreamReader;
-use datafusion::arrow::util::display::array_value_to_string;
+use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
 use itertools::Itertools;
 use reweave_operators::{Context, Report, Rows, StagePlan, Task};
 use reweave_shuffle::{Output, Read, Staged};
@@ -72,8 +72,13 @@ fn with_causes(error: &dyn std::error::Error) -> String {
 }
 
 pub fn lines(batches: &[RecordBatch]) -> Vec<String> {
+    let options = FormatOptions::new().with_null("NULL");
     let line = |batch: &RecordBatch, row| {
-        batch.columns().iter().map(|column| array_value_to_string(column, row).unwrap()).join("|")
+        batch
+            .columns()
+            .iter()
+            .map(|column| ArrayFormatter::try_new(column, &options).unwrap().value(row).to_string())
+            .join("|")
     };
     batches.iter().flat_map(|batch| (0..batch.num_rows()).map(move |row| line(batch, row))).collect()
 }
