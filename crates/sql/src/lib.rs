@@ -14,6 +14,7 @@ mod explain;
 mod information_schema;
 mod path_table;
 mod placeholders;
+mod plans;
 mod rewrite;
 mod scan;
 mod scope;
@@ -21,6 +22,7 @@ mod script;
 mod size;
 mod source;
 mod statements;
+mod subqueries;
 mod syntax;
 #[cfg(test)]
 mod tests;

@@ -185,7 +185,8 @@ impl<'a> Scope<'a> {
         };
         // SELECT INTO and its like are queries to the parser.
         let only_reads = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
-        plan.and_then(|plan| only_reads.verify_plan(&plan).map(|()| plan)).map_err(|error| self.explain(&error))
+        plan.and_then(|plan| only_reads.verify_plan(&plan).and_then(|()| syntax::hide_added_names(plan)))
+            .map_err(|error| self.explain(&error))
     }
 
     /// A plan's types are final only once they have been coerced.

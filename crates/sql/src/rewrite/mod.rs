@@ -7,8 +7,8 @@ mod averages;
 mod blame;
 mod casts;
 mod comparisons;
-mod correlations;
 mod draws;
+mod empty_subqueries;
 mod equal_projections;
 mod floats;
 mod frames;
@@ -18,42 +18,37 @@ mod hidden_values;
 mod in_lists;
 mod inner_sorts;
 mod intervals;
-mod laterals;
 mod lists;
-mod lookups;
 mod lost_nulls;
 mod mixed_numbers;
 mod multisets;
+mod nested_order;
 mod null_safe_joins;
 mod numbers_as_dates;
 mod percentiles;
 mod rounding;
 mod short_floats;
 mod single_results;
-mod subqueries;
 #[cfg(test)]
 mod tests;
-mod top_rows;
-mod unsound_joins;
 mod whole_partitions;
 mod window_arguments;
 
 use std::sync::Arc;
 
+use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Column, DFSchema, Result};
-use datafusion::execution::{FunctionRegistry, SessionState};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Case, Expr, GroupingSet, LogicalPlan, LogicalPlanBuilder, Operator,
-};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{Aggregate, BinaryExpr, Case, Expr, GroupingSet, LogicalPlan, Operator};
+use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::replace_distinct_aggregate::ReplaceDistinctWithAggregate;
-use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
+use datafusion::optimizer::{AnalyzerRule, ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
-use crate::unique_keys;
+use crate::plans::{columns_of, fresh_column, project_as, rewrite_expressions};
+use crate::{subqueries, unique_keys};
 
 type Rewrite = fn(LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
 
@@ -61,18 +56,19 @@ type Rewrite = fn(LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<Logic
 pub fn analyze(mut plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     for rewrite in [
         inner_sorts::drop_unseen,
-        laterals::apply_to_rows,
-        top_rows::of_each_key,
-        subqueries::out_of_inner_joins,
+        subqueries::unnest::apply_to_rows,
         frames::mend_keys,
         mixed_numbers::decimals_as_doubles,
-        lookups::having_as_case,
-        lookups::as_aggregates,
-        subqueries::may_be_null,
+        empty_subqueries::may_be_null,
         lists::not_as_text,
         rounding::narrow_digits,
         short_floats::narrow_constants,
     ] {
+        plan = everywhere(plan, rewrite, state)?;
+    }
+    let coercion: [&dyn AnalyzerRule; 2] = [&ResolveGroupingFunction::new(), &TypeCoercion::new()];
+    plan = coercion.into_iter().try_fold(plan, |plan, rule| rule.analyze(plan, state.config_options()))?;
+    for rewrite in [draws::draw_once, multisets::count_copies, subqueries::to_joins] {
         plan = everywhere(plan, rewrite, state)?;
     }
     state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})
@@ -89,12 +85,10 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
     for rewrite in [
         numbers_as_dates::refuse,
         hidden_values::clear_in_arguments,
-        draws::draw_once,
         averages::add_whole_numbers,
         casts::mend,
+        nested_order::split_keys,
         rounding::keep_type,
-        multisets::count_copies,
-        subqueries::account_for_nulls,
         guards::guard_arguments,
         lost_nulls::keep_nulls,
         comparisons::seal_lossy_casts,
@@ -104,9 +98,7 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
     ] {
         plan = everywhere(plan, rewrite, state)?;
     }
-    unsound_joins::refuse_all(&plan)?;
     plan = optimizer(Optimizer::new().rules).optimize(plan, state, |_, _| {})?;
-    subqueries::refuse_leftovers(&plan)?;
     window_arguments::refuse_variables(&plan)?;
     finish(plan, state)
 }
@@ -145,15 +137,10 @@ fn optimizer(rules: Vec<Arc<dyn OptimizerRule + Send + Sync>>) -> Optimizer {
     let rules = rules.into_iter().flat_map(|rule| match rule.name() {
         // The stage planner splits any number of DISTINCT aggregates by itself.
         "single_distinct_aggregation_to_group_by" => vec![],
-        "decorrelate_predicate_subquery" => vec![
-            ours("keys_as_columns", correlations::keys_as_columns),
-            ours("join_outside_filters", subqueries::join_outside_filters),
-            rule,
-            ours("forget_null_awareness", subqueries::forget_null_awareness),
-        ],
-        "scalar_subquery_to_join" => {
-            vec![rule, ours("aggregate_for_each_value", correlations::aggregate_for_each_value)]
-        }
+        "rewrite_set_comparison"
+        | "decorrelate_predicate_subquery"
+        | "scalar_subquery_to_join"
+        | "decorrelate_lateral_join" => vec![],
         // It makes new unique keys as it goes.
         "replace_distinct_aggregate" => {
             vec![in_order(ApplyOrder::BottomUp, "replace_distinct_aggregate", |node, config| {
@@ -196,19 +183,6 @@ impl OptimizerRule for Rule {
     }
 }
 
-/// Rewrites every part of a node's expressions, leaves first, and keeps the names of its columns.
-fn rewrite_expressions(
-    node: LogicalPlan,
-    mut rewrite: impl FnMut(Expr, &DFSchema) -> Result<Transformed<Expr>>,
-) -> Result<Transformed<LogicalPlan>> {
-    let schema = merge_schema(&node.inputs());
-    let names = NamePreserver::new(&node);
-    node.map_expressions(|expr| {
-        let name = names.save(&expr);
-        Ok(expr.transform_up(|part| rewrite(part, &schema))?.update_data(|expr| name.restore(expr)))
-    })
-}
-
 fn compares(operator: Operator) -> bool {
     use Operator::*;
     matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
@@ -238,27 +212,4 @@ fn group_keys(aggregate: &mut Aggregate) -> impl Iterator<Item = &mut Expr> {
         Expr::GroupingSet(GroupingSet::GroupingSets(sets)) => sets.iter_mut().flatten().collect(),
         key => vec![key],
     })
-}
-
-/// A column for a rewrite's own use, whose name no other has.
-fn fresh_column(purpose: &str, config: &dyn OptimizerConfig) -> Column {
-    Column::from_name(config.alias_generator().next(&format!("__{purpose}")))
-}
-
-fn columns_of(schema: &DFSchema) -> impl Iterator<Item = Expr> + use<> {
-    schema.columns().into_iter().map(Expr::Column)
-}
-
-/// Projects `values` under the names that `schema` has, so that the node above notices nothing.
-fn project_as(plan: LogicalPlanBuilder, values: Vec<Expr>, schema: &DFSchema) -> Result<Transformed<LogicalPlan>> {
-    let named = values.into_iter().zip(schema.columns()).map(|(value, column)| match value {
-        Expr::Column(same) if same == column => Expr::Column(same),
-        value => value.alias_qualified(column.relation, column.name),
-    });
-    plan.project(named)?.build().map(Transformed::yes)
-}
-
-/// A call of one of our ranking functions, yet to be given its window.
-fn window_function(name: &str) -> Result<Expr> {
-    Ok(reweave_functions::session_state().udwf(name)?.call(Vec::new()))
 }

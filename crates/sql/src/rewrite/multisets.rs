@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{NullEquality, Result};
-use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, Join, JoinType, LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::{Distinct, Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder};
 use datafusion::optimizer::OptimizerConfig;
 
-use super::{columns_of, fresh_column, project_as, window_function};
+use crate::plans::{columns_of, fresh_column, project_as, row_number};
 
 pub fn count_copies(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let join = match node {
@@ -20,7 +20,7 @@ pub fn count_copies(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<T
     };
     let numbered = |side: Arc<LogicalPlan>, row: Vec<Expr>| -> Result<_> {
         let copy = fresh_column("copy", config);
-        let number = window_function("row_number")?.partition_by(row).build()?.alias(&copy.name);
+        let number = row_number(row, Vec::new())?.alias(&copy.name);
         Ok((Arc::new(LogicalPlanBuilder::from(side).window([number])?.build()?), Expr::Column(copy)))
     };
     let (left_row, right_row) = join.on.iter().cloned().unzip();

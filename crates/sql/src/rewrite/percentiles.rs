@@ -7,6 +7,7 @@
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::execution::FunctionRegistry;
 use datafusion::functions::math::expr_fn::{ceil, floor};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::min_max::{max, max_udaf};
@@ -20,7 +21,7 @@ use datafusion::optimizer::OptimizerConfig;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use itertools::Itertools;
 
-use super::{columns_of, fresh_column, project_as, window_function};
+use super::{columns_of, fresh_column, project_as};
 
 pub fn is_percentile(function: &AggregateUDF) -> bool {
     matches!(function.name(), "median" | "percentile_cont" | "percentile_disc")
@@ -189,7 +190,9 @@ impl Rewrite<'_> {
         }
         let Ranked { keys, value, distinct } = ranked.clone();
         let order = vec![value.clone().sort(true, false)];
-        let numbering = window_function(if distinct { "dense_rank" } else { "row_number" })?;
+        let numbering = reweave_functions::session_state()
+            .udwf(if distinct { "dense_rank" } else { "row_number" })?
+            .call(Vec::new());
         let position = self.window("position", numbering.partition_by(keys.clone()).order_by(order).build()?)?;
         let size = match distinct {
             true => WindowFunction::new(max_udaf(), vec![when(value.is_not_null(), position.clone()).end()?]),

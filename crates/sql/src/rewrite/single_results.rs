@@ -8,13 +8,13 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 
-use super::{columns_of, fresh_column, project_as};
+use crate::plans::{columns_of, find_step, fresh_column, may_vary, project_as};
 
 /// Runs `optimize` on `part`, and on the rest of the plan.
 pub fn apart(
@@ -60,33 +60,4 @@ pub fn named_twice(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
         }
     }
     Ok(None)
-}
-
-/// Whether some step draws, or chooses among rows that may be tied.
-pub fn may_vary(plan: &LogicalPlan) -> Result<bool> {
-    let chooses =
-        |function: &str| matches!(function, "row_number" | "ntile" | "lag" | "lead") || function.ends_with("_value");
-    let varies = |part: &Expr| match part {
-        Expr::WindowFunction(call) => Ok(chooses(call.fun.name())),
-        Expr::AggregateFunction(call) => Ok(chooses(call.func.name())),
-        _ => Ok(part.is_volatile_node()),
-    };
-    let step_varies = |step: &LogicalPlan| {
-        let cuts_off = matches!(step, LogicalPlan::Limit(_) | LogicalPlan::Distinct(Distinct::On(_)));
-        step.expressions().iter().try_fold(cuts_off, |found, expression| Ok(found || expression.exists(varies)?))
-    };
-    Ok(find_step(plan, step_varies)?.is_some())
-}
-
-/// Looks into subqueries too.
-pub fn find_step(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> Result<bool>) -> Result<Option<LogicalPlan>> {
-    let mut found = None;
-    plan.apply_with_subqueries(|step| {
-        if !test(step)? {
-            return Ok(TreeNodeRecursion::Continue);
-        }
-        found = Some(step.clone());
-        Ok(TreeNodeRecursion::Stop)
-    })?;
-    Ok(found)
 }

@@ -67,16 +67,44 @@ fn an_aggregate_over_no_rows_is_still_a_row() {
 }
 
 #[test]
-fn a_subquery_that_would_run_for_each_row_is_refused() {
-    for test in [
-        "x IN (SELECT y FROM u WHERE u.k = t.k ORDER BY y LIMIT 1)",
-        "EXISTS (SELECT 1 FROM u WHERE u.k = t.k OFFSET 1)",
-        "x IN (SELECT row_number() OVER (ORDER BY y) FROM u WHERE u.k = t.k)",
-        "x IN (SELECT count(*) FROM u WHERE u.k = t.k HAVING count(*) < 9)",
-        "EXISTS (SELECT 1 FROM u LEFT JOIN (SELECT y FROM u w WHERE w.k = t.k) v ON u.y = v.y WHERE v.y IS NULL)",
+fn a_subquery_may_use_the_outer_row_under_any_operator() {
+    for (test, count) in [
+        ("x IN (SELECT y FROM u WHERE u.k = t.k ORDER BY y LIMIT 1)", "2"),
+        ("EXISTS (SELECT 1 FROM u WHERE u.k = t.k OFFSET 1)", "5"),
+        ("x IN (SELECT row_number() OVER (ORDER BY y) FROM u WHERE u.k = t.k)", "3"),
+        ("x IN (SELECT count(*) FROM u WHERE u.k = t.k HAVING count(*) < 9)", "1"),
+        ("x IN (SELECT y FROM u WHERE u.k < t.k UNION SELECT t.k)", "2"),
+        ("EXISTS (SELECT 1 FROM u WHERE EXISTS (SELECT 1 FROM u w WHERE w.k = u.k AND w.y = t.x))", "3"),
+        ("EXISTS (SELECT 1 FROM u LEFT JOIN (SELECT y FROM u w WHERE w.k = t.k) v ON u.y = v.y WHERE v.y = 3)", "3"),
     ] {
-        assert!(error_of(&format!("{TABLES} SELECT * FROM t WHERE {test}")).contains("cannot be turned into a join"));
+        check(&format!("SELECT count(*) FROM t WHERE {test}"), count);
     }
+}
+
+#[test]
+fn a_subquery_that_no_join_can_stand_for_is_refused() {
+    for query in [
+        "FROM t LEFT JOIN u ON t.x IN (SELECT y FROM u w WHERE w.k = u.k)",
+        "FROM t WHERE x IN (SELECT count(*) FROM u WHERE u.k = t.k GROUP BY ROLLUP (y))",
+        "SELECT (SELECT count(*) FROM u WHERE u.k < t.k) FROM (FROM t LIMIT 2) t",
+    ] {
+        assert!(error_of(&format!("{TABLES} {query}")).contains("cannot be turned into a join"), "{query}");
+    }
+}
+
+#[test]
+fn an_alias_does_not_hide_the_column_of_an_unnamed_subquery() {
+    check("SELECT sum(x) AS x FROM (FROM t) HAVING sum(x) > 1", "17");
+    check("SELECT k + 1 AS k FROM (SELECT k + 0 AS k FROM t) GROUP BY k HAVING max(k) > 2", "4");
+    assert_eq!(plan_of(&format!("{TABLES} SELECT sum(x) FROM (FROM t)")).schema().field(0).name(), "sum(x)");
+}
+
+#[test]
+fn nulls_first_in_an_aggregate_does_not_reach_inside_a_list() {
+    check(
+        "SELECT first_value(y ORDER BY [y] NULLS FIRST), first_value(y ORDER BY [y] DESC NULLS LAST) FROM u",
+        "1 NULL",
+    );
 }
 
 #[test]

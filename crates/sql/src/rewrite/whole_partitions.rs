@@ -13,8 +13,8 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 
-use super::single_results::{find_step, may_vary};
 use super::{columns_of, fresh_column, percentiles, project_as};
+use crate::plans::{find_step, may_vary};
 
 /// An input that would be read twice, and might not give the same rows.
 pub fn varying_input(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {

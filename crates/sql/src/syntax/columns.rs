@@ -3,12 +3,16 @@
 //! DataFusion finds them only as it plans, which is too late to change the syntax. No types are needed here, and a
 //! mistake in the query is left for planning to report.
 
+use std::sync::LazyLock;
+
 use datafusion::common::Result;
+use datafusion::logical_expr::{Expr as Value, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, Ident, JoinConstraint, ObjectName, OrderBy, Query, Select, SelectItem, SetExpr, SetQuantifier,
     TableAlias, TableFactor, TableWithJoins, VisitMut,
 };
 use itertools::Itertools;
+use regex::Regex;
 
 use super::using::{self, Sides};
 use super::{Names, each_own_expression, groups, normalized, order};
@@ -19,6 +23,18 @@ pub type Declared<'a> = &'a dyn Fn(&ObjectName) -> Vec<String>;
 /// Returns the names of the query's columns.
 pub fn resolve(query: &mut Query, declared: Declared) -> Result<Vec<String>> {
     Walk { declared, named: Vec::new(), open: Vec::new() }.query(query, None)
+}
+
+/// Takes the names that were given to unnamed tables out of the result's column names, as in `sum(__side_0.x)`.
+pub fn hide_added_names(plan: LogicalPlan) -> Result<LogicalPlan> {
+    static ADDED: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"__side_\d+\.").expect("a valid pattern"));
+    let columns = plan.schema().columns();
+    let names = columns.iter().map(|column| ADDED.replace_all(&column.name, "")).collect_vec();
+    if !columns.iter().any(|column| ADDED.is_match(&column.name)) || !names.iter().all_unique() {
+        return Ok(plan);
+    }
+    let renamed = columns.iter().zip(names).map(|(column, name)| Value::Column(column.clone()).alias(name));
+    LogicalPlanBuilder::new(plan).project(renamed)?.build()
 }
 
 struct Walk<'a> {
@@ -121,6 +137,8 @@ impl Walk<'_> {
     /// Returns its place among the `sides`, or that of the first table in its brackets.
     fn table(&mut self, table: &mut TableFactor, sides: &mut Sides) -> Result<usize> {
         let place = sides.count();
+        // Without a table's name, its columns would be confused with the aliases of this SELECT, as in HAVING.
+        let is_subquery = matches!(table, TableFactor::Derived { .. });
         let (columns, alias, own_name) = match table {
             TableFactor::NestedJoin { table_with_joins, .. } => {
                 return self.joins(table_with_joins, sides).map(|()| place);
@@ -147,7 +165,7 @@ impl Walk<'_> {
         let name = alias.as_ref().map(|alias| alias.name.clone()).or(own_name).unwrap_or_else(|| {
             let name = Ident::new(format!("__side_{place}"));
             let given = TableAlias { explicit: true, name: name.clone(), columns: Vec::new(), at: None };
-            *alias = sides.are_written_out.then_some(given);
+            *alias = (sides.are_written_out || is_subquery).then_some(given);
             name
         });
         sides.add(name, renamed(columns, alias.as_ref()));

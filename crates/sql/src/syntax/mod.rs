@@ -30,6 +30,7 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 
+pub use columns::hide_added_names;
 pub use draws::Labels;
 
 use crate::unique_keys;

@@ -167,10 +167,10 @@ impl Grammar {
             return self.condition(&Scope { own: own.collect(), outer: Vec::new(), is_plain: true }, 1);
         }
         let mut template = self.conversion(kind).to_owned();
-        if self.random.percent(15) {
+        if self.random.percent(15) && !matches!(kind, Date | Timestamp) {
             template = format!("TRY_CAST({template} AS {})", self.random.pick(&["VARCHAR", "DOUBLE", "BIGINT"]));
         }
-        let [one, other] = [(); 2].map(|()| template.replace('#', &self.constant(kind)));
+        let [one, other] = [(); 2].map(|()| template.replace('#', &format!("({})", self.constant(kind))));
         let (value, not) = (template.replace('#', name), self.random.pick(&["", "NOT "]));
         match self.random.below(10) {
             0 => format!("{value} {not}BETWEEN {one} AND {other}"),
@@ -185,7 +185,8 @@ impl Grammar {
     fn conversion(&mut self, kind: Type) -> &'static str {
         let particular: &[_] = match kind {
             Integer => &["-#", "# * -2", "# % 3", "#::BOOLEAN", "#::TINYINT", "#::DOUBLE", "abs(#)", "# / 2"],
-            Double | Decimal => &["-#", "#::INT", "#::FLOAT", "#::DECIMAL(4, 1)", "floor(#)", "round(#)", "#::BOOLEAN"],
+            Double => &["-#", "TRY_CAST(# AS INT)", "#::FLOAT", "floor(#)", "round(#)", "#::BOOLEAN"],
+            Decimal => &["-#", "#::INT", "#::FLOAT", "#::DECIMAL(4, 1)", "floor(#)", "round(#)"],
             Text => &["TRY_CAST(# AS INT)", "lower(#)", "# || 'a'", "(# LIKE 'a%')", "(# ILIKE 'b%')", "length(#)"],
             Timestamp => &["#::TIME", "#::DATE", "#::TIMESTAMP(0)", "hour(#)", "year(#)", "date_trunc('day', #)"],
             Date => &["#::TIMESTAMP", "# + 1", "month(#)", "year(#)", "date_trunc('month', #)"],

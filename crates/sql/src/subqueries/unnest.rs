@@ -1,22 +1,23 @@
 //! `FROM t, unnest(t.list)`, and other lateral subqueries that read no table, as steps applied to the rows of `t`.
 //!
 //! Such a subquery starts from one empty row. Here it starts from the left side instead, whose columns are carried
-//! through each step under names of their own.
+//! through each step under names of their own. That needs no join, and so no shuffle.
 
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder};
 use datafusion::optimizer::OptimizerConfig;
 
-use super::correlations::{outer_column, renamed};
-use super::{columns_of, fresh_column, project_as};
+use super::decorrelate::replace_outer;
+use super::lateral;
+use crate::plans::{columns_of, fresh_column, project_as};
 
 pub fn apply_to_rows(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Join(join) = &node else { return Ok(Transformed::no(node)) };
     if join.join_type != JoinType::Inner || !join.on.is_empty() || lateral(&join.right).is_none() {
         return Ok(Transformed::no(node));
     }
-    let carried = join.left.schema().columns().into_iter().map(|column| (column, fresh_column("left", config)));
+    let carried = join.left.schema().fields().iter().map(|_| fresh_column("left", config));
     let Some(rows) = applied(&join.right, &join.left, &carried.collect::<Vec<_>>())? else {
         return Ok(Transformed::no(node));
     };
@@ -27,20 +28,11 @@ pub fn apply_to_rows(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<
     }
 }
 
-/// The subquery, if the right side of a join is one that uses the left.
-pub fn lateral(side: &LogicalPlan) -> Option<&LogicalPlan> {
-    match side {
-        LogicalPlan::SubqueryAlias(alias) => lateral(&alias.input),
-        LogicalPlan::Subquery(subquery) => Some(&subquery.subquery),
-        _ => None,
-    }
-}
-
 /// The carried columns, and then those of `step`.
-fn applied(step: &LogicalPlan, left: &LogicalPlan, carried: &[(Column, Column)]) -> Result<Option<LogicalPlanBuilder>> {
+fn applied(step: &LogicalPlan, left: &LogicalPlan, carried: &[Column]) -> Result<Option<LogicalPlanBuilder>> {
     let input = match (step, &step.inputs()[..]) {
         (LogicalPlan::EmptyRelation(start), _) if start.produce_one_row => {
-            let columns = carried.iter().map(|(old, new)| Expr::Column(old.clone()).alias(&new.name));
+            let columns = columns_of(left.schema()).zip(carried).map(|(old, new)| old.alias(&new.name));
             return LogicalPlanBuilder::new(left.clone()).project(columns).map(Some);
         }
         (LogicalPlan::Subquery(subquery), _) => return applied(&subquery.subquery, left, carried),
@@ -50,15 +42,18 @@ fn applied(step: &LogicalPlan, left: &LogicalPlan, carried: &[(Column, Column)])
     let Some(rows) = applied(input, left, carried)? else { return Ok(None) };
     let project = |rows: LogicalPlanBuilder, values: Vec<Expr>| {
         let named = values.into_iter().zip(step.schema().columns()).map(|(value, column)| {
-            Ok(renamed(value.unalias(), outer_column, carried)?.alias_qualified(column.relation, column.name))
+            Ok(replace_outer(value.unalias(), &left.schema().columns(), carried)?
+                .alias_qualified(column.relation, column.name))
         });
-        let carried = carried.iter().map(|(_, new)| Ok(Expr::Column(new.clone())));
+        let carried = carried.iter().map(|new| Ok(Expr::Column(new.clone())));
         rows.project(carried.chain(named).collect::<Result<Vec<_>>>()?)
     };
     Ok(Some(match step {
         LogicalPlan::Projection(projection) => project(rows, projection.expr.clone())?,
         LogicalPlan::SubqueryAlias(_) => project(rows, columns_of(input.schema()).collect())?,
-        LogicalPlan::Filter(filter) => rows.filter(renamed(filter.predicate.clone(), outer_column, carried)?)?,
+        LogicalPlan::Filter(filter) => {
+            rows.filter(replace_outer(filter.predicate.clone(), &left.schema().columns(), carried)?)?
+        }
         LogicalPlan::Unnest(unnest) => {
             rows.unnest_columns_with_options(unnest.exec_columns.clone(), unnest.options.clone())?
         }

@@ -1,0 +1,86 @@
+//! Small tools for inspecting and rebuilding logical plans, which all rewrites share.
+
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, Result};
+use datafusion::execution::FunctionRegistry;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::{conjunction, merge_schema};
+use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, SortExpr};
+use datafusion::optimizer::OptimizerConfig;
+
+/// Rewrites every part of a node's expressions, leaves first, and keeps the names of its columns.
+pub fn rewrite_expressions(
+    node: LogicalPlan,
+    mut rewrite: impl FnMut(Expr, &DFSchema) -> Result<Transformed<Expr>>,
+) -> Result<Transformed<LogicalPlan>> {
+    let schema = merge_schema(&node.inputs());
+    let names = NamePreserver::new(&node);
+    node.map_expressions(|expr| {
+        let name = names.save(&expr);
+        Ok(expr.transform_up(|part| rewrite(part, &schema))?.update_data(|expr| name.restore(expr)))
+    })
+}
+
+/// A column for a rewrite's own use, whose name no other has.
+pub fn fresh_column(purpose: &str, config: &dyn OptimizerConfig) -> Column {
+    Column::from_name(config.alias_generator().next(&format!("__{purpose}")))
+}
+
+pub fn columns_of(schema: &DFSchema) -> impl Iterator<Item = Expr> + use<> {
+    schema.columns().into_iter().map(Expr::Column)
+}
+
+/// Gives `values` the names that `schema` has.
+pub fn named_as(values: Vec<Expr>, schema: &DFSchema) -> Vec<Expr> {
+    let named = values.into_iter().zip(schema.columns()).map(|(value, column)| match value {
+        Expr::Column(same) if same == column => Expr::Column(same),
+        value => value.unalias().alias_qualified(column.relation, column.name),
+    });
+    named.collect()
+}
+
+/// Projects `values` under the names that `schema` has, so that the node above notices nothing.
+pub fn project_as(plan: LogicalPlanBuilder, values: Vec<Expr>, schema: &DFSchema) -> Result<Transformed<LogicalPlan>> {
+    plan.project(named_as(values, schema))?.build().map(Transformed::yes)
+}
+
+pub fn filtered(rows: LogicalPlan, conditions: Vec<Expr>) -> Result<LogicalPlan> {
+    match conjunction(conditions) {
+        Some(condition) => LogicalPlanBuilder::new(rows).filter(condition)?.build(),
+        None => Ok(rows),
+    }
+}
+
+pub fn row_number(partition_by: Vec<Expr>, order_by: Vec<SortExpr>) -> Result<Expr> {
+    let call = reweave_functions::session_state().udwf("row_number")?.call(Vec::new()).partition_by(partition_by);
+    if order_by.is_empty() { call.build() } else { call.order_by(order_by).build() }
+}
+
+/// Whether some step draws, or chooses among rows that may be tied.
+pub fn may_vary(plan: &LogicalPlan) -> Result<bool> {
+    let chooses =
+        |function: &str| matches!(function, "row_number" | "ntile" | "lag" | "lead") || function.ends_with("_value");
+    let varies = |part: &Expr| match part {
+        Expr::WindowFunction(call) => Ok(chooses(call.fun.name())),
+        Expr::AggregateFunction(call) => Ok(chooses(call.func.name())),
+        _ => Ok(part.is_volatile_node()),
+    };
+    let step_varies = |step: &LogicalPlan| {
+        let cuts_off = matches!(step, LogicalPlan::Limit(_) | LogicalPlan::Distinct(Distinct::On(_)));
+        step.expressions().iter().try_fold(cuts_off, |found, expression| Ok(found || expression.exists(varies)?))
+    };
+    Ok(find_step(plan, step_varies)?.is_some())
+}
+
+/// Looks into subqueries too.
+pub fn find_step(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> Result<bool>) -> Result<Option<LogicalPlan>> {
+    let mut found = None;
+    plan.apply_with_subqueries(|step| {
+        if !test(step)? {
+            return Ok(TreeNodeRecursion::Continue);
+        }
+        found = Some(step.clone());
+        Ok(TreeNodeRecursion::Stop)
+    })?;
+    Ok(found)
+}

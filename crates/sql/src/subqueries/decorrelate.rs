@@ -1,0 +1,402 @@
+//! Separates a correlated subquery into rows and conditions, from its leaves up.
+//!
+//! A condition on the outer row is lifted out of its filter. It passes an aggregate, a window, a DISTINCT or a LIMIT
+//! only if it equates an inner value with an outer one. That value then becomes one more key of the operator:
+//!
+//! ```text
+//! SELECT max(v) FROM u WHERE u.k = t.k     rows: SELECT k, max(v) FROM u GROUP BY k     condition: k = t.k
+//! ```
+//!
+//! In any other case the rows are first joined with the *domain*, which is the distinct values of the outer columns,
+//! and those are the keys. This is the method of Neumann and Kemper's "Unnesting Arbitrary Queries" (2015).
+//!
+//! Conditions use only columns that are added here, under names that occur nowhere else. So it does not matter what
+//! the query calls its tables and columns.
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, DFSchema, NullEquality, Result, TableReference, plan_err};
+use datafusion::functions::core::expr_fn::coalesce;
+use datafusion::logical_expr::utils::{conjunction, find_out_reference_exprs, split_conjunction_owned};
+use datafusion::logical_expr::{
+    BinaryExpr, Distinct, Expr, ExprSchemable, FetchType, Join, JoinType, Limit, LogicalPlan, LogicalPlanBuilder,
+    Operator, SkipType, SortExpr, Union, binary_expr, lit,
+};
+use datafusion::optimizer::OptimizerConfig;
+use itertools::Itertools;
+
+use super::refuse;
+use crate::plans::{columns_of, filtered, fresh_column, may_vary, named_as, row_number};
+
+/// For one outer row, the subquery's result is those of `rows` that meet the `conditions`.
+pub struct Decorrelated {
+    /// The subquery's columns, and those that the conditions and the order use.
+    rows: LogicalPlan,
+    conditions: Vec<Condition>,
+    /// The ORDER BY that a LIMIT further up would go by.
+    pub order: Vec<SortExpr>,
+}
+
+#[derive(Clone)]
+struct Condition {
+    /// Holds the added columns by their bare names, and the outer ones as outer references.
+    test: Expr,
+    /// The outer columns among them. Any other outer reference belongs to a query further out.
+    outer: Vec<Column>,
+}
+
+impl Condition {
+    /// Whether all rows that meet it, for one outer row, agree on its inner columns.
+    fn is_key(&self) -> bool {
+        match &self.test {
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_equality(*op) && left.try_as_col().is_some() => {
+                !right.any_column_refs()
+            }
+            test => !test.any_column_refs(),
+        }
+    }
+}
+
+fn is_equality(operator: Operator) -> bool {
+    matches!(operator, Operator::Eq | Operator::IsNotDistinctFrom)
+}
+
+impl Decorrelated {
+    fn new(rows: LogicalPlan, conditions: Vec<Condition>) -> Self {
+        Decorrelated { rows, conditions, order: Vec::new() }
+    }
+
+    /// The added columns that `users` need, as `rows` has them.
+    fn added_columns<'a>(&self, users: impl Iterator<Item = &'a Expr>) -> Result<Vec<Expr>> {
+        let names = users.flat_map(Expr::column_refs).map(|column| &column.name).sorted().dedup();
+        names.map(|name| Ok(self.rows.schema().qualified_field_with_unqualified_name(name)?.into())).collect()
+    }
+
+    fn keys(&self) -> Result<Vec<Expr>> {
+        self.added_columns(self.conditions.iter().map(|condition| &condition.test))
+    }
+
+    /// Selects `values`, and keeps the added columns.
+    pub fn project(self, values: Vec<Expr>) -> Result<Self> {
+        let order = self.added_columns(self.order.iter().map(|key| &key.expr))?;
+        let values = [values, self.keys()?, order].concat();
+        Ok(Self { rows: LogicalPlanBuilder::new(self.rows).project(values)?.build()?, ..self })
+    }
+
+    pub fn project_as(self, values: Vec<Expr>, schema: &DFSchema) -> Result<Self> {
+        self.project(named_as(values, schema))
+    }
+
+    pub fn alias(self, name: TableReference) -> Result<Self> {
+        Ok(Self { rows: LogicalPlanBuilder::new(self.rows).alias(name)?.build()?, ..self })
+    }
+
+    /// `outer` has the outer rows, and may have more columns.
+    pub fn join_to(self, outer: LogicalPlan, kind: JoinType, also: Option<Expr>) -> Result<LogicalPlan> {
+        let as_columns = |it: &Condition| replace_outer(it.test.clone(), &it.outer, &it.outer);
+        let conditions: Vec<_> = self.conditions.iter().map(as_columns).try_collect()?;
+        join(outer, self.rows, kind, also.into_iter().chain(conditions))
+    }
+}
+
+fn join(
+    left: LogicalPlan,
+    right: LogicalPlan,
+    kind: JoinType,
+    on: impl IntoIterator<Item = Expr>,
+) -> Result<LogicalPlan> {
+    let on = conjunction(on).unwrap_or(lit(true));
+    LogicalPlanBuilder::new(left).join_on(right, kind, [on])?.build()
+}
+
+/// Replaces each reference to one of the `outer` columns by the column at the same place in `replacements`.
+pub fn replace_outer(expr: Expr, outer: &[Column], replacements: &[Column]) -> Result<Expr> {
+    let replace = |part: Expr| match &part {
+        Expr::OuterReferenceColumn(_, column) if let Some(place) = outer.iter().position(|it| it == column) => {
+            Ok(Transformed::yes(Expr::Column(replacements[place].clone())))
+        }
+        _ => Ok(Transformed::no(part)),
+    };
+    expr.transform_up(replace).data()
+}
+
+/// Whether it ends with an ORDER BY that a LIMIT above would have to know of.
+fn is_sorted(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => {
+            is_sorted(plan.inputs()[0])
+        }
+        _ => matches!(plan, LogicalPlan::Sort(_)),
+    }
+}
+
+/// The query in which a subquery stands.
+pub struct OuterQuery<'a> {
+    pub rows: &'a LogicalPlan,
+    pub subquery: &'a LogicalPlan,
+    pub config: &'a dyn OptimizerConfig,
+}
+
+impl OuterQuery<'_> {
+    /// This query's columns among the outer references.
+    fn own(&self, references: Vec<Expr>) -> Vec<Column> {
+        let own = references.into_iter().filter_map(|reference| match reference {
+            Expr::OuterReferenceColumn(_, column) if self.rows.schema().has_column(&column) => Some(column),
+            _ => None,
+        });
+        own.unique().collect()
+    }
+
+    fn is_used_by(&self, expr: &Expr) -> bool {
+        !self.own(find_out_reference_exprs(expr)).is_empty()
+    }
+
+    /// All that the subquery uses.
+    fn columns(&self) -> Vec<Column> {
+        self.own(self.subquery.all_out_ref_exprs())
+    }
+
+    /// An expression of the subquery, as it is written once the subquery has been joined.
+    pub fn as_joined(&self, expr: Expr) -> Result<Expr> {
+        replace_outer(expr, &self.columns(), &self.columns())
+    }
+
+    pub fn decorrelate(&self, plan: &LogicalPlan) -> Result<Decorrelated> {
+        if self.own(plan.all_out_ref_exprs()).is_empty() && !is_sorted(plan) {
+            return Ok(Decorrelated::new(plan.clone(), Vec::new()));
+        }
+        let (schema, columns) = (plan.schema(), || columns_of(plan.schema()).collect_vec());
+        let input = match (plan, &plan.inputs()[..]) {
+            (LogicalPlan::Join(join), _) => return self.join(join)?.project(columns()),
+            (LogicalPlan::Union(_), inputs) => return self.union(inputs, schema),
+            (_, [input]) => self.decorrelate(input)?,
+            _ => return refuse("it uses the outer row in VALUES or in a recursive query"),
+        };
+        match plan {
+            LogicalPlan::SubqueryAlias(alias) => input.project_as(columns_of(alias.input.schema()).collect(), schema),
+            LogicalPlan::Filter(filter) => self.filter(input, filter.predicate.clone()),
+            LogicalPlan::Projection(projection) => {
+                let (input, values) = self.provide_for(input, &projection.expr)?;
+                input.project_as(values, schema)
+            }
+            LogicalPlan::Sort(sort) => {
+                let (mut input, keys) = self.provide_for(input, &plan.expressions())?;
+                input.order.clear();
+                let names = keys.iter().map(|_| fresh_column("order", self.config)).collect_vec();
+                let keys = keys.into_iter().zip(&names).map(|(key, name)| key.unalias().alias(&name.name));
+                let order =
+                    sort.expr.iter().zip(&names).map(|(key, name)| key.with_expr(name.clone().into())).collect();
+                Ok(Decorrelated { order, ..input.project(columns().into_iter().chain(keys).collect())? })
+            }
+            LogicalPlan::Limit(limit) => self.limit(input, limit)?.project(columns()),
+            LogicalPlan::Distinct(Distinct::All(_)) => {
+                let input = self.keyed(input)?;
+                let input = Decorrelated::new(input.rows, input.conditions).project(columns())?;
+                Ok(Decorrelated { rows: LogicalPlanBuilder::new(input.rows).distinct()?.build()?, ..input })
+            }
+            LogicalPlan::Window(window) => {
+                let (input, calls) = self.provide_for(input, &window.window_expr)?;
+                let (rows, results) = self.window(input, calls)?;
+                rows.project_as(columns_of(window.input.schema()).chain(results).collect(), schema)
+            }
+            LogicalPlan::Aggregate(aggregate) => {
+                let (mut groups, results) = self.aggregate(input, &aggregate.group_expr, &aggregate.aggr_expr)?;
+                if aggregate.group_expr.is_empty() {
+                    // Without GROUP BY, an outer row that has no match still gets a row.
+                    groups = self.join_domain(groups, JoinType::Left)?.0;
+                }
+                groups.project_as(results, schema)
+            }
+            LogicalPlan::Unnest(unnest) => {
+                let rows = LogicalPlanBuilder::new(input.rows);
+                let rows = rows.unnest_columns_with_options(unnest.exec_columns.clone(), unnest.options.clone())?;
+                Ok(Decorrelated::new(rows.build()?, input.conditions))
+            }
+            _ => refuse("it uses the outer row under DISTINCT ON"),
+        }
+    }
+
+    fn filter(&self, mut input: Decorrelated, predicate: Expr) -> Result<Decorrelated> {
+        let (lifted, own): (Vec<_>, Vec<_>) =
+            split_conjunction_owned(predicate).into_iter().partition(|it| self.is_used_by(it));
+        let mut columns = columns_of(input.rows.schema()).collect_vec();
+        let mut add_column = |value: Expr| {
+            let column = fresh_column("inner", self.config);
+            columns.push(value.alias(&column.name));
+            Expr::Column(column)
+        };
+        let is_pair = |inner: &Expr, outer: &Expr| !self.is_used_by(inner) && !outer.any_column_refs();
+        for test in lifted {
+            let test = match test {
+                Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_equality(op) && is_pair(&left, &right) => {
+                    binary_expr(add_column(*left), op, *right)
+                }
+                Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_equality(op) && is_pair(&right, &left) => {
+                    binary_expr(add_column(*right), op, *left)
+                }
+                other => other
+                    .transform_up(|part| match part {
+                        Expr::Column(_) => Ok(Transformed::yes(add_column(part))),
+                        _ => Ok(Transformed::no(part)),
+                    })
+                    .data()?,
+            };
+            input.conditions.push(Condition { test, outer: self.columns() });
+        }
+        Ok(Decorrelated {
+            rows: LogicalPlanBuilder::new(filtered(input.rows, own)?).project(columns)?.build()?,
+            ..input
+        })
+    }
+
+    /// Joins the domain to `input` on its conditions. Returns the domain's columns too, which are the new keys.
+    fn join_domain(&self, input: Decorrelated, kind: JoinType) -> Result<(Decorrelated, Vec<Column>)> {
+        if may_vary(self.rows)? {
+            return refuse(
+                "the outer rows would be read twice, but come from random(), LIMIT, row_number() or the like",
+            );
+        }
+        let outer = self.columns();
+        let keys = outer.iter().map(|_| fresh_column("outer", self.config)).collect_vec();
+        let values = outer.iter().zip(&keys).map(|(column, key)| Expr::Column(column.clone()).alias(&key.name));
+        let domain = LogicalPlanBuilder::new(self.rows.clone()).aggregate(values, Vec::<Expr>::new())?.build()?;
+        let on: Vec<_> = input.conditions.into_iter().map(|it| replace_outer(it.test, &outer, &keys)).try_collect()?;
+        let rows = join(domain, input.rows, kind, on)?;
+        Ok((Decorrelated { rows, conditions: self.equal_to_outer(&keys)?, order: input.order }, keys))
+    }
+
+    fn equal_to_outer(&self, keys: &[Column]) -> Result<Vec<Condition>> {
+        let condition = |(key, column): (&Column, Column)| {
+            let field = self.rows.schema().qualified_field_from_column(&column)?.1.clone();
+            let outer = Expr::OuterReferenceColumn(field, column.clone());
+            Ok(Condition {
+                test: binary_expr(key.clone().into(), Operator::IsNotDistinctFrom, outer),
+                outer: vec![column],
+            })
+        };
+        keys.iter().zip(self.columns()).map(condition).collect()
+    }
+
+    /// Makes the outer columns available to `exprs` if they use any, and rewrites them to match.
+    fn provide_for(&self, input: Decorrelated, exprs: &[Expr]) -> Result<(Decorrelated, Vec<Expr>)> {
+        if !exprs.iter().any(|expr| self.is_used_by(expr)) {
+            return Ok((input, exprs.to_vec()));
+        }
+        let (input, keys) = self.join_domain(input, JoinType::Inner)?;
+        Ok((input, exprs.iter().map(|expr| replace_outer(expr.clone(), &self.columns(), &keys)).try_collect()?))
+    }
+
+    /// Makes sure that each outer row meets the rows of just one value of the keys.
+    fn keyed(&self, input: Decorrelated) -> Result<Decorrelated> {
+        if input.conditions.iter().all(Condition::is_key) {
+            Ok(input)
+        } else {
+            Ok(self.join_domain(input, JoinType::Inner)?.0)
+        }
+    }
+
+    /// Returns expressions for the groups and the calls too. They are right also where a left join finds no group.
+    pub fn aggregate(&self, input: Decorrelated, groups: &[Expr], calls: &[Expr]) -> Result<(Decorrelated, Vec<Expr>)> {
+        if matches!(groups, [Expr::GroupingSet(_)]) {
+            return refuse("it uses the outer row under ROLLUP, CUBE or GROUPING SETS");
+        }
+        // In SQL, such an aggregate is one over the outer rows.
+        if calls.iter().any(|call| call.contains_outer() && !call.any_column_refs()) {
+            return plan_err!("an aggregate in a subquery uses only the outer query's columns; move it to that query");
+        }
+        let (input, values) = self.provide_for(input, &[groups, calls].concat())?;
+        let (input, mut named, mut results) = (self.keyed(input)?, Vec::new(), Vec::new());
+        for value in values.into_iter().map(|value| value.unalias_nested().data) {
+            let column = fresh_column("result", self.config);
+            let mut result = Expr::Column(column.clone());
+            if let Expr::AggregateFunction(call) = &value
+                && let of_no_rows = call.func.default_value(&value.get_type(input.rows.schema())?)?
+                && !of_no_rows.is_null()
+            {
+                result = coalesce(vec![result, lit(of_no_rows)]);
+            }
+            named.push(value.alias(column.name));
+            results.push(result);
+        }
+        let calls = named.split_off(groups.len());
+        let groups = [named, input.keys()?].concat();
+        let rows = LogicalPlanBuilder::new(input.rows).aggregate(groups, calls)?.build()?;
+        Ok((Decorrelated::new(rows, input.conditions), results))
+    }
+
+    /// Returns the columns that hold the results too.
+    fn window(&self, input: Decorrelated, calls: Vec<Expr>) -> Result<(Decorrelated, Vec<Expr>)> {
+        let (input, mut named, mut results) = (self.keyed(input)?, Vec::new(), Vec::new());
+        for mut call in calls.into_iter().map(|call| call.unalias_nested().data) {
+            if let Expr::WindowFunction(call) = &mut call {
+                call.params.partition_by.extend(input.keys()?);
+            }
+            let column = fresh_column("result", self.config);
+            named.push(call.alias(&column.name));
+            results.push(column.into());
+        }
+        Ok((Decorrelated { rows: LogicalPlanBuilder::new(input.rows).window(named)?.build()?, ..input }, results))
+    }
+
+    fn limit(&self, input: Decorrelated, limit: &Limit) -> Result<Decorrelated> {
+        let (SkipType::Literal(skip), FetchType::Literal(fetch)) = (limit.get_skip_type()?, limit.get_fetch_type()?)
+        else {
+            return refuse("its LIMIT or OFFSET is not a plain number");
+        };
+        let number = row_number(Vec::new(), input.order.clone())?;
+        let (numbered, mut results) = self.window(input, vec![number])?;
+        let (number, count) = (results.remove(0), |rows: usize| lit(i64::try_from(rows).unwrap_or(i64::MAX)));
+        let up_to_last = fetch.map(|fetch| number.clone().lt_eq(count(skip.saturating_add(fetch))));
+        let rows = filtered(numbered.rows, up_to_last.into_iter().chain([number.gt(count(skip))]).collect())?;
+        Ok(Decorrelated { rows, ..numbered })
+    }
+
+    fn union(&self, inputs: &[&LogicalPlan], schema: &DFSchema) -> Result<Decorrelated> {
+        let keys = self.columns().iter().map(|_| fresh_column("outer", self.config)).collect_vec();
+        let mut branches = Vec::new();
+        for input in inputs {
+            let (branch, own_keys) = self.join_domain(self.decorrelate(input)?, JoinType::Inner)?;
+            let values = named_as(columns_of(input.schema()).collect(), schema);
+            let own_keys = own_keys.into_iter().zip(&keys).map(|(own, key)| Expr::Column(own).alias(&key.name));
+            branches.push(LogicalPlanBuilder::new(branch.rows).project(values.into_iter().chain(own_keys))?.build()?);
+        }
+        let rows = LogicalPlan::Union(Union::try_new_with_loose_types(branches.into_iter().map_into().collect())?);
+        let values = columns_of(rows.schema()).take(schema.fields().len()).collect();
+        Decorrelated::new(rows, self.equal_to_outer(&keys)?).project_as(values, schema)
+    }
+
+    fn join(&self, plan: &Join) -> Result<Decorrelated> {
+        let equality = match plan.null_equality {
+            NullEquality::NullEqualsNull => Operator::IsNotDistinctFrom,
+            NullEquality::NullEqualsNothing => Operator::Eq,
+        };
+        let keys = plan.on.iter().map(|(left, right)| binary_expr(left.clone(), equality, right.clone()));
+        let on = conjunction(keys.chain(plan.filter.clone())).unwrap_or(lit(true));
+        let (left, right) = (self.decorrelate(&plan.left)?, self.decorrelate(&plan.right)?);
+        let keeps_right =
+            matches!(plan.join_type, JoinType::Right | JoinType::RightSemi | JoinType::RightAnti | JoinType::Full);
+        if plan.join_type == JoinType::Inner {
+            let pairs = join(left.rows, right.rows, JoinType::Inner, [])?;
+            return self.filter(Decorrelated::new(pairs, [left.conditions, right.conditions].concat()), on);
+        }
+        if !keeps_right && right.conditions.is_empty() && !self.is_used_by(&on) {
+            return Ok(Decorrelated::new(join(left.rows, right.rows, plan.join_type, [on])?, left.conditions));
+        }
+        // Which rows lack a match now depends on the outer row, so the sides are joined for each value of the domain.
+        let (left, left_keys) = self.join_domain(left, JoinType::Inner)?;
+        let (right, right_keys) = self.join_domain(right, JoinType::Inner)?;
+        let pairs = left_keys
+            .iter()
+            .zip(&right_keys)
+            .map(|(left, right)| (Expr::from(left.clone()), Expr::from(right.clone())));
+        let same_value = pairs.clone().map(|(left, right)| binary_expr(left, Operator::IsNotDistinctFrom, right));
+        let on = replace_outer(on, &self.columns(), &left_keys)?;
+        let rows = join(left.rows, right.rows, plan.join_type, same_value.chain([on]))?;
+        let keys = left_keys.iter().map(|_| fresh_column("outer", self.config)).collect_vec();
+        let values = pairs.zip(&keys).map(|((left, right), key)| match plan.join_type {
+            JoinType::Full => coalesce(vec![left, right]).alias(&key.name),
+            _ => if keeps_right { right } else { left }.alias(&key.name),
+        });
+        let rows = LogicalPlanBuilder::new(rows).project(columns_of(&plan.schema).chain(values))?.build()?;
+        Ok(Decorrelated::new(rows, self.equal_to_outer(&keys)?))
+    }
+}

@@ -1,0 +1,318 @@
+//! Turns subqueries into joins, because nothing can run a subquery once for each row on a cluster.
+//!
+//! This takes the place of DataFusion's four rules for it. They move a subquery's conditions by the names of their
+//! columns, and past operators whose results depend on them, and so give wrong answers (see the tests below).
+//!
+//! [`decorrelate`] separates a subquery into rows that do not depend on the outer row, and conditions that say which of
+//! them belong to it. This module joins on those conditions:
+//!
+//! | Subquery | Join |
+//! |---|---|
+//! | `EXISTS`, `IN`, `ANY` or `ALL`, as a condition of a WHERE | Semi or anti |
+//! | The same anywhere else | Mark |
+//! | A value | Left, with an aggregate for each key |
+//! | `LATERAL` | Inner or left, as written |
+//!
+//! A value that does not depend on the outer row stays a subquery. The stage planner runs it first.
+
+mod decorrelate;
+pub mod unnest;
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::functions_aggregate::expr_fn::{bool_or, count, first_value};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
+use datafusion::logical_expr::utils::split_conjunction_owned;
+use datafusion::logical_expr::{
+    Aggregate, BinaryExpr, Expr, FetchType, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
+    Subquery, binary_expr, lit, when,
+};
+use datafusion::optimizer::OptimizerConfig;
+use decorrelate::OuterQuery;
+use reweave_functions::OF_ONE_ROW;
+
+use crate::plans::{columns_of, filtered, fresh_column, project_as, rewrite_expressions};
+
+/// Must be applied from the leaves up, so that a subquery's own subqueries are joins already. Types must be coerced.
+pub fn to_joins(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let schema = node.schema().clone();
+    let has_subqueries = node.expressions().iter().any(needs_join);
+    let joined = match node {
+        LogicalPlan::Join(join) if has_subqueries => {
+            let (JoinType::Inner, Some(condition)) = (join.join_type, join.filter.clone()) else {
+                return refuse("it stands in the condition of an outer join");
+            };
+            in_filter(condition, to_joins(LogicalPlan::Join(Join { filter: None, ..join }), config)?.data, config)?
+        }
+        LogicalPlan::Join(ref join) if let Some(subquery) = lateral(&join.right) => {
+            lateral_join(join, subquery, config)?
+        }
+        other if !has_subqueries => return Ok(Transformed::no(other)),
+        LogicalPlan::Filter(Filter { predicate, input, .. }) => {
+            in_filter(predicate, Arc::unwrap_or_clone(input), config)?
+        }
+        other => {
+            let [input] = other.inputs()[..] else { return refuse("it stands in VALUES") };
+            let mut joins = Joins { rows: input.clone(), outer: input.clone(), config };
+            let node = rewrite_expressions(other, |part, _| joins.replace(part))?.data;
+            node.with_new_exprs(node.expressions(), vec![joins.rows])?
+        }
+    };
+    project_as(joined.into(), columns_of(&schema).collect(), &schema)
+}
+
+/// The subquery, if the right side of a join is one that uses the left side.
+fn lateral(side: &LogicalPlan) -> Option<&LogicalPlan> {
+    match side {
+        LogicalPlan::SubqueryAlias(alias) => lateral(&alias.input),
+        LogicalPlan::Subquery(subquery) => Some(&subquery.subquery),
+        _ => None,
+    }
+}
+
+fn lateral_join(join: &Join, subquery: &LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+    if !matches!(join.join_type, JoinType::Inner | JoinType::Left) {
+        return refuse("LATERAL takes only an inner or a left join");
+    }
+    let right = OuterQuery { rows: &join.left, subquery, config }.decorrelate(subquery)?;
+    let right = right.project_as(columns_of(subquery.schema()).collect(), join.right.schema())?;
+    right.join_to((*join.left).clone(), join.join_type, join.filter.clone())
+}
+
+fn in_filter(condition: Expr, input: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+    let (with_subqueries, plain): (Vec<_>, Vec<_>) =
+        split_conjunction_owned(condition).into_iter().partition(needs_join);
+    let outer = filtered(input, plain)?;
+    let (mut joins, mut remaining) = (Joins { rows: outer.clone(), outer, config }, Vec::new());
+    for condition in with_subqueries {
+        remaining.extend(match Test::of(&condition)? {
+            Some(test) => joins.keep_passing_rows(&test)?,
+            None => Some(joins.replace_in_condition(condition)?.data),
+        });
+    }
+    filtered(joins.rows, remaining)
+}
+
+/// Whether it has a subquery that the stage planner cannot run first.
+fn needs_join(expr: &Expr) -> bool {
+    let needs_join = |part: &Expr| match part {
+        Expr::ScalarSubquery(subquery) => Ok(is_correlated(&subquery.subquery)),
+        _ => Ok(matches!(part, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_))),
+    };
+    expr.exists(needs_join).expect("the test cannot fail")
+}
+
+fn is_correlated(plan: &LogicalPlan) -> bool {
+    !plan.all_out_ref_exprs().is_empty()
+}
+
+fn first_column(plan: &LogicalPlan) -> Expr {
+    Expr::Column(plan.schema().qualified_field(0).into())
+}
+
+fn refuse<T>(reason: &str) -> Result<T> {
+    plan_err!("a subquery cannot be turned into a join: {reason}. Write the join yourself")
+}
+
+/// `EXISTS (rows)` or `value operator ANY (rows)`, or the negation of one. IN and ALL can be said that way too.
+///
+/// A join only finds out whether some row matches. If none does, ANY is NULL in place of FALSE when there is a row
+/// whose comparison is NULL. That takes a second look at the rows, unless NULL is as good as FALSE, as in a WHERE.
+struct Test {
+    rows: LogicalPlan,
+    comparison: Option<(Expr, Operator)>,
+    is_negated: bool,
+}
+
+impl Test {
+    fn of(expr: &Expr) -> Result<Option<Test>> {
+        let (subquery, comparison, is_negated) = match expr {
+            Expr::Not(test) => return Ok(Test::of(test)?.map(|test| Test { is_negated: !test.is_negated, ..test })),
+            Expr::Exists(Exists { subquery, negated }) => (subquery, None, *negated),
+            Expr::InSubquery(InSubquery { expr, subquery, negated }) => {
+                (subquery, Some((expr, Operator::Eq)), *negated)
+            }
+            Expr::SetComparison(SetComparison { expr, subquery, op, quantifier }) => match (quantifier, op.negate()) {
+                (SetQuantifier::Any, _) => (subquery, Some((expr, *op)), false),
+                (SetQuantifier::All, Some(opposite)) => (subquery, Some((expr, opposite)), true),
+                (SetQuantifier::All, None) => return plan_err!("{op} cannot be used with ALL"),
+            },
+            _ => return Ok(None),
+        };
+        let comparison = comparison.map(|(value, operator)| ((**value).clone(), operator));
+        Ok(Some(Test { rows: (*subquery.subquery).clone(), comparison, is_negated }))
+    }
+}
+
+/// The input of an operator, to which the subqueries in its expressions are joined one by one.
+struct Joins<'a> {
+    rows: LogicalPlan,
+    /// The input as it was before the joins.
+    outer: LogicalPlan,
+    config: &'a dyn OptimizerConfig,
+}
+
+impl Joins<'_> {
+    /// If `part` is a subquery, joins it and returns an expression over the joined columns.
+    fn replace(&mut self, part: Expr) -> Result<Transformed<Expr>> {
+        Ok(match (&part, Test::of(&part)?) {
+            (_, Some(test)) => {
+                let mut result = self.has_match(&test.rows, test.comparison.as_ref())?;
+                if let Some(is_unknown) = self.compares_with_null(&test)? {
+                    result = result.or(is_unknown.and(lit(ScalarValue::Boolean(None))));
+                }
+                Transformed::yes(if test.is_negated { !result } else { result })
+            }
+            (Expr::ScalarSubquery(value), _) if needs_join(&part) => Transformed::yes(self.value(&value.subquery)?),
+            _ => Transformed::no(part),
+        })
+    }
+
+    /// A filter drops a row for NULL as it does for FALSE, and AND and OR keep that so.
+    fn replace_in_condition(&mut self, condition: Expr) -> Result<Transformed<Expr>> {
+        match (&condition, Test::of(&condition)?) {
+            (Expr::BinaryExpr(BinaryExpr { op: Operator::And | Operator::Or, .. }), _) => {
+                condition.map_children(|part| self.replace_in_condition(part))
+            }
+            (_, Some(test)) if !test.is_negated => {
+                self.has_match(&test.rows, test.comparison.as_ref()).map(Transformed::yes)
+            }
+            _ => condition.transform_up(|part| self.replace(part)),
+        }
+    }
+
+    /// Returns a further condition that the rows must meet, if the join is not enough.
+    fn keep_passing_rows(&mut self, test: &Test) -> Result<Option<Expr>> {
+        if test.comparison.is_none() && !is_correlated(&test.rows) {
+            let exists = self.has_match(&test.rows, None)?;
+            return Ok(Some(if test.is_negated { !exists } else { exists }));
+        }
+        let kind = if test.is_negated { JoinType::LeftAnti } else { JoinType::LeftSemi };
+        self.join_matches(&test.rows, test.comparison.as_ref(), kind)?;
+        Ok(if test.is_negated { self.compares_with_null(test)?.map(|is_unknown| !is_unknown) } else { None })
+    }
+
+    fn has_match(&mut self, rows: &LogicalPlan, comparison: Option<&(Expr, Operator)>) -> Result<Expr> {
+        if comparison.is_none() && !is_correlated(rows) {
+            // As a join, this would pair every row with every row.
+            let first_row = LogicalPlanBuilder::new(rows.clone()).limit(0, Some(1))?;
+            return Ok(total_of(first_row, count(lit(1)))?.gt(lit(0_i64)));
+        }
+        self.join_matches(rows, comparison, JoinType::LeftMark)?;
+        Ok(columns_of(self.rows.schema()).last().expect("a mark join adds a column"))
+    }
+
+    /// Whether one of the rows is NULL, or the value is NULL and there is a row. EXISTS compares nothing.
+    fn compares_with_null(&mut self, test: &Test) -> Result<Option<Expr>> {
+        let Some((value, _)) = &test.comparison else { return Ok(None) };
+        let is_null = first_column(&test.rows).is_null();
+        let (has_null, has_rows) = if is_correlated(&test.rows) {
+            (self.has_match(&filtered(test.rows.clone(), vec![is_null])?, None)?, self.has_match(&test.rows, None)?)
+        } else {
+            let has_null = total_of(test.rows.clone().into(), bool_or(is_null))?;
+            (has_null.clone().is_true(), has_null.is_not_null())
+        };
+        let value = value.clone().transform_up(|part| self.replace(part))?.data;
+        Ok(Some(has_null.or(value.is_null().and(has_rows))))
+    }
+
+    fn join_matches(
+        &mut self,
+        rows: &LogicalPlan,
+        comparison: Option<&(Expr, Operator)>,
+        kind: JoinType,
+    ) -> Result<()> {
+        let subquery = if comparison.is_none() { as_far_as_exists_looks(rows)? } else { rows };
+        let mut matches = OuterQuery { rows: &self.outer, subquery, config: self.config }.decorrelate(subquery)?;
+        let item = fresh_column("item", self.config);
+        let (mut value, mut condition) = (lit(true), None);
+        if let Some((wanted, operator)) = comparison {
+            let wanted = wanted.clone().transform_up(|part| self.replace(part))?.data;
+            (value, condition) = (first_column(subquery), Some(binary_expr(wanted, *operator, item.clone().into())));
+        }
+        // A mark takes its table's name from the right side's columns, so there must be one, in a table of its own.
+        matches =
+            matches.project(vec![value.alias(item.name)])?.alias(fresh_column("subquery", self.config).name.into())?;
+        self.rows = matches.join_to(std::mem::take(&mut self.rows), kind, condition)?;
+        Ok(())
+    }
+
+    /// Every correlated value is computed from aggregates, so that an outer row joins at most one row.
+    fn value(&mut self, subquery: &LogicalPlan) -> Result<Expr> {
+        if subquery.schema().fields().len() != 1 {
+            return plan_err!("a subquery that is used as a value must have one column");
+        }
+        let outer = OuterQuery { rows: &self.outer, subquery, config: self.config };
+        let mut value = first_column(subquery);
+        let (totals, value) = if let Some(total) = below_expression(subquery, &mut value)? {
+            let (totals, results) = outer.aggregate(outer.decorrelate(&total.input)?, &[], &total.aggr_expr)?;
+            (totals, substitute(value, total.schema.as_ref(), &results)?)
+        } else if let LogicalPlan::Limit(limit) = subquery
+            && limit.skip.is_none()
+            && matches!(limit.get_fetch_type()?, FetchType::Literal(Some(1)))
+        {
+            let rows = outer.decorrelate(&limit.input)?;
+            let first = first_value(first_column(subquery), rows.order.clone());
+            let (totals, mut results) = outer.aggregate(rows, &[], &[first])?;
+            (totals, results.remove(0))
+        } else {
+            // The count is checked after the join, since a key that no row looks up may well occur twice.
+            let calls = [first_value(first_column(subquery), Vec::new()), count(lit(1))];
+            let (totals, results) = outer.aggregate(outer.decorrelate(subquery)?, &[], &calls)?;
+            (totals, OF_ONE_ROW.call(results))
+        };
+        let value = outer.as_joined(value)?;
+        self.rows = totals.join_to(std::mem::take(&mut self.rows), JoinType::Left, None)?;
+        Ok(value)
+    }
+}
+
+/// An aggregate of all of `rows`, as a subquery.
+fn total_of(rows: LogicalPlanBuilder, call: Expr) -> Result<Expr> {
+    let subquery = Arc::new(rows.aggregate(Vec::<Expr>::new(), [call])?.build()?);
+    Ok(Expr::ScalarSubquery(Subquery { subquery, outer_ref_columns: Vec::new(), spans: Default::default() }))
+}
+
+/// Skips the operators at the top that cannot change whether there is a row.
+fn as_far_as_exists_looks(rows: &LogicalPlan) -> Result<&LogicalPlan> {
+    match rows {
+        LogicalPlan::Limit(limit)
+            if limit.skip.is_some() || !matches!(limit.get_fetch_type()?, FetchType::Literal(Some(1..))) =>
+        {
+            Ok(rows)
+        }
+        LogicalPlan::Limit(_) | LogicalPlan::Projection(_) | LogicalPlan::Sort(_) => {
+            as_far_as_exists_looks(rows.inputs()[0])
+        }
+        _ => Ok(rows),
+    }
+}
+
+/// If `plan` only computes an expression of an aggregate without GROUP BY, returns that aggregate, and rewrites `value`
+/// in terms of its columns. A HAVING that fails makes the value NULL.
+fn below_expression<'a>(plan: &'a LogicalPlan, value: &mut Expr) -> Result<Option<&'a Aggregate>> {
+    let expression = std::mem::take(value);
+    *value = match plan {
+        LogicalPlan::Projection(values) if !values.expr.iter().any(Expr::is_volatile) => {
+            substitute(expression, &values.schema, &values.expr)?
+        }
+        LogicalPlan::Filter(having) => when(having.predicate.clone(), expression).end()?,
+        LogicalPlan::Aggregate(total) if total.group_expr.is_empty() => {
+            *value = expression;
+            return Ok(Some(total));
+        }
+        _ => return Ok(None),
+    };
+    below_expression(plan.inputs()[0], value)
+}
+
+/// Replaces each column of `schema` by the value at its place.
+fn substitute(expr: Expr, schema: &DFSchema, values: &[Expr]) -> Result<Expr> {
+    let replace = |part: Expr| match &part {
+        Expr::Column(column) => Ok(Transformed::yes(values[schema.index_of_column(column)?].clone().unalias())),
+        _ => Ok(Transformed::no(part)),
+    };
+    expr.transform_up(replace).data()
+}
