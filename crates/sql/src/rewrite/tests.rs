@@ -85,7 +85,7 @@ fn a_subquery_may_use_the_outer_row_under_any_operator() {
 fn a_subquery_that_no_join_can_stand_for_is_refused() {
     for query in [
         "FROM t LEFT JOIN u ON t.x IN (SELECT y FROM u w WHERE w.k = u.k)",
-        "FROM t WHERE x IN (SELECT count(*) FROM u WHERE u.k = t.k GROUP BY ROLLUP (y))",
+        "SELECT 1 FROM t WHERE x IN (SELECT count(*) FROM u WHERE u.k = t.k GROUP BY ROLLUP (y))",
         "SELECT (SELECT count(*) FROM u WHERE u.k < t.k) FROM (FROM t LIMIT 2) t",
     ] {
         assert!(error_of(&format!("{TABLES} {query}")).contains("cannot be turned into a join"), "{query}");

@@ -383,7 +383,11 @@ impl OuterQuery<'_> {
         }
         // Which rows lack a match now depends on the outer row, so the sides are joined for each value of the domain.
         let (left, left_keys) = self.join_domain(left, JoinType::Inner)?;
-        let (right, right_keys) = self.join_domain(right, JoinType::Inner)?;
+        let (mut right, right_keys) = self.join_domain(right, JoinType::Inner)?;
+        // A mark takes its table's name from whichever columns of the right side are left after optimizing.
+        if let (JoinType::LeftMark, Some((Some(table), _))) = (plan.join_type, plan.schema.iter().last()) {
+            right = right.alias(table.clone())?;
+        }
         let pairs = left_keys
             .iter()
             .zip(&right_keys)
