@@ -4,7 +4,7 @@ use datafusion::common::{JoinType, Result};
 use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 use reweave_shuffle::typical_width;
-use reweave_sql::scanned_table;
+use reweave_sql::{predicate_of, scanned_table};
 
 use crate::Planner;
 
@@ -34,7 +34,9 @@ impl Planner<'_> {
         let inputs: Vec<Guess> = plan.inputs().into_iter().map(|input| self.guess(input)).try_collect()?;
         let (unfiltered_rows, share) = match (plan, &inputs[..]) {
             (LogicalPlan::TableScan(scan), _) => match scanned_table(scan) {
-                Some(table) => (table.rows(&table.files_matching(self.predicate_of(table, scan)?.as_ref())), 1.0),
+                Some(table) => {
+                    (table.rows(&table.files_matching(predicate_of(table, &scan.filters, self.state)?.as_ref())), 1.0)
+                }
                 None => (0.0, 1.0),
             },
             (LogicalPlan::Filter(_), [input]) => (input.unfiltered_rows, input.share * FILTER_SHARE),

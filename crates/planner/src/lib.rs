@@ -109,9 +109,7 @@ pub async fn drive(prepared: &Prepared, settings: &Settings, runner: &dyn Runner
     let (verb, sink) = match prepared.destination() {
         None => ("return", Sink::Rows { schema: schema.clone() }),
         Some(destination) => {
-            if !destination.partition_by.is_empty() && !rows.ordered {
-                rows = planner.gather_partitions(rows, &schema, &destination.partition_by).await?;
-            }
+            rows = planner.gather_for_files(rows, &schema, &destination.partition_by).await?;
             let (destination, job_tag) = (Box::new(destination.clone()), settings.job_tag.clone());
             ("write", Sink::Table { schema: schema.clone(), destination, job_tag })
         }

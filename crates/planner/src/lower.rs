@@ -5,16 +5,13 @@ use std::sync::Arc;
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::{DFSchema, Result, internal_datafusion_err, not_impl_err};
 use datafusion::datasource::source_as_provider;
-use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
-use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{EmptyRelation, Filter, LogicalPlan, TableScan, Unnest};
-use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use itertools::Itertools;
 use reweave_operators::{Expression, Node, Operator, Task};
-use reweave_sql::scanned_table;
+use reweave_sql::{predicate_of, scanned_table};
 use reweave_tables::{FilePart, Table, spread_over_stores};
 
 use crate::Planner;
@@ -122,16 +119,9 @@ impl Planner<'_> {
         Ok(scan.projection.iter().fold(all_columns, |rows, columns| rows.select(columns)))
     }
 
-    /// What a scan of files can skip them by.
-    pub(crate) fn predicate_of(&self, table: &Table, scan: &TableScan) -> Result<Option<PhysicalExprRef>> {
-        let schema = DFSchema::try_from(table.schema.clone())?;
-        let filter = conjunction(unnormalize_cols(scan.filters.iter().cloned()));
-        filter.map(|filter| self.state.create_physical_expr(filter, &schema)).transpose()
-    }
-
     fn scan_files(&self, table: &Table, scan: &TableScan) -> Result<Fragment> {
         let projection = &scan.projection.clone().unwrap_or_else(|| (0..table.schema.fields().len()).collect());
-        let predicate = self.predicate_of(table, scan)?;
+        let predicate = predicate_of(table, &scan.filters, self.state)?;
         let files = table.files_matching(predicate.as_ref());
         let task_bytes = self.settings.scan_task_bytes(table.scan_bytes(&files), table.grain);
         let tasks_of = |files: &[_], bytes: u64| {

@@ -229,18 +229,23 @@ impl Planner<'_> {
         )
     }
 
-    /// Brings the rows of each output partition together, so that files are few and large.
-    pub(crate) async fn gather_partitions(
-        &self,
-        rows: Fragment,
-        schema: &Schema,
-        names: &[String],
-    ) -> Result<Fragment> {
-        // The table may spell a column in another case than the query does.
-        let position = |name: &String| schema.fields().iter().position(|it| it.name().eq_ignore_ascii_case(name));
-        let keys = names.iter().filter_map(position).collect();
-        let division = Division { keys, key_names: names.to_vec(), ..Division::default() };
-        Ok(self.divide(rows, &division).await?.read())
+    /// Brings the rows of each output partition together, or else those of small tasks, so that files are few and large.
+    pub(crate) async fn gather_for_files(&self, rows: Fragment, schema: &Schema, names: &[String]) -> Result<Fragment> {
+        let settings = self.settings.for_files(rows.bytes);
+        let planner = Planner { settings: &settings, ..self.clone() };
+        if !names.is_empty() && !rows.ordered {
+            // The table may spell a column in another case than the query does.
+            let position = |name: &String| schema.fields().iter().position(|it| it.name().eq_ignore_ascii_case(name));
+            let keys = names.iter().filter_map(position).collect();
+            let division = Division { keys, key_names: names.to_vec(), ..Division::default() };
+            return Ok(planner.divide(rows, &division).await?.read());
+        }
+        if !self.settings.makes_small_files(rows.bytes, rows.task_count()) {
+            return Ok(rows);
+        }
+        // Slices keep the order of the rows, so each file's statistics stay narrow.
+        let stored = planner.store(rows).await?;
+        Ok(stored.read_by(&planner.even_slices(&stored, 0)))
     }
 }
 

@@ -25,6 +25,9 @@ const MOST_FLUSH_BYTES: u64 = 64 * MIB;
 const TASKS_PER_SLOT: u64 = 4;
 /// A scan passes on a part of what it reads, so it reads this much more.
 const SCAN_BYTES_PER_TASK_BYTE: u64 = 8;
+/// What a task that writes a table should hold of rows, and what is so little that it is worth a stage to gather more.
+const FILE_BYTES: u64 = 64 * MIB;
+const SMALL_FILE_BYTES: u64 = 8 * MIB;
 const BROADCAST_LIMIT: u64 = 32 * MIB;
 
 /// Buckets are finer than tasks, so that a wrong estimate is mended by merging more or fewer of them.
@@ -98,6 +101,18 @@ impl Settings {
         // A piece may be half as large again as `most_task_bytes`, and working space counts half against what is held.
         let rows = self.most_held_bytes() * 2 / 3 / (width + working / 2);
         Self { slot_memory: self.slot_memory.min(rows * width * 8), ..self.clone() }
+    }
+
+    /// The settings by which to divide `total` bytes of rows among the tasks that write them to a table.
+    pub(crate) fn for_files(&self, total: u64) -> Self {
+        let task_bytes = self.options.task_bytes.or((self.task_bytes(total) < FILE_BYTES).then_some(FILE_BYTES));
+        Self { options: Options { task_bytes, ..self.options.clone() }, ..self.clone() }
+    }
+
+    /// Small tasks that the user has asked for are left as they are.
+    pub(crate) fn makes_small_files(&self, total: u64, tasks: u64) -> bool {
+        let is_forced = self.options.task_bytes.is_some() || self.options.partitions.is_some();
+        !is_forced && tasks > 1 && total / tasks < SMALL_FILE_BYTES
     }
 
     /// What each task should read of `total` shuffled bytes.

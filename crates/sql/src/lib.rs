@@ -46,7 +46,7 @@ pub use catalog::Catalog;
 pub use error::{Error, Result};
 pub use information_schema::{CATALOG as DEFAULT_CATALOG, Listing, SCHEMA as DEFAULT_SCHEMA};
 pub use placeholders::{Description, bind, describe};
-pub use scan::{scanned_table, scans_text};
+pub use scan::{predicate_of, scanned_table, scans_text};
 use scope::{Pinned, Scope};
 use script::{Output, Script};
 use source::Source;
@@ -78,8 +78,9 @@ pub async fn prepare(
     let now = Utc::now().trunc_subsecs(3);
     let state = state_at(now);
     let scope = Scope::new(&catalog.script, &script, &state);
-    let tables = scope.pin(folder, stores).await?;
+    let mut tables = scope.pin(folder, stores).await?;
     let plan = optimized_plan(&scope, &tables)?;
+    let plan = scan::narrow(plan, &mut tables, &state, stores).await?;
     let destination = match &script.query()?.output {
         None => None,
         Some(output) => {

@@ -3,10 +3,17 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::common::Result;
-use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
+use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableSource};
+use datafusion::physical_expr::PhysicalExprRef;
+use reweave_storage::Stores;
 use reweave_tables::{Format, Table};
+
+use crate::scope::Pinned;
 
 pub struct PinnedTable(pub Arc<Table>);
 
@@ -41,6 +48,41 @@ pub fn for_each_scan(plan: &LogicalPlan, mut visit: impl FnMut(&Table, &[Expr]))
         Ok(TreeNodeRecursion::Continue)
     });
     visited.expect("no visit fails");
+}
+
+/// What a scan with these filters can skip files and row groups by.
+pub fn predicate_of(table: &Table, filters: &[Expr], state: &SessionState) -> Result<Option<PhysicalExprRef>> {
+    let schema = DFSchema::try_from(table.schema.clone())?;
+    let filter = conjunction(unnormalize_cols(filters.iter().cloned()));
+    filter.map(|filter| state.create_physical_expr(filter, &schema)).transpose()
+}
+
+/// Leaves each Delta table with only the files that the plan's scans may need, both in `tables` and in the plan.
+pub async fn narrow(
+    mut plan: LogicalPlan,
+    tables: &mut Pinned,
+    state: &SessionState,
+    stores: &Stores,
+) -> crate::Result<LogicalPlan> {
+    for table in tables.values_mut().filter(|table| table.layout.format == Format::Delta) {
+        let is_this = |scanned: &Table| std::ptr::eq(scanned, &**table);
+        let mut predicates = Vec::new();
+        for_each_scan(&plan, |scanned, filters| {
+            // The planner will report a filter that cannot be planned.
+            predicates.extend(is_this(scanned).then(|| predicate_of(table, filters, state).ok().flatten()))
+        });
+        let narrowed = Arc::new(table.narrow(&predicates, stores).await?);
+        let replaced = plan.transform_with_subqueries(|node| match node {
+            LogicalPlan::TableScan(scan) if scanned_table(&scan).is_some_and(is_this) => {
+                let source = Arc::new(PinnedTable(narrowed.clone()));
+                Ok(Transformed::yes(LogicalPlan::TableScan(TableScan { source, ..scan })))
+            }
+            other => Ok(Transformed::no(other)),
+        });
+        plan = replaced.expect("no replacement fails").data;
+        *table = narrowed;
+    }
+    Ok(plan)
 }
 
 /// Whether the scan parses text, which costs far more than reading its columns back from a shuffle.

@@ -20,7 +20,18 @@ pub(crate) struct Survey {
     pub notices: Vec<String>,
 }
 
-/// A file, and what its folders or its log say about its rows.
+impl Survey {
+    /// A partition column is taken to be as large as the average stored one.
+    pub fn shares_of<'a>(&self, columns: impl IntoIterator<Item = &'a Field>) -> Vec<f64> {
+        let share_of = |field: &Field| match self.fields.iter().position(|stored| stored.name() == field.name()) {
+            Some(stored) => self.shares[stored],
+            None => self.shares.iter().sum::<f64>() / self.shares.len().max(1) as f64,
+        };
+        columns.into_iter().map(share_of).collect()
+    }
+}
+
+/// A file, and what its folders say about its rows.
 #[derive(Clone, PartialEq)]
 pub(crate) struct Found {
     pub file: File,

@@ -17,25 +17,26 @@ use crate::{Definition, Error, File, Format, Layout, Result, Table, columnar, de
 
 pub(crate) async fn pin(definition: &Definition, stores: &Stores) -> Result<Table> {
     let format = definition.format;
-    let options = TextOptions::parse(format, &definition.options)?;
     let locations = listing::expand(&definition.locations)?;
     let location = locations.first().ok_or_else(|| Error::Script("a table needs a location".into()))?;
     let declared = definition.schema.iter().flat_map(|schema| schema.fields().iter());
-    let mut fields: Vec<Field> =
+    let fields: Vec<Field> =
         declared.map(|field| Field::new(field.name(), plain(field.data_type()), field.is_nullable())).collect();
-
-    let (found, partition_names, delta_version) = match format {
+    match format {
         Format::Delta if locations.len() > 1 => return Err(Error::Script("a Delta table has one location".into())),
-        Format::Delta => delta::pin(location, &mut fields, stores).await?,
-        _ => list(definition, &locations, &fields, stores).await.map(|(found, names)| (found, names, None))?,
-    };
+        Format::Delta => return delta::pin(definition, location, fields, stores).await,
+        _ => {}
+    }
+
+    let options = TextOptions::parse(format, &definition.options)?;
+    let (found, partition_names) = list(definition, &locations, &fields, stores).await?;
     let listing = Listing { definition: definition.clone(), fields, partition_names, found };
     if let Some(table) = recent::recall(&listing) {
-        return Ok(Table { delta_version, ..table });
+        return Ok(table);
     }
     let table = survey(&listing, options, location, stores).await?;
     recent::remember(listing, &table);
-    Ok(Table { delta_version, ..table })
+    Ok(table)
 }
 
 async fn survey(listing: &Listing, mut options: TextOptions, location: &Url, stores: &Stores) -> Result<Table> {
@@ -46,14 +47,10 @@ async fn survey(listing: &Listing, mut options: TextOptions, location: &Url, sto
     options.is_inferred = stored.is_empty();
 
     let mut files: Vec<File> = found.iter().map(|found| found.file.clone()).collect();
-    let mut survey = match format {
+    let survey = match format {
         Format::Json | Format::Csv => text::survey(format, &mut options, stored, &mut files, stores).await?,
-        Format::Parquet | Format::Delta => columnar::survey(stored, &mut files, stores).await?,
+        Format::Parquet | Format::Delta => columnar::survey(stored, None, &mut files, stores).await?,
     };
-    if format == Format::Delta {
-        // Its log vouches for the columns, even those that no file has yet.
-        survey.notices.clear();
-    }
     if survey.fields.is_empty() {
         let hint = if format == Format::Json {
             " (JSON must have one object on each line: `jq -c '.[]'` makes that of an array)"
@@ -79,11 +76,7 @@ async fn survey(listing: &Listing, mut options: TextOptions, location: &Url, sto
         .iter()
         .map(|name| add_partition_column(name, &mut fields, found, &mut files))
         .collect::<Result<_>>()?;
-    let share_of = |field: &Field| match survey.fields.iter().position(|stored| stored.name() == field.name()) {
-        Some(stored) => survey.shares[stored],
-        None => survey.shares.iter().sum::<f64>() / survey.shares.len() as f64,
-    };
-    let column_shares = fields.iter().map(share_of).collect();
+    let column_shares = survey.shares_of(&fields);
     let schema = Arc::new(Schema::new(fields));
     Ok(Table {
         layout: Layout {
@@ -92,12 +85,14 @@ async fn survey(listing: &Listing, mut options: TextOptions, location: &Url, sto
             schema: schema.clone(),
             partition_columns,
             options,
+            column_mapping: None,
         },
         schema,
         files,
         column_shares,
         grain: survey.grain,
         delta_version: None,
+        statistics: Default::default(),
         notices: survey.notices.iter().map(|notice| format!("{}: {notice}", show_location(location))).collect(),
     })
 }

@@ -49,7 +49,9 @@ pub fn read(scan: Scan, parts: Vec<FilePart>, stores: Arc<Stores>, skipped: Arc<
         let (file, scan, schema) = (source.file.clone(), scan.clone(), schema.clone());
         let portions = match scan.layout.format {
             Format::Json | Format::Csv => text::read(&scan, source, &part, skipped.clone(), window.clone())?,
-            Format::Parquet | Format::Delta => columnar::read(scan.clone(), source, part, window.clone()),
+            Format::Parquet | Format::Delta => {
+                columnar::read(scan.clone(), source, part, window.clone(), stores.clone())
+            }
         };
         let batch_of = move |decoded: Result<Decoded>| {
             assemble(&scan, &schema, &file, decoded?).map_err(|error| Error::about(&file.url, error))

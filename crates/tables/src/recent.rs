@@ -22,7 +22,7 @@ const KEPT_FOR: Duration = Duration::from_secs(60);
 #[derive(Clone, PartialEq)]
 pub(crate) struct Listing {
     pub definition: Definition,
-    /// Those that are declared, or that a Delta log gives.
+    /// Those that are declared.
     pub fields: Vec<Field>,
     pub partition_names: Vec<String>,
     pub found: Vec<Found>,

@@ -14,7 +14,7 @@ use reweave_storage::Stores;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use crate::delta::PinnedVersion;
+use crate::delta::{ColumnMapping, DeletionVector, FileStatistics, PinnedVersion};
 use crate::text::TextOptions;
 use crate::{Error, Result, partitions, pin};
 
@@ -67,6 +67,9 @@ pub struct Table {
     /// The scanned bytes of the largest row group that was sampled. Text has none.
     pub grain: u64,
     pub(crate) delta_version: Option<PinnedVersion>,
+    /// They are dropped once [`Table::narrow`] has used them, so that the job log need not hold them.
+    #[serde(skip)]
+    pub(crate) statistics: FileStatistics,
     /// Where the inferred columns are probably not what the user expects.
     pub notices: Vec<String>,
 }
@@ -81,6 +84,7 @@ pub struct Layout {
     /// Indexes into `schema` of the columns that are not in the files.
     pub partition_columns: Vec<usize>,
     pub(crate) options: TextOptions,
+    pub(crate) column_mapping: Option<ColumnMapping>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -93,6 +97,7 @@ pub struct File {
     pub(crate) partition_values: Vec<Option<String>>,
     pub(crate) scan_bytes: u64,
     pub(crate) is_splittable: bool,
+    pub(crate) deletion_vector: Option<Box<DeletionVector>>,
 }
 
 /// One of the equal pieces of a file.
@@ -112,7 +117,15 @@ impl Layout {
 
 impl File {
     pub(crate) fn new(url: Url, size: u64, version: Option<String>) -> File {
-        File { url, size, version, partition_values: Vec::new(), scan_bytes: size, is_splittable: true }
+        File {
+            url,
+            size,
+            version,
+            partition_values: Vec::new(),
+            scan_bytes: size,
+            is_splittable: true,
+            deletion_vector: None,
+        }
     }
 }
 

@@ -20,6 +20,7 @@ use parquet::schema::types::{ColumnDescPtr, SchemaDescPtr, SchemaDescriptor, Typ
 use super::compact::{self, BYTES, INTEGER, LIST, STRUCT};
 use super::expansion::value_bytes;
 use crate::Error;
+use crate::delta::ColumnMapping;
 use crate::fetch::Source;
 
 /// Most footers fit in this, and so do small files.
@@ -101,8 +102,9 @@ impl MetadataFetch for Within<'_> {
 pub(super) struct Footer {
     pub metadata: ParquetMetaData,
     pub fields: Fields,
-    /// The schema as the library is to decode it.
+    /// The schema as the library is to decode it, which knows nothing of a table's column mapping.
     decoded_as: SchemaDescPtr,
+    decoded_fields: Fields,
 }
 
 impl Footer {
@@ -123,12 +125,19 @@ impl Footer {
 
         let schema = metadata.file_metadata().schema_descr_ptr();
         let mut leaves = schema.columns().iter();
-        let fields = parquet_to_arrow_schema(&schema, None)?.fields().iter().map(|it| exact(it, &mut leaves)).collect();
+        let fields: Fields =
+            parquet_to_arrow_schema(&schema, None)?.fields().iter().map(|it| exact(it, &mut leaves)).collect();
         let decoded_as = match schema.columns().iter().any(|leaf| leaf.converted_type() == ConvertedType::INTERVAL) {
             true => Arc::new(SchemaDescriptor::new(with_intervals_as_bytes(&schema.root_schema_ptr())?)),
             false => schema.clone(),
         };
-        Ok(Footer { metadata, fields, decoded_as })
+        Ok(Footer { metadata, decoded_fields: fields.clone(), fields, decoded_as })
+    }
+
+    /// Gives the fields the names that their table knows them by.
+    pub fn mapped_by(self, mapping: Option<&ColumnMapping>) -> Result<Footer> {
+        let Some(mapping) = mapping else { return Ok(self) };
+        Ok(Footer { fields: mapping.logical_fields(&self.fields).map_err(ParquetError::General)?, ..self })
     }
 
     pub fn schema(&self) -> &SchemaDescriptor {
@@ -138,7 +147,7 @@ impl Footer {
     /// What the library needs to decode these columns.
     pub fn levels(&self, roots: &[usize]) -> Result<FieldLevels> {
         let mask = ProjectionMask::roots(&self.decoded_as, roots.iter().copied());
-        parquet_to_arrow_field_levels(&self.decoded_as, mask, Some(&self.fields))
+        parquet_to_arrow_field_levels(&self.decoded_as, mask, Some(&self.decoded_fields))
     }
 
     /// About how large each column is when decoded.

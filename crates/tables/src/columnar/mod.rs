@@ -24,6 +24,7 @@ use reweave_storage::Stores;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
+use crate::delta::{ColumnMapping, with_names_of};
 use crate::fetch::{REQUESTS_AHEAD, Source, Window};
 use crate::found::{MOST_COLUMNS, Survey, sample, too_many_columns};
 use crate::scan::{Decoded, Portions};
@@ -31,6 +32,7 @@ use crate::types::{adapt, bytes_of, find, has_infinite_time, merge};
 use crate::{Error, File, FilePart, Result, Scan};
 use footer::{Footer, Tail};
 use pages::{Memory, Stored};
+pub(crate) use prune::prune;
 use row_group::RowGroup;
 
 /// A gap between two ranges that is cheaper to fetch than a second request.
@@ -42,13 +44,18 @@ const SURVEY_BYTES: usize = 512 << 20;
 /// A few bytes can stand for endless rows, so weighing stops here, and gives the weight of all so far.
 const MOST_WEIGHED_BYTES: usize = 16 << 30;
 
-pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart, window: Window) -> Portions {
+pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart, window: Window, stores: Arc<Stores>) -> Portions {
     let tail = Tail::request(source);
     let portions = async move {
         let (tail, memory) = (tail.await?, Memory::of(&scan));
         let file = tail.source.file.clone();
         let footer = Footer::read(&tail, part.pieces > 1, memory.most()).await;
+        let footer = footer.and_then(|footer| footer.mapped_by(scan.layout.column_mapping.as_ref()));
         let footer = Arc::new(footer.map_err(|error| explain(&file, error))?);
+        let deleted = match &file.deletion_vector {
+            Some(vector) => Some(Arc::new(vector.read(&stores).await?)),
+            None => None,
+        };
 
         // For each column that is wanted, where the file has it.
         let wanted = scan.layout.stored_columns().filter(|column| scan.projection.contains(column));
@@ -64,6 +71,7 @@ pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart, window: Wind
         };
         let row_bytes: f64 = places.iter().map(bytes_in_row).sum();
         let (groups, wanted) = (select(&scan, &footer, &part), roots.clone());
+        let stored_fields = footer.fields.clone();
         let decoded = move |batch: parquet::errors::Result<RecordBatch>| {
             let batch: RecordBatch = batch.map_err(|error| explain(&file, error))?;
             let mut columns = vec![None; scan.layout.schema.fields().len()];
@@ -75,9 +83,11 @@ pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart, window: Wind
                         let problem = "holds infinity, which Reweave's dates and times lack: write NULL or a far date";
                         return Err(Error::about(&file.url, format!("column {} {problem}", field.name())));
                     }
-                    Some(at) => adapt(batch.column(at), field.data_type(), scan.layout.options.is_inferred).map_err(
-                        |error| Error::about(&file.url, format!("column {}: {}", field.name(), error.message())),
-                    )?,
+                    Some(at) => with_names_of(batch.column(at), stored_fields[roots[at]].data_type())
+                        .and_then(|stored| adapt(&stored, field.data_type(), scan.layout.options.is_inferred))
+                        .map_err(|error| {
+                            Error::about(&file.url, format!("column {}: {}", field.name(), error.message()))
+                        })?,
                 });
             }
             Ok(Decoded { rows: batch.num_rows(), columns })
@@ -86,6 +96,9 @@ pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart, window: Wind
         // The first row group keeps the footer in memory, so it takes the room for that.
         let mut footer_bytes = footer.metadata.memory_size() as u64;
         Ok(stream::iter(groups).then(move |(index, rows)| {
+            let earlier = footer.metadata.row_groups()[..index].iter().map(|group| group.num_rows() as u64);
+            let mut undeleted =
+                deleted.clone().map(|deleted| deleted.filter_from(earlier.sum::<u64>() + rows.start as u64));
             let group = RowGroup::new(footer.clone(), index, rows, wanted.clone(), row_bytes as usize, memory);
             let ranges = without_small_gaps(group.worth_fetching());
             let bytes =
@@ -93,7 +106,14 @@ pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart, window: Wind
             let (tail, window, decoded) = (tail.clone(), window.clone(), decoded.clone());
             async move {
                 let stored = window.request(bytes, ranges.len().max(1), fetch_all(tail, ranges)).await;
-                Ok(stored.map_ok(|stored| stream::iter(group.read(stored)).map(decoded)).try_flatten_stream().boxed())
+                let read = move |stored| {
+                    let batches = group.read(stored).map(move |batch| match &mut undeleted {
+                        Some(undeleted) => Ok(undeleted(batch?)?),
+                        None => batch,
+                    });
+                    stream::iter(batches).map(decoded)
+                };
+                Ok(stored.map_ok(read).try_flatten_stream().boxed())
             }
         }))
     };
@@ -148,10 +168,11 @@ struct Summary {
     largest_group: i64,
 }
 
-async fn summarize(file: &File, room: &Semaphore, stores: &Stores) -> Result<Summary> {
+async fn summarize(file: &File, mapping: Option<&ColumnMapping>, room: &Semaphore, stores: &Stores) -> Result<Summary> {
     let tail = Tail::request(Source::open(file, stores)?).await?;
     let _held = room.acquire_many(tail.parsed_bytes().min(SURVEY_BYTES) as u32).await;
-    let footer = Footer::read(&tail, false, SURVEY_BYTES).await.map_err(|error| explain(file, error))?;
+    let footer = Footer::read(&tail, false, SURVEY_BYTES).await.and_then(|footer| footer.mapped_by(mapping));
+    let footer = footer.map_err(|error| explain(file, error))?;
     let groups = footer.metadata.row_groups().iter();
     Ok(Summary {
         arrow_bytes: footer.arrow_bytes(),
@@ -162,13 +183,18 @@ async fn summarize(file: &File, room: &Semaphore, stores: &Stores) -> Result<Sum
 }
 
 /// Merges the schemas of some files, unless `fields` are given. The cost of a scan is taken to be its Arrow bytes.
-pub(crate) async fn survey(mut fields: Vec<Field>, files: &mut [File], stores: &Stores) -> Result<Survey> {
+pub(crate) async fn survey(
+    mut fields: Vec<Field>,
+    mapping: Option<&ColumnMapping>,
+    files: &mut [File],
+    stores: &Stores,
+) -> Result<Survey> {
     if let Some(empty) = files.iter().find(|file| file.size == 0) {
         return Err(Error::about(&empty.url, "not a whole Parquet file: it is empty"));
     }
     let (is_inferred, room) = (fields.is_empty(), Semaphore::new(SURVEY_BYTES));
     let sampled = sample(files, if is_inferred { FILES_FOR_SCHEMA } else { FILES_FOR_SIZES });
-    let summaries: Vec<_> = sampled.iter().map(|file| summarize(file, &room, stores)).collect();
+    let summaries: Vec<_> = sampled.iter().map(|file| summarize(file, mapping, &room, stores)).collect();
     let mut summaries = stream::iter(summaries).buffered(FILES_FOR_SCHEMA);
     // For each field, its bytes and its rows in the files that have it.
     let mut found = vec![None; fields.len()];

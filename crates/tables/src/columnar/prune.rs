@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, UInt64Array};
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::Operator;
@@ -25,10 +25,18 @@ use crate::types::{find, has_infinite_time};
 
 /// For each row group, whether it may have rows that satisfy the scan's predicate. `None` if all may.
 pub(super) fn may_match(scan: &Scan, footer: &Footer) -> Option<Vec<bool>> {
-    let predicate = prunable_part(scan.predicate.as_ref()?, &scan.layout.schema);
-    let builder = PruningPredicateBuilder::new().with_file_schema(scan.layout.schema.clone());
     let statistics = Statistics { scan, footer, schema: Schema::new(footer.fields.clone()) };
-    builder.try_build(predicate).ok()?.prune(&statistics).ok()
+    prune(scan.predicate.as_ref()?, &scan.layout.schema, &statistics)
+}
+
+/// The same, for whatever the statistics describe.
+pub(crate) fn prune(
+    predicate: &PhysicalExprRef,
+    schema: &SchemaRef,
+    statistics: &impl PruningStatistics,
+) -> Option<Vec<bool>> {
+    let builder = PruningPredicateBuilder::new().with_file_schema(schema.clone());
+    builder.try_build(prunable_part(predicate, schema)).ok()?.prune(statistics).ok()
 }
 
 /// A predicate that holds wherever this one does, in which every operand keeps its column's order.

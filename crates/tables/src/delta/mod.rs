@@ -1,14 +1,15 @@
 //! The log of a Delta table. The library replays it, and we read the Parquet files ourselves.
-//!
-//! So a feature that changes what those files mean is refused unless it is known to be unused.
 
+mod deletion_vector;
+mod mapping;
+mod pin;
 mod scales;
+mod skipping;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
-use arrow::datatypes::Field;
 use arrow::error::ArrowError;
 use arrow::json::writer::{JsonArray, WriterBuilder};
 use deltalake_core::kernel::Snapshot;
@@ -24,25 +25,18 @@ use serde_json::Value;
 use tokio::runtime::Handle;
 use url::Url;
 
-use crate::found::Found;
-use crate::types::plain;
-use crate::{Error, File, Result};
+use crate::{Error, Result};
+pub(crate) use deletion_vector::DeletionVector;
+pub(crate) use mapping::{ColumnMapping, with_names_of};
+pub(crate) use pin::pin;
 use scales::Scales;
+pub(crate) use skipping::FileStatistics;
 
 pub(crate) const LOG_FOLDER: &str = "_delta_log";
 /// About what a pinned table keeps for each file, besides the text of its entry.
 const FILE_BYTES: usize = 512;
-
-/// Features that a reader can ignore, or whose use [`pin`] checks for.
-const READABLE: [&str; 7] = [
-    "columnMapping",
-    "deletionVectors",
-    "timestampNtz",
-    "typeWidening",
-    "v2Checkpoint",
-    "vacuumProtocolCheck",
-    "variantType",
-];
+/// Beyond this, files are listed without their statistics, and so are never skipped.
+const MOST_STATISTICS_BYTES: usize = 256 << 20;
 
 pub(crate) struct Log {
     pub location: Url,
@@ -95,6 +89,8 @@ pub(crate) struct LiveFile {
     pub size: u64,
     pub deletion_vector: Option<Value>,
     pub partition_values: Option<BTreeMap<String, Option<String>>>,
+    #[serde(skip)]
+    pub statistics: Option<String>,
 }
 
 impl LiveFile {
@@ -161,11 +157,18 @@ impl Log {
     }
 
     pub async fn files(&self, Version { snapshot, scales, .. }: &Version) -> Result<Vec<LiveFile>> {
-        let (mut batches, mut files) = (snapshot.files(&*self.log_store(scales.clone()), None), Vec::new());
+        let mut batches = snapshot.files(&*self.log_store(scales.clone()), None);
+        let (mut files, mut statistics_bytes) = (Vec::new(), 0);
         while let Some(batch) = batches.try_next().await.map_err(|error| self.explain(error))? {
             let entries = entries_as_json(&batch).map_err(|error| self.explain(error))?;
             scales.add((batch.num_rows() * FILE_BYTES + entries.len()) as u64)?;
-            files.extend(serde_json::from_slice::<Vec<LiveFile>>(&entries).map_err(|error| self.explain(error))?);
+            let mut more: Vec<LiveFile> = serde_json::from_slice(&entries).map_err(|error| self.explain(error))?;
+            let statistics = batch.column_by_name("stats").and_then(|column| column.as_string_opt::<i32>());
+            for (file, text) in more.iter_mut().zip(statistics.into_iter().flatten()) {
+                statistics_bytes += text.map_or(0, str::len);
+                file.statistics = text.filter(|_| statistics_bytes <= MOST_STATISTICS_BYTES).map(str::to_owned);
+            }
+            files.append(&mut more);
         }
         Ok(files)
     }
@@ -180,8 +183,12 @@ impl Log {
     /// Where a path in the log points. It is relative, or a URL of its own.
     pub fn resolve(&self, uri: &str) -> Result<Url> {
         let path = percent_encoding::percent_decode_str(uri).decode_utf8_lossy();
+        // Spark writes `file:/path`, with one slash.
+        if let Some(rest) = uri.strip_prefix("file:/") {
+            return Ok(parse_location(&format!("file:///{}", rest.trim_start_matches('/')))?);
+        }
         if uri.contains("://") {
-            return Ok(parse_location(if uri.starts_with("file:") { uri } else { &path })?);
+            return Ok(parse_location(&path)?);
         }
         let path = if path.starts_with('/') { path.into_owned() } else { format!("{}/{path}", self.root) };
         Ok(url_of(&self.location, &Path::parse(path).map_err(|error| self.explain(error))?))
@@ -190,6 +197,11 @@ impl Log {
     /// The store, for reading as much of the log as one replay may.
     fn scales(&self) -> Arc<Scales> {
         Arc::new(Scales::new(self.location.clone(), self.store.clone(), self.runtime.clone()))
+    }
+
+    /// Call this on a runtime.
+    fn engine(&self) -> Arc<dyn delta_kernel::Engine> {
+        self.log_store(self.scales()).engine(None)
     }
 
     fn log_store(&self, store: Arc<dyn ObjectStore>) -> LogStoreRef {
@@ -215,6 +227,10 @@ impl Header {
         self.metadata["configuration"][name].as_str()
     }
 
+    pub fn schema_text(&self) -> &str {
+        self.metadata["schemaString"].as_str().unwrap_or_default()
+    }
+
     pub fn partition_columns(&self) -> Vec<String> {
         Vec::deserialize(&self.metadata["partitionColumns"]).unwrap_or_default()
     }
@@ -222,40 +238,4 @@ impl Header {
     pub fn maps_columns(&self) -> bool {
         self.property("delta.columnMapping.mode").is_some_and(|mode| mode != "none")
     }
-}
-
-/// The files and partition columns of the newest version. Its schema goes into `fields`, unless they are declared.
-pub(crate) async fn pin(
-    location: &Url,
-    fields: &mut Vec<Field>,
-    stores: &Stores,
-) -> Result<(Vec<Found>, Vec<String>, Option<PinnedVersion>)> {
-    let log = Log::open(location, Access::Read, stores)?;
-    let no_table = || Error::about(location, "there is no Delta table here: check the location and STORED AS");
-    let version = log.load(None).await?.ok_or_else(no_table)?;
-    let (table_id, number) = (version.snapshot.metadata().id().to_owned(), version.snapshot.version());
-    let mut files = log.files(&version).await?;
-
-    let mut features = version.header.protocol.reader_features.iter().flatten().map(String::as_str);
-    let unreadable = (features.find(|feature| !READABLE.contains(feature)))
-        .or(version.header.maps_columns().then_some("column mapping"))
-        .or(files.iter().any(|file| file.deletion_vector.is_some()).then_some("deletion vectors"));
-    if let Some(feature) = unreadable {
-        return Err(Error::about(location, format!("this Delta table uses {feature}, which Reweave cannot read")));
-    }
-
-    if fields.is_empty() {
-        let schema = version.snapshot.arrow_schema();
-        fields.extend(schema.fields().iter().map(|field| Field::new(field.name(), plain(field.data_type()), true)));
-    }
-    let partition_columns = version.snapshot.metadata().partition_columns();
-    files.sort_unstable_by(|a, b| a.path.cmp(&b.path));
-    let found = files.into_iter().map(|file| {
-        let labels = partition_columns.iter().map(|name| (name.clone(), file.partition_value(name))).collect();
-        Ok(Found { file: File::new(log.resolve(&file.path)?, file.size, None), labels })
-    });
-    let is_partition = |name: &&String| partition_columns.iter().any(|column| column.eq_ignore_ascii_case(name));
-    let partition_names = fields.iter().map(Field::name).filter(is_partition).cloned().collect();
-    let pinned = PinnedVersion { location: location.clone(), table_id, number };
-    Ok((found.collect::<Result<_>>()?, partition_names, Some(pinned)))
 }

@@ -167,7 +167,7 @@ impl Destination {
                 "size": file.bytes,
                 "modificationTime": now,
                 "dataChange": true,
-                "stats": json!({"numRecords": file.rows}).to_string(),
+                "stats": file.statistics,
             }})
         }));
         Ok(actions)

@@ -80,10 +80,6 @@ impl Header {
         Header { protocol, metadata }
     }
 
-    fn schema_text(&self) -> &str {
-        self.metadata["schemaString"].as_str().unwrap_or_default()
-    }
-
     /// The columns with their types and NOT NULL, and without their comments.
     pub(super) fn schema(&self) -> Result<Schema, String> {
         let schema: StructType = serde_json::from_str(self.schema_text()).map_err(|error| error.to_string())?;

@@ -10,6 +10,7 @@ mod header;
 mod options;
 mod schema;
 mod search;
+mod statistics;
 mod write;
 
 use std::sync::Arc;
@@ -57,6 +58,8 @@ pub struct WrittenFile {
     pub bytes: u64,
     pub rows: u64,
     pub partition_values: Vec<Option<String>>,
+    /// The JSON that the log is to hold.
+    pub statistics: String,
 }
 
 impl Destination {

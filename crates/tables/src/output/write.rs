@@ -25,6 +25,7 @@ use tokio::task::JoinSet;
 
 use super::cleanup::file_name;
 use super::schema::cast_exactly;
+use super::statistics::Statistics;
 use super::{Destination, WrittenFile};
 use crate::scan::BATCH_ROWS;
 use crate::types::{bytes_of, find};
@@ -154,13 +155,15 @@ impl Writer<'_> {
     ) -> Result<()> {
         let options = ArrowWriterOptions::new().with_properties(self.properties()).with_skip_arrow_metadata(true);
         let mut encoder = ArrowWriter::try_new_with_options(Vec::new(), self.schema.clone(), options)?;
-        let mut rows = 0;
+        let mut statistics = Statistics::new(&self.schema);
         for batch in batches {
             let batch = batch?;
-            rows += batch.num_rows() as u64;
+            statistics.add(&batch);
             encoder.write(&batch)?;
         }
-        let bytes = encoder.into_inner()?;
+        let footer = encoder.finish()?;
+        let (rows, statistics) = (footer.file_metadata().num_rows() as u64, statistics.to_json(&footer)?);
+        let bytes = std::mem::take(encoder.inner_mut());
 
         let columns = self.to.partition_by.iter().zip(&partition_values);
         let folders: String =
@@ -169,7 +172,7 @@ impl Writer<'_> {
         let (store, root) = self.stores.open(&self.to.location, Access::Write).map_err(Error::from)?;
         let target = Path::parse(format!("{root}/{path}")).map_err(|error| Error::about(&self.to.location, error))?;
         let url = url_of(&self.to.location, &target);
-        self.files.push(WrittenFile { path, bytes: bytes.len() as u64, rows, partition_values });
+        self.files.push(WrittenFile { path, bytes: bytes.len() as u64, rows, partition_values, statistics });
         let upload = async move {
             store.put(&target, bytes.into()).await.map(drop).map_err(|error| Error::caused(&url, &error))
         };
@@ -177,15 +180,25 @@ impl Writer<'_> {
         Ok(())
     }
 
-    /// Snappy, and dictionaries only for text: for numbers they mostly fill up and are abandoned.
     fn properties(&self) -> WriterProperties {
+        let trial = std::env::var("TRIAL").unwrap_or_default();
         let properties = WriterProperties::builder()
-            .set_compression(Compression::SNAPPY)
+            .set_compression(if trial.contains("zstd") {
+                Compression::ZSTD(Default::default())
+            } else {
+                Compression::SNAPPY
+            })
             .set_statistics_enabled(EnabledStatistics::Chunk)
             .set_coerce_types(true)
-            .set_dictionary_enabled(false);
+            .set_dictionary_page_size_limit(if trial.contains("small") { 64 << 10 } else { 1 << 20 })
+            .set_dictionary_enabled(trial.contains("dict"));
         let texts = self.schema.fields().iter().filter(|field| *field.data_type() == DataType::Utf8);
-        texts.fold(properties, |all, text| all.set_column_dictionary_enabled(text.name().as_str().into(), true)).build()
+        texts
+            .fold(properties, |all, text| {
+                all.set_column_dictionary_enabled(text.name().as_str().into(), true)
+                    .set_column_dictionary_page_size_limit(text.name().as_str().into(), 1 << 20)
+            })
+            .build()
     }
 
     async fn await_uploads(&mut self, until: usize) -> Result<()> {

@@ -249,22 +249,18 @@ pub(super) fn foreign_table(place: &Place, protocol: Value, configuration: Value
 }
 
 #[tokio::test]
-async fn delta_features_that_change_the_rows_are_refused() {
+async fn an_inline_deletion_vector_is_applied_and_an_unknown_feature_is_refused() {
     let place = Place::new();
     let refusal = async |format| place.pin(&place.define(format, "t", "")).await.unwrap_err();
-    let features = json!({"minReaderVersion": 3, "minWriterVersion": 7,
-        "readerFeatures": ["deletionVectors"], "writerFeatures": ["deletionVectors"]});
-    foreign_table(&place, features.clone(), json!({}), Value::Null);
-    assert_eq!(place.rows(&place.table(Format::Delta, "t", "").await, How::default()).await, ["0", "1"]);
+    let using = |feature| json!({"minReaderVersion": 3, "minWriterVersion": 7, "readerFeatures": [feature], "writerFeatures": [feature]});
+    // It deletes the row with the number 0.
+    let vector = json!({"storageType": "i", "pathOrInlineDv": "^Bg9^0rr910000000000iXQKl0rr91000005c8Xg00000", "sizeInBytes": 34, "cardinality": 1});
+    foreign_table(&place, using("deletionVectors"), json!({}), vector);
+    assert_eq!(place.rows(&place.table(Format::Delta, "t", "").await, How::default()).await, ["1"]);
     assert_has(refusal(Format::Parquet).await, "STORED AS DELTA");
 
-    let vector = json!({"storageType": "u", "pathOrInlineDv": "ab^-aqEH.-t@S}K{vb[*k^", "offset": 4, "sizeInBytes": 40, "cardinality": 1});
-    foreign_table(&place, features, json!({}), vector);
-    assert_has(refusal(Format::Delta).await, "uses deletion vectors");
-
-    let mapped = json!({"delta.columnMapping.mode": "name", "delta.columnMapping.maxColumnId": "1"});
-    foreign_table(&place, json!({"minReaderVersion": 2, "minWriterVersion": 5}), mapped, Value::Null);
-    assert_has(refusal(Format::Delta).await, "uses column mapping");
+    foreign_table(&place, using("teleportation"), json!({}), Value::Null);
+    assert_has(refusal(Format::Delta).await, "teleportation");
 }
 
 #[tokio::test(flavor = "multi_thread")]

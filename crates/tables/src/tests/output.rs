@@ -108,7 +108,13 @@ async fn a_large_commit_is_never_replayed() {
     let folder = format!("{0}/{0}/{0}/{0}", "x".repeat(250));
     let file = |n: usize| {
         place.put(&format!("t/{folder}/{n}"), "1");
-        WrittenFile { path: format!("{folder}/{n}"), bytes: 1, rows: 1, partition_values: Vec::new() }
+        WrittenFile {
+            path: format!("{folder}/{n}"),
+            bytes: 1,
+            rows: 1,
+            partition_values: Vec::new(),
+            statistics: "{}".into(),
+        }
     };
     to.commit_at(0, "large", &(0..9000).map(file).collect::<Vec<_>>(), &place.stores).await.unwrap();
     place.replace("small", numbers(0..1), &[]).await;
