@@ -23,6 +23,8 @@ FAILED, BAD_SCRIPT = 1, 2
 def tables(tmp_path):
     """A copy of Spark's tables, in which the shallow clone points at the copy of its source."""
     folder = shutil.copytree(SPARK / "tables", tmp_path / "spark tables")
+    for checkpoint in folder.glob("shallow_clone/_delta_log/*checkpoint*"):
+        checkpoint.unlink()
     for commit in folder.glob("shallow_clone/_delta_log/*.json"):
         commit.write_text(commit.read_text().replace("/tmp/reweave-spark-tables", str(folder).replace(" ", "%20")))
     return folder

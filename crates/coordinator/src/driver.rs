@@ -96,7 +96,9 @@ impl Driver {
 
     async fn enqueue(&self, submission: Submission) -> Result<Prepared, Problem> {
         let process = &self.active.process;
-        let (options, prepared) = prepare(&submission, &process.catalog, &process.stores).await?;
+        let (catalog, fault) = process.catalog.current().await;
+        self.job.send_modify(|story| story.status.notices.extend(fault));
+        let (options, prepared) = prepare(&submission, &catalog, &process.stores).await?;
         let encoded = serde_json::to_vec(&prepared).map_err(failed)?.into();
         let script = Arc::new(Script { text: prepared.text().to_owned(), options, prepared: encoded });
         self.active.decide(|desk| desk.enqueue(self.id, script));

@@ -52,6 +52,8 @@ impl Coordinator {
     pub(crate) fn stand_by(process: Process) -> Self {
         let coordinator = Self { process: Arc::new(process), role: watch::Sender::new(Role::Standby) };
         coordinator.spawn(coordinator.clone().take_turns());
+        let process = coordinator.process.clone();
+        coordinator.spawn(async move { process.catalog.watch().await });
         coordinator
     }
 
@@ -124,8 +126,8 @@ impl Coordinator {
         address.to_string()
     }
 
-    pub fn catalog(&self) -> &Arc<Catalog> {
-        &self.process.catalog
+    pub async fn catalog(&self) -> Arc<Catalog> {
+        self.process.catalog.current().await.0
     }
 
     pub fn stores(&self) -> &Arc<Stores> {
@@ -293,12 +295,12 @@ impl Coordinator {
     pub async fn explain(&self, submission: Submission) -> Result<Vec<StageOutline>, Problem> {
         let cluster = self.active()?.decide(|desk| desk.settings(Default::default()));
         let _turn = self.process.previews.acquire().await;
-        planning::explain(submission, self.catalog().clone(), self.stores().clone(), cluster).await
+        planning::explain(submission, self.catalog().await, self.stores().clone(), cluster).await
     }
 
     /// What a script would take and give, without running it.
     pub async fn describe(&self, script: String) -> Result<Description, Problem> {
-        let (catalog, stores) = (self.catalog().clone(), self.stores().clone());
+        let (catalog, stores) = (self.catalog().await, self.stores().clone());
         let _turn = self.process.previews.acquire().await;
         planning::apart(planning::fingerprint(&script), async move || {
             reweave_sql::describe(&script, &catalog, &stores).await.map_err(planning::rejected)

@@ -20,6 +20,7 @@
 //! `desk`, `history`, `ledger`, `record`, and the rest, which stand alone.
 
 mod active;
+mod catalog;
 mod commit;
 mod desk;
 mod driver;

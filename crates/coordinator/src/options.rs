@@ -17,7 +17,7 @@ pub struct Options {
     /// Where to serve workers and clients. Port 0 takes any free port
     #[arg(long, env = "REWEAVE_LISTEN", value_name = "ADDR", default_value = DEFAULT_ADDRESS)]
     pub listen: String,
-    /// A folder or s3:// location for the job log, past jobs and query results
+    /// A folder, or an s3://, gs:// or az:// location, for the job log, past jobs and query results
     #[arg(long, env = "REWEAVE_STATE", value_name = "URL")]
     pub state: Option<String>,
     /// A script of tables and views that every job may use

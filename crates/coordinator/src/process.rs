@@ -4,11 +4,10 @@ use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use reweave_protocol::Gate;
-use reweave_sql::Catalog;
 use reweave_storage::{Access, Stores, parse_location};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -16,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use url::Url;
 
+use crate::catalog::CatalogFile;
 use crate::desk::SchedulerPanic;
 use crate::history::Folder;
 use crate::metrics::Counters;
@@ -26,7 +26,7 @@ pub struct Process {
     pub address: SocketAddr,
     pub gate: Gate,
     pub stores: Arc<Stores>,
-    pub catalog: Arc<Catalog>,
+    pub catalog: CatalogFile,
     /// What `--state` names.
     pub location: Url,
     pub state: Folder,
@@ -49,13 +49,7 @@ impl Process {
             is_confined || options.security.insecure || !gate.has_plain_users(),
             "any user could read any file, even the others' tokens: give --allow-read and --allow-write, or --insecure"
         );
-        let catalog = match &options.catalog {
-            Some(file) => {
-                let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
-                Catalog::parse(&text).map_err(|error| anyhow!("{}: {error}", file.display()))?
-            }
-            None => Catalog::default(),
-        };
+        let catalog = CatalogFile::open(options.catalog.clone())?;
         let stores = Stores::new(&options.storage)?;
         let location = options.state.as_deref().context("give --state: a folder or s3:// location for the job log")?;
         let location = parse_location(location)?;
@@ -81,7 +75,7 @@ impl Process {
             address,
             gate,
             stores,
-            catalog: Arc::new(catalog),
+            catalog,
             location,
             state,
             rows,

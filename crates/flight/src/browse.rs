@@ -49,7 +49,7 @@ pub fn schema(command: &Any) -> Result<SchemaRef> {
 }
 
 pub async fn answer(command: &Any, coordinator: &Coordinator) -> Result<RecordBatch> {
-    let (schema, catalog) = (schema(command)?, coordinator.catalog());
+    let (schema, catalog) = (schema(command)?, coordinator.catalog().await);
     let schemas = || -> BTreeSet<_> {
         let declared = catalog.list().into_iter().map(|listing| (listing.name.catalog, listing.name.schema));
         declared.chain([(DEFAULT_CATALOG.into(), DEFAULT_SCHEMA.into())]).collect()

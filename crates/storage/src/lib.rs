@@ -1,4 +1,4 @@
-//! Durable storage: folders and S3, behind one door.
+//! Durable storage: folders, S3, Google Cloud Storage and Azure, behind one door.
 //!
 //! Every location that a script names is opened by [`Stores::open`], so that is where the operator's allowed
 //! prefixes are enforced. Whatever a store has confirmed as written survives a loss of power.
@@ -55,7 +55,7 @@ impl Error {
 pub fn is_transient(error: &object_store::Error) -> bool {
     match error {
         // The client keeps the status to itself, so its message is the only evidence.
-        object_store::Error::Generic { store: "S3", source } => {
+        object_store::Error::Generic { store: "S3" | "GCS" | "MicrosoftAzure", source } => {
             let message = source.to_string();
             let has_status = |status: &str| message.contains(&format!("status code: {status}"));
             // A role's token is renewed by the next request.
@@ -103,9 +103,9 @@ impl Stores {
             Access::Write => self.writable.clone(),
             Access::Internal => Arc::new(Allowed::Everything),
         };
-        allowed.check(url.host_str(), &path)?;
+        allowed.check(location::bucket_of(url), &path)?;
         let store = match url.host_str() {
-            Some(bucket) => self.buckets.open(bucket)?,
+            Some(bucket) => self.buckets.open(url.scheme(), bucket)?,
             None => Arc::new(Folders::new(allowed)),
         };
         Ok((store, path))

@@ -1,6 +1,6 @@
 //! Locations, and the prefixes that confine them.
 //!
-//! A location is a `file:` or an `s3:` URL and nothing else, so a script cannot make the cluster call a server
+//! A location is a `file:` URL or a bucket's and nothing else, so a script cannot make the cluster call a server
 //! that the operator did not name. `..` is resolved when the text is parsed, and links when a prefix is checked.
 
 use std::path::PathBuf;
@@ -9,6 +9,8 @@ use object_store::path::Path;
 use url::Url;
 
 use crate::{Error, Result};
+
+const AZURE_ACCOUNT: &str = "AZURE_STORAGE_ACCOUNT_NAME";
 
 /// Parses a path or a URL. A relative path is made absolute against the current folder.
 pub fn parse_location(text: &str) -> Result<Url> {
@@ -23,10 +25,12 @@ pub fn parse_location(text: &str) -> Result<Url> {
             let path = Url::parse(text).ok().and_then(|url| url.to_file_path().ok()).ok_or_else(unsupported)?;
             ("file:///".to_owned(), path.to_string_lossy().into_owned())
         }
-        Some(("s3" | "s3a", rest)) => {
+        Some((scheme @ ("s3" | "s3a" | "gs" | "az" | "abfs" | "abfss"), rest)) => {
             let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
+            let (scheme, bucket) =
+                if scheme.starts_with('a') { ("az", container_of(bucket)?) } else { (&scheme[..2], bucket) };
             check_bucket(bucket)?;
-            (format!("s3://{bucket}/"), key.to_owned())
+            (format!("{scheme}://{bucket}/"), key.to_owned())
         }
         Some(_) => return Err(unsupported()),
     };
@@ -40,6 +44,20 @@ pub fn parse_location(text: &str) -> Result<Url> {
     }
     let path = Path::parse(names.join("/")).map_err(|error| Error::Invalid(error.to_string()))?;
     Ok(url_of(&Url::parse(&root).map_err(|_| unsupported())?, &path))
+}
+
+/// Hadoop writes `container@account.dfs.core.windows.net`. The account must be the one that the operator chose.
+fn container_of(authority: &str) -> Result<&str> {
+    let Some((container, host)) = authority.split_once('@') else { return Ok(authority) };
+    match std::env::var(AZURE_ACCOUNT).is_ok_and(|account| host == format!("{account}.dfs.core.windows.net")) {
+        true => Ok(container),
+        false => Err(Error::Invalid(format!("an Azure location must be in the account that {AZURE_ACCOUNT} names"))),
+    }
+}
+
+/// Such as `s3://bucket`. A folder on disk has none.
+pub(crate) fn bucket_of(url: &Url) -> Option<&str> {
+    url.has_host().then(|| &url[..url::Position::AfterHost])
 }
 
 /// Puts `folder` before a relative path, and leaves braces for later.
@@ -60,16 +78,17 @@ pub fn url_of(neighbour: &Url, path: &Path) -> Url {
 
 /// A location as a person would write it.
 pub fn show_location(url: &Url) -> String {
-    path_of(url).map_or_else(|_| "an invalid location".to_owned(), |path| show(url.host_str(), &path))
+    path_of(url).map_or_else(|_| "an invalid location".to_owned(), |path| show(bucket_of(url), &path))
 }
 
 fn show(bucket: Option<&str>, path: &Path) -> String {
-    bucket.map_or_else(|| format!("/{path}"), |bucket| format!("s3://{bucket}/{path}"))
+    bucket.map_or_else(|| format!("/{path}"), |bucket| format!("{bucket}/{path}"))
 }
 
 /// The text is not repeated, since it may hold a password or a signature.
 fn unsupported() -> Error {
-    Error::Invalid("a location must be a path or s3://bucket/path, without a host, port or password".into())
+    let forms = "a path or s3://bucket/path (or gs://, or az://), without a host, port or password";
+    Error::Invalid(format!("a location must be {forms}"))
 }
 
 /// A bucket's name may become part of a host name, so it must not be able to end one.
@@ -81,7 +100,7 @@ fn check_bucket(name: &str) -> Result<()> {
 pub(crate) fn path_of(url: &Url) -> Result<Path> {
     match (url.scheme(), url.host_str()) {
         ("file", None) => {}
-        ("s3", Some(bucket)) if url.authority() == bucket => check_bucket(bucket)?,
+        ("s3" | "gs" | "az", Some(bucket)) if url.authority() == bucket => check_bucket(bucket)?,
         _ => return Err(unsupported()),
     }
     Path::from_url_path(url.path()).map_err(|error| Error::Invalid(error.to_string()))
@@ -101,7 +120,7 @@ impl Allowed {
     pub fn check(&self, bucket: Option<&str>, path: &Path) -> Result<()> {
         let Allowed::Under { prefixes, verb } = self else { return Ok(()) };
         let listed = || prefixes.iter().map(show_location).reduce(|a, b| format!("{a}, {b}")).unwrap_or("none".into());
-        let mut prefixes = prefixes.iter().filter(|url| url.host_str() == bucket).filter_map(|url| path_of(url).ok());
+        let mut prefixes = prefixes.iter().filter(|url| bucket_of(url) == bucket).filter_map(|url| path_of(url).ok());
         let is_allowed = match bucket {
             Some(_) => prefixes.any(|prefix| path.prefix_matches(&prefix)),
             None => resolve_links(&on_disk(path)).is_some_and(|real| {

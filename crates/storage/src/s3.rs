@@ -1,4 +1,5 @@
-//! S3 buckets, each perhaps on a server of its own, all reached through one HTTP client.
+//! Buckets, all reached through one HTTP client. Those of S3 may each be on a server of its own. Google Cloud Storage and
+//! Azure are set up by the variables that `object_store` reads.
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
@@ -6,17 +7,19 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::azure::MicrosoftAzureBuilder;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
+use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Result;
 use crate::options::ANY_BUCKET;
 use crate::wording::awaited;
+use crate::{Error, Result, describe};
 
 /// A read that runs out of time is resumed, so a silent server can be given up on soon. An upload may be a whole Parquet file.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -44,27 +47,40 @@ impl Buckets {
         self.client.last_failure.lock().clone().filter(|(time, _)| time.elapsed() < 2 * LONGEST_BACKOFF).map(|it| it.1)
     }
 
-    pub fn open(&self, bucket: &str) -> Result<Arc<dyn ObjectStore>> {
-        let mut opened = self.opened.lock();
-        if let Some(store) = opened.get(bucket) {
+    pub fn open(&self, scheme: &str, bucket: &str) -> Result<Arc<dyn ObjectStore>> {
+        let (key, mut opened) = (format!("{scheme}://{bucket}"), self.opened.lock());
+        if let Some(store) = opened.get(&key) {
             return Ok(store.clone());
         }
         // About half a minute of jittered retries, after which the caller has its own remedy.
         let backoff = BackoffConfig { max_backoff: LONGEST_BACKOFF, base: 3.0, ..BackoffConfig::default() };
+        let retry = RetryConfig { backoff, max_retries: 12, retry_timeout: Duration::from_secs(90) };
+        // The library's error would look like an outage, and be waited out.
+        let misconfigured = |error: object_store::Error| Error::Invalid(format!("{key}: {}", describe(&error)));
+        let store: Arc<dyn ObjectStore> = match scheme {
+            "gs" => {
+                let builder = GoogleCloudStorageBuilder::from_env().with_bucket_name(bucket).with_retry(retry);
+                Arc::new(builder.with_http_connector(self.client.clone()).build().map_err(misconfigured)?)
+            }
+            "az" => {
+                let builder = MicrosoftAzureBuilder::from_env().with_container_name(bucket).with_retry(retry);
+                Arc::new(builder.with_http_connector(self.client.clone()).build().map_err(misconfigured)?)
+            }
+            _ => Arc::new(self.s3_builder(bucket).with_retry(retry).build()?),
+        };
+        opened.insert(key, store.clone());
+        Ok(store)
+    }
+
+    fn s3_builder(&self, bucket: &str) -> AmazonS3Builder {
         let mut builder = AmazonS3Builder::from_env()
             .with_bucket_name(bucket)
             .with_allow_http(true)
-            .with_retry(RetryConfig { backoff, max_retries: 12, retry_timeout: Duration::from_secs(90) })
             .with_http_connector(self.client.clone());
         if let Some(endpoint) = self.endpoints.get(bucket).or_else(|| self.endpoints.get(ANY_BUCKET)) {
             builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
         }
-        if is_anonymous(&builder) {
-            builder = builder.with_skip_signature(true);
-        }
-        let store: Arc<dyn ObjectStore> = Arc::new(builder.build()?);
-        opened.insert(bucket.to_owned(), store.clone());
-        Ok(store)
+        if is_anonymous(&builder) { builder.with_skip_signature(true) } else { builder }
     }
 }
 
@@ -130,7 +146,8 @@ impl SharedClient {
                 _ => error,
             }
         };
-        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
+        let is_listing =
+            request.uri().query().is_some_and(|query| query.contains("list-type=") || query.contains("comp=list"));
         // The connection belongs to the runtime that opens it. The body is left to the caller, so the server sends no
         // faster than that reads; the library's own connector for this would buffer all of it.
         let response = AbortOnDropHandle::new(self.runtime.spawn(async move { client.execute(request).await })).await;

@@ -6,6 +6,8 @@
 /// Without credentials, the client asks this address for the machine's.
 const METADATA_SERVICE: &str = "169.254.169.254";
 const NO_CREDENTIALS: &str = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY (~/.aws/credentials is not read)";
+const NO_OTHER_CREDENTIALS: &str =
+    "set GOOGLE_APPLICATION_CREDENTIALS for gs://, or AZURE_STORAGE_ACCOUNT_KEY for az://";
 const ADVICE: [(&str, &str); 5] = [
     ("InvalidAccessKeyId", "check AWS_ACCESS_KEY_ID"),
     ("SignatureDoesNotMatch", "check AWS_SECRET_ACCESS_KEY and AWS_REGION"),
@@ -13,7 +15,9 @@ const ADVICE: [(&str, &str); 5] = [
     ("AccessDenied", "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to keys that may use it"),
     ("NoSuchBucket", "check the bucket's name and --s3-endpoint"),
 ];
-const NOISE: [&str; 6] = [
+const NOISE: [&str; 8] = [
+    "Generic GCS error: ",
+    "Generic MicrosoftAzure error: ",
     "Generic S3 error: ",
     "Generic Storage error: ",
     "Generic LocalFileSystem error: ",
@@ -24,6 +28,9 @@ const NOISE: [&str; 6] = [
 
 pub fn describe(error: &dyn std::error::Error) -> String {
     let message = error.to_string();
+    if ["/computeMetadata/", "/metadata/identity/"].iter().any(|service| message.contains(service)) {
+        return format!("there are no credentials: {NO_OTHER_CREDENTIALS}");
+    }
     if message.contains(&format!("http://{METADATA_SERVICE}/")) {
         return format!("there are no credentials: {NO_CREDENTIALS}");
     }

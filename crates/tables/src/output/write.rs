@@ -1,8 +1,9 @@
 //! Writes one task's rows as Parquet files.
 //!
-//! Rows are held until they fill their share of memory, and then become one file for each partition among them.
-//! Only one file is encoded at a time, so memory does not grow with the number of partitions. A file is put in one
-//! request: it is durable when that returns, and a worker that dies leaves no half-done upload.
+//! Rows are held until they fill their share of memory, and are then encoded, one partition after another. Only one file
+//! is open at a time, so memory does not grow with the number of partitions. It stays open while rows of its partition
+//! keep coming and it has room. A file is put in one request: it is durable when that returns, and a worker that dies
+//! leaves no half-done upload.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -31,8 +32,8 @@ use crate::scan::BATCH_ROWS;
 use crate::types::{bytes_of, find};
 use crate::{Error, partitions};
 
-/// The most Arrow bytes in one file, however much memory there is.
-const LARGEST_FILE_BYTES: usize = 256 << 20;
+/// The most Arrow bytes that are held at once, however much memory there is. A file ends once it has half as many bytes.
+const MOST_HELD_BYTES: usize = 256 << 20;
 /// No store takes a longer name, and each attempt to use one would copy it many times.
 const LONGEST_NAME_BYTES: usize = 1 << 10;
 const UPLOADS_AT_ONCE: usize = 16;
@@ -51,11 +52,12 @@ pub async fn write(
     let keys = to.partition_by.iter().map(|name| to.schema.index_of(name)).collect::<Result<Vec<_>, _>>()?;
     let stored: Vec<usize> = (0..to.schema.fields().len()).filter(|column| !keys.contains(column)).collect();
     let schema = Arc::new(to.schema.project(&stored)?);
-    let mut writer =
-        Writer { to, job_tag, attempt_tag, stores, keys, stored, schema, uploads: JoinSet::new(), files: Vec::new() };
-
     // The rest is for the rows once encoded, and for the encoder.
-    let room = (memory / 3).min(LARGEST_FILE_BYTES);
+    let room = (memory / 3).min(MOST_HELD_BYTES);
+    let (open, uploads, files) = Default::default();
+    let mut writer =
+        Writer { to, job_tag, attempt_tag, stores, keys, stored, schema, file_bytes: room / 2, open, uploads, files };
+
     let (mut held, mut held_bytes) = (Vec::new(), 0);
     while let Some(batch) = rows.try_next().await? {
         if batch.num_rows() > 0 {
@@ -70,6 +72,8 @@ pub async fn write(
         }
     }
     writer.flush(held).await?;
+    writer.close()?;
+    writer.await_uploads(0).await?;
     Ok(writer.files)
 }
 
@@ -103,22 +107,30 @@ struct Writer<'a> {
     keys: Vec<usize>,
     stored: Vec<usize>,
     schema: SchemaRef,
+    file_bytes: usize,
+    open: Option<OpenFile>,
     uploads: JoinSet<crate::Result<()>>,
     files: Vec<WrittenFile>,
+}
+
+struct OpenFile {
+    partition_values: Vec<Option<String>>,
+    encoder: ArrowWriter<Vec<u8>>,
+    statistics: Statistics,
 }
 
 impl Writer<'_> {
     async fn flush(&mut self, batches: Vec<RecordBatch>) -> Result<()> {
         let stored = batches.iter().map(|batch| batch.project(&self.stored)).collect::<Result<Vec<_>, _>>()?;
         if self.keys.is_empty() && !stored.is_empty() {
-            self.put(Vec::new(), stored.into_iter().map(Ok))?;
+            self.encode(Vec::new(), stored.into_iter().map(Ok))?;
         } else {
             let stored: Vec<&RecordBatch> = stored.iter().collect();
             for places in self.group(&batches)? {
                 let (batch, row) = places[0];
                 let values =
                     self.keys.iter().map(|&key| partition_value(&batches[batch], key, row)).collect::<Result<_>>()?;
-                self.put(
+                self.encode(
                     values,
                     places.chunks(BATCH_ROWS).map(|places| Ok(interleave_record_batch(&stored, places)?)),
                 )?;
@@ -147,20 +159,31 @@ impl Writer<'_> {
         Ok(groups)
     }
 
-    /// Encodes one file and starts its upload.
-    fn put(
+    /// Adds a row group to the open file, or to a new one if that is of another partition.
+    fn encode(
         &mut self,
         partition_values: Vec<Option<String>>,
         batches: impl Iterator<Item = Result<RecordBatch>>,
     ) -> Result<()> {
-        let options = ArrowWriterOptions::new().with_properties(self.properties()).with_skip_arrow_metadata(true);
-        let mut encoder = ArrowWriter::try_new_with_options(Vec::new(), self.schema.clone(), options)?;
-        let mut statistics = Statistics::new(&self.schema);
+        if self.open.as_ref().is_none_or(|file| file.partition_values != partition_values) {
+            self.close()?;
+            let options = ArrowWriterOptions::new().with_properties(self.properties()).with_skip_arrow_metadata(true);
+            let encoder = ArrowWriter::try_new_with_options(Vec::new(), self.schema.clone(), options)?;
+            self.open = Some(OpenFile { partition_values, encoder, statistics: Statistics::new(&self.schema) });
+        }
+        let file = self.open.as_mut().expect("a file was just opened");
         for batch in batches {
             let batch = batch?;
-            statistics.add(&batch);
-            encoder.write(&batch)?;
+            file.statistics.add(&batch);
+            file.encoder.write(&batch)?;
         }
+        file.encoder.flush()?;
+        if file.encoder.bytes_written() >= self.file_bytes { self.close() } else { Ok(()) }
+    }
+
+    /// Ends the open file, if there is one, and starts its upload.
+    fn close(&mut self) -> Result<()> {
+        let Some(OpenFile { partition_values, mut encoder, statistics }) = self.open.take() else { return Ok(()) };
         let footer = encoder.finish()?;
         let (rows, statistics) = (footer.file_metadata().num_rows() as u64, statistics.to_json(&footer)?);
         let bytes = std::mem::take(encoder.inner_mut());

@@ -1,0 +1,73 @@
+//! The `--catalog` file, which may change while the coordinator runs.
+//!
+//! Invariant: a query sees the file as it is when the query arrives, or else the last text that was sound. A job keeps
+//! the catalog that it was prepared with.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use reweave_sql::Catalog;
+use tokio::sync::Mutex;
+
+use crate::planning::{apart, failed, fingerprint};
+
+/// How often the file is read while no query comes, so that whoever broke it is told at once.
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct CatalogFile {
+    path: Option<PathBuf>,
+    last: Mutex<LastRead>,
+}
+
+struct LastRead {
+    /// What the file held, or why it could not be read.
+    text: Result<String, String>,
+    catalog: Arc<Catalog>,
+    fault: Option<String>,
+}
+
+impl CatalogFile {
+    /// At the start there is no older catalog to keep, so a faulty file is an error.
+    pub fn open(path: Option<PathBuf>) -> Result<Self> {
+        let (mut text, mut catalog) = (String::new(), Catalog::default());
+        if let Some(path) = &path {
+            text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+            catalog = Catalog::parse(&text).map_err(|error| anyhow!("{}: {error}", path.display()))?;
+        }
+        Ok(Self { path, last: Mutex::new(LastRead { text: Ok(text), catalog: Arc::new(catalog), fault: None }) })
+    }
+
+    /// The catalog that is in force, and what users should know if the file holds another.
+    pub async fn current(&self) -> (Arc<Catalog>, Option<String>) {
+        let mut last = self.last.lock().await;
+        if let Some(path) = &self.path
+            && let text = tokio::fs::read_to_string(path).await.map_err(|error| error.to_string())
+            && text != last.text
+        {
+            let source = text.clone();
+            let parse = async move || Catalog::parse(&source.map_err(failed)?).map_err(failed);
+            match apart(fingerprint(&text), parse).await {
+                Ok(catalog) => {
+                    tracing::info!("the catalog was read again from {}", path.display());
+                    (last.catalog, last.fault) = (Arc::new(catalog), None);
+                }
+                Err(problem) => {
+                    let fault = format!("the catalog {} is faulty, so the previous one is in force", path.display());
+                    tracing::error!("{fault}: {}", problem.message);
+                    last.fault = Some(format!("{fault}; the coordinator's log says why"));
+                }
+            }
+            last.text = text;
+        }
+        (last.catalog.clone(), last.fault.clone())
+    }
+
+    pub async fn watch(&self) {
+        while self.path.is_some() {
+            tokio::time::sleep(WATCH_INTERVAL).await;
+            self.current().await;
+        }
+    }
+}
