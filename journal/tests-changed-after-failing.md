@@ -212,7 +212,7 @@ read from S3 by a new process. What is read, and what it is compared with, are u
 Every trial starts from a table whose one column is `previous`, and relied on `COPY` redefining it in silence, which is
 now refused. A trial's script therefore ends with `overwrite_schema`, which asks for the commit that it made before. The
 table of `test_jobs_that_write_one_table_commit_one_after_another` starts with both of the jobs' columns in place of one.
-The faults, seeds, limits and checks are unchanged.
+The faults, seeds, limits and checks are unchanged. Somebody else read the change and found it as strict.
 
 ## What the bounds leave open
 

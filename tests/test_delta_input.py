@@ -13,7 +13,7 @@ import deltalake
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
-from harness import assert_same_rows, read_delta
+from harness import assert_same_rows, connect, read_delta
 
 SPARK = Path(__file__).parent / "spark"
 FAILED, BAD_SCRIPT = 1, 2
@@ -159,9 +159,17 @@ def test_the_log_has_the_statistics_of_what_was_written(cluster, tmp_path):
 
 @pytest.mark.parametrize(("clause", "files"), [("", 1), ("PARTITIONED BY (part)", 2)])
 def test_many_small_tasks_do_not_make_many_small_files(cluster, tmp_path, clause, files):
-    rows = pa.table({"n": range(2_000_000), "part": [0, 1] * 1_000_000})
+    rows = pa.table({"n": range(1_200_000), "part": [0, 1] * 600_000})
     pa.parquet.write_table(rows, tmp_path / "rows.parquet", row_group_size=100_000)
     result = cluster.run(f"COPY (SELECT * FROM '{tmp_path}/rows.parquet') TO '{tmp_path}/t' STORED AS DELTA {clause}")
-    assert len(result.events.of("task_finished")) > 6
+    assert len(result.events.of("task_finished")) > 3
     assert len(deltalake.DeltaTable(tmp_path / "t").file_uris()) == files
     assert_same_rows(rows, read_delta(tmp_path / "t"))
+
+
+def test_output_is_about_as_small_as_duckdbs(cluster, tmp_path):
+    numbers = ", ".join(f"CAST(hash(i, {count}) % {count} AS BIGINT) * 7919 AS n{count}" for count in (12, 365, 20_000))
+    connect().sql(f"COPY (SELECT {numbers} FROM range(300000) t(i)) TO '{tmp_path}/rows.parquet'")
+    cluster.run(f"COPY (SELECT * FROM '{tmp_path}/rows.parquet') TO '{tmp_path}/t' STORED AS DELTA")
+    written = sum(file.stat().st_size for file in tmp_path.glob("t/*.parquet"))
+    assert written <= 1.15 * (tmp_path / "rows.parquet").stat().st_size

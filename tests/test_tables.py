@@ -323,3 +323,27 @@ def test_a_commit_that_can_no_longer_be_made_fails_the_job(tmp_path, table, step
         cluster.coordinator.start()
         cluster.run(copy(row(9, -9), table), id=job.id, code=FAILED)
     assert_same_rows(rows, read_delta(table))
+
+
+# Named tables
+
+
+def test_the_catalog_follows_its_file_unless_that_is_faulty(tmp_path):
+    file = tmp_path / "catalog.sql"
+    file.write_text("CREATE VIEW answer AS SELECT 1 AS n")
+    with Cluster(tmp_path, workers=1, coordinator_arguments=["--catalog", file]) as cluster:
+
+        def ask(n, is_faulty=False):
+            result = cluster.query("SELECT n FROM answer")
+            assert result.rows["n"].to_pylist() == [n] and ("is faulty" in result.stderr) == is_faulty
+
+        ask(1)
+        file.write_text("CREATE VIEW answer AS SELECT 2 AS n")
+        ask(2)
+        file.write_text("CREATE VIEW answer AS SELEKT 3")
+        wait_for(lambda: "SELEKT" in cluster.coordinator.process.output(), "the fault to be logged")
+        ask(2, is_faulty=True)
+        file.unlink()
+        ask(2, is_faulty=True)
+        file.write_text("CREATE VIEW answer AS SELECT 4 AS n")
+        ask(4)

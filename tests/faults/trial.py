@@ -52,6 +52,7 @@ class Trial:
         script=None,
         check=None,
         options=None,
+        previous=PREVIOUS,
         workers=4,
         namespaces=False,
         s3=False,
@@ -66,6 +67,7 @@ class Trial:
         self.check = check or (lambda table: assert_same_rows(data.answer(job), table))
         self.options = OPTIONS | (options or {})
         self.fallible_disks = fallible_disks
+        self.previous = previous
         self._setting = workers, namespaces, s3, cluster
 
         self.story = []
@@ -96,7 +98,7 @@ class Trial:
             for _ in range(workers):
                 self.add_worker()
             self.cluster.wait_for_workers()
-            deltalake.write_deltalake(self.output, PREVIOUS)
+            deltalake.write_deltalake(self.output, self.previous)
             self.reader = stack.enter_context(Reader(self.output))
             self._stack = stack.pop_all()
         return self
@@ -258,7 +260,7 @@ class Trial:
         assert versions == sorted(versions) and versions[-1] == commits
         for version, table in self.reader.seen:
             if version == 0:
-                assert_same_rows(PREVIOUS, table)
+                assert_same_rows(self.previous, table)
             else:
                 self.check(table)
 

@@ -112,7 +112,7 @@ impl Settings {
     /// Small tasks that the user has asked for are left as they are.
     pub(crate) fn makes_small_files(&self, total: u64, tasks: u64) -> bool {
         let is_forced = self.options.task_bytes.is_some() || self.options.partitions.is_some();
-        !is_forced && tasks > 1 && total / tasks < SMALL_FILE_BYTES
+        !is_forced && tasks > 1 && total < FILE_BYTES.max(tasks * SMALL_FILE_BYTES)
     }
 
     /// What each task should read of `total` shuffled bytes.

@@ -144,6 +144,8 @@ impl S3 for Objects {
 
     /// The object is written aside and then named, by a link if it must not exist, which is atomic.
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
+        // This one header is all that Google Cloud Storage's dialect adds to what Reweave asks of S3.
+        let is_new_to_google = request.headers.get("x-goog-if-generation-match").is_some_and(|it| it == "0");
         let PutObjectInput { bucket, key, body, if_none_match, if_match, .. } = request.input;
         if if_match.is_some() {
             return Err(s3_error!(NotImplemented));
@@ -156,8 +158,11 @@ impl S3 for Objects {
             fs::create_dir_all(target.parent().expect("it is in a bucket"))?;
             fs::write(&draft, chunks.concat())?;
             let metadata = fs::metadata(&draft)?;
-            let named =
-                if if_none_match.is_some() { fs::hard_link(&draft, &target) } else { fs::rename(&draft, &target) };
+            let named = if if_none_match.is_some() || is_new_to_google {
+                fs::hard_link(&draft, &target)
+            } else {
+                fs::rename(&draft, &target)
+            };
             let _ = fs::remove_file(&draft);
             named.map(|()| metadata)
         });

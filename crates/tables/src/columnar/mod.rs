@@ -71,7 +71,7 @@ pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart, window: Wind
         };
         let row_bytes: f64 = places.iter().map(bytes_in_row).sum();
         let (groups, wanted) = (select(&scan, &footer, &part), roots.clone());
-        let stored_fields = footer.fields.clone();
+        let mapped_fields = scan.layout.column_mapping.is_some().then(|| footer.fields.clone());
         let decoded = move |batch: parquet::errors::Result<RecordBatch>| {
             let batch: RecordBatch = batch.map_err(|error| explain(&file, error))?;
             let mut columns = vec![None; scan.layout.schema.fields().len()];
@@ -83,7 +83,7 @@ pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart, window: Wind
                         let problem = "holds infinity, which Reweave's dates and times lack: write NULL or a far date";
                         return Err(Error::about(&file.url, format!("column {} {problem}", field.name())));
                     }
-                    Some(at) => with_names_of(batch.column(at), stored_fields[roots[at]].data_type())
+                    Some(at) => with_names_of(batch.column(at), mapped_fields.as_ref().map(|all| &*all[roots[at]]))
                         .and_then(|stored| adapt(&stored, field.data_type(), scan.layout.options.is_inferred))
                         .map_err(|error| {
                             Error::about(&file.url, format!("column {}: {}", field.name(), error.message()))

@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, make_array};
+use arrow::array::{ArrayData, ArrayRef, make_array};
 use arrow::datatypes::{DataType, Field, FieldRef, Fields};
 use datafusion::error::Result;
+use itertools::Itertools;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -69,18 +70,16 @@ impl ColumnMapping {
     }
 }
 
-/// The same values, under a type that differs only in the names of its fields.
-pub(crate) fn with_names_of(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+/// The same values with the names of a mapped field's own fields, if there is one. The types differ in nothing else.
+pub(crate) fn with_names_of(column: &ArrayRef, mapped: Option<&Field>) -> Result<ArrayRef> {
+    let to = mapped.map_or(column.data_type(), Field::data_type);
     let fields = match to {
-        _ if column.data_type() == to => return Ok(column.clone()),
-        DataType::Struct(fields) => &fields[..],
-        DataType::List(child) | DataType::Map(child, _) => std::slice::from_ref(child),
+        DataType::Struct(fields) if to != column.data_type() => &fields[..],
+        DataType::List(child) | DataType::Map(child, _) if to != column.data_type() => std::slice::from_ref(child),
         _ => return Ok(column.clone()),
     };
     let data = column.to_data();
-    let children = data.child_data().iter().zip(fields);
-    let children =
-        children.map(|(child, field)| Ok(with_names_of(&make_array(child.clone()), field.data_type())?.to_data()));
-    let children = children.collect::<Result<_>>()?;
+    let rename = |(child, field): (&ArrayData, &FieldRef)| with_names_of(&make_array(child.clone()), Some(field));
+    let children: Vec<_> = data.child_data().iter().zip(fields).map(rename).map_ok(|it| it.to_data()).try_collect()?;
     Ok(make_array(data.into_builder().data_type(to.clone()).child_data(children).build()?))
 }

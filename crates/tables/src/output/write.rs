@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, RecordBatch, new_null_array};
 use arrow::compute::interleave_record_batch;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, FieldRef, SchemaRef};
 use arrow::row::{RowConverter, SortField};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::error::Result;
@@ -20,7 +20,9 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use parquet::arrow::arrow_writer::{ArrowWriter, ArrowWriterOptions};
 use parquet::basic::Compression;
-use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::properties::{
+    DEFAULT_DICTIONARY_PAGE_SIZE_LIMIT, EnabledStatistics, WriterProperties, WriterPropertiesBuilder,
+};
 use reweave_storage::{Access, Stores, url_of};
 use tokio::task::JoinSet;
 
@@ -36,6 +38,10 @@ use crate::{Error, partitions};
 const MOST_HELD_BYTES: usize = 256 << 20;
 /// No store takes a longer name, and each attempt to use one would copy it many times.
 const LONGEST_NAME_BYTES: usize = 1 << 10;
+/// A dictionary of numbers that is to be abandoned should be so early, since filling it costs more than all else.
+const NUMBERS_DICTIONARY_BYTES: usize = 256 << 10;
+/// Even an empty dictionary takes memory, so in a wider file only texts have one.
+const MOST_DICTIONARIES: usize = 512;
 const UPLOADS_AT_ONCE: usize = 16;
 /// What it costs to note a row's place among the held batches.
 const PLACE_BYTES: usize = size_of::<(usize, usize)>();
@@ -204,24 +210,18 @@ impl Writer<'_> {
     }
 
     fn properties(&self) -> WriterProperties {
-        let trial = std::env::var("TRIAL").unwrap_or_default();
         let properties = WriterProperties::builder()
-            .set_compression(if trial.contains("zstd") {
-                Compression::ZSTD(Default::default())
-            } else {
-                Compression::SNAPPY
-            })
+            .set_compression(Compression::SNAPPY)
             .set_statistics_enabled(EnabledStatistics::Chunk)
             .set_coerce_types(true)
-            .set_dictionary_page_size_limit(if trial.contains("small") { 64 << 10 } else { 1 << 20 })
-            .set_dictionary_enabled(trial.contains("dict"));
+            .set_dictionary_page_size_limit(NUMBERS_DICTIONARY_BYTES)
+            .set_dictionary_enabled(self.schema.flattened_fields().len() <= MOST_DICTIONARIES);
         let texts = self.schema.fields().iter().filter(|field| *field.data_type() == DataType::Utf8);
-        texts
-            .fold(properties, |all, text| {
-                all.set_column_dictionary_enabled(text.name().as_str().into(), true)
-                    .set_column_dictionary_page_size_limit(text.name().as_str().into(), 1 << 20)
-            })
-            .build()
+        let with_dictionary = |all: WriterPropertiesBuilder, text: &FieldRef| {
+            all.set_column_dictionary_enabled(text.name().as_str().into(), true)
+                .set_column_dictionary_page_size_limit(text.name().as_str().into(), DEFAULT_DICTIONARY_PAGE_SIZE_LIMIT)
+        };
+        texts.fold(properties, with_dictionary).build()
     }
 
     async fn await_uploads(&mut self, until: usize) -> Result<()> {

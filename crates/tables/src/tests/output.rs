@@ -179,7 +179,7 @@ async fn partition_values_survive_the_folders() {
 async fn more_rows_than_memory_make_more_files() {
     let place = Place::new();
     let to = place.destination("t", &numbers(0..1), &[]).await.unwrap();
-    let files = place.write(&to, "job", "1", &vec![numbers(0..5000); 20]).await;
+    let files = place.write(&to, "job", "1", &Vec::from_iter((0..20).map(|n| numbers(n * 5000..(n + 1) * 5000)))).await;
     assert!(files.len() > 2);
     assert_eq!(files.iter().map(|file| file.rows).sum::<u64>(), 100_000);
 }

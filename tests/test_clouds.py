@@ -1,0 +1,77 @@
+"""Input, output and the job log on Google Cloud Storage and on Azure.
+
+Azure is Microsoft's emulator, Azurite (`npm install --global azurite`). The emulators of Google's store take no uploads
+through its XML API, which is S3's but for one header, so our own S3 server stands in for it.
+"""
+
+import base64
+import hashlib
+import hmac
+import json
+import shutil
+import urllib.request
+from email.utils import formatdate
+
+import pytest
+from harness import Cluster, run_local
+from harness.processes import Process, accepts_connections, free_address
+
+ACCOUNT, KEY = "account", b"a key for tests"
+
+
+@pytest.fixture
+def gs(s3):
+    s3.bucket("data")
+    service_account = {"gcs_base_url": s3.endpoint, "disable_oauth": True}
+    service_account |= {"client_email": "", "private_key": "", "private_key_id": ""}
+    return {"GOOGLE_SERVICE_ACCOUNT_KEY": json.dumps(service_account), "GOOGLE_SKIP_SIGNATURE": "true"}
+
+
+@pytest.fixture
+def az(tmp_path):
+    if not shutil.which("azurite-blob"):
+        pytest.skip("Azurite is not installed")
+    address, key = free_address(), base64.b64encode(KEY).decode()
+    flags = ["--blobPort", address.split(":")[1], "--inMemoryPersistence", "--skipApiVersionCheck", "--disableTelemetry"]
+    with Process(["azurite-blob", *flags], tmp_path / "az.log", env={"AZURITE_ACCOUNTS": f"{ACCOUNT}:{key}"}) as server:
+        server.wait_until(lambda: accepts_connections(address), "Azurite to listen")
+        headers = {"x-ms-date": formatdate(usegmt=True), "x-ms-version": "2021-08-06"}
+        signed = ["PUT", *[""] * 11, *map(":".join, headers.items()), f"/{ACCOUNT}/{ACCOUNT}/data", "restype:container"]
+        signature = base64.b64encode(hmac.digest(KEY, "\n".join(signed).encode(), hashlib.sha256)).decode()
+        headers["Authorization"] = f"SharedKey {ACCOUNT}:{signature}"
+        create = urllib.request.Request(f"http://{address}/{ACCOUNT}/data?restype=container", None, headers, method="PUT")
+        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(create)
+        yield {
+            "AZURE_STORAGE_USE_EMULATOR": "true",
+            "AZURITE_BLOB_STORAGE_URL": f"http://{address}",
+            "AZURE_STORAGE_ACCOUNT_NAME": ACCOUNT,
+            "AZURE_STORAGE_ACCOUNT_KEY": key,
+        }
+
+
+@pytest.mark.parametrize("scheme", ["gs", "az"])
+def test_jobs_commit_once_through_a_restart(request, tmp_path, scheme):
+    table = f"{scheme}://data/a table"
+    arguments = ["--allow-write", table, "--retention", "1h"]
+    append = f"""COPY (SELECT ${{n}} AS n, 'a/b é' AS part FROM range(1000)) TO '{table}' STORED AS DELTA
+        PARTITIONED BY (part) OPTIONS ('mode' 'append')"""
+    how = {"state": f"{scheme}://data/state", "env": request.getfixturevalue(scheme), "coordinator_arguments": arguments}
+    with Cluster(tmp_path, workers=2, coordinator_env={"REWEAVE_CRASH_AT": "after_commit"}, **how) as cluster:
+        jobs = [cluster.submit(append, parameters={"n": n}) for n in range(6)]
+        cluster.coordinator.process.wait()
+        cluster.coordinator.start()
+        assert sorted(job.wait().events.of("job_committed")[0]["version"] for job in jobs) == list(range(6))
+        cluster.run(append, parameters={"n": 0}, id=jobs[0].id)
+
+        spellings = [table] + [f"abfss://data@{ACCOUNT}.dfs.core.windows.net/a table"] * (scheme == "az")
+        for location in spellings:
+            rows = cluster.query(f"SELECT part, n, count(*) AS rows FROM '{location}' GROUP BY 1, 2 ORDER BY n").rows
+            assert rows.to_pylist() == [{"part": "a/b é", "n": n, "rows": 1000} for n in range(6)]
+        # A bucket of the same name in another cloud is another bucket.
+        assert "outside the locations" in cluster.query("SELECT * FROM 's3://data/a table'", code=1).stderr
+
+
+def test_an_azure_account_that_is_not_set_up_is_refused(tmp_path):
+    assert "ccount" in run_local(tmp_path, "SELECT * FROM 'az://data/t'", code=2).stderr
+    other = "SELECT * FROM 'abfss://data@other.dfs.core.windows.net/t'"
+    assert "AZURE_STORAGE_ACCOUNT_NAME" in run_local(tmp_path, other, code=2).stderr
