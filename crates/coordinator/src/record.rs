@@ -131,6 +131,8 @@ pub struct PlannedStage {
     pub fingerprint: u128,
     pub title: String,
     pub durable: bool,
+    pub buckets: u32,
+    pub is_preliminary: bool,
     /// Whether the planner copies its rows into later stages, which are then wrong if those rows are voided.
     pub feeds_planner: bool,
     pub plan: Bytes,
@@ -155,6 +157,8 @@ impl PlannedStage {
             fingerprint,
             outline: outline.collect(),
             durable: stage.plan.is_durable(),
+            buckets: stage.plan.buckets().unwrap_or(0),
+            is_preliminary: stage.is_preliminary,
             feeds_planner: stage.plan.branches.iter().any(|branch| matches!(branch.sink, Sink::Value { .. })),
             plan: stage.plan.encode(),
             tasks: stage.tasks.into_iter().map(|task| task.encode()).collect(),
@@ -166,13 +170,17 @@ impl PlannedStage {
     }
 
     pub fn shape(&self) -> StageShape {
-        let dependency =
-            |read: &PlannedRead| Dependency { stage: read.stage, producers: read.producers[0]..read.producers[1] };
+        let dependency = |read: &PlannedRead| Dependency {
+            stage: read.stage,
+            producers: read.producers[0]..read.producers[1],
+            buckets: read.partitions[0]..read.partitions[1],
+        };
         let task = |task: &PlannedTask| TaskShape {
             dependencies: task.reads.iter().map(dependency).collect(),
             input_bytes: task.input_bytes,
         };
-        StageShape { tasks: self.outline.iter().map(task).collect(), durable: self.durable }
+        let Self { durable, buckets, is_preliminary, .. } = *self;
+        StageShape { tasks: self.outline.iter().map(task).collect(), durable, buckets, is_preliminary }
     }
 }
 

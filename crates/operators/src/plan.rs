@@ -157,6 +157,15 @@ impl Operator {
 }
 
 impl StagePlan {
+    /// How many buckets each task writes, if they all write the same number.
+    pub fn buckets(&self) -> Option<u32> {
+        let buckets = |branch: &Branch| match &branch.sink {
+            Sink::Shuffle { routing, .. } => Some(routing.buckets()),
+            _ => None,
+        };
+        self.branches.iter().map(buckets).all_equal_value().ok()?
+    }
+
     pub fn is_durable(&self) -> bool {
         !self.branches.iter().any(|branch| matches!(branch.sink, Sink::Shuffle { .. }))
     }

@@ -264,8 +264,9 @@ impl Planner<'_> {
     /// Runs and stores a stage whose output tells tasks about each other: summaries, or a join's matches.
     pub(crate) async fn note(&self, step: &'static str, work: Vec<(Node, Vec<Task>)>) -> Result<Exchange> {
         let strands = work.into_iter().map(|(node, tasks)| Strand::new(node, tasks, whole)).collect();
+        let fragment = Fragment { is_preliminary: true, ..Fragment::new(strands, 0) };
         // Their readers go by the exact totals, so the census needs next to no samples.
-        self.hop(Fragment::new(strands, 0).step(step), by_hash(Vec::new(), 1), self.settings.slot_memory).await
+        self.hop(fragment.step(step), by_hash(Vec::new(), 1), self.settings.slot_memory).await
     }
 
     async fn hop(&self, fragment: Fragment, routing: Routing, sample_bytes: u64) -> Result<Exchange> {

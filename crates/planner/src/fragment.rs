@@ -30,6 +30,8 @@ pub struct Fragment {
     pub ordered: bool,
     /// See [`Stage::last_operator`](crate::Stage).
     pub last_operator: Option<usize>,
+    /// Whether a later stage will read the same input again.
+    pub is_preliminary: bool,
     pub steps: Vec<&'static str>,
     pub splits: Vec<Split>,
     pub bucket_bytes: Vec<u64>,

@@ -102,7 +102,7 @@ impl Planner<'_> {
 
     /// Returns cuts, and a better guess at the fragment's size.
     async fn pilot(&self, fragment: &Fragment, routing: &Routing, division: &Division) -> Result<(Spread, u64)> {
-        let mut pilot = Fragment { splits: Vec::new(), last_operator: None, ..fragment.clone() };
+        let mut pilot = Fragment { splits: Vec::new(), last_operator: None, is_preliminary: true, ..fragment.clone() };
         let mut scales = Vec::new();
         for strand in &mut pilot.strands {
             scales.extend(strand.pilots.iter().map(|(_, scale)| *scale));

@@ -34,6 +34,8 @@ pub struct Stage {
     pub expected_bytes: u64,
     /// The position in the [`CostModel`] of the last logical operator that it completes, if it completes any.
     pub last_operator: Option<usize>,
+    /// Whether it only prepares for a later stage that reads the same input again.
+    pub is_preliminary: bool,
 }
 
 impl Stage {
@@ -108,9 +110,10 @@ impl Planner<'_> {
             return Err(internal_datafusion_err!("planned a stage with no tasks: {title}"));
         }
         let plan = StagePlan { branches, seed: self.settings.seed, memory: self.slot_memory };
-        let Fragment { mut splits, bucket_bytes, bytes: expected_bytes, last_operator, .. } = fragment;
+        let Fragment { mut splits, bucket_bytes, bytes: expected_bytes, last_operator, is_preliminary, .. } = fragment;
         splits.sort_by_key(|split| std::cmp::Reverse(split.rows));
-        let mut stage = Stage { title, plan, tasks, splits, bucket_bytes, expected_bytes, last_operator };
+        let mut stage =
+            Stage { title, plan, tasks, splits, bucket_bytes, expected_bytes, last_operator, is_preliminary };
         // Different stages must draw different random numbers.
         stage.plan.seed = stage.fingerprint() as u64;
         Ok(self.runner.run(stage).await)

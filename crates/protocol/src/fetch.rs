@@ -7,6 +7,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
@@ -52,7 +53,7 @@ pub struct Want {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Part {
     /// Each piece is whole blocks.
-    Buckets(Range<u32>),
+    Buckets(Arc<[Range<u32>]>),
     /// The whole file, index and all, cut anywhere.
     File,
 }

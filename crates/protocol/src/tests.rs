@@ -85,7 +85,11 @@ fn control_messages_survive_fuzzing() {
 
 #[test]
 fn fetch_messages_survive_fuzzing() {
-    let wants = [Part::Buckets(3..900), Part::File].map(|part| Want { stage: 1, part, producers: vec![0, 70_000] });
+    let wants = [Part::Buckets(std::iter::once(3..900).collect()), Part::File].map(|part| Want {
+        stage: 1,
+        part,
+        producers: vec![0, 70_000],
+    });
     fuzz(vec![Request { token: Some("sesame".into()), log: 1, incarnation: 2, job: 3, wants: wants.into() }]);
     let pieces = [Some(End::Whole(7)), Some(End::Bad), None].map(|end| Piece { length: 300, end });
     fuzz(vec![Answer::Chunk(pieces.into()), Answer::Busy, Answer::Refused("no".into())]);
@@ -100,7 +104,11 @@ fn an_outsized_frame_is_refused_before_its_body_comes() {
 
 #[tokio::test]
 async fn the_largest_request_fits_a_frame() {
-    let want = Want { stage: u32::MAX, part: Part::Buckets(u32::MAX..u32::MAX), producers: vec![u32::MAX] };
+    let want = Want {
+        stage: u32::MAX,
+        part: Part::Buckets(std::iter::once(u32::MAX..u32::MAX).collect()),
+        producers: vec![u32::MAX],
+    };
     let request = Request { token: None, log: 0, incarnation: 0, job: 0, wants: vec![want; fetch::MAX_SEGMENTS] };
     fetch::Connection::new(Vec::new(), Duration::MAX).send(&request, &[]).await.unwrap();
 }

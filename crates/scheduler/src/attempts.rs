@@ -37,6 +37,13 @@ impl Scheduler {
         self.worker_mut(worker).attempts.get_mut(&task).expect("the attempt is live")
     }
 
+    pub(crate) fn handle_ready(&mut self, worker: WorkerId, id: AttemptId) {
+        if self.find_attempt(worker, id).is_some() {
+            self.attempt_mut(worker, id.task).is_ready = true;
+            self.set_blocked(worker, id.task, false);
+        }
+    }
+
     /// Returns the attempt's run, if it is on the books.
     pub(crate) fn start(&mut self, worker: WorkerId, id: AttemptId) -> Option<u32> {
         if let Some(run) = self.find_attempt(worker, id)?.run {
@@ -63,6 +70,8 @@ impl Scheduler {
         let Some(run) = self.start(worker, attempt) else { return self.discard(worker, id) };
         if product.input_digest != self.input_digest(id) {
             self.end(self.workers[&worker].attempts[&id], Ending::InputChanged);
+            // It may have prefetched a version that has since been replaced.
+            self.release_home(worker);
             return self.discard(worker, id);
         }
         if self.task(id).product.is_some_and(|old| old.digest != product.digest) {
@@ -79,7 +88,9 @@ impl Scheduler {
         if !was_finished && self.stage(id).is_finished() {
             self.commands.push(Command::StageFinished { job: id.job, stage: id.stage });
             self.reserve_slot(id.job);
+            self.release_inputs(id.job, id.stage);
         }
+        self.assign_homes_early(id);
         self.consider_copy(id, worker, product);
         for rival in self.attempts_at(id) {
             if rival.slow && self.now - rival.started_at > product.compute_ms * SLOW_FACTOR {
@@ -94,7 +105,7 @@ impl Scheduler {
         let mut void = BTreeSet::from([origin]);
         for stage in origin.stage + 1..self.jobs[&job].stages.len() as StageId {
             for index in 0..self.jobs[&job].stages[stage as usize].tasks.len() as u32 {
-                let has_void = |&Dependency { stage, ref producers }: &Dependency| {
+                let has_void = |&Dependency { stage, ref producers, .. }: &Dependency| {
                     let [start, end] = [producers.start, producers.end].map(|index| TaskId { job, stage, index });
                     void.range(start..end).next().is_some()
                 };

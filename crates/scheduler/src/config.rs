@@ -10,6 +10,8 @@ pub const HEARTBEAT_MS: Millis = 1_000;
 pub const MOST_OVERDUE_SOURCES: usize = 8;
 /// A task fails its job when this many worker processes have died under it. A death in company counts half.
 pub const MAX_DEATHS: u32 = 5;
+/// A prefetch waits until a source has about this much for it, so that a request costs little beside its bytes.
+pub const REQUEST_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -20,6 +22,8 @@ pub struct Config {
     /// No attempt is called slow before it has computed for this long.
     pub speculation_floor_ms: Millis,
     pub copies: Copies,
+    /// For comparison: prefetch nothing until the readers are planned, and then in bundles of up to eight tasks.
+    pub bundles_only: bool,
 }
 
 impl Config {
@@ -40,6 +44,12 @@ pub enum Copies {
 
 impl Default for Config {
     fn default() -> Self {
-        Config { grace_ms: 45_000, wait_out_silence: false, speculation_floor_ms: 5_000, copies: Copies::Selective }
+        Config {
+            grace_ms: 45_000,
+            wait_out_silence: false,
+            speculation_floor_ms: 5_000,
+            copies: Copies::Selective,
+            bundles_only: false,
+        }
     }
 }

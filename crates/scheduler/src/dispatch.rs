@@ -26,6 +26,12 @@ pub(crate) struct Market {
     pub crowded: Ranking<Reverse<Millis>>,
 }
 
+impl Market {
+    pub fn workers_with_a_free_slot(&self) -> usize {
+        self.offers.order.iter().take_while(|(offer, _)| offer.level < FULL).count()
+    }
+}
+
 /// Room on a worker. Equally loaded workers take turns, so that a retry lands somewhere else.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Offer {
@@ -76,14 +82,48 @@ impl Scheduler {
                 passed_over.clear();
                 continue;
             };
-            let blocker = self.blocker(ticket.task);
-            let worker = self.place(ticket).filter(|&it| blocker.is_none() || self.may_launch_blocked(ticket.task, it));
-            match (worker, blocker) {
-                (Some(worker), _) => self.launch(ticket, worker),
-                (None, Some(blocker)) => self.wait_for(ticket.task, blocker),
-                (None, None) => passed_over.push(ticket.task.job),
+            if !self.serve(ticket) {
+                passed_over.push(ticket.task.job);
             }
         }
+    }
+
+    /// Launches a task of the job whose queue `head` heads, or sets one aside until its input can be read. Returns
+    /// false if the job has no use for the room that there is.
+    fn serve(&mut self, head: Ticket) -> bool {
+        let (job, mut ticket) = (head.task.job, head);
+        if head.urgency == Urgency::Ordinary && self.jobs[&job].by_home.keys().any(Option::is_some) {
+            if let Some((ticket, home)) = self.next_at_home(head) {
+                self.launch(ticket, home);
+                self.claim_ahead(job, home);
+                return true;
+            }
+            let homeless = |this: &Self| this.jobs[&job].by_home.get(&None).and_then(BTreeSet::first).copied();
+            let thief = self.candidates(head).next();
+            let stolen = |this: &mut Self| thief.is_some_and(|thief| this.steal(job, thief)).then(|| homeless(this))?;
+            let Some(next) = homeless(self).or_else(|| stolen(self)) else { return false };
+            ticket = next;
+        }
+        let blocker = self.blocker(ticket.task);
+        match (self.place(ticket, blocker.is_some()), blocker) {
+            (Some(worker), _) => {
+                self.claim_bundle(ticket.task, worker);
+                self.launch(ticket, worker);
+                self.claim_ahead(job, worker);
+            }
+            (None, Some(blocker)) => self.wait_for(ticket.task, blocker),
+            (None, None) => return false,
+        }
+        true
+    }
+
+    /// The least loaded worker with room that is the home of one of the job's tasks, and the first of those.
+    fn next_at_home(&self, head: Ticket) -> Option<(Ticket, WorkerId)> {
+        self.candidates(head).find_map(|home| {
+            let ticket = *self.jobs[&head.task.job].by_home.get(&Some(home))?.first()?;
+            (self.may_launch_blocked(ticket.task, home) || self.blocker(ticket.task).is_none())
+                .then_some((ticket, home))
+        })
     }
 
     /// On a shared cluster, a small job does better to wait for whichever slot is free first. A large one must not,
@@ -95,16 +135,25 @@ impl Scheduler {
         ticket.urgency != Urgency::Spare && !is_choosy && !is_query
     }
 
-    fn place(&self, ticket: Ticket) -> Option<WorkerId> {
+    /// The workers that have room for a task like this one, from the least loaded.
+    fn candidates(&self, ticket: Ticket) -> impl Iterator<Item = WorkerId> {
         let limit = if self.may_queue_ahead(ticket) { u32::MAX } else { FULL };
         let offers = &self.market.offers.order;
         let slot_is_free = offers.first().is_some_and(|(best, _)| best.level < FULL);
         let kept = usize::from(slot_is_free && self.keeps_a_slot_from(ticket.task.job));
+        offers.iter().skip(kept).take_while(move |(offer, _)| offer.level < limit).map(|&(_, id)| id)
+    }
+
+    fn place(&self, ticket: Ticket, is_blocked: bool) -> Option<WorkerId> {
         let least_memory = self.least_memory(ticket.task);
-        let mut candidates = offers.iter().skip(kept).take_while(|(offer, _)| offer.level < limit).map(|&(_, id)| id);
+        let has_room = |id: &WorkerId| !is_blocked || self.may_launch_blocked(ticket.task, *id);
+        // Only a rerun that readers wait for is worth a search for room. Any other blocked task waits in the queue.
+        let mut candidates = self.candidates(ticket).filter(|id| ticket.urgency != Urgency::Blocking || has_room(id));
         let task = self.task(ticket.task);
         let avoids = |id: &WorkerId| task.setbacks.denied_on.contains(id) && !self.is_denied_everywhere(ticket.task);
-        candidates.find(|id| self.workers[id].memory >= least_memory && !task.runners.contains(id) && !avoids(id))
+        candidates
+            .find(|id| self.workers[id].memory >= least_memory && !task.runners.contains(id) && !avoids(id))
+            .filter(has_room)
     }
 
     /// A task that outgrew a worker goes to one that has what it asked for, or else to the largest.
@@ -127,6 +176,7 @@ impl Scheduler {
         }
         self.worker_mut(worker).last_launch = self.launches;
         let attempt = AttemptId { task, number: self.task(task).launches + 1 };
+        self.set_home(task, None);
         self.record(Record::TaskLaunched { attempt, worker });
         self.subscribe(worker, task);
         let rank = u64::from(urgency != Urgency::Blocking) << 63 | self.launches;
@@ -140,7 +190,11 @@ impl Scheduler {
             let may_move = |attempt: &Attempt| self.task(attempt.id.task).setbacks.denied_on.is_empty();
             let attempt = self.workers[&worker].next_to_start().filter(may_move)?;
             let pace = &self.stage(attempt.id.task).pace;
-            (pace.mean_ms().max(self.now - last_start) * pace.fetches >= pace.fetch_ms).then_some(attempt)
+            let (task, wait_ms) = (attempt.id.task, pace.mean_ms().max(self.now - last_start));
+            let is_worthwhile = wait_ms * pace.fetches >= pace.fetch_ms
+                && (self.home_of_input(task) != Some(worker) || wait_ms > self.move_ms(task))
+                && self.blocker(task).is_none();
+            is_worthwhile.then_some(attempt)
         };
         self.market.crowded.order.iter().find_map(worth_moving).map(|attempt| self.withdraw(attempt)).is_some()
     }

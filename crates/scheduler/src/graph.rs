@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use crate::homes::{Homes, SharedInputs};
 use crate::locations::Table;
 use crate::sums::{Demand, Sums};
 use crate::*;
@@ -23,6 +24,8 @@ pub(crate) struct Job {
 
     /// The tasks that should be launched, most urgent first.
     pub queue: BTreeSet<Ticket>,
+    /// Those of them that are of ordinary urgency, by their home. No list is empty.
+    pub by_home: BTreeMap<Option<WorkerId>, BTreeSet<Ticket>>,
     /// What this scheduler has ordered copied. A successor begins the budget anew.
     pub copied_bytes: u64,
     /// The attempts that are not blocked.
@@ -69,6 +72,8 @@ pub(crate) struct Stage {
     /// For some of those, the readers to look at again when it can.
     pub waiters: BTreeMap<u32, BTreeSet<TaskId>>,
     pub table: Table,
+    pub homes: Homes,
+    pub shared_inputs: SharedInputs,
 }
 
 /// Totals over a stage's attempts.
@@ -76,6 +81,7 @@ pub(crate) struct Stage {
 pub(crate) struct Pace {
     pub attempts: u64,
     pub input_bytes: u64,
+    pub output_bytes: u64,
     pub compute_ms: Millis,
     /// Over the attempts whose wait for their input is known.
     pub fetches: u64,
@@ -98,6 +104,8 @@ pub(crate) struct Task {
     /// Whether it counts in the demand on its inputs.
     pub hungry: bool,
     pub queued: Option<Urgency>,
+    /// The worker that it is kept for until its first launch, because that is prefetching its input.
+    pub home: Option<WorkerId>,
     /// The holder that readers are sent to.
     pub location: Option<WorkerId>,
 }
@@ -132,6 +140,8 @@ pub(crate) struct Attempt {
     pub stalled_ms: Millis,
     /// It waits for an output that cannot be read now, so it does not count against its worker or its job.
     pub blocked: bool,
+    /// Its worker has said that it has all its input, so it is not blocked whatever is lost.
+    pub is_ready: bool,
     /// Whether its task deserves a speculative attempt.
     pub slow: bool,
 }
@@ -145,9 +155,12 @@ impl Attempt {
 impl Job {
     /// Whether a stage of this shape reads only outputs that the job has.
     pub fn admits(&self, shape: &StageShape) -> bool {
-        shape.tasks.iter().flat_map(|task| &task.dependencies).all(|Dependency { stage, producers }| {
+        shape.tasks.iter().flat_map(|task| &task.dependencies).all(|Dependency { stage, producers, buckets }| {
             self.stages.get(*stage as usize).is_some_and(|stage| {
-                !stage.shape.durable && producers.start <= producers.end && producers.end as usize <= stage.tasks.len()
+                !stage.shape.durable
+                    && buckets.start <= buckets.end
+                    && producers.start <= producers.end
+                    && producers.end as usize <= stage.tasks.len()
             })
         })
     }
@@ -157,6 +170,8 @@ impl Stage {
     pub fn new(shape: Arc<StageShape>, lineage_ms: Millis) -> Self {
         let len = shape.tasks.len();
         Stage {
+            homes: Homes::default(),
+            shared_inputs: SharedInputs::of(&shape),
             shape,
             tasks: (0..len).map(|_| Task::default()).collect(),
             finished: 0,
@@ -236,7 +251,7 @@ impl Scheduler {
 
     /// A missing output that the task reads. It takes the last, because reruns tend to finish in order.
     pub(crate) fn blocker(&self, id: TaskId) -> Option<TaskId> {
-        self.shape(id).dependencies.iter().find_map(|&Dependency { stage, ref producers }| {
+        self.shape(id).dependencies.iter().find_map(|&Dependency { stage, ref producers, .. }| {
             let missing = &self.stage(TaskId { stage, ..id }).missing;
             missing.range(producers.clone()).next_back().map(|&index| TaskId { stage, index, ..id })
         })

@@ -175,6 +175,7 @@ impl Scheduler {
     fn forget_connection(&mut self, id: WorkerId) {
         self.unsubscribe(id);
         self.stragglers.forget_reports(id);
+        self.release_home(id);
         self.copies.retain(|_, copy| copy.to != id);
     }
 

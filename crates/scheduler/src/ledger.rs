@@ -104,6 +104,7 @@ impl Scheduler {
             started_at: 0,
             stalled_ms: 0,
             blocked: false,
+            is_ready: false,
             slow: false,
         };
         self.involve(worker, id.task).attempts.insert(id.task, attempt);
@@ -143,6 +144,7 @@ impl Scheduler {
         stage.set_product(id, Some(product));
         stage.pace.attempts += 1;
         stage.pace.input_bytes += stage.shape.tasks[id.index as usize].input_bytes;
+        stage.pace.output_bytes += product.bytes;
         stage.pace.compute_ms += product.compute_ms;
         if !stage.shape.durable {
             self.job_mut(id.job).shuffle_bytes += if is_new { product.bytes } else { 0 };

@@ -5,8 +5,9 @@
 //!
 //! Read `need` first: it holds the one rule of recovery. `graph` and `ledger` keep the facts that the rule works on,
 //! `health` and `stragglers` say which workers count, and `dispatch` hands out what the rule queued: by the jobs'
-//! `shares`, but for an `express` lane. `attempts`, `outputs` and `locations` deal with what comes of it. The tests are
-//! in `reweave-simulator`, whose `scenarios` show all of this at work.
+//! `shares`, but for an `express` lane, and to the `homes` that have prefetched the input. `attempts`, `outputs` and
+//! `locations` deal with what comes of it. The tests are in `reweave-simulator`, whose `scenarios` show all of this at
+//! work.
 //!
 //! # What the coordinator around it must do
 //!
@@ -28,6 +29,7 @@ mod dispatch;
 mod express;
 mod graph;
 mod health;
+mod homes;
 mod ledger;
 mod locations;
 mod need;
@@ -127,6 +129,7 @@ impl Scheduler {
         self.handle_sign_of_life(worker);
         match news {
             News::Heartbeat(heartbeat) => self.handle_heartbeat(worker, heartbeat),
+            News::Ready(attempt) => self.handle_ready(worker, attempt),
             News::Computing(attempt) => _ = self.start(worker, attempt),
             News::Finished(attempt, product) => {
                 self.finish(worker, attempt, product);
@@ -163,6 +166,7 @@ impl Scheduler {
         }
         let is_empty = shape.tasks.is_empty();
         self.record(Record::StagePlanned { job, stage, shape });
+        self.send_tasks_home(job, stage);
         if is_empty {
             self.commands.push(Command::StageFinished { job, stage });
         }

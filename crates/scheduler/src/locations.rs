@@ -12,6 +12,9 @@ type Entry = (u32, Option<WorkerId>);
 
 /// A whole table is sent with corrections, until they reach one entry in this many.
 const ENTRIES_PER_CORRECTION: usize = 32;
+/// While only prefetches follow a table, its changes gather until there is one for this many subscribers. Otherwise
+/// the messages would be tasks times workers.
+const SUBSCRIBERS_PER_CHANGE: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Table {
@@ -41,19 +44,23 @@ impl Scheduler {
 
     /// Brings the worker's tables up to date for every stage that `reader` reads.
     pub(crate) fn subscribe(&mut self, worker: WorkerId, reader: TaskId) {
-        let (job, shape) = (reader.job, self.stage(reader).shape.clone());
-        for &Dependency { stage, .. } in &shape.tasks[reader.index as usize].dependencies {
-            self.publish(job, stage);
-            let input = &mut self.job_mut(job).stages[stage as usize];
-            if input.table.subscribers.insert(worker) {
-                let list = || (0..).zip(input.tasks.iter().map(|task| task.location)).collect();
-                let whole = input.table.whole.get_or_insert_with(list).clone();
-                let current = |&index: &u32| (index, input.tasks[index as usize].location);
-                let corrections: Arc<[Entry]> = input.table.outdated.iter().map(current).collect();
-                self.order(worker, Order::Locations { job, stage, changes: whole });
-                if !corrections.is_empty() {
-                    self.order(worker, Order::Locations { job, stage, changes: corrections });
-                }
+        let shape = self.stage(reader).shape.clone();
+        for input in &shape.tasks[reader.index as usize].dependencies {
+            self.subscribe_to_stage(worker, reader.job, input.stage);
+        }
+    }
+
+    pub(crate) fn subscribe_to_stage(&mut self, worker: WorkerId, job: JobId, stage: StageId) {
+        self.publish(job, stage);
+        let input = &mut self.job_mut(job).stages[stage as usize];
+        if input.table.subscribers.insert(worker) {
+            let list = || (0..).zip(input.tasks.iter().map(|task| task.location)).collect();
+            let whole = input.table.whole.get_or_insert_with(list).clone();
+            let current = |&index: &u32| (index, input.tasks[index as usize].location);
+            let corrections: Arc<[Entry]> = input.table.outdated.iter().map(current).collect();
+            self.order(worker, Order::Locations { job, stage, changes: whole });
+            if !corrections.is_empty() {
+                self.order(worker, Order::Locations { job, stage, changes: corrections });
             }
         }
     }
@@ -78,9 +85,13 @@ impl Scheduler {
     }
 
     pub(crate) fn publish_all(&mut self) {
-        let jobs: Vec<(JobId, usize)> = self.jobs.iter().map(|(&id, job)| (id, job.stages.len())).collect();
-        for (job, stages) in jobs {
-            (0..stages as StageId).for_each(|stage| self.publish(job, stage));
+        let is_due = |stage: &graph::Stage| {
+            stage.has_readers || stage.table.changed.len() * SUBSCRIBERS_PER_CHANGE >= stage.table.subscribers.len()
+        };
+        let mut due = Vec::new();
+        for (&id, job) in &self.jobs {
+            due.extend((0..).zip(&job.stages).filter(|(_, stage)| is_due(stage)).map(|(stage, _)| (id, stage)));
         }
+        due.into_iter().for_each(|(job, stage)| self.publish(job, stage));
     }
 }

@@ -9,7 +9,7 @@
 
 use std::cmp::Reverse;
 
-use crate::graph::{Attempt, Ticket, Urgency};
+use crate::graph::{Attempt, Job, Ticket, Urgency};
 use crate::health::Reach;
 use crate::*;
 
@@ -57,8 +57,9 @@ impl Scheduler {
             if is_missing && attempt.has_started() {
                 continue;
             }
-            if wants_another && (blocker.is_none() || self.has_room_to_block(attempt)) {
-                self.set_blocked(attempt.worker, id, blocker.is_some());
+            let is_blocked = blocker.is_some() && !attempt.is_ready;
+            if wants_another && (!is_blocked || self.has_room_to_block(attempt)) {
+                self.set_blocked(attempt.worker, id, is_blocked);
             } else {
                 self.withdraw(attempt);
             }
@@ -116,7 +117,7 @@ impl Scheduler {
         }
         let shape = self.stage(id).shape.clone();
         let job = self.jobs.get_mut(&id.job).expect("the job is live");
-        for Dependency { stage, producers } in &shape.tasks[id.index as usize].dependencies {
+        for Dependency { stage, producers, .. } in &shape.tasks[id.index as usize].dependencies {
             let input = &mut job.stages[*stage as usize];
             let affected = input.demand.change(producers, hungry, &input.missing);
             self.stale_tasks.extend(affected.into_iter().map(|index| TaskId { job: id.job, stage: *stage, index }));
@@ -146,15 +147,22 @@ impl Scheduler {
         }
     }
 
-    fn set_queued(&mut self, task: TaskId, urgency: Option<Urgency>) {
+    pub(crate) fn set_queued(&mut self, task: TaskId, urgency: Option<Urgency>) {
         let old = std::mem::replace(&mut self.task_mut(task).queued, urgency);
         let size = Reverse(self.shape(task).input_bytes.checked_ilog2());
-        let queue = &mut self.job_mut(task.job).queue;
-        if let Some(urgency) = old {
-            queue.remove(&Ticket { urgency, size, task });
+        let home = self.task(task).home;
+        let Job { queue, by_home, .. } = self.job_mut(task.job);
+        if let Some(ticket) = old.map(|urgency| Ticket { urgency, size, task }) {
+            queue.remove(&ticket);
+            if by_home.get_mut(&home).is_some_and(|tickets| tickets.remove(&ticket) && tickets.is_empty()) {
+                by_home.remove(&home);
+            }
         }
-        if let Some(urgency) = urgency {
-            queue.insert(Ticket { urgency, size, task });
+        if let Some(ticket) = urgency.map(|urgency| Ticket { urgency, size, task }) {
+            queue.insert(ticket);
+            if ticket.urgency == Urgency::Ordinary {
+                by_home.entry(home).or_default().insert(ticket);
+            }
         }
     }
 }

@@ -10,7 +10,7 @@ use crate::health::Reach;
 use crate::*;
 
 /// What a copy moves for a millisecond of CPU, both ends together.
-const COPY_BYTES_PER_MS: u64 = 100_000;
+pub(crate) const COPY_BYTES_PER_MS: u64 = 100_000;
 /// Few outputs are ever lost, so a copy must be this many times cheaper than a rerun.
 const COPY_ADVANTAGE: u64 = 20;
 /// A rerun shorter than this is nothing beside the time it takes to notice the loss.
@@ -173,6 +173,7 @@ impl Scheduler {
         }
         if is_full {
             self.withdraw_unstarted(id);
+            self.release_home(id);
             self.settle();
             let outputs = self.workers[&id].outputs.iter().copied();
             for task in outputs.filter(|&task| !self.stage(task).needs(task.index)).collect::<Vec<_>>() {

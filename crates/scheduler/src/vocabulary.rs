@@ -29,11 +29,12 @@ pub struct AttemptId {
     pub number: u32,
 }
 
-/// The tasks of an earlier stage whose outputs a task reads.
+/// What a task reads of an earlier stage: these buckets of these tasks' outputs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dependency {
     pub stage: StageId,
     pub producers: Range<u32>,
+    pub buckets: Range<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,11 +45,15 @@ pub struct TaskShape {
 }
 
 /// All that the scheduler knows of a stage.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StageShape {
     pub tasks: Vec<TaskShape>,
     /// Whether the results outlive the workers, in storage or in the job log. If not, they are on workers' disks.
     pub durable: bool,
+    /// How many buckets each output has, or 0 if the tasks do not agree in that.
+    pub buckets: u32,
+    /// Whether it only prepares for a later stage that reads the same input again, as a sampling stage does.
+    pub is_preliminary: bool,
 }
 
 /// What an attempt made.
@@ -67,6 +72,12 @@ pub struct Product {
 pub fn input_term(stage: StageId, producer: u32, digest: Digest) -> Digest {
     let mixed = (digest ^ (u64::from(stage) << 32 | u64::from(producer))).wrapping_mul(0x9E37_79B9_7F4A_7C15);
     (mixed ^ mixed >> 29).wrapping_add(1)
+}
+
+/// One dependency's part of [`Product::input_digest`], from the sums of the ranges of buckets in which it was fetched.
+/// They differ if a producer's output was replaced between two fetches, and then the result matches neither version.
+pub fn agreed_digest(sums: impl IntoIterator<Item = Digest>) -> Digest {
+    sums.into_iter().reduce(|all, next| if all == next { all } else { input_term(0, 0, all ^ next) }).unwrap_or(0)
 }
 
 /// Why an attempt failed, sorted by remedy.
@@ -122,6 +133,8 @@ pub struct Heartbeat {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum News {
     Heartbeat(Heartbeat),
+    /// The attempt has all that it reads from other tasks, so no loss can hold it up any more.
+    Ready(AttemptId),
     /// The attempt has all its input, and took a slot.
     Computing(AttemptId),
     Finished(AttemptId, Product),
@@ -177,6 +190,20 @@ pub enum Order {
         job: JobId,
         stage: StageId,
         changes: std::sync::Arc<[(u32, Option<WorkerId>)]>,
+    },
+    /// Fetch these inputs in the background, and keep them for the attempts that will read them. They are kept until
+    /// they are released, the job ends or the connection does.
+    Prefetch {
+        job: JobId,
+        inputs: Vec<Dependency>,
+        rank: u64,
+        /// While the producers are still running: about how large the inputs will be in the end.
+        expected_bytes: Option<u64>,
+    },
+    /// Delete what was prefetched of this stage's outputs.
+    Release {
+        job: JobId,
+        stage: StageId,
     },
     Copy {
         task: TaskId,

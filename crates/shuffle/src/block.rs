@@ -1,4 +1,4 @@
-//! A block's frame: `length: u32, checksum: u32`, then the number of rows and the columns.
+//! A block's frame: `length: u32, checksum: u32`, then its bucket, the number of rows and the columns.
 
 use std::ops::Range;
 
@@ -6,7 +6,7 @@ use arrow::error::ArrowError;
 use twox_hash::XxHash3_64;
 
 use crate::column::{Column, Scratch};
-use crate::integers::put;
+use crate::integers::{Cursor, put};
 
 const HEADER_BYTES: usize = 8;
 pub const MAX_ROWS: usize = 8192;
@@ -22,10 +22,10 @@ impl From<Corrupt> for ArrowError {
 }
 
 /// Appends the given rows as one block, and returns its hash.
-pub fn encode(columns: &[Column], rows: Range<usize>, scratch: &mut Scratch, out: &mut Vec<u8>) -> u64 {
+pub fn encode(bucket: u32, columns: &[Column], rows: Range<usize>, scratch: &mut Scratch, out: &mut Vec<u8>) -> u64 {
     let start = out.len();
     out.extend([0; HEADER_BYTES]);
-    put(out, rows.len());
+    put(out, (bucket, rows.len()));
     columns.iter().for_each(|column| column.encode(rows.clone(), scratch, out));
     let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
     let hash = XxHash3_64::oneshot(body);
@@ -46,12 +46,29 @@ pub fn split_first<'a>(bytes: &mut &'a [u8]) -> Option<(u32, &'a [u8])> {
 /// Checks that `blocks` is whole, undamaged blocks from end to end.
 pub fn verify(mut blocks: &[u8]) -> Result<(), Corrupt> {
     while !blocks.is_empty() {
-        let (checksum, body) = split_first(&mut blocks).ok_or(Corrupt)?;
-        if XxHash3_64::oneshot(body) as u32 != checksum {
-            return Err(Corrupt);
-        }
+        split_verified(&mut blocks)?;
     }
     Ok(())
+}
+
+/// Checks the blocks as [`verify`] does, and returns each stretch of them that is of one bucket, with that bucket.
+pub fn split_by_bucket(blocks: &[u8]) -> Result<Vec<(u32, Range<usize>)>, Corrupt> {
+    let (mut stretches, mut rest) = (Vec::<(u32, Range<usize>)>::new(), blocks);
+    while !rest.is_empty() {
+        let start = blocks.len() - rest.len();
+        let bucket = Cursor(split_verified(&mut rest)?).take()?;
+        let end = blocks.len() - rest.len();
+        match stretches.last_mut() {
+            Some((last, stretch)) if *last == bucket => stretch.end = end,
+            _ => stretches.push((bucket, start..end)),
+        }
+    }
+    Ok(stretches)
+}
+
+fn split_verified<'a>(blocks: &mut &'a [u8]) -> Result<&'a [u8], Corrupt> {
+    let (checksum, body) = split_first(blocks).ok_or(Corrupt)?;
+    if XxHash3_64::oneshot(body) as u32 == checksum { Ok(body) } else { Err(Corrupt) }
 }
 
 /// The length of the longest prefix that is whole blocks.

@@ -12,7 +12,8 @@
 //! Invariant: the same batches give the same bytes. So an output's digest is a hash of its blocks, and a row's
 //! position in a [`Read`] names that row for good.
 //!
-//! Moving the bytes is the worker's business. It needs only [`Output`], [`verify`] and [`whole_blocks`].
+//! Moving the bytes is the worker's business. It needs only [`Output`], [`verify`], [`split_by_bucket`] and
+//! [`whole_blocks`].
 
 mod block;
 mod column;
@@ -27,7 +28,7 @@ mod writer;
 
 use std::ops::Range;
 
-pub use block::{Corrupt, verify, whole_blocks};
+pub use block::{Corrupt, split_by_bucket, verify, whole_blocks};
 pub use column::typical_width;
 pub use output::Output;
 pub use reader::{Reader, Staged};
@@ -35,7 +36,7 @@ pub use routing::{Cut, MAX_BUCKETS, Point, Routing, SortKey, Spread, encode_orde
 use serde::{Deserialize, Serialize};
 pub use writer::{Census, MAX_SAMPLED_ORDER_BYTES, Sample, Writer};
 
-/// Some of the rows that a stage wrote: these buckets of these producers, in producer order.
+/// Some of the rows that a stage wrote: these buckets of these producers, by bucket and then by producer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
     pub stage: u32,

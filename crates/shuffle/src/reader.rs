@@ -13,7 +13,7 @@ use crate::column::{ColumnDecoder, has_fixed_size};
 use crate::integers::Cursor;
 use crate::{Corrupt, block};
 
-/// One [`Read`](crate::Read)'s verified data, in producer order. Each item is whole blocks.
+/// One [`Read`](crate::Read)'s verified data, in its order. Each item is whole blocks.
 pub type Staged = Box<dyn Iterator<Item = io::Result<Bytes>> + Send>;
 
 const BATCH_ROWS: usize = 6144;
@@ -73,7 +73,7 @@ impl Reader {
     fn decode_block(&mut self) -> Result<usize, Corrupt> {
         let mut rest = &self.chunk[..];
         let mut body = Cursor(block::split_first(&mut rest).ok_or(Corrupt)?.1);
-        let rows = body.take::<usize>()?;
+        let (_bucket, rows) = body.take::<(u32, usize)>()?;
         if rows > block::MAX_ROWS {
             return Err(Corrupt);
         }

@@ -132,7 +132,7 @@ impl<'a, W: Write> Writer<'a, W> {
             }
             while start < end {
                 let block_end = sizes.block_end(start..end.min(start + block::MAX_ROWS));
-                let hash = block::encode(&columns, start..block_end, &mut scratch, &mut encoded);
+                let hash = block::encode(bucket as u32, &columns, start..block_end, &mut scratch, &mut encoded);
                 self.index.blocks_hash = mix(self.index.blocks_hash ^ hash);
                 start = block_end;
                 if encoded.len() >= WRITE_BYTES {

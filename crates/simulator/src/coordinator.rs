@@ -111,7 +111,7 @@ impl World<'_> {
         }
         // In engines that do this, the readers that were fetching fail and start over.
         for id in 0..self.workers.len() as WorkerId {
-            self.worker(id).attempts.retain(|_, attempt| attempt.wants.is_empty());
+            self.worker(id).attempts.retain(|_, attempt| attempt.is_ready);
             self.break_link(id);
         }
     }

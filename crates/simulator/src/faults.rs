@@ -116,7 +116,7 @@ impl World<'_> {
                 let mut attempts = self.workers[id as usize].attempts.iter_mut();
                 if let Some((id, attempt)) = attempts.find(|(id, _)| !self.setup.shape(id.task).dependencies.is_empty())
                 {
-                    attempt.input_digest ^= self.random.random::<Digest>();
+                    attempt.gathering.digest ^= self.random.random::<Digest>();
                     self.oracle.excuse_misreading(id.task);
                 }
             }
@@ -131,7 +131,9 @@ impl World<'_> {
         self.oracle.note_absence(id, ms);
         let worker = &mut self.workers[id as usize];
         worker.stalled_until = self.now + ms;
-        worker.attempts.values_mut().for_each(|attempt| attempt.due += ms);
+        for attempt in worker.attempts.values_mut() {
+            (attempt.due, attempt.gathering.due) = (attempt.due + ms, attempt.gathering.due + ms);
+        }
     }
 
     fn cut_off(&mut self, id: WorkerId, cut: Cut, ms: Millis, living: &[WorkerId]) {

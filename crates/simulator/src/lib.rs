@@ -15,6 +15,7 @@ mod machines;
 mod memory;
 mod oracle;
 mod play;
+mod prefetch;
 pub mod replay;
 pub mod seeds;
 mod sickness;

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use reweave_scheduler::*;
 
 use crate::locations::{TableId, Want};
+use crate::prefetch::SharedPrefetch;
 use crate::sickness::Condition;
 
 #[derive(Default)]
@@ -59,11 +60,14 @@ pub struct Worker {
     /// Counts the changes to the disk that can make a read fail.
     pub deletions: u64,
     pub tables: BTreeMap<(JobId, StageId), TableId>,
+    pub prefetches: Vec<SharedPrefetch>,
     /// The sources that fail or keep it waiting, and since when.
     pub failing: BTreeMap<WorkerId, Millis>,
     pub reported: BTreeSet<WorkerId>,
     pub copies: Vec<(Millis, TaskId, WorkerId)>,
+    /// When the transfers for attempts and copies will have ended, and when those for prefetches will have too.
     pub network_free_at: Millis,
+    pub prefetching_until: Millis,
     /// What copies and contention took, by which the next task is late.
     pub debt_ms: Millis,
 }
@@ -76,11 +80,25 @@ pub struct Output {
 
 pub struct Attempt {
     pub rank: u64,
-    /// When its transfer ends or, once it computes, when it is done.
+    /// What it fetches for itself.
+    pub gathering: Gathering,
+    /// For each of its other inputs, the prefetches that hold it between them. Empty once it is ready.
+    pub prefetched: Vec<Vec<SharedPrefetch>>,
+    pub is_ready: bool,
+    pub started_at: Option<Millis>,
+    /// When it is done, once it computes.
+    pub due: Millis,
+}
+
+/// Input on its way to a worker.
+pub struct Gathering {
+    /// When its transfer ends, if every source answers.
     pub due: Millis,
     pub wants: Vec<Want>,
-    pub input_digest: Digest,
-    pub started_at: Option<Millis>,
+    /// What it reads of each producer, on average.
+    pub segment_bytes: u64,
+    /// Of what has been read so far.
+    pub digest: Digest,
 }
 
 #[derive(Clone)]

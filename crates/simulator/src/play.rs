@@ -2,6 +2,7 @@
 
 use reweave_scheduler::*;
 
+use crate::machines::Worker;
 use crate::world::{Alarm, PULSE_MS, World};
 use crate::{Outcome, Violation};
 
@@ -32,7 +33,8 @@ impl World<'_> {
 
     fn is_tidy(&self) -> bool {
         let holds_nothing = |worker: &WorkerStatus| worker.outputs + worker.attempts == 0;
-        self.workers.iter().all(|worker| worker.death.is_some() || worker.disk.is_empty() && worker.attempts.is_empty())
+        let is_empty = |it: &Worker| it.disk.is_empty() && it.attempts.is_empty() && it.prefetches.is_empty();
+        self.workers.iter().all(|worker| worker.death.is_some() || is_empty(worker))
             && self.coordinator.scheduler.as_ref().is_some_and(|it| it.workers().iter().all(holds_nothing))
     }
 

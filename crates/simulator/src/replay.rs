@@ -51,6 +51,7 @@ struct Planned {
 struct Read {
     stage: StageId,
     producers: (u32, u32),
+    partitions: (u32, u32),
 }
 
 /// Workers of one slot that talk over loopback, with the job log in a folder.
@@ -92,12 +93,28 @@ fn setup(events: &str) -> Setup {
             _ => {}
         }
     }
+    (0..stages.len()).for_each(|id| infer_buckets(&mut stages, id));
     Setup::calm(workers.len() as u32, vec![Job::new(stages)])
+}
+
+/// The events show how a stage's output is divided, and whether its input is read again, only through later stages.
+fn infer_buckets(stages: &mut [Stage], id: usize) {
+    let inputs =
+        |stage: &Stage| stage.shape.tasks.iter().flat_map(|task| task.dependencies.clone()).collect::<Vec<_>>();
+    let later: Vec<Dependency> = stages[id + 1..].iter().flat_map(inputs).collect();
+    let own: BTreeSet<StageId> = inputs(&stages[id]).iter().map(|input| input.stage).collect();
+    let shape = stages[id].shape_mut();
+    shape.buckets = later.iter().filter(|it| it.stage as usize == id).map(|it| it.buckets.end).max().unwrap_or(0);
+    shape.is_preliminary = later.iter().any(|input| own.contains(&input.stage));
 }
 
 impl Planned {
     fn shape(&self) -> TaskShape {
-        let dependency = |read: &Read| Dependency { stage: read.stage, producers: read.producers.0..read.producers.1 };
+        let dependency = |&Read { stage, producers, partitions }: &Read| Dependency {
+            stage,
+            producers: producers.0..producers.1,
+            buckets: partitions.0..partitions.1,
+        };
         let input_bytes = if self.reads.is_empty() { self.input_bytes } else { self.input_bytes / PACKING };
         TaskShape { dependencies: self.reads.iter().map(dependency).collect(), input_bytes }
     }

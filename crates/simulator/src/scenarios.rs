@@ -106,6 +106,10 @@ impl Player {
                 self.talking.clear();
             }
 
+            ["ready", attempt] => {
+                let attempt = self.attempt(attempt);
+                self.tell(Event::News(self.attempts[&attempt].0, News::Ready(attempt)));
+            }
             ["start", attempt] => self.start(self.attempt(attempt)),
             ["finish", "all", "of", stage] => self.finish_all(stage),
             ["finish", attempt] => self.finish(self.attempt(attempt), 0, 100, 1_000_000),
@@ -200,18 +204,26 @@ impl Player {
     }
 
     /// The words are `durable`, `growing` (each task is ten times the last), and `reads STAGE` or `follows STAGE`
-    /// (each task reads all of it, or only the task of its own number).
+    /// (each task reads all of it, or only the task of its own number). With `buckets N`, its readers divide that
+    /// many buckets between them. A `preliminary` stage's input will be read again.
     fn plan(&mut self, name: &str, tasks: u32, words: &[&str]) {
         let task = |index: u32| {
             let dependencies = words.windows(2).filter(|pair| ["reads", "follows"].contains(&pair[0])).map(|pair| {
                 let (_, _, stage, shape) = self.stages.iter().find(|stage| stage.0 == pair[1]).unwrap();
                 let producers = if pair[0] == "reads" { 0..shape.tasks.len() as u32 } else { index..index + 1 };
-                Dependency { stage: *stage, producers }
+                let width = shape.buckets / tasks;
+                let buckets = if width > 0 { index * width..(index + 1) * width } else { 0..1 };
+                Dependency { stage: *stage, producers, buckets }
             });
             let input_bytes = if words.contains(&"growing") { 10u64.pow(index) } else { 1 };
             TaskShape { dependencies: dependencies.collect(), input_bytes }
         };
-        let shape = Arc::new(StageShape { tasks: (0..tasks).map(task).collect(), durable: words.contains(&"durable") });
+        let shape = Arc::new(StageShape {
+            tasks: (0..tasks).map(task).collect(),
+            durable: words.contains(&"durable"),
+            buckets: words.windows(2).find(|pair| pair[0] == "buckets").map_or(0, |pair| pair[1].parse().unwrap()),
+            is_preliminary: words.contains(&"preliminary"),
+        });
         let stage = self.stages.iter().filter(|stage| stage.1 == self.job).count() as StageId;
         self.stages.push((name.into(), self.job, stage, shape.clone()));
         self.tell(Event::StagePlanned { job: self.job, stage, shape });
@@ -307,6 +319,12 @@ impl Player {
                 Order::Abort(it) => format!("abort {} on w{id}", attempt(it)),
                 Order::Copy { task: it, from } => format!("copy {} from w{from} to w{id}", task(it)),
                 Order::Drop(it) => format!("drop {} on w{id}", task(it)),
+                Order::Prefetch { job, inputs, .. } => {
+                    let list =
+                        inputs.iter().map(|it| format!("buckets {:?} of {}", it.buckets, stage_name(*job, it.stage)));
+                    format!("w{id} prefetches {}", list.collect::<Vec<_>>().join(", "))
+                }
+                Order::Release { job, stage } => format!("w{id} releases {}", stage_name(*job, *stage)),
                 Order::Leave => format!("w{id} may leave"),
                 Order::Locations { job, stage, changes } if self.shows_locations => {
                     let place = |holder: Option<WorkerId>| holder.map_or("nowhere".into(), |id| format!("on w{id}"));

@@ -36,6 +36,10 @@ pub fn check(seeds: Range<u64>) -> Vec<(u64, Violation)> {
     broken
 }
 
+/// From this seed on, each task reads buckets of its own, so that workers prefetch for it. One in three of
+/// these has a sick worker.
+pub const FIRST_WITH_BUCKETS: u64 = 1_000_000_000;
+
 pub fn setup(seed: u64) -> Setup {
     let random = &mut StdRng::seed_from_u64(seed);
     let jobs = (0..random.random_range(1..=3)).map(|_| job(random)).collect();
@@ -57,14 +61,31 @@ pub fn setup(seed: u64) -> Setup {
         let (time, kind) = (random.random_range(0..span), pick(random, &kinds));
         add_fault(&mut setup, random, time, kind);
     }
-    if seed >= FIRST_SICK_SEED {
+    if seed >= FIRST_SICK_SEED && (seed < FIRST_WITH_BUCKETS || seed.is_multiple_of(3)) {
         add_sickness(&mut setup, random, span);
     }
     if setup.faults.iter().any(|(_, fault)| matches!(fault, Fault::Slow)) {
         // At worst one worker is left to do it all, and that one is ten times too slow.
         setup.deadline_ms += 10 * work;
     }
+    if seed >= FIRST_WITH_BUCKETS {
+        setup.jobs.iter_mut().flat_map(|job| &mut job.stages).for_each(|stage| divide_into_buckets(stage, random));
+    }
     setup
+}
+
+fn divide_into_buckets(stage: &mut Stage, random: &mut StdRng) {
+    const BUCKETS: u32 = 24;
+    let shape = stage.shape_mut();
+    (shape.buckets, shape.is_preliminary) = (BUCKETS, random.random_bool(0.3));
+    let count = shape.tasks.len() as u32;
+    for (index, task) in (0..).zip(&mut shape.tasks) {
+        for input in &mut task.dependencies {
+            // Now and then tasks share a bucket, as the slices of a hot one do.
+            let own = BUCKETS * index / count..BUCKETS * (index + 1) / count;
+            input.buckets = if random.random_bool(0.1) { 0..1 } else { own };
+        }
+    }
 }
 
 fn pick<T: Copy>(random: &mut StdRng, choices: &[T]) -> T {
@@ -150,7 +171,7 @@ fn stage(random: &mut StdRng, earlier: &[Stage], durable: bool) -> Stage {
             let len = input.work.len() as u32;
             let start = if sliced { random.random_range(0..len) } else { 0 };
             let end = if sliced { random.random_range(start..=len) } else { len };
-            random.random_bool(0.95).then_some(Dependency { stage, producers: start..end })
+            random.random_bool(0.95).then_some(Dependency { stage, producers: start..end, buckets: 0..1 })
         });
         let dependencies = dependencies.collect();
         // One task in ten is large, and rightly slow.

@@ -85,7 +85,8 @@ fn a_host_that_vanishes_under_2000_reducers_causes_no_storm() {
         (TaskShape { dependencies, input_bytes: 20_000_000 }, Work { compute_ms: 500, ..Work::default() })
     };
     let maps = Stage::new(false, (0..1_000).map(|_| task(Vec::new())));
-    let reducers = Stage::new(true, (0..2_000).map(|_| task(vec![Dependency { stage: 0, producers: 0..1_000 }])));
+    let reducers =
+        Stage::new(true, (0..2_000).map(|_| task(vec![Dependency { stage: 0, producers: 0..1_000, buckets: 0..1 }])));
     let mut setup =
         Setup { slots: 10, ..Setup::calm(100, vec![Job { submit_at: 100, ..Job::new(vec![maps, reducers]) }]) };
     setup.config.copies = Copies::None;
@@ -110,7 +111,11 @@ fn a_takeover_or_thirty_losses_cost_a_few_looks_at_each_task() {
     let slice = |index: u32| if index.is_multiple_of(2) { 0..maps / 2 + index } else { maps / 2 + index - 1..maps };
     let stages = vec![
         Stage::new(false, (0..maps).map(|index| task(Vec::new(), index))),
-        Stage::new(true, (0..readers).map(|index| task(vec![Dependency { stage: 0, producers: slice(index) }], index))),
+        Stage::new(
+            true,
+            (0..readers)
+                .map(|index| task(vec![Dependency { stage: 0, producers: slice(index), buckets: 0..1 }], index)),
+        ),
     ];
     let calm = Setup::calm(200, vec![Job::new(stages)]);
     let half_way = run(&calm).unwrap().wall_ms[&0] - 800;

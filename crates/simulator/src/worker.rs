@@ -59,6 +59,7 @@ impl World<'_> {
     fn connect(&mut self, id: WorkerId) {
         self.serial += 1;
         let link = Link { number: self.serial, ..Link::default() };
+        self.release(id, |_| true);
         let worker = self.worker(id);
         worker.link = Some(link);
         worker.tables.clear();
@@ -108,17 +109,17 @@ impl World<'_> {
     fn obey(&mut self, id: WorkerId, order: Order) {
         match order {
             Order::Launch { attempt, rank, .. } => {
-                let shape = self.setup.shape(attempt.task);
-                let wants = self.wants(id, attempt.task);
-                let due = self.transfer(id, if wants.is_empty() { 0 } else { shape.input_bytes }, wants.len());
-                self.worker(id)
-                    .attempts
-                    .insert(attempt, Attempt { rank, due, wants, input_digest: 0, started_at: None });
+                let launched = self.new_attempt(id, attempt.task, rank);
+                self.worker(id).attempts.insert(attempt, launched);
             }
+            Order::Prefetch { job, inputs, expected_bytes, .. } => {
+                self.prefetch(id, job, &inputs, expected_bytes.is_some())
+            }
+            Order::Release { job, stage } => self.release(id, |it| (it.job, it.input.stage) == (job, stage)),
             Order::Abort(attempt) => _ = self.stop(id, attempt),
             Order::Locations { job, stage, changes } => self.relocate(id, job, stage, changes),
             Order::Copy { task, from } => {
-                let due = self.transfer(id, self.setup.work(task).output_bytes, 1);
+                let due = self.transfer(id, self.setup.work(task).output_bytes, 1, false);
                 self.worker(id).copies.push((due, task, from));
             }
             Order::Drop(task) => {
@@ -130,15 +131,20 @@ impl World<'_> {
         }
     }
 
-    /// Transfers take turns. Returns when this one ends.
-    fn transfer(&mut self, id: WorkerId, bytes: u64, sources: usize) -> Millis {
+    /// Transfers take turns, but a prefetch lets all others go first. Returns when this one ends.
+    pub fn transfer(&mut self, id: WorkerId, bytes: u64, sources: usize, is_prefetch: bool) -> Millis {
         if bytes == 0 {
             return self.now;
         }
-        let takes_ms = bytes / self.setup.bytes_per_ms + sources as u64 * self.setup.request_us / 1_000;
-        let due = self.now.max(self.worker(id).network_free_at) + takes_ms;
-        self.worker(id).network_free_at = due;
-        self.worker(id).condition.count_transfer(bytes);
+        let (now, takes_ms) =
+            (self.now, bytes / self.setup.bytes_per_ms + sources as u64 * self.setup.request_us / 1_000);
+        let worker = self.worker(id);
+        worker.prefetching_until = now.max(worker.prefetching_until) + takes_ms;
+        if !is_prefetch {
+            worker.network_free_at = now.max(worker.network_free_at) + takes_ms;
+        }
+        let due = if is_prefetch { worker.prefetching_until } else { worker.network_free_at };
+        worker.condition.count_transfer(bytes);
         self.at(due, Alarm::Wake(id));
         due
     }
@@ -148,8 +154,7 @@ impl World<'_> {
         loop {
             let attempts = &self.workers[id as usize].attempts;
             let computing = attempts.values().filter(|attempt| attempt.started_at.is_some()).count();
-            let ready =
-                attempts.iter().filter(|(_, it)| it.started_at.is_none() && it.due <= now && it.wants.is_empty());
+            let ready = attempts.iter().filter(|(_, it)| it.started_at.is_none() && it.is_ready);
             let next = ready.min_by_key(|(_, attempt)| attempt.rank).filter(|_| computing < self.setup.slots as usize);
             let Some((&next, _)) = next else { return };
             let compute_ms = self.setup.work(next.task).compute_ms;
@@ -173,13 +178,14 @@ impl World<'_> {
         if contention_ms == 0 {
             return 0;
         }
-        let has_work = |worker: &&Worker| worker.attempts.values().any(|attempt| attempt.wants.is_empty());
+        let has_work = |worker: &&Worker| worker.attempts.values().any(|attempt| attempt.is_ready);
         let busy = self.workers.iter().filter(has_work).count() as u64;
         ((compute_ms + contention_ms) * busy / u64::from(self.setup.workers)).saturating_sub(compute_ms)
     }
 
     fn complete(&mut self, id: WorkerId, attempt: AttemptId) {
-        let Attempt { input_digest, started_at, .. } = self.stop(id, attempt).expect("it is running");
+        let Attempt { gathering, started_at, .. } = self.stop(id, attempt).expect("it is running");
+        let input_digest = gathering.digest;
         let (task, now) = (attempt.task, self.now);
         let (stage, work) = (self.setup.stage(task), self.setup.work(task));
         if work.flaw == Some(Flaw::KillsItsWorker) {
@@ -238,6 +244,7 @@ impl World<'_> {
         for attempt in attempts.copied().collect::<Vec<_>>() {
             self.stop(id, attempt);
         }
+        self.release(id, |prefetch| has_ended(prefetch.job));
         let worker = self.worker(id);
         worker.disk.retain(|task, _| !has_ended(task.job));
         worker.copies.retain(|(_, task, _)| !has_ended(task.job));

@@ -28,6 +28,8 @@ pub struct Job {
 pub struct Stage {
     pub shape: Arc<StageShape>,
     pub work: Vec<Work>,
+    /// Of all its tasks.
+    pub output_bytes: u64,
     /// The stages that the planner waits for before it adds this one: its inputs, and any sample of them.
     pub awaits: BTreeSet<StageId>,
     pub planning_ms: Millis,
@@ -61,9 +63,15 @@ impl Job {
 
 impl Stage {
     pub fn new(durable: bool, tasks: impl Iterator<Item = (TaskShape, Work)>) -> Self {
-        let (tasks, work): (Vec<TaskShape>, _) = tasks.unzip();
+        let (tasks, work): (Vec<TaskShape>, Vec<Work>) = tasks.unzip();
         let awaits = tasks.iter().flat_map(|task| &task.dependencies).map(|input| input.stage).collect();
-        Stage { shape: Arc::new(StageShape { tasks, durable }), work, awaits, planning_ms: 2 }
+        let output_bytes = work.iter().map(|work| work.output_bytes).sum();
+        let shape = Arc::new(StageShape { tasks, durable, buckets: 1, is_preliminary: false });
+        Stage { shape, work, output_bytes, awaits, planning_ms: 2 }
+    }
+
+    pub fn shape_mut(&mut self) -> &mut StageShape {
+        Arc::make_mut(&mut self.shape)
     }
 }
 
@@ -78,6 +86,13 @@ impl Setup {
 
     pub(crate) fn work(&self, task: TaskId) -> Work {
         self.stage(task).work[task.index as usize]
+    }
+
+    /// About how large an input is, if its producers wrote evenly.
+    pub(crate) fn bytes_read(&self, job: JobId, input: &Dependency) -> u64 {
+        let stage = self.stage(TaskId { job, stage: input.stage, index: 0 });
+        let segments = stage.work.len() as f64 * f64::from(stage.shape.buckets.max(1));
+        (stage.output_bytes as f64 * input.producers.len() as f64 * input.buckets.len() as f64 / segments) as u64
     }
 
     /// Adds losses at times drawn evenly from `during`.
@@ -128,22 +143,35 @@ pub fn nightly(scans: u64, maps: u32, pieces: u32) -> Job {
         cost(pieces / 2, 3.5, 0.47, 0.02, &[6]),                    // 7: merge them again
         cost(pieces / 32, 0.5, 0.02, 0.0, &[7]),                    // 8: write the report
     ];
+    const SAMPLE: StageId = 2;
+    const SUMMARIES: StageId = 4;
+    let buckets_of = |stage: StageId| if stage == SUMMARIES { 1 } else { 4 * pieces };
     let mut random = StdRng::seed_from_u64(0);
-    let stages = plan.iter().map(|cost| {
-        let whole = |&stage: &StageId| Dependency { stage, producers: 0..plan[stage as usize].tasks };
-        let task = |_| {
+    let stages = (0..).zip(&plan).map(|(id, cost)| {
+        let task = |index: u32| {
+            let part = |&stage: &StageId| {
+                // The summaries are of the first half of the pieces, and the sample is of one bucket in each place.
+                let parts = if id == SUMMARIES { pieces } else { cost.tasks };
+                let bound = |index: u32| (u64::from(buckets_of(stage)) * u64::from(index) / u64::from(parts)) as u32;
+                let end = if id == SAMPLE { 0 } else { bound(index + 1) };
+                let buckets = bound(index)..end.max(bound(index) + 1);
+                Dependency { stage, producers: 0..plan[stage as usize].tasks, buckets }
+            };
             let scans = scans as f64 / f64::from(cost.tasks) * random.random_range(0.7..1.3);
-            let dependencies = cost.inputs.iter().map(whole).collect();
+            let dependencies = cost.inputs.iter().map(part).collect();
             let shape = TaskShape { dependencies, input_bytes: (scans * cost.input_bytes) as u64 };
             // Size explains a task's time only in part.
             let compute_ms = (scans * cost.cpu_ns / 1e6 * random.random_range(0.85..1.15)) as Millis;
             (shape, Work { compute_ms, output_bytes: (scans * cost.output_bytes) as u64, ..Work::default() })
         };
-        Stage::new(cost.output_bytes == 0.0, (0..cost.tasks).map(task))
+        let mut stage = Stage::new(cost.output_bytes == 0.0, (0..cost.tasks).map(task));
+        (stage.shape_mut().buckets, stage.shape_mut().is_preliminary) =
+            (buckets_of(id), id == SAMPLE || id == SUMMARIES);
+        stage
     });
     let mut job = Job::new(stages.collect());
     // The join is cut by what its sample shows.
-    job.stages[3].awaits.insert(2);
+    job.stages[3].awaits.insert(SAMPLE);
     job
 }
 

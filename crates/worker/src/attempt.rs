@@ -21,7 +21,7 @@ use crate::block_store::{StoredOutput, TaskResult};
 use crate::client::FetchContext;
 use crate::engine::{Plan, failure, undecodable};
 use crate::event::{Event, Outcome};
-use crate::gather::gather;
+use crate::prefetch::Prefetches;
 use crate::source::backoff;
 
 /// For storing a few MiB of rows through one coordinator.
@@ -32,13 +32,20 @@ pub struct Launch {
     pub fetch_context: FetchContext,
     pub plan: Arc<Plan>,
     pub task: Bytes,
+    pub prefetches: Prefetches,
     /// What it needs, if it has outgrown a slot. Otherwise 0.
     pub memory: u64,
 }
 
-pub async fn run(worker: Arc<Worker>, Launch { attempt, fetch_context, plan, task, memory }: Launch) -> Outcome {
+pub async fn run(
+    worker: Arc<Worker>,
+    Launch { attempt, fetch_context, plan, task, prefetches, memory }: Launch,
+) -> Outcome {
     let task = Task::decode(&task).map_err(undecodable)?;
-    let input = gather(&worker, fetch_context, &task.reads).await.map_err(disk_failure)?;
+    let input = prefetches.input(&worker, fetch_context, &task.reads).await.map_err(disk_failure)?;
+    if !task.reads.is_empty() {
+        worker.events.send(Event::Ready(attempt));
+    }
     let slots = memory.div_ceil(worker.budget.slot_memory).clamp(1, worker.budget.slots.into());
     let AttemptId { task: id, number } = attempt;
     let label = format!("job{}-stage{}-task{}", id.job, id.stage, id.index);

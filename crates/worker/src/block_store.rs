@@ -60,10 +60,14 @@ impl StoredOutput {
     fn spans(&self, part: &Part, reach: Reach, spans: &mut VecDeque<Range<u64>>) -> io::Result<()> {
         match (part, &self.index) {
             (Part::File, _) => spans.push_back(0..self.bytes),
-            (Part::Buckets(buckets), Some(index)) => spans.extend(index.spans(buckets.clone())),
+            (Part::Buckets(buckets), Some(index)) => {
+                spans.extend(buckets.iter().flat_map(|buckets| index.spans(buckets.clone())))
+            }
             (Part::Buckets(_), None) if reach == Reach::Cache => return Err(io::ErrorKind::WouldBlock.into()),
             (Part::Buckets(buckets), None) => match Output::open(&self.place.path)? {
-                index if index.digest == self.digest => spans.extend(index.spans(buckets.clone())),
+                index if index.digest == self.digest => {
+                    spans.extend(buckets.iter().flat_map(|buckets| index.spans(buckets.clone())))
+                }
                 _ => return Err(io::Error::other(Corrupt)),
             },
         }
@@ -129,7 +133,7 @@ impl BlockStore {
 
     /// Begins to read all the blocks of an output that need not be in the block store.
     pub fn read_all(&self, held: Arc<StoredOutput>) -> Reading {
-        self.reading([(Some(held), Part::Buckets(0..u32::MAX))].into())
+        self.reading([(Some(held), Part::Buckets(std::iter::once(0..u32::MAX).collect()))].into())
     }
 
     fn reading(&self, segments: VecDeque<(Option<Arc<StoredOutput>>, Part)>) -> Reading {

@@ -22,7 +22,11 @@ pub struct Budget {
     pub slot_memory: u64,
     /// What all attempts together may stage in memory. The rest goes to disk.
     pub staging_bytes: usize,
-    /// How much of that an attempt takes, if it is free, to download its files ahead of reading them.
+    /// How much of that all prefetches together may take.
+    pub prefetch_bytes: usize,
+    /// What one prefetch gathers in memory before it spills.
+    pub spill_bytes: usize,
+    /// How much of the staging memory an attempt takes, if it is free, to download its files ahead of reading them.
     pub ahead_bytes: u32,
     /// What the indexes of outputs may take in memory. The rest are read again for each request.
     pub index_bytes: usize,
@@ -60,6 +64,8 @@ impl Budget {
             slots,
             slot_memory,
             staging_bytes: staging_bytes as usize,
+            prefetch_bytes: staging_bytes as usize / 2,
+            spill_bytes: staging_bytes as usize / 8,
             // A slot has a task that computes and one that waits, and together they leave half.
             ahead_bytes: (staging_bytes / 4 / u64::from(slots)).clamp(8 * MIB, 128 * MIB) as u32,
             index_bytes: (half / 16) as usize,

@@ -10,6 +10,7 @@ use crate::block_store::{StoredOutput, TaskResult};
 pub type Outcome = Result<(TaskResult, Option<StoredOutput>), Failure>;
 
 pub enum Event {
+    Ready(AttemptId),
     Computing(AttemptId),
     /// Attempts and copies are followed by their tokio task, whose id tells them from aborted namesakes.
     Ended(AttemptId, tokio::task::Id, Outcome),

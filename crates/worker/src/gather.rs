@@ -1,9 +1,9 @@
-//! Gathers all of an attempt's input before it takes a slot.
+//! Fetches every segment of some inputs into a [`Staging`], for one attempt or for a prefetch.
 //!
-//! Each segment that the attempt lacks is either in the one fetch from its holder, or *homeless* because it has no
-//! holder. A fetch ends when it has all its segments or when one of them moves; what it still lacks is then looked up
-//! again. A segment counts only once it is whole and verified, so each producer counts exactly once, in one version.
-//! Trouble with a source costs time here, and never fails the attempt.
+//! Each segment that is still lacking is either in a fetch from its holder, or *waiting*: it has no holder, or its
+//! holder has too few for a request to be worthwhile yet. A fetch ends when it has all its segments or when one of
+//! them moves; what it still lacks is then looked up again. A segment counts only once it is whole and verified, so
+//! each producer counts exactly once, in one version. Trouble with a source costs time here, and never fails anything.
 
 use std::collections::HashMap;
 use std::io;
@@ -13,142 +13,135 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use reweave_protocol::fetch::{End, MAX_SEGMENTS, Part, Want};
-use reweave_scheduler::{Digest, TaskId, input_term};
-use reweave_shuffle::{Read, Staged, verify};
+use reweave_scheduler::TaskId;
+use reweave_shuffle::split_by_bucket;
 
 use crate::Worker;
 use crate::block_store::Chunk;
 use crate::client::{self, FetchContext, Recipient};
 use crate::event::Finding;
 use crate::source::{Need, Source};
-use crate::staging::{Staging, Stored};
+use crate::staging::{Staging, Transfer};
 
-pub struct Input {
-    /// One for each read.
-    pub staged: Vec<Staged>,
-    pub digest: Digest,
-}
-
-/// What one producer wrote for one of the attempt's reads.
+/// What one producer wrote for one of the inputs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Segment {
-    read: u32,
+    input: u32,
     producer: u32,
 }
 
+#[derive(Clone, Copy)]
 struct Gathering<'a> {
     worker: &'a Worker,
-    fetch_context: FetchContext,
-    reads: &'a [Read],
-    staging: Staging,
+    context: FetchContext,
+    staging: &'a Arc<Staging>,
 }
 
-/// Fails only if this worker's own disk does.
-pub async fn gather(worker: &Worker, fetch_context: FetchContext, reads: &[Read]) -> io::Result<Input> {
-    let gathering = Gathering { worker, fetch_context, reads, staging: Staging::default() };
-    let segments_of =
-        |(read, index): (&Read, u32)| read.producers.clone().map(move |producer| Segment { read: index, producer });
-    let mut homeless: Vec<Segment> = reads.iter().zip(0..).flat_map(segments_of).collect();
+/// While producers are still running, a source is asked once it has about `batch` new segments. This fails only if
+/// this worker's own disk does.
+pub async fn gather(
+    worker: &Worker,
+    context: FetchContext,
+    staging: &Arc<Staging>,
+    mut batch: usize,
+) -> io::Result<()> {
+    let gathering = Gathering { worker, context, staging };
+    let mut waiting = Vec::new();
+    for (input, index) in staging.inputs.iter().zip(0..) {
+        waiting.extend(input.producers.clone().map(|producer| Segment { input: index, producer }));
+    }
     let mut locations = worker.locations.subscribe();
-    let mut fetches: FuturesUnordered<_> = gathering.place(&mut homeless).map(Fetch::run).collect();
-    let (mut pieces, mut digest) = (Vec::with_capacity(reads.iter().map(|read| read.producers.len()).sum()), 0u64);
-
-    while !homeless.is_empty() || !fetches.is_empty() {
+    let mut fetches: FuturesUnordered<_> = gathering.place(&mut waiting, batch).map(Fetch::run).collect();
+    while !waiting.is_empty() || !fetches.is_empty() {
         tokio::select! {
-            Some(fetch) = fetches.next() => {
-                let mut fetch = fetch?;
-                fetch.forget_partial_segment();
-                pieces.append(&mut fetch.pieces);
-                digest = digest.wrapping_add(fetch.digest);
-                fetch.bad.extend(&fetch.segments[fetch.next..]);
-                fetches.extend(gathering.place(&mut fetch.bad).map(Fetch::run));
-                homeless.append(&mut fetch.bad);
+            Some(lacking) = fetches.next() => {
+                let mut lacking: Vec<Segment> = lacking?;
+                staging.progress.send_replace(());
+                fetches.extend(gathering.place(&mut lacking, 1).map(Fetch::run));
+                waiting.append(&mut lacking);
+                continue;
             }
-            _ = locations.changed(), if !homeless.is_empty() => {
-                fetches.extend(gathering.place(&mut homeless).map(Fetch::run));
-            }
+            _ = locations.changed(), if !waiting.is_empty() => {}
+            () = staging.awaited.notified(), if batch > 1 => batch = 1,
         }
+        fetches.extend(gathering.place(&mut waiting, batch).map(Fetch::run));
     }
-
-    // The sort is stable, so the pieces of one segment stay in order.
-    pieces.sort_by_key(|(segment, _)| *segment);
-    let mut by_read: Vec<Vec<Stored>> = reads.iter().map(|_| Vec::new()).collect();
-    for (segment, stored) in pieces {
-        by_read[segment.read as usize].push(stored);
-    }
-    let staged = by_read.into_iter().map(|pieces| Box::new(pieces.into_iter().map(Stored::load)) as Staged).collect();
-    Ok(Input { staged, digest })
+    staging.finish(worker).await
 }
 
 impl<'a> Gathering<'a> {
-    fn task(&self, segment: Segment) -> TaskId {
-        TaskId { job: self.fetch_context.job, stage: self.reads[segment.read as usize].stage, index: segment.producer }
+    fn task(&self, Segment { input, producer }: Segment) -> TaskId {
+        TaskId { job: self.context.job, stage: self.staging.inputs[input as usize].stage, index: producer }
     }
 
-    /// Takes the segments that have a holder out of `segments`, as one fetch for each holder.
-    fn place(&'a self, segments: &mut Vec<Segment>) -> std::vec::IntoIter<Fetch<'a>> {
+    /// Takes the segments that are worth a request out of `segments`, as one fetch for each holder.
+    fn place(self, segments: &mut Vec<Segment>, batch: usize) -> std::vec::IntoIter<Fetch<'a>> {
         let locations = self.worker.locations.borrow();
         let mut by_holder = HashMap::new();
         segments.retain(|&segment| {
             let Some(holder) = locations.holder(self.task(segment)) else { return true };
-            let new_fetch = || Fetch::new(self, holder.clone(), locations.version);
-            by_holder.entry(holder.incarnation).or_insert_with(new_fetch).segments.push(segment);
+            by_holder.entry(holder.incarnation).or_insert_with(|| (holder, Vec::new())).1.push(segment);
             false
         });
-        let mut fetches: Vec<_> = by_holder.into_values().collect();
+        // Batches shrink as the producers come to an end, so that little is left to fetch when the readers begin.
+        let most = 1 + segments.len() / by_holder.len().max(1);
+        let mut fetches = Vec::new();
+        for (incarnation, (holder, mut held)) in by_holder {
+            // Each pair of workers has a batch size of its own, so that readers do not all come to a source at once.
+            let own_batch = batch / 2 + (incarnation ^ self.worker.incarnation) as usize % (batch + 1);
+            if held.len() < own_batch.min(most) {
+                segments.append(&mut held);
+            } else {
+                fetches.push(Fetch::new(self, holder.clone(), locations.version, held));
+            }
+        }
         // Readers that all began with the same source would queue there.
         fetches.shuffle(&mut rand::rng());
         fetches.into_iter()
     }
 }
 
-/// What one attempt gets from one source.
+/// Segments on their way from one source.
 struct Fetch<'a> {
-    gathering: &'a Gathering<'a>,
+    gathering: Gathering<'a>,
     source: Need,
     /// Of the locations, when they said that the segments were at this source.
     version: u64,
     segments: Vec<Segment>,
     /// The segments before this one are whole or bad.
     next: usize,
+    /// The transfer of that segment, once a piece of it has come.
+    transfer: Option<Transfer>,
     /// Whether a piece of that segment has failed its checksum.
     is_corrupt: bool,
-    pieces: Vec<(Segment, Stored)>,
-    /// The sum of the whole segments' input terms.
-    digest: Digest,
     bad: Vec<Segment>,
 }
 
 impl<'a> Fetch<'a> {
-    fn new(gathering: &'a Gathering<'a>, source: Arc<Source>, version: u64) -> Self {
-        let (source, segments, pieces, bad) = (Need::new(source), Vec::new(), Vec::new(), Vec::new());
-        Self { gathering, source, version, segments, next: 0, is_corrupt: false, pieces, digest: 0, bad }
+    fn new(gathering: Gathering<'a>, source: Arc<Source>, version: u64, segments: Vec<Segment>) -> Self {
+        let (source, bad) = (Need::new(source), Vec::new());
+        Self { gathering, source, version, segments, next: 0, transfer: None, is_corrupt: false, bad }
     }
 
-    async fn run(mut self) -> io::Result<Self> {
+    /// Returns the segments that it did not get.
+    async fn run(mut self) -> io::Result<Vec<Segment>> {
         let Self { gathering, version, .. } = self;
         let (source, segments) = (self.source.0.clone(), self.segments.clone());
         let mut locations = gathering.worker.locations.subscribe();
         let moved = locations.wait_for(|now| {
-            now.version > version
-                && segments.iter().any(|&segment| now.has_moved_since(gathering.task(segment), version))
+            now.version > version && segments.iter().any(|&it| now.has_moved_since(gathering.task(it), version))
         });
         tokio::select! {
             biased;
             _ = async { drop(moved.await) } => {}
-            fetched = client::fetch(gathering.worker, gathering.fetch_context, &source, &mut self) => fetched?,
+            fetched = client::fetch(gathering.worker, gathering.context, &source, &mut self) => fetched?,
         }
-        Ok(self)
-    }
-
-    fn forget_partial_segment(&mut self) {
-        let partial = self.segments.get(self.next);
-        while self.pieces.pop_if(|(segment, _)| Some(&*segment) == partial).is_some() {}
-        self.is_corrupt = false;
+        self.bad.extend(&self.segments[self.next..]);
+        Ok(self.bad)
     }
 
     /// Makes every reader here wait for a new location, and tells the coordinator, unless that has been done already.
-    fn condemn(&self, task: TaskId) {
+    fn report_bad_output(&self, task: TaskId) {
         self.gathering.worker.locations.send_if_modified(|locations| {
             let is_news = !locations.has_moved_since(task, self.version);
             if is_news {
@@ -162,46 +155,52 @@ impl<'a> Fetch<'a> {
 
 impl Recipient for Fetch<'_> {
     fn wants(&mut self) -> Vec<Want> {
-        self.forget_partial_segment();
+        (self.transfer, self.is_corrupt) = (None, false);
         let lacking = &self.segments[self.next..self.segments.len().min(self.next + MAX_SEGMENTS)];
         let want = |segments: &[Segment]| {
-            let read = &self.gathering.reads[segments[0].read as usize];
+            let (staging, input) = (self.gathering.staging, segments[0].input as usize);
             let producers = segments.iter().map(|segment| segment.producer).collect();
-            Want { stage: read.stage, part: Part::Buckets(read.buckets.clone()), producers }
+            Want { stage: staging.inputs[input].stage, part: Part::Buckets(staging.buckets(input).into()), producers }
         };
-        lacking.chunk_by(|a, b| a.read == b.read).map(want).collect()
+        lacking.chunk_by(|a, b| a.input == b.input).map(want).collect()
     }
 
     async fn take(&mut self, Chunk { pieces, data }: Chunk) -> io::Result<()> {
-        let spans = || {
-            pieces.iter().scan(0, |end, piece| {
-                let start = std::mem::replace(end, *end + piece.length as usize);
-                Some(start..*end)
-            })
+        let Gathering { worker, staging, .. } = self.gathering;
+        let mut end = 0;
+        let split = |length: u32| {
+            let start = end;
+            end += length as usize;
+            (start, split_by_bucket(&data[start..end]))
         };
-        let sound: Vec<bool> = spans().map(|span| verify(&data[span]).is_ok()).collect();
-        let stored = self.gathering.staging.store(self.gathering.worker, data).await?;
+        let buckets: Vec<_> = pieces.iter().map(|piece| piece.length).map(split).collect();
+        let entries = buckets.iter().flat_map(|(_, buckets)| buckets).map(Vec::len).sum();
+        let (data, must_spill) = staging.admit(worker, data, entries).await;
 
-        for ((piece, span), is_sound) in pieces.iter().zip(spans()).zip(sound) {
+        for (piece, (start, buckets)) in pieces.iter().zip(buckets) {
             let segment = self.segments[self.next];
-            let task = self.gathering.task(segment);
-            self.is_corrupt |= !is_sound;
-            if !span.is_empty() {
-                self.pieces.push((segment, stored.slice(span)));
-            }
+            let (input, transfer) =
+                (segment.input as usize, *self.transfer.get_or_insert_with(|| staging.begin_transfer()));
+            self.is_corrupt |= buckets.is_err();
+            let blocks = buckets.into_iter().flatten();
+            staging.add(
+                transfer,
+                input,
+                blocks.map(|(bucket, at)| (bucket, data.slice(start + at.start..start + at.end))),
+            );
             match piece.end {
                 None => continue,
                 Some(End::Whole(digest)) if !self.is_corrupt => {
-                    self.digest = self.digest.wrapping_add(input_term(task.stage, task.index, digest));
+                    staging.end_transfer(transfer, input, segment.producer, digest)
                 }
                 Some(_) => {
-                    self.forget_partial_segment();
                     self.bad.push(segment);
-                    self.condemn(task);
+                    self.report_bad_output(self.gathering.task(segment));
                 }
             }
-            self.next += 1;
+            (self.next, self.transfer, self.is_corrupt) = (self.next + 1, None, false);
         }
-        Ok(())
+        drop(data);
+        if must_spill && entries > 0 { staging.spill(worker).await } else { Ok(()) }
     }
 }

@@ -22,6 +22,7 @@ mod gather;
 mod locations;
 mod meter;
 mod options;
+mod prefetch;
 mod priority_semaphore;
 mod server;
 mod session;
@@ -103,6 +104,7 @@ struct Worker {
     client: Client,
     slots: Slots,
     staging_bytes: Arc<Semaphore>,
+    prefetch_bytes: Arc<Semaphore>,
     writers: DiskQueue,
     meter: Meter,
 }
@@ -135,6 +137,7 @@ impl Worker {
             client: Client::new(budget.fetches, budget.pooled),
             slots: Slots::start(budget.slots)?,
             staging_bytes: Arc::new(Semaphore::new(budget.staging_bytes)),
+            prefetch_bytes: Arc::new(Semaphore::new(budget.prefetch_bytes)),
             writers: DiskQueue::new(DISK_WRITERS, &meter),
             meter,
         };

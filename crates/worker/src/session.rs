@@ -31,6 +31,7 @@ use crate::client::FetchContext;
 use crate::dial::{Link, dial};
 use crate::engine::Plan;
 use crate::event::{Event, Finding, Incarnation, Outcome};
+use crate::prefetch::Prefetches;
 use crate::source::Source;
 use crate::{Coordinator, Worker, copy};
 
@@ -70,6 +71,7 @@ struct Connection {
     plans: HashMap<(JobId, StageId), Arc<Plan>>,
     /// Tasks whose launch is about to follow.
     tasks: HashMap<AttemptId, Bytes>,
+    prefetches: Prefetches,
 }
 
 pub struct Session {
@@ -235,6 +237,7 @@ impl Session {
             reported: HashSet::new(),
             plans: HashMap::new(),
             tasks: HashMap::new(),
+            prefetches: Prefetches::default(),
         });
         self.meet(Peer { id, incarnation: self.worker.incarnation, address: self.identity.address.clone() });
         for (&id, attempt) in &self.attempts {
@@ -277,6 +280,13 @@ impl Session {
                     }
                 });
             }
+            ToWorker::Order(Order::Prefetch { job, inputs, rank, expected_bytes }) => {
+                let log = self.worker.coordinator.borrow().term.expect("orders follow a welcome").log;
+                connection.prefetches.start(&self.worker, FetchContext { log, job, rank }, &inputs, expected_bytes);
+            }
+            ToWorker::Order(Order::Release { job, stage }) => {
+                connection.prefetches.retain(|other_job, other_stage| (other_job, other_stage) != (job, stage));
+            }
             ToWorker::Order(Order::Copy { task, from }) => match connection.peers.get(&from).cloned() {
                 Some(source) => self.start_copy(task, source),
                 None => self.tell(News::CopyFailed { task }),
@@ -300,7 +310,14 @@ impl Session {
         }
         let task = task.context("the worker was not sent the task")?;
         let plan = connection.plans.get(&(job, stage)).context("the worker was not sent the stage")?.clone();
-        let launch = Launch { attempt, fetch_context: FetchContext { log: term.log, job, rank }, plan, task, memory };
+        let launch = Launch {
+            attempt,
+            fetch_context: FetchContext { log: term.log, job, rank },
+            plan,
+            task,
+            prefetches: connection.prefetches.clone(),
+            memory,
+        };
         let worker = self.worker.clone();
         let handle = AbortOnDropHandle::new(tokio::spawn(async move {
             let outcome = AssertUnwindSafe(attempt::run(worker.clone(), launch)).catch_unwind().await;
@@ -327,12 +344,15 @@ impl Session {
         self.worker.locations.send_modify(|locations| locations.retain_jobs(&is_live));
         if let Some(connection) = &mut self.connection {
             connection.plans.retain(|(job, _), _| is_live(*job));
+            connection.prefetches.retain(|job, _| is_live(job));
             connection.tasks.retain(|attempt, _| is_live(attempt.task.job));
         }
     }
 
     fn handle_event(&mut self, event: Event) {
         match event {
+            // It is not repeated on a new connection. The attempt then only seems blocked until it starts.
+            Event::Ready(attempt) => self.tell(News::Ready(attempt)),
             Event::Computing(attempt) => {
                 if let Some(Attempt::Running { is_computing, .. }) = self.attempts.get_mut(&attempt) {
                     *is_computing = true;

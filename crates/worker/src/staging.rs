@@ -1,89 +1,366 @@
-//! Where an attempt's input waits for a slot: in memory while the worker's budget lasts, then in one scratch file.
+//! Where fetched input waits for its tasks: in memory while the worker's budget lasts, and then in one scratch file.
+//!
+//! Input arrives source by source, but tasks read it bucket by bucket. So blocks are sorted into buckets as they
+//! arrive, and a spill writes each bucket's blocks together, as one *extent*. A task then needs a few large reads, and
+//! not one for each producer.
+//!
+//! A task reads its buckets in order, and each bucket's producers in order, whichever [`Staging`]s hold them. So it
+//! gets the same rows in the same order, whether or not they were prefetched.
 //!
 //! Nothing ever waits for the budget, so an attempt that is stuck with much input cannot hold up another.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io;
+use std::hash::{DefaultHasher, Hasher};
+use std::io::{self, BufWriter, Seek, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit};
+use parking_lot::Mutex;
+use reweave_scheduler::{Dependency, Digest, input_term};
+use reweave_shuffle::{Corrupt, Staged, verify};
+use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 
 use crate::Worker;
 use crate::folder::Place;
 
-/// Some bytes of input. What they take is given back when the last part of their chunk is dropped.
-pub enum Stored {
-    Memory(Bytes),
-    Disk(Arc<Scratch>, Range<u64>),
-}
+/// A bucket is left at its producers once it has this many times its expected size. It is probably a hot key, which
+/// many workers will read in slices, and all of it might not fit on one disk.
+const OVERSIZED: u64 = 8;
+const WRITE_BYTES: usize = 1 << 20;
+/// An extent begins with an index that gives each entry's transfer and length, as two `u32`s.
+const INDEX_ENTRY_BYTES: usize = 8;
 
-impl Stored {
-    pub fn slice(&self, part: Range<usize>) -> Self {
-        match self {
-            Self::Memory(bytes) => Self::Memory(bytes.slice(part)),
-            Self::Disk(scratch, whole) => {
-                Self::Disk(scratch.clone(), whole.start + part.start as u64..whole.start + part.end as u64)
-            }
-        }
-    }
+/// Numbers each try at fetching a segment. The blocks of one that broke off stay where they are, and are skipped.
+pub type Transfer = u32;
 
-    /// May block on the disk.
-    pub fn load(self) -> io::Result<Bytes> {
-        match self {
-            Self::Memory(bytes) => Ok(bytes),
-            Self::Disk(scratch, span) => {
-                let mut blocks = vec![0; (span.end - span.start) as usize];
-                scratch.file.read_exact_at(&mut blocks, span.start)?;
-                // They were sound when they were written, but our own disk can damage them as well as the source's.
-                reweave_shuffle::verify(&blocks).map_err(io::Error::other)?;
-                Ok(blocks.into())
-            }
-        }
-    }
-}
+/// Some neighbouring blocks of one bucket, and the transfer that brought them.
+type Entry = (Transfer, Bytes);
 
-pub struct Scratch {
-    file: File,
-    length: AtomicU64,
-    _place: Place,
+pub struct Staging {
+    pub inputs: Vec<Dependency>,
+    /// Whether it is kept for attempts that may be far in the future.
+    is_prefetch: bool,
+    most_bucket_bytes: u64,
+    state: Mutex<State>,
+    /// Changes when more segments are whole, or it has failed.
+    pub progress: watch::Sender<()>,
+    /// Tells the fetching that an attempt waits, so that it no longer holds back to make its requests large.
+    pub awaited: Notify,
+    /// Held during a spill.
+    spilling: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Default)]
-pub struct Staging {
-    scratch: OnceCell<Arc<Scratch>>,
+struct State {
+    /// For each transfer, its producer, once the segment is whole and verified.
+    producers: Vec<Option<u32>>,
+    /// For each input, the version of each of its producers' segments that is whole.
+    digests: Vec<Vec<Option<Digest>>>,
+    /// By input and number.
+    buckets: BTreeMap<(usize, u32), Bucket>,
+    oversized: BTreeSet<(usize, u32)>,
+    /// What has come into memory since the last spill began.
+    unspilled_bytes: usize,
+    scratch: Option<Arc<Scratch>>,
+    /// Set when the disk has failed it. New attempts then fetch for themselves.
+    has_failed: bool,
 }
 
-impl Staging {
-    pub async fn store(&self, worker: &Worker, data: Vec<u8>) -> io::Result<Stored> {
-        let size = u32::try_from(data.capacity()).unwrap_or(u32::MAX);
-        if let Ok(permit) = worker.staging_bytes.clone().try_acquire_many_owned(size) {
-            return Ok(Stored::Memory(Bytes::from_owner(Counted { data, _permit: permit })));
-        }
-        let create = || {
-            let place = worker.folder.place("staged");
-            worker.writers.run(|| {
-                let file = File::options().read(true).write(true).create_new(true).open(&place.path)?;
-                Ok(Arc::new(Scratch { file, length: AtomicU64::new(0), _place: place }))
-            })
-        };
-        let (scratch, length) = (self.scratch.get_or_try_init(create).await?.clone(), data.len() as u64);
-        let start = scratch.length.fetch_add(length, Ordering::Relaxed);
-        let stored = Stored::Disk(scratch.clone(), start..start + length);
-        worker.writers.run(move || scratch.file.write_all_at(&data, start)).await.map(|()| stored)
-    }
+#[derive(Clone, Default)]
+struct Bucket {
+    bytes: u64,
+    /// In the order of their arrival, as are the later entries that are still in memory.
+    on_disk: Vec<Extent>,
+    in_memory: Vec<Entry>,
 }
 
+#[derive(Clone, Copy)]
+struct Extent {
+    start: u64,
+    entries: usize,
+    /// With its index.
+    bytes: usize,
+    index_hash: u64,
+}
+
+struct Scratch {
+    file: File,
+    _place: Place,
+}
+
+/// A chunk in memory, which counts against the budget until its last block has been spilled or dropped.
 struct Counted {
     data: Vec<u8>,
-    _permit: OwnedSemaphorePermit,
+    _permits: Vec<OwnedSemaphorePermit>,
 }
 
 impl AsRef<[u8]> for Counted {
     fn as_ref(&self) -> &[u8] {
         &self.data
     }
+}
+
+impl Staging {
+    /// `expected_bytes` is for a prefetch that begins before its size is known.
+    pub fn new(inputs: Vec<Dependency>, is_prefetch: bool, expected_bytes: Option<u64>) -> Arc<Self> {
+        let buckets: usize = inputs.iter().map(|input| input.buckets.len()).sum();
+        let digests = inputs.iter().map(|input| vec![None; input.producers.len()]).collect();
+        Arc::new(Self {
+            inputs,
+            is_prefetch,
+            most_bucket_bytes: expected_bytes.map_or(u64::MAX, |bytes| OVERSIZED * bytes / buckets.max(1) as u64),
+            state: Mutex::new(State { digests, ..State::default() }),
+            progress: watch::Sender::default(),
+            awaited: Notify::new(),
+            spilling: Arc::default(),
+        })
+    }
+
+    /// The buckets of an input that it has or will have.
+    pub fn buckets(&self, input: usize) -> Vec<Range<u32>> {
+        let (state, all) = (self.state.lock(), &self.inputs[input].buckets);
+        let oversized = state.oversized.range((input, 0)..(input + 1, 0)).map(|&(_, bucket)| bucket);
+        let (mut ranges, mut start) = (Vec::new(), all.start);
+        for end in oversized.chain([all.end]).filter(|_| !state.has_failed) {
+            ranges.extend((start < end).then_some(start..end));
+            start = end.saturating_add(1);
+        }
+        ranges
+    }
+
+    pub fn fail(&self) {
+        self.state.lock().has_failed = true;
+        self.progress.send_replace(());
+    }
+
+    pub fn begin_transfer(&self) -> Transfer {
+        let producers = &mut self.state.lock().producers;
+        producers.push(None);
+        producers.len() as Transfer - 1
+    }
+
+    /// From now on the transfer's blocks count.
+    pub fn end_transfer(&self, transfer: Transfer, input: usize, producer: u32, digest: Digest) {
+        let mut state = self.state.lock();
+        let earlier = state.digests[input][(producer - self.inputs[input].producers.start) as usize].replace(digest);
+        assert!(earlier.is_none(), "the segment of producer {producer} was fetched twice");
+        state.producers[transfer as usize] = Some(producer);
+    }
+
+    /// Counts a chunk of this many entries against the budget. If the result is true, a spill must follow.
+    pub async fn admit(&self, worker: &Worker, data: Vec<u8>, entries: usize) -> (Bytes, bool) {
+        let size = data.capacity() + entries * size_of::<Entry>();
+        let budgets =
+            [&worker.staging_bytes, &worker.prefetch_bytes].into_iter().take(1 + usize::from(self.is_prefetch));
+        let reserve = || -> Option<Vec<_>> {
+            budgets.clone().map(|budget| budget.clone().try_acquire_many_owned(size.try_into().ok()?).ok()).collect()
+        };
+        let mut permits = reserve();
+        if permits.is_none() {
+            // A spill that is under way will make room.
+            drop(self.spilling.lock().await);
+            permits = reserve();
+        }
+        let mut state = self.state.lock();
+        state.unspilled_bytes += size;
+        let must_spill = permits.is_none() || self.is_prefetch && state.unspilled_bytes >= worker.budget.spill_bytes;
+        if must_spill {
+            state.unspilled_bytes = 0;
+        }
+        (Bytes::from_owner(Counted { data, _permits: permits.unwrap_or_default() }), must_spill)
+    }
+
+    /// Adds verified blocks, each with its bucket.
+    pub fn add(&self, transfer: Transfer, input: usize, blocks: impl Iterator<Item = (u32, Bytes)>) {
+        let state = &mut *self.state.lock();
+        for (number, blocks) in blocks {
+            if state.oversized.contains(&(input, number)) {
+                continue;
+            }
+            let bucket = state.buckets.entry((input, number)).or_default();
+            bucket.bytes += blocks.len() as u64;
+            bucket.in_memory.push((transfer, blocks));
+            if bucket.bytes > self.most_bucket_bytes {
+                state.oversized.insert((input, number));
+            }
+        }
+    }
+
+    /// A large prefetch may wait for minutes, and leaves the memory to others meanwhile.
+    pub async fn finish(self: &Arc<Self>, worker: &Worker) -> io::Result<()> {
+        let is_large = self.is_prefetch && self.state.lock().scratch.is_some();
+        if is_large { self.spill(worker).await } else { Ok(()) }
+    }
+
+    /// Moves what is in memory to the disk. It can be read meanwhile, and nothing is lost if the caller stops waiting.
+    pub async fn spill(self: &Arc<Self>, worker: &Worker) -> io::Result<()> {
+        let (spilling, staging) = (self.spilling.clone().lock_owned().await, self.clone());
+        let place = self.state.lock().scratch.is_none().then(|| worker.folder.place("staged"));
+        worker.writers.run(move || staging.write_extents(place).inspect(|()| drop(spilling))).await
+    }
+
+    fn write_extents(&self, new_place: Option<Place>) -> io::Result<()> {
+        if let Some(place) = new_place {
+            let file = File::options().read(true).write(true).create_new(true).open(&place.path)?;
+            self.state.lock().scratch = Some(Arc::new(Scratch { file, _place: place }));
+        }
+        let (scratch, spilled): (_, Vec<_>) = {
+            let state = self.state.lock();
+            let filled = state.buckets.iter().filter(|(_, bucket)| !bucket.in_memory.is_empty());
+            (state.scratch.clone(), filled.map(|(&key, bucket)| (key, bucket.in_memory.clone())).collect())
+        };
+        let scratch = scratch.expect("the first spill creates the file");
+        let mut file = BufWriter::with_capacity(WRITE_BYTES, &scratch.file);
+        let (mut extents, mut start) = (Vec::new(), file.stream_position()?);
+        for (_, entries) in &spilled {
+            let numbers = entries.iter().flat_map(|(transfer, blocks)| [*transfer, blocks.len() as u32]);
+            let index: Vec<u8> = numbers.flat_map(u32::to_le_bytes).collect();
+            file.write_all(&index)?;
+            entries.iter().try_for_each(|(_, blocks)| file.write_all(blocks))?;
+            let bytes = index.len() + entries.iter().map(|(_, blocks)| blocks.len()).sum::<usize>();
+            extents.push(Extent { start, entries: entries.len(), bytes, index_hash: hash_of(&index) });
+            start += bytes as u64;
+        }
+        file.flush()?;
+        let mut state = self.state.lock();
+        for ((key, _), extent) in spilled.iter().zip(extents) {
+            let bucket = state.buckets.get_mut(key).expect("no bucket is ever removed");
+            bucket.in_memory = bucket.in_memory.split_off(extent.entries);
+            bucket.on_disk.push(extent);
+        }
+        Ok(())
+    }
+}
+
+fn hash_of(bytes: &[u8]) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    hasher.write(bytes);
+    hasher.finish()
+}
+
+/// Some buckets and producers of one of a staging's inputs.
+#[derive(Clone)]
+pub struct Slice {
+    pub staging: Arc<Staging>,
+    pub input: usize,
+    pub buckets: Range<u32>,
+    pub producers: Range<u32>,
+}
+
+/// Blocks that are in memory, or where in the scratch file they are.
+enum Stored {
+    Memory(Bytes),
+    Disk(Arc<Scratch>, u64, usize),
+}
+
+impl Slice {
+    /// Waits until every producer's segment is whole, and returns the sum of their input terms. It is `None` if the
+    /// staging has failed, or has given up one of the buckets.
+    pub async fn wait_until_whole(&self) -> Option<Digest> {
+        let Dependency { stage, producers: all, .. } = &self.staging.inputs[self.input];
+        let (mut progress, mut lacking, mut sum) = (self.staging.progress.subscribe(), self.producers.clone(), 0u64);
+        loop {
+            {
+                let state = self.staging.state.lock();
+                if state.has_failed || state.oversized.range(self.keys()).next().is_some() {
+                    return None;
+                }
+                let digest_of = |producer: u32| state.digests[self.input][(producer - all.start) as usize];
+                while let Some(digest) = lacking.clone().next().and_then(digest_of) {
+                    sum = sum.wrapping_add(input_term(*stage, lacking.start, digest));
+                    lacking.start += 1;
+                }
+            }
+            if lacking.is_empty() {
+                return Some(sum);
+            }
+            self.staging.awaited.notify_one();
+            progress.changed().await.expect("the staging has the sender");
+        }
+    }
+
+    fn keys(&self) -> Range<(usize, u32)> {
+        (self.input, self.buckets.start)..(self.input, self.buckets.end)
+    }
+
+    /// The blocks in the order that tasks read them. If the budget allows, they are read off the disk now, while
+    /// another task has the slot. Otherwise the task reads them as it goes.
+    pub async fn open(self, worker: &Worker) -> io::Result<Staged> {
+        let buckets: Vec<Bucket> =
+            self.staging.state.lock().buckets.range(self.keys()).map(|it| it.1.clone()).collect();
+        let on_disk: usize = buckets.iter().flat_map(|bucket| &bucket.on_disk).map(|extent| extent.bytes).sum();
+        let permit = u32::try_from(on_disk).ok().filter(|&bytes| bytes > 0);
+        let permit = permit.and_then(|bytes| worker.staging_bytes.clone().try_acquire_many_owned(bytes).ok());
+        let (is_loaded_now, staging) = (permit.is_some(), self.staging.clone());
+        let blocks = buckets.into_iter().flat_map(move |bucket| match self.in_producer_order(bucket, is_loaded_now) {
+            Ok(stored) => Box::new(stored.into_iter().map(Stored::load)) as Staged,
+            Err(error) => Box::new(std::iter::once(Err(error))),
+        });
+        let blocks = blocks.inspect(move |blocks| _ = blocks.as_ref().inspect_err(|_| staging.fail()));
+        if !is_loaded_now {
+            return Ok(Box::new(blocks));
+        }
+        let blocks: Vec<Bytes> = worker.writers.run(move || blocks.collect()).await?;
+        Ok(Box::new(blocks.into_iter().map(move |blocks| {
+            let _counted_until_dropped = &permit;
+            Ok(blocks)
+        })))
+    }
+
+    fn in_producer_order(&self, bucket: Bucket, reads_whole_extents: bool) -> io::Result<Vec<Stored>> {
+        let mut entries = Vec::new();
+        for extent in &bucket.on_disk {
+            let scratch = self.staging.state.lock().scratch.clone().expect("an extent is in the scratch file");
+            let mut offset = extent.entries * INDEX_ENTRY_BYTES;
+            let bytes = scratch.read(extent.start, if reads_whole_extents { extent.bytes } else { offset })?;
+            if hash_of(&bytes[..offset]) != extent.index_hash {
+                return Err(io::Error::other(Corrupt));
+            }
+            for entry in bytes[..offset].as_chunks::<4>().0.as_chunks::<2>().0 {
+                let [transfer, length] = entry.map(u32::from_le_bytes);
+                let stored = match reads_whole_extents {
+                    true => Stored::Memory(verified(bytes.slice(offset..offset + length as usize))?),
+                    false => Stored::Disk(scratch.clone(), extent.start + offset as u64, length as usize),
+                };
+                entries.push((transfer, stored));
+                offset += length as usize;
+            }
+        }
+        entries.extend(bucket.in_memory.into_iter().map(|(transfer, blocks)| (transfer, Stored::Memory(blocks))));
+
+        let state = self.staging.state.lock();
+        let wanted = |transfer: Transfer| state.producers[transfer as usize].filter(|it| self.producers.contains(it));
+        let mut entries: Vec<_> = entries.into_iter().filter_map(|(it, stored)| Some((wanted(it)?, stored))).collect();
+        drop(state);
+        // The sort is stable, so the blocks of one producer stay in order.
+        entries.sort_by_key(|(producer, _)| *producer);
+        Ok(entries.into_iter().map(|(_, stored)| stored).collect())
+    }
+}
+
+impl Stored {
+    /// May block on the disk.
+    fn load(self) -> io::Result<Bytes> {
+        match self {
+            Self::Memory(blocks) => Ok(blocks),
+            Self::Disk(scratch, start, length) => verified(scratch.read(start, length)?),
+        }
+    }
+}
+
+impl Scratch {
+    fn read(&self, start: u64, length: usize) -> io::Result<Bytes> {
+        let mut bytes = vec![0; length];
+        self.file.read_exact_at(&mut bytes, start)?;
+        Ok(bytes.into())
+    }
+}
+
+/// The blocks were sound when they were written, but our own disk can damage them as well as the source's can.
+fn verified(blocks: Bytes) -> io::Result<Bytes> {
+    verify(&blocks).map_err(io::Error::other)?;
+    Ok(blocks)
 }

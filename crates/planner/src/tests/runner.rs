@@ -141,13 +141,13 @@ impl InProcess {
     fn staged(&self, read: &Read) -> Staged {
         let mut outputs = self.outputs.lock().unwrap();
         let mut chunks = Vec::new();
-        for producer in read.producers.clone() {
+        for (bucket, producer) in read.buckets.clone().cartesian_product(read.producers.clone()) {
             let (output, file) = outputs.entry((read.stage, producer)).or_insert_with(|| {
                 let path = self.folder.join(format!("{}-{producer}", read.stage));
                 (Output::open(&path).unwrap(), std::fs::read(&path).unwrap().into())
             });
             chunks.extend(
-                output.spans(read.buckets.clone()).map(|span| Ok(file.slice(span.start as usize..span.end as usize))),
+                output.spans(bucket..bucket + 1).map(|span| Ok(file.slice(span.start as usize..span.end as usize))),
             );
         }
         Box::new(chunks.into_iter())

@@ -18,7 +18,7 @@ fn damage(node: &Node, offset: u64) {
 }
 
 #[tokio::test]
-async fn a_reader_gets_its_producers_in_order_from_memory_or_from_disk() {
+async fn a_reader_gets_its_buckets_and_their_producers_in_order_from_memory_or_from_disk() {
     for (memory, has_room_to_stage) in [("4GiB", true), ("64MiB", false)] {
         let coordinator = Coordinator::start().await;
         let (_a, mut source, remote) = coordinator.hire(0, &[]).await;
@@ -38,7 +38,14 @@ async fn a_reader_gets_its_producers_in_order_from_memory_or_from_disk() {
         reader.expect_numbers(0..3 * MANY);
 
         assert_eq!(reader.run(first(reduce(1)), Work::read_all(0..5)).await.input_digest, digest);
-        assert!(reader.numbers().is_sorted_by_key(|number| bounds.partition_point(|bound| bound <= number)));
+        let mut all = reader.numbers();
+        for bucket in 0..BUCKETS {
+            reader.run(first(reduce(2 + bucket)), Work::Read(vec![Read::new(MAPS, 0..5, bucket..bucket + 1)])).await;
+            let numbers = reader.numbers();
+            assert!(numbers.is_sorted_by_key(|number| bounds.partition_point(|bound| bound <= number)));
+            assert!(all.drain(..numbers.len()).eq(numbers), "the buckets are not read in order");
+        }
+        assert!(all.is_empty());
         eventually(|| node.files("staged").is_empty()).await;
         assert_eq!(node.worker.staging_bytes.available_permits(), node.worker.budget.staging_bytes);
     }

@@ -2,6 +2,7 @@
 
 mod fetching;
 mod parts;
+mod prefetching;
 mod rig;
 mod serving;
 mod session;

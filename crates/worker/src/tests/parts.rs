@@ -48,7 +48,7 @@ async fn a_block_store_without_room_reads_indexes_from_the_files_and_checks_them
         writer.finish().unwrap();
     };
     let segment = async |store: &BlockStore| {
-        let want = Want { stage: 0, part: Part::Buckets(10..20), producers: vec![0] };
+        let want = Want { stage: 0, part: Part::Buckets(std::iter::once(10..20).collect()), producers: vec![0] };
         let chunk = store.read(0, &[want]).next().await.unwrap().unwrap();
         (chunk.pieces[0].end, chunk.data)
     };

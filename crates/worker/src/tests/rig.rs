@@ -239,7 +239,7 @@ impl Control {
         soon(async {
             loop {
                 match self.any_news().await.expect("the worker hung up") {
-                    News::Heartbeat { .. } | News::Computing(_) => {}
+                    News::Heartbeat { .. } | News::Ready(_) | News::Computing(_) => {}
                     news => return news,
                 }
             }

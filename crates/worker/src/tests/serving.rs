@@ -87,7 +87,7 @@ async fn mangled_requests_do_no_harm() {
 
     let mut random = StdRng::seed_from_u64(1);
     for _ in 0..500 {
-        let part = Part::Buckets(random.random_range(0..9)..random.random_range(0..9));
+        let part = Part::Buckets(std::iter::once(random.random_range(0..9)..random.random_range(0..9)).collect());
         let mut bytes = Vec::new();
         Connection::new(&mut bytes, Duration::MAX)
             .send(&request(&peer, part, vec![0, random.random(), 0]), &[])

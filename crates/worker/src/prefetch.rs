@@ -1,0 +1,153 @@
+//! Input that the scheduler has told this worker to fetch ahead, and how an attempt makes use of it.
+//!
+//! An attempt takes what it can from the prefetches, waiting for those that are still under way, and fetches the rest
+//! for itself. If a prefetch fails it, it fetches everything for itself, so nothing depends on one.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use reweave_scheduler::{Dependency, Digest, JobId, REQUEST_BYTES, StageId, agreed_digest};
+use reweave_shuffle::{Read, Staged};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Worker;
+use crate::attempt::is_disk_full;
+use crate::client::FetchContext;
+use crate::gather::gather;
+use crate::staging::{Slice, Staging};
+
+/// One input of a prefetch. The fetching goes on for as long as any clone is kept.
+#[derive(Clone)]
+struct Prefetch {
+    job: JobId,
+    staging: Arc<Staging>,
+    input: usize,
+    _fetching: Arc<AbortOnDropHandle<()>>,
+}
+
+#[derive(Clone, Default)]
+pub struct Prefetches(Vec<Prefetch>);
+
+pub struct Input {
+    /// One for each read.
+    pub staged: Vec<Staged>,
+    pub digest: Digest,
+}
+
+/// Some buckets of an input, and the prefetch that has them, if any has.
+type Part<'a> = (Range<u32>, Option<&'a Prefetch>);
+
+impl Prefetches {
+    /// Begins to fetch whatever earlier prefetches lack of these inputs.
+    pub fn start(
+        &mut self,
+        worker: &Arc<Worker>,
+        context: FetchContext,
+        inputs: &[Dependency],
+        expected_bytes: Option<u64>,
+    ) {
+        let gaps = |input: &Dependency| {
+            let gaps = self.cover(context.job, input).into_iter().filter(|(_, prefetch)| prefetch.is_none());
+            gaps.map(|(buckets, _)| Dependency { buckets, ..input.clone() }).collect::<Vec<_>>()
+        };
+        let staging = Staging::new(inputs.iter().flat_map(gaps).collect(), true, expected_bytes);
+        let segments: usize = staging.inputs.iter().map(|input| input.producers.len()).sum();
+        let batch = expected_bytes.map_or(1, |bytes| REQUEST_BYTES * segments as u64 / bytes.max(1));
+        let (worker, filled) = (worker.clone(), staging.clone());
+        let fetching = Arc::new(AbortOnDropHandle::new(tokio::spawn(async move {
+            // A panic must not leave attempts waiting either.
+            let mut failure = FailOnDrop(Some(&filled));
+            match gather(&worker, context, &filled, batch as usize).await {
+                Ok(()) => failure.0 = None,
+                Err(error) if is_disk_full(&error) => worker.folder.overflowed(),
+                Err(error) => tracing::warn!("cannot keep prefetched input: {error}"),
+            }
+        })));
+        let prefetch =
+            |input| Prefetch { job: context.job, staging: staging.clone(), input, _fetching: fetching.clone() };
+        self.0.extend((0..staging.inputs.len()).map(prefetch));
+    }
+
+    pub fn retain(&mut self, is_wanted: impl Fn(JobId, StageId) -> bool) {
+        self.0.retain(|prefetch| is_wanted(prefetch.job, prefetch.staging.inputs[prefetch.input].stage));
+    }
+
+    /// Divides an input's buckets, in order, into those that some prefetch has and those that none has.
+    fn cover(&self, job: JobId, input: &Dependency) -> Vec<Part<'_>> {
+        let has_the_producers = |prefetch: &&Prefetch| {
+            let Dependency { stage, producers, .. } = &prefetch.staging.inputs[prefetch.input];
+            (prefetch.job, *stage) == (job, input.stage)
+                && producers.start <= input.producers.start
+                && input.producers.end <= producers.end
+        };
+        let mut held = Vec::new();
+        for prefetch in self.0.iter().filter(has_the_producers) {
+            held.extend(prefetch.staging.buckets(prefetch.input).into_iter().map(|buckets| (buckets, prefetch)));
+        }
+        held.sort_by_key(|(buckets, _)| buckets.start);
+        let (mut parts, mut next) = (Vec::new(), input.buckets.start);
+        for (buckets, prefetch) in held {
+            let useful = buckets.start.max(next)..buckets.end.min(input.buckets.end);
+            if !useful.is_empty() {
+                parts.extend((next < useful.start).then_some((next..useful.start, None)));
+                next = useful.end;
+                parts.push((useful, Some(prefetch)));
+            }
+        }
+        parts.extend((next < input.buckets.end || parts.is_empty()).then_some((next..input.buckets.end, None)));
+        parts
+    }
+
+    /// Gets all of an attempt's input. It fails only if this worker's own disk does.
+    pub async fn input(self, worker: &Worker, context: FetchContext, reads: &[Read]) -> io::Result<Input> {
+        match self.try_input(worker, context, reads).await? {
+            Some(input) => Ok(input),
+            None => Self::default().try_input(worker, context, reads).await?.ok_or_else(|| io::ErrorKind::Other.into()),
+        }
+    }
+
+    /// `None` if a prefetch has failed.
+    async fn try_input(self, worker: &Worker, context: FetchContext, reads: &[Read]) -> io::Result<Option<Input>> {
+        let input_of = |Read { stage, producers, buckets, .. }| Dependency { stage, producers, buckets };
+        let inputs: Vec<Dependency> = reads.iter().cloned().map(input_of).collect();
+        let parts: Vec<Vec<Part>> = inputs.iter().map(|input| self.cover(context.job, input)).collect();
+        let gaps = inputs.iter().zip(&parts).flat_map(|(input, parts)| {
+            let gaps = parts.iter().filter(|(_, prefetch)| prefetch.is_none());
+            gaps.map(|(buckets, _)| Dependency { buckets: buckets.clone(), ..input.clone() })
+        });
+        let own = Staging::new(gaps.collect(), false, None);
+        gather(worker, context, &own, 1).await?;
+
+        let (mut own_inputs, mut all) = (0.., Input { staged: Vec::new(), digest: 0 });
+        for (input, parts) in inputs.iter().zip(parts) {
+            let slice = |(buckets, prefetch): Part| {
+                let (staging, index) = match prefetch {
+                    Some(prefetch) => (prefetch.staging.clone(), prefetch.input),
+                    None => (own.clone(), own_inputs.next().expect("the range has no end")),
+                };
+                Slice { staging, input: index, buckets, producers: input.producers.clone() }
+            };
+            let slices: Vec<Slice> = parts.into_iter().map(slice).collect();
+            let sums: Option<Vec<Digest>> =
+                join_all(slices.iter().map(Slice::wait_until_whole)).await.into_iter().collect();
+            let Some(sums) = sums else { return Ok(None) };
+            all.digest = all.digest.wrapping_add(agreed_digest(sums));
+            let mut opened = Vec::new();
+            for slice in slices {
+                opened.push(slice.open(worker).await?);
+            }
+            all.staged.push(Box::new(opened.into_iter().flatten()));
+        }
+        Ok(Some(all))
+    }
+}
+
+struct FailOnDrop<'a>(Option<&'a Staging>);
+
+impl Drop for FailOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.inspect(|staging| staging.fail());
+    }
+}

@@ -1,0 +1,126 @@
+//! Prefetching changes when input is fetched, and never what a task reads.
+
+use std::ops::Range;
+
+use reweave_scheduler::{Dependency, News, Order, input_term};
+use reweave_shuffle::Read;
+
+use super::rig::*;
+
+/// Enough numbers to fill several chunks.
+const MANY: i64 = 400_000;
+
+fn prefetch(producers: Range<u32>, buckets: Range<u32>, expected_bytes: Option<u64>) -> Order {
+    Order::Prefetch { job: JOB, inputs: vec![Dependency { stage: MAPS, producers, buckets }], rank: 0, expected_bytes }
+}
+
+#[tokio::test]
+async fn a_task_reads_the_same_rows_in_the_same_order_however_much_was_prefetched() {
+    for memory in ["4GiB", "336MiB", "64MiB"] {
+        let coordinator = Coordinator::start().await;
+        let (_a, mut source, peer) = coordinator.hire(0, &[]).await;
+        let (node, mut reader, _) = coordinator.hire(1, &["--memory", memory]).await;
+        for index in 0..4 {
+            source.run(first(map(index)), Work::Make(i64::from(index) * MANY..i64::from(index + 1) * MANY)).await;
+        }
+        reader.locate(0..4, Some(&peer));
+        let mut attempts = (0..).map(|index| first(reduce(index)));
+
+        for producers in [0..4, 1..3] {
+            let digest = reader.run(attempts.next().unwrap(), Work::read_all(producers.clone())).await.input_digest;
+            let numbers = reader.numbers();
+            for buckets in [1..2, 1..3, 0..BUCKETS] {
+                reader.order(prefetch(0..4, buckets, None));
+                let product = reader.run(attempts.next().unwrap(), Work::read_all(producers.clone())).await;
+                assert_eq!(product.input_digest, digest);
+                assert!(reader.numbers() == numbers, "the rows differ with {memory}");
+            }
+            reader.order(Order::Release { job: JOB, stage: MAPS });
+        }
+        eventually(|| node.files("staged").is_empty()).await;
+        eventually(|| node.worker.staging_bytes.available_permits() == node.worker.budget.staging_bytes).await;
+    }
+}
+
+#[tokio::test]
+async fn what_was_prefetched_as_it_was_produced_outlasts_its_source() {
+    let coordinator = Coordinator::start().await;
+    let (lost_node, mut lost, lost_peer) = coordinator.hire(0, &[]).await;
+    let (_b, mut kept, kept_peer) = coordinator.hire(1, &[]).await;
+    let (node, mut reader, _) = coordinator.hire(2, &[]).await;
+    reader.locate(0..2, None);
+    reader.order(prefetch(0..2, 0..BUCKETS, Some(10 << 20)));
+
+    lost.run(first(map(0)), Work::Make(0..10)).await;
+    reader.locate(0..1, Some(&lost_peer));
+    eventually(|| node.worker.staging_bytes.available_permits() < node.worker.budget.staging_bytes).await;
+    drop(lost_node);
+    reader.locate(0..1, None);
+    kept.run(first(map(1)), Work::Make(10..20)).await;
+    reader.locate(1..2, Some(&kept_peer));
+
+    // A second reader, such as a window after its summaries, fetches nothing either.
+    for index in 0..2 {
+        reader.run(first(reduce(index)), Work::read_all(0..2)).await;
+        reader.expect_numbers(0..20);
+        reader.locate(0..2, None);
+    }
+}
+
+#[tokio::test]
+async fn a_bucket_that_is_far_larger_than_expected_is_left_at_its_producers() {
+    let coordinator = Coordinator::start().await;
+    let (_a, mut source, peer) = coordinator.hire(0, &[]).await;
+    let (_b, mut reader, _) = coordinator.hire(1, &[]).await;
+    source.run(first(map(0)), Work::Make(0..MANY)).await;
+    reader.locate(0..1, Some(&peer));
+    reader.order(prefetch(0..1, 0..BUCKETS, Some(1_000)));
+    reader.run(first(reduce(0)), Work::read_all(0..1)).await;
+    reader.expect_numbers(0..MANY);
+
+    reader.locate(0..1, None);
+    reader.launch(first(reduce(1)), 0, Work::Read(vec![Read::new(MAPS, 0..1, 0..1)]));
+    reader.expect_quiet(2).await;
+    reader.locate(0..1, Some(&peer));
+    reader.expect_finished(first(reduce(1))).await;
+}
+
+#[tokio::test]
+async fn buckets_from_two_versions_of_an_output_pass_for_neither() {
+    let coordinator = Coordinator::start().await;
+    let (_a, mut old, old_peer) = coordinator.hire(0, &[]).await;
+    let (_b, mut new, new_peer) = coordinator.hire(1, &[]).await;
+    let (_c, mut reader, _) = coordinator.hire(2, &[]).await;
+    let versions = [old.run(first(map(0)), Work::Make(0..50)).await, new.run(first(map(0)), Work::Make(50..99)).await];
+    reader.locate(0..1, Some(&old_peer));
+    reader.order(prefetch(0..1, 0..2, None));
+    reader.run(first(reduce(0)), Work::Read(vec![Read::new(MAPS, 0..1, 0..2)])).await;
+
+    reader.locate(0..1, Some(&new_peer));
+    let mixed = reader.run(first(reduce(1)), Work::read_all(0..1)).await.input_digest;
+    assert!(versions.iter().all(|version| mixed != input_term(MAPS, 0, version.digest)));
+
+    reader.order(Order::Release { job: JOB, stage: MAPS });
+    let product = reader.run(first(reduce(2)), Work::read_all(0..1)).await;
+    assert_eq!(product.input_digest, input_term(MAPS, 0, versions[1].digest));
+    reader.expect_numbers(50..99);
+}
+
+#[tokio::test]
+async fn prefetched_input_that_the_disk_has_damaged_fails_one_attempt_and_is_fetched_again() {
+    let coordinator = Coordinator::start().await;
+    let (_a, mut source, peer) = coordinator.hire(0, &[]).await;
+    let (node, mut reader, _) = coordinator.hire(1, &["--memory", "64MiB"]).await;
+    source.run(first(map(0)), Work::Make(0..MANY)).await;
+    reader.locate(0..1, Some(&peer));
+    reader.order(prefetch(0..1, 0..BUCKETS, None));
+    reader.run(first(reduce(0)), Work::read_all(0..1)).await;
+
+    // The first bytes are an index, which must be checked as the blocks are.
+    let file = std::fs::File::options().write(true).open(&node.files("staged")[0]).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &[7], 0).unwrap();
+    reader.launch(first(reduce(1)), 0, Work::read_all(0..1));
+    assert!(matches!(reader.news().await, News::Failed(..)));
+    reader.run(first(reduce(2)), Work::read_all(0..1)).await;
+    reader.expect_numbers(0..MANY);
+}
