@@ -30,7 +30,8 @@ impl Gathering {
             if want.stage == stage && is_touched {
                 let source = |producer: &u32| change(producer).map_or(want.source, |found| changes[found].1);
                 let groups = group(want.producers().iter().map(|producer| (*producer, source(producer))));
-                self.wants.extend(groups.into_iter().map(|(source, list)| Want::whole(stage, source, list)));
+                let moved = |(source, list)| Want { due: want.due, ..Want::whole(stage, source, list) };
+                self.wants.extend(groups.into_iter().map(moved));
             } else {
                 self.wants.push(want);
             }
@@ -75,7 +76,7 @@ impl World<'_> {
             let position = |bound: u32| producers.partition_point(|&producer| producer < bound);
             let part = position(range.start)..position(range.end);
             if !part.is_empty() {
-                wants.push(Want { stage, source, producers: producers.clone(), part });
+                wants.push(Want { stage, source, producers: producers.clone(), part, due: 0 });
             }
         }
         wants
@@ -142,7 +143,7 @@ impl World<'_> {
         if gathering.due > now {
             return;
         }
-        for want in std::mem::take(&mut gathering.wants) {
+        for want in gathering.wants.extract_if(.., |want| want.due <= now).collect::<Vec<_>>() {
             let bytes = gathering.segment_bytes * want.part.len() as u64;
             match want.source {
                 Some(source) if self.reaches(id, source) && self.lets_through(id, source, bytes) => {

@@ -7,6 +7,7 @@
 //!
 //! Left out: what the scheduler has no part in, which is the fencing of the job log and the Delta commit.
 
+mod batches;
 mod coordinator;
 mod faults;
 mod fetch;

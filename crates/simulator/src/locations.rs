@@ -5,10 +5,12 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use reweave_scheduler::*;
+
+use crate::batches::Batches;
 
 pub type TableId = usize;
 pub type Changes = Arc<[(u32, Option<WorkerId>)]>;
@@ -20,6 +22,8 @@ pub struct Want {
     pub source: Option<WorkerId>,
     pub producers: Rc<[u32]>,
     pub part: Range<usize>,
+    /// When a prefetch gets them, if the source answers.
+    pub due: Millis,
 }
 
 #[derive(Default)]
@@ -28,6 +32,8 @@ pub struct Tables {
     all: Vec<(Option<TableId>, Changes)>,
     ids: HashMap<(Option<TableId>, *const ()), TableId>,
     by_source: HashMap<TableId, BySource>,
+    /// By the list of unlocated producers, which `by_source` keeps, and the size of a batch.
+    batches: HashMap<(*const u32, usize), Weak<Batches>>,
     /// The list is kept so that its address is not reused.
     pub reads: HashMap<ReadKey, (Digest, Rc<[u32]>)>,
 }
@@ -41,6 +47,14 @@ impl Tables {
             self.all.push((table, changes));
             self.all.len() - 1
         })
+    }
+
+    /// Homes that begin with the same table share their batches.
+    pub fn batches(&mut self, unlocated: &Want, producers: usize, size: usize) -> Rc<Batches> {
+        let shared = self.batches.entry((unlocated.producers.as_ptr(), size)).or_default();
+        let batches = shared.upgrade().unwrap_or_else(|| Rc::new(Batches::new(producers, unlocated.producers(), size)));
+        *shared = Rc::downgrade(&batches);
+        batches
     }
 
     pub fn by_source(&mut self, table: TableId, producers: usize) -> &BySource {
@@ -63,7 +77,7 @@ pub fn group(locations: impl Iterator<Item = (u32, Option<WorkerId>)>) -> BySour
 
 impl Want {
     pub fn whole(stage: StageId, source: Option<WorkerId>, producers: Rc<[u32]>) -> Self {
-        Want { stage, source, part: 0..producers.len(), producers }
+        Want { stage, source, part: 0..producers.len(), producers, due: 0 }
     }
 
     pub fn producers(&self) -> &[u32] {

@@ -1,12 +1,12 @@
 //! How a modelled worker fetches the buckets that it is the home of, and how its attempts then use them.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
 use reweave_scheduler::*;
 
+use crate::batches::Batches;
 use crate::locations::{Changes, Want};
 use crate::machines::Gathering;
 use crate::world::World;
@@ -19,16 +19,13 @@ pub struct Prefetch {
     pub input: Dependency,
     pub is_released: bool,
     pub gathering: Gathering,
-    /// The producers whose location has not been given yet, and how many they are.
-    is_unlocated: Vec<bool>,
-    unlocated: usize,
-    /// For each source, the outputs that are still too few to be worth a request.
-    batches: BTreeMap<WorkerId, Vec<u32>>,
+    /// What it has yet to ask for, if it began while the producers were running.
+    batches: Option<Rc<Batches>>,
 }
 
 impl Prefetch {
     pub fn is_complete(&self, now: Millis) -> bool {
-        self.unlocated == 0 && self.gathering.is_complete(now)
+        self.batches.is_none() && self.gathering.is_complete(now)
     }
 }
 
@@ -37,25 +34,31 @@ impl World<'_> {
         let mut is_first = true;
         for input in inputs {
             for buckets in self.cover(id, job, input).1 {
-                let stage = self.setup.stage(TaskId { job, stage: input.stage, index: 0 });
-                let work = &stage.work[input.producers.start as usize..input.producers.end as usize];
-                let written: u64 = work.iter().map(|work| work.output_bytes).sum();
-                let bytes = written * buckets.len() as u64 / u64::from(stage.shape.buckets.max(1));
                 let input = Dependency { buckets, ..input.clone() };
+                let segment_bytes = self.setup.bytes_read(job, &input) / input.producers.len().max(1) as u64;
                 let mut wants = self.wants(id, job, &input);
-                let (mut is_unlocated, mut unlocated) = (vec![false; if is_early { work.len() } else { 0 }], 0);
-                for want in wants.extract_if(.., |want| is_early && want.source.is_none()) {
-                    want.producers().iter().for_each(|&producer| is_unlocated[producer as usize] = true);
-                    unlocated += want.part.len();
-                }
-                let segment_bytes = bytes / work.len().max(1) as u64;
-                // All the inputs of one order share their requests.
+                let unlocated = wants.extract_if(.., |want| is_early && want.source.is_none()).next();
+                let size = (REQUEST_BYTES / segment_bytes.max(1)) as usize;
+                let batches = unlocated.map(|it| self.tables.batches(&it, input.producers.end as usize, size));
+                // Readers begin with different sources, and all the inputs of one order share their requests.
+                let first = id as usize % wants.len().max(1);
+                wants.rotate_left(first);
                 let requests = if std::mem::take(&mut is_first) { wants.len() } else { 0 };
-                let due = self.transfer(id, bytes - segment_bytes * unlocated as u64, requests, true);
-                let (gathering, batches) = (Gathering { due, wants, segment_bytes, digest: 0 }, BTreeMap::new());
-                let prefetch = Prefetch { job, input, is_released: false, gathering, is_unlocated, unlocated, batches };
+                self.request(id, &mut wants, segment_bytes, requests);
+                let gathering = Gathering { due: 0, wants, segment_bytes, digest: 0 };
+                let prefetch = Prefetch { job, input, is_released: false, gathering, batches };
                 self.worker(id).prefetches.push(Rc::new(RefCell::new(prefetch)));
             }
+        }
+    }
+
+    /// The answers arrive one by one, so a source that is lost meanwhile may already have given its part.
+    fn request(&mut self, id: WorkerId, wants: &mut [Want], segment_bytes: u64, requests: usize) {
+        let segments: u64 = wants.iter().map(|want| want.part.len() as u64).sum();
+        let start = self.now.max(self.worker(id).prefetching_until);
+        let (end, count) = (self.transfer(id, segment_bytes * segments, requests, true), wants.len() as u64);
+        for (want, later) in wants.iter_mut().rev().zip(0..) {
+            want.due = end - end.saturating_sub(start) * later / count;
         }
     }
 
@@ -94,28 +97,14 @@ impl World<'_> {
             if (prefetch.job, prefetch.input.stage) != (job, stage) {
                 continue;
             }
-            let mut some_moved = false;
-            for &(producer, source) in changes.iter() {
-                match (source, prefetch.is_unlocated.get_mut(producer as usize)) {
-                    (Some(source), Some(is_unlocated)) if *is_unlocated => {
-                        (*is_unlocated, prefetch.unlocated) = (false, prefetch.unlocated - 1);
-                        prefetch.batches.entry(source).or_default().push(producer);
-                    }
-                    (None, Some(true)) => {}
-                    _ => some_moved = true,
-                }
-            }
-            let worth_a_request = (REQUEST_BYTES / prefetch.gathering.segment_bytes.max(1)) as usize;
-            let batch = worth_a_request.min(1 + prefetch.unlocated / self.setup.workers as usize);
-            let has_moved = |producer: &u32| changes.binary_search_by_key(producer, |change| change.0).is_ok();
-            let is_due = |_: &WorkerId, producers: &mut Vec<u32>| {
-                producers.len() >= batch || some_moved && producers.iter().any(has_moved)
-            };
-            for (source, mut producers) in prefetch.batches.extract_if(.., is_due) {
-                producers.sort_unstable();
-                let due = self.transfer(id, prefetch.gathering.segment_bytes * producers.len() as u64, 1, true);
-                prefetch.gathering.due = prefetch.gathering.due.max(due);
-                prefetch.gathering.wants.push(Want::whole(stage, Some(source), producers.into()));
+            let mut some_moved = true;
+            if let Some(batches) = prefetch.batches.take().map(|batches| batches.after(changes)) {
+                let want = |(source, producers): &(_, Rc<[u32]>)| Want::whole(stage, Some(*source), producers.clone());
+                let mut wants: Vec<Want> = batches.requests.iter().map(want).collect();
+                self.request(id, &mut wants, prefetch.gathering.segment_bytes, batches.requests.len());
+                prefetch.gathering.wants.append(&mut wants);
+                some_moved = batches.some_moved;
+                prefetch.batches = Some(batches).filter(|batches| !batches.is_done());
             }
             if some_moved {
                 prefetch.gathering.relocate(stage, changes);
