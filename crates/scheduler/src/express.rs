@@ -46,10 +46,6 @@ pub(crate) enum Room {
 }
 
 impl Scheduler {
-    pub(crate) fn cluster_slots(&self) -> usize {
-        self.lane.cluster_slots
-    }
-
     pub(crate) fn is_small(&self, job: JobId) -> bool {
         self.jobs[&job].compute_ms <= SMALL_JOB_MS && self.jobs[&job].queue.len() <= self.lane.cluster_slots
     }

@@ -214,8 +214,11 @@ impl Pace {
 
     /// Never below the mean, since a small task has fixed costs too.
     pub fn expected_ms(&self, input_bytes: u64) -> Millis {
-        let by_size = self.compute_ms as f64 * input_bytes as f64 / self.input_bytes.max(1) as f64;
-        self.mean_ms().max(by_size as Millis)
+        self.mean_ms().max(self.ms_for(input_bytes))
+    }
+
+    pub fn ms_for(&self, input_bytes: u64) -> Millis {
+        (self.compute_ms as f64 * input_bytes as f64 / self.input_bytes.max(1) as f64) as Millis
     }
 }
 

@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::graph::Attempt;
+use crate::homes::Speed;
 use crate::stragglers::Exclusion;
 use crate::*;
 
@@ -58,6 +59,7 @@ pub(crate) struct Worker {
     pub rests_until: Option<Millis>,
     pub exclusion: Option<Exclusion>,
 
+    pub speed: Speed,
     pub last_launch: u64,
     pub last_start: Millis,
 }

@@ -6,7 +6,7 @@
 //!
 //! A large shuffle gets its homes while its producers still run, so that the transfer overlaps with computing. Any
 //! other task gets one when it is handed out, together with its neighbours. A worker that has run out of its own tasks
-//! steals from the home that is furthest behind, if it could fetch them before that home would start them.
+//! steals from the home that is furthest behind, if it could fetch and finish them sooner.
 //!
 //! A home is only a cache. It is not logged, any worker can run any task, and `need` decides reruns as if there were
 //! no homes. So a mistake here costs time, and never an answer.
@@ -16,19 +16,48 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::graph::{Stage, Ticket};
+use crate::health::Worker;
 use crate::outputs::COPY_BYTES_PER_MS;
 use crate::*;
 
 /// Fewer workers than this make few requests anyway, and much of what they read is on their own disks.
 const LEAST_WORKERS: usize = 4;
-/// A stage's output is predicted once one of its tasks in this many has finished.
-const SAMPLE_ONE_IN: u64 = 16;
+/// A stage's output and the workers' speeds are taken as known once one of its tasks in this many has finished.
+const SAMPLE_ONE_IN: u64 = 5;
 /// With less than this for each pair of workers, fetching early would only divide one small request into several.
 const LEAST_PAIR_BYTES: u64 = REQUEST_BYTES / 2;
 /// Tasks are sized by their decoded input, which is about this many times the bytes that are fetched.
 const DECODED_PER_FETCHED_BYTE: u64 = 3;
 /// What a request takes, apart from its bytes.
 const REQUEST_MS: Millis = 1;
+
+/// A worker's speed is mostly that of its last tasks, this many of them.
+const REMEMBERED_TASKS: f64 = 16.0;
+/// A worker is taken to have worked this long at the usual speed, so that a few short tasks prove nothing.
+const PRIOR_MS: f64 = 500.0;
+
+/// How fast a worker computes, beside its peers. Cheap machines differ severalfold, and if their homes were equal the
+/// fast would have to steal a fifth of every shuffle, which would then move twice.
+#[derive(Default)]
+pub(crate) struct Speed {
+    /// How long its latest tasks would have taken at their stages' mean pace, and how long they took.
+    usual_ms: f64,
+    own_ms: f64,
+}
+
+impl Speed {
+    /// 1 is the usual speed.
+    fn factor(&self) -> f64 {
+        ((self.usual_ms + PRIOR_MS) / (self.own_ms + PRIOR_MS)).clamp(0.1, 3.0)
+    }
+}
+
+impl Worker {
+    /// In slots of the usual speed.
+    fn capacity(&self) -> f64 {
+        f64::from(self.slots) * self.speed.factor()
+    }
+}
 
 /// Where a stage's output is being prefetched.
 #[derive(Clone, Default)]
@@ -101,6 +130,26 @@ impl Stage {
 }
 
 impl Scheduler {
+    pub(crate) fn measure_speed(&mut self, worker: WorkerId, task: TaskId, compute_ms: Millis) {
+        let usual_ms = self.stage(task).pace.ms_for(self.shape(task).input_bytes);
+        let speed = &mut self.worker_mut(worker).speed;
+        speed.usual_ms += usual_ms as f64 - speed.usual_ms / REMEMBERED_TASKS;
+        speed.own_ms += compute_ms as f64 - speed.own_ms / REMEMBERED_TASKS;
+    }
+
+    fn cluster_capacity(&self) -> f64 {
+        self.workers.values().filter(|worker| worker.is_in_rotation()).map(Worker::capacity).sum()
+    }
+
+    /// About how long the worker would take for its attempts, and then for `count` tasks like this one.
+    fn time_to_finish_ms(&self, worker: &Worker, task: TaskId, count: usize) -> Millis {
+        let running_ms = if worker.computing() > 0 { self.now - worker.last_start } else { 0 };
+        let task_ms = (self.stage(task).pace.mean_ms() as f64 / worker.speed.factor()) as Millis;
+        let rounds = (count as u64 + u64::from(worker.load())).div_ceil(u64::from(worker.slots));
+        // One that is overdue shows that the worker has slowed down.
+        task_ms.max(running_ms) * rounds - running_ms.min(task_ms)
+    }
+
     /// Called when a task has finished. Gives homes to its stage's output, if that is going to be large.
     pub(crate) fn assign_homes_early(&mut self, task: TaskId) {
         let stage = self.stage(task);
@@ -130,19 +179,19 @@ impl Scheduler {
         }
     }
 
-    /// Divides a stage's buckets among the workers by their slots, unless it is too small to be fetched early.
+    /// Divides a stage's buckets among the workers by their speed, unless it is too small to be fetched early.
     fn even_homes(&self, stage: &Stage) -> Vec<(Range<u32>, WorkerId)> {
         let (workers, buckets) = (self.workers.len() as u64, u64::from(stage.shape.buckets));
         let is_large = stage.expected_bytes() >= Some(LEAST_PAIR_BYTES * workers * workers);
         if !is_large || self.workers.len() < LEAST_WORKERS || buckets < 2 * workers {
             return Vec::new();
         }
-        let all_slots: u64 = self.rotation().map(|worker| u64::from(self.workers[&worker].slots)).sum();
-        let (mut ranges, mut slots) = (Vec::new(), 0);
+        let (mut ranges, mut passed, all) = (Vec::new(), 0.0, self.cluster_capacity());
+        let bound = |passed: f64| (passed / all * buckets as f64).round() as u32;
         for worker in self.rotation() {
-            let start = slots * buckets / all_slots;
-            slots += u64::from(self.workers[&worker].slots);
-            ranges.push((start as u32..(slots * buckets / all_slots) as u32, worker));
+            let start = bound(passed);
+            passed += self.workers[&worker].capacity();
+            ranges.push((start..bound(passed), worker));
         }
         ranges.retain(|(buckets, _)| !buckets.is_empty());
         ranges
@@ -216,19 +265,20 @@ impl Scheduler {
         }
         let Some(homeless) = self.jobs[&first.job].by_home.get(&None) else { return };
         let each = homeless.len().div_ceil(self.market.workers_with_a_free_slot().max(1));
-        let size = self.bundle_size(first, worker).min(each);
+        let size =
+            self.bundle_size(first, worker).min((each as f64 * self.workers[&worker].speed.factor()).ceil() as usize);
         let bundle: Vec<TaskId> = homeless.iter().map(|ticket| ticket.task).take(size).filter(may_join).collect();
         if bundle.first() == Some(&first) && (bundle.len() > 1 || stage.shape.is_preliminary) {
             self.adopt_tasks(worker, &bundle);
         }
     }
 
-    /// Enough tasks like this one to fill a request to each source, but no more than a slot's part of what is left.
+    /// Enough tasks like this one to fill a request to each source, but no more than this slot's part of what is left.
     fn bundle_size(&self, task: TaskId, worker: WorkerId) -> usize {
         let (job, worker) = (&self.jobs[&task.job], &self.workers[&worker]);
         let unfinished = job.queue.len() + job.active as usize;
-        let fair =
-            unfinished.div_ceil(self.cluster_slots().max(1)).saturating_sub((worker.load() / worker.slots) as usize);
+        let fair = unfinished as f64 * worker.speed.factor() / self.cluster_capacity();
+        let fair = (fair.ceil() as usize).saturating_sub((worker.load() / worker.slots) as usize);
         let full_requests = REQUEST_BYTES * self.workers.len() as u64 * DECODED_PER_FETCHED_BYTE;
         let mut filling = full_requests.div_ceil(self.shape(task).input_bytes.max(1)) as usize;
         if self.config.bundles_only && worker.load() > 0 {
@@ -252,23 +302,19 @@ impl Scheduler {
 
     /// Takes the last tasks from the home that is furthest behind, for an underloaded worker. Says whether it did.
     pub(crate) fn steal(&mut self, job: JobId, thief: WorkerId) -> bool {
-        let wait_ms = |home: WorkerId, tickets: &BTreeSet<Ticket>| {
-            let last = tickets.last().expect("no list of tickets is empty").task;
-            let home = self.workers.get(&home).filter(|home| home.is_in_rotation());
-            let Some(home) = home else { return Millis::MAX };
-            let running_ms = if home.computing() > 0 { self.now - home.last_start } else { 0 };
-            let ahead = (tickets.len() as u64 + u64::from(home.load())).saturating_sub(u64::from(home.slots));
-            self.stage(last).pace.mean_ms().max(running_ms) * ahead / u64::from(home.slots)
+        let last_of = |tickets: &BTreeSet<Ticket>| tickets.last().expect("no list of tickets is empty").task;
+        let home_ms = |home: WorkerId, tickets: &BTreeSet<Ticket>| match self.workers.get(&home) {
+            Some(home) if home.is_in_rotation() => self.time_to_finish_ms(home, last_of(tickets), tickets.len()),
+            _ => Millis::MAX,
         };
         let homes = self.jobs[&job].by_home.iter().filter_map(|(&home, tickets)| Some((home?, tickets)));
-        let waits = homes.filter(|&(home, _)| home != thief).map(|(home, tickets)| (wait_ms(home, tickets), tickets));
-        let Some((wait_ms, tickets)) = waits.min_by_key(|&(wait_ms, _)| Reverse(wait_ms)) else { return false };
+        let homes = homes.filter(|&(home, _)| home != thief).map(|(home, tickets)| (home_ms(home, tickets), tickets));
+        let Some((home_ms, tickets)) = homes.min_by_key(|&(home_ms, _)| Reverse(home_ms)) else { return false };
 
-        let last = tickets.last().expect("no list of tickets is empty").task;
-        let own_work = &self.workers[&thief];
-        let busy_ms = self.stage(last).pace.mean_ms() * u64::from(own_work.load() / own_work.slots);
+        let last = last_of(tickets);
+        let thief_ms = self.move_ms(last) + self.time_to_finish_ms(&self.workers[&thief], last, 1);
         // While a producer is lost, only the home may have its output.
-        if wait_ms != Millis::MAX && (wait_ms <= busy_ms + self.move_ms(last) || self.blocker(last).is_some()) {
+        if home_ms != Millis::MAX && (home_ms <= thief_ms || self.blocker(last).is_some()) {
             return false;
         }
         let count = self.bundle_size(last, thief).min(tickets.len().div_ceil(2));
