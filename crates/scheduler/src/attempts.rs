@@ -90,6 +90,7 @@ impl Scheduler {
             self.reserve_slot(id.job);
             self.release_inputs(id.job, id.stage);
         }
+        self.release_own_inputs(worker, id);
         self.measure_speed(worker, id, product.compute_ms);
         self.assign_homes_early(id);
         self.consider_copy(id, worker, product);

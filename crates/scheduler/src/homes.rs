@@ -329,12 +329,23 @@ impl Scheduler {
         bytes / COPY_BYTES_PER_MS + self.workers.len() as u64 * REQUEST_MS
     }
 
+    /// Called when a task has finished, so that a home's disk empties of one shuffle as it fills with the next.
+    pub(crate) fn release_own_inputs(&mut self, worker: WorkerId, task: TaskId) {
+        let (job, stage) = (task.job, self.stage(task));
+        let is_prefetched =
+            |input: &&Dependency| self.jobs[&job].stages[input.stage as usize].homes.workers.contains(&worker);
+        let spent = stage.own_inputs(task.index).filter(|_| !stage.shape.is_preliminary).filter(is_prefetched);
+        for Dependency { stage, buckets, .. } in spent.cloned().collect::<Vec<_>>() {
+            self.order(worker, Order::Release { job, stage, buckets: Some(buckets) });
+        }
+    }
+
     /// Called when a stage has finished. Its reruns, if there are any, will read from the producers.
     pub(crate) fn release_inputs(&mut self, job: JobId, stage: StageId) {
         let shape = self.jobs[&job].stages[stage as usize].shape.clone();
         for input in shape.tasks.iter().flat_map(|task| &task.dependencies).filter(|_| !shape.is_preliminary) {
             for home in std::mem::take(&mut self.job_mut(job).stages[input.stage as usize].homes).workers {
-                self.order(home, Order::Release { job, stage: input.stage });
+                self.order(home, Order::Release { job, stage: input.stage, buckets: None });
             }
         }
     }
@@ -347,7 +358,7 @@ impl Scheduler {
             for (stage, Stage { homes, .. }) in (0..).zip(&mut job.stages) {
                 if homes.workers.remove(&worker) {
                     homes.by_bucket.iter_mut().for_each(|home| _ = home.take_if(|home| *home == worker));
-                    releases.push(Order::Release { job: id, stage });
+                    releases.push(Order::Release { job: id, stage, buckets: None });
                 }
             }
         }

@@ -200,10 +200,11 @@ pub enum Order {
         /// While the producers are still running: about how large the inputs will be in the end.
         expected_bytes: Option<u64>,
     },
-    /// Delete what was prefetched of this stage's outputs.
+    /// Delete what was prefetched of this stage's outputs: these buckets, or else everything.
     Release {
         job: JobId,
         stage: StageId,
+        buckets: Option<Range<u32>>,
     },
     Copy {
         task: TaskId,

@@ -324,7 +324,8 @@ impl Player {
                         inputs.iter().map(|it| format!("buckets {:?} of {}", it.buckets, stage_name(*job, it.stage)));
                     format!("w{id} prefetches {}", list.collect::<Vec<_>>().join(", "))
                 }
-                Order::Release { job, stage } => format!("w{id} releases {}", stage_name(*job, *stage)),
+                Order::Release { buckets: Some(_), .. } => return None,
+                Order::Release { job, stage, buckets: None } => format!("w{id} releases {}", stage_name(*job, *stage)),
                 Order::Leave => format!("w{id} may leave"),
                 Order::Locations { job, stage, changes } if self.shows_locations => {
                     let place = |holder: Option<WorkerId>| holder.map_or("nowhere".into(), |id| format!("on w{id}"));

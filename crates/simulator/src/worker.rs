@@ -115,7 +115,11 @@ impl World<'_> {
             Order::Prefetch { job, inputs, expected_bytes, .. } => {
                 self.prefetch(id, job, &inputs, expected_bytes.is_some())
             }
-            Order::Release { job, stage } => self.release(id, |it| (it.job, it.input.stage) == (job, stage)),
+            // Only a rerun would miss the buckets of a task that has finished.
+            Order::Release { buckets: Some(_), .. } => {}
+            Order::Release { job, stage, buckets: None } => {
+                self.release(id, |it| (it.job, it.input.stage) == (job, stage))
+            }
             Order::Abort(attempt) => _ = self.stop(id, attempt),
             Order::Locations { job, stage, changes } => self.relocate(id, job, stage, changes),
             Order::Copy { task, from } => {

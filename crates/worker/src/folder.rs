@@ -25,18 +25,20 @@ const RESERVE_BYTES: u64 = 128 << 20;
 /// A task that fills the disk frees its own files as it fails, so for this long free space proves nothing.
 const FULL_AT_LEAST: Duration = Duration::from_secs(2);
 
+type Cleanup = Box<dyn FnOnce() + Send>;
+
 pub struct Folder {
     data: PathBuf,
     lock: File,
     names: AtomicU64,
-    janitor: mpsc::Sender<PathBuf>,
+    janitor: mpsc::Sender<Cleanup>,
     last_overflow: Mutex<Option<Instant>>,
 }
 
 /// A path that is never used twice. Whatever is there is deleted, in the background, when this is dropped.
 pub struct Place {
     pub path: PathBuf,
-    janitor: mpsc::Sender<PathBuf>,
+    janitor: mpsc::Sender<Cleanup>,
 }
 
 impl Folder {
@@ -55,12 +57,10 @@ impl Folder {
         remove(&data)?;
         fs::create_dir(&data)?;
 
-        let (janitor, unwanted) = mpsc::channel::<PathBuf>();
-        std::thread::Builder::new().name("janitor".into()).spawn(move || {
-            for path in unwanted {
-                remove(&path).unwrap_or_else(|error| tracing::warn!("cannot delete {}: {error}", path.display()));
-            }
-        })?;
+        let (janitor, cleanups) = mpsc::channel::<Cleanup>();
+        std::thread::Builder::new()
+            .name("janitor".into())
+            .spawn(|| cleanups.into_iter().for_each(|cleanup| cleanup()))?;
         Ok(Self { data, lock, names: AtomicU64::new(0), janitor, last_overflow: Mutex::new(None) })
     }
 
@@ -68,6 +68,11 @@ impl Folder {
     pub fn place(&self, label: &str) -> Place {
         let number = self.names.fetch_add(1, Ordering::Relaxed);
         Place { path: self.data.join(format!("{number}-{label}")), janitor: self.janitor.clone() }
+    }
+
+    /// Frees space on a thread that may wait for the disk.
+    pub fn in_background(&self, cleanup: impl FnOnce() + Send + 'static) {
+        let _ = self.janitor.send(Box::new(cleanup));
     }
 
     /// Deletes everything, before the worker exits.
@@ -91,7 +96,10 @@ impl Folder {
 impl Drop for Place {
     fn drop(&mut self) {
         // The janitor lives as long as any sender does.
-        let _ = self.janitor.send(std::mem::take(&mut self.path));
+        let path = std::mem::take(&mut self.path);
+        let _ = self.janitor.send(Box::new(move || {
+            remove(&path).unwrap_or_else(|error| tracing::warn!("cannot delete {}: {error}", path.display()));
+        }));
     }
 }
 

@@ -74,6 +74,14 @@ impl Prefetches {
         self.0.retain(|prefetch| is_wanted(prefetch.job, prefetch.staging.inputs[prefetch.input].stage));
     }
 
+    pub fn release(&self, worker: &Worker, job: JobId, stage: StageId, buckets: Range<u32>) {
+        for Prefetch { staging, input, .. } in self.0.iter().filter(|prefetch| prefetch.job == job) {
+            if staging.inputs[*input].stage == stage {
+                staging.release(worker, *input, buckets.clone());
+            }
+        }
+    }
+
     /// Divides an input's buckets, in order, into those that some prefetch has and those that none has.
     fn cover(&self, job: JobId, input: &Dependency) -> Vec<Part<'_>> {
         let has_the_producers = |prefetch: &&Prefetch| {
@@ -108,7 +116,7 @@ impl Prefetches {
         }
     }
 
-    /// `None` if a prefetch has failed.
+    /// `None` if a prefetch has failed, or has given up a bucket meanwhile.
     async fn try_input(self, worker: &Worker, context: FetchContext, reads: &[Read]) -> io::Result<Option<Input>> {
         let input_of = |Read { stage, producers, buckets, .. }| Dependency { stage, producers, buckets };
         let inputs: Vec<Dependency> = reads.iter().cloned().map(input_of).collect();
@@ -136,7 +144,8 @@ impl Prefetches {
             all.digest = all.digest.wrapping_add(agreed_digest(sums));
             let mut opened = Vec::new();
             for slice in slices {
-                opened.push(slice.open(worker).await?);
+                let Some(blocks) = slice.open(worker).await? else { return Ok(None) };
+                opened.push(blocks);
             }
             all.staged.push(Box::new(opened.into_iter().flatten()));
         }

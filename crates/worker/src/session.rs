@@ -284,7 +284,10 @@ impl Session {
                 let log = self.worker.coordinator.borrow().term.expect("orders follow a welcome").log;
                 connection.prefetches.start(&self.worker, FetchContext { log, job, rank }, &inputs, expected_bytes);
             }
-            ToWorker::Order(Order::Release { job, stage }) => {
+            ToWorker::Order(Order::Release { job, stage, buckets: Some(buckets) }) => {
+                connection.prefetches.release(&self.worker, job, stage, buckets);
+            }
+            ToWorker::Order(Order::Release { job, stage, buckets: None }) => {
                 connection.prefetches.retain(|other_job, other_stage| (other_job, other_stage) != (job, stage));
             }
             ToWorker::Order(Order::Copy { task, from }) => match connection.peers.get(&from).cloned() {

@@ -21,6 +21,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use reweave_scheduler::{Dependency, Digest, input_term};
 use reweave_shuffle::{Corrupt, Staged, verify};
+#[cfg(target_os = "linux")]
+use rustix::fs::{FallocateFlags, fallocate};
 use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 
 use crate::Worker;
@@ -61,7 +63,8 @@ struct State {
     digests: Vec<Vec<Option<Digest>>>,
     /// By input and number.
     buckets: BTreeMap<(usize, u32), Bucket>,
-    oversized: BTreeSet<(usize, u32)>,
+    /// The buckets that proved oversized, or were released.
+    given_up: BTreeSet<(usize, u32)>,
     /// What has come into memory since the last spill began.
     unspilled_bytes: usize,
     scratch: Option<Arc<Scratch>>,
@@ -75,6 +78,8 @@ struct Bucket {
     /// In the order of their arrival, as are the later entries that are still in memory.
     on_disk: Vec<Extent>,
     in_memory: Vec<Entry>,
+    /// Each attempt that may yet read the extents has a clone.
+    readers: Arc<()>,
 }
 
 #[derive(Clone, Copy)]
@@ -122,13 +127,28 @@ impl Staging {
     /// The buckets of an input that it has or will have.
     pub fn buckets(&self, input: usize) -> Vec<Range<u32>> {
         let (state, all) = (self.state.lock(), &self.inputs[input].buckets);
-        let oversized = state.oversized.range((input, 0)..(input + 1, 0)).map(|&(_, bucket)| bucket);
+        let given_up = state.given_up.range((input, 0)..(input + 1, 0)).map(|&(_, bucket)| bucket);
         let (mut ranges, mut start) = (Vec::new(), all.start);
-        for end in oversized.chain([all.end]).filter(|_| !state.has_failed) {
+        for end in given_up.chain([all.end]).filter(|_| !state.has_failed) {
             ranges.extend((start < end).then_some(start..end));
             start = end.saturating_add(1);
         }
         ranges
+    }
+
+    /// Gives up these buckets, and frees their memory and their part of the scratch file.
+    pub fn release(&self, worker: &Worker, input: usize, buckets: Range<u32>) {
+        let (all, mut state) = (&self.inputs[input].buckets, self.state.lock());
+        let mut holes = Vec::new();
+        for number in buckets.start.max(all.start)..buckets.end.min(all.end) {
+            state.given_up.insert((input, number));
+            let unread = state.buckets.remove(&(input, number)).filter(|it| Arc::strong_count(&it.readers) == 1);
+            holes.extend(unread.into_iter().flat_map(|bucket| bucket.on_disk));
+        }
+        if let Some(scratch) = state.scratch.clone().filter(|_| !holes.is_empty()) {
+            worker.folder.in_background(move || holes.iter().for_each(|extent| scratch.punch_hole(extent)));
+        }
+        self.progress.send_replace(());
     }
 
     pub fn fail(&self) {
@@ -177,14 +197,14 @@ impl Staging {
     pub fn add(&self, transfer: Transfer, input: usize, blocks: impl Iterator<Item = (u32, Bytes)>) {
         let state = &mut *self.state.lock();
         for (number, blocks) in blocks {
-            if state.oversized.contains(&(input, number)) {
+            if state.given_up.contains(&(input, number)) {
                 continue;
             }
             let bucket = state.buckets.entry((input, number)).or_default();
             bucket.bytes += blocks.len() as u64;
             bucket.in_memory.push((transfer, blocks));
             if bucket.bytes > self.most_bucket_bytes {
-                state.oversized.insert((input, number));
+                state.given_up.insert((input, number));
             }
         }
     }
@@ -227,7 +247,8 @@ impl Staging {
         file.flush()?;
         let mut state = self.state.lock();
         for ((key, _), extent) in spilled.iter().zip(extents) {
-            let bucket = state.buckets.get_mut(key).expect("no bucket is ever removed");
+            // It may have been released meanwhile, and then it never comes back.
+            let Some(bucket) = state.buckets.get_mut(key) else { continue };
             bucket.in_memory = bucket.in_memory.split_off(extent.entries);
             bucket.on_disk.push(extent);
         }
@@ -265,7 +286,7 @@ impl Slice {
         loop {
             {
                 let state = self.staging.state.lock();
-                if state.has_failed || state.oversized.range(self.keys()).next().is_some() {
+                if state.has_failed || state.given_up.range(self.keys()).next().is_some() {
                     return None;
                 }
                 let digest_of = |producer: u32| state.digests[self.input][(producer - all.start) as usize];
@@ -287,10 +308,16 @@ impl Slice {
     }
 
     /// The blocks in the order that tasks read them. If the budget allows, they are read off the disk now, while
-    /// another task has the slot. Otherwise the task reads them as it goes.
-    pub async fn open(self, worker: &Worker) -> io::Result<Staged> {
-        let buckets: Vec<Bucket> =
-            self.staging.state.lock().buckets.range(self.keys()).map(|it| it.1.clone()).collect();
+    /// another task has the slot. Otherwise the task reads them as it goes. It is `None` if a bucket was given up.
+    pub async fn open(self, worker: &Worker) -> io::Result<Option<Staged>> {
+        let buckets: Vec<Bucket> = {
+            let state = self.staging.state.lock();
+            if state.given_up.range(self.keys()).next().is_some() {
+                return Ok(None);
+            }
+            state.buckets.range(self.keys()).map(|(_, bucket)| bucket.clone()).collect()
+        };
+        let readers: Vec<Arc<()>> = buckets.iter().map(|bucket| bucket.readers.clone()).collect();
         let on_disk: usize = buckets.iter().flat_map(|bucket| &bucket.on_disk).map(|extent| extent.bytes).sum();
         let permit = u32::try_from(on_disk).ok().filter(|&bytes| bytes > 0);
         let permit = permit.and_then(|bytes| worker.staging_bytes.clone().try_acquire_many_owned(bytes).ok());
@@ -299,15 +326,20 @@ impl Slice {
             Ok(stored) => Box::new(stored.into_iter().map(Stored::load)) as Staged,
             Err(error) => Box::new(std::iter::once(Err(error))),
         });
-        let blocks = blocks.inspect(move |blocks| _ = blocks.as_ref().inspect_err(|_| staging.fail()));
+        let blocks = blocks.inspect(move |blocks| {
+            let _keeps_the_extents = &readers;
+            if blocks.is_err() {
+                staging.fail();
+            }
+        });
         if !is_loaded_now {
-            return Ok(Box::new(blocks));
+            return Ok(Some(Box::new(blocks)));
         }
         let blocks: Vec<Bytes> = worker.writers.run(move || blocks.collect()).await?;
-        Ok(Box::new(blocks.into_iter().map(move |blocks| {
+        Ok(Some(Box::new(blocks.into_iter().map(move |blocks| {
             let _counted_until_dropped = &permit;
             Ok(blocks)
-        })))
+        }))))
     }
 
     fn in_producer_order(&self, bucket: Bucket, reads_whole_extents: bool) -> io::Result<Vec<Stored>> {
@@ -352,6 +384,17 @@ impl Stored {
 }
 
 impl Scratch {
+    /// A file system that cannot do this frees the space when the whole file goes.
+    fn punch_hole(&self, extent: &Extent) {
+        #[cfg(target_os = "linux")]
+        let _ = fallocate(
+            &self.file,
+            FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+            extent.start,
+            extent.bytes as u64,
+        );
+    }
+
     fn read(&self, start: u64, length: usize) -> io::Result<Bytes> {
         let mut bytes = vec![0; length];
         self.file.read_exact_at(&mut bytes, start)?;

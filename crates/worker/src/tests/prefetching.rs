@@ -35,7 +35,7 @@ async fn a_task_reads_the_same_rows_in_the_same_order_however_much_was_prefetche
                 assert_eq!(product.input_digest, digest);
                 assert!(reader.numbers() == numbers, "the rows differ with {memory}");
             }
-            reader.order(Order::Release { job: JOB, stage: MAPS });
+            reader.order(Order::Release { job: JOB, stage: MAPS, buckets: None });
         }
         eventually(|| node.files("staged").is_empty()).await;
         eventually(|| node.worker.staging_bytes.available_permits() == node.worker.budget.staging_bytes).await;
@@ -100,7 +100,7 @@ async fn buckets_from_two_versions_of_an_output_pass_for_neither() {
     let mixed = reader.run(first(reduce(1)), Work::read_all(0..1)).await.input_digest;
     assert!(versions.iter().all(|version| mixed != input_term(MAPS, 0, version.digest)));
 
-    reader.order(Order::Release { job: JOB, stage: MAPS });
+    reader.order(Order::Release { job: JOB, stage: MAPS, buckets: None });
     let product = reader.run(first(reduce(2)), Work::read_all(0..1)).await;
     assert_eq!(product.input_digest, input_term(MAPS, 0, versions[1].digest));
     reader.expect_numbers(50..99);
@@ -122,5 +122,24 @@ async fn prefetched_input_that_the_disk_has_damaged_fails_one_attempt_and_is_fet
     reader.launch(first(reduce(1)), 0, Work::read_all(0..1));
     assert!(matches!(reader.news().await, News::Failed(..)));
     reader.run(first(reduce(2)), Work::read_all(0..1)).await;
+    reader.expect_numbers(0..MANY);
+}
+
+#[tokio::test]
+async fn a_released_bucket_leaves_the_disk_and_is_fetched_again_if_it_is_wanted() {
+    let coordinator = Coordinator::start().await;
+    let (_a, mut source, peer) = coordinator.hire(0, &[]).await;
+    let (node, mut reader, _) = coordinator.hire(1, &["--memory", "64MiB"]).await;
+    source.run(first(map(0)), Work::Make(0..MANY)).await;
+    reader.locate(0..1, Some(&peer));
+    reader.order(prefetch(0..1, 0..BUCKETS, None));
+    reader.run(first(reduce(0)), Work::read_all(0..1)).await;
+
+    let file = node.files("staged").remove(0);
+    let blocks = || std::os::unix::fs::MetadataExt::blocks(&file.metadata().unwrap());
+    let before = blocks();
+    reader.order(Order::Release { job: JOB, stage: MAPS, buckets: Some(1..3) });
+    eventually(|| blocks() < before * 2 / 3).await;
+    reader.run(first(reduce(1)), Work::read_all(0..1)).await;
     reader.expect_numbers(0..MANY);
 }
