@@ -4,6 +4,7 @@ The sickness begins at a moment drawn from the first three quarters of a calm ru
 follows at once. A later one begins when the worker has been readmitted, so it has to find the sickness out again.
 """
 
+import sys
 import time
 
 from faults import Network, sickness
@@ -39,6 +40,8 @@ def sick_workers(bench):
                 time.sleep(0.5)
             later, suspects = run.job(), suspects + run.events.of("worker_suspected")
             assert begun and begun[0].struck(), "the sickness did not strike"
+            for event in suspects:
+                print(event["worker"], event["evidence"], event["detail"] or "", file=sys.stderr)
             others = {event["worker"] for event in suspects if event["detail"]} - {name}
             return first | {"next": following["wall"], "later": later["wall"], "others": len(others)}
 

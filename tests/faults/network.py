@@ -113,7 +113,8 @@ class Throttle:
         self._qdisc("add", "root", "tbf", "rate", rate, "burst", "32kb", "latency", "100ms")
 
     def _qdisc(self, verb, *arguments):
-        return [_run(*enter, "tc", "-j", "-s", "qdisc", verb, "dev", device, *arguments) for enter, device in self._ends]
+        command = ["tc", "-json", "-statistics", "qdisc", verb]
+        return [_run(*enter, *command, "dev", device, *arguments) for enter, device in self._ends]
 
     def struck(self):
         return any(json.loads(listing)[0]["overlimits"] for listing in self._qdisc("show"))

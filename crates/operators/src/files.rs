@@ -59,7 +59,7 @@ impl Iterator for Files {
     type Item = Result<RecordBatch>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        pollster::block_on(self.reading.next())
+        reweave_storage::wait_for(self.reading.next())
     }
 }
 
@@ -90,6 +90,6 @@ impl HeadStart {
 
     pub(crate) fn finish(self) -> Option<Files> {
         drop(self.hand_over);
-        pollster::block_on(self.files).ok().flatten()
+        reweave_storage::wait_for(self.files).ok().flatten()
     }
 }

@@ -68,7 +68,7 @@ impl Sink {
             Sink::Table { schema, destination, job_tag } => {
                 let rows = as_stream(schema.clone(), Selection::all(schema.clone()).of_each(batches));
                 let (tag, memory) = (&context.attempt_tag, context.memory as usize / 4);
-                let files = pollster::block_on(reweave_tables::write(
+                let files = reweave_storage::wait_for(reweave_tables::write(
                     destination,
                     job_tag,
                     tag,
@@ -120,7 +120,7 @@ fn rows(batches: Batches, schema: &SchemaRef, inline_bytes: usize, context: &Con
             report.rows.push(Rows::Inline(part));
         } else {
             let name = format!("{}-{}", context.attempt_tag, report.rows.len());
-            pollster::block_on((context.store_rows)(name.clone(), part))?;
+            reweave_storage::wait_for((context.store_rows)(name.clone(), part))?;
             report.rows.push(Rows::Stored(name));
         }
     }

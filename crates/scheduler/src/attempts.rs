@@ -94,9 +94,10 @@ impl Scheduler {
         self.measure_speed(worker, id, product.compute_ms);
         self.assign_homes_early(id);
         self.consider_copy(id, worker, product);
+        // That the same task ran faster here clears its data of blame.
         for rival in self.attempts_at(id) {
             if rival.slow && self.now - rival.started_at > product.compute_ms * SLOW_FACTOR {
-                self.handle_overtaken(rival.worker);
+                self.handle_slow_attempt(rival.worker);
             }
         }
     }
@@ -206,18 +207,22 @@ impl Scheduler {
         let (steady_since, stall_ms) = (self.workers[&worker].steady_since, self.stall_ms(worker));
         for attempt in self.attempts_on(worker).into_iter().filter(|attempt| attempt.has_started() && !attempt.slow) {
             let (task, stage) = (attempt.id.task, self.stage(attempt.id.task));
-            let has_yardstick = stage.pace.attempts * 4 >= stage.tasks.len() as u64;
-            let expected_ms = stage.pace.expected_ms(self.shape(task).input_bytes);
-            let limit_ms = self.config.speculation_floor_ms.max(expected_ms.saturating_mul(SLOW_FACTOR));
-            let elapsed_ms = self.now - attempt.started_at.max(steady_since);
-            let is_overdue = stall_ms == 0 && elapsed_ms.saturating_sub(attempt.stalled_ms) > limit_ms;
-            if (is_overdue && (has_yardstick || self.stragglers.is_short_of_cpu(worker)))
-                || stall_ms >= self.config.stall_ms()
-            {
-                self.speculate(attempt);
-            } else if stall_ms > 0 {
-                // A stall may have begun and may end between two heartbeats.
+            let limit_ms = if stage.pace.attempts * 4 >= stage.tasks.len() as u64 {
+                stage.pace.expected_ms(self.shape(task).input_bytes).saturating_mul(SLOW_FACTOR)
+            } else if self.stragglers.mostly_waits(worker) {
+                // With too few finished tasks to compare it with, only waiting on and on speaks against it.
+                self.config.stall_ms()
+            } else {
+                Millis::MAX
+            };
+            let elapsed_ms = (self.now - attempt.started_at.max(steady_since)).saturating_sub(attempt.stalled_ms);
+            if stall_ms > 0 {
+                // A stall may begin and end between two heartbeats.
                 self.attempt_mut(worker, task).stalled_ms = attempt.stalled_ms.max(stall_ms + HEARTBEAT_MS);
+            } else if elapsed_ms > limit_ms.max(self.config.speculation_floor_ms) {
+                self.speculate(attempt);
+            } else if elapsed_ms > limit_ms.max(HEARTBEAT_MS) && self.is_on_probation(worker) {
+                return self.handle_slow_attempt(worker);
             }
         }
     }

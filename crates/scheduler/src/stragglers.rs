@@ -12,8 +12,8 @@
 //! A worker that makes no progress at all may be stalled, and about to go on at full speed. So a stall is charged only
 //! for its first moments, until it outlasts [`Config::stall_ms`]. Nobody is charged while most workers are behind.
 //!
-//! An excluded worker is *readmitted* after a while, on probation: little delay excludes it again, for twice as long.
-//! Offences fade, and so does delay. The last worker is never excluded.
+//! An excluded worker is *readmitted* after a while, on probation: until it has done some work, little delay excludes it
+//! again. Each offence doubles the exclusion. Offences fade, and so does delay. The last worker is never excluded.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,12 +21,12 @@ use crate::health::{QUIET_MS, Reach};
 use crate::*;
 
 /// How often the workers are compared.
-const CHECK_MS: Millis = 500;
+const CHECK_MS: Millis = 200;
 /// A worker is behind when its peers make this many times its progress.
 const SLOW_FACTOR: f64 = 3.0;
 /// The delay at which a worker is excluded.
 const PATIENCE_MS: Millis = 4_000;
-const PATIENCE_ON_PROBATION_MS: Millis = 1_000;
+const PATIENCE_ON_PROBATION_MS: Millis = 500;
 /// For how long a stall is charged. One stall excludes nobody, but a worker that keeps stalling is limping.
 const CHARGED_STALL_MS: Millis = 2_000;
 /// Delay fades by a millisecond in this many.
@@ -34,6 +34,7 @@ const FADING_ONE_IN: Millis = 10;
 /// For how long a wait is remembered, to tell which end of a later one is at fault.
 const MEMORY_MS: Millis = 30_000;
 const FIRST_EXCLUSION_MS: Millis = 30_000;
+const PROBATION_MS: Millis = 10_000;
 const MOST_OFFENCES: u32 = 5;
 /// An offence is forgotten after this long without an exclusion.
 const OFFENCE_MS: Millis = 300_000;
@@ -60,6 +61,8 @@ struct Standing {
     troubled_peers: BTreeMap<WorkerId, Millis>,
     delay_ms: Millis,
     offences: u32,
+    /// How much more it must compute, since it was readmitted, to be trusted like the others.
+    probation_ms: Millis,
     /// When it was last excluded, or last had an offence forgotten.
     clean_since: Millis,
 }
@@ -158,6 +161,7 @@ impl Stragglers {
         if heartbeat.computing_ms * 10 > heartbeat.elapsed_ms {
             rates.cpu_share = latest.cpu_share;
         }
+        standing.probation_ms = standing.probation_ms.saturating_sub(heartbeat.cpu_ms);
         standing.heartbeat = heartbeat;
     }
 
@@ -167,9 +171,9 @@ impl Stragglers {
         self.standing_mut(id).heartbeat = Heartbeat::default();
     }
 
-    /// Whether its slots lately got far less of their cores than its peers' do.
-    pub fn is_short_of_cpu(&self, id: WorkerId) -> bool {
-        self.standings.get(&id).is_some_and(|it| it.rates.cpu_share * SLOW_FACTOR < self.peers.cpu_share)
+    /// Whether it has lately spent nearly all its time waiting, for a core, a disk or a store.
+    pub fn mostly_waits(&self, id: WorkerId) -> bool {
+        self.standings.get(&id).is_some_and(|it| it.heartbeat.cpu_ms * 10 < it.heartbeat.elapsed_ms)
     }
 }
 
@@ -196,16 +200,13 @@ impl Scheduler {
         }
     }
 
-    /// The same task ran faster elsewhere, which clears its data and its store of blame. It takes two such losses to
-    /// exclude a worker, since a store may be slow for one request.
-    pub(crate) fn handle_overtaken(&mut self, id: WorkerId) {
-        let (symptom, charge_ms) = match self.stall_ms(id) {
-            _ if self.is_quiet(id) => return,
-            stall_ms if stall_ms >= self.config.stall_ms() => (Symptom::Stuck, stall_ms),
-            _ => (Symptom::Computing, PATIENCE_MS * 3 / 4),
-        };
-        self.stragglers.standing_mut(id).delay_ms += charge_ms;
-        self.apply_verdict(id, symptom);
+    /// For an attempt that was far too slow, where the worker's counts need not show why: its cores may be slow, or its
+    /// way to a store. It takes two to exclude a worker, since a store may be slow for one request.
+    pub(crate) fn handle_slow_attempt(&mut self, id: WorkerId) {
+        if !self.is_quiet(id) {
+            self.stragglers.standing_mut(id).delay_ms += PATIENCE_MS * 3 / 4;
+            self.apply_verdict(id, Symptom::Computing);
+        }
     }
 }
 
@@ -223,8 +224,9 @@ impl Scheduler {
         let waits = self.attribute_waits();
         let a_slot_is_idle = self.workers.values().any(|it| it.is_in_rotation() && it.computing() < it.slots);
         let diagnose = |&id: &WorkerId| Some((id, self.diagnose(id, waits.get(&id).copied(), a_slot_is_idle)?));
-        let findings: Vec<(WorkerId, (Symptom, f64))> = self.workers.keys().filter_map(diagnose).collect();
-        if findings.iter().filter(|(_, (_, lag))| *lag > 0.0).count() * 2 > self.workers.len() {
+        let findings: BTreeMap<WorkerId, (Symptom, f64)> = self.workers.keys().filter_map(diagnose).collect();
+        let is_behind = |id: &&WorkerId| self.is_quiet(**id) || findings.get(id).is_some_and(|&(_, lag)| lag > 0.0);
+        if self.workers.keys().filter(is_behind).count() * 2 > self.workers.len() {
             self.stragglers.last_common_trouble = Some(now);
         }
         // Workers do not all recover from a common trouble at the same moment.
@@ -239,7 +241,7 @@ impl Scheduler {
             let charge_ms = match self.stall_ms(id) {
                 ..=CHARGED_STALL_MS => elapsed_ms as f64 * lag,
                 stall_ms if stall_ms < self.config.stall_ms() => 0.0,
-                stall_ms => stall_ms as f64,
+                stall_ms => stall_ms.saturating_sub(self.stragglers.standings[&id].delay_ms).max(1) as f64,
             };
             let standing = self.stragglers.standing_mut(id);
             standing.delay_ms = standing.delay_ms.saturating_add_signed(charge_ms as i64);
@@ -326,14 +328,7 @@ impl Scheduler {
         if standing.heartbeat.silence_ms > HEARTBEAT_MS * 3 / 2 {
             return Some((Symptom::Deaf, 1.0));
         }
-        // Only a speculative attempt can tell a slow worker from a slow store, and it needs the task's input.
-        let may_wait_for_store = |task: TaskId| {
-            (self.stage(task).shape.durable || self.shape(task).dependencies.is_empty()) && self.blocker(task).is_none()
-        };
-        let is_own_fault = worker.computing() > 0
-            && (standing.offences > 0
-                || !worker.attempts.values().any(|it| it.has_started() && may_wait_for_store(it.id.task)));
-        if self.stall_ms(id) >= self.config.stall_ms() && (wait.is_some() || is_own_fault) {
+        if self.stall_ms(id) >= self.config.stall_ms() && (wait.is_some() || worker.computing() > 0) {
             return Some((Symptom::Stuck, 1.0));
         }
         let (heartbeat, latest) = (&standing.heartbeat, Rates::of(&standing.heartbeat));
@@ -342,16 +337,19 @@ impl Scheduler {
             true => (symptom, 0.5),
             false => (symptom, lag(latest.transfer_bytes_per_ms, peers.transfer_bytes_per_ms)),
         });
-        let was_computing = heartbeat.computing_ms * 2 > heartbeat.elapsed_ms;
-        let compute = Some((Symptom::Computing, lag(latest.cpu_share, peers.cpu_share))).filter(|&(_, lag)| {
-            lag > 0.0 && was_computing && is_own_fault && (a_slot_is_idle || standing.offences > 0)
-        });
+        let was_computing = worker.computing() > 0 && heartbeat.computing_ms * 2 > heartbeat.elapsed_ms;
+        let compute = Some((Symptom::Computing, lag(latest.cpu_share, peers.cpu_share)))
+            .filter(|&(_, lag)| lag > 0.0 && was_computing && (a_slot_is_idle || self.is_on_probation(id)));
         transfer.filter(|&(_, lag)| lag > 0.0).or(compute).or(transfer)
     }
 }
 
 /// Verdicts.
 impl Scheduler {
+    pub(crate) fn is_on_probation(&self, id: WorkerId) -> bool {
+        self.stragglers.standings.get(&id).is_some_and(|it| it.offences > 0 && it.probation_ms > 0)
+    }
+
     fn is_last(&self, id: WorkerId) -> bool {
         self.rotation().all(|worker| worker == id)
     }
@@ -359,13 +357,13 @@ impl Scheduler {
     fn apply_verdict(&mut self, id: WorkerId, symptom: Symptom) {
         let &mut Standing { delay_ms, offences, .. } = self.stragglers.standing_mut(id);
         let exclusion = self.workers[&id].exclusion.as_ref();
-        let has_offended_before = offences > u32::from(exclusion.is_some());
-        let patience_ms = if has_offended_before { PATIENCE_ON_PROBATION_MS } else { PATIENCE_MS };
+        let is_on_probation = self.is_on_probation(id);
+        let patience_ms = if is_on_probation { PATIENCE_ON_PROBATION_MS } else { PATIENCE_MS };
         if delay_ms < patience_ms || exclusion.is_some_and(|it| it.is_bypassed) || self.is_last(id) {
             return;
         }
         let is_bypassed = matches!(symptom, Symptom::Quiet | Symptom::Stuck | Symptom::Serving { .. })
-            && (has_offended_before || delay_ms >= self.config.stall_ms().min(patience_ms + self.time_to_redo_ms(id)));
+            && (is_on_probation || delay_ms >= self.config.stall_ms().min(patience_ms + self.time_to_redo_ms(id)));
         if exclusion.is_none() {
             self.stragglers.standing_mut(id).offences = MOST_OFFENCES.min(offences + 1);
         } else if !is_bypassed {
@@ -420,7 +418,8 @@ impl Scheduler {
 
     fn readmit(&mut self, id: WorkerId) {
         self.worker_mut(id).exclusion.take().expect("only an excluded worker is readmitted");
-        self.stragglers.standing_mut(id).delay_ms = 0;
+        let standing = self.stragglers.standing_mut(id);
+        (standing.delay_ms, standing.probation_ms) = (0, PROBATION_MS);
         self.update_health(id);
     }
 

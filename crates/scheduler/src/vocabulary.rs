@@ -114,9 +114,9 @@ pub struct Heartbeat {
     pub abandoned_slots: u32,
     /// The time since its last heartbeat, which the next three fields cover.
     pub elapsed_ms: Millis,
-    /// For how long its slots had work, all together.
+    /// For how long its slots had work and did not wait for a store, all together.
     pub computing_ms: Millis,
-    /// How much of that time they had a core, and did not wait for one, for a disk or for a store.
+    /// How much of that time they had a core, and did not wait for one or for the disk.
     pub cpu_ms: Millis,
     /// The shuffle bytes that it received and served.
     pub transferred_bytes: u64,

@@ -180,6 +180,7 @@ impl Player {
                 let cpu_ms = percent.trim_end_matches('%').parse::<Millis>().unwrap() * 10;
                 (it.elapsed_ms, it.computing_ms, it.cpu_ms) = (1_000, 1_000, cpu_ms);
             }),
+            ["idles"] => self.change_heartbeat(id, |it| *it = Heartbeat { elapsed_ms: 1_000, ..Heartbeat::default() }),
             ["hangs"] => self.change_heartbeat(id, |it| it.stalled_ms = 1),
             ["recovers"] => self.change_heartbeat(id, |it| *it = Heartbeat::default()),
             ["finds", task, "bad", "on", holder] => {

@@ -12,6 +12,7 @@ mod options;
 mod s3;
 #[cfg(test)]
 mod tests;
+mod waiting;
 mod wording;
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ pub use create::{Slots, create_if_absent};
 pub use list::list_folder;
 pub use location::{absolute_location, parse_location, show_location, url_of};
 pub use options::StorageOptions;
+pub use waiting::{observe_waits, wait_for};
 pub use wording::describe;
 
 use folder::Folders;

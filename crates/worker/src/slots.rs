@@ -33,7 +33,7 @@ pub struct Slots {
 /// What the slots have done since they were last asked.
 #[derive(Default)]
 pub struct Usage {
-    /// For how long they had work, all together.
+    /// For how long they had work and did not wait for a store, all together.
     pub busy: Duration,
     /// How much of that time they had a core.
     pub cpu: Duration,
@@ -91,6 +91,9 @@ impl Slots {
             let (receiver, clock) = (receiver.clone(), Arc::<Mutex<Clock>>::default());
             let (builder, own_clock) = (std::thread::Builder::new().name(format!("slot-{number}")), clock.clone());
             let thread = builder.stack_size(STACK_BYTES).spawn(move || {
+                // A slow store is no fault of this worker's.
+                let observed = own_clock.clone();
+                reweave_storage::observe_waits(move |is_waiting| observed.lock().set_busy(!is_waiting));
                 for work in std::iter::from_fn(|| receiver.lock().recv().ok()) {
                     own_clock.lock().set_busy(true);
                     // The panic has been printed, and the caller learns of it by getting no result.

@@ -99,7 +99,7 @@ impl Stored {
             Some((skip, bytes)) if skip + least <= bytes.len() => {
                 Ok(bytes.slice(skip..bytes.len().min(skip + (range.end - range.start) as usize)))
             }
-            _ => pollster::block_on(self.source.fetch(range)),
+            _ => reweave_storage::wait_for(self.source.fetch(range)),
         }
     }
 
