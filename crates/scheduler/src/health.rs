@@ -1,17 +1,18 @@
 //! Decides whether each worker is there. Whether one that is there is of any use is for `stragglers` to decide.
 //!
-//! | Evidence                          | Its outputs and attempts are             | Lost            |
-//! |-----------------------------------|------------------------------------------|-----------------|
-//! | It talks                          | readable                                 |                 |
-//! | It is quiet, but its host answers | expected: the job waits                  | after the grace |
-//! | It is quiet, and so is its host   | doubtful: redone if they hold the job up | after the grace |
-//! | Its host refuses connections      | gone                                     | at once         |
+//! | Evidence                          | Its outputs and attempts are                         | Lost            |
+//! |-----------------------------------|------------------------------------------------------|-----------------|
+//! | It talks                          | readable                                             |                 |
+//! | It is quiet, but its host answers | expected: the job waits, until it is found stuck     | after the grace |
+//! | It is quiet, and so is its host   | expected while waiting costs nothing, then doubtful: | after the grace |
+//! |                                   | redone if they hold the job up                       |                 |
+//! | Its host refuses connections      | gone                                                 | at once         |
 //!
 //! Suspicion changes no fact, so all that a worker has counts again the moment it returns.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::graph::Attempt;
+use crate::graph::{Attempt, Job};
 use crate::homes::Speed;
 use crate::stragglers::Exclusion;
 use crate::*;
@@ -20,6 +21,11 @@ use crate::*;
 pub(crate) const QUIET_MS: Millis = 3_000;
 /// When most workers fall quiet together, how long the scheduler suspects its own network instead.
 const SELF_DOUBT_MS: Millis = 10_000;
+/// A silent worker's work is redone once the others' backlog is less than this many times what the redoing takes. The
+/// reruns wait for slots, their outputs must be fetched, and then their readers must run.
+const BACKLOG_FACTOR: u64 = 3;
+/// It is also redone once one of this many workers has nothing that it can compute.
+const STARVED_ONE_IN: usize = 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Reach {
@@ -194,7 +200,11 @@ impl Scheduler {
 
     pub(crate) fn handle_sign_of_life(&mut self, id: WorkerId) {
         let worker = self.workers.get_mut(&id).expect("the worker is known");
-        worker.last_heard = self.now;
+        let quiet_ms = self.now - std::mem::replace(&mut worker.last_heard, self.now);
+        if quiet_ms > HEARTBEAT_MS {
+            // The time for which it was stalled does not make its attempts slow.
+            worker.attempts.values_mut().for_each(|it| it.started_at = self.now.min(it.started_at + quiet_ms));
+        }
         if worker.suspicion.is_some() {
             self.update_health(id);
         }
@@ -248,10 +258,13 @@ impl Scheduler {
         if let Some(evidence) = suspicion.filter(|_| quiet_ms >= self.config.grace_ms) {
             return self.lose(id, evidence);
         }
-        let trusts_silence = self.now >= self.self_doubt.until || worker.reach == Reach::Doubtful;
+        let is_worth_waiting_for = || {
+            let has_time = || self.now < self.self_doubt.until || self.can_wait_for(id);
+            self.config.wait_out_silence || (worker.reach != Reach::Doubtful && has_time())
+        };
         let reach = match suspicion {
             _ if worker.exclusion.as_ref().is_some_and(|exclusion| exclusion.is_bypassed) => Reach::Doubtful,
-            Some(Evidence::Silent) if trusts_silence && !self.config.wait_out_silence => Reach::Doubtful,
+            Some(Evidence::Silent) if !is_worth_waiting_for() => Reach::Doubtful,
             Some(_) => Reach::Expected,
             None => Reach::Readable,
         };
@@ -275,6 +288,22 @@ impl Scheduler {
             self.copies.retain(|_, copy| copy.to != id);
             self.review_all_on(id);
         }
+    }
+
+    /// A silent machine may only be frozen. Redoing its work can be put off while the others have plenty to do without
+    /// it, in every job that it has a part in.
+    fn can_wait_for(&self, id: WorkerId) -> bool {
+        let (worker, redo_ms) = (&self.workers[&id], self.time_to_redo_ms(id));
+        let others = || self.workers.values().filter(|other| other.is_in_rotation());
+        let slots = others().map(|other| u64::from(other.slots)).sum::<u64>();
+        let has_backlog = |job: &Job| {
+            let task_ms = job.queue.first().map_or(0, |next| self.stage(next.task).pace.mean_ms());
+            job.queue.len() as u64 * task_ms > BACKLOG_FACTOR * (redo_ms + task_ms) * slots
+        };
+        let is_starved = |other: &&Worker| !other.attempts.values().any(|it| it.has_started() || it.is_ready);
+        self.now - worker.last_heard < self.config.stall_ms()
+            && self.jobs.values().filter(|job| job.workers.contains(&id)).all(has_backlog)
+            && others().filter(is_starved).count() * STARVED_ONE_IN < others().count()
     }
 
     pub(crate) fn review_all_on(&mut self, id: WorkerId) {

@@ -144,6 +144,21 @@ fn median(values: impl Iterator<Item = f64>) -> f64 {
     if values.is_empty() { 0.0 } else { *values.select_nth_unstable_by(middle, f64::total_cmp).1 }
 }
 
+impl Standing {
+    /// Trouble with one peer may as well be that peer's fault.
+    fn has_trouble_with_several(&self) -> bool {
+        self.troubled_peers.len() > 1
+    }
+
+    /// Called while transfers wait for this worker, so that what it moves is all that it can.
+    fn learn_limit(&mut self) {
+        if self.has_trouble_with_several() {
+            let rate = &mut self.rates.transfer_bytes_per_ms;
+            *rate = rate.midpoint(Rates::of(&self.heartbeat).transfer_bytes_per_ms);
+        }
+    }
+}
+
 impl Stragglers {
     fn standing_mut(&mut self, id: WorkerId) -> &mut Standing {
         self.standings.entry(id).or_default()
@@ -231,11 +246,7 @@ impl Scheduler {
         }
         // Workers do not all recover from a common trouble at the same moment.
         let is_common = self.stragglers.last_common_trouble.is_some_and(|last| now < last + QUIET_MS);
-        for id in waits.into_keys() {
-            let Standing { rates, heartbeat, .. } = self.stragglers.standing_mut(id);
-            rates.transfer_bytes_per_ms =
-                rates.transfer_bytes_per_ms.midpoint(Rates::of(heartbeat).transfer_bytes_per_ms);
-        }
+        waits.into_keys().for_each(|id| self.stragglers.standing_mut(id).learn_limit());
         // A cut must be gone round however many others there are, or the job would never end.
         for (id, (symptom, lag)) in findings.into_iter().filter(|(_, (symptom, _))| !is_common || symptom.is_cut()) {
             let charge_ms = match self.stall_ms(id) {
@@ -285,14 +296,15 @@ impl Scheduler {
     }
 
     /// Blames one end of each wait that keeps a slot idle: the end that has lately had trouble with more of its peers.
-    /// Of two equal ends it is the reader, whose tasks can move without anything being redone. If the next reader waits
-    /// too, the source has had trouble with two.
+    /// One reader's word is not enough against a source, so then it is the reader, whose tasks can move without anything
+    /// being redone. If the next reader waits too, the source has had trouble with two.
     fn attribute_waits(&self) -> BTreeMap<WorkerId, Symptom> {
         let standings = &self.stragglers.standings;
         let weight = |id: WorkerId| {
             let is_stalled = self.is_quiet(id) || self.stall_ms(id) > CHARGED_STALL_MS;
-            let Standing { troubled_peers, offences, delay_ms, .. } = &standings[&id];
-            (is_stalled, !self.is_last(id), troubled_peers.len(), offences, delay_ms)
+            let standing @ Standing { troubled_peers, offences, delay_ms, .. } = &standings[&id];
+            let history = standing.has_trouble_with_several().then_some((troubled_peers.len(), offences, delay_ms));
+            (is_stalled, !self.is_last(id), history)
         };
         // After an absence, fetches that are backing off need time to find out that it is over.
         let is_steady = |id: WorkerId| self.now >= self.workers[&id].steady_since + QUIET_MS;
@@ -382,6 +394,7 @@ impl Scheduler {
         // The verdict may have hardened on the same evidence, which is news too.
         self.worker_mut(id).announced.take_if(|evidence| *evidence != Evidence::Silent);
         self.update_health(id);
+        self.release_home(id);
         self.withdraw_unstarted(id);
         if symptom == Symptom::Computing {
             self.attempts_on(id).into_iter().for_each(|attempt| self.speculate(attempt));

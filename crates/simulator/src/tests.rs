@@ -19,6 +19,12 @@ fn three_thousand_seeds_with_a_sick_worker_keep_the_promises() {
     assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
 }
 
+#[test]
+fn ten_thousand_seeds_with_prefetching_keep_the_promises() {
+    let broken = seeds::check(seeds::FIRST_WITH_BUCKETS..seeds::FIRST_WITH_BUCKETS + 10_000);
+    assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
+}
+
 /// The sickness never ends. The second job follows at once, and the third when the worker has been readmitted.
 #[test]
 fn a_sick_worker_costs_one_job_some_seconds_and_later_jobs_hardly_any() {
