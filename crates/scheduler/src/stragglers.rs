@@ -95,7 +95,7 @@ pub(crate) struct Exclusion {
 enum Symptom {
     /// It has work, and says nothing.
     Quiet,
-    /// It talks, but a slot or its disk has made no progress for longer than a stall may last.
+    /// It has said nothing, or a slot or its disk has made no progress, for longer than a stall may last.
     Stuck,
     /// Readers with an idle slot wait for it. A cut means that their fetches fail, and are not just slow.
     Serving { is_cut: bool },
@@ -116,7 +116,7 @@ impl Symptom {
 impl Exclusion {
     pub fn evidence(&self) -> Evidence {
         match self.symptom {
-            Symptom::Quiet | Symptom::Stuck => Evidence::Stuck,
+            Symptom::Stuck => Evidence::Stuck,
             symptom if symptom.is_cut() => Evidence::Partitioned,
             _ => Evidence::Slow,
         }
@@ -333,14 +333,16 @@ impl Scheduler {
     /// Says how the worker holds up work, if it does, and its [`lag`].
     fn diagnose(&self, id: WorkerId, wait: Option<Symptom>, a_slot_is_idle: bool) -> Option<(Symptom, f64)> {
         let (worker, standing, peers) = (&self.workers[&id], &self.stragglers.standings[&id], self.stragglers.peers);
+        let is_stuck = self.stall_ms(id) >= self.config.stall_ms();
         if self.is_quiet(id) {
+            let symptom = if is_stuck { Symptom::Stuck } else { Symptom::Quiet };
             let has_work = !(worker.attempts.is_empty() && worker.outputs.is_empty());
-            return (has_work && !self.config.wait_out_silence).then_some((Symptom::Quiet, 1.0));
+            return (has_work && !self.config.wait_out_silence).then_some((symptom, 1.0));
         }
         if standing.heartbeat.silence_ms > HEARTBEAT_MS * 3 / 2 {
             return Some((Symptom::Deaf, 1.0));
         }
-        if self.stall_ms(id) >= self.config.stall_ms() && (wait.is_some() || worker.computing() > 0) {
+        if is_stuck && (wait.is_some() || worker.computing() > 0) {
             return Some((Symptom::Stuck, 1.0));
         }
         let (heartbeat, latest) = (&standing.heartbeat, Rates::of(&standing.heartbeat));
@@ -374,8 +376,12 @@ impl Scheduler {
         if delay_ms < patience_ms || exclusion.is_some_and(|it| it.is_bypassed) || self.is_last(id) {
             return;
         }
-        let is_bypassed = matches!(symptom, Symptom::Quiet | Symptom::Stuck | Symptom::Serving { .. })
-            && (is_on_probation || delay_ms >= self.config.stall_ms().min(patience_ms + self.time_to_redo_ms(id)));
+        let is_bypassed = match symptom {
+            Symptom::Stuck => true,
+            Symptom::Quiet | Symptom::Serving { .. } if is_on_probation => true,
+            Symptom::Serving { .. } => delay_ms >= self.config.stall_ms().min(patience_ms + self.time_to_redo_ms(id)),
+            _ => false,
+        };
         if exclusion.is_none() {
             self.stragglers.standing_mut(id).offences = MOST_OFFENCES.min(offences + 1);
         } else if !is_bypassed {
@@ -389,6 +395,10 @@ impl Scheduler {
         assert!(offences > 0 && !self.is_last(id), "an exclusion is for an offence, and leaves a worker to go on");
         let consequence = if is_bypassed { "what it holds is redone where needed" } else { "it gets no new work" };
         let detail = format!("{}, so {consequence}", self.describe(id, symptom));
+        if !is_bypassed {
+            // Only what it is charged from now on is weighed against redoing its outputs.
+            self.stragglers.standing_mut(id).delay_ms = PATIENCE_MS;
+        }
         let until = self.now + (FIRST_EXCLUSION_MS << (offences - 1));
         self.worker_mut(id).exclusion = Some(Exclusion { until, symptom, detail, is_bypassed });
         // The verdict may have hardened on the same evidence, which is news too.
@@ -421,8 +431,7 @@ impl Scheduler {
         let nobody_is_left = self.is_waiting_for_workers();
         for id in self.workers_that(|worker| worker.exclusion.is_some()) {
             let Exclusion { until, symptom, .. } = *self.workers[&id].exclusion.as_ref().expect("it was chosen so");
-            let was_one_stall =
-                matches!(symptom, Symptom::Quiet | Symptom::Stuck) && self.stragglers.standings[&id].offences == 1;
+            let was_one_stall = symptom == Symptom::Stuck && self.stragglers.standings[&id].offences == 1;
             if nobody_is_left || ((self.now >= until || was_one_stall) && self.stall_ms(id) == 0) {
                 self.readmit(id);
             }
@@ -443,7 +452,8 @@ impl Scheduler {
         let [own, usual] = [latest, peers].map(|rates| rates.transfer_bytes_per_ms / 1e3);
         let pace = format!("moving {own:.1} MB/s where its peers move {usual:.1}");
         match symptom {
-            Symptom::Quiet => format!("it has said nothing for {stall}"),
+            Symptom::Quiet => format!("it has paused, after causing {delay} of delay"),
+            Symptom::Stuck if self.is_quiet(id) => format!("it has said nothing for {stall}"),
             Symptom::Stuck => format!("its disk or one of its slots has made no progress for {stall}"),
             Symptom::Serving { is_cut: true } => "fetches from it keep failing".into(),
             Symptom::Fetching { is_cut: true, .. } => "its fetches keep failing".into(),
