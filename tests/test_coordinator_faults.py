@@ -182,3 +182,12 @@ def test_requests_to_the_job_log_outlast_an_outage(tmp_path, data, unanswered, r
         trial.coordinator_was_away = True
         events = trial.finish().events
         assert len(events.of("job_resumed")) == resumes and not events.reruns()
+
+
+@stores
+def test_a_successor_keeps_all_finished_work_that_is_in_a_snapshot(tmp_path, data, s3):
+    with Trial(tmp_path, data, s3=s3, coordinator_env={"REWEAVE_SNAPSHOT_SLOTS": "8"}) as trial:
+        trial.start(0.6)
+        assert list(tmp_path.glob("**/snapshots/0*"))
+        catalog.restart_coordinator(trial)
+        assert not trial.finish().events.reruns()

@@ -133,3 +133,12 @@ def test_jobs_side_by_side_do_not_mix(cluster, data, tmp_path):
     }
     for (job, options), running in jobs.items():
         check(data, job, running.wait(), tmp_path / job / options)
+
+
+def test_many_small_parts_of_a_result_do_not_all_go_in_the_job_log(tmp_path):
+    tables = Tables(tmp_path).add("t", "SELECT i AS id, md5(i::VARCHAR) AS text FROM range(500000) r(i)")
+    with Cluster(tmp_path / "cluster", workers=2) as cluster:
+        result = cluster.run(tables.declarations + "SELECT * FROM t ORDER BY id", options={"task_bytes": "40KB"})
+        wait_for(lambda: (cluster.state / "jobs" / result.id).exists(), "the job to be archived")
+    assert result.rows["id"].to_pylist() == list(range(500000))
+    assert (cluster.state / "results" / result.id).stat().st_size < 9_000_000

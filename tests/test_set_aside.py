@@ -104,3 +104,26 @@ def test_coordinators_wait_for_room_in_a_full_state(tmp_path):
             assert cluster.query("SELECT 1 AS n").rows.to_pylist() == [{"n": 1}]
     finally:
         subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_a_long_job_is_resumed_from_a_snapshot(tmp_path, is_damaged):
+    """The log stays short while a job waits and others come and go, and snapshots last only while they are needed."""
+    snapshots = tmp_path / "state/snapshots"
+    with Cluster(tmp_path, workers=0, env={"REWEAVE_SNAPSHOT_SLOTS": "16"}) as cluster:
+        job = cluster.submit("SELECT 7 AS n")
+        wait_for(lambda: cluster.events(job), "the job to be logged")
+        for _ in range(60):
+            cluster.run("SELECT nothing", code=2)
+            cluster.command("priority", job.id, "0")
+        wait_for(lambda: len(slots(cluster)) < 80 and len(list(snapshots.glob("0*"))) == 1, "old slots to go", 30)
+        assert int(slots(cluster)[1].name) > 40
+
+        cluster.coordinator.process.kill()
+        for part in snapshots.glob("0*") if is_damaged else []:
+            part.write_bytes(b"")
+        cluster.coordinator.start()
+        cluster.add_worker()
+        result = job.wait(75 if is_damaged else 0)
+        assert is_damaged or result.rows.to_pylist() == [{"n": 7}]
+        wait_for(lambda: not list(snapshots.glob("0*")), "the snapshot to go", 30)

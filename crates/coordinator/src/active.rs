@@ -9,20 +9,23 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
+use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use reweave_protocol::api::unix_ms;
 use reweave_scheduler::{TICK_MS, WorkerId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::desk::{Desk, Outbox};
 use crate::history::History;
 use crate::ledger::{Ledger, Story};
-use crate::log::{LEASE_INTERVAL, Log, TAKEOVER_AFTER};
+use crate::log::{LEASE_INTERVAL, Log, StoredBatch, TAKEOVER_AFTER};
 use crate::options::CommitStep;
 use crate::process::Process;
 use crate::record::{self, Outcome, Record};
+use crate::snapshot::Snapshot;
 use crate::{probe, recovery};
 
 const LINGER: Duration = Duration::from_millis(20);
@@ -43,7 +46,7 @@ pub struct Active {
 impl Active {
     /// Replays the log, and takes up its workers. Nothing leaves until [`Active::write_log`] runs.
     pub async fn resume(process: Arc<Process>, log: &mut Log) -> Result<Arc<Active>> {
-        let (term, floor, batches) = (log.term(), log.floor(), log.history());
+        let (term, batches) = (log.term(), all_batches(&process, log));
         let restoring = tokio::spawn(async move {
             let history = History::open(process.state.clone(), process.rows.clone());
             let (history, (mut ledger, decisions)) = tokio::try_join!(history, recovery::replay(batches))?;
@@ -55,12 +58,12 @@ impl Active {
             let (has_mail, is_awaited, last_write) = (Notify::new(), Notify::new(), Mutex::new(Instant::now()));
             anyhow::Ok(Arc::new(Active { process, desk, ledger, history, over, has_mail, is_awaited, last_write }))
         });
-        let mut restoring = tokio_util::task::AbortOnDropHandle::new(restoring);
+        let mut restoring = AbortOnDropHandle::new(restoring);
         // A long replay must not look like a death to the other standbys.
         let active = loop {
             match timeout(LEASE_INTERVAL, &mut restoring).await {
                 Ok(active) => break active??,
-                Err(_) => log.append(Bytes::new(), Some(floor)).await?,
+                Err(_) => log.append(Bytes::new(), Some(0)).await?,
             };
         };
 
@@ -79,6 +82,7 @@ impl Active {
 
     /// Runs until the log is lost.
     pub async fn write_log(&self, log: &mut Log) -> Result<std::convert::Infallible> {
+        let mut compaction = Compaction::default();
         loop {
             let lease_due = *self.last_write.lock() + LEASE_INTERVAL;
             if timeout_at(lease_due, self.has_mail.notified()).await.is_ok() {
@@ -93,6 +97,7 @@ impl Active {
                 std::mem::take(&mut desk.outbox)
             };
             if !records.is_empty() || Instant::now() >= lease_due {
+                compaction.adopt_finished(self, log);
                 let (began, batch) = (Instant::now(), record::encode(&records)?);
                 let (bytes, oldest_needed) = (batch.len(), self.ledger.lock().oldest_needed_slot());
                 let slot = log.append(batch, oldest_needed).await?;
@@ -106,6 +111,7 @@ impl Active {
                     }
                     ledger.apply(slot, time_ms, record)?;
                 }
+                compaction.begin_if_due(self, log, &ledger);
             }
             for (connection, message) in messages {
                 let _ = connection.send(message);
@@ -163,6 +169,57 @@ impl Active {
                 tracing::warn!("cannot expire old jobs: {error:#}");
             }
             let _ = self.process.stores.sweep(&self.process.location, reweave_storage::Access::Internal).await;
+        }
+    }
+}
+
+/// What a successor replays: the snapshot, and then the log.
+fn all_batches(process: &Process, log: &Log) -> impl Stream<Item = Result<StoredBatch>> + use<> {
+    let snapshot = log.snapshot().map(|snapshot| snapshot.read(process.snapshots.clone()));
+    stream::iter(snapshot).flatten().chain(log.history())
+}
+
+/// Takes a snapshot whenever the log has grown long, and deletes those that the log no longer names.
+#[derive(Default)]
+struct Compaction {
+    writing: Option<AbortOnDropHandle<Result<Snapshot>>>,
+    /// The slot at which the last one began, whether it succeeded or not.
+    began_at: u64,
+    /// The snapshot that the log named when older ones were last deleted.
+    swept_for: Option<Option<Snapshot>>,
+}
+
+impl Compaction {
+    /// Call it just after an append, so that the log's header is durable and the ledger is level with it.
+    fn begin_if_due(&mut self, active: &Active, log: &Log, ledger: &Ledger) {
+        let (process, span) = (&active.process, log.span());
+        if self.swept_for.replace(log.snapshot()) != Some(log.snapshot()) {
+            tokio::spawn(Snapshot::delete_before(process.snapshots.clone(), span.start));
+        }
+        if self.writing.is_none() && span.end - span.start.max(self.began_at) >= process.options.snapshot_slots {
+            let live = ledger.jobs.keys().copied().collect();
+            let write = Snapshot::write(process.snapshots.clone(), span.end, all_batches(process, log), live);
+            (self.writing, self.began_at) = (Some(AbortOnDropHandle::new(tokio::spawn(write))), span.end);
+        }
+    }
+
+    fn adopt_finished(&mut self, active: &Active, log: &mut Log) {
+        let Some(Ok(written)) = self.writing.take_if(|it| it.is_finished()).and_then(FutureExt::now_or_never) else {
+            return;
+        };
+        match written {
+            Ok(snapshot) => log.use_snapshot(snapshot),
+            Err(error) => tracing::warn!("cannot take a snapshot of the job log: {error:#}"),
+        }
+        self.swept_for = None;
+        // One part may now hold both a job's first records and its intent, so what would settle it is logged again.
+        let jobs = active.ledger.lock().jobs.clone();
+        for (id, job) in jobs {
+            let story = job.borrow();
+            let may_commit = !story.status.state.has_ended() && (story.intent.is_some() || story.is_damaged);
+            let target = may_commit.then(|| story.target()).flatten().map(|it| (story.ticket(), it));
+            drop(story);
+            target.into_iter().for_each(|(ticket, it)| active.decide(|desk| desk.record_target(id, ticket, it)));
         }
     }
 }

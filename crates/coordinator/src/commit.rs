@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::active::Active;
 use crate::ledger::{Job, prepared, wait_for};
 use crate::options::CommitStep;
-use crate::record::{Outcome, Record, Target};
+use crate::record::{Outcome, Target};
 
 /// How long an aborted attempt is given to stop writing. What it writes later is left to expire.
 const STRAYS_TIME: Duration = Duration::from_secs(10);
@@ -63,9 +63,9 @@ pub async fn commit(active: &Active, id: JobId, job: &Job, destination: &Destina
         };
         options.crash_if_at(CommitStep::BeforeIntent);
         let target = Target { table: destination.location.to_string(), job_tag: tag.to_owned() };
-        let target = Record::Target(id, job.borrow().ticket(), target);
+        let ticket = job.borrow().ticket();
         active.decide(|desk| {
-            desk.record(target);
+            desk.record_target(id, ticket, target);
             desk.intend(id, version)
         });
         wait_for(job, |story| story.intent.filter(|&logged| logged == version)).await;

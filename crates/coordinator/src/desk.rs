@@ -5,10 +5,12 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::iter::repeat_n;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use reweave_planner::Settings;
 use reweave_protocol::User;
 use reweave_protocol::api::{JobState, Problem, ProblemKind, WorkerStatus, unix_ms};
@@ -23,7 +25,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::ledger::Ledger;
 use crate::options::Options;
 use crate::planning;
-use crate::record::{Batch, Identity, Outcome, PlannedStage, Record, Script, Ticket, workers_in};
+use crate::record::{Batch, Identity, Outcome, PlannedStage, Record, Script, Target, Ticket, workers_in};
 
 /// How long jobs wait for the rest of the expected workers, once the first has joined.
 const GATHERING_MS: Millis = 10_000;
@@ -321,8 +323,11 @@ impl Desk {
     pub fn settings(&self, options: reweave_planner::Options) -> Settings {
         let workers = self.scheduler.workers();
         let connected = || workers.iter().filter(|worker| self.workers[&worker.id].link.is_some());
-        let slot_memory = connected().map(|worker| self.workers[&worker.id].identity.slot_memory).min();
-        planning::settings(options, connected().map(|worker| worker.slots).sum(), slot_memory)
+        let slots = connected().flat_map(|it| repeat_n(self.workers[&it.id].identity.slot_memory, it.slots as usize));
+        let slots: Vec<u64> = slots.sorted().collect();
+        // Up to a third of the slots may have less. They hand back the tasks that outgrow them, which costs less than
+        // making every task small.
+        planning::settings(options, slots.len() as u32, slots.get(slots.len() / 3).copied())
     }
 
     /// The id of the job's stage with this fingerprint, if it has one.
@@ -364,6 +369,13 @@ impl Desk {
         self.step(Event::JobEnded(id));
         if !last.needs_commit {
             self.end(id, Outcome::Succeeded(None));
+        }
+    }
+
+    /// Does nothing if the job has ended, since a record after its last would bring it back.
+    pub fn record_target(&mut self, id: JobId, ticket: Ticket, target: Target) {
+        if self.jobs.contains_key(&id) {
+            self.record(Record::Target(id, ticket, target));
         }
     }
 

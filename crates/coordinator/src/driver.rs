@@ -177,7 +177,7 @@ impl Runner for StageRunner {
 /// If the stage is a job's last: the schema of its rows, and whether they go to a table.
 fn result_of(stage: &Stage) -> Option<(Bytes, bool)> {
     let (schema, is_table) = match &stage.plan.branches.first()?.sink {
-        Sink::Rows { schema } => (schema, false),
+        Sink::Rows { schema, .. } => (schema, false),
         Sink::Table { schema, .. } => (schema, true),
         _ => return None,
     };

@@ -40,6 +40,7 @@ mod record;
 mod recovery;
 mod routes;
 mod server;
+mod snapshot;
 mod time_left;
 
 pub use event::{Event, EventKind, PlannedRead, PlannedTask};

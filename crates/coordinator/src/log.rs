@@ -1,12 +1,14 @@
 //! The job log: one sequence of create-if-absent slots, which is also the lock that makes a coordinator the active one.
 //!
 //! Whoever writes the next slot is active. A successor writes a *claim* there, so the old holder's next write fails
-//! and it learns that it was fenced. Every slot names a *floor*, below which no live job has records. Slots below the
-//! floor are deleted, except claims: a holder may sleep for any length of time, and must still hit its fence.
+//! and it learns that it was fenced. Every slot names a *floor*, below which no live job has records, or else a
+//! [`Snapshot`] has them. Slots below the floor are deleted, except claims: a holder may sleep for any length of time,
+//! and must still hit its fence.
 //!
 //! A slot that is missing or fails its checksum is a *gap*. It does not stop the slots after it from being read.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use twox_hash::XxHash3_64;
 
 use crate::holder::Holder;
+use crate::snapshot::Snapshot;
 
 /// An idle holder writes an empty slot this often.
 pub const LEASE_INTERVAL: Duration = Duration::from_millis(1500);
@@ -34,7 +37,7 @@ const SLOT_BYTES: usize = 4 << 20;
 const SLOTS_SPARED: u64 = 32;
 const PARALLEL_REQUESTS: usize = 64;
 /// Changes whenever an older coordinator's records can no longer be read.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Slot {
@@ -42,6 +45,8 @@ struct Slot {
     log: u64,
     holder: Holder,
     floor: u64,
+    /// It ends at the floor.
+    snapshot: Option<Snapshot>,
     content: Content,
 }
 
@@ -60,6 +65,9 @@ pub struct Unreadable(pub u64);
 #[derive(Debug, thiserror::Error)]
 #[error("another coordinator has taken over")]
 pub struct Fenced;
+
+/// The slot that a batch starts in, and its bytes. A gap has none.
+pub type StoredBatch = (u64, Option<Vec<u8>>);
 
 /// The right to append, until somebody else claims it.
 pub struct Log {
@@ -87,7 +95,7 @@ impl Log {
             }
             let (Some(last), Some(slot)) = (last.as_mut(), newest.as_mut()) else {
                 let first = last.map_or(0, |last| last + 1);
-                match Self::claim(&slots, first, &me, rand::random(), first).await? {
+                match Self::claim(&slots, first, &me, rand::random(), first, None).await? {
                     Some(log) => return Ok(log),
                     None => continue,
                 }
@@ -102,7 +110,7 @@ impl Log {
                 let listens = slot.holder.listens(&me).await;
                 patient &= listens != Some(true);
                 if since.elapsed() >= TAKEOVER_AFTER || (!patient && listens == Some(false)) {
-                    match Self::claim(&slots, *last + 1, &me, slot.log, slot.floor).await? {
+                    match Self::claim(&slots, *last + 1, &me, slot.log, slot.floor, slot.snapshot).await? {
                         Some(log) => return Ok(log),
                         None => break,
                     }
@@ -116,8 +124,16 @@ impl Log {
         }
     }
 
-    async fn claim(slots: &Arc<Slots>, number: u64, me: &Holder, log: u64, floor: u64) -> Result<Option<Log>> {
-        let header = Slot { format: FORMAT, log, holder: me.clone(), floor, content: Content::Claim(rand::random()) };
+    async fn claim(
+        slots: &Arc<Slots>,
+        number: u64,
+        me: &Holder,
+        log: u64,
+        floor: u64,
+        snapshot: Option<Snapshot>,
+    ) -> Result<Option<Log>> {
+        let header =
+            Slot { format: FORMAT, log, holder: me.clone(), floor, snapshot, content: Content::Claim(rand::random()) };
         if !slots.create(number, encode(&header)?).await? {
             return Ok(None);
         }
@@ -131,15 +147,27 @@ impl Log {
         Term { log: self.header.log, epoch: self.epoch }
     }
 
-    pub fn floor(&self) -> u64 {
-        self.header.floor
+    /// The slots that a successor would read, after the snapshot.
+    pub fn span(&self) -> Range<u64> {
+        self.header.floor..self.next
     }
 
-    /// Every batch from the floor to this holder's claim, each with the slot that it starts in. A gap is a `None`.
-    pub fn history(&self) -> impl Stream<Item = Result<(u64, Option<Vec<u8>>)>> + use<> {
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        self.header.snapshot
+    }
+
+    /// From the next append on, the snapshot stands for the slots before its end, unless the floor has passed them.
+    pub fn use_snapshot(&mut self, snapshot: Snapshot) {
+        if snapshot.end > self.header.floor {
+            (self.header.floor, self.header.snapshot) = (snapshot.end, Some(snapshot));
+        }
+    }
+
+    /// Every batch from the floor until now.
+    pub fn history(&self) -> impl Stream<Item = Result<StoredBatch>> + use<> {
         let slots = self.slots.clone();
         let mut batch: Option<(u64, Vec<u8>)> = None;
-        stream::iter(self.header.floor..self.epoch)
+        stream::iter(self.span())
             .map(move |number| {
                 let slots = slots.clone();
                 async move { Ok((number, read(&slots, number).await?)) }
@@ -164,7 +192,10 @@ impl Log {
     /// batch may or may not be in the log, and the caller must stop acting as the coordinator.
     pub async fn append(&mut self, mut batch: Bytes, oldest_needed: Option<u64>) -> Result<u64> {
         let first = self.next;
-        self.header.floor = oldest_needed.unwrap_or(first).max(self.header.floor);
+        let floor = oldest_needed.unwrap_or(first);
+        if floor >= self.header.floor {
+            (self.header.floor, self.header.snapshot) = (floor, None);
+        }
         loop {
             let bytes = batch.split_to(batch.len().min(SLOT_BYTES));
             let slot = Slot { content: Content::Part { bytes, last: batch.is_empty() }, ..self.header.clone() };
@@ -227,11 +258,12 @@ fn encode(slot: &Slot) -> Result<Bytes> {
 /// Another version's slots are an error, since taking them for damage would forget every live job.
 fn decode(number: u64, bytes: &[u8]) -> Result<Option<Slot>> {
     let intact = bytes.split_last_chunk().filter(|(body, sum)| XxHash3_64::oneshot(body).to_le_bytes() == **sum);
-    match (intact, postcard::take_from_bytes::<Slot>(bytes)) {
-        (Some(_), Ok((slot, _))) if slot.format == FORMAT => Ok(Some(slot)),
-        // Format 2 had no checksum.
-        (Some(_), _) | (None, Ok((Slot { format: 2, .. }, []))) => Err(Unreadable(number).into()),
-        (None, _) => Ok(None),
+    // Format 2 had no checksum, and this layout.
+    let is_format_2 = || matches!(postcard::from_bytes::<(u32, u64, Holder, u64, Content)>(bytes), Ok((2, ..)));
+    match intact.map(|(body, _)| postcard::from_bytes::<Slot>(body)) {
+        Some(Ok(slot)) if slot.format == FORMAT => Ok(Some(slot)),
+        None if !is_format_2() => Ok(None),
+        _ => Err(Unreadable(number).into()),
     }
 }
 

@@ -44,6 +44,9 @@ pub struct Options {
     /// Hold the first job for a few seconds until this many workers have joined, so that it is planned for them all
     #[arg(long, env = "REWEAVE_EXPECTED_WORKERS", value_name = "N", default_value_t = 1)]
     pub expected_workers: u32,
+    /// Take a snapshot of the job log whenever it has grown by this many files
+    #[arg(long, env = "REWEAVE_SNAPSHOT_SLOTS", default_value_t = 4096, hide = true)]
+    pub snapshot_slots: u64,
     /// Die at this step of a commit, to test recovery
     #[arg(long, env = "REWEAVE_CRASH_AT", hide = true)]
     pub crash_at: Option<CommitStep>,

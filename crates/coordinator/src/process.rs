@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use reweave_protocol::Gate;
-use reweave_storage::{Access, Stores, parse_location};
+use reweave_storage::{Access, Slots, Stores, parse_location};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -31,6 +31,7 @@ pub struct Process {
     pub location: Url,
     pub state: Folder,
     pub rows: Folder,
+    pub snapshots: Arc<Slots>,
     pub counters: Mutex<Counters>,
     /// When the scheduler has panicked.
     pub panics: Mutex<Vec<(Instant, SchedulerPanic)>>,
@@ -77,6 +78,7 @@ impl Process {
             stores,
             catalog,
             location,
+            snapshots: Arc::new(Slots::new(state.store.clone(), state.root.clone().join("snapshots"))),
             state,
             rows,
             counters: Mutex::default(),

@@ -207,9 +207,10 @@ pub fn workers_in(decision: &scheduler::Record) -> impl Iterator<Item = WorkerId
 pub type Batch = Vec<(u64, Record)>;
 
 pub fn encode(batch: &Batch) -> Result<Bytes> {
-    if batch.is_empty() {
-        return Ok(Bytes::new());
-    }
+    if batch.is_empty() { Ok(Bytes::new()) } else { compress(batch) }
+}
+
+pub fn compress(batch: &Batch) -> Result<Bytes> {
     let mut compressor = zstd::bulk::Compressor::new(1)?;
     compressor.include_checksum(true)?;
     Ok(compressor.compress(&postcard::to_stdvec(batch)?)?.into())

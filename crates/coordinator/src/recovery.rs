@@ -19,6 +19,7 @@ use crate::active::Active;
 use crate::commit::insist;
 use crate::desk::Desk;
 use crate::ledger::{DAMAGED, Job, Ledger};
+use crate::log::StoredBatch;
 use crate::process::Process;
 use crate::record::{self, Outcome, Record};
 
@@ -28,9 +29,7 @@ const PANIC_MEMORY: Duration = Duration::from_secs(600);
 const SETTLE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Adds up the log, and collects the scheduler's decisions.
-pub async fn replay(
-    batches: impl Stream<Item = Result<(u64, Option<Vec<u8>>)>>,
-) -> Result<(Ledger, Vec<scheduler::Record>)> {
+pub async fn replay(batches: impl Stream<Item = Result<StoredBatch>>) -> Result<(Ledger, Vec<scheduler::Record>)> {
     let (mut ledger, mut decisions) = (Ledger::default(), Vec::new());
     let mut batches = std::pin::pin!(batches);
     while let Some((slot, batch)) = batches.try_next().await? {

@@ -103,6 +103,8 @@ pub enum Sink {
     /// Rows for the client.
     Rows {
         schema: SchemaRef,
+        /// Rows up to this size go in the report, and so in the job log. More are stored apart.
+        inline_bytes: u64,
     },
     Table {
         schema: SchemaRef,

@@ -18,8 +18,6 @@ use crate::selection::Selection;
 use crate::streams::as_stream;
 use crate::{Context, Report, Rows, Sink, fuse};
 
-/// Rows up to this size go in the report, and so in the job log.
-const INLINE_BYTES: usize = 64 << 10;
 const PART_BYTES: usize = 4 << 20;
 const PILOT_RUN_BYTES: u64 = 4 << 20;
 const ENCODER_BYTES: usize = 8 << 10;
@@ -50,10 +48,18 @@ impl Sink {
         match self {
             Sink::Shuffle { routing, run_bytes, sample_bytes } => {
                 let run_bytes = if memory.can_hold(*run_bytes as usize)? { *run_bytes } else { memory.planned / 16 };
-                shuffle(batches, Writer::new(File::create(&context.output)?, routing, run_bytes, *sample_bytes, seed))
+                shuffle(
+                    batches,
+                    Writer::new(File::create(&context.output)?, routing, run_bytes, *sample_bytes, seed),
+                    *sample_bytes,
+                )
             }
             Sink::Pilot { routing, sample_bytes } => {
-                let report = shuffle(batches, Writer::new(io::sink(), routing, PILOT_RUN_BYTES, *sample_bytes, seed))?;
+                let report = shuffle(
+                    batches,
+                    Writer::new(io::sink(), routing, PILOT_RUN_BYTES, *sample_bytes, seed),
+                    *sample_bytes,
+                )?;
                 Ok(Report { bytes_out: 0, ..report })
             }
             Sink::Value { most_bytes } => {
@@ -64,7 +70,7 @@ impl Sink {
                 };
                 rows(Box::new(batches.map(move |batch| small(batch?))), &schema_of(types), usize::MAX, context)
             }
-            Sink::Rows { schema } => rows(batches, schema, INLINE_BYTES, context),
+            Sink::Rows { schema, inline_bytes } => rows(batches, schema, *inline_bytes as usize, context),
             Sink::Table { schema, destination, job_tag } => {
                 let rows = as_stream(schema.clone(), Selection::all(schema.clone()).of_each(batches));
                 let (tag, memory) = (&context.attempt_tag, context.memory as usize / 4);
@@ -93,11 +99,12 @@ fn encoder_bytes(data_type: &DataType) -> usize {
     }
 }
 
-fn shuffle(batches: Batches, mut writer: Writer<impl Write>) -> Result<Report> {
+fn shuffle(batches: Batches, mut writer: Writer<impl Write>, sample_bytes: u64) -> Result<Report> {
     for batch in batches {
         writer.write(batch?)?;
     }
-    let (census, digest, bytes_out) = writer.finish()?;
+    let (mut census, digest, bytes_out) = writer.finish()?;
+    census.shrink_samples(sample_bytes);
     Ok(Report { rows_out: census.rows, bytes_out, digest, census, ..Report::default() })
 }
 

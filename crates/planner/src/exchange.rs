@@ -4,9 +4,9 @@
 //! and only route them anew. It is the second hop of a shuffle whose shares would be tiny, it mends a join that was
 //! given too few buckets, and over a window's oversized buckets alone it is the [recut](crate::pieces).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
@@ -33,6 +33,10 @@ pub struct Exchange {
     pub peak_bytes: u64,
     /// For each bucket, its samples as (producer, position in that producer's census), in producer order.
     samples: Vec<Vec<(u32, u32)>>,
+    /// What each bucket's samples stand for.
+    sizes: Vec<Size>,
+    /// The keys that some producer named, by hash.
+    key_names: OnceLock<HashMap<u32, String>>,
     /// Makes the buckets' sampled sizes add up to the exact total.
     correction: f64,
 }
@@ -78,19 +82,21 @@ impl Exchange {
         peak: u64,
     ) -> Self {
         let mut samples = vec![Vec::new(); routing.buckets() as usize];
-        let (mut bytes, mut rows, mut sampled) = (0, 0, 0.0);
+        let (mut bytes, mut rows, mut sizes) = (0, 0, vec![Size::default(); samples.len()]);
         for producer in producers.clone() {
             let census = &finished.reports[producer as usize].census;
             bytes += census.bytes;
             rows += census.rows;
-            sampled += Size::of(&census.samples).bytes;
             for (position, sample) in census.samples.iter().enumerate() {
-                samples[usize::from(sample.bucket)].push((producer, position as u32));
+                let bucket = usize::from(sample.bucket);
+                samples[bucket].push((producer, position as u32));
+                sizes[bucket] = sizes[bucket].with(sample);
             }
         }
-        let correction = bytes as f64 / f64::max(sampled, 1.0);
+        let correction = bytes as f64 / sizes.iter().map(|size| size.bytes).sum::<f64>().max(1.0);
         let writers = vec![producers; samples.len()];
-        Self { finished, writers, types, routing, bytes, rows, peak_bytes: peak.max(bytes), samples, correction }
+        let (peak_bytes, key_names) = (peak.max(bytes), OnceLock::new());
+        Self { finished, writers, types, routing, bytes, rows, peak_bytes, samples, sizes, key_names, correction }
     }
 
     pub fn buckets(&self) -> Range<u32> {
@@ -105,10 +111,19 @@ impl Exchange {
         &self.finished.reports[producer as usize].census.samples[position as usize]
     }
 
+    pub fn size(&self, buckets: Range<u32>) -> Size {
+        let add = |a: Size, b: &Size| Size {
+            samples: a.samples + b.samples,
+            bytes: a.bytes + b.bytes,
+            rows: a.rows + b.rows,
+        };
+        self.sizes[buckets.start as usize..buckets.end as usize].iter().fold(Size::default(), add)
+    }
+
     pub fn portion(&self, buckets: Range<u32>) -> Portion {
         let bytes = match buckets == self.buckets() {
             true => self.bytes,
-            false => (Size::of(self.samples(buckets.clone())).bytes * self.correction).ceil() as u64,
+            false => (self.size(buckets.clone()).bytes * self.correction).ceil() as u64,
         };
         let producers = self.writers[buckets.start as usize].start..self.writers[buckets.end as usize - 1].end;
         Portion { read: Read::new(self.finished.stage, producers, buckets), bytes }
@@ -187,8 +202,8 @@ impl Exchange {
 
     /// Such as `hub_id = 1`, if some producer named that key.
     pub fn key_name(&self, hash: u32, names: &[String]) -> Option<String> {
-        let mut named = self.finished.reports.iter().flat_map(|report| &report.census.key_names);
-        let (_, value) = named.find(|(other, _)| *other == hash)?;
+        let named = || self.finished.reports.iter().flat_map(|report| &report.census.key_names).cloned().collect();
+        let value = self.key_names.get_or_init(named).get(&hash)?;
         match names {
             [name] => Some(format!("{name} = {value}")),
             _ => Some(format!("({}) = ({value})", names.join(", "))),
@@ -197,7 +212,7 @@ impl Exchange {
 
     /// Describes the division of these buckets. They go by the name of their largest key if it is a third of them.
     pub fn split(&self, buckets: Range<u32>, pieces: usize, names: &[String]) -> Split {
-        let all = Size::of(self.samples(buckets.clone()));
+        let all = self.size(buckets.clone());
         let (hash, largest) = self.largest_key(buckets);
         let key = (largest.bytes >= all.bytes / 3.0).then(|| self.key_name(hash, names)).flatten();
         let rows = if key.is_some() { largest.rows } else { all.rows };

@@ -107,7 +107,9 @@ pub async fn drive(prepared: &Prepared, settings: &Settings, runner: &dyn Runner
     let nullable = plan.schema().fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
     let schema = Arc::new(datafusion::arrow::datatypes::Schema::new(nullable.collect::<Vec<_>>()));
     let (verb, sink) = match prepared.destination() {
-        None => ("return", Sink::Rows { schema: schema.clone() }),
+        None => {
+            ("return", Sink::Rows { schema: schema.clone(), inline_bytes: settings::inline_bytes(rows.task_count()) })
+        }
         Some(destination) => {
             rows = planner.gather_for_files(rows, &schema, &destination.partition_by).await?;
             let (destination, job_tag) = (Box::new(destination.clone()), settings.job_tag.clone());

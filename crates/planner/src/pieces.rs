@@ -16,7 +16,7 @@ use itertools::{Itertools, izip};
 use reweave_operators::{Sink, Task};
 use reweave_shuffle::{Cut, MAX_BUCKETS, Point, Routing, SortKey, Spread};
 
-use crate::exchange::{Exchange, Portion, Size, end_to_end, merge, task_of};
+use crate::exchange::{Exchange, Portion, end_to_end, merge, task_of};
 use crate::fragment::{Fragment, Strand};
 use crate::settings::BUCKETS_PER_TASK;
 use crate::{Planner, Split};
@@ -118,7 +118,11 @@ impl Planner<'_> {
         let finished = self.run(pilot, "sample", sink).await?;
 
         let samples = finished.reports.iter().zip(scales).flat_map(|(report, scale)| {
-            report.census.samples.iter().map(move |sample| (&sample.point, f64::from(sample.bytes) * scale))
+            report
+                .census
+                .samples
+                .iter()
+                .map(move |sample| Weighted::new(&sample.point, f64::from(sample.bytes) * scale))
         });
         let points = samples.collect_vec();
         let total = weight(&points) as u64;
@@ -167,13 +171,16 @@ impl Planner<'_> {
     async fn recut(&self, exchange: &Arc<Exchange>, target: u64, division: &Division) -> Result<Vec<Stretch>> {
         let buckets = stretches(exchange, false).collect_vec();
         let limit = self.settings.tolerated_bytes(exchange.bytes, 200).min(self.settings.most_task_bytes() * 3 / 2);
+        let limit = limit.max(self.settings.chance_bytes(exchange.bytes));
         let (mut positions, mut routings, mut strands) = (Vec::new(), Vec::new(), Vec::new());
         for (position, bucket) in buckets.iter().enumerate().filter(|(_, bucket)| bucket.bytes > limit) {
             let largest = exchange.largest_key(bucket.buckets.clone()).1.bytes as u64;
             if division.whole_keys_for.is_some() && bucket.bytes < largest + target {
                 continue;
             }
-            let points = exchange.samples(bucket.buckets.clone()).map(|sample| (&sample.point, sample.bytes.into()));
+            let points = exchange
+                .samples(bucket.buckets.clone())
+                .map(|sample| Weighted::new(&sample.point, sample.bytes.into()));
             let mut cuts = cuts(points.collect(), target / BUCKETS_PER_TASK, target, division);
             if bucket.continues || buckets.get(position + 1).is_some_and(|next| next.continues) {
                 // The bucket is a part of one key, and a cut between keys would break its chain.
@@ -285,37 +292,51 @@ fn merged(stretches: &[Stretch], target: u64) -> Vec<Stretch> {
 
 /// Speaks of the first exchange, since a recut is only a means.
 fn describe(first: &Exchange, key: &[Stretch], pieces: usize, division: &Division) -> Split {
-    let samples = || key.iter().flat_map(|part| part.exchange.samples(part.buckets.clone()));
-    let name = samples().next().and_then(|sample| {
+    let mut samples = key.iter().flat_map(|part| part.exchange.samples(part.buckets.clone()));
+    let name = samples.next().and_then(|sample| {
         let mut exchanges = std::iter::once(first).chain(key.iter().map(|part| &*part.exchange).take(1));
         exchanges.find_map(|exchange| exchange.key_name(sample.point.hash, &division.key_names))
     });
-    first.split_of(name, Size::of(samples()).rows, pieces)
+    first.split_of(name, key.iter().map(|part| part.exchange.size(part.buckets.clone()).rows).sum(), pieces)
 }
 
-fn weight(points: &[(&Point, f64)]) -> f64 {
-    points.iter().map(|(_, bytes)| bytes).sum()
+/// A sampled point, and the bytes that it stands for.
+struct Weighted<'a> {
+    /// Millions of points are sorted while every worker waits, so most comparisons must not follow the pointer.
+    prefix: u128,
+    point: &'a Point,
+    bytes: f64,
+}
+
+impl<'a> Weighted<'a> {
+    fn new(point: &'a Point, bytes: f64) -> Self {
+        Self { prefix: point.prefix(), point, bytes }
+    }
+}
+
+fn weight(points: &[Weighted]) -> f64 {
+    points.iter().map(|it| it.bytes).sum()
 }
 
 /// Cuts about every `step` bytes, or as often as there may be buckets.
-fn cuts(mut points: Vec<(&Point, f64)>, step: u64, heavy: u64, division: &Division) -> Vec<Cut> {
-    points.sort_by_key(|(point, _)| *point);
-    let mut step = (step as f64).max(weight(&points) / f64::from(MAX_BUCKETS / 2)).max(1.0);
+fn cuts(mut points: Vec<Weighted>, step: u64, heavy: u64, division: &Division) -> Vec<Cut> {
+    points.sort_unstable_by_key(|it| (it.prefix, it.point));
+    let mut step = (step as f64).max(weight(&points) / f64::from(MAX_BUCKETS)).max(1.0);
     loop {
         // A heavy key makes up to three more cuts than its bytes call for.
         let cuts = cuts_every(&points, step, (heavy as f64).max(step), division);
         if cuts.len() < MAX_BUCKETS as usize {
             return cuts;
         }
-        step *= 1.25;
+        step *= (cuts.len() as f64 / f64::from(MAX_BUCKETS)).clamp(1.02, 1.25);
     }
 }
 
 /// A key of over `heavy` bytes gets buckets of its own, and is cut inside if it may be.
-fn cuts_every(points: &[(&Point, f64)], step: f64, heavy: f64, division: &Division) -> Vec<Cut> {
+fn cuts_every(points: &[Weighted], step: f64, heavy: f64, division: &Division) -> Vec<Cut> {
     let (mut cuts, mut filled) = (Vec::new(), 0.0);
-    for key in points.chunk_by(|a, b| a.0.hash == b.0.hash) {
-        let (hash, bytes) = (key[0].0.hash, weight(key));
+    for key in points.chunk_by(|a, b| a.prefix >> 96 == b.prefix >> 96) {
+        let (hash, bytes) = (key[0].point.hash, weight(key));
         if filled > 0.0 && filled + bytes > step || bytes > heavy {
             cuts.push(Cut::before_key(hash));
             filled = 0.0;
@@ -327,11 +348,11 @@ fn cuts_every(points: &[(&Point, f64)], step: f64, heavy: f64, division: &Divisi
         let parts = if division.whole_keys_for.is_none() { (bytes / step).ceil() } else { 1.0 };
         let mut marks = (1..parts as u32).map(|part| bytes * f64::from(part) / parts).peekable();
         let mut passed = 0.0;
-        for tie in key.chunk_by(|a, b| a.0 == b.0) {
+        for tie in key.chunk_by(|a, b| (a.prefix, a.point) == (b.prefix, b.point)) {
             let tied = weight(tie);
             while let Some(mark) = marks.next_if(|&mark| mark < passed + tied) {
                 let share = (mark - passed) / tied;
-                cuts.push(Cut { point: tie[0].0.clone(), tie: (share * f64::from(u32::MAX)) as u32 });
+                cuts.push(Cut { point: tie[0].point.clone(), tie: (share * f64::from(u32::MAX)) as u32 });
             }
             passed += tied;
         }
@@ -353,7 +374,8 @@ mod tests {
         // A few hot keys, and then so many that are just heavy that their own cuts are too many.
         for (keys, bytes) in [(400, 7500.0), (28_000, 107.0)] {
             let points = (0..keys).map(|key| Point { hash: key * 2, order: Box::default() }).collect_vec();
-            let count = cuts(points.iter().map(|point| (point, bytes)).collect(), 100, 100, &division).len();
+            let count =
+                cuts(points.iter().map(|point| Weighted::new(point, bytes)).collect(), 100, 100, &division).len();
             assert!((27_000..MAX_BUCKETS as usize).contains(&count), "{count} cuts for {keys} keys");
         }
     }

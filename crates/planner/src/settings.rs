@@ -28,6 +28,11 @@ const SCAN_BYTES_PER_TASK_BYTE: u64 = 8;
 /// What a task that writes a table should hold of rows, and what is so little that it is worth a stage to gather more.
 const FILE_BYTES: u64 = 64 * MIB;
 const SMALL_FILE_BYTES: u64 = 8 * MIB;
+/// Five standard deviations are not met once in 65,536 buckets. Sampling errs twice, in the cuts and in the sizes.
+const CHANCE_DEVIATIONS: u64 = 7;
+/// Reports are logged, and the coordinator holds them until the job ends.
+const INLINE_RESULT_BYTES: u64 = 8 * MIB;
+const INLINE_PART_BYTES: u64 = 64 * KIB;
 const BROADCAST_LIMIT: u64 = 32 * MIB;
 
 /// Buckets are finer than tasks, so that a wrong estimate is mended by merging more or fewer of them.
@@ -78,7 +83,7 @@ impl Options {
 pub struct Settings {
     pub options: Options,
     pub slots: u32,
-    /// The least among the workers.
+    /// What at least two thirds of the slots have.
     pub slot_memory: u64,
     /// Unique to the job, and safe in file names.
     pub job_tag: String,
@@ -130,6 +135,14 @@ impl Settings {
         if self.options.task_bytes.is_some() && total <= tolerated { target } else { tolerated }
     }
 
+    /// The size up to which a bucket of an even shuffle may seem large by chance, as far as a task can hold that. It
+    /// matters only for a huge shuffle, whose tasks have one bucket each, and few samples.
+    pub(crate) fn chance_bytes(&self, total: u64) -> u64 {
+        let usual = self.task_bytes(total).max(total / u64::from(MAX_BUCKETS));
+        let chance = usual + CHANCE_DEVIATIONS * usual.saturating_mul(self.sample_bytes(total)).isqrt();
+        if total > chance { chance.min(self.most_held_bytes()) } else { 0 }
+    }
+
     /// A pilot is a stage for certain. A recut is one only if there is skew, and of a few rows it costs no more.
     pub(crate) fn is_worth_a_pilot(&self, total: u64) -> bool {
         total > self.options.task_bytes.unwrap_or(USUAL_TASK_BYTES).min(self.most_task_bytes())
@@ -161,7 +174,9 @@ impl Settings {
     /// How many buckets to write for such a shuffle.
     pub(crate) fn buckets(&self, bytes: u64, peak: u64) -> u32 {
         let wanted = bytes.saturating_mul(BUCKETS_PER_TASK).div_ceil(self.task_bytes(bytes));
-        self.forced_buckets(bytes, peak).unwrap_or(wanted.clamp(1, u64::from(MAX_BUCKETS / 2)) as u32)
+        // More buckets make smaller blocks, so past half of the limit they are added only to give each task one.
+        let wanted = wanted.min(u64::from(MAX_BUCKETS / 2)).max(wanted / BUCKETS_PER_TASK);
+        self.forced_buckets(bytes, peak).unwrap_or(wanted.clamp(1, MAX_BUCKETS.into()) as u32)
     }
 
     /// Whether a shuffle's cost would be in its number of shares, and not in its bytes.
@@ -191,6 +206,11 @@ impl Settings {
     pub(crate) fn broadcast_limit(&self) -> u64 {
         self.options.broadcast_limit.unwrap_or(BROADCAST_LIMIT).min(self.most_task_bytes())
     }
+}
+
+/// How much of a query's result each of its last tasks may put in its report.
+pub(crate) fn inline_bytes(tasks: u64) -> u64 {
+    (INLINE_RESULT_BYTES / tasks).min(INLINE_PART_BYTES)
 }
 
 fn good_task_bytes(total: u64) -> u64 {

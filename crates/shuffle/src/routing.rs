@@ -47,6 +47,13 @@ pub struct Point {
     pub order: Box<[u8]>,
 }
 
+impl Point {
+    /// The hash and then the start of the order. Points whose prefixes differ compare as those do.
+    pub fn prefix(&self) -> u128 {
+        prefix(self.hash, &self.order)
+    }
+}
+
 /// The start of a bucket.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cut {

@@ -237,3 +237,19 @@ fn nulls_of_a_fixed_size_are_counted_at_their_whole_width() {
     let census = write(&batch, &by(&[], &[], Spread::Even(1)), 1).census;
     assert!((50 * 800..50 * 900).contains(&census.bytes), "{}", census.bytes);
 }
+
+#[test]
+fn samples_of_long_keys_are_bounded_in_bytes_and_keep_their_weight() {
+    let differing_early = |number: u32| [&number.to_be_bytes()[..], &[7; 4000]].concat();
+    let differing_late = |number: u32| [&[7; 4000], &number.to_be_bytes()[..]].concat();
+    for (key, least_kept) in [(&differing_early as &dyn Fn(u32) -> Vec<u8>, 1000), (&differing_late, 60)] {
+        let point = |number| crate::Point { hash: 0, order: key(number).into() };
+        let sample = |number| crate::Sample { bucket: 0, point: point(number), bytes: 1e5, rows: 25.0 };
+        let samples = (0..1000).map(sample).collect();
+        let mut census = crate::Census { bytes: 100_000_000, samples, ..Default::default() };
+        census.shrink_samples(100_000);
+        assert!(census.samples.iter().map(|it| it.point.order.len()).sum::<usize>() < 270_000);
+        assert!((0.98e8..1.02e8).contains(&census.samples.iter().map(|it| it.bytes).sum::<f32>()));
+        assert!(census.samples.len() >= least_kept && census.samples.is_sorted_by(|a, b| a.point < b.point));
+    }
+}

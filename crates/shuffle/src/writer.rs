@@ -24,6 +24,8 @@ const MAX_BLOCK_BYTES: u64 = 1 << 20;
 const WRITE_BYTES: usize = 256 << 10;
 /// Or the census of wide rows would be as large as they are. Rows that agree in this much are never cut apart.
 pub const MAX_SAMPLED_ORDER_BYTES: usize = 16 << 10;
+/// The coordinator holds and logs up to two million samples of one shuffle.
+const MEAN_ORDER_BYTES: usize = 256;
 /// Few names beside the samples, yet enough for each of fifty warm keys to be named by some producer.
 const SAMPLES_PER_NAME: usize = 8;
 const MAX_NAME_CHARS: usize = 60;
@@ -46,6 +48,35 @@ pub struct Census {
     pub samples: Vec<Sample>,
     /// The commonest keys among the samples, by hash, for messages.
     pub key_names: Vec<(u32, String)>,
+}
+
+impl Census {
+    /// Keeps the samples' order keys to [`MEAN_ORDER_BYTES`] for each `stride` of the rows, however long the keys are.
+    pub fn shrink_samples(&mut self, stride: u64) {
+        let order_bytes = |samples: &[Sample]| samples.iter().map(|it| it.point.order.len() as u64).sum::<u64>();
+        let budget = (self.bytes.div_ceil(stride.max(1)) + 1) * MEAN_ORDER_BYTES as u64;
+        if order_bytes(&self.samples) <= budget {
+            return;
+        }
+        // A cut needs only enough of a key to tell it from its neighbours. One that repeats stays whole, so that a cut
+        // can fall among its rows.
+        self.samples.sort_by(|a, b| (a.bucket, &a.point).cmp(&(b.bucket, &b.point)));
+        let shared = |pair: &[Sample]| {
+            let (a, b) = (&pair[0].point, &pair[1].point);
+            a.order.iter().zip(&b.order).take_while(|(x, y)| a.hash == b.hash && x == y).count()
+        };
+        let shared: Vec<usize> = [0].into_iter().chain(self.samples.windows(2).map(shared)).chain([0]).collect();
+        for (sample, shared) in self.samples.iter_mut().zip(shared.windows(2)) {
+            let kept = shared[0].max(shared[1]) + MEAN_ORDER_BYTES / 2;
+            sample.point.order = sample.point.order.iter().copied().take(kept).collect();
+        }
+        // If the keys have long beginnings in common, fewer samples must each stand for more rows.
+        let step = order_bytes(&self.samples).div_ceil(budget) as usize;
+        let first = self.samples[0].point.order.iter().fold(self.bytes, |seed, &byte| mix(seed ^ u64::from(byte)));
+        let offset = first as usize % step;
+        let weighted = |it: Sample| Sample { bytes: it.bytes * step as f32, rows: it.rows * step as f32, ..it };
+        self.samples = std::mem::take(&mut self.samples).into_iter().skip(offset).step_by(step).map(weighted).collect();
+    }
 }
 
 pub struct Writer<'a, W> {

@@ -104,6 +104,19 @@ fn starts(desk: &mut Desk) -> Vec<u32> {
     std::mem::take(&mut desk.outbox.records).into_iter().filter_map(slots).collect()
 }
 
+#[test]
+fn a_few_small_workers_do_not_shrink_every_task() {
+    let planned_for = |gibibytes: &[u64]| {
+        let mut desk = desk(1, 1);
+        for (number, size) in gibibytes.iter().enumerate() {
+            let name = number.to_string();
+            connect(&mut desk, Hello { slot_memory: size << 30, ..hello(&name, 1, &name) }).unwrap();
+        }
+        desk.settings(Default::default()).slot_memory >> 30
+    };
+    assert_eq!([&[8, 1, 8][..], &[8, 1], &[1, 8, 1, 8], &[8]].map(planned_for), [8, 1, 1, 8]);
+}
+
 fn desk_expecting(expected_workers: u32) -> Desk {
     Desk::restore(Arc::new(Options { expected_workers, ..Default::default() }), TERM, &Ledger::default(), &[])
 }

@@ -89,7 +89,7 @@ async fn a_claim_on_a_slot_that_was_written_and_deleted_is_void() {
     let mut active = acquire(&slots, "a").await;
     write_and_forget(&mut active, 100).await;
     assert!(slots.get(1).await.unwrap().is_none());
-    assert!(Log::claim(&slots, 1, &holder("b"), active.term().log, 0).await.unwrap().is_none());
+    assert!(Log::claim(&slots, 1, &holder("b"), active.term().log, 0, None).await.unwrap().is_none());
     active.append("still active".into(), None).await.unwrap();
 }
 

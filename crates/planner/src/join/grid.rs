@@ -41,7 +41,8 @@ impl Planner<'_> {
         let cells_for_pairs = pairs * width as f64 / JOINED_BYTES_PER_READ_BYTE / target as f64;
         // Pairs take time but no memory, so a few rounds of tasks are enough for any number.
         let cells_for_pairs = (cells_for_pairs as u64).min(16 * u64::from(self.settings.slots));
-        let tolerated = self.settings.tolerated_bytes(sides[0].bytes + sides[1].bytes, 150);
+        let total = sides[0].bytes + sides[1].bytes;
+        let tolerated = self.settings.tolerated_bytes(total, 150).max(self.settings.chance_bytes(total));
         if bytes[0] + bytes[1] <= tolerated && cells_for_pairs < 2 {
             return Ok(None);
         }
@@ -142,6 +143,9 @@ fn likely_pairs(sides: [&Exchange; 2], bucket: u32, join: &Join) -> f64 {
     }
     if join.keys[0].is_empty() {
         return sides[0].rows as f64 * sides[1].rows as f64;
+    }
+    if sides.iter().any(|side| side.size(bucket..bucket + 1).samples < 2) {
+        return 0.0;
     }
     let [left, right] = sides.map(|side| side.key_sizes(bucket..bucket + 1));
     let both = left.iter().filter_map(|(hash, left)| Some((left, right.get(hash)?)));

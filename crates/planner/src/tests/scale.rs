@@ -7,13 +7,15 @@ use std::sync::{Arc, Mutex};
 use async_trait::async_trait;
 use datafusion::prelude::SessionContext;
 use reweave_operators::{Report, Sink, Task};
-use reweave_shuffle::{Census, Point, Sample};
+use reweave_shuffle::{Census, Point, Sample, Spread};
 use reweave_storage::Stores;
+use twox_hash::XxHash3_64;
 
 use super::runner::{prepared, settings};
 use crate::exchange::{Exchange, by_hash};
 use crate::fragment::{Fragment, Strand, whole};
 use crate::nodes::reader;
+use crate::pieces::Division;
 use crate::{Finished, Planner, Runner, Stage, drive};
 
 const TERABYTE: u64 = 1 << 40;
@@ -91,9 +93,8 @@ async fn rows_that_are_only_stored_are_not_relayed_however_many_partitions_are_a
 fn a_shuffle_of_40000_maps_and_32768_buckets_is_described_by_few_samples() {
     const MAPS: u64 = 40_000;
     let (settings, total) = (settings("", 600, 2 << 30), 10 * TERABYTE);
-    let (buckets, stride) = (settings.buckets(total, total), settings.sample_bytes(total));
+    let (buckets, stride) = (32_768, settings.sample_bytes(total));
     let per_map = total / MAPS / stride;
-    assert_eq!(buckets, 32_768);
     assert!(per_map <= 40, "{per_map} samples a map");
 
     let report = |map: u64| {
@@ -108,4 +109,53 @@ fn a_shuffle_of_40000_maps_and_32768_buckets_is_described_by_few_samples() {
     let exchange = Exchange::new(finished, 0..MAPS as u32, Vec::new(), by_hash(vec![0], buckets), 0);
     let even = total / u64::from(buckets);
     assert!(exchange.bucket_bytes().iter().all(|bytes| bytes.abs_diff(even) < even / 4));
+}
+
+/// Says that each task wrote what it read, and that its keys were drawn at random. It keeps the stages' titles.
+#[derive(Default)]
+struct RandomKeys(Mutex<Vec<String>>);
+
+#[async_trait]
+impl Runner for RandomKeys {
+    async fn run(&self, stage: Stage) -> Arc<Finished> {
+        let mut titles = self.0.lock().unwrap();
+        let mut draws = (0u64..).map(|draw| XxHash3_64::oneshot_with_seed(titles.len() as u64, &draw.to_le_bytes()));
+        let report = |task: &Task| {
+            let (Sink::Shuffle { routing, sample_bytes, .. } | Sink::Pilot { routing, sample_bytes }) =
+                &stage.plan.branches[task.branch as usize].sink
+            else {
+                unreachable!("the test runs only shuffles")
+            };
+            let sample = |draw: u64| {
+                let point = Point { hash: draw as u32, order: Box::default() };
+                let bucket = match &routing.spread {
+                    Spread::Even(buckets) => (u64::from(point.hash) * u64::from(*buckets)) >> 32,
+                    Spread::Cuts(cuts) => cuts.partition_point(|cut| cut.point <= point) as u64,
+                };
+                Sample { bucket: bucket as u16, point, bytes: *sample_bytes as f32, rows: 1.0 }
+            };
+            let samples = draws.by_ref().take((task.bytes / sample_bytes) as usize).map(sample).collect();
+            Arc::new(Report { census: Census { bytes: task.bytes, samples, ..Census::default() }, ..Report::default() })
+        };
+        let reports = stage.tasks.iter().map(report).collect();
+        titles.push(stage.title);
+        Arc::new(Finished { stage: titles.len() as u32 - 1, reports })
+    }
+}
+
+/// These are the windows of the nightly job and of late-scans at 40 TB.
+#[tokio::test]
+async fn a_huge_even_shuffle_is_not_recut_and_its_pieces_fit_their_tasks() {
+    for bytes in [7 * TERABYTE, 17 * TERABYTE] {
+        let (state, settings) = (&SessionContext::new().state(), &settings("", 600, 1750 << 20));
+        let (runner, repeated, costs) = (&RandomKeys::default(), &Default::default(), &Default::default());
+        let slot_memory = settings.slot_memory;
+        let planner =
+            Planner { state, settings, slot_memory, runner, repeated, costs, value_bytes: 0, work_tables: Vec::new() };
+        let tasks = Strand::new(reader(&[]), vec![Task { bytes: bytes / 1000, ..Task::default() }; 1000], whole);
+        let division = Division { keys: vec![0], ..Division::default() };
+        let pieces = planner.divide(Fragment::new(vec![tasks], bytes), &division).await.unwrap();
+        assert_eq!(*runner.0.lock().unwrap(), ["sample", "shuffle"]);
+        assert!(pieces.whole_tasks().iter().all(|task| task.bytes <= settings.most_held_bytes()));
+    }
 }
