@@ -4,7 +4,19 @@ import shutil
 
 import duckdb
 import pytest
-from harness import JOBS, S3, Cluster, Dataset, assert_same_rows, job_files, read_delta, read_delta_from_s3, run_local
+from answers import Tables
+from harness import (
+    JOBS,
+    S3,
+    Cluster,
+    Dataset,
+    assert_same_rows,
+    job_files,
+    read_delta,
+    read_delta_from_s3,
+    run_local,
+    wait_for,
+)
 
 OPTIONS = {
     "default": {},

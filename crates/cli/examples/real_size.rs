@@ -60,6 +60,9 @@ struct Arguments {
 /// For each stage, when each of its tasks reached a stand-in.
 static ARRIVALS: Mutex<BTreeMap<u32, Vec<Instant>>> = Mutex::new(BTreeMap::new());
 
+/// Each stage's plan, and its size as it was sent.
+static PLANS: Mutex<BTreeMap<u32, (Arc<StagePlan>, u64)>> = Mutex::new(BTreeMap::new());
+
 #[tokio::main]
 async fn main() -> Result<()> {
     let Arguments { script, workers, scans, restart, lose } = Arguments::parse();
@@ -110,7 +113,9 @@ async fn main() -> Result<()> {
         let all_busy = times[(*tasks as usize).min(workers) - 1];
         let (gap, splits) = (all_busy.saturating_duration_since(last_arrival), splits.len());
         last_arrival = last_arrival.max(times[*tasks as usize - 1]);
-        println!("stage {stage:2}: after {gap:7.2?}, {tasks:6} tasks, {rerun} rerun, {splits:3} splits: {title}");
+        let plan = PLANS.lock().expect("nobody panics")[stage].1 / 1000;
+        print!("stage {stage:2}: after {gap:8.2?}, {plan:4} KB of plan, ");
+        println!("{tasks:5} tasks, {rerun} rerun, {splits:3} splits: {title}");
     }
     println!("the job took {:.1?}, and the coordinator {}", began.elapsed(), usage(&coordinator)?);
     Ok(())
@@ -270,9 +275,8 @@ impl StandIn {
 
 /// All stand-ins share one copy, since they share this machine's cores too.
 fn decoded(stage: u32, plan: &[u8]) -> Arc<StagePlan> {
-    static KNOWN: Mutex<BTreeMap<u32, Arc<StagePlan>>> = Mutex::new(BTreeMap::new());
-    let decode = || Arc::new(StagePlan::decode(plan).expect("the coordinator encoded it"));
-    KNOWN.lock().expect("nobody panics").entry(stage).or_insert_with(decode).clone()
+    let decode = || (Arc::new(StagePlan::decode(plan).expect("the coordinator encoded it")), plan.len() as u64);
+    PLANS.lock().expect("nobody panics").entry(stage).or_insert_with(decode).0.clone()
 }
 
 fn width(node: &Node) -> u64 {
@@ -310,8 +314,9 @@ fn draw(node: &Node, routing: &Routing) -> (Point, Option<u32>) {
     let hash = common.map_or_else(rand::random, |key| (key + 1).wrapping_mul(0x9E37_79B9));
     let order = match routing.order.is_empty() {
         true => Box::default(),
-        false if rand::random_bool(0.05) => [0x80; 9].into(),
-        false => rand::random::<[u8; 9]>().into(),
+        // A delay in milliseconds, as Arrow encodes it. Some are exactly 0.
+        false if rand::random_bool(0.05) => [1, 0x80, 0, 0, 0, 0, 0, 0, 0].into(),
+        false => [&[1, 0x80, 0, 0, 0, 0][..], &rand::random::<[u8; 3]>()].concat().into(),
     };
     (Point { hash, order }, common)
 }

@@ -168,6 +168,16 @@ impl StagePlan {
         self.branches.iter().map(buckets).all_equal_value().ok()?
     }
 
+    /// It is compressed, since it may hold 65,535 cuts, and every worker is idle until it has its copy.
+    pub fn encode(&self) -> Bytes {
+        let plain = postcard::to_stdvec(self).expect("plain data always encodes");
+        zstd::bulk::compress(&plain, zstd::DEFAULT_COMPRESSION_LEVEL).expect("any bytes can be compressed").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> std::io::Result<Self> {
+        postcard::from_bytes(&zstd::decode_all(bytes)?).map_err(std::io::Error::other)
+    }
+
     pub fn is_durable(&self) -> bool {
         !self.branches.iter().any(|branch| matches!(branch.sink, Sink::Shuffle { .. }))
     }
@@ -186,7 +196,7 @@ macro_rules! travels_as_bytes {
         }
     )*};
 }
-travels_as_bytes!(StagePlan, Task, Report);
+travels_as_bytes!(Task, Report);
 
 /// The operators in the order that rows pass them, leaving out those that only reshape.
 impl fmt::Display for Node {

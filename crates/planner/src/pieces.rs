@@ -351,7 +351,8 @@ fn cuts_every(points: &[Weighted], step: f64, heavy: f64, division: &Division) -
         for tie in key.chunk_by(|a, b| (a.prefix, a.point) == (b.prefix, b.point)) {
             let tied = weight(tie);
             while let Some(mark) = marks.next_if(|&mark| mark < passed + tied) {
-                let share = (mark - passed) / tied;
+                // A small tie is not worth dividing, and random shares would double the size of the plan.
+                let share = if tied < step / 8.0 { 0.0 } else { (mark - passed) / tied };
                 cuts.push(Cut { point: tie[0].point.clone(), tie: (share * f64::from(u32::MAX)) as u32 });
             }
             passed += tied;
