@@ -25,6 +25,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [The shuffle transport](shuffle-transport.md)
 - [Waiting for a source](waiting-for-a-source.md)
 - [The coordinator at 400,000 tasks](coordinator-at-the-real-size.md)
+- [The real jobs' plans at 40 TB](plans-at-40-tb.md)
 - [What 600 real machines showed](at-scale.md)
 - [Tiny shares: a shuffle in two hops](shuffles-in-two-hops.md)
 - [What a storm of losses costs](waiting-out-a-storm-of-losses.md)
@@ -65,6 +66,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [A small query beside the nightly job](sharing-slots.md)
 - [Forty analysts beside the nightly job](forty-analysts.md)
 - [Flight SQL and the shell](flight-sql.md)
+- [The time that a job has left](time-left.md)
 - [A web page for 400,000 tasks](a-web-page-for-400000-tasks.md)
 
 **Testing**

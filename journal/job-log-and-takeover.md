@@ -31,7 +31,8 @@ planner state is logged, and there is no recovery code that runs only after a cr
 - A script is logged only once it has been accepted, because a rejected one may hold a secret. A job that was still
   being prepared is forgotten at a takeover, and `run` submits it again under the same id.
 - The log can be read from the start of any live job, since a worker's name and address are logged again after each
-  submission, when a decision first names it. So there are no checkpoints.
+  submission, when a decision first names it. So there were no checkpoints, until
+  [snapshots](plans-at-40-tb.md#the-job-log) came.
 - The first standby listed the slots twice a second. A long job leaves tens of thousands, so it now follows the
   sequence with a few reads, and lists only to start and to check its claim.
 - A coordinator that has been fenced waits for silence, unless it has seen its rival's port open and then closed. Two

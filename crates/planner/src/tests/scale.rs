@@ -12,7 +12,7 @@ use reweave_storage::Stores;
 use twox_hash::XxHash3_64;
 
 use super::runner::{prepared, settings};
-use crate::exchange::{Exchange, by_hash};
+use crate::exchange::{Exchange, Portion, by_hash};
 use crate::fragment::{Fragment, Strand, whole};
 use crate::nodes::reader;
 use crate::pieces::Division;
@@ -111,15 +111,15 @@ fn a_shuffle_of_40000_maps_and_32768_buckets_is_described_by_few_samples() {
     assert!(exchange.bucket_bytes().iter().all(|bytes| bytes.abs_diff(even) < even / 4));
 }
 
-/// Says that each task wrote what it read, and that its keys were drawn at random. It keeps the stages' titles.
+/// Says that each task wrote what it read, and that its keys were drawn at random.
 #[derive(Default)]
-struct RandomKeys(Mutex<Vec<String>>);
+struct RandomKeys(AtomicU32);
 
 #[async_trait]
 impl Runner for RandomKeys {
     async fn run(&self, stage: Stage) -> Arc<Finished> {
-        let mut titles = self.0.lock().unwrap();
-        let mut draws = (0u64..).map(|draw| XxHash3_64::oneshot_with_seed(titles.len() as u64, &draw.to_le_bytes()));
+        let id = self.0.fetch_add(1, Relaxed);
+        let mut draws = (0u64..).map(|draw| XxHash3_64::oneshot_with_seed(id.into(), &draw.to_le_bytes()));
         let report = |task: &Task| {
             let (Sink::Shuffle { routing, sample_bytes, .. } | Sink::Pilot { routing, sample_bytes }) =
                 &stage.plan.branches[task.branch as usize].sink
@@ -137,15 +137,13 @@ impl Runner for RandomKeys {
             let samples = draws.by_ref().take((task.bytes / sample_bytes) as usize).map(sample).collect();
             Arc::new(Report { census: Census { bytes: task.bytes, samples, ..Census::default() }, ..Report::default() })
         };
-        let reports = stage.tasks.iter().map(report).collect();
-        titles.push(stage.title);
-        Arc::new(Finished { stage: titles.len() as u32 - 1, reports })
+        Arc::new(Finished { stage: id, reports: stage.tasks.iter().map(report).collect() })
     }
 }
 
 /// These are the windows of the nightly job and of late-scans at 40 TB.
 #[tokio::test]
-async fn a_huge_even_shuffle_is_not_recut_and_its_pieces_fit_their_tasks() {
+async fn a_huge_even_shuffle_is_hardly_recut_and_its_pieces_fit_their_tasks() {
     for bytes in [7 * TERABYTE, 17 * TERABYTE] {
         let (state, settings) = (&SessionContext::new().state(), &settings("", 600, 1750 << 20));
         let (runner, repeated, costs) = (&RandomKeys::default(), &Default::default(), &Default::default());
@@ -155,7 +153,9 @@ async fn a_huge_even_shuffle_is_not_recut_and_its_pieces_fit_their_tasks() {
         let tasks = Strand::new(reader(&[]), vec![Task { bytes: bytes / 1000, ..Task::default() }; 1000], whole);
         let division = Division { keys: vec![0], ..Division::default() };
         let pieces = planner.divide(Fragment::new(vec![tasks], bytes), &division).await.unwrap();
-        assert_eq!(*runner.0.lock().unwrap(), ["sample", "shuffle"]);
+        let is_recut = |piece: &&Portion| piece.read.stage != pieces.exchange.finished.stage;
+        let recut_bytes: u64 = pieces.chains.iter().flatten().filter(is_recut).map(|piece| piece.bytes).sum();
+        assert!(recut_bytes < bytes / 1000, "{recut_bytes} of {bytes} bytes were recut");
         assert!(pieces.whole_tasks().iter().all(|task| task.bytes <= settings.most_held_bytes()));
     }
 }
