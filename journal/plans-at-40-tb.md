@@ -34,11 +34,12 @@ The next limit is a bucket of a third of a slot's memory, which late-scans would
 recut, more of them as the size grows.
 
 **The nightly job's recut was noise.** Nobody had looked for it. A huge shuffle has 32 samples for each task, so a bucket's true
-size is 18% off, and its measured size 18% off that. With one bucket to a task nothing evens that out, and one in a hundred seemed
+size is 18% off, and its measured size 18% off that. With one bucket to a task nothing evens that out, and the tail was
 over the limit of 1.5 times. More samples would cost memory, and time while every worker waits. So the limit now rises to five
 standard deviations, as far as a task can hold that. With the usual 256 samples it is unchanged.
 
-**The 21 s of planning** were mostly those false splits. Each searched every report for the name of its key.
+**Late-scans waited 21 s for its recut to be planned.** It had a branch for nearly every bucket. We removed the cause, and did not
+profile it.
 
 ## Sending plans
 
