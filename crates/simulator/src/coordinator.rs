@@ -6,6 +6,7 @@ use reweave_scheduler::*;
 
 use crate::machines::{Coordinator, Death, Down, Entry, Up};
 use crate::world::{Alarm, COORDINATOR, World};
+use crate::{Outcome, StageEnd};
 
 /// How long TCP keepalive takes to give up.
 const PROBE_MS: Millis = 3_000;
@@ -83,6 +84,8 @@ impl World<'_> {
             Command::StageFinished { job, stage } => {
                 let next = self.setup.jobs[job as usize].stages.get(stage as usize + 1);
                 self.coordinator.finished_once.insert((job, stage));
+                let Outcome { cpu_ms, fetched_bytes, .. } = self.outcome;
+                self.outcome.stage_ends.push(StageEnd { stage, time: self.now, cpu_ms, fetched_bytes });
                 self.at(self.now + next.map_or(2, |next| next.planning_ms), Alarm::Plan(job));
             }
             Command::Record(record) => {

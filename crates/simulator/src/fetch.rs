@@ -55,8 +55,11 @@ impl World<'_> {
                 }
             }
         }
-        let bytes =
-            if wants.is_empty() { 0.0 } else { shape.input_bytes as f64 * fetched_bytes as f64 / all_bytes as f64 };
+        let bytes = if wants.is_empty() {
+            0.0
+        } else {
+            self.setup.packed_bytes(task) as f64 * fetched_bytes as f64 / all_bytes as f64
+        };
         let segment_bytes = bytes as u64 / wants.iter().map(|want| want.part.len() as u64).sum::<u64>().max(1);
         let due = self.transfer(id, bytes as u64, wants.len(), false);
         let gathering = Gathering { due, wants, segment_bytes, digest: 0 };

@@ -9,6 +9,7 @@
 
 mod batches;
 mod coordinator;
+mod cores;
 mod faults;
 mod fetch;
 mod locations;
@@ -30,9 +31,10 @@ mod scenarios;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 pub use faults::Fault;
-use reweave_scheduler::{Config, JobId, Millis, Reason, WorkerId};
+use reweave_scheduler::{Config, JobId, Millis, Reason, StageId, WorkerId};
 pub use sickness::Sickness;
 pub use workload::Job;
 
@@ -51,6 +53,10 @@ pub struct Setup {
     pub bytes_per_ms: u64,
     /// What a fetch takes for each source that it asks, whatever the bytes.
     pub request_us: u64,
+    /// How much of a worker's core its transfers take while they last. This stands for serving others, too.
+    pub transfer_cpu_percent: u64,
+    /// The slowest and the fastest core, beside one that takes as long as [`workload::Work`] says.
+    pub speed_percent: RangeInclusive<u64>,
     /// How long a batch takes to reach the job log.
     pub log_ms: Millis,
     /// Whether messages are now and then very late, or doubled.
@@ -75,6 +81,8 @@ impl Setup {
             faults: Vec::new(),
             bytes_per_ms: 100_000,
             request_us: 0,
+            transfer_cpu_percent: 0,
+            speed_percent: 100..=100,
             log_ms: 5,
             rough_network: false,
             whole_stage_reruns: false,
@@ -96,6 +104,9 @@ pub struct Outcome {
     pub moves: u64,
     pub shuffle_bytes: u64,
     pub copied_bytes: u64,
+    pub fetched_bytes: u64,
+    /// How things stood whenever a stage finished.
+    pub stage_ends: Vec<StageEnd>,
     /// The most that any worker took.
     pub peak_memory_bytes: u64,
     pub source_reports: u64,
@@ -105,6 +116,15 @@ pub struct Outcome {
     pub orders: u64,
     /// By the last coordinator: see `Scheduler::reviews`.
     pub reviews: u64,
+}
+
+/// The totals are since the run began.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct StageEnd {
+    pub stage: StageId,
+    pub time: Millis,
+    pub cpu_ms: Millis,
+    pub fetched_bytes: u64,
 }
 
 #[derive(Debug)]

@@ -2,13 +2,18 @@
 
 use std::process::ExitCode;
 
-use reweave_scheduler::{Copies, Reason};
-use reweave_simulator::{Fault, Outcome, Setup, Violation, replay, run, seeds, workload};
+use reweave_scheduler::{Copies, Millis, Reason};
+use reweave_simulator::seeds::in_parallel;
+use reweave_simulator::{Fault, Outcome, Setup, StageEnd, Violation, replay, run, seeds, workload};
 
 const USAGE: &str = "\
 usage: simulate seeds FROM TO   check the promises on small random runs
        simulate trace SEED      print everything that happens in one of them
        simulate compare         compare ways to recover, at the real size
+       simulate sweep local|long|wide|real MOMENTS
+                                show a calm run's stages, and what one silent loss costs at each of many moments
+       simulate storm local|long|wide|real LOSSES SEEDS
+                                show what that many silent losses cost, at random times
        simulate predict local|wide EVENTS
                                 replay a real job's events, on one machine or on many, once for each line of the
                                 input. A line is `silent`, `killed` or `notice`, and the times of the losses in ms";
@@ -25,6 +30,8 @@ fn main() -> ExitCode {
         }
         (Some("trace"), &[seed]) => println!("{:?}", run(&Setup { trace: true, ..seeds::setup(seed) })),
         (Some("compare"), []) => compare(),
+        (Some("sweep"), &[moments]) => sweep(&named_setup(&arguments[1]), moments),
+        (Some("storm"), &[losses, seeds]) => storm(&named_setup(&arguments[1]), losses, seeds),
         (Some("predict"), []) if arguments.len() == 3 => predict(&arguments[1], &arguments[2]),
         _ => {
             eprintln!("{USAGE}");
@@ -32,6 +39,64 @@ fn main() -> ExitCode {
         }
     }
     ExitCode::SUCCESS
+}
+
+fn named_setup(name: &str) -> Setup {
+    let mut setup = match name {
+        "local" => workload::local(),
+        "fifth" => workload::cluster(30, workload::nightly(3_200_000_000, 854, 903)),
+        "long" => workload::long(),
+        "wide" => workload::wide(),
+        "real" => workload::real_size(36_000),
+        _ => panic!("{USAGE}"),
+    };
+    setup.config.bundles_only = std::env::var_os("B").is_some();
+    setup
+}
+
+fn seconds(ms: Millis) -> f64 {
+    ms as f64 / 1e3
+}
+
+fn print_calm_run(setup: &Setup) -> Outcome {
+    let calm = run(setup).expect("a calm run ends");
+    println!("| Stage | Wall s | Slots empty, s | Fetched GB |\n|---|---|---|---|");
+    let mut last = StageEnd::default();
+    for &end in &calm.stage_ends {
+        let wall = seconds(end.time - last.time);
+        let idle = wall - seconds(end.cpu_ms - last.cpu_ms) / f64::from(setup.workers);
+        let fetched = (end.fetched_bytes - last.fetched_bytes) as f64 / 1e9;
+        println!("| {} | {wall:.1} | {idle:.1} | {fetched:.1} |", end.stage);
+        last = end;
+    }
+    let traffic = calm.fetched_bytes as f64 / calm.shuffle_bytes as f64;
+    println!("\nCalm: {:.1} s, and {traffic:.2} bytes fetched for each one written.\n", seconds(calm.wall_ms[&0]));
+    calm
+}
+
+fn sweep(setup: &Setup, moments: u64) {
+    let calm = print_calm_run(setup);
+    let calm_ms = calm.wall_ms[&0];
+    let time = |moment: u64| calm_ms * (2 * moment + 1) / (2 * moments);
+    let with_loss = |seed| Setup { seed, ..setup.clone() }.with_losses_at([time(seed)].into_iter(), Fault::Vanish);
+    let mut costs = Vec::new();
+    for (moment, outcome) in (0..).zip(in_parallel(0..moments, |it| run(&with_loss(it)).expect("the promises hold"))) {
+        let stage = calm.stage_ends.iter().find(|end| end.time >= time(moment)).map_or(0, |end| end.stage);
+        let cost = seconds(outcome.wall_ms[&0]) - seconds(calm_ms);
+        let redone = outcome.starts.get(&Reason::OutputLost).unwrap_or(&0);
+        println!("A loss at {:.1} s, in stage {stage}, costs {cost:.1} s and {redone} outputs", seconds(time(moment)));
+        costs.push(cost);
+    }
+    let (mean, worst) = (costs.iter().sum::<f64>() / moments as f64, costs.iter().copied().fold(0.0, f64::max));
+    println!("A loss costs {mean:.1} s on average, and {worst:.1} s at worst.");
+}
+
+fn storm(setup: &Setup, losses: u64, seeds: u64) {
+    let calm_ms = print_calm_run(setup).wall_ms[&0];
+    let stormy = |seed| setup.clone().with_losses(seed, losses as usize, 0..calm_ms, Fault::Vanish);
+    for ms in in_parallel(0..seeds, |seed| run(&stormy(seed)).expect("the promises hold").wall_ms[&0]) {
+        println!("With {losses} losses: {:.1} s, or {:.3} x", seconds(ms), ms as f64 / calm_ms as f64);
+    }
 }
 
 fn compare() {

@@ -31,8 +31,8 @@ impl World<'_> {
             let shape = setup.shape(task);
             if !shape.dependencies.is_empty() {
                 bytes += shape.dependencies.iter().map(|input| input.producers.len() as u64 * SHARE_BYTES).sum::<u64>();
-                bytes += attempt.started_at.map_or(0, |_| shape.input_bytes * OPERATOR_BYTES);
-                staged_bytes += shape.input_bytes;
+                bytes += attempt.started_at.map_or(0, |_| setup.packed_bytes(task) * OPERATOR_BYTES);
+                staged_bytes += setup.packed_bytes(task);
                 *staged_tasks.entry((task.job, task.stage)).or_default() += 1;
             }
         }

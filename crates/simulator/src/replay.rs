@@ -94,7 +94,7 @@ fn setup(events: &str) -> Setup {
         }
     }
     (0..stages.len()).for_each(|id| infer_buckets(&mut stages, id));
-    Setup::calm(workers.len() as u32, vec![Job::new(stages)])
+    Setup::calm(workers.len() as u32, vec![Job { packing: PACKING, ..Job::new(stages) }])
 }
 
 /// The events show how a stage's output is divided, and whether its input is read again, only through later stages.
@@ -115,7 +115,6 @@ impl Planned {
             producers: producers.0..producers.1,
             buckets: partitions.0..partitions.1,
         };
-        let input_bytes = if self.reads.is_empty() { self.input_bytes } else { self.input_bytes / PACKING };
-        TaskShape { dependencies: self.reads.iter().map(dependency).collect(), input_bytes }
+        TaskShape { dependencies: self.reads.iter().map(dependency).collect(), input_bytes: self.input_bytes }
     }
 }

@@ -22,18 +22,23 @@ const FOR_EVER_MS: Millis = 1 << 40;
 
 /// Runs the seeds on all cores, and returns those that broke a promise, in order.
 pub fn check(seeds: Range<u64>) -> Vec<(u64, Violation)> {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let check_one = |seed| {
         let result = catch_unwind(AssertUnwindSafe(|| crate::run(&setup(seed))));
         Some((seed, result.unwrap_or_else(|_| Err(Violation::Broke("a panic".into()))).err()?))
     };
-    let mut broken: Vec<_> = std::thread::scope(|scope| {
-        let share = |first| seeds.clone().skip(first).step_by(threads).filter_map(check_one);
+    in_parallel(seeds, check_one).into_iter().flatten().collect()
+}
+
+/// Returns each seed's result, in order.
+pub fn in_parallel<T: Send>(seeds: Range<u64>, play: impl Fn(u64) -> T + Sync) -> Vec<T> {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let mut results: Vec<_> = std::thread::scope(|scope| {
+        let share = |first| seeds.clone().skip(first).step_by(threads).map(|seed| (seed, play(seed)));
         let handles: Vec<_> = (0..threads).map(share).map(|share| scope.spawn(|| share.collect::<Vec<_>>())).collect();
-        handles.into_iter().flat_map(|handle| handle.join().expect("panics are caught")).collect()
+        handles.into_iter().flat_map(|handle| handle.join().expect("no seed panics")).collect()
     });
-    broken.sort_by_key(|(seed, _)| *seed);
-    broken
+    results.sort_by_key(|(seed, _)| *seed);
+    results.into_iter().map(|(_, result)| result).collect()
 }
 
 /// From this seed on, each task reads buckets of its own, so that workers prefetch for it. One in three of

@@ -140,10 +140,13 @@ impl World<'_> {
         if bytes == 0 {
             return self.now;
         }
-        let (now, takes_ms) =
-            (self.now, bytes / self.setup.bytes_per_ms + sources as u64 * self.setup.request_us / 1_000);
+        let takes_ms = bytes / self.setup.bytes_per_ms + sources as u64 * self.setup.request_us / 1_000;
+        let (now, takes_ms) = (self.now, self.on_core(id, takes_ms));
+        let start = now.max(self.worker(id).prefetching_until);
+        self.share_core(id, start..start + takes_ms);
+        self.outcome.fetched_bytes += bytes;
         let worker = self.worker(id);
-        worker.prefetching_until = now.max(worker.prefetching_until) + takes_ms;
+        worker.prefetching_until = start + takes_ms;
         if !is_prefetch {
             worker.network_free_at = now.max(worker.network_free_at) + takes_ms;
         }
@@ -161,7 +164,7 @@ impl World<'_> {
             let ready = attempts.iter().filter(|(_, it)| it.started_at.is_none() && it.is_ready);
             let next = ready.min_by_key(|(_, attempt)| attempt.rank).filter(|_| computing < self.setup.slots as usize);
             let Some((&next, _)) = next else { return };
-            let compute_ms = self.setup.work(next.task).compute_ms;
+            let compute_ms = self.on_core(id, self.setup.work(next.task).compute_ms);
             self.worker(id).debt_ms += self.contention_ms(next.task);
             if self.worker(id).debt_ms > compute_ms {
                 self.oracle.excuse_slowness(id);
@@ -169,7 +172,11 @@ impl World<'_> {
             let starvation_ms = self.starvation_ms(id, compute_ms);
             let worker = self.worker(id);
             let due = now + compute_ms * worker.slowdown + starvation_ms + std::mem::take(&mut worker.debt_ms);
-            worker.attempts.entry(next).and_modify(|attempt| (attempt.started_at, attempt.due) = (Some(now), due));
+            let (mut attempt, transfers) =
+                (worker.attempts.remove(&next).expect("it is ready"), now..worker.prefetching_until);
+            (attempt.started_at, attempt.due) = (Some(now), due);
+            self.delay(id, next.task, &mut attempt, &transfers);
+            self.worker(id).attempts.insert(next, attempt);
             self.say(id, News::Computing(next));
             self.at(due, Alarm::Wake(id));
         }

@@ -10,7 +10,7 @@ use reweave_scheduler::*;
 
 use crate::{Fault, Setup};
 
-/// Sizes here are of packed bytes, as they are fetched and staged. Unpacked, the nightly job's are three times as large.
+/// The nightly job's rows are this many times as large in memory as in a shuffle.
 pub(crate) const PACKING: u64 = 3;
 
 #[derive(Clone)]
@@ -20,6 +20,8 @@ pub struct Job {
     pub submit_at: Millis,
     /// It also waits until this job has committed, as a client's next query does.
     pub follows: Option<JobId>,
+    /// The scheduler is told of unpacked input, which is this many times the bytes that are fetched and staged.
+    pub packing: u64,
     /// The last is the result.
     pub stages: Vec<Stage>,
 }
@@ -53,7 +55,7 @@ pub enum Flaw {
 
 impl Job {
     pub fn new(stages: Vec<Stage>) -> Self {
-        Job { user: "nightly".into(), priority: 0, submit_at: 0, follows: None, stages }
+        Job { user: "nightly".into(), priority: 0, submit_at: 0, follows: None, packing: 1, stages }
     }
 
     pub(crate) fn has(&self, flaw: Flaw) -> bool {
@@ -88,6 +90,10 @@ impl Setup {
         self.stage(task).work[task.index as usize]
     }
 
+    pub(crate) fn packed_bytes(&self, task: TaskId) -> u64 {
+        self.shape(task).input_bytes / self.jobs[task.job as usize].packing
+    }
+
     /// About how large an input is, if its producers wrote evenly.
     pub(crate) fn bytes_read(&self, job: JobId, input: &Dependency) -> u64 {
         let stage = self.stage(TaskId { job, stage: input.stage, index: 0 });
@@ -118,13 +124,24 @@ struct Cost {
     inputs: &'static [StageId],
 }
 
+const SCANS: StageId = 0;
+const SAMPLE: StageId = 2;
+const JOIN: StageId = 3;
+const SUMMARIES: StageId = 4;
+const CONDENSED: StageId = 5;
+/// How many neighbouring summaries are condensed into one.
+const SUMMARIES_PER_GROUP: u32 = 64;
+/// One scan in this many has the hot parcel.
+const HOT_ONE_IN: u32 = 50;
+
 /// The nightly job, with `maps` tasks that parse scans, and `pieces` tasks after each large shuffle.
 ///
-/// The stages and their costs are from the events of a real run on 100 million scans: see `journal/simulator.md`.
+/// The stages and their costs are from the events of real runs on a cluster: see `journal/simulator.md`.
 pub fn nightly(scans: u64, maps: u32, pieces: u32) -> Job {
-    let pilots = pieces.div_ceil(8).min(64);
-    // A pilot is a quarter of a task.
-    let sampled = f64::from(pilots) / f64::from(pieces) / 4.0;
+    let samples = pieces.div_ceil(13).min(128);
+    // A task of the sample reads one bucket, which is a quarter of what others read.
+    let sampled = f64::from(samples) / f64::from(pieces) / 4.0;
+    let groups = pieces.div_ceil(SUMMARIES_PER_GROUP);
     let cost = |tasks: u32, cpu_ns, input_bytes, output_bytes, inputs| Cost {
         tasks: tasks.max(1),
         cpu_ns,
@@ -133,51 +150,86 @@ pub fn nightly(scans: u64, maps: u32, pieces: u32) -> Job {
         inputs,
     };
     let plan = [
-        cost(maps, 570.0, 200.0, 9.0, &[]),                         // 0: parse the scans
-        cost(pieces / 6, 1.6, 0.3, 0.1, &[]),                       // 1: read the parcels
-        cost(pilots, 140.0 * sampled, 9.1 * sampled, 0.0, &[0, 1]), // 2: sample the join
-        cost(pieces, 223.0, 9.1, 10.1, &[0, 1]),                    // 3: join
-        cost(pieces / 2, 74.0, 5.5, 0.0001, &[3]),                  // 4: summarize the pieces of hot hubs
-        cost(pieces, 343.0, 10.1, 0.66, &[3, 4]),                   // 5: rank, and group in part
-        cost(pieces, 20.0, 0.66, 0.47, &[5]),                       // 6: merge the groups
-        cost(pieces / 2, 3.5, 0.47, 0.02, &[6]),                    // 7: merge them again
-        cost(pieces / 32, 0.5, 0.02, 0.0, &[7]),                    // 8: write the report
+        cost(maps, 460.0, 178.0, 11.7, &[]),  // 0: download and parse the scans
+        cost(maps / 12, 1.0, 0.5, 0.11, &[]), // 1: read the parcels
+        cost(samples, 80.0 * sampled, 32.0 * sampled, 0.0, &[0, 1]), // 2: sample the join
+        cost(pieces, 125.0, 32.0, 10.3, &[0, 1]), // 3: join
+        cost(pieces, 19.0, 32.0, 0.00002, &[3]), // 4: summarize the pieces of hot hubs
+        cost(groups, 0.01, 0.00001, 0.000001, &[4]), // 5: condense the summaries
+        cost(pieces, 107.0, 32.0, 0.75, &[3, 4, 5]), // 6: rank, and group in part
+        cost((pieces / 12).max(pieces.min(900) / 3), 8.0, 3.5, 0.04, &[6]), // 7: merge the groups
+        cost(pieces.min(900) / 6, 0.1, 0.1, 0.001, &[7]), // 8: merge them again
+        cost(pieces.min(64) / 32, 0.002, 0.002, 0.0, &[8]), // 9: write the report
     ];
-    const SAMPLE: StageId = 2;
-    const SUMMARIES: StageId = 4;
-    let buckets_of = |stage: StageId| if stage == SUMMARIES { 1 } else { 4 * pieces };
+    let buckets_of = |stage: StageId| if matches!(stage, SUMMARIES | CONDENSED) { 1 } else { 4 * pieces };
+    let input = |reader: StageId, index: u32, stage: StageId| {
+        let (tasks, producers) = (plan[reader as usize].tasks, plan[stage as usize].tasks);
+        let slices = if reader == JOIN { tasks / HOT_ONE_IN } else { 0 };
+        let part = |all: u32, index: u32, parts: u32| {
+            let bound = |index: u32| (u64::from(all) * u64::from(index) / u64::from(parts)) as u32;
+            bound(index)..bound(index + 1)
+        };
+        let group = if reader == CONDENSED { index } else { index * groups / tasks };
+        let buckets = part(buckets_of(stage) - slices.min(1), index, tasks - slices);
+        let (producers, buckets) = match (stage, index.checked_sub(tasks - slices)) {
+            (SUMMARIES | CONDENSED, _) => (part(producers, group, groups), 0..1),
+            // The hot parcel has the last bucket, which is read in slices.
+            (SCANS, Some(slice)) => (part(producers, slice, slices), 4 * pieces - 1..4 * pieces),
+            (_, Some(_)) => (0..producers, 4 * pieces - 1..4 * pieces),
+            _ if reader == SAMPLE => (0..producers, buckets.start..buckets.start + 1),
+            _ => (0..producers, buckets),
+        };
+        Dependency { stage, producers, buckets }
+    };
     let mut random = StdRng::seed_from_u64(0);
     let stages = (0..).zip(&plan).map(|(id, cost)| {
         let task = |index: u32| {
-            let part = |&stage: &StageId| {
-                // The summaries are of the first half of the pieces, and the sample is of one bucket in each place.
-                let parts = if id == SUMMARIES { pieces } else { cost.tasks };
-                let bound = |index: u32| (u64::from(buckets_of(stage)) * u64::from(index) / u64::from(parts)) as u32;
-                let end = if id == SAMPLE { 0 } else { bound(index + 1) };
-                let buckets = bound(index)..end.max(bound(index) + 1);
-                Dependency { stage, producers: 0..plan[stage as usize].tasks, buckets }
-            };
-            let scans = scans as f64 / f64::from(cost.tasks) * random.random_range(0.7..1.3);
-            let dependencies = cost.inputs.iter().map(part).collect();
+            let scans = scans as f64 / f64::from(cost.tasks) * random.random_range(0.75..1.25);
+            let dependencies = cost.inputs.iter().map(|&stage| input(id, index, stage)).collect();
             let shape = TaskShape { dependencies, input_bytes: (scans * cost.input_bytes) as u64 };
             // Size explains a task's time only in part.
-            let compute_ms = (scans * cost.cpu_ns / 1e6 * random.random_range(0.85..1.15)) as Millis;
+            let compute_ms = (scans * cost.cpu_ns / 1e6 * random.random_range(0.8..1.2)) as Millis;
             (shape, Work { compute_ms, output_bytes: (scans * cost.output_bytes) as u64, ..Work::default() })
         };
         let mut stage = Stage::new(cost.output_bytes == 0.0, (0..cost.tasks).map(task));
         (stage.shape_mut().buckets, stage.shape_mut().is_preliminary) =
             (buckets_of(id), id == SAMPLE || id == SUMMARIES);
+        // Planning takes longer the more tasks the job has.
+        stage.planning_ms += Millis::from(pieces) / 100;
         stage
     });
-    let mut job = Job::new(stages.collect());
+    let mut job = Job { packing: PACKING, ..Job::new(stages.collect()) };
     // The join is cut by what its sample shows.
-    job.stages[3].awaits.insert(SAMPLE);
+    job.stages[JOIN as usize].awaits.insert(SAMPLE);
     job
 }
 
-/// 40 TB on 600 one-core workers, with the job log in an object store.
+/// The one-core machines of `docs/benchmarks-at-scale.md`.
+///
+/// A byte costs a core 8 ns and a request 0.4 ms, both ends together. Their hypervisor takes 14% of each core.
+pub fn cluster(workers: u32, job: Job) -> Setup {
+    Setup {
+        bytes_per_ms: 90_000,
+        request_us: 550,
+        transfer_cpu_percent: 72,
+        speed_percent: 52..=120,
+        ..Setup::calm(workers, vec![job])
+    }
+}
+
+/// 40 TB on 600 workers, with the job log in an object store. The planner gives it about 36,000 scan tasks.
 pub fn real_size(maps: u32) -> Setup {
-    Setup { log_ms: 30, ..Setup::calm(600, vec![nightly(200_000_000_000, maps, 10_000)]) }
+    Setup { log_ms: 30, ..cluster(600, nightly(200_000_000_000, maps, 32_000)) }
+}
+
+/// 3.2 TB on 150 workers.
+pub fn long() -> Setup {
+    cluster(150, nightly(16_000_000_000, 3_600, 2_500))
+}
+
+/// 300 GB on 600 workers.
+pub fn wide() -> Setup {
+    cluster(600, nightly(1_500_000_000, 2_400, 1_200))
 }
 
 /// 20 GB on 16 processes of one machine.

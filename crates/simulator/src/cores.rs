@@ -1,0 +1,45 @@
+//! Cores differ in speed, and a worker's transfers take time from its tasks.
+
+use std::ops::Range;
+
+use reweave_scheduler::*;
+
+use crate::machines::Attempt;
+use crate::world::{Alarm, World};
+
+impl World<'_> {
+    /// How long this worker's core takes for what a standard core does in this time.
+    pub fn on_core(&self, id: WorkerId, ms: Millis) -> Millis {
+        let (slowest, fastest) = self.setup.speed_percent.clone().into_inner();
+        // Steps of the golden ratio spread any number of workers evenly over the range.
+        let place = u64::from(id) * 618 % 1_000;
+        ms * 100 / (slowest + (fastest - slowest) * place / 1_000)
+    }
+
+    /// Makes the attempts that are computing share their core with a transfer.
+    pub fn share_core(&mut self, id: WorkerId, transfer: Range<Millis>) {
+        let mut attempts = std::mem::take(&mut self.worker(id).attempts);
+        for (task, attempt) in attempts.iter_mut().map(|(id, attempt)| (id.task, attempt)) {
+            self.delay(id, task, attempt, &transfer);
+        }
+        self.worker(id).attempts = attempts;
+    }
+
+    pub fn delay(&mut self, id: WorkerId, task: TaskId, attempt: &mut Attempt, transfer: &Range<Millis>) {
+        let due = delayed(attempt.due, transfer, self.setup.transfer_cpu_percent);
+        let Some(started_at) = attempt.started_at.filter(|_| due > attempt.due) else { return };
+        attempt.due = due;
+        self.at(due, Alarm::Wake(id));
+        // The scheduler cannot tell this from any other slowness, and may rightly speculate.
+        if due - started_at > 3 * self.setup.work(task).compute_ms {
+            self.oracle.excuse_slowness(id);
+        }
+    }
+}
+
+/// When work that would end at `due` does end, if a transfer takes this percentage of the core while it lasts.
+fn delayed(due: Millis, transfer: &Range<Millis>, percent: u64) -> Millis {
+    let if_it_ends_first = due.saturating_sub(transfer.start) * percent / (100 - percent);
+    let if_the_transfer_does = (transfer.end.saturating_sub(transfer.start) * percent + 50) / 100;
+    due + if_it_ends_first.min(if_the_transfer_does)
+}
