@@ -46,6 +46,11 @@ pub(crate) enum Room {
 }
 
 impl Scheduler {
+    /// Whether small jobs go first on this worker, whatever the shares.
+    pub(crate) fn is_in_lane(&self, worker: WorkerId) -> bool {
+        self.lane.overrules_shares && self.lane.workers.contains(&worker)
+    }
+
     pub(crate) fn is_small(&self, job: JobId) -> bool {
         self.jobs[&job].compute_ms <= SMALL_JOB_MS && self.jobs[&job].queue.len() <= self.lane.cluster_slots
     }

@@ -304,6 +304,8 @@ impl Scheduler {
     pub(crate) fn steal(&mut self, job: JobId, thief: WorkerId) -> bool {
         let last_of = |tickets: &BTreeSet<Ticket>| tickets.last().expect("no list of tickets is empty").task;
         let home_ms = |home: WorkerId, tickets: &BTreeSet<Ticket>| match self.workers.get(&home) {
+            // Small jobs may keep the express lane full for ever.
+            Some(_) if self.is_in_lane(home) => Millis::MAX,
             Some(home) if home.is_in_rotation() => self.time_to_finish_ms(home, last_of(tickets), tickets.len()),
             _ => Millis::MAX,
         };
