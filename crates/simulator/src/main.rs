@@ -42,16 +42,13 @@ fn main() -> ExitCode {
 }
 
 fn named_setup(name: &str) -> Setup {
-    let mut setup = match name {
+    match name {
         "local" => workload::local(),
-        "fifth" => workload::cluster(30, workload::nightly(3_200_000_000, 854, 903)),
         "long" => workload::long(),
         "wide" => workload::wide(),
         "real" => workload::real_size(36_000),
         _ => panic!("{USAGE}"),
-    };
-    setup.config.bundles_only = std::env::var_os("B").is_some();
-    setup
+    }
 }
 
 fn seconds(ms: Millis) -> f64 {

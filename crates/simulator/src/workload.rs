@@ -212,7 +212,7 @@ pub fn cluster(workers: u32, job: Job) -> Setup {
         bytes_per_ms: 90_000,
         request_us: 550,
         transfer_cpu_percent: 72,
-        speed_percent: 52..=120,
+        speed_percent: 45..=127,
         ..Setup::calm(workers, vec![job])
     }
 }
