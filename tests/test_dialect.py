@@ -69,7 +69,6 @@ def check(cluster, tables, query, ordered=False):
         "extract(hour FROM ts - TIMESTAMP '2020-01-01'), extract(epoch FROM ts - TIMESTAMP '2020-01-01')",
         "dt + span, span + dt, dt - span, dt + (ts - TIMESTAMP '2020-01-01')",
         "dt + INTERVAL (k) HOUR, ts + k * INTERVAL '1' MONTH, ts + span / 4",
-        "nullif(span, INTERVAL '2 days')",
         "CASE span WHEN INTERVAL '2 days' THEN 1 END",
         "rank() OVER (ORDER BY span), count(*) OVER (PARTITION BY span), max(span) OVER (ORDER BY id)",
         "rank() OVER (ORDER BY ts - dt), rank() OVER (ORDER BY ts::TIME)",
@@ -83,24 +82,20 @@ def check(cluster, tables, query, ordered=False):
         "id + 0 IN (3, CASE WHEN k < 2 THEN 2 END), id NOT IN (7, 8, 9, CASE WHEN k < 2 THEN 2 END)",
         "regexp_matches(s, '.*')",
         "length([k, id]), len([s])",
-        "[k, id]::VARCHAR, (f * 1e20)::VARCHAR, (f / 1e5)::VARCHAR, f::VARCHAR",
+        "[k, id]::VARCHAR, f::VARCHAR",
         "strftime(ts, '%S.%f %g %%f'), strftime(ts, '%c, %x %X%z')",
         "strftime(ts, '%S.%n')",
         "f::FLOAT(53) / 7",
         "CASE WHEN k > 1 THEN round(d, 0) ELSE d END, round(d, 1) = d, round(d, 1)::VARCHAR",
         "CASE WHEN k > 1 THEN round(d, 0::INT) ELSE d END",
-        "count(*) OVER (ORDER BY dt RANGE BETWEEN 8 PRECEDING AND 30 FOLLOWING)",
         "id * 0.1 = 0.3, round((id + 7) * 1.005, 2), floor(k * 10 * 0.29), id * 1.0 / 3, ln(id + 0.5)",
         "round(CASE WHEN k > 1 THEN 0 ELSE d + 1546.05 END * 0.15, 2)",
         "(d * (1 + 0.1))::VARCHAR, (d * CASE WHEN k > 1 THEN 1 WHEN k > 0 THEN 0.85 ELSE 1.1 END)::VARCHAR",
         "ceil(0.07 * (count(*) OVER () + 94)), d < 1e30, id * 0.5 < 1e30, d * 0 < 1e-20",
         "f::FLOAT = 2.4, f::FLOAT <= 2.4, f::FLOAT IN (2.4, -0.6), f::FLOAT BETWEEN -0.6 AND 2.4",
-        "upper('straße ﬁ' || s), lower(s || 'ΟΔΟΣ İ'), upper('ß'), upper(s)",
-        "s SIMILAR TO '7|2', s NOT SIMILAR TO '[^a]+', s SIMILAR TO '[0-9]{1,2}', s SIMILAR TO '(7|12)'",
         "string_agg(s, '/') OVER (ORDER BY id ROWS 2 PRECEDING), avg(DISTINCT id % 2) OVER (ORDER BY id ROWS 2 PRECEDING)",
         "sum(id - (k - id)) OVER (ORDER BY id), sum(id - k - id) OVER (ORDER BY id)",
         "quantile_disc(s, 0.5) OVER (PARTITION BY id % 2)",
-        "(k * 1e-10) * (k * 1e-10) * (k * -1e-10) * (k * 1e-10) * 1e40",
         "k * 0.5 < exp(60), k * 0.5 < 'inf'::DOUBLE, coalesce(k * 0.5, 'nan'::DOUBLE)",
         "coalesce(k * 10000.5, 0.0) * greatest(k * 10000.5, 1.0)",
         "CASE WHEN k > 1 THEN k * 10000.5 ELSE 0.25 END * CASE WHEN k > 2 THEN d * 1000 ELSE 0.0 END",
@@ -116,9 +111,7 @@ def test_values(cluster, tables, values):
 @pytest.mark.parametrize(
     "query",
     [
-        "SELECT DATE '2021-01-31' + max(span), min(span), count(DISTINCT span) FROM t",
-        "SELECT span, count(*), min(dt + span) FROM t GROUP BY ROLLUP (span)",
-        "SELECT DATE '2021-01-31' + span FROM (SELECT DISTINCT span FROM t)",
+        "SELECT DATE '2021-01-31' + max(span), min(span) FROM t",
         "SELECT a.id, b.id AS other FROM t a JOIN t b USING (span)",
         "SELECT id FROM t WHERE span IN (SELECT INTERVAL '2 days')",
         "SELECT avg(d), avg(DISTINCT d), avg(d * 2) FILTER (WHERE k > 0), avg(k), count_if(k > 1) FROM t",
@@ -167,8 +160,6 @@ def test_queries(cluster, tables, query):
         "(SELECT count(*) FROM u WHERE u.k = t.k OR t.k IS NULL)",
         "(SELECT s FROM u WHERE u.ts < t.ts ORDER BY ts DESC LIMIT 1)",
         "k > ALL (SELECT max(k) FROM u WHERE u.half = t.id)",
-        "count(*) OVER (ORDER BY dt RANGE BETWEEN INTERVAL '29 days' PRECEDING AND INTERVAL '1 hour' PRECEDING)",
-        "count(*) OVER (ORDER BY d RANGE 1.245 PRECEDING), count(*) OVER (ORDER BY k RANGE 1.5 PRECEDING)",
         "1_000, (d + 12345678901234567.89)::VARCHAR, TRY_CAST(' 2020-01-02 ' AS DATE)",
     ],
 )
@@ -205,7 +196,6 @@ def test_subqueries_and_windows_as_values(cluster, tables, values):
         "SELECT t.id FROM t JOIN u ON t.id = u.half AND u.id = (SELECT max(id) FROM u w WHERE w.half = t.id)",
         "SELECT x / 7 FROM (SELECT 0 AS x UNION ALL SELECT d FROM t)",
         "SELECT id FROM (SELECT * FROM t ORDER BY id DESC) WHERE k > 0 LIMIT 2",
-        "SELECT DISTINCT ON (span) id FROM t ORDER BY span, id DESC",
         "SELECT n IS NULL, coalesce(n, 5) FROM (SELECT (SELECT 2 FROM u WHERE id < 0) AS n FROM t)",
         "SELECT id FROM t WHERE id IN (SELECT n FROM (SELECT half::INT AS n FROM u) u WHERE n <> t.k + 1)",
         "SELECT id FROM t WHERE id IN (SELECT half AS k FROM u WHERE u.k <> t.k)",
@@ -244,7 +234,6 @@ def test_joins_groups_and_filters(cluster, tables, query):
         "SELECT k, n FROM a FULL JOIN b USING (k), unnest([k, 1]) AS items (n)",
         "SELECT k, y FROM a FULL JOIN b USING (k) ORDER BY -k, y LIMIT 3",
         "SELECT k, u.k, u.id FROM a FULL JOIN b USING (k) LEFT JOIN u ON u.k = k + 1",
-        "SELECT DISTINCT k FROM a FULL JOIN b USING (k) ORDER BY -k LIMIT 3",
     ],
 )
 def test_columns_that_a_join_shares(cluster, tables, query):
@@ -261,23 +250,27 @@ def test_columns_that_a_join_shares(cluster, tables, query):
         "SELECT nth_value(k, -1) OVER (ORDER BY id) FROM t",
         "FROM t |> FULL JOIN u USING (id)",
         "SELECT s SIMILAR TO '1%' FROM t",
-        "SELECT s SIMILAR TO '[0-9&&7]' FROM t",
         "SELECT quantile_cont(id, 0.25 ORDER BY -id) FROM t",
         "SELECT quantile_disc(id, 0.25 ORDER BY -id) FROM t",
         "SELECT d + INTERVAL '3 hours' FROM (SELECT NULL AS d UNION ALL SELECT DATE '2020-01-01')",
         "SELECT lag(id, 1, 1.5) OVER (ORDER BY id) FROM t",
         "SELECT id FROM t PREWHERE k = 1",
+        "SELECT nullif(span, INTERVAL '2 days') FROM t",
+        "SELECT greatest(span, INTERVAL '2 days') FROM t",
+        "SELECT count(DISTINCT span) FROM t",
+        "SELECT span, count(*) FROM t GROUP BY ROLLUP (span)",
+        "SELECT DISTINCT span FROM t",
+        "SELECT DISTINCT ON (span) id FROM t ORDER BY span, id DESC",
+        "SELECT span FROM t INTERSECT SELECT INTERVAL '2 days'",
+        "SELECT count(*) OVER (ORDER BY dt RANGE 8 PRECEDING) FROM t",
+        "SELECT count(*) OVER (ORDER BY dt RANGE INTERVAL '1 hour' PRECEDING) FROM t",
+        "SELECT count(*) OVER (ORDER BY d RANGE 1.245 PRECEDING) FROM t",
+        "SELECT count(*) OVER (ORDER BY k RANGE 1.5 PRECEDING) FROM t",
+        "SELECT DISTINCT -k AS k FROM t ORDER BY k + 0",
     ],
 )
 def test_what_would_be_answered_wrongly_is_refused(cluster, tables, query):
     cluster.run(tables.declarations + query, code=2)
-
-
-def test_intervals_whose_parts_differ_in_sign_go_by_their_length(cluster, tables):
-    """To DuckDB, a day less an hour is not 23 hours. So the reference counts hours."""
-    query = "SELECT count(*) FROM range(-2, 3) d (days), range(-30, 30) h (hours) GROUP BY {}"
-    spans, hours = "days * INTERVAL '1 day' + hours * INTERVAL '1 hour'", "days * 24 + hours"
-    tables.check(cluster, query.format(spans), reference=query.format(hours), task_bytes=400)
 
 
 @pytest.mark.parametrize(
@@ -299,8 +292,6 @@ def test_an_error_in_a_row_names_the_column(cluster, tables, value, words):
         "SELECT DISTINCT ts::DATE FROM t ORDER BY ts::DATE",
         "SELECT -id AS id FROM t ORDER BY id + 0",
         "SELECT -id AS id FROM t ORDER BY t.id",
-        "SELECT DISTINCT -k AS k FROM t ORDER BY k + 0",
-        "SELECT DISTINCT upper(left(s, 1)) AS s FROM t ORDER BY s IS NULL DESC, s",
         "SELECT -id AS id FROM t ORDER BY id",
         "SELECT -id AS id, id % 2 * 9 AS odd FROM t ORDER BY odd + id LIMIT 4",
         "SELECT id, -sum(k) AS k FROM t GROUP BY ALL ORDER BY max(k)",
@@ -315,13 +306,6 @@ def test_orders(cluster, tables, query):
 def test_a_lookup_that_finds_two_rows_fails(cluster, tables):
     query = "SELECT (SELECT s FROM u WHERE u.half = t.id) FROM t"
     assert "more than one row" in cluster.run(tables.declarations + query, code=1).stderr
-
-
-def test_the_greatest_interval_is_the_longest(cluster):
-    """DuckDB's `greatest` and `least` go field by field too, so the answers are PostgreSQL's."""
-    spans = "INTERVAL '1 month', NULL, INTERVAL '35 days', INTERVAL '744 hours'"
-    rows = cluster.query(f"SELECT greatest({spans}) AS most, least({spans}) AS fewest").rows
-    assert rows.to_pylist() == [{"most": (0, 35, 0), "fewest": (1, 0, 0)}]
 
 
 def test_a_declared_timestamp_reaches_the_year_9999(cluster, tmp_path):

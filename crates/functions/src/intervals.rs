@@ -17,7 +17,7 @@ use datafusion::common::Result;
 
 use crate::simple::{Naming, Simple, cast};
 
-pub(crate) const ALL: [Simple; 5] = [INTERVAL_LENGTH, AS_INTERVAL, SCALE_INTERVAL, LONGEST, SHORTEST];
+pub(crate) const ALL: [Simple; 3] = [INTERVAL_LENGTH, AS_INTERVAL, SCALE_INTERVAL];
 
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 const DAY: i128 = 86_400_000_000_000;
@@ -92,25 +92,4 @@ fn scale(given: IntervalMonthDayNano, factor: f64) -> Result<IntervalMonthDayNan
     // Rounding to what timestamps hold hides the error of a factor such as a third.
     let microseconds = ((given.nanoseconds as f64 * factor + days.fract() * DAY as f64) / 1e3).round();
     interval(months as i128, days as i128, (microseconds as i128).saturating_mul(1_000))
-}
-
-/// `greatest` and `least`.
-pub const LONGEST: Simple = Simple {
-    name: "longest",
-    naming: Naming::Call,
-    result: |_| Some(INTERVAL),
-    body: |values, _| pick(values, Ordering::Greater),
-};
-pub const SHORTEST: Simple = Simple { name: "shortest", body: |values, _| pick(values, Ordering::Less), ..LONGEST };
-
-fn pick(values: &[ArrayRef], wins: Ordering) -> Result<ArrayRef> {
-    let mut best = vec![None; values[0].len()];
-    for candidates in values {
-        for (best, candidate) in best.iter_mut().zip(&intervals(candidates)?) {
-            if candidate.is_some_and(|candidate| best.is_none_or(|best| compare(&candidate, &best) == wins)) {
-                *best = candidate;
-            }
-        }
-    }
-    Ok(Arc::new(IntervalMonthDayNanoArray::from(best)))
 }

@@ -37,11 +37,9 @@ mod arithmetic;
 pub mod blame;
 mod bounded;
 pub mod budget;
-mod correlation;
-mod extremes;
+mod fixes;
 pub mod intervals;
 mod markers;
-mod mended;
 pub mod meter;
 pub mod nested;
 pub mod numbers;
@@ -65,6 +63,7 @@ use datafusion::error::Result;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::prelude::SessionConfig;
 
+pub use fixes::check_time_format;
 pub use markers::{Marker, OF_ONE_ROW, has_unwritten_brackets};
 pub use random::seed_this_thread;
 pub use simple::Simple;
@@ -93,7 +92,7 @@ fn build() -> Result<SessionState> {
     for function in ours.chain(arithmetic::functions()).chain(random::functions()) {
         state.register_udf(function)?;
     }
-    for wrap in [mended::mend, bounded::bound] {
+    for wrap in [fixes::fixed, bounded::bound] {
         for function in state.scalar_functions().values().filter_map(wrap).collect::<Vec<_>>() {
             state.register_udf(function)?;
         }
@@ -101,8 +100,8 @@ fn build() -> Result<SessionState> {
     for function in ranks::functions() {
         state.register_udwf(function)?;
     }
-    let aggregates = [sum::function(), correlation::function(), percentile_disc::function()];
-    for function in extremes::functions().into_iter().chain(aggregates) {
+    let aggregates = [sum::function(), fixes::imprecise_corr::function(), percentile_disc::function()];
+    for function in fixes::min_max_of_floats::functions().into_iter().chain(aggregates) {
         state.register_udaf(function)?;
     }
     Ok(state)

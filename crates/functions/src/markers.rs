@@ -36,6 +36,8 @@ pub enum Marker {
     Sealed,
     /// Is named by its argument in full, with casts and brackets. The simplifier removes it.
     SpelledOut,
+    /// Says that its argument may be NULL. It is removed once the plan is optimized.
+    Nullable,
 }
 
 impl Marker {
@@ -47,9 +49,16 @@ impl Marker {
         Arc::new(Marked(self, Signature::any(1, Volatility::Immutable)).into())
     }
 
-    pub fn is_around(self, expr: &Expr) -> bool {
-        let Expr::ScalarFunction(call) = expr else { return false };
-        call.func.inner().downcast_ref::<Marked>().is_some_and(|marked| marked.0 == self)
+    /// Takes this marker off `expr`, if it is around it.
+    pub fn remove(self, expr: Expr) -> Transformed<Expr> {
+        match expr {
+            Expr::ScalarFunction(mut call)
+                if call.func.inner().downcast_ref::<Marked>().is_some_and(|it| it.0 == self) =>
+            {
+                Transformed::yes(call.args.remove(0))
+            }
+            other => Transformed::no(other),
+        }
     }
 }
 
@@ -86,12 +95,13 @@ impl ScalarUDFImpl for Marked {
             Marker::Opaque => "opaque",
             Marker::Sealed => "sealed",
             Marker::SpelledOut => "spelled_out",
+            Marker::Nullable => "nullable",
         }
     }
 
     fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
         Ok(match self.0 {
-            Marker::Opaque | Marker::Sealed => arguments[0].schema_name().to_string(),
+            Marker::Opaque | Marker::Sealed | Marker::Nullable => arguments[0].schema_name().to_string(),
             Marker::SpelledOut => in_full(arguments[0].clone())?,
         })
     }
@@ -105,12 +115,13 @@ impl ScalarUDFImpl for Marked {
     }
 
     fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
-        Ok(Arc::clone(&arguments.arg_fields[0]))
+        let field = &arguments.arg_fields[0];
+        Ok(if self.0 == Marker::Nullable { Arc::new((**field).clone().with_nullable(true)) } else { field.clone() })
     }
 
     fn simplify(&self, mut arguments: Vec<Expr>, _: &SimplifyContext) -> Result<ExprSimplifyResult> {
         Ok(match self.0 {
-            Marker::Opaque | Marker::Sealed => ExprSimplifyResult::Original(arguments),
+            Marker::Opaque | Marker::Sealed | Marker::Nullable => ExprSimplifyResult::Original(arguments),
             Marker::SpelledOut => ExprSimplifyResult::Simplified(arguments.remove(0)),
         })
     }

@@ -23,6 +23,17 @@ async fn column(query: &str, x: impl Into<Int64Array>) -> Result<Vec<String>> {
     Ok(cells.collect::<Result<_, _>>()?)
 }
 
+/// Shows a bug on DataFusion as it is released, and that our function is without it. An outcome is the first value of
+/// the result, or else the word `error`.
+pub async fn assert_fixed(query: &str, by_datafusion: &str, by_reweave: &str) {
+    let outcome = async |context: SessionContext| {
+        let batches = async { context.sql(query).await?.collect().await }.await;
+        batches.map_or("error".into(), |batches| array_value_to_string(batches[0].column(0), 0).unwrap())
+    };
+    assert_eq!(outcome(SessionContext::new_with_state(session_state())).await, by_reweave, "our answer to {query}");
+    assert_eq!(outcome(SessionContext::new()).await, by_datafusion, "DataFusion may have mended this bug: {query}");
+}
+
 #[tokio::test]
 async fn overflow_is_an_error() {
     for value in [

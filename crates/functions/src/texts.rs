@@ -11,8 +11,7 @@ use datafusion::common::Result;
 
 use crate::simple::{Naming, Simple, as_first, cast};
 
-pub(crate) const ALL: [Simple; 6] =
-    [TIME_AS_TEXT, FLOAT_AS_TEXT, LIST_AS_TEXT, WITH_SECONDS, WITHOUT_FRACTION, CONCATENATE];
+pub(crate) const ALL: [Simple; 5] = [TIME_AS_TEXT, LIST_AS_TEXT, WITH_SECONDS, WITHOUT_FRACTION, CONCATENATE];
 
 /// `2027-01-04 10:30:15.5`, where Arrow writes `2027-01-04T10:30:15.500`.
 pub const TIME_AS_TEXT: Simple = respelling("time_as_text", |values, _| {
@@ -23,17 +22,6 @@ pub const TIME_AS_TEXT: Simple = respelling("time_as_text", |values, _| {
         let time = if has_fraction { time.trim_end_matches('0') } else { time };
         (time.replacen('T', " ", 1) + zone).into()
     })
-});
-
-/// `1e+20` and `1e-05`, where Arrow writes `1e20` and `0.00001`.
-pub const FLOAT_AS_TEXT: Simple = respelling("float_as_text", |values, _| {
-    let scientific = |text: &str| {
-        let written = format!("{:e}", text.parse::<f64>().ok()?);
-        let (digits, power) = written.split_once('e')?;
-        let power = power.parse::<i32>().ok().filter(|power| !(-4..16).contains(power))?;
-        Some(format!("{digits}e{power:+03}"))
-    };
-    respell(&values[0], |text| scientific(text).map_or(text.into(), Cow::Owned))
 });
 
 /// `[1, NULL]`, where Arrow writes `[1, ]`.

@@ -8,7 +8,7 @@ use datafusion::arrow::array::timezone::Tz;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, TimestampMicrosecondArray};
 use datafusion::arrow::compute::kernels::numeric::sub;
 use datafusion::arrow::datatypes::{DataType, Int64Type, TimeUnit, TimestampMicrosecondType};
-use datafusion::common::{Result, exec_datafusion_err, exec_err, plan_err};
+use datafusion::common::{Result, exec_datafusion_err, exec_err};
 
 use crate::simple::{Naming, Simple, cast};
 
@@ -18,15 +18,6 @@ pub(crate) const ALL: [Simple; 3] = [EPOCH_MS, DATE_DIFF, TIMEZONE];
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 pub const UTC: &str = "UTC";
 const MILLISECONDS: DataType = DataType::Timestamp(TimeUnit::Millisecond, None);
-
-/// A format without a `%`, such as Spark's `yyyy-MM-dd`, would come out as it stands. The two words are DataFusion's
-/// formats for a duration.
-pub fn check_time_format(format: &str) -> Result<()> {
-    if format.contains('%') || ["pretty", "ISO8601"].contains(&format) {
-        return Ok(());
-    }
-    plan_err!("the format '{format}' has no %; write it as for strftime, such as '%Y-%m-%d %H:%M:%S'")
-}
 
 fn is_time(given: &DataType) -> bool {
     matches!(given, DataType::Timestamp(..) | DataType::Date32 | DataType::Date64 | DataType::Null)

@@ -87,9 +87,7 @@ impl Appetite {
             "date_part" | "date_trunc" | "date_diff" => QUOTED,
             _ if name.starts_with("to_timestamp") => QUOTED,
             "array_distinct" | "array_union" | "array_intersect" | "array_except" => Self::Sets,
-            "list_as_text" | "time_as_text" | "float_as_text" | "with_seconds" | "without_fraction" => {
-                Self::Cast(DataType::Utf8)
-            }
+            "list_as_text" | "time_as_text" | "with_seconds" | "without_fraction" => Self::Cast(DataType::Utf8),
             "array_to_string" => Self::Join,
             "array_resize" => Self::Resize,
             "arrays_zip" => Self::Zip,
@@ -227,12 +225,12 @@ fn every_function_has_been_weighed() {
         concatenate contains corr cos cosh cosine_distance cot count covar_pop covar_samp cume_dist current_date
         current_time date_bin decimal_as_double degrees dense_rank empty ends_with epoch_ms exp factorial
         file_row_index first_value flatten floor gcd generate_series get_field greatest grouping inner_product
-        input_file_name interval_length isnan iszero lag last_value lcm lead least left ln log log10 log2 longest
+        input_file_name interval_length isnan iszero lag last_value lcm lead least left ln log log10 log2
         make_array make_date make_time map map_entries map_extract map_keys map_values max md5 median min named_struct
         nanvl nearest_whole now nth_value ntile nullif nvl nvl2 octet_length of_one_row overlay percent_rank
         percentile_cont percentile_disc pi power radians random range rank regr_avgx regr_avgy regr_count
         regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy repeat replace reverse right round row_number
-        scale_interval sealed sha224 sha256 sha384 sha512 shortest signum sin sinh spelled_out split_part sqrt
+        scale_interval sealed sha224 sha256 sha384 sha512 signum sin sinh spelled_out split_part sqrt
         starts_with stddev stddev_pop string_agg string_to_array strpos struct substr substr_index sum tan tanh
         to_char to_hex to_local_time translate trunc try_cast_to_type union_extract union_tag unscaled uuid var
         var_pop version with_metadata without_hidden_values xor";

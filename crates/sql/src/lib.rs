@@ -7,27 +7,27 @@
 //! [`prepare`] does all the I/O and reads the clock, once. What it returns goes into the job log, and gives the same
 //! plan to whichever coordinator reads it, however the files have changed since.
 
-mod call_names;
 mod catalog;
+mod dialect;
 mod error;
 mod explain;
+mod fixes;
 mod information_schema;
+mod optimizer;
 mod path_table;
 mod placeholders;
 mod plans;
-mod rewrite;
 mod scan;
 mod scope;
 mod script;
 mod size;
 mod source;
+mod splitting;
 mod statements;
 mod subqueries;
 mod syntax;
 #[cfg(test)]
 mod tests;
-mod typing;
-mod unique_keys;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -136,7 +136,7 @@ impl Prepared {
 fn optimized_plan(scope: &Scope, tables: &Pinned) -> Result<LogicalPlan> {
     contained(|| {
         let plan = placeholders::refuse_unbound(scope.plan_query(tables)?);
-        plan.and_then(|plan| folding_constants(|| rewrite::optimize(plan, scope.state)))
+        plan.and_then(|plan| folding_constants(|| optimizer::optimize(plan, scope.state)))
             .map_err(|error| scope.explain(&error))
     })
 }

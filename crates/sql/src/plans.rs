@@ -5,7 +5,9 @@ use datafusion::common::{Column, DFSchema, Result};
 use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, merge_schema};
-use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, SortExpr};
+use datafusion::logical_expr::{
+    BinaryExpr, Case, Distinct, Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr,
+};
 use datafusion::optimizer::OptimizerConfig;
 
 /// Rewrites every part of a node's expressions, leaves first, and keeps the names of its columns.
@@ -56,7 +58,7 @@ pub fn row_number(partition_by: Vec<Expr>, order_by: Vec<SortExpr>) -> Result<Ex
     if order_by.is_empty() { call.build() } else { call.order_by(order_by).build() }
 }
 
-/// Whether some step draws, or chooses among rows that may be tied.
+/// Whether two runs of the plan could give different rows, because it calls `random()` or chooses among tied rows.
 pub fn may_vary(plan: &LogicalPlan) -> Result<bool> {
     let chooses =
         |function: &str| matches!(function, "row_number" | "ntile" | "lag" | "lead") || function.ends_with("_value");
@@ -72,7 +74,7 @@ pub fn may_vary(plan: &LogicalPlan) -> Result<bool> {
     Ok(find_step(plan, step_varies)?.is_some())
 }
 
-/// Looks into subqueries too.
+/// The first operator that passes `test`, in the plan or in its subqueries.
 pub fn find_step(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> Result<bool>) -> Result<Option<LogicalPlan>> {
     let mut found = None;
     plan.apply_with_subqueries(|step| {
@@ -83,4 +85,27 @@ pub fn find_step(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> Result<bool>
         Ok(TreeNodeRecursion::Stop)
     })?;
     Ok(found)
+}
+
+pub fn compares(operator: Operator) -> bool {
+    use Operator::*;
+    matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
+}
+
+/// The values that `expr` only compares, sorts or hashes.
+pub fn compared_parts(expr: &mut Expr) -> Vec<&mut Expr> {
+    match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if compares(*op) => vec![left, right],
+        Expr::Between(test) => vec![&mut test.expr, &mut test.low, &mut test.high],
+        Expr::InList(test) => std::iter::once(&mut *test.expr).chain(&mut test.list).collect(),
+        Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => std::iter::once(&mut **value)
+            .chain(when_then_expr.iter_mut().map(|(candidate, _)| &mut **candidate))
+            .collect(),
+        Expr::AggregateFunction(call) => call.params.order_by.iter_mut().map(|order| &mut order.expr).collect(),
+        Expr::WindowFunction(call) => {
+            let order = call.params.order_by.iter_mut().map(|order| &mut order.expr);
+            call.params.partition_by.iter_mut().chain(order).collect()
+        }
+        _ => Vec::new(),
+    }
 }

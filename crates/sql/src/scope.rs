@@ -29,14 +29,15 @@ use futures::future::join_all;
 use reweave_storage::{Stores, absolute_location};
 use reweave_tables::{Definition, Table};
 
+use crate::dialect::typing::Typing;
 use crate::error::suggest;
 use crate::explain::explain;
+use crate::fixes::{ambiguous_call_names, unique_keys, unnamed_subqueries};
 use crate::information_schema::Listing;
 use crate::scan::PinnedTable;
 use crate::script::{Asks, Declaration, Script, column_name};
 use crate::source::Place;
-use crate::typing::Typing;
-use crate::{Error, Result, call_names, information_schema, path_table, rewrite, size, syntax, unique_keys};
+use crate::{Error, Result, information_schema, optimizer, path_table, size, syntax};
 
 /// The tables that a query reaches, by [`Meaning::key`].
 pub type Pinned = BTreeMap<String, Arc<Table>>;
@@ -185,13 +186,13 @@ impl<'a> Scope<'a> {
         };
         // SELECT INTO and its like are queries to the parser.
         let only_reads = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
-        plan.and_then(|plan| only_reads.verify_plan(&plan).and_then(|()| syntax::hide_added_names(plan)))
+        plan.and_then(|plan| only_reads.verify_plan(&plan).and_then(|()| unnamed_subqueries::hide_added_names(plan)))
             .map_err(|error| self.explain(&error))
     }
 
     /// A plan's types are final only once they have been coerced.
     pub fn schema_of(&self, plan: LogicalPlan) -> DataFusionResult<SchemaRef> {
-        Ok(rewrite::analyze(plan, self.state)?.schema().inner().clone())
+        Ok(optimizer::analyze(plan, self.state)?.schema().inner().clone())
     }
 
     pub fn explain(&self, error: &DataFusionError) -> Error {
@@ -218,7 +219,7 @@ struct Viewpoint<'a> {
 impl Viewpoint<'_> {
     fn plan(&self, statement: &Statement) -> DataFusionResult<LogicalPlan> {
         let mut statement = statement.clone();
-        syntax::mend(&mut statement, &|table| self.column_names(table), &self.scope.labels)?;
+        syntax::rewrite(&mut statement, &|table| self.column_names(table), &self.scope.labels)?;
         let options = ParserOptions::from(&self.options().sql_parser).with_collect_spans(true);
         let plan = SqlToRel::new_with_options(self, options).statement_to_plan(statement)?;
         size::check_types(&plan)?;
@@ -235,7 +236,7 @@ impl Viewpoint<'_> {
         let find = || {
             let inside = self.scope.view_from(index, self.tables);
             let mut view = self.scope.declarations[index].statement.clone();
-            syntax::mend(&mut view, &|table| inside.column_names(table), &Default::default()).unwrap_or_default()
+            syntax::rewrite(&mut view, &|table| inside.column_names(table), &Default::default()).unwrap_or_default()
         };
         self.scope.view_columns[index].get_or_init(find).clone()
     }
@@ -315,7 +316,7 @@ impl ContextProvider for Viewpoint<'_> {
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
         static PLANNERS: LazyLock<Vec<Arc<dyn ExprPlanner>>> = LazyLock::new(|| {
-            let ours: [Arc<dyn ExprPlanner>; 2] = [Arc::new(call_names::SpellOut), Arc::new(Typing)];
+            let ours: [Arc<dyn ExprPlanner>; 2] = [Arc::new(ambiguous_call_names::SpellOut), Arc::new(Typing)];
             [&ours, reweave_functions::session_state().expr_planners()].concat()
         });
         &PLANNERS

@@ -1,7 +1,6 @@
 //! Turns subqueries into joins, because nothing can run a subquery once for each row on a cluster.
 //!
-//! This takes the place of DataFusion's four rules for it. They move a subquery's conditions by the names of their
-//! columns, and past operators whose results depend on them, and so give wrong answers (see the tests below).
+//! This takes the place of DataFusion's own rules, which [give wrong answers](crate::fixes::decorrelation).
 //!
 //! [`decorrelate`] separates a subquery into rows that do not depend on the outer row, and conditions that say which of
 //! them belong to it. This module joins on those conditions:
@@ -33,7 +32,7 @@ use datafusion::optimizer::OptimizerConfig;
 use decorrelate::OuterQuery;
 use reweave_functions::OF_ONE_ROW;
 
-use crate::plans::{columns_of, filtered, fresh_column, project_as, rewrite_expressions};
+use crate::plans::{columns_of, filtered, find_step, fresh_column, project_as, rewrite_expressions};
 
 /// Must be applied from the leaves up, so that a subquery's own subqueries are joins already. Types must be coerced.
 pub fn to_joins(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
@@ -61,6 +60,14 @@ pub fn to_joins(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Trans
         }
     };
     project_as(joined.into(), columns_of(&schema).collect(), &schema)
+}
+
+/// DataFusion does not mark a join as LATERAL if only a subquery inside its right side uses the left side.
+pub fn refuse_leftovers(plan: &LogicalPlan) -> Result<()> {
+    match find_step(plan, |step| Ok(step.contains_outer_reference()))? {
+        Some(_) => refuse("it uses a column of a query that is further out than it can reach"),
+        None => Ok(()),
+    }
 }
 
 /// The subquery, if the right side of a join is one that uses the left side.

@@ -3,19 +3,16 @@
 //! DataFusion finds them only as it plans, which is too late to change the syntax. No types are needed here, and a
 //! mistake in the query is left for planning to report.
 
-use std::sync::LazyLock;
-
 use datafusion::common::Result;
-use datafusion::logical_expr::{Expr as Value, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, Ident, JoinConstraint, ObjectName, OrderBy, Query, Select, SelectItem, SetExpr, SetQuantifier,
-    TableAlias, TableFactor, TableWithJoins, VisitMut,
+    Distinct, Expr, JoinConstraint, ObjectName, OrderBy, Query, Select, SelectItem, SetExpr, SetQuantifier, TableAlias,
+    TableFactor, TableWithJoins, VisitMut,
 };
 use itertools::Itertools;
-use regex::Regex;
 
-use super::using::{self, Sides};
-use super::{Names, each_own_expression, groups, normalized, order};
+use super::{Names, each_own_expression, normalized};
+use crate::fixes::using_joins::{self, Sides};
+use crate::fixes::{group_by_keys, order_by_names, star_options, unnamed_subqueries};
 
 /// The columns of a table or view. An unknown one has none.
 pub type Declared<'a> = &'a dyn Fn(&ObjectName) -> Vec<String>;
@@ -23,18 +20,6 @@ pub type Declared<'a> = &'a dyn Fn(&ObjectName) -> Vec<String>;
 /// Returns the names of the query's columns.
 pub fn resolve(query: &mut Query, declared: Declared) -> Result<Vec<String>> {
     Walk { declared, named: Vec::new(), open: Vec::new() }.query(query, None)
-}
-
-/// Takes the names that were given to unnamed tables out of the result's column names, as in `sum(__side_0.x)`.
-pub fn hide_added_names(plan: LogicalPlan) -> Result<LogicalPlan> {
-    static ADDED: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"__side_\d+\.").expect("a valid pattern"));
-    let columns = plan.schema().columns();
-    let names = columns.iter().map(|column| ADDED.replace_all(&column.name, "")).collect_vec();
-    if !columns.iter().any(|column| ADDED.is_match(&column.name)) || !names.iter().all_unique() {
-        return Ok(plan);
-    }
-    let renamed = columns.iter().zip(names).map(|(column, name)| Value::Column(column.clone()).alias(name));
-    LogicalPlanBuilder::new(plan).project(renamed)?.build()
 }
 
 struct Walk<'a> {
@@ -91,13 +76,13 @@ impl Walk<'_> {
 
     fn select(&mut self, select: &mut Select, order: &mut Option<OrderBy>) -> Result<Vec<String>> {
         let mut from = std::mem::take(&mut select.from);
-        let mut sides = Sides::new(from.iter_mut().any(using::shares_columns));
+        let mut sides = Sides::new(from.iter_mut().any(using_joins::shares_columns));
         from.iter_mut().try_for_each(|tables| self.joins(tables, &mut sides))?;
-        sides.check_stars(&mut select.projection)?;
+        star_options::check(&sides, &mut select.projection)?;
         let outputs = sides.outputs(&select.projection);
         let mut names = sides.names(0);
-        groups::name_places(select, &names)?;
-        let moved = order::move_keys(select, order, &names, &outputs);
+        group_by_keys::name_places(select, &names)?;
+        let moved = order_by_names::move_keys(select, order, &names, &outputs);
 
         // An alias comes after the input in most clauses, and before it in ORDER BY and DISTINCT ON.
         let mut sorted_names = names.clone();
@@ -117,7 +102,7 @@ impl Walk<'_> {
         self.expressions(select, names)?;
         sides.write_out_stars(&mut select.projection)?;
         (select.from, select.distinct) = (from, distinct);
-        order::hide(select, moved);
+        order_by_names::hide(select, moved)?;
         Ok(outputs)
     }
 
@@ -125,7 +110,7 @@ impl Walk<'_> {
         let left = self.table(&mut tables.relation, sides)?;
         for join in &mut tables.joins {
             let right = self.table(&mut join.relation, sides)?;
-            let Some((kind, constraint)) = using::parts_of(&mut join.join_operator) else { continue };
+            let Some((kind, constraint)) = using_joins::parts_of(&mut join.join_operator) else { continue };
             if let JoinConstraint::On(condition) = constraint {
                 self.expressions(condition, sides.names(left))?;
             }
@@ -137,7 +122,6 @@ impl Walk<'_> {
     /// Returns its place among the `sides`, or that of the first table in its brackets.
     fn table(&mut self, table: &mut TableFactor, sides: &mut Sides) -> Result<usize> {
         let place = sides.count();
-        // Without a table's name, its columns would be confused with the aliases of this SELECT, as in HAVING.
         let is_subquery = matches!(table, TableFactor::Derived { .. });
         let (columns, alias, own_name) = match table {
             TableFactor::NestedJoin { table_with_joins, .. } => {
@@ -163,7 +147,7 @@ impl Walk<'_> {
             _ => return Ok(place),
         };
         let name = alias.as_ref().map(|alias| alias.name.clone()).or(own_name).unwrap_or_else(|| {
-            let name = Ident::new(format!("__side_{place}"));
+            let name = unnamed_subqueries::name_for(place);
             let given = TableAlias { explicit: true, name: name.clone(), columns: Vec::new(), at: None };
             *alias = (sides.are_written_out || is_subquery).then_some(given);
             name

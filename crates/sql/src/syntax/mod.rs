@@ -1,20 +1,11 @@
-//! Mends the syntax tree before DataFusion plans it: what its parser misreads, what its planner would ignore without
-//! a word, and what it knows only under another spelling.
+//! Walks the syntax tree before DataFusion plans it, and applies those [fixes](crate::fixes) and [spellings] that work
+//! on syntax. The helpers at the end are theirs.
 //!
 //! Named windows aside, no step copies a part of the tree. So the size that was checked stays true, and `random()` is
-//! still drawn once.
+//! still called once.
 
-mod calls;
 mod columns;
-mod draws;
-mod groups;
-mod ignored;
-mod names;
-mod order;
-mod precedence;
-mod spellings;
-mod using;
-mod windows;
+mod random_labels;
 
 use std::collections::HashMap;
 use std::ops::ControlFlow;
@@ -30,19 +21,21 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 
-pub use columns::hide_added_names;
-pub use draws::Labels;
+pub use random_labels::Labels;
 
-use crate::unique_keys;
+use crate::dialect::spellings;
+use crate::fixes::{
+    duplicate_names, group_by_keys, ignored_arguments, ignored_clauses, named_windows, operator_precedence, unique_keys,
+};
 
 /// The bare names of one SELECT, with a value for those that a join shares.
-type Names = HashMap<String, Option<Expr>>;
+pub type Names = HashMap<String, Option<Expr>>;
 
 /// Returns the names of the columns of a query or a view.
-pub fn mend(statement: &mut Statement, declared: columns::Declared, labels: &Labels) -> Result<Vec<String>> {
+pub fn rewrite(statement: &mut Statement, declared: columns::Declared, labels: &Labels) -> Result<Vec<String>> {
     let Statement::Statement(sql) = statement else { return Ok(Vec::new()) };
-    each_expression(sql, precedence::mend);
-    sql.visit(&mut Mend).break_value().map_or(Ok(()), Err)?;
+    each_expression(sql, operator_precedence::correct);
+    sql.visit(&mut BeforeNames).break_value().map_or(Ok(()), Err)?;
     let columns = match &mut **sql {
         Sql::Query(query) => columns::resolve(query, declared)?,
         Sql::CreateView(view) => match columns::resolve(&mut view.query, declared)? {
@@ -51,12 +44,13 @@ pub fn mend(statement: &mut Statement, declared: columns::Declared, labels: &Lab
         },
         _ => Vec::new(),
     };
-    sql.visit(&mut Finish).break_value().map_or(Ok(()), Err)?;
+    sql.visit(&mut AfterNames).break_value().map_or(Ok(()), Err)?;
     labels.attach(sql);
     Ok(columns)
 }
 
-struct Mend;
+/// The steps that need not know what a name means.
+struct BeforeNames;
 
 type Flow = ControlFlow<DataFusionError>;
 
@@ -64,51 +58,51 @@ fn flow(outcome: Result<()>) -> Flow {
     outcome.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
 
-impl VisitorMut for Mend {
+impl VisitorMut for BeforeNames {
     type Break = DataFusionError;
 
     fn post_visit_query(&mut self, query: &mut Query) -> Flow {
         spellings::in_query(query);
         flow(
-            ignored::in_query(query)
-                .and_then(|()| each_select(&mut query.body, &mut query.order_by, windows::write_out)),
+            ignored_clauses::in_query(query)
+                .and_then(|()| each_select(&mut query.body, &mut query.order_by, named_windows::write_out)),
         )
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> Flow {
         spellings::in_select(select);
-        flow(ignored::in_select(select))
+        flow(ignored_clauses::in_select(select))
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> Flow {
-        groups::spell_out(select);
+        group_by_keys::spell_out(select);
         ControlFlow::Continue(())
     }
 
     fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> Flow {
         spellings::in_table(table);
-        flow(ignored::in_table(table))
+        flow(ignored_clauses::in_table(table))
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> Flow {
-        flow(if let Expr::Function(call) = expr { calls::check(call) } else { Ok(()) })
+        flow(if let Expr::Function(call) = expr { ignored_arguments::check(call) } else { Ok(()) })
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> Flow {
         spellings::in_expression(expr);
-        flow(ignored::in_expression(expr))
+        flow(ignored_clauses::in_expression(expr))
     }
 }
 
 /// The steps that come after names have been resolved.
-struct Finish;
+struct AfterNames;
 
-impl VisitorMut for Finish {
+impl VisitorMut for AfterNames {
     type Break = DataFusionError;
 
     fn post_visit_query(&mut self, query: &mut Query) -> Flow {
         flow(each_select(&mut query.body, &mut query.order_by, |select, order| {
-            names::tell_apart(select, order);
+            duplicate_names::tell_apart(select, order);
             select.from.iter_mut().for_each(unique_keys::bracket);
             Ok(())
         }))
@@ -130,13 +124,13 @@ fn each_select(
     }
 }
 
-/// Leaves first.
-fn each_expression(tree: &mut impl VisitMut, mut change: impl FnMut(&mut Expr)) {
+/// Calls `change` for every expression, inner ones first.
+pub fn each_expression(tree: &mut impl VisitMut, mut change: impl FnMut(&mut Expr)) {
     let _ = tree.visit(&mut Each { change: &mut change, most_depth: usize::MAX, depth: 0 });
 }
 
-/// Leaves first, and not inside subqueries, where names mean something else.
-fn each_own_expression(tree: &mut impl VisitMut, mut change: impl FnMut(&mut Expr)) {
+/// Like [`each_expression`], but does not enter subqueries, where names mean something else.
+pub fn each_own_expression(tree: &mut impl VisitMut, mut change: impl FnMut(&mut Expr)) {
     let _ = tree.visit(&mut Each { change: &mut change, most_depth: 0, depth: 0 });
 }
 
@@ -168,29 +162,29 @@ impl VisitorMut for Each<'_> {
     }
 }
 
-fn take(expr: &mut Expr) -> Expr {
+pub fn take(expr: &mut Expr) -> Expr {
     std::mem::replace(expr, Expr::value(Value::Null))
 }
 
-fn normalized(name: &Ident) -> String {
+pub fn normalized(name: &Ident) -> String {
     IdentNormalizer::new(true).normalize(name.clone())
 }
 
 /// The reverse of [`normalized`].
-fn identifier(name: &str) -> Ident {
+pub fn identifier(name: &str) -> Ident {
     if name == name.to_lowercase() { Ident::new(name) } else { Ident::with_quote('"', name) }
 }
 
-fn last_name(name: &ObjectName) -> String {
+pub fn last_name(name: &ObjectName) -> String {
     name.0.last().and_then(|name| name.as_ident()).map(normalized).unwrap_or_default()
 }
 
-fn name_of_call(call: &Function) -> String {
+pub fn name_of_call(call: &Function) -> String {
     last_name(&call.name)
 }
 
-/// If it is a column, with or without its table.
-fn column_name(expr: &Expr) -> Option<String> {
+/// The column's name without its table, if `expr` is a column.
+pub fn column_name(expr: &Expr) -> Option<String> {
     match expr {
         Expr::Nested(inner) => column_name(inner),
         Expr::Identifier(name) => Some(normalized(name)),
@@ -199,7 +193,7 @@ fn column_name(expr: &Expr) -> Option<String> {
     }
 }
 
-fn has_subquery(expr: &mut Expr) -> bool {
+pub fn has_subquery(expr: &mut Expr) -> bool {
     let mut found = false;
     each_expression(expr, |part| {
         found |= matches!(part, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. })
@@ -207,29 +201,29 @@ fn has_subquery(expr: &mut Expr) -> bool {
     found
 }
 
-fn star_without(columns: &[impl AsRef<str>]) -> WildcardAdditionalOptions {
+pub fn star_without(columns: &[impl AsRef<str>]) -> WildcardAdditionalOptions {
     let names = columns.iter().map(|name| identifier(name.as_ref()).into()).collect();
     let opt_exclude = (!columns.is_empty()).then_some(ExcludeSelectItem::Multiple(names));
     WildcardAdditionalOptions { opt_exclude, ..Default::default() }
 }
 
 /// `SELECT * FROM rows`.
-fn select_from(rows: &str) -> Select {
+pub fn select_from(rows: &str) -> Select {
     parser(&format!("SELECT * FROM {rows}")).parse_select().expect("a template is SQL")
 }
 
 /// Bare tokens have no places, which errors would take for places in the script.
-fn parser(template: &str) -> Parser<'static> {
+pub fn parser(template: &str) -> Parser<'static> {
     let tokens = Tokenizer::new(&GenericDialect, template).tokenize().expect("a template is SQL");
     Parser::new(&GenericDialect).with_tokens(tokens)
 }
 
-fn number(value: usize) -> Expr {
+pub fn number(value: usize) -> Expr {
     Expr::value(Value::Number(value.to_string(), false))
 }
 
 /// The expression `template`, with `values` moved to where it has `$1`, `$2` and so on, once each.
-fn fill<'a>(template: &str, values: impl IntoIterator<Item = &'a mut Expr>) -> Expr {
+pub fn fill<'a>(template: &str, values: impl IntoIterator<Item = &'a mut Expr>) -> Expr {
     let mut values: Vec<Expr> = values.into_iter().map(take).collect();
     let mut filled = parser(template).parse_expr().expect("a template is SQL");
     each_expression(&mut filled, |part| {
@@ -243,7 +237,7 @@ fn fill<'a>(template: &str, values: impl IntoIterator<Item = &'a mut Expr>) -> E
 }
 
 /// Those of a call's arguments that are plain values.
-fn plain_arguments(arguments: &mut FunctionArguments) -> Vec<&mut Expr> {
+pub fn plain_arguments(arguments: &mut FunctionArguments) -> Vec<&mut Expr> {
     let FunctionArguments::List(list) = arguments else { return Vec::new() };
     let values = list.args.iter_mut().filter_map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
@@ -252,7 +246,19 @@ fn plain_arguments(arguments: &mut FunctionArguments) -> Vec<&mut Expr> {
     values.collect()
 }
 
-fn text_of(expr: &mut Expr) -> Option<&mut String> {
+pub fn text_of(expr: &mut Expr) -> Option<&mut String> {
     let Expr::Value(value) = expr else { return None };
     if let Value::SingleQuotedString(text) = &mut value.value { Some(text) } else { None }
+}
+
+pub fn excluded_names(options: &WildcardAdditionalOptions) -> impl Iterator<Item = &ObjectName> {
+    options.opt_exclude.iter().flat_map(|names| match names {
+        ExcludeSelectItem::Single(name) => std::slice::from_ref(name),
+        ExcludeSelectItem::Multiple(names) => names,
+    })
+}
+
+pub fn excluded_by(options: &WildcardAdditionalOptions) -> Vec<String> {
+    let excepted = options.opt_except.iter().flat_map(|all| all.additional_elements.iter().chain([&all.first_element]));
+    excluded_names(options).map(last_name).chain(excepted.map(normalized)).collect()
 }

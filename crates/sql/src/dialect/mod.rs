@@ -1,0 +1,10 @@
+//! Where Reweave's SQL differs from DataFusion's on purpose, because PostgreSQL and DuckDB agree on something else and
+//! everyday queries rely on it. Unlike the [fixes](crate::fixes), these stay when DataFusion is upgraded.
+
+pub mod averages;
+pub mod casts;
+pub mod error_context;
+pub mod float_constants;
+pub mod spellings;
+pub mod subquery_order;
+pub mod typing;

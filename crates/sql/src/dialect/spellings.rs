@@ -1,0 +1,249 @@
+//! What the standard, PostgreSQL or DuckDB spell in one way, and DataFusion only in another.
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArguments, Ident, JoinOperator, LimitClause, NullTreatment,
+    ObjectName, OrderByExpr, OrderByKind, Query, Select, SelectFlavor, SelectItem, SetExpr, TableAliasColumnDef,
+    TableFactor, Value, ValueWithSpan,
+};
+use itertools::Itertools;
+
+use crate::syntax::{fill, number, plain_arguments, select_from, text_of};
+
+pub fn in_query(query: &mut Query) {
+    fetch_as_limit(query);
+    order_by_all(query);
+}
+
+fn fetch_as_limit(query: &mut Query) {
+    let none = LimitClause::LimitOffset { limit: None, offset: None, limit_by: Vec::new() };
+    if query.fetch.as_ref().is_some_and(|fetch| !fetch.with_ties && !fetch.percent)
+        && let LimitClause::LimitOffset { limit: limit @ None, .. } = query.limit_clause.get_or_insert(none)
+    {
+        *limit = query.fetch.take().map(|fetch| fetch.quantity.unwrap_or_else(|| number(1)));
+    }
+}
+
+fn order_by_all(query: &mut Query) {
+    if let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by)
+        && let OrderByKind::Expressions(keys) = &mut order.kind
+        && let [key @ OrderByExpr { expr: Expr::Identifier(name), .. }] = &keys[..]
+        && name.quote_style.is_none()
+        && name.value.eq_ignore_ascii_case("all")
+    {
+        let is_one_column =
+            |item: &SelectItem| matches!(item, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. });
+        if select.projection.iter().all(is_one_column) {
+            *keys =
+                (1..=select.projection.len()).map(|place| OrderByExpr { expr: number(place), ..key.clone() }).collect();
+        } else {
+            order.kind = OrderByKind::All(key.options);
+        }
+    }
+}
+
+pub fn in_select(select: &mut Select) {
+    // DataFusion would select no columns.
+    if select.flavor == SelectFlavor::FromFirstNoSelect {
+        select.projection = vec![SelectItem::Wildcard(Default::default())];
+    }
+    for join in select.from.iter_mut().flat_map(|tables| &mut tables.joins) {
+        match &join.join_operator {
+            JoinOperator::Semi(on) => join.join_operator = JoinOperator::LeftSemi(on.clone()),
+            JoinOperator::Anti(on) => join.join_operator = JoinOperator::LeftAnti(on.clone()),
+            _ => {}
+        }
+    }
+    select.selection.iter_mut().for_each(rows_in_as_exists);
+}
+
+pub fn in_table(table: &mut TableFactor) {
+    match table {
+        TableFactor::UNNEST { alias, array_exprs, .. } => {
+            // As in PostgreSQL, `unnest(list) AS x` names its column too.
+            if let Some(alias) = alias.as_mut().filter(|alias| alias.columns.is_empty() && array_exprs.len() == 1) {
+                alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
+            }
+        }
+        // A join with a name is a subquery, whose `*` may have to be written out.
+        TableFactor::NestedJoin { table_with_joins, alias: alias @ Some(_) } => {
+            let mut derived = select_from("(SELECT * FROM joined)").from.remove(0).relation;
+            if let TableFactor::Derived { subquery, alias: name, .. } = &mut derived
+                && let SetExpr::Select(select) = &mut *subquery.body
+            {
+                std::mem::swap(&mut select.from[0], table_with_joins);
+                *name = alias.take();
+            }
+            *table = derived;
+        }
+        _ => {}
+    }
+}
+
+/// `(a, b) IN (SELECT ...)`. EXISTS is FALSE where IN is NULL, which is the same to a WHERE, and to its ANDs and ORs.
+fn rows_in_as_exists(condition: &mut Expr) {
+    match condition {
+        Expr::Nested(inner) => rows_in_as_exists(inner),
+        Expr::BinaryOp { left, op: BinaryOperator::And | BinaryOperator::Or, right } => {
+            [left, right].into_iter().for_each(|side| rows_in_as_exists(side))
+        }
+        Expr::InSubquery { expr, subquery: rows, negated: false } => {
+            let Expr::Tuple(values) = &mut **expr else { return };
+            let names = (1..=values.len()).map(|place| format!("__in_{place}")).join(", ");
+            let tests = (1..=values.len()).map(|place| format!("__in_{place} = (${place})")).join(" AND ");
+            let mut exists =
+                fill(&format!("EXISTS (SELECT 1 FROM (SELECT 1) AS __in ({names}) WHERE {tests})"), values);
+            if let Expr::Exists { subquery, .. } = &mut exists
+                && let SetExpr::Select(select) = &mut *subquery.body
+                && let TableFactor::Derived { subquery: stand_in, .. } = &mut select.from[0].relation
+            {
+                std::mem::swap(stand_in, rows);
+            }
+            *condition = exists;
+        }
+        _ => {}
+    }
+}
+
+/// A double would lose digits of a number such as 12345678901234567.89.
+fn long_as_decimal(digits: &str) -> Option<Expr> {
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let (precision, scale) = (whole.len() + fraction.len(), fraction.len());
+    let is_long = whole.len() > 9 && (16..=38).contains(&precision) && digits.parse::<u64>().is_err();
+    (is_long && !digits.contains(['e', 'E'])).then(|| fill(&format!("'{digits}'::DECIMAL({precision}, {scale})"), []))
+}
+
+pub fn in_expression(expr: &mut Expr) {
+    match expr {
+        Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. })
+            if let Some(exact) = long_as_decimal(digits) =>
+        {
+            *expr = exact
+        }
+        // Between square brackets, DataFusion does not see the columns of an outer query.
+        Expr::Array(list) => {
+            let places = (1..=list.elem.len()).map(|place| format!("${place}")).join(", ");
+            *expr = fill(&format!("make_array({places})"), &mut list.elem)
+        }
+        // DataFusion's is XOR.
+        Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right } => {
+            *expr = fill("power($1, $2)", [&mut **left, right])
+        }
+        Expr::BinaryOp { op: op @ BinaryOperator::DuckIntegerDivide, .. } => *op = BinaryOperator::Divide,
+        // DataFusion's only labels the instant with the zone.
+        Expr::AtTimeZone { timestamp, time_zone } => *expr = fill("timezone($1, $2)", [&mut **time_zone, timestamp]),
+        Expr::Like { pattern, escape_char, .. } | Expr::ILike { pattern, escape_char, .. } => {
+            escape_by_backslash(pattern, escape_char)
+        }
+        Expr::Interval(interval) => match (&mut *interval.value, &interval.leading_field) {
+            (count @ Expr::Nested(_), Some(unit)) => *expr = fill(&format!("(INTERVAL '1' {unit} * $1)"), [count]),
+            // In a window's frame it must be in quotes.
+            (Expr::Value(count), Some(_)) if let Value::Number(digits, _) = &count.value => {
+                count.value = Value::SingleQuotedString(digits.clone())
+            }
+            _ => {}
+        },
+        Expr::Function(call) => {
+            if let Some(other) = in_call(call) {
+                *expr = other;
+            }
+        }
+        _ => {}
+    }
+}
+
+fn escape_by_backslash(pattern: &mut Expr, escape: &mut Option<ValueWithSpan>) {
+    let (Some(pattern), Some(Value::SingleQuotedString(mark))) =
+        (text_of(pattern), escape.as_ref().map(|it| &it.value))
+    else {
+        return;
+    };
+    let Ok(mark) = mark.parse::<char>() else { return };
+    let (mut respelled, mut letters) = (String::new(), pattern.chars());
+    while let Some(letter) = letters.next() {
+        match letter {
+            _ if letter == mark => respelled.extend(['\\'].into_iter().chain(letters.next())),
+            '\\' => respelled.push_str(r"\\"),
+            _ => respelled.push(letter),
+        }
+    }
+    (*pattern, *escape) = (respelled, None);
+}
+
+/// Renames the call, or returns what stands for it.
+fn in_call(call: &mut Function) -> Option<Expr> {
+    let Ident { value, span, .. } = call.name.0.last()?.as_ident()?.clone();
+    let name = value.to_lowercase();
+    if let Some(known) = synonym(&name) {
+        call.name = ObjectName::from(Ident::with_span(span, known));
+        return None;
+    }
+    // DataFusion's ignores an ORDER BY.
+    if name == "any_value" && matches!(&call.args, FunctionArguments::List(list) if !list.clauses.is_empty()) {
+        call.name = ObjectName::from(Ident::with_span(span, "first_value"));
+        call.null_treatment = Some(NullTreatment::IgnoreNulls);
+        return None;
+    }
+    if let ("string_agg", FunctionArguments::List(list)) = (name.as_str(), &mut call.args)
+        && list.args.len() == 1
+    {
+        list.args.push(FunctionArg::Unnamed(fill("','", []).into()));
+    }
+    let mut arguments = plain_arguments(&mut call.args);
+    if let ("count_if", [test]) = (name.as_str(), &mut arguments[..]) {
+        **test = fill("CASE WHEN $1 THEN 1 END", [&mut **test]);
+        call.name = ObjectName::from(Ident::with_span(span, "count"));
+        return None;
+    }
+    if let ("strftime", [_, format]) = (name.as_str(), &mut arguments[..])
+        && let Some(format) = text_of(format)
+    {
+        *format = as_to_char_reads(format);
+    }
+    Some(fill(&definition(&name, arguments.len())?, arguments))
+}
+
+/// Some of DuckDB's letters mean something else to DataFusion.
+fn as_to_char_reads(format: &str) -> String {
+    let letters = [("%g", "%3f"), ("%f", "%6f"), ("%n", "%9f"), ("%c", "%F %T"), ("%x", "%F"), ("%z", "+00")];
+    let respell = |part: &str| letters.iter().fold(part.to_owned(), |part, (theirs, ours)| part.replace(theirs, ours));
+    format.split("%%").map(respell).join("%%")
+}
+
+pub fn synonym(name: &str) -> Option<&'static str> {
+    Some(match name {
+        // DataFusion's own turn dates into text, and decimals into floats.
+        "ifnull" | "nvl" => "coalesce",
+        "ceiling" => "ceil",
+        "datediff" => "date_diff",
+        "first" => "first_value",
+        "grouping_id" => "grouping",
+        "last" => "last_value",
+        "len" => "length",
+        "list" => "array_agg",
+        "quantile_disc" => "percentile_disc",
+        "rand" => "random",
+        "regexp_matches" => "regexp_like",
+        "sign" => "signum",
+        "variance" => "var_samp",
+        _ => return None,
+    })
+}
+
+pub fn definition(name: &str, arguments: usize) -> Option<String> {
+    let template = match (name, arguments) {
+        ("year" | "quarter" | "month" | "week" | "day" | "hour" | "minute" | "second" | "epoch" | "isodow", 1) => {
+            return Some(format!("date_part('{name}', $1)"));
+        }
+        ("dayofweek", 1) => "date_part('dow', $1)",
+        ("dayofyear", 1) => "date_part('doy', $1)",
+        ("dayname", 1) => "to_char($1, '%A')",
+        ("monthname", 1) => "to_char($1, '%B')",
+        ("date", 1) => "CAST($1 AS DATE)",
+        ("last_day", 1) => "CAST(date_trunc('month', $1) + INTERVAL '1 month -1 day' AS DATE)",
+        ("strftime", 2) => "to_char(CAST($1 AS TIMESTAMP), $2)",
+        ("if", 3) => "CASE WHEN $1 THEN $2 ELSE $3 END",
+        ("mod", 2) => "(($1) % ($2))",
+        _ => return None,
+    };
+    Some(template.into())
+}

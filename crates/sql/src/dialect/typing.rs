@@ -1,0 +1,176 @@
+//! The types of times and of arithmetic, where DataFusion's would lose hours, years or digits. Ours are DuckDB's.
+//!
+//! These are steps of the SQL planner, because a later rewrite may not change a column's type.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::planner::{
+    ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr, TypePlanner,
+};
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, cast, lit};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
+use reweave_functions::intervals::SCALE_INTERVAL;
+use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
+use reweave_functions::times::{TIMESTAMP, UTC};
+
+#[derive(Debug)]
+pub struct Typing;
+
+impl TypePlanner for Typing {
+    fn plan_type_field(&self, written: &ast::DataType) -> Result<Option<FieldRef>> {
+        let data_type = match written {
+            ast::DataType::Timestamp(None, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => {
+                DataType::Timestamp(TimeUnit::Microsecond, Some(UTC.into()))
+            }
+            ast::DataType::Timestamp(None, _) | ast::DataType::Datetime(None) => TIMESTAMP,
+            ast::DataType::Float(ExactNumberInfo::Precision(25..)) => DataType::Float64,
+            _ => return Ok(None),
+        };
+        Ok(Some(Arc::new(Field::new("", data_type, true))))
+    }
+}
+
+impl ExprPlanner for Typing {
+    fn plan_binary_op(&self, operation: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        use BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus, StringConcat};
+        if !matches!(operation.op, Plus | Minus | Multiply | Divide | Modulo | StringConcat) {
+            return Ok(PlannerResult::Original(operation));
+        }
+        let (Ok(left_type), Ok(right_type)) = (operation.left.get_type(schema), operation.right.get_type(schema))
+        else {
+            return Ok(PlannerResult::Original(operation));
+        };
+        let RawBinaryExpr { op, mut left, mut right } = operation;
+        let scaled = |span, factor| Ok(PlannerResult::Planned(SCALE_INTERVAL.call([span, factor])));
+        match op {
+            Multiply if is_span(&left_type) && right_type.is_numeric() => return scaled(left, right),
+            Multiply if left_type.is_numeric() && is_span(&right_type) => return scaled(right, left),
+            Divide if is_span(&left_type) && right_type.is_numeric() => {
+                return scaled(left, lit(1.0) / cast(right, DataType::Float64));
+            }
+            // A quotient of decimals would be cut off four digits after the dividend's last.
+            Divide if may_be_decimal(&left, &left_type) || may_be_decimal(&right, &right_type) => {
+                (left, right) = (DECIMAL_AS_DOUBLE.call([left]), DECIMAL_AS_DOUBLE.call([right]))
+            }
+            // A date plus an interval would be a date.
+            Plus | Minus if is_date(&left_type) && may_have_hours(&right, &right_type) => left = cast(left, TIMESTAMP),
+            Plus if is_date(&right_type) && may_have_hours(&left, &left_type) => right = cast(right, TIMESTAMP),
+            Plus | Minus if let Some(finer) = finer_time(&left_type, &right, &right_type) => left = cast(left, finer),
+            Plus if let Some(finer) = finer_time(&right_type, &left, &left_type) => right = cast(right, finer),
+            StringConcat if is_number_or_time(&left_type) && is_number_or_time(&right_type) => {
+                left = cast(left, DataType::Utf8)
+            }
+            Plus | Minus | Multiply | Modulo => {
+                make_exact(&mut left, &left_type, &right, &right_type);
+                make_exact(&mut right, &right_type, &left, &left_type);
+            }
+            _ => {}
+        }
+        Ok(PlannerResult::Original(RawBinaryExpr { op, left, right }))
+    }
+
+    fn plan_aggregate(&self, mut call: RawAggregateExpr) -> Result<PlannerResult<RawAggregateExpr>> {
+        call.args = averaged_as_doubles(call.func.name(), call.args);
+        Ok(PlannerResult::Original(call))
+    }
+
+    fn plan_window(&self, mut call: RawWindowExpr) -> Result<PlannerResult<RawWindowExpr>> {
+        call.args = averaged_as_doubles(call.func_def.name(), call.args);
+        Ok(PlannerResult::Original(call))
+    }
+}
+
+/// Until types are coerced, a CASE or a UNION has that of its first branch.
+fn may_be_decimal(value: &Expr, data_type: &DataType) -> bool {
+    data_type.is_decimal() || (data_type.is_integer() || data_type.is_null()) && value.any_column_refs()
+}
+
+fn is_span(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Interval(_) | DataType::Duration(_))
+}
+
+pub fn is_date(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Date32 | DataType::Date64)
+}
+
+fn is_number_or_time(data_type: &DataType) -> bool {
+    data_type.is_numeric() || data_type.is_temporal()
+}
+
+pub fn may_have_hours(value: &Expr, data_type: &DataType) -> bool {
+    match value {
+        Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(interval)), _) => interval.nanoseconds != 0,
+        _ => is_span(data_type),
+    }
+}
+
+/// The type that a coarse timestamp needs, if adding `span` to it could lose a part of a second.
+fn finer_time(time: &DataType, span: &Expr, span_type: &DataType) -> Option<DataType> {
+    let DataType::Timestamp(TimeUnit::Second | TimeUnit::Millisecond, zone) = time else { return None };
+    let may_have_fraction = match span {
+        Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(span)), _) => span.nanoseconds % 1_000_000_000 != 0,
+        _ => is_span(span_type),
+    };
+    may_have_fraction.then(|| DataType::Timestamp(TimeUnit::Microsecond, zone.clone()))
+}
+
+/// In `price * 0.07`, `price * (1 + 0.07)` and `items * 0.07` the constant is a decimal, so that the result is exact.
+fn make_exact(value: &mut Expr, value_type: &DataType, other: &Expr, other_type: &DataType) {
+    let Some((_, scale)) = digits_of(value) else { return };
+    let other_scale = match other_type {
+        DataType::Decimal128(_, scale) => *scale,
+        // `items * 1.0` asks for a double, and is exact as one.
+        _ if other_type.is_integer() && !matches!(other, Expr::Literal(..)) && scale > 0 => 0,
+        _ => return,
+    };
+    // Beyond this, a product would have little room before its point.
+    if (value_type.is_floating() || scale > 0) && scale + other_scale <= 18 {
+        constant_as_decimal(value);
+    }
+}
+
+/// Leaves alone what has no [`digits_of`].
+pub fn constant_as_decimal(value: &mut Expr) {
+    if let Some((whole, scale)) = digits_of(value) {
+        let exact = DataType::Decimal128((whole + scale) as u8, scale);
+        *value = match std::mem::take(value) {
+            Expr::Literal(float, _) if let Ok(decimal) = ScalarValue::try_from_string(float.to_string(), &exact) => {
+                lit(decimal)
+            }
+            other => cast(other, exact),
+        };
+    }
+}
+
+/// The most digits before and after the point, of a number that is made of constants or chosen from them. With over 15
+/// in all, a double may not be what was written.
+pub fn digits_of(value: &Expr) -> Option<(i8, i8)> {
+    let (whole, scale) = match value {
+        Expr::Literal(number @ (ScalarValue::Float64(Some(_)) | ScalarValue::Int64(Some(_))), _) => {
+            let text = number.to_string();
+            let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
+            (whole.trim_start_matches('-').len().try_into().ok()?, fraction.len().try_into().ok()?)
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match (op, digits_of(right)?, digits_of(left)?) {
+            (Operator::Multiply, one, other) => (one.0 + other.0, one.1 + other.1),
+            (Operator::Plus | Operator::Minus, one, other) => (one.0.max(other.0) + 1, one.1.max(other.1)),
+            _ => return None,
+        },
+        Expr::Case(Case { when_then_expr, else_expr, .. }) => {
+            let mut results = when_then_expr.iter().map(|(_, result)| result).chain(else_expr);
+            results.try_fold((0, 0), |most: (i8, i8), result| {
+                digits_of(result).map(|own| (own.0.max(most.0), own.1.max(most.1)))
+            })?
+        }
+        _ => return None,
+    };
+    (whole <= 15 - scale).then_some((whole, scale))
+}
+
+/// An average is a quotient too. [`super::averages`] later has its sum taken without rounding.
+fn averaged_as_doubles(function: &str, arguments: Vec<Expr>) -> Vec<Expr> {
+    let as_double = |argument| if function == "avg" { DECIMAL_AS_DOUBLE.call([argument]) } else { argument };
+    arguments.into_iter().map(as_double).collect()
+}

@@ -1,0 +1,70 @@
+//! DataFusion plans a WITH query by copying it, and fits each copy to its use. Two copies of a random sample are then
+//! two samples, and two of a top ten can settle a tie differently.
+//!
+//! A part that could give other rows each time, and is used more than once, is optimized alone while an empty table
+//! stands in for it. Its copies are then equal, and the stage planner runs equal plans once.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
+use datafusion::datasource::empty::EmptyTable;
+use datafusion::datasource::provider_as_source;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
+
+use crate::plans::{columns_of, find_step, fresh_column, may_vary, project_as};
+
+/// Runs `optimize` on `part`, and on the rest of the plan.
+pub fn optimize_apart(
+    part: &LogicalPlan,
+    plan: LogicalPlan,
+    state: &SessionState,
+    optimize: fn(LogicalPlan, &SessionState) -> Result<LogicalPlan>,
+) -> Result<LogicalPlan> {
+    let name = fresh_column("once", state).name;
+    let result = optimize(part.clone(), state)?;
+    // A table's columns need names that differ without their qualifiers.
+    let numbered = columns_of(result.schema()).zip(0..).map(|(column, place)| column.alias(format!("{name}_{place}")));
+    let result = LogicalPlanBuilder::new(result.clone()).project(numbered)?.alias(name.as_str())?;
+    let table = provider_as_source(Arc::new(EmptyTable::new(result.schema().inner().clone())));
+    let table = LogicalPlanBuilder::scan(name.as_str(), table, None)?;
+    let stand_in = project_as(table, columns_of(result.schema()).collect(), part.schema())?.data;
+
+    let hide = |node| Ok(if node == *part { Transformed::yes(stand_in.clone()) } else { Transformed::no(node) });
+    let restore = |node| match node {
+        LogicalPlan::TableScan(scan) if scan.table_name.table() == name => {
+            result.clone().project(columns_of(&scan.projected_schema))?.build().map(Transformed::yes)
+        }
+        other => Ok(Transformed::no(other)),
+    };
+    optimize(plan.transform_up_with_subqueries(hide).data()?, state)?.transform_up_with_subqueries(restore).data()
+}
+
+/// A named query that may vary and is used twice, with no other inside it. What is repeated only because a larger one
+/// is does not count, so that a ranking stays with the filter on its ranks.
+pub fn varying_and_used_twice(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    let (mut seen, mut repeated) = (HashSet::new(), Vec::new());
+    plan.apply_with_subqueries(|node| {
+        let is_second_use = matches!(node, LogicalPlan::SubqueryAlias(_)) && !seen.insert(node.clone());
+        if is_second_use && may_vary(node)? && node.all_out_ref_exprs().is_empty() {
+            repeated.push(node.clone());
+            return Ok(TreeNodeRecursion::Jump);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    for named in &repeated {
+        if find_step(named, |step| Ok(step != named && repeated.contains(step)))?.is_none() {
+            return Ok(Some(named.clone()));
+        }
+    }
+    Ok(None)
+}
+
+#[test]
+fn datafusion_has_this_bug() {
+    // Only the stage planner runs equal plans once, so the right answer is checked in `tests/test_pitfalls.py`.
+    let query = "WITH w AS (SELECT random() AS r) SELECT a.r = b.r FROM w a, w b";
+    assert_eq!(crate::tests::stock_rows(query), Ok(vec!["false".into()]), "DataFusion may have mended this bug");
+}

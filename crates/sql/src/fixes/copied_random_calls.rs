@@ -1,0 +1,78 @@
+//! DataFusion's optimizer copies expressions, as when BETWEEN becomes two comparisons, and moves a condition that names
+//! no column below joins and groups. A `random()` or `uuid()` in it is then called too often, or too seldom.
+//!
+//! Before the optimizer runs, each such call becomes a column of a projection under its operator.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Result, plan_err};
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Union, lit};
+use datafusion::optimizer::OptimizerConfig;
+
+use crate::plans::{columns_of, fresh_column, project_as, rewrite_expressions};
+
+pub fn compute_once(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let schema = node.schema().clone();
+    let input = match (&node, &node.inputs()[..]) {
+        (LogicalPlan::Join(join), _) if join.filter.as_ref().is_some_and(Expr::is_volatile) => {
+            let mut join = join.clone();
+            let Some(condition) = join.filter.take().filter(|_| join.join_type == JoinType::Inner) else {
+                return plan_err!("only an inner join may have random() in its condition; draw it in a subquery");
+            };
+            return compute_once(LogicalPlanBuilder::new(LogicalPlan::Join(join)).filter(condition)?.build()?, config);
+        }
+        // The keys of a grouping set are found by name, and LIMIT's numbers cannot be columns.
+        (LogicalPlan::Aggregate(total), _)
+            if matches!(total.group_expr[..], [Expr::GroupingSet(_)]) && total.group_expr[0].is_volatile() =>
+        {
+            None
+        }
+        (LogicalPlan::Limit(_), _) => None,
+        // DataFusion computes VALUES while it plans, where nothing is seeded.
+        (LogicalPlan::Values(rows), _) if rows.values.iter().flatten().any(Expr::is_volatile) => {
+            let select = |row: &Vec<Expr>| {
+                let row = project_as(LogicalPlanBuilder::empty(true), row.clone(), &schema)?.data;
+                Ok(Arc::new(compute_once(row, config)?.data))
+            };
+            let inputs = rows.values.iter().map(select).collect::<Result<Vec<_>>>()?;
+            return Ok(Transformed::yes(match &inputs[..] {
+                [only] => (**only).clone(),
+                _ => LogicalPlan::Union(Union { inputs, schema }),
+            }));
+        }
+        (_, &[input]) if node.expressions().iter().any(Expr::is_volatile) => Some(input.clone()),
+        _ => None,
+    };
+    let Some(input) = input else { return Ok(Transformed::no(node)) };
+    let mut columns: Vec<_> = columns_of(input.schema()).collect();
+    let node = rewrite_expressions(node, |part, _| {
+        let call = match part {
+            Expr::ScalarFunction(call) if part.is_volatile_node() => call,
+            other => return Ok(Transformed::no(other)),
+        };
+        let drawn = fresh_column("draw", config);
+        // Equal stages run once, so the label must now tell even the rows of one VALUES apart.
+        columns.push(call.func.call(vec![lit(drawn.name.as_bytes())]).alias(&drawn.name));
+        Ok(Transformed::yes(Expr::Column(drawn)))
+    })?;
+    let mut with_draws = Some(LogicalPlanBuilder::new(input).project(columns)?.build()?);
+    let node = node
+        .data
+        .map_children(|old| Ok(Transformed::yes(with_draws.take().unwrap_or(old))))?
+        .data
+        .recompute_schema()?;
+    if node.schema().fields().len() == schema.fields().len() {
+        return Ok(Transformed::yes(node));
+    }
+    project_as(LogicalPlanBuilder::from(Arc::new(node)), columns_of(&schema).collect(), &schema)
+}
+
+#[test]
+fn datafusion_has_this_bug() {
+    crate::tests::assert_fixed(
+        "SELECT count(*) > 0 FROM range(500) WHERE random() BETWEEN 0.6 AND 0.4",
+        "true",
+        "false",
+    );
+}

@@ -1,0 +1,124 @@
+//! DataFusion compares, sorts and hashes floats by their bits. So NaNs differ by their sign, the negative one is less
+//! than every number, and in places -0.0 is not 0.0.
+//!
+//! Each float is made canonical wherever it is compared, sorted or hashed. As in PostgreSQL, NaN is then greater than
+//! all numbers. Scans keep their filters as written, for pruning.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan};
+use datafusion::optimizer::OptimizerConfig;
+use reweave_functions::numbers::CANONICAL_FLOAT;
+
+use crate::plans::{columns_of, compared_parts, fresh_column, project_as, rewrite_expressions};
+
+/// Constants cannot wait, since the optimizer compares them: it would drop `x > -0.0` beside `x >= 0`.
+pub fn make_constants_canonical(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let varies =
+        |part: &Expr| Ok(matches!(part, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)));
+    rewrite_expressions(node, |mut expr, schema| {
+        let Expr::BinaryExpr(_) = expr else { return Ok(Transformed::no(expr)) };
+        for part in compared_parts(&mut expr) {
+            if !part.exists(varies)? {
+                wrap(part, schema)?;
+            }
+        }
+        Ok(Transformed::yes(expr))
+    })
+}
+
+pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    if node.inputs().is_empty() {
+        return Ok(Transformed::no(node));
+    }
+    let schema = merge_schema(&node.inputs());
+    let mut node = rewrite_expressions(node, |mut expr, schema| {
+        compared_arguments(&mut expr).iter_mut().try_for_each(|part| wrap(part, schema))?;
+        compared_parts(&mut expr).into_iter().try_for_each(|part| wrap(part, schema))?;
+        Ok(Transformed::yes(expr))
+    })?
+    .data;
+    match &mut node {
+        LogicalPlan::Join(join) => {
+            for key in join.on.iter_mut().flat_map(|(left, right)| [left, right]) {
+                if key.get_type(&schema)?.is_floating() {
+                    // The key is computed beside the column that it comes from, so it needs a name of its own.
+                    *key = CANONICAL_FLOAT.call([std::mem::take(key)]).alias(fresh_column("key", config).name);
+                }
+            }
+        }
+        LogicalPlan::Sort(sort) => sort.expr.iter_mut().try_for_each(|order| wrap(&mut order.expr, &schema))?,
+        LogicalPlan::Aggregate(aggregate) => wrap_groups(aggregate, &schema)?,
+        _ => {}
+    }
+    Ok(Transformed::yes(node))
+}
+
+/// Those of the functions that compare their arguments, and may return one.
+fn compared_arguments(expr: &mut Expr) -> &mut [Expr] {
+    match expr {
+        Expr::ScalarFunction(call) if matches!(call.func.name(), "greatest" | "least" | "nullif") => &mut call.args,
+        Expr::AggregateFunction(call) if call.params.distinct || compares_arguments(call.func.name()) => {
+            &mut call.params.args
+        }
+        Expr::WindowFunction(call) if call.params.distinct || compares_arguments(call.fun.name()) => {
+            &mut call.params.args
+        }
+        _ => &mut [],
+    }
+}
+
+fn compares_arguments(function: &str) -> bool {
+    matches!(function, "min" | "max" | "median" | "percentile_cont" | "percentile_disc")
+}
+
+fn wrap(value: &mut Expr, schema: &DFSchema) -> Result<()> {
+    if !value.get_type(schema)?.is_floating() {
+        return Ok(());
+    }
+    match value {
+        Expr::Alias(alias) => wrap(&mut alias.expr, schema)?,
+        // Functions look for constants among their arguments, so one stays a constant.
+        Expr::Literal(ScalarValue::Float64(Some(float)), _) => {
+            *float = if float.is_nan() { f64::NAN } else { *float + 0.0 }
+        }
+        Expr::Literal(ScalarValue::Float32(Some(float)), _) => {
+            *float = if float.is_nan() { f32::NAN } else { *float + 0.0 }
+        }
+        _ => *value = CANONICAL_FLOAT.call([std::mem::take(value)]),
+    }
+    Ok(())
+}
+
+/// A key in a grouping set cannot have an alias, so keys that are columns are replaced below the aggregate.
+fn wrap_groups(aggregate: &mut Aggregate, schema: &DFSchema) -> Result<()> {
+    let mut columns: Vec<_> = columns_of(schema).collect();
+    for key in group_keys(aggregate) {
+        match key {
+            Expr::Column(_) => {
+                columns.iter_mut().filter(|column| *column == key).try_for_each(|column| wrap(column, schema))?
+            }
+            _ => wrap(key, schema)?,
+        }
+    }
+    if columns.iter().any(|column| !matches!(column, Expr::Column(_))) {
+        aggregate.input = Arc::new(project_as(aggregate.input.clone().into(), columns, schema)?.data);
+    }
+    Ok(())
+}
+
+fn group_keys(aggregate: &mut Aggregate) -> impl Iterator<Item = &mut Expr> {
+    aggregate.group_expr.iter_mut().flat_map(|group| match group {
+        Expr::GroupingSet(GroupingSet::Rollup(keys) | GroupingSet::Cube(keys)) => keys.iter_mut().collect(),
+        Expr::GroupingSet(GroupingSet::GroupingSets(sets)) => sets.iter_mut().flatten().collect(),
+        key => vec![key],
+    })
+}
+
+#[test]
+fn datafusion_has_this_bug() {
+    crate::tests::assert_fixed("SELECT count(*) FROM f WHERE v > 1", "1", "2");
+}

@@ -1,0 +1,58 @@
+//! DataFusion reads some arguments of window functions once, and not for each row. It takes a NULL offset for 0, counts
+//! a negative position from the end, and cuts a default down to the type of the values.
+//!
+//! These are refused, once constants have been folded.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
+
+pub fn refuse_variables(plan: &LogicalPlan) -> Result<()> {
+    plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(|part| check(part, node)))).map(drop)
+}
+
+fn check(part: &Expr, node: &LogicalPlan) -> Result<TreeNodeRecursion> {
+    let Expr::WindowFunction(call) = part else { return Ok(TreeNodeRecursion::Continue) };
+    let name = call.fun.name();
+    let constants: &[_] = match name {
+        "lag" | "lead" => &[(1, "offset"), (2, "default")],
+        "nth_value" => &[(1, "position")],
+        "ntile" => &[(0, "number of groups")],
+        _ => &[],
+    };
+    for &(index, role) in constants {
+        match call.params.args.get(index) {
+            // DataFusion would read it as 0.
+            Some(Expr::Literal(value, _)) if value.is_null() && role != "default" => {
+                return plan_err!("the {role} of {name} must not be NULL");
+            }
+            Some(Expr::Literal(value, _)) if role == "default" && loses_fraction(value, &call.params.args[0], node) => {
+                return plan_err!(
+                    "the default of {name} has a fraction, but its values are integers; cast them to DOUBLE"
+                );
+            }
+            // DataFusion would count from the end.
+            Some(Expr::Literal(ScalarValue::Int64(Some(..0)), _)) if role == "position" => {
+                return plan_err!("the position of {name} must not be negative; reverse the window's order");
+            }
+            None | Some(Expr::Literal(..)) => {}
+            Some(_) => return plan_err!("the {role} of {name} must be a constant"),
+        }
+    }
+    Ok(TreeNodeRecursion::Continue)
+}
+
+fn loses_fraction(default: &ScalarValue, values: &Expr, window: &LogicalPlan) -> bool {
+    let has_fraction = default.cast_to(&DataType::Float64).and_then(f64::try_from).is_ok_and(|it| it.fract() != 0.0);
+    has_fraction && values.get_type(window.schema()).is_ok_and(|found| found.is_integer())
+}
+
+#[test]
+fn datafusion_has_this_bug() {
+    crate::tests::assert_fixed(
+        "SELECT lag(y, NULL) OVER (ORDER BY y) FROM u WHERE k = 1",
+        "?",
+        "error: must not be NULL",
+    );
+}
