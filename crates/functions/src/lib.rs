@@ -87,7 +87,7 @@ fn build() -> Result<SessionState> {
         &[precision::CHECKED, OF_ONE_ROW, nested::WITHOUT_HIDDEN_VALUES],
     ]
     .concat();
-    let markers = [Marker::Sealed, Marker::SpelledOut].map(Marker::function);
+    let markers = [Marker::Sealed, Marker::SpelledOut, Marker::Nullable].map(Marker::function);
     let ours = simple.into_iter().map(Simple::function).chain(markers).chain([blame::function()]);
     for function in ours.chain(arithmetic::functions()).chain(random::functions()) {
         state.register_udf(function)?;

@@ -36,7 +36,7 @@ pub enum Marker {
     Sealed,
     /// Is named by its argument in full, with casts and brackets. The simplifier removes it.
     SpelledOut,
-    /// Says that its argument may be NULL. It is removed once the plan is optimized.
+    /// Says that its argument may be NULL.
     Nullable,
 }
 

@@ -227,7 +227,7 @@ fn every_function_has_been_weighed() {
         file_row_index first_value flatten floor gcd generate_series get_field greatest grouping inner_product
         input_file_name interval_length isnan iszero lag last_value lcm lead least left ln log log10 log2
         make_array make_date make_time map map_entries map_extract map_keys map_values max md5 median min named_struct
-        nanvl nearest_whole now nth_value ntile nullif nvl nvl2 octet_length of_one_row overlay percent_rank
+        nanvl nearest_whole now nth_value ntile nullable nullif nvl nvl2 octet_length of_one_row overlay percent_rank
         percentile_cont percentile_disc pi power radians random range rank regr_avgx regr_avgy regr_count
         regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy repeat replace reverse right round row_number
         scale_interval sealed sha224 sha256 sha384 sha512 signum sin sinh spelled_out split_part sqrt

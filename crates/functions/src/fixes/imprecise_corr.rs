@@ -45,7 +45,7 @@ impl AggregateUDFImpl for ByMeans {
 async fn datafusion_has_this_bug() {
     crate::tests::assert_fixed(
         "SELECT round(corr(value + 1e9, value % 3 + 1e9), 2) FROM range(6) GROUP BY value < 9",
-        "?",
+        "",
         "0.48",
     )
     .await;

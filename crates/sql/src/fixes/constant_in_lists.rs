@@ -25,5 +25,5 @@ pub fn seal_varying_items(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<
 
 #[test]
 fn datafusion_has_this_bug() {
-    crate::tests::assert_fixed("SELECT count(*) FROM t WHERE x + 0 IN (7, CASE WHEN k > 1 THEN 1 END)", "?", "2");
+    crate::tests::assert_fixed("SELECT count(*) FROM t WHERE x + 0 IN (7, CASE WHEN k > 1 THEN 1 END)", "4", "2");
 }

@@ -6,7 +6,7 @@
 
 #[test]
 fn datafusion_has_this_bug() {
-    crate::tests::assert_fixed("SELECT y FROM u WHERE y >= ALL (SELECT y FROM u WHERE y > 0)", "?", "7");
+    crate::tests::assert_fixed("SELECT y FROM u WHERE y >= ALL (SELECT y FROM u WHERE y > 0)", "1; 1; 3; 7; NULL", "7");
     crate::tests::assert_fixed(
         "SELECT (SELECT max(y) FROM u WHERE u.k = t.k HAVING count(*) <= 1) FROM t WHERE x = 2",
         "3",
@@ -21,7 +21,7 @@ fn datafusion_has_this_bug() {
     crate::tests::assert_fixed("SELECT count(*) FROM t WHERE (x IN (SELECT y FROM u)) IS NULL", "0", "4");
     crate::tests::assert_fixed(
         "SELECT count(*) FROM t, LATERAL (SELECT DISTINCT y FROM u WHERE u.k < t.k) v",
-        "?",
+        "12",
         "10",
     );
 }

@@ -141,7 +141,7 @@ fn datafusion_has_this_bug() {
     crate::tests::assert_fixed("SELECT k, k FROM u WHERE y = 3", "error: unique expression names", "1 1");
     crate::tests::assert_fixed(
         "SELECT sum(x * 2)::TEXT FROM t WHERE k > 0 GROUP BY k ORDER BY sum(x * 2)",
-        "?",
+        "12; 14; 6",
         "6; 12; 14",
     );
 }

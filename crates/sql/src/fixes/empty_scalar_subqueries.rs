@@ -1,11 +1,11 @@
 //! DataFusion forgets that a subquery without rows gives NULL, and folds `(SELECT 1 FROM t) IS NULL` to FALSE.
 //!
-//! While the optimizer runs, each such subquery is wrapped in a function that may be NULL. Even a subquery whose column
+//! Each such subquery is wrapped in a function that may be NULL. Even a subquery whose column
 //! may be NULL needs that, since the column can be folded to a constant.
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::OptimizerConfig;
 use reweave_functions::Marker::Nullable;
 
@@ -23,8 +23,14 @@ pub fn make_nullable(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Trans
     })
 }
 
+/// Frees the subqueries that are still known to be nullable, so that the stage planner can see their values.
 pub fn unwrap(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    rewrite_expressions(node, |part, _| Ok(Nullable.remove(part)))
+    rewrite_expressions(node, |part, schema| match &part {
+        Expr::ScalarFunction(call) if matches!(&call.args[..], [it @ Expr::ScalarSubquery(_)] if it.nullable(schema)?) => {
+            Ok(Nullable.remove(part))
+        }
+        _ => Ok(Transformed::no(part)),
+    })
 }
 
 #[test]

@@ -89,5 +89,9 @@ fn datafusion_has_this_bug() {
         "error: GROUP BY",
         "1 2; NULL 2",
     );
-    crate::tests::assert_fixed("SELECT k, y FROM u WHERE k = 1 GROUP BY (k, y)", "?", "1 1; 1 3");
+    crate::tests::assert_fixed(
+        "SELECT k, y FROM u WHERE k = 1 GROUP BY (k, y)",
+        "error: must be in GROUP BY",
+        "1 1; 1 3",
+    );
 }

@@ -57,6 +57,6 @@ fn is_value(item: &Expr) -> bool {
 
 #[test]
 fn datafusion_has_this_bug() {
-    crate::tests::assert_fixed("SELECT count(*) FROM t WHERE NOT (x IN (1, 2, 3, 4) AND x IN (5, 6, 7, 8))", "?", "6");
+    crate::tests::assert_fixed("SELECT count(*) FROM t WHERE NOT (x IN (1, 2, 3, 4) AND x IN (5, 6, 7, 8))", "8", "6");
     crate::tests::assert_fixed("SELECT count(*) FROM t WHERE x IN (k, 11, 12, 13) AND x IN (1, 14, 15, 16)", "0", "1");
 }

@@ -69,5 +69,5 @@ fn rotate(tight: &mut Expr) {
 #[test]
 fn datafusion_has_this_bug() {
     crate::tests::assert_fixed("SELECT true IS DISTINCT FROM false AND false", "true", "false");
-    crate::tests::assert_fixed("SELECT '1' || 2 * 3", "?", "16");
+    crate::tests::assert_fixed("SELECT '1' || 2 * 3", "error: Utf8 * Int64", "16");
 }

@@ -71,8 +71,8 @@ fn datafusion_has_this_bug() {
     crate::tests::assert_fixed(
         "SELECT count(*) OVER (ORDER BY DATE '2027-01-01' + y::INT RANGE BETWEEN INTERVAL '1 day' PRECEDING AND
          INTERVAL '1 hour' PRECEDING) FROM u WHERE k = 1",
-        "?",
+        "1; 1",
         "error: whole days",
     );
-    crate::tests::assert_fixed("SELECT rank() OVER (ORDER BY TIME '10:00:00')", "?", "1");
+    crate::tests::assert_fixed("SELECT rank() OVER (ORDER BY TIME '10:00:00')", "error: Cannot run range", "1");
 }

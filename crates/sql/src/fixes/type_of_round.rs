@@ -54,7 +54,7 @@ fn datafusion_has_this_bug() {
     crate::tests::assert_fixed(
         "SELECT CASE WHEN k = 2 THEN round(d, 0) ELSE d END FROM (SELECT k, (y / 4.0)::DECIMAL(5, 2) AS d FROM u
          WHERE y = 1) v",
-        "?",
+        "0; 0",
         "0.00; 0.25",
     );
 }

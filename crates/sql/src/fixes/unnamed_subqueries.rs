@@ -32,7 +32,7 @@ pub fn hide_added_names(plan: LogicalPlan) -> Result<LogicalPlan> {
 fn datafusion_has_this_bug() {
     crate::tests::assert_fixed(
         "SELECT k + 1 AS k FROM (SELECT k + 0 AS k FROM t) GROUP BY k HAVING max(k) > 2",
-        "?",
+        "3; 4",
         "4",
     );
 }

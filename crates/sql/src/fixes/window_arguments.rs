@@ -52,7 +52,7 @@ fn loses_fraction(default: &ScalarValue, values: &Expr, window: &LogicalPlan) ->
 fn datafusion_has_this_bug() {
     crate::tests::assert_fixed(
         "SELECT lag(y, NULL) OVER (ORDER BY y) FROM u WHERE k = 1",
-        "?",
+        "1; 3",
         "error: must not be NULL",
     );
 }

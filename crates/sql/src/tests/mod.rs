@@ -62,7 +62,9 @@ pub fn assert_fixed(query: &str, by_datafusion: &str, by_reweave: &str) {
     let stock = stock_rows(query);
     let ours = prepare_in(None, &Catalog::default(), &format!("{TABLES} {query}"));
     let ours = ours.map(|prepared| run(&prepared)).map_err(|error| error.to_string());
-    let is_ordered = query.rsplit(')').next().is_some_and(|end| end.contains("ORDER BY"));
+    let is_ordered = query
+        .rsplit_once("ORDER BY")
+        .is_some_and(|(_, end)| end.matches('(').count() == end.matches(')').count() && !end.contains("FROM"));
     let described = |outcome: Result<Vec<String>, String>, expected: &str| match outcome {
         Ok(rows) if is_ordered => rows.join("; "),
         Ok(rows) => rows.iter().sorted().join("; "),
