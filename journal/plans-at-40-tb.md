@@ -13,7 +13,7 @@ average of 50 to 90. So the times are rough, and the tasks, splits and memory ar
 | Nightly at 152859c | 30,343, 1 | 522 | 3.4 s | 1.7 GiB |
 | Nightly now | 30,255, 1 | 0 | 2.1 s | 1.8 GiB |
 | Late-scans at 152859c | 68,691, 27,969 | 91,260 | 28.0 s | 5.6 GiB |
-| Late-scans now | 60,252, 1 | 0 to 3 | 2.1 s | 2.1 GiB |
+| Late-scans now | 60,252, 1 | 0 to 16 | 2.1 s | 2.1 GiB |
 
 Before the scan come another 3 s of listing, logging and dividing the files. With the coordinator killed half-way through the
 join, tasks finished again after 1.5 s for the nightly job, and 2.5 s for late-scans from a snapshot.
@@ -35,8 +35,8 @@ recut, more of them as the size grows.
 
 **The nightly job's recut was noise.** Nobody had looked for it. A huge shuffle has 32 samples for each task, so a bucket's true
 size is 18% off, and its measured size 18% off that. With one bucket to a task nothing evens that out, and the tail was
-over the limit of 1.5 times. More samples would cost memory, and time while every worker waits. So the limit now rises to five
-standard deviations, as far as a task can hold that. With the usual 256 samples it is unchanged.
+over the limit of 1.5 times. More samples would cost memory, and time while every worker waits. So the limit now rises with the
+noise, to 2.4 times here, as far as a task can hold that. At 2.2 times, one run in five still recut a bucket. With the usual 256 samples it is unchanged.
 
 **Late-scans waited 21 s for its recut to be planned.** It had a branch for nearly every bucket. We removed the cause, and did not
 profile it.

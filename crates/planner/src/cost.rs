@@ -13,6 +13,7 @@ use reweave_sql::{scanned_table, scans_text};
 
 use crate::aggregate::SHRINKAGE;
 use crate::guess::FILTER_SHARE;
+use crate::window::sharing_a_sort;
 
 /// Nanoseconds of CPU for a row and for each of its bytes. The journal's `time-left.md` says how they were measured.
 #[derive(Clone, Copy)]
@@ -209,7 +210,10 @@ fn kind_of(plan: &LogicalPlan) -> Kind {
             _ => Kind::Map { kept: 1.0 },
         },
         LogicalPlan::Sort(sort) => sort.fetch.map_or(Kind::Sort, |rows| Kind::Limit { rows: rows as f64 }),
-        LogicalPlan::Window(_) => Kind::Sort,
+        LogicalPlan::Window(window) => match sharing_a_sort(window) {
+            Ok((input, _)) if !std::ptr::eq(input, &*window.input) => Kind::Map { kept: 1.0 },
+            _ => Kind::Sort,
+        },
         _ => Kind::Map { kept: 1.0 },
     }
 }

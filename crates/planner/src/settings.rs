@@ -28,8 +28,9 @@ const SCAN_BYTES_PER_TASK_BYTE: u64 = 8;
 /// What a task that writes a table should hold of rows, and what is so little that it is worth a stage to gather more.
 const FILE_BYTES: u64 = 64 * MIB;
 const SMALL_FILE_BYTES: u64 = 8 * MIB;
-/// Five standard deviations are not met once in 65,536 buckets. Sampling errs twice, in the cuts and in the sizes.
-const CHANCE_DEVIATIONS: u64 = 7;
+/// Sampling errs twice, in the cuts and in the sizes. Even so, hardly one bucket in a million is this many standard
+/// deviations of one of those errors too large.
+const CHANCE_DEVIATIONS: u64 = 8;
 /// Reports are logged, and the coordinator holds them until the job ends.
 const INLINE_RESULT_BYTES: u64 = 8 * MIB;
 const INLINE_PART_BYTES: u64 = 64 * KIB;

@@ -104,7 +104,7 @@ fn top_rows(filter: &Expr, window: &Window, schema: &DFSchema) -> Option<(usize,
 }
 
 /// The window's calls, after those of the windows directly below it that the same sort can serve.
-fn sharing_a_sort(plan: &logical_expr::Window) -> Result<(&LogicalPlan, Vec<&LogicalCall>)> {
+pub fn sharing_a_sort(plan: &logical_expr::Window) -> Result<(&LogicalPlan, Vec<&LogicalCall>)> {
     let mut calls: Vec<&LogicalCall> = plan.window_expr.iter().map(call_in).try_collect()?;
     let mut input = &*plan.input;
     while let LogicalPlan::Window(below) = input {
