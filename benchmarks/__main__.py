@@ -26,6 +26,7 @@ BENCHMARKS = [
     losses.faults,
     losses.predictions,
     sickness.sick_workers,
+    sickness.false_alarms,
     losses.stress,
     losses.crowd,
     operators.operators,

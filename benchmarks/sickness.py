@@ -68,3 +68,30 @@ def sick_workers(bench):
         )
     print(f"Calm runs took {calm_runs.every('wall', 1)} s, and reran {calm_runs.every('reruns', 0)} tasks.\n")
     print_table(rows)
+
+
+# What is done to each worker, given its number.
+COMMON_TROUBLES = {
+    "Every link has 40 Mbit/s": lambda run, node, _: run.network.throttle(node, "40mbit"),
+    "Every disk reads 5 MB/s": lambda run, node, _: sickness.SickDisk(node, read_rate=5_000_000),
+    "Every worker has a fifth of a core": lambda run, node, _: sickness.Starvation(node, 0.2),
+    "Every other worker has half a core": lambda run, node, number: number % 2 and sickness.Starvation(node, 0.5),
+}
+
+
+def false_alarms(bench):
+    """The nightly job with troubles that are no single worker's fault. They begin in the second job on a cluster."""
+    rows, everyone = [], [f"w{number + 1}" for number in range(bench.cores)]
+    for name in bench.chosen(COMMON_TROUBLES):
+        if "link" in name and Network.why_unavailable():
+            continue
+        with Run(bench, bench.cores, everyone, fallible_disks="disk" in name, memory="4GiB") as run:
+            calm_s = run.job()["wall"]
+            for number, node in enumerate(run.cluster.workers.values()):
+                run.after(calm_s / 4, COMMON_TROUBLES[name], run, node, number)
+            figures = run.job()
+        suspects = run.events.of("worker_suspected")
+        excluded = {event["worker"]: event["detail"] for event in suspects if event["detail"]}
+        row = {"Trouble": name, "Calm s": calm_s, "Wall s": figures["wall"], "Reruns": figures["reruns"]}
+        rows.append(row | {"Excluded": excluded or "nobody"})
+    print_table(rows)

@@ -24,6 +24,8 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 
 - [The shuffle transport](shuffle-transport.md)
 - [Waiting for a source](waiting-for-a-source.md)
+- [Going round a sick worker](going-round-a-sick-worker.md)
+- [Waiting for a frozen machine](waiting-for-a-frozen-machine.md)
 - [The coordinator at 400,000 tasks](coordinator-at-the-real-size.md)
 - [The real jobs' plans at 40 TB](plans-at-40-tb.md)
 - [What 600 real machines showed](at-scale.md)

@@ -214,6 +214,19 @@ now refused. A trial's script therefore ends with `overwrite_schema`, which asks
 table of `test_jobs_that_write_one_table_commit_one_after_another` starts with both of the jobs' columns in place of one.
 The faults, seeds, limits and checks are unchanged. Somebody else read the change and found it as strict.
 
+## A stall is now waited out for 25 s, not for the grace
+
+[Guarantee 5 changed](going-round-a-sick-worker.md), and so did the tests that stated the old one.
+
+| Change | Why |
+|---|---|
+| `test_a_worker_that_wakes_after_it_was_given_up_does_no_harm` runs with `--wait-out-silence` | It took the first rerun for a sign that the worker had been given up. Without the option, that now comes 20 s earlier. Its steps and assertions are the same |
+| The fault runner's judge takes `slow` and `stuck` as it takes `partitioned` | They are the new reasons for a worker's work to be out of reach. The tests of a 20 s stall still demand no rerun at all |
+| The simulator's oracle excuses stalls of 25 s in all, or a third stall, where it excused 45 s in all | That is the new promise. It is looser than the old one on purpose. The oracle also fails an exclusion that no fault explains |
+| The oracle excuses the only peer with which a sick worker has trouble | Nobody can tell the two ends of one bad link apart. It always did so for a cut |
+| Three transcripts wait 12 s for a cut to be acted on, not 4 s | A cut of 5 s must now have no consequences |
+| Three tests of the worker no longer expect a report to be taken back when the last reader leaves | That was the cause of the repeated reports. One of them now checks that a later reader does not report again |
+
 ## What the bounds leave open
 
 `lag` and `lead` read as many neighbouring rows as their offset. In trap 4, with an offset of 1,000, a task read all

@@ -349,6 +349,15 @@ def test_a_disk_that_hangs_for_20_seconds_reruns_nothing(tmp_path, data, kind):
     assert not events.reruns() and not events.of("worker_suspected")
 
 
+def test_no_worker_is_blamed_for_a_slow_store(tmp_path, data):
+    with Trial(tmp_path, data, s3=True) as trial:
+        trial.start()
+        slow_file = max((data.folder / "scans").iterdir())
+        trial.s3.misbehave(delay_ms=8000, only=slow_file.name)
+        events = trial.finish().events
+    assert events[-1]["time_ms"] - events[0]["time_ms"] > 8000 and not events.of("worker_suspected")
+
+
 @namespaces
 def test_a_cut_between_peers_that_heals_after_5_seconds_reruns_nothing(tmp_path, data):
     with Trial(tmp_path, data, namespaces=True) as trial:

@@ -29,7 +29,7 @@ def give_fallible_disk(node):
     node.prefix = [*node.prefix, "env", f"LD_PRELOAD={_disk_library()[0]}", f"SICK_DISK={node.folder}"]
 
 
-class _SickDisk:
+class SickDisk:
     def __init__(self, node, read_rate=HEALTHY, write_rate=HEALTHY):
         self._rates, self._struck = (Path(f"{node.folder}.{ending}") for ending in ("rates", "struck"))
         self._rates.write_text(f"{read_rate} {write_rate}")
@@ -41,10 +41,11 @@ class _SickDisk:
         self._rates.unlink(missing_ok=True)
 
 
-class _Starvation:
-    """Lets the process run for 2 ms in each 100, as a quota on its CPU would."""
+class Starvation:
+    """Lets the process run for only that share of each 100 ms, as a quota on its CPU would."""
 
-    def __init__(self, node):
+    def __init__(self, node, share):
+        self._share = share
         self._process, self._turns, self._healed = node.process, 0, threading.Event()
         self._thread = threading.Thread(target=self._take_turns, daemon=True)
         self._thread.start()
@@ -52,9 +53,9 @@ class _Starvation:
     def _take_turns(self):
         while self._process.running and not self._healed.is_set():
             self._process.signal(signal.SIGSTOP)
-            self._healed.wait(0.098)
+            self._healed.wait(0.1 * (1 - self._share))
             self._process.signal(signal.SIGCONT)
-            time.sleep(0.002)
+            time.sleep(0.1 * self._share)
             self._turns += 1
 
     def struck(self):
@@ -66,15 +67,15 @@ class _Starvation:
 
 
 def disk_hangs_on_reads(network, node):
-    return _SickDisk(node, read_rate=HUNG)
+    return SickDisk(node, read_rate=HUNG)
 
 
 def disk_hangs_on_writes(network, node):
-    return _SickDisk(node, write_rate=HUNG)
+    return SickDisk(node, write_rate=HUNG)
 
 
 def disk_reads_1_mb_a_second(network, node):
-    return _SickDisk(node, read_rate=1_000_000)
+    return SickDisk(node, read_rate=1_000_000)
 
 
 def link_drops_large_packets(network, node):
@@ -90,7 +91,7 @@ def link_has_8_mbit_a_second(network, node):
 
 
 def cpu_is_2_percent(network, node):
-    return _Starvation(node)
+    return Starvation(node, 0.02)
 
 
 OF_DISKS = [disk_hangs_on_reads, disk_hangs_on_writes, disk_reads_1_mb_a_second]

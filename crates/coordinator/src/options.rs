@@ -35,10 +35,10 @@ pub struct Options {
     /// How long to keep ended jobs, their ids and rows, and output files that no version of their table needs
     #[arg(long, env = "REWEAVE_RETENTION", value_name = "TIME", default_value = "7days", value_parser = parse_duration)]
     pub retention: Duration,
-    /// How long a worker may say nothing before it is declared lost
+    /// How long a worker may say nothing before it is declared lost. A stall is waited out for five ninths of this
     #[arg(long, env = "REWEAVE_GRACE", value_name = "TIME", default_value = "45s", value_parser = parse_duration)]
     pub grace: Duration,
-    /// Redo none of a silent machine's work until the grace ends, in case it is only frozen
+    /// Redo none of a stalled or silent worker's work until the grace ends, whatever the wait costs
     #[arg(long, env = "REWEAVE_WAIT_OUT_SILENCE", value_parser = FalseyValueParser::new())]
     pub wait_out_silence: bool,
     /// Hold the first job for a few seconds until this many workers have joined, so that it is planned for them all

@@ -96,7 +96,7 @@ impl Scheduler {
         }
     }
 
-    /// Reruns and twins must mind where they go, so only first attempts come here.
+    /// Reruns must mind where they go, so only first attempts come here.
     fn next_in_lane(&self, room: Room) -> Option<(Ticket, WorkerId)> {
         let is_plain = |task: TaskId| self.is_small(task.job) && !self.is_suspect(task);
         let is_first = |task: TaskId| self.task(task).runs == 0 && self.task(task).runners.is_empty();

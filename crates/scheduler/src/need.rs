@@ -49,9 +49,9 @@ impl Scheduler {
         self.set_hungry(id, must_run && !computing);
 
         let blocker = if must_run { self.blocker(id) } else { None };
-        // A twin for a slow attempt is a luxury, for which no input is recomputed.
-        let deserves_twin = blocker.is_none() && hopeful.iter().any(|attempt| attempt.slow);
-        let wants_another = must_run && (!computing || deserves_twin);
+        // A speculative attempt is a luxury, for which no input is recomputed.
+        let is_speculative = blocker.is_none() && hopeful.iter().any(|attempt| attempt.slow);
+        let wants_another = must_run && (!computing || is_speculative);
         for &attempt in &attempts {
             // One that has started may finish although its last reader has: the next stage often reads the same input.
             if is_missing && attempt.has_started() {
@@ -71,7 +71,7 @@ impl Scheduler {
         let urgency = if !must_run || self.retries.get(&id).is_some_and(|&due| self.now < due) {
             None
         } else if !hopeful.is_empty() {
-            (deserves_twin && attempts.len() == 1).then_some(Urgency::Spare)
+            (is_speculative && attempts.len() == 1).then_some(Urgency::Spare)
         } else if self.stage(id).has_readers {
             Some(Urgency::Blocking)
         } else if attempts.is_empty() && self.task(id).holders.is_empty() {
