@@ -10,6 +10,8 @@ use crate::integers::{Cursor, put};
 
 const HEADER_BYTES: usize = 8;
 pub const MAX_ROWS: usize = 8192;
+/// What the rows of a block may take in memory, unless it has only one.
+pub const MAX_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a shuffle block is corrupt")]

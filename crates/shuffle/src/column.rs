@@ -1,12 +1,14 @@
 //! One column of a block. Every Arrow type is stored as integers or as strings.
 //!
-//! A column is a list of flags for its valid rows, then the valid values alone. What lies under a NULL is never
-//! written, since it is arbitrary and would spoil the digest.
+//! A column says where its stretches of valid rows are, and then has the valid values alone. What lies under a NULL is
+//! never written, since it is arbitrary and would spoil the digest.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayData, ArrayRef, AsArray, BinaryArray, Decimal128Array, make_array};
+use arrow::array::{
+    Array, ArrayData, ArrayRef, AsArray, BinaryArray, BooleanBufferBuilder, Decimal128Array, make_array,
+};
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{ArrowNativeType, DataType, IntervalUnit};
@@ -14,13 +16,9 @@ use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
 use arrow::util::bit_iterator::BitSliceIterator;
 
-use crate::Corrupt;
 use crate::integers::{Cursor, pack, put};
-
-/// Below this, LZ4 finds too little to pay for its set-up.
-const WORTH_COMPRESSING: usize = 256;
-/// LZ4 cannot expand by more, so a larger claim is corruption and must not be allocated.
-const MOST_EXPANSION: usize = 256;
+use crate::scales::Scaling;
+use crate::{Corrupt, strings};
 
 /// The type that a column is cast to for storage. `None` is for types that go as Arrow's row encoding.
 fn stored_type(data_type: &DataType) -> Option<DataType> {
@@ -53,7 +51,7 @@ pub enum Values {
 pub struct Column {
     pub values: Values,
     pub nulls: Option<NullBuffer>,
-    is_timestamp: bool,
+    scaling: Option<Scaling>,
 }
 
 impl Column {
@@ -78,12 +76,12 @@ impl Column {
             None => Values::Strings(stored.as_binary().clone()),
         };
         let nulls = stored.nulls().filter(|nulls| nulls.null_count() > 0).cloned();
-        Ok(Self { values, nulls, is_timestamp: matches!(stored.data_type(), DataType::Timestamp(..)) })
+        Ok(Self { values, nulls, scaling: Scaling::of(stored.data_type()) })
     }
 
     /// Appends the given rows to a block.
     pub fn encode(&self, rows: Range<usize>, scratch: &mut Scratch, out: &mut Vec<u8>) {
-        let Scratch { integers, stretches, text } = scratch;
+        let Scratch { integers, stretches, for_strings } = scratch;
         stretches.clear();
         match &self.nulls {
             None => stretches.push(rows.clone()),
@@ -92,12 +90,17 @@ impl Column {
                 stretches.extend(valid.map(|(start, end)| rows.start + start..rows.start + end));
             }
         }
-        let null_count = rows.len() - stretches.iter().map(Range::len).sum::<usize>();
-        put(out, null_count);
-        if null_count > 0 {
-            integers.clear();
-            integers.resize(rows.len(), 0);
-            stretches.iter().for_each(|valid| integers[valid.start - rows.start..valid.end - rows.start].fill(1));
+        // The lengths of the stretches, NULL and valid in turn. Rows that are all valid need none.
+        integers.clear();
+        if stretches.first() != Some(&rows) {
+            let mut end = rows.start;
+            for valid in stretches.iter() {
+                integers.extend([valid.start - std::mem::replace(&mut end, valid.end), valid.len()].map(|n| n as i64));
+            }
+            integers.push((rows.end - end) as i64);
+        }
+        put(out, integers.len());
+        if !integers.is_empty() {
             pack(out, integers);
         }
 
@@ -105,35 +108,24 @@ impl Column {
             Values::Int8(values) => pack(out, widen(integers, stretches, values, i64::from)),
             Values::Int16(values) => pack(out, widen(integers, stretches, values, i64::from)),
             Values::Int32(values) => pack(out, widen(integers, stretches, values, i64::from)),
-            Values::Int64(values) => {
-                let values = widen(integers, stretches, values, i64::from);
-                if self.is_timestamp {
-                    put(out, drop_thousands(values));
+            Values::Int64(values) => match (self.scaling, &stretches[..]) {
+                (None, [valid]) => pack(out, &values[valid.clone()]),
+                (scaling, _) => {
+                    let values = widen(integers, stretches, values, i64::from);
+                    scaling.inspect(|scaling| out.push(scaling.shrink(values)));
+                    pack(out, values);
                 }
-                pack(out, values);
-            }
+            },
             Values::Int128(values) => {
                 // The low half is signed, so that the high half is zero for small values of either sign.
                 pack(out, widen(integers, stretches, values, |value| value as i64));
                 let high = |value: i128| (value.wrapping_sub(i128::from(value as i64)) >> 64) as i64;
                 pack(out, widen(integers, stretches, values, high));
             }
-            Values::Strings(strings) => {
-                let offsets = strings.value_offsets();
-                integers.clear();
-                text.clear();
-                for valid in stretches {
-                    integers.extend(valid.clone().map(|row| i64::from(offsets[row + 1] - offsets[row])));
-                    text.extend_from_slice(
-                        &strings.values()[offsets[valid.start] as usize..offsets[valid.end] as usize],
-                    );
-                }
-                pack(out, integers);
-                let compressed = (text.len() >= WORTH_COMPRESSING).then(|| lz4_flex::compress(text));
-                // The reader knows the length of the text, so any other length means "compressed".
-                let stored = compressed.as_ref().filter(|compressed| compressed.len() < text.len()).unwrap_or(text);
-                put(out, stored.len());
-                out.extend_from_slice(stored);
+            Values::Strings(values) => {
+                let mut valid = Vec::with_capacity(rows.len());
+                stretches.iter().for_each(|rows| valid.extend(rows.clone().map(|row| values.value(row))));
+                strings::encode(&valid, for_strings, out);
             }
         }
     }
@@ -145,7 +137,7 @@ pub struct Scratch {
     integers: Vec<i64>,
     /// Of valid rows.
     stretches: Vec<Range<usize>>,
-    text: Vec<u8>,
+    for_strings: strings::Scratch,
 }
 
 fn widen<'a, T: Copy>(
@@ -159,20 +151,6 @@ fn widen<'a, T: Copy>(
     into
 }
 
-/// Timestamps are counted in nanoseconds but seldom measured in them. Divides by 1000 to the returned power.
-fn drop_thousands(values: &mut [i64]) -> u8 {
-    fn divide<const BY: i64>(values: &mut [i64]) -> bool {
-        let exact = values.iter().all(|value| value % BY == 0);
-        if exact {
-            values.iter_mut().for_each(|value| *value /= BY);
-        }
-        exact
-    }
-    let divisions =
-        [(3, divide::<1_000_000_000> as fn(&mut [i64]) -> bool), (2, divide::<1_000_000>), (1, divide::<1000>)];
-    divisions.iter().find(|(_, divide)| divide(values)).map_or(0, |(power, _)| *power)
-}
-
 fn row_converter(data_type: &DataType) -> Result<RowConverter, ArrowError> {
     RowConverter::new(vec![SortField::new(data_type.clone())])
 }
@@ -184,12 +162,13 @@ pub struct ColumnDecoder {
     /// An unwanted column is stepped over.
     wanted: bool,
     rows: usize,
-    /// Empty until there is a NULL, and then filled only up to the last block that had one.
-    valid: Vec<i64>,
+    /// The stretches of NULLs among those rows, in order.
+    gaps: Vec<Range<usize>>,
     /// For the valid rows: their values, low halves or lengths.
     integers: Vec<i64>,
     high_halves: Vec<i64>,
     text: Vec<u8>,
+    for_strings: strings::Scratch,
 }
 
 impl ColumnDecoder {
@@ -199,10 +178,11 @@ impl ColumnDecoder {
             stored: stored_type(data_type).unwrap_or(DataType::Binary),
             wanted,
             rows: 0,
-            valid: Vec::new(),
+            gaps: Vec::new(),
             integers: Vec::new(),
             high_halves: Vec::new(),
             text: Vec::new(),
+            for_strings: strings::Scratch::default(),
         }
     }
 
@@ -212,49 +192,56 @@ impl ColumnDecoder {
 
     pub fn decode(&mut self, rows: usize, block: &mut Cursor) -> Result<(), Corrupt> {
         let wanted = self.wanted;
-        let count = rows.checked_sub(block.take()?).ok_or(Corrupt)?;
-        if count < rows {
-            self.valid.resize(self.rows, 1);
-            block.unpack(rows, wanted.then_some(&mut self.valid))?;
+        let count = self.decode_gaps(rows, block)?;
+        if let DataType::Utf8 | DataType::Binary = self.stored {
+            let out = wanted.then_some((&mut self.integers, &mut self.text));
+            return strings::decode(count, block, &mut self.for_strings, out);
         }
-        self.rows += if wanted { rows } else { 0 };
-
-        let start = self.integers.len();
-        let thousands = if matches!(self.stored, DataType::Timestamp(..)) { block.take::<u8>()? } else { 0 };
+        let (start, scaling) = (self.integers.len(), Scaling::of(&self.stored));
+        let scale = if scaling.is_some() { block.take()? } else { 0 };
         block.unpack(count, wanted.then_some(&mut self.integers))?;
-        let added = &mut self.integers[start..];
-        match self.stored {
-            DataType::Timestamp(..) if thousands > 0 => {
-                let factor = 1000i64.wrapping_pow(thousands.into());
-                added.iter_mut().for_each(|value| *value = value.wrapping_mul(factor));
-            }
-            DataType::Decimal128(..) => block.unpack(count, wanted.then_some(&mut self.high_halves))?,
-            DataType::Utf8 | DataType::Binary => {
-                let stored = block.take()?;
-                let length = added.iter().fold(0usize, |sum, &length| sum.saturating_add(length as usize));
-                if wanted {
-                    append_text(&mut self.text, stored, length)?;
-                }
-            }
-            _ => {}
+        if let DataType::Decimal128(..) = self.stored {
+            block.unpack(count, wanted.then_some(&mut self.high_halves))?;
         }
-        Ok(())
+        scaling.map_or(Ok(()), |scaling| scaling.restore(scale, &mut self.integers[start..]))
+    }
+
+    /// Notes where the block's NULLs are, and returns how many of its rows are valid.
+    fn decode_gaps(&mut self, rows: usize, block: &mut Cursor) -> Result<usize, Corrupt> {
+        let (stretches, start) = (block.take::<usize>()?, self.integers.len());
+        if stretches > rows + 2 {
+            return Err(Corrupt);
+        }
+        if stretches > 0 {
+            block.unpack(stretches, Some(&mut self.integers))?;
+        }
+        let (mut passed, mut valid) = (0, rows);
+        for (index, length) in self.integers.drain(start..).enumerate() {
+            let length = usize::try_from(length).ok().filter(|length| passed + length <= rows).ok_or(Corrupt)?;
+            if index % 2 == 0 && length > 0 {
+                self.gaps.extend(self.wanted.then_some(self.rows + passed..self.rows + passed + length));
+                valid -= length;
+            }
+            passed += length;
+        }
+        self.rows += if self.wanted { rows } else { 0 };
+        Ok(valid)
     }
 
     /// Returns the rows decoded since the last call.
     pub fn finish(&mut self) -> Result<ArrayRef, ArrowError> {
         let rows = std::mem::take(&mut self.rows);
-        let nulls = (!self.valid.is_empty()).then(|| {
-            self.valid.resize(rows, 1);
-            NullBuffer::new(arrow::buffer::BooleanBuffer::collect_bool(rows, |row| self.valid[row] != 0))
+        let nulls = (!self.gaps.is_empty()).then(|| {
+            let mut valid = BooleanBufferBuilder::new(rows);
+            valid.append_n(rows, true);
+            self.gaps.iter().cloned().flatten().for_each(|row| valid.set_bit(row, false));
+            NullBuffer::new(valid.finish())
         });
-        if let Some(nulls) = &nulls {
-            leave_gaps(&mut self.integers, nulls)?;
-            if matches!(self.stored, DataType::Decimal128(..)) {
-                leave_gaps(&mut self.high_halves, nulls)?;
-            }
+        leave_gaps(&mut self.integers, &self.gaps, rows);
+        if let DataType::Decimal128(..) = self.stored {
+            leave_gaps(&mut self.high_halves, &self.gaps, rows);
         }
-        self.valid.clear();
+        self.gaps.clear();
 
         let integers = self.integers.drain(..);
         let fixed = |values: Buffer| {
@@ -265,7 +252,7 @@ impl ColumnDecoder {
             Some(1) => fixed(Buffer::from_vec(integers.map(|value| value as i8).collect()))?,
             Some(2) => fixed(Buffer::from_vec(integers.map(|value| value as i16).collect()))?,
             Some(4) => fixed(Buffer::from_vec(integers.map(|value| value as i32).collect()))?,
-            Some(8) => fixed(Buffer::from_vec(integers.collect()))?,
+            Some(8) => fixed(Buffer::from_vec(integers.as_slice().to_vec()))?,
             Some(_) => {
                 let whole = |(low, high): (i64, i64)| (i128::from(high) << 64).wrapping_add(low.into());
                 let values = integers.zip(self.high_halves.drain(..)).map(whole).collect();
@@ -292,36 +279,17 @@ impl ColumnDecoder {
     }
 }
 
-fn append_text(text: &mut Vec<u8>, stored: &[u8], length: usize) -> Result<(), Corrupt> {
-    if stored.len() == length {
-        text.extend_from_slice(stored);
-        return Ok(());
-    }
-    if length > stored.len() * MOST_EXPANSION {
-        return Err(Corrupt);
-    }
-    let start = text.len();
-    text.resize(start + length, 0);
-    match lz4_flex::decompress_into(stored, &mut text[start..]) {
-        Ok(written) if written == length => Ok(()),
-        _ => Err(Corrupt),
-    }
-}
-
 /// Moves the values of the valid rows to those rows' places, with zeros between.
-fn leave_gaps(values: &mut Vec<i64>, nulls: &NullBuffer) -> Result<(), Corrupt> {
-    if values.len() != nulls.len() - nulls.null_count() {
-        return Err(Corrupt);
+fn leave_gaps(values: &mut Vec<i64>, gaps: &[Range<usize>], rows: usize) {
+    let (mut unmoved, mut end) = (values.len(), rows);
+    values.resize(rows, 0);
+    for gap in gaps.iter().rev() {
+        let after = end - gap.end;
+        values.copy_within(unmoved - after..unmoved, gap.end);
+        values[gap.clone()].fill(0);
+        (unmoved, end) = (unmoved - after, gap.start);
     }
-    let mut spread = vec![0; nulls.len()];
-    let mut rest = values.as_slice();
-    for (start, end) in nulls.valid_slices() {
-        let (run, after) = rest.split_at(end - start);
-        spread[start..end].copy_from_slice(run);
-        rest = after;
-    }
-    *values = spread;
-    Ok(())
+    assert_eq!(unmoved, end, "each row is a value or in a gap");
 }
 
 /// A NULL of such a type is stored in a byte but decoded to its whole width, so a block's size tells nothing.

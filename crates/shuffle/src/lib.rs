@@ -22,6 +22,8 @@ mod integers;
 mod output;
 mod reader;
 mod routing;
+mod scales;
+mod strings;
 #[cfg(test)]
 mod tests;
 mod writer;

@@ -90,6 +90,44 @@ fn every_type_comes_back_as_it_went_in() {
     }
 }
 
+/// Each column takes a few bits a row, and its last rows are ones that do not fit the encoding of the others.
+#[test]
+fn decimal_floats_and_similar_strings_are_small_and_come_back_exactly() {
+    let rows = || 0..16 * 500;
+    let odd_floats = [-0.0, f64::NAN, f64::INFINITY, 0.1 + 0.2, 1e300, f64::MIN_POSITIVE];
+    let floats = rows().map(|row| f64::from(row % 200 - 100) / 100.0).chain(odd_floats);
+    let odd_texts = ["", "é", "SC-", "SC-4é", &"long".repeat(99), "SORTED"].map(String::from);
+    let few = rows().map(|row| ["RECEIVED", "SORTED", ""][row as usize * 7 / 5 % 3].into()).chain(odd_texts.clone());
+    let prefixed = rows().map(|row| format!("SC-400-0{:02x}", row % 256)).chain(odd_texts);
+    let columns: [(ArrayRef, usize); 3] = [
+        (Arc::new(Float64Array::from_iter_values(floats)), 10),
+        (Arc::new(StringArray::from_iter_values(few)), 4),
+        (Arc::new(StringArray::from_iter_values(prefixed)), 18),
+    ];
+    for (column, bits) in columns {
+        let batch = batch_of(vec![column]);
+        for run_bytes in [1, u64::MAX] {
+            let blocks = write(&batch, &by(&[], &[], Spread::Even(1)), run_bytes).blocks(0..1);
+            assert!(run_bytes > 1 || blocks.len() * 8 < bits * batch.num_rows(), "{} bytes", blocks.len());
+            assert_eq!(read(blocks, &batch, 0..u64::MAX).unwrap(), batch);
+        }
+    }
+}
+
+#[test]
+fn many_buckets_have_their_rows_in_the_order_written() {
+    let (batch, routing) = (every_type(60_000), by(&[0], &[], Spread::Even(3001)));
+    let bucket_of_row: Vec<_> = routing.hashes(&batch).unwrap().map(|hash| (u64::from(hash) * 3001) >> 32).collect();
+    let written = write(&batch, &routing, 8 << 20);
+    for bucket in (0..3001).step_by(250) {
+        let is_own: BooleanArray = bucket_of_row.iter().map(|&own| own == u64::from(bucket)).collect();
+        let expected = arrow::compute::filter_record_batch(&batch, &is_own).unwrap();
+        assert_eq!(read(written.blocks(bucket..bucket + 1), &batch, 0..u64::MAX).unwrap(), expected);
+    }
+    let is_in_its_bucket = |sample: &Sample| u64::from(sample.bucket) == (u64::from(sample.point.hash) * 3001) >> 32;
+    assert!(written.census.samples.iter().all(is_in_its_bucket));
+}
+
 #[test]
 fn what_lies_under_a_null_does_not_change_the_digest() {
     let digest = |hidden| {
@@ -199,7 +237,7 @@ fn the_census_weighs_bytes_and_names_the_hot_key() {
 
 #[test]
 fn damage_is_always_noticed_and_never_panics() {
-    let batch = every_type(1200).project(&[0, 2, 4, 6, 12, 13]).unwrap();
+    let batch = every_type(1200).project(&[0, 2, 4, 5, 6, 12, 13]).unwrap();
     let blocks = write(&batch, &by(&[0], &[], Spread::Even(8)), 20_000).blocks(0..8);
     assert_eq!((verify(&blocks), whole_blocks(&blocks)), (Ok(()), blocks.len()));
     assert_eq!(verify(&blocks[..blocks.len() - 1]), Err(Corrupt));

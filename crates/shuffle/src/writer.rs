@@ -14,12 +14,11 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::column::{Column, Scratch, Values, has_fixed_size, typical_width};
-use crate::grouping::group_by_bucket;
+use crate::grouping::{Group, RunBuffer};
 use crate::output::{Index, Run};
 use crate::routing::{Router, mix};
 use crate::{Point, Routing, block};
 
-const MAX_BLOCK_BYTES: u64 = 1 << 20;
 /// Encoded blocks go to the file while they are still in the processor's cache.
 const WRITE_BYTES: usize = 256 << 10;
 /// Or the census of wide rows would be as large as they are. Rows that agree in this much are never cut apart.
@@ -87,9 +86,7 @@ pub struct Writer<'a, W> {
     sample_bytes: u64,
     until_sample: u64,
     first_row: u64,
-    buffered: Vec<RecordBatch>,
-    /// Of each buffered row.
-    buckets: Vec<u16>,
+    buffer: RunBuffer,
     buffered_bytes: u64,
     written: u64,
     index: Index,
@@ -109,8 +106,7 @@ impl<'a, W: Write> Writer<'a, W> {
             sample_bytes,
             until_sample: mix(seed) % sample_bytes,
             first_row: mix(!seed),
-            buffered: Vec::new(),
-            buckets: Vec::new(),
+            buffer: RunBuffer::new(routing.buckets(), run_bytes),
             buffered_bytes: 0,
             written: 0,
             index: Index::default(),
@@ -121,14 +117,15 @@ impl<'a, W: Write> Writer<'a, W> {
 
     pub fn write(&mut self, batch: RecordBatch) -> Result<(), ArrowError> {
         let first_row = self.first_row.wrapping_add(self.census.rows);
-        self.router.route(&batch, first_row, &mut self.buckets)?;
+        self.router.route(&batch, first_row, &mut self.buffer.buckets)?;
         self.census.rows += batch.num_rows() as u64;
         // Grouping takes some memory for each row, even for a row with no columns.
-        self.buffered_bytes += batch.num_rows() as u64 * 8;
+        let mut bytes = batch.num_rows() as u64 * 8;
         for column in batch.columns() {
-            self.buffered_bytes += column.to_data().get_slice_memory_size()? as u64;
+            bytes += column.to_data().get_slice_memory_size()? as u64;
         }
-        self.buffered.push(batch);
+        self.buffer.push(batch, bytes)?;
+        self.buffered_bytes += bytes;
         if self.buffered_bytes >= self.run_bytes { self.write_run() } else { Ok(()) }
     }
 
@@ -144,43 +141,40 @@ impl<'a, W: Write> Writer<'a, W> {
     }
 
     fn write_run(&mut self) -> Result<(), ArrowError> {
-        if self.buckets.is_empty() {
-            self.buffered.clear();
-            return Ok(());
-        }
-        let routing = self.router.routing;
-        let (batch, ends) = group_by_bucket(std::mem::take(&mut self.buffered), &self.buckets, routing.buckets())?;
-        self.buckets.clear();
         self.buffered_bytes = 0;
-        let columns = batch.columns().iter().map(Column::new).collect::<Result<Vec<_>, _>>()?;
-        let sizes = RowSizes::new(&batch, &columns);
-
         let (run_start, mut bucket_ends) = (self.written, Vec::new());
-        let (mut encoded, mut scratch, mut start) = (Vec::new(), Scratch::default(), 0);
-        for (bucket, end) in ends.iter().map(|&end| end as usize).enumerate() {
-            if start == end {
-                continue;
-            }
-            while start < end {
-                let block_end = sizes.block_end(start..end.min(start + block::MAX_ROWS));
-                let hash = block::encode(bucket as u32, &columns, start..block_end, &mut scratch, &mut encoded);
-                self.index.blocks_hash = mix(self.index.blocks_hash ^ hash);
-                start = block_end;
-                if encoded.len() >= WRITE_BYTES {
-                    self.append(&mut encoded)?;
+        let (mut encoded, mut scratch) = (Vec::new(), Scratch::default());
+        for group in self.buffer.drain()? {
+            let group = group?;
+            let columns = group.rows.columns().iter().map(Column::new).collect::<Result<Vec<_>, _>>()?;
+            let (sizes, mut start) = (RowSizes::new(&group.rows, &columns), 0);
+            for (end, bucket) in group.ends.iter().map(|&end| end as usize).zip(group.first_bucket..) {
+                if start == end {
+                    continue;
                 }
+                while start < end {
+                    let block_end = sizes.block_end(start..end.min(start + block::MAX_ROWS));
+                    let hash = block::encode(bucket as u32, &columns, start..block_end, &mut scratch, &mut encoded);
+                    self.index.blocks_hash = mix(self.index.blocks_hash ^ hash);
+                    start = block_end;
+                    if encoded.len() >= WRITE_BYTES {
+                        self.append(&mut encoded)?;
+                    }
+                }
+                let end = u32::try_from(self.written + encoded.len() as u64 - run_start);
+                let end = end.map_err(|_| ArrowError::MemoryError("a batch of rows is over 4 GiB".into()))?;
+                bucket_ends.push((bucket, end));
             }
-            let end = u32::try_from(self.written + encoded.len() as u64 - run_start);
-            bucket_ends
-                .push((bucket, end.map_err(|_| ArrowError::MemoryError("a batch of rows is over 4 GiB".into()))?));
+            self.sample(&group, &sizes)?;
         }
         self.append(&mut encoded)?;
-        self.index.runs.push(Run::new(run_start, &bucket_ends));
-        self.sample(&batch, &sizes, &ends)
+        self.index.runs.extend((!bucket_ends.is_empty()).then(|| Run::new(run_start, &bucket_ends)));
+        Ok(())
     }
 
     /// Picks the rows that fall on the stride. They are in bucket order, so each bucket gets its due.
-    fn sample(&mut self, batch: &RecordBatch, sizes: &RowSizes, bucket_ends: &[u32]) -> Result<(), ArrowError> {
+    fn sample(&mut self, group: &Group, sizes: &RowSizes) -> Result<(), ArrowError> {
+        let batch = &group.rows;
         let (total, mut sampled) = (sizes.before(batch.num_rows()), Vec::new());
         while self.until_sample < total {
             let row = sizes.row_at(self.until_sample);
@@ -205,7 +199,7 @@ impl<'a, W: Write> Writer<'a, W> {
                 let name = || (0, values().chars().take(MAX_NAME_CHARS).collect());
                 self.sampled_keys.entry(point.hash).or_insert_with(name).0 += 1;
             }
-            let bucket = bucket_ends.partition_point(|&end| end as usize <= row) as u16;
+            let bucket = (group.first_bucket + group.ends.partition_point(|&end| end as usize <= row)) as u16;
             let rows = bytes / (sizes.before(row + 1) - sizes.before(row)) as f32;
             self.census.samples.push(Sample { bucket, point, bytes, rows });
         }
@@ -267,7 +261,7 @@ impl RowSizes {
 
     /// Where a block of some of `rows` must end to keep to its size. It has at least one.
     fn block_end(&self, rows: Range<usize>) -> usize {
-        let limit = self.before(rows.start) + MAX_BLOCK_BYTES;
+        let limit = self.before(rows.start) + block::MAX_BYTES as u64;
         if self.before(rows.end) <= limit { rows.end } else { self.row_at(limit).max(rows.start + 1) }
     }
 }

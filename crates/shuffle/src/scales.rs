@@ -1,0 +1,80 @@
+//! Turns timestamps and floats into small integers, where that loses nothing.
+//!
+//! Timestamps are counted in nanoseconds but seldom measured in them, and most floats were decimals of a few digits
+//! before they were parsed (as in ALP: Afroozeh, Kuffó and Boncz, 2023). A block stores the *scale* that its values
+//! share in one byte, and scale 0 leaves them as they are.
+
+use arrow::datatypes::DataType;
+
+use crate::Corrupt;
+
+/// By scale, from 1.
+const POWERS_OF_TEN: [f64; 10] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9];
+/// Adding this to a float below 2^51 leaves the nearest integer in its low bits.
+const ROUNDER: f64 = (3u64 << 51) as f64;
+
+#[derive(Clone, Copy)]
+pub enum Scaling {
+    /// Divides by 1000 to the power of the scale.
+    Thousands,
+    /// Multiplies the floats whose bits the values are by a power of ten.
+    Decimals,
+}
+
+impl Scaling {
+    pub fn of(stored: &DataType) -> Option<Self> {
+        match stored {
+            DataType::Timestamp(..) => Some(Self::Thousands),
+            DataType::Float64 => Some(Self::Decimals),
+            _ => None,
+        }
+    }
+
+    /// Returns the scale.
+    pub fn shrink(self, values: &mut [i64]) -> u8 {
+        match self {
+            Self::Thousands => {
+                let divisions = [divide::<1_000_000_000>, divide::<1_000_000>, divide::<1000>];
+                divisions.iter().position(|divide| divide(values)).map_or(0, |index| 3 - index as u8)
+            }
+            Self::Decimals => {
+                let fits = |power| values.iter().all(|&bits| to_float(to_decimal(bits, power), power) == bits);
+                let Some(index) = POWERS_OF_TEN.into_iter().position(fits) else { return 0 };
+                values.iter_mut().for_each(|value| *value = to_decimal(*value, POWERS_OF_TEN[index]));
+                1 + index as u8
+            }
+        }
+    }
+
+    pub fn restore(self, scale: u8, values: &mut [i64]) -> Result<(), Corrupt> {
+        match self {
+            _ if scale == 0 => {}
+            Self::Thousands => {
+                let factor = 1000i64.wrapping_pow(scale.into());
+                values.iter_mut().for_each(|value| *value = value.wrapping_mul(factor));
+            }
+            Self::Decimals => {
+                let power = *POWERS_OF_TEN.get(usize::from(scale) - 1).ok_or(Corrupt)?;
+                values.iter_mut().for_each(|value| *value = to_float(*value, power));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn divide<const BY: i64>(values: &mut [i64]) -> bool {
+    let is_exact = values.iter().all(|value| value % BY == 0);
+    if is_exact {
+        values.iter_mut().for_each(|value| *value /= BY);
+    }
+    is_exact
+}
+
+/// It gives nonsense for a float that is too large or not a number, which then fails to come back the same.
+fn to_decimal(bits: i64, power: f64) -> i64 {
+    (f64::from_bits(bits as u64) * power + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits()) as i64
+}
+
+fn to_float(decimal: i64, power: f64) -> i64 {
+    (decimal as f64 / power).to_bits() as i64
+}
