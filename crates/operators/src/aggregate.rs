@@ -1,4 +1,4 @@
-//! Groups rows by key, with DataFusion's tables of keys and its accumulators.
+//! Groups rows by key, with DataFusion's accumulators and, for most types, its tables of keys.
 //!
 //! It differs from DataFusion's operator in two ways. Each call is fed values or states by itself, which lets
 //! DISTINCT and plain aggregates share one pass. And a partial aggregate flushes at a size that is in the plan, and
@@ -8,14 +8,14 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
-use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
-use datafusion::physical_plan::aggregates::order::GroupOrdering;
+use datafusion::physical_plan::aggregates::group_values::GroupValues;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::appetite::fixed_bytes;
 use crate::batches::{BATCH_ROWS, Batches, Pace, bytes_of};
 use crate::memory::Memory;
+use crate::packed_keys::group_table;
 use crate::selection::Selection;
 use crate::{Function, fuse};
 
@@ -90,7 +90,7 @@ struct Groups<'a> {
 impl<'a> Groups<'a> {
     fn new(plan: &'a Aggregate, input: &SchemaRef) -> Result<Self> {
         let key_schema = input.project(&plan.keys)?.into();
-        let keys = (!plan.keys.is_empty()).then(|| new_group_values(key_schema, &GroupOrdering::None)).transpose()?;
+        let keys = (!plan.keys.is_empty()).then(|| group_table(key_schema)).transpose()?;
         let accumulator = |Call { function, .. }: &Call| match keys {
             Some(_) => function.accumulators()?(),
             None => function.sparse_accumulators()?(),

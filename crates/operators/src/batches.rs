@@ -10,7 +10,7 @@ use std::iter;
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, OffsetSizeTrait, RecordBatch, new_empty_array};
-use arrow::compute::concat;
+use arrow::compute::{concat, concat_batches};
 use arrow::datatypes::DataType;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::physical_expr::{PhysicalExprRef, expressions::Literal};
@@ -90,13 +90,36 @@ pub(crate) fn at_most(most_rows: usize, mut input: Batches) -> Batches {
         Some(batch.map(|mut batch| {
             while batch.num_rows() > most_rows || batch.num_rows() > 1 && bytes_of(&batch) > BATCH_BYTES {
                 let rows = batch.num_rows();
-                let kept = if rows > most_rows { most_rows } else { rows / 2 };
+                // Slicing counts NULLs, so taking one batch at a time off a long one would cost the square of its length.
+                let kept = if rows > most_rows { (rows / 2).next_multiple_of(most_rows) } else { rows / 2 };
                 waiting.push(batch.slice(kept, rows - kept));
                 batch = batch.slice(0, kept);
             }
             batch
         }))
     }))
+}
+
+/// The same rows in another order: small batches wait until they add up to a larger one, and others pass them.
+pub(crate) fn without_small_batches(input: Batches) -> Batches {
+    let mut input = input.fuse();
+    let (mut waiting, mut rows, mut bytes) = (Vec::new(), 0, 0);
+    let mut next = move || {
+        while rows < BATCH_ROWS / 2
+            && bytes < BATCH_BYTES / 2
+            && let Some(batch) = input.next().transpose()?
+        {
+            if batch.num_rows() >= BATCH_ROWS / 8 || bytes_of(&batch) >= BATCH_BYTES / 8 {
+                return Ok(Some(batch));
+            }
+            (rows, bytes) = (rows + batch.num_rows(), bytes + bytes_of(&batch));
+            waiting.push(batch);
+        }
+        let small = std::mem::take(&mut waiting);
+        (rows, bytes) = (0, 0);
+        Ok(small.first().map(|first| concat_batches(first.schema_ref(), &small)).transpose()?)
+    };
+    Box::new(iter::from_fn(move || next().transpose()))
 }
 
 /// How many rows a batch may have, if they are drawn from these in any way and with any repeats.

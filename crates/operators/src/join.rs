@@ -1,4 +1,5 @@
-//! Joins two inputs with DataFusion's hash join, or its nested loop if there are no keys.
+//! Joins two inputs with DataFusion's hash join, or its nested loop if there are no keys, unless our
+//! [own](crate::packed_join) can.
 //!
 //! Any row may be repeated to fill a batch, so a batch has only as many rows as the widest allows. DataFusion takes that
 //! number once for each partition of the side that it streams. So that side is read in *gears*, which are partitions
@@ -22,10 +23,13 @@ use crate::batches::{
     BATCH_ROWS, Batches, WORST_BATCH_BYTES, at_most, bytes_of, later, rows_for_constants, rows_that_fit, widest_row,
 };
 use crate::expression::{column, narrow, schema_of};
-use crate::memory::Memory;
+use crate::memory::{Memory, collect};
+use crate::packed_join::PackedJoin;
+use crate::packed_keys::packed_table;
 use crate::selection::Selection;
 use crate::streams::{as_plan, execute};
 
+const HELD: &str = "the smaller side of a join";
 const GEAR_RATIO: usize = 8;
 /// Enough that the last has batches of one row, from 8,192.
 const GEARS: usize = BATCH_ROWS.ilog(GEAR_RATIO) as usize + 2;
@@ -104,8 +108,18 @@ impl Join {
         output: Selection,
         memory: Memory,
     ) -> Result<Batches> {
-        // DataFusion builds on its left.
         let (build, probe) = (self.build, 1 - self.build);
+        let key_types =
+            |side: usize| schema_of(self.keys[side].iter().map(|&key| schemas[side].field(key).data_type()));
+        if PackedJoin::supports(self)
+            && key_types(build) == key_types(probe)
+            && let Some(table) = packed_table(&key_types(build))
+        {
+            let held = collect(&mut inputs[build], &schemas[build], memory, HELD)?;
+            return Ok(PackedJoin::new(self, table, held, output)?.stream(inputs.swap_remove(probe)));
+        }
+
+        // DataFusion builds on its left.
         let filter = self.condition.as_ref().map(|condition| self.filter(condition, schemas)).transpose()?;
         let most_rows = rows_for_constants(filter.iter().map(JoinFilter::expression));
         // The NULLs that pad a row are in neither input, and take the whole width of their types.
@@ -211,6 +225,6 @@ fn within(memory: Memory, input: &mut Batches) -> impl Iterator<Item = Result<Re
     let mut bytes = 0;
     input.map(move |batch| {
         bytes += batch.as_ref().map_or(0, bytes_of);
-        memory.must_hold(bytes, "the smaller side of a join").and(batch)
+        memory.must_hold(bytes, HELD).and(batch)
     })
 }

@@ -21,6 +21,8 @@ pub mod fuse;
 mod fused;
 mod join;
 mod memory;
+mod packed_join;
+mod packed_keys;
 mod patterns;
 mod picks;
 mod pipeline;

@@ -76,17 +76,28 @@ pub(crate) fn collect(
     memory: Memory,
     what: &str,
 ) -> Result<RecordBatch> {
+    let (mut parts, rows) = collect_parts(batches, schema, memory, what)?;
+    Selection::all(schema.clone())
+        .build(rows, |index| joined(&std::mem::take(&mut parts[index]), schema.field(index).data_type()))
+}
+
+/// Reads `batches` to the end. Returns the parts of each column, none of them empty, and the number of rows.
+pub(crate) fn collect_parts(
+    batches: impl Iterator<Item = Result<RecordBatch>>,
+    schema: &SchemaRef,
+    memory: Memory,
+    what: &str,
+) -> Result<(Vec<Vec<ArrayRef>>, usize)> {
     let mut parts: Vec<Vec<ArrayRef>> = vec![Vec::new(); schema.fields().len()];
     let (mut rows, mut bytes) = (0, 0);
-    for batch in batches {
+    for batch in batches.filter_ok(|batch| batch.num_rows() > 0) {
         let batch = batch?;
         rows += batch.num_rows();
         bytes += bytes_of(&batch);
         memory.must_hold(bytes, what)?;
         parts.iter_mut().zip(batch.columns()).for_each(|(parts, column)| parts.push(column.clone()));
     }
-    Selection::all(schema.clone())
-        .build(rows, |index| joined(&std::mem::take(&mut parts[index]), schema.field(index).data_type()))
+    Ok((parts, rows))
 }
 
 /// Opens an operator on its inputs. The flag says that all the held rows are equal in key and order.

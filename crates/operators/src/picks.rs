@@ -46,6 +46,7 @@ impl Picks {
 
     pub fn slice(&self, start: usize, rows: usize) -> Self {
         match &self.places {
+            _ if rows == self.len() => self.clone(),
             Some(places) => Self::new(self.values.clone(), places.slice(start, rows)),
             None => Self::all(self.values.slice(start, rows)),
         }
@@ -106,7 +107,8 @@ pub(crate) fn side_by_side(columns: Vec<Stretches>, mut rows: usize, output: Sel
     let is_wanted = |(index, column)| wanted.contains(&index).then_some(column);
     let mut columns: Vec<Stretches> = columns.into_iter().enumerate().filter_map(is_wanted).collect();
     let output = output.among(&wanted);
-    let mut ready: Vec<Option<Picks>> = vec![None; columns.len()];
+    // Each column's current stretch and how much of it has been given. Slicing off the rest would count its NULLs anew.
+    let mut ready: Vec<Option<(Picks, usize)>> = vec![None; columns.len()];
     let mut step = BATCH_ROWS;
     let mut next = move || {
         if rows == 0 {
@@ -115,17 +117,21 @@ pub(crate) fn side_by_side(columns: Vec<Stretches>, mut rows: usize, output: Sel
         let mut stretches = Vec::new();
         for (ready, column) in ready.iter_mut().zip(&mut columns) {
             fuse::check()?;
-            let rest = ready.take().filter(|rest| rest.len() > 0);
-            stretches.push(rest.map(Ok).or_else(|| column.next()).expect("each column has every row")?);
+            stretches.push(match ready.take().filter(|(stretch, given)| *given < stretch.len()) {
+                Some(rest) => rest,
+                None => (column.next().expect("each column has every row")?, 0),
+            });
         }
         // Starting from the last step keeps the measuring in proportion to what is made.
-        step = stretches.iter().map(Picks::len).fold((step * 8).min(BATCH_ROWS).min(rows), usize::min);
-        while step > 1 && stretches.iter().map(|stretch| stretch.bytes(step)).sum::<usize>() > BATCH_BYTES {
+        let left = stretches.iter().map(|(stretch, given)| stretch.len() - given);
+        step = left.fold((step * 8).min(BATCH_ROWS).min(rows), usize::min);
+        let slices = stretches.iter().map(|(stretch, given)| stretch.slice(*given, step)).collect_vec();
+        while step > 1 && slices.iter().map(|slice| slice.bytes(step)).sum::<usize>() > BATCH_BYTES {
             step /= 2;
         }
         rows -= step;
-        ready = stretches.iter().map(|stretch| Some(stretch.slice(step, stretch.len() - step))).collect();
-        output.build(step, |index| stretches[index].slice(0, step).copy()).map(Some)
+        ready = stretches.into_iter().map(|(stretch, given)| Some((stretch, given + step))).collect();
+        output.build(step, |index| slices[index].slice(0, step).copy()).map(Some)
     };
     Box::new(iter::from_fn(move || next().transpose()))
 }

@@ -4,11 +4,13 @@
 //! packed into one machine word with the row's position below them, and the words are sorted. Keys too wide for one
 //! word take several passes, least significant first.
 
-use std::ops::{BitOr, Shl};
+use std::iter;
+use std::ops::{BitOr, Range, Shl};
+use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, RecordBatch, UInt32Array};
+use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, RecordBatch, UInt32Array, UInt64Array};
 use arrow::compute::{SortOptions, cast, take};
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type, SchemaRef};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type, SchemaRef, UInt64Type};
 use datafusion::common::Result;
 use datafusion::physical_plan::aggregates::group_values::new_group_values;
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
@@ -22,7 +24,12 @@ use crate::selection::Selection;
 
 /// The counts for this many bits fit the processor's nearest cache.
 const RADIX_BITS: u32 = 11;
-const WORTH_RADIX_SORT: usize = 4096;
+const RADIX: usize = 1 << RADIX_BITS;
+const WORTH_RADIX_SORT: usize = 512;
+/// This many words, and room for as many again, fit the next cache.
+const CACHED_WORDS: usize = 1 << 16;
+/// Memory can be written to in about this many places at once, as a power of two.
+const DIVIDING_BITS: u32 = 7;
 /// Two words and two positions. Each key adds a digit.
 pub(crate) const WORKING_BYTES_PER_ROW: usize = 26;
 
@@ -95,10 +102,10 @@ pub(crate) fn sorted_order(columns: &[(ArrayRef, SortOptions)], rows: usize) -> 
             _ => passes.push(vec![digit]),
         }
     }
-    for pass in passes.iter().filter(|pass| !pass.is_empty()) {
+    for (number, pass) in passes.iter().filter(|pass| !pass.is_empty()).enumerate() {
         match bits_in(pass) {
-            ..=u64::BITS => sort_by::<u64>(pass, position_bits, &mut order),
-            _ => sort_by::<u128>(pass, position_bits, &mut order),
+            ..=u64::BITS => sort_by::<u64>(pass, position_bits, number == 0, &mut order),
+            _ => sort_by::<u128>(pass, position_bits, number == 0, &mut order),
         }
     }
     // The last pass told rows apart by its own columns alone.
@@ -134,7 +141,7 @@ fn bits_for(largest: u64) -> u32 {
 }
 
 /// One pass. `digits` has the least significant first.
-fn sort_by<Word>(digits: &[Digit], position_bits: u32, order: &mut Order)
+fn sort_by<Word>(digits: &[Digit], position_bits: u32, is_first: bool, order: &mut Order)
 where
     Word: Copy + Ord + From<u64> + Into<u128> + Shl<u32, Output = Word> + BitOr<Output = Word>,
 {
@@ -150,7 +157,8 @@ where
         shift += digit.bits;
     }
     if words.len() >= WORTH_RADIX_SORT && shift <= u64::BITS {
-        radix_sort(&mut words, position_bits..shift);
+        let mut spare = vec![Word::from(0); words.len()];
+        radix_sort(&mut words, &mut spare, position_bits..shift, false);
     } else {
         words.sort_unstable();
     }
@@ -158,29 +166,61 @@ where
         *shared = column_of_difference[(u128::BITS - (pair[0].into() ^ pair[1].into()).leading_zeros()) as usize];
     }
     let position = |word: &Word| (*word).into() as usize & ((1 << position_bits) - 1);
-    order.rows = words.iter().map(|word| order.rows[position(word)]).collect();
+    match is_first {
+        true => order.rows.iter_mut().zip(&words).for_each(|(row, word)| *row = position(word) as u32),
+        false => order.rows = words.iter().map(|word| order.rows[position(word)]).collect(),
+    }
 }
 
-/// A stable sort by some of the low 64 bits, least significant first.
-fn radix_sort<Word: Copy + Into<u128>>(words: &mut Vec<Word>, bits: std::ops::Range<u32>) {
-    let width = (bits.len() as u32).div_ceil((bits.len() as u32).div_ceil(RADIX_BITS));
-    let mut spare = words.clone();
-    for shift in bits.step_by(width as usize) {
-        let slot = |word: Word| (word.into() as u64 >> shift) as usize & ((1 << width) - 1) & ((1 << RADIX_BITS) - 1);
-        let mut next = [0u32; 1 << RADIX_BITS];
-        words.iter().for_each(|&word| next[slot(word)] += 1);
-        next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-        for &word in words.iter() {
-            let place = &mut next[slot(word)];
-            spare[*place as usize] = word;
-            *place += 1;
+/// A stable sort by some of the low 64 bits, which leaves the result in `spare` if `into_spare`.
+///
+/// Words that do not fit the cache are first divided by their highest bits. Then each part is sorted least significant
+/// bits first.
+fn radix_sort<'a, Word>(mut words: &'a mut [Word], mut spare: &'a mut [Word], bits: Range<u32>, mut into_spare: bool)
+where
+    Word: Copy + Ord + Into<u128>,
+{
+    if words.len() > CACHED_WORDS && bits.len() as u32 > RADIX_BITS {
+        let rest = bits.start..bits.end - DIVIDING_BITS;
+        let ends = counting_sort(words, spare, rest.end..bits.end);
+        for (start, &end) in iter::once(0).chain(ends).zip(&ends[..1 << DIVIDING_BITS]) {
+            let part = start as usize..end as usize;
+            radix_sort(&mut spare[part.clone()], &mut words[part], rest.clone(), !into_spare);
         }
-        std::mem::swap(words, &mut spare);
+        return;
     }
+    if words.len() < WORTH_RADIX_SORT {
+        words.sort_unstable();
+    } else {
+        let width = (bits.len() as u32).div_ceil((bits.len() as u32).div_ceil(RADIX_BITS));
+        for shift in bits.clone().step_by(width as usize) {
+            counting_sort(words, spare, shift..bits.end.min(shift + width));
+            (words, spare, into_spare) = (spare, words, !into_spare);
+        }
+    }
+    if into_spare {
+        spare.copy_from_slice(words);
+    }
+}
+
+/// Sorts by at most `RADIX_BITS` bits, and returns where the words with each value of them end.
+fn counting_sort<Word: Copy + Into<u128>>(words: &[Word], sorted: &mut [Word], bits: Range<u32>) -> [u32; RADIX] {
+    // The second mask changes nothing, but spares a check of the bounds.
+    let slot = |word: Word| (word.into() as u64 >> bits.start) as usize & ((1 << bits.len()) - 1) & (RADIX - 1);
+    let mut next = [0u32; RADIX];
+    words.iter().for_each(|&word| next[slot(word)] += 1);
+    next[..1 << bits.len()].iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+    for &word in words {
+        let place = &mut next[slot(word)];
+        sorted[*place as usize] = word;
+        *place += 1;
+    }
+    next
 }
 
 struct Digit {
     column: u16,
+    /// It is empty if all rows are equal.
     values: Vec<u64>,
     bits: u32,
 }
@@ -189,14 +229,14 @@ impl Digit {
     fn new(array: &ArrayRef, options: SortOptions) -> Result<Self> {
         use DataType::*;
         let signed = |value: i64| (value as u64) ^ 1 << 63;
-        let ascending = match array.data_type() {
+        let digit = match array.data_type() {
             Boolean | Int8 | Int16 | Int32 | UInt8 | UInt16 | Date32 | Time32(_) => {
-                map::<Int32Type>(&cast(array, &Int32)?, |value| signed(value.into()))
+                Self::of::<Int32Type>(&cast(array, &Int32)?, options, |value| signed(value.into()))
             }
             Int64 | UInt32 | Date64 | Time64(_) | Timestamp(..) | Duration(_) => {
-                map::<Int64Type>(&cast(array, &Int64)?, signed)
+                Self::of::<Int64Type>(&cast(array, &Int64)?, options, signed)
             }
-            Float64 => map::<Float64Type>(array, |value| {
+            Float64 => Self::of::<Float64Type>(array, options, |value| {
                 // The IEEE total order, which is also that of Arrow's row encoding and so of the cuts.
                 let bits = value.to_bits();
                 if value.is_sign_negative() { !bits } else { bits | 1 << 63 }
@@ -204,39 +244,50 @@ impl Digit {
             Decimal128(..)
                 if array.as_primitive::<Decimal128Type>().iter().flatten().all(|x| i64::try_from(x).is_ok()) =>
             {
-                map::<Decimal128Type>(array, |value| signed(value as i64))
+                Self::of::<Decimal128Type>(array, options, |value| signed(value as i64))
             }
-            _ => dense_ranks(array)?,
+            _ => None,
         };
-        match Self::narrowed(ascending, array, options) {
-            Some(digit) => Ok(digit),
-            None => Ok(Self::narrowed(dense_ranks(array)?, array, options).expect("there are fewer ranks than 2^64")),
+        if let Some(digit) = digit {
+            return Ok(digit);
         }
+        let ranks: ArrayRef = Arc::new(UInt64Array::new(dense_ranks(array)?.into(), array.logical_nulls()));
+        Ok(Self::of::<UInt64Type>(&ranks, options, |rank| rank).expect("there are fewer ranks than 2^64"))
     }
 
-    /// Fails if the values span all 64 bits, which leaves no number for NULL.
-    fn narrowed(mut values: Vec<u64>, array: &ArrayRef, options: SortOptions) -> Option<Self> {
-        let nulls = array.logical_nulls().filter(|nulls| nulls.null_count() > 0);
-        let null_rows = nulls.as_ref().map(|nulls| !nulls.inner());
-        if let (Some(nulls), Some(null_rows)) = (&nulls, &null_rows) {
-            // What lies under a NULL must not widen the range.
-            let valid = nulls.valid_indices().next().map_or(0, |row| values[row]);
-            null_rows.set_indices().for_each(|row| values[row] = valid);
+    /// `ordinal` must keep the order of the values. Fails if they span all 64 bits, which leaves no number for NULL.
+    fn of<T: ArrowPrimitiveType>(
+        array: &ArrayRef,
+        options: SortOptions,
+        ordinal: impl Fn(T::Native) -> u64,
+    ) -> Option<Self> {
+        let array = array.as_primitive::<T>();
+        let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
+        let widen = |range: (u64, u64), values: &[T::Native]| {
+            values.iter().map(|&value| ordinal(value)).fold(range, |(min, max), value| (min.min(value), max.max(value)))
+        };
+        // What lies under a NULL must not widen the range.
+        let (min, max) = match nulls {
+            None => widen((u64::MAX, 0), array.values()),
+            Some(nulls) => nulls
+                .valid_slices()
+                .fold((u64::MAX, 0), |range, (start, end)| widen(range, &array.values()[start..end])),
+        };
+        let largest = if min > max { 0 } else { (max - min).checked_add(nulls.is_some().into())? };
+        if largest == 0 {
+            return Some(Self { column: 0, values: Vec::new(), bits: 0 });
         }
-        let (min, max) = values.iter().fold((u64::MAX, 0), |(min, max), &value| (min.min(value), max.max(value)));
-        let largest = (max - min).checked_add(nulls.is_some().into())?;
-        let first = u64::from(nulls.is_some() && options.nulls_first);
-        for value in &mut values {
-            *value = first + if options.descending { max - *value } else { *value - min };
+        // Inverting the bits of an ordinal reverses the order. It wraps only for what lies under a NULL.
+        let (inversion, least) = if options.descending { (u64::MAX, !max) } else { (0, min) };
+        let base = least.wrapping_sub((nulls.is_some() && options.nulls_first).into());
+        let mut values: Vec<u64> =
+            array.values().iter().map(|&value| (ordinal(value) ^ inversion).wrapping_sub(base)).collect();
+        if let Some(nulls) = nulls {
+            let null = if options.nulls_first { 0 } else { largest };
+            (!nulls.inner()).set_indices().for_each(|row| values[row] = null);
         }
-        let null = if options.nulls_first { 0 } else { largest };
-        null_rows.iter().flat_map(|rows| rows.set_indices()).for_each(|row| values[row] = null);
         Some(Self { column: 0, values, bits: bits_for(largest) })
     }
-}
-
-fn map<T: ArrowPrimitiveType>(array: &ArrayRef, ordinal: impl Fn(T::Native) -> u64) -> Vec<u64> {
-    array.as_primitive::<T>().values().iter().map(|&value| ordinal(value)).collect()
 }
 
 /// For any type: sorts the distinct values once, and gives each row its value's place among them.

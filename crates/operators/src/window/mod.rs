@@ -36,13 +36,15 @@ use datafusion::common::Result;
 use reweave_shuffle::SortKey;
 use serde::{Deserialize, Serialize};
 
-use crate::batches::Batches;
+use crate::batches::{Batches, joined};
 use crate::expression::narrow;
-use crate::memory::{Memory, collect};
-use crate::picks::{Picks, side_by_side};
+use crate::memory::{Memory, collect, collect_parts};
+use crate::picks::{Picks, Stretches, side_by_side};
 use crate::selection::Selection;
 use crate::{Expression, Function, fuse};
 use sorted::{Carries, Sorted};
+
+const INPUT: &str = "the input of a window";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Window {
@@ -165,29 +167,54 @@ impl Window {
 
     pub(crate) fn evaluate(
         &self,
-        inputs: Vec<Batches>,
+        mut inputs: Vec<Batches>,
         schemas: &[SchemaRef],
         output: Selection,
         memory: Memory,
     ) -> Result<Batches> {
-        let (rows, summaries) = gather(inputs, schemas, memory)?;
-        let sorted = Sorted::new(self, &rows, summaries.as_ref())?;
+        // Only the columns that the window looks at need to be in one piece.
+        let (mut parts, count) = collect_parts(inputs.remove(0), &schemas[0], memory, INPUT)?;
+        let join = |index: usize, parts: &[ArrayRef]| joined(parts, schemas[0].field(index).data_type());
+        let mut window = self.clone();
+        let columns = window.narrow();
+        let rows = Selection { schema: schemas[0].project(&columns)?.into(), columns }.build(count, |index| {
+            parts[index] = vec![join(index, &parts[index])?];
+            Ok(parts[index][0].clone())
+        })?;
+        let summaries = gather_summaries(inputs, schemas, memory)?;
+        let sorted = Sorted::new(&window, &rows, summaries.as_ref())?;
         let mut results = Vec::new();
-        for (call, carries) in self.calls.iter().zip(self.carries(&rows, &summaries)?) {
+        for (call, carries) in window.calls.iter().zip(window.carries(&rows, &summaries)?) {
             fuse::check()?;
             results.push(call.evaluate(&sorted, &rows, carries, memory)?);
         }
+        drop(rows);
 
         let order = UInt32Array::from(sorted.into_own_order());
-        // Each column is freed once it has been put in order, so that the rows are never held twice.
-        let (_, unsorted, _) = rows.into_parts();
-        let in_order = |(index, column): (usize, ArrayRef)| match output.columns.contains(&index) {
-            true => take(&column, &order, None),
-            false => Ok(column),
-        };
-        let columns = unsorted.into_iter().enumerate().map(in_order).collect::<Result<Vec<_>, _>>()?;
-        let columns = columns.into_iter().map(|column| Picks::all(column).whole()).chain(results);
-        Ok(side_by_side(columns.collect(), order.len(), output))
+        if self.should_move_results(&output, parts.len()) {
+            let mut places = vec![0; count];
+            order.values().iter().zip(0..).for_each(|(&source, place)| places[source as usize] = place);
+            let places = UInt32Array::from(places);
+            for result in &mut results {
+                *result = result.next().expect("it comes whole")?.at(&places)?.whole();
+            }
+        } else {
+            // Each column is freed once it has been put in order, so that the rows are never held twice.
+            for (index, parts) in parts.iter_mut().enumerate().filter(|(index, _)| output.columns.contains(index)) {
+                let unsorted = join(index, &std::mem::take(parts))?;
+                *parts = vec![take(&unsorted, &order, None)?];
+            }
+        }
+        let columns = parts.into_iter().map(|parts| Box::new(parts.into_iter().map(Picks::all).map(Ok)) as Stretches);
+        Ok(side_by_side(columns.chain(results).collect(), count, output))
+    }
+
+    /// Whether it is cheaper to put the results in the order in which the rows arrived than the rows in sorted order.
+    /// Either costs a cache miss for each value. The results of a call on whole keys come only in sorted order.
+    fn should_move_results(&self, output: &Selection, input_columns: usize) -> bool {
+        let passed_on = (0..input_columns).filter(|column| output.columns.contains(column)).count();
+        let comes_whole = |call: &WindowCall| !matches!(call.function, WindowFunction::WholeKey(_));
+        passed_on > self.calls.len() + 1 && self.calls.iter().all(comes_whole)
     }
 }
 
@@ -202,11 +229,14 @@ type Summaries = Option<[RecordBatch; 2]>;
 
 /// The first input is a piece's own rows. Any others are summaries, in order: half before those rows, half after.
 fn gather(mut inputs: Vec<Batches>, schemas: &[SchemaRef], memory: Memory) -> Result<(RecordBatch, Summaries)> {
-    let rows = collect(inputs.remove(0), &schemas[0], memory, "the input of a window")?;
-    let Some(schema) = schemas.get(1) else { return Ok((rows, None)) };
+    Ok((collect(inputs.remove(0), &schemas[0], memory, INPUT)?, gather_summaries(inputs, schemas, memory)?))
+}
+
+fn gather_summaries(mut inputs: Vec<Batches>, schemas: &[SchemaRef], memory: Memory) -> Result<Summaries> {
+    let Some(schema) = schemas.get(1) else { return Ok(None) };
     let after = inputs.split_off(inputs.len() / 2);
     let side = |inputs: Vec<Batches>| collect(inputs.into_iter().flatten(), schema, memory, "a sliding window frame");
-    Ok((rows, Some([side(inputs)?, side(after)?])))
+    Ok(Some([side(inputs)?, side(after)?]))
 }
 
 impl WindowCall {
