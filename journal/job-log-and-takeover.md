@@ -15,7 +15,7 @@ coordinator's write counts. Nothing here was chosen by timing; these are argumen
 - A standby that sleeps between looking and claiming may fill a slot that was written and deleted meanwhile. Keeping
   claims does not help there. So a claimant lists the slots afterwards, and its claim is void if there are later ones.
 
-**One way to learn anything.** The desk decides ahead of the log, and the ledger applies records only once they are
+**One way to learn anything.** The coordinator's state decides ahead of the log, and the ledger applies records only once they are
 durable, with the code that replays them. Clients, the planner and workers hear only from the ledger. The alternative
 was one mutable job state with a "durable up to" mark checked at each reader; one missed check there reports a
 cancellation that a successor then commits. The price is two log writes between stages (the last report, then the next

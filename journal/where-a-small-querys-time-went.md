@@ -39,7 +39,7 @@ then queued. Now a submission, a task's start, a report that ends no stage and a
 go with the next record or order that somebody waits for. Nothing leaves before it is durable, as before.
 
 The end of a query took three writes in a row: the last report, the result and the outcome, with the driver waking
-between them. The driver now tells the desk beforehand which stage is the last, and they are one write. That also removed
+between them. The driver now says beforehand which stage is the last, and they are one write. That also removed
 the driver's loop for a last stage that has to finish again.
 
 What a query waits for is now one write to start and two for each stage. One for each stage would do if the planner read

@@ -24,7 +24,7 @@ use reweave_protocol::control::{FromWorker, Hello, Term, ToWorker};
 use reweave_protocol::http::open_control;
 use reweave_protocol::{Client, Gate, VERSION};
 use reweave_scheduler::{AttemptId, Inventory, News, Order, Product, TaskId, input_term};
-use reweave_shuffle::{Census, Point, Routing, Sample, Spread, typical_width};
+use reweave_shuffle::{OutputStatistics, Point, Routing, Sample, Spread, typical_width};
 use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
 use tokio::task::JoinHandle;
@@ -326,8 +326,8 @@ fn pretend(plan: &StagePlan, task: &Task) -> (Report, Product) {
     let Branch { node, sink } = &plan.branches[task.branch as usize];
     let (rows, width) = (rows_out(node, task.bytes) as u64, width(node));
     let bytes = rows * width;
-    let mut census = Census { bytes, rows, ..Default::default() };
-    if let Sink::Shuffle { routing, sample_bytes, .. } | Sink::Pilot { routing, sample_bytes } = sink {
+    let mut statistics = OutputStatistics { bytes, rows, ..Default::default() };
+    if let Sink::Shuffle { routing, sample_bytes, .. } | Sink::Sample { routing, sample_bytes } = sink {
         let stride = (*sample_bytes).max(1);
         for _ in 0..(bytes + rand::random_range(0..stride)) / stride {
             let ((point, common), tie) = (draw(node, routing), rand::random::<u32>());
@@ -335,17 +335,17 @@ fn pretend(plan: &StagePlan, task: &Task) -> (Report, Product) {
                 Spread::Even(buckets) => ((u64::from(point.hash) * u64::from(*buckets)) >> 32) as usize,
                 Spread::Cuts(cuts) => cuts.partition_point(|cut| (&cut.point, cut.tie) <= (&point, tie)),
             };
-            if census.key_names.len() < 4 {
-                census.key_names.push((point.hash, common.unwrap_or(point.hash).to_string()));
+            if statistics.key_names.len() < 4 {
+                statistics.key_names.push((point.hash, common.unwrap_or(point.hash).to_string()));
             }
             let (bytes, rows) = (stride as f32, stride as f32 / width as f32);
-            census.samples.push(Sample { bucket: bucket as u16, point, bytes, rows });
+            statistics.samples.push(Sample { bucket: bucket as u16, point, bytes, rows });
         }
     }
     let input_digest =
         task.reads.iter().map(|read| digest_of(read.stage, read.producers.clone())).fold(0, u64::wrapping_add);
     let product = Product { digest: DIGEST, input_digest, bytes: bytes / 3, compute_ms: 2_000 };
-    (Report { digest: DIGEST, rows_out: rows, bytes_out: product.bytes, census, ..Default::default() }, product)
+    (Report { digest: DIGEST, rows_out: rows, bytes_out: product.bytes, statistics, ..Default::default() }, product)
 }
 
 fn digest_of(stage: u32, producers: Range<u32>) -> u64 {

@@ -1,8 +1,8 @@
 //! One term of office: from a claim on the job log until the log is lost.
 //!
-//! The one loop that writes the log is also the only way out for the desk's decisions. While a batch is being written
-//! the next one gathers, so a busy coordinator writes large batches and an idle one writes at once. Records that nobody
-//! waits for linger a moment, since a write of their own would hold up the next one that matters.
+//! The event loop that writes the log is also the only way out for decisions. While a batch is being written the next
+//! one gathers, so a busy coordinator writes large batches and an idle one writes at once. Records that nobody waits for
+//! linger a moment, since a write of their own would hold up the next one that matters.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,6 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::desk::{Desk, Outbox};
 use crate::history::History;
 use crate::ledger::{Ledger, Story};
 use crate::log::{LEASE_INTERVAL, Log, StoredBatch, TAKEOVER_AFTER};
@@ -26,14 +25,15 @@ use crate::options::CommitStep;
 use crate::process::Process;
 use crate::record::{self, Outcome, Record};
 use crate::snapshot::Snapshot;
+use crate::state::{CoordinatorState, Outbox};
 use crate::{probe, recovery};
 
 const LINGER: Duration = Duration::from_millis(20);
 
-/// Whoever needs both locks takes the desk's first.
+/// Whoever needs both locks takes that of the state first.
 pub struct Active {
     pub process: Arc<Process>,
-    desk: Mutex<Desk>,
+    state: Mutex<CoordinatorState>,
     pub ledger: Mutex<Ledger>,
     pub history: History,
     /// Cancelled when the term ends, which stops every task that belongs to it.
@@ -53,10 +53,10 @@ impl Active {
             // The record that such a job was archived may be among those that are lost.
             let is_archived = |story: &Story| story.is_damaged && history.has(&story.status.id);
             ledger.jobs.retain(|_, job| !is_archived(&job.borrow()));
-            let desk = tokio::task::block_in_place(|| recovery::restore_desk(&process, term, &ledger, &decisions));
-            let (desk, ledger, over) = (Mutex::new(desk), Mutex::new(ledger), process.stopped.child_token());
+            let state = tokio::task::block_in_place(|| recovery::restore_state(&process, term, &ledger, &decisions));
+            let (state, ledger, over) = (Mutex::new(state), Mutex::new(ledger), process.stopped.child_token());
             let (has_mail, is_awaited, last_write) = (Notify::new(), Notify::new(), Mutex::new(Instant::now()));
-            anyhow::Ok(Arc::new(Active { process, desk, ledger, history, over, has_mail, is_awaited, last_write }))
+            anyhow::Ok(Arc::new(Active { process, state, ledger, history, over, has_mail, is_awaited, last_write }))
         });
         let mut restoring = AbortOnDropHandle::new(restoring);
         // A long replay must not look like a death to the other standbys.
@@ -69,10 +69,10 @@ impl Active {
 
         let jobs = active.ledger.lock().jobs.len();
         if jobs > 0 {
-            active.decide(|desk| desk.record(Record::Resumed));
+            active.decide(|state| state.record(Record::Resumed));
         }
         tracing::info!(epoch = term.epoch, jobs, "active");
-        for (worker, _) in active.decide(|desk| desk.workers()) {
+        for (worker, _) in active.decide(|state| state.workers()) {
             active.probe(worker);
         }
         active.spawn(active.clone().tick());
@@ -89,12 +89,12 @@ impl Active {
                 let _ = timeout(LINGER, self.is_awaited.notified()).await;
             }
             let Outbox { records, messages, .. } = {
-                let mut desk = self.desk.lock();
-                if let Some(panic) = desk.broken {
+                let mut state = self.state.lock();
+                if let Some(panic) = state.broken {
                     self.process.panics.lock().push((Instant::now(), panic));
                     return Err(panic.into());
                 }
-                std::mem::take(&mut desk.outbox)
+                std::mem::take(&mut state.outbox)
             };
             if !records.is_empty() || Instant::now() >= lease_due {
                 compaction.adopt_finished(self, log);
@@ -125,14 +125,14 @@ impl Active {
         !self.over.is_cancelled() && self.last_write.lock().elapsed() < TAKEOVER_AFTER
     }
 
-    /// The only way to the desk.
-    pub fn decide<T>(&self, decide: impl FnOnce(&mut Desk) -> T) -> T {
-        let mut desk = self.desk.lock();
-        let decided = decide(&mut desk);
-        if !desk.outbox.records.is_empty() || !desk.outbox.messages.is_empty() || desk.broken.is_some() {
+    /// The only way to the coordinator's state.
+    pub fn decide<T>(&self, decide: impl FnOnce(&mut CoordinatorState) -> T) -> T {
+        let mut state = self.state.lock();
+        let decided = decide(&mut state);
+        if !state.outbox.records.is_empty() || !state.outbox.messages.is_empty() || state.broken.is_some() {
             self.has_mail.notify_one();
         }
-        if desk.outbox.is_awaited {
+        if state.outbox.is_awaited {
             self.is_awaited.notify_one();
         }
         decided
@@ -144,10 +144,11 @@ impl Active {
 
     /// Probes the worker's host until the worker is lost, unless that is being done.
     pub fn probe(self: &Arc<Self>, worker: WorkerId) {
-        let Some((address, stop)) = self.decide(|desk| desk.start_probe(worker)) else { return };
+        let Some((address, stop)) = self.decide(|state| state.start_probe(worker)) else { return };
         let active = self.clone();
         self.spawn(async move {
-            let report = |finding| active.decide(|desk| (!stop.is_cancelled()).then(|| desk.probed(worker, finding)));
+            let report =
+                |finding| active.decide(|state| (!stop.is_cancelled()).then(|| state.handle_probe(worker, finding)));
             stop.run_until_cancelled(probe::watch(&address, |finding| _ = report(finding))).await;
         });
     }
@@ -155,7 +156,7 @@ impl Active {
     async fn tick(self: Arc<Self>) {
         loop {
             sleep(Duration::from_millis(TICK_MS)).await;
-            self.decide(Desk::tick);
+            self.decide(CoordinatorState::tick);
         }
     }
 
@@ -219,7 +220,7 @@ impl Compaction {
             let may_commit = !story.status.state.has_ended() && (story.intent.is_some() || story.is_damaged);
             let target = may_commit.then(|| story.target()).flatten().map(|it| (story.ticket(), it));
             drop(story);
-            target.into_iter().for_each(|(ticket, it)| active.decide(|desk| desk.record_target(id, ticket, it)));
+            target.into_iter().for_each(|(ticket, it)| active.decide(|state| state.record_target(id, ticket, it)));
         }
     }
 }

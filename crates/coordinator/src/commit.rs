@@ -45,7 +45,7 @@ pub async fn commit(active: &Active, id: JobId, job: &Job, destination: &Destina
                 let (location, rows) = (show_location(&destination.location), files.iter().map(|it| it.rows).sum());
                 return Outcome::Succeeded(Some(Commit { location, version, files: files.len() as u64, rows }));
             }
-            Some((_, tables::Commit::Taken)) => active.decide(|desk| desk.withdraw_intent(id)),
+            Some((_, tables::Commit::Taken)) => active.decide(|state| state.withdraw_intent(id)),
             None => {}
         }
         let version = match draft.update().await {
@@ -64,9 +64,9 @@ pub async fn commit(active: &Active, id: JobId, job: &Job, destination: &Destina
         options.crash_if_at(CommitStep::BeforeIntent);
         let target = Target { table: destination.location.to_string(), job_tag: tag.to_owned() };
         let ticket = job.borrow().ticket();
-        active.decide(|desk| {
-            desk.record_target(id, ticket, target);
-            desk.intend(id, version)
+        active.decide(|state| {
+            state.record_target(id, ticket, target);
+            state.intend(id, version)
         });
         wait_for(job, |story| story.intent.filter(|&logged| logged == version)).await;
         options.crash_if_at(CommitStep::AfterIntent);

@@ -1,6 +1,6 @@
 //! Takes one job from its script to the history.
 //!
-//! Each step asks the desk for something and waits until the ledger shows it. A successor's driver takes the same
+//! Each step asks for a decision and waits until the ledger shows it. A successor's driver takes the same
 //! steps, and finds the early ones done: it even runs the planner again, whose stages answer from the log.
 
 use std::sync::Arc;
@@ -17,10 +17,10 @@ use reweave_scheduler::JobId;
 use reweave_sql::Prepared;
 
 use crate::active::Active;
-use crate::desk::LastStage;
 use crate::ledger::{self, Job, wait_for};
 use crate::planning::{apart, failed, fingerprint, prepare};
 use crate::record::{Outcome, PlannedStage, Record, Script};
+use crate::state::LastStage;
 use crate::{commit, recovery, time_left};
 
 /// How long a job that needs a waiter goes on without one.
@@ -39,7 +39,7 @@ pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<Submi
     active.spawn(active.process.drivers.track_future(async move {
         let run = async {
             let outcome = driver.run(submission).await;
-            driver.active.decide(|desk| desk.end(id, outcome));
+            driver.active.decide(|state| state.end(id, outcome));
             std::future::pending().await
         };
         // The scheduler or a user may end the job first.
@@ -90,7 +90,7 @@ impl Driver {
         let Some(waiters) = self.job.borrow().waiters.clone() else { return std::future::pending().await };
         waiters.none_for(ABANDONED_AFTER).await;
         let by = "the coordinator, since no client is waiting for it".into();
-        self.active.decide(|desk| desk.end(self.id, Outcome::Cancelled { by }));
+        self.active.decide(|state| state.end(self.id, Outcome::Cancelled { by }));
         std::future::pending().await
     }
 
@@ -101,7 +101,7 @@ impl Driver {
         let (options, prepared) = prepare(&submission, &catalog, &process.stores).await?;
         let encoded = serde_json::to_vec(&prepared).map_err(failed)?.into();
         let script = Arc::new(Script { text: prepared.text().to_owned(), options, prepared: encoded });
-        self.active.decide(|desk| desk.enqueue(self.id, script));
+        self.active.decide(|state| state.enqueue(self.id, script));
         Ok(prepared)
     }
 
@@ -133,7 +133,7 @@ impl Driver {
         }
         let complain = |error| tracing::warn!(job = status.id, "cannot archive the job: {error:#}");
         commit::insist(|| self.active.history.add(self.id, &self.job), complain).await;
-        self.active.decide(|desk| desk.record(Record::Archived(self.id)));
+        self.active.decide(|state| state.record(Record::Archived(self.id)));
     }
 }
 
@@ -148,9 +148,9 @@ impl Runner for StageRunner {
     async fn run(&self, stage: Stage) -> Arc<Finished> {
         let Driver { active, id: job, job: story } = &self.driver;
         let (fingerprint, result) = (stage.fingerprint(), result_of(&stage));
-        let id = active.decide(|desk| desk.known_stage(*job, fingerprint)).or_else(|| {
+        let id = active.decide(|state| state.known_stage(*job, fingerprint)).or_else(|| {
             let planned = PlannedStage::new(fingerprint, stage);
-            active.decide(|desk| desk.add_stage(*job, planned))
+            active.decide(|state| state.add_stage(*job, planned))
         });
         // Without an id the job has ended, and this future is about to be dropped.
         let finished = || wait_for(story, |story| story.stages.get(id? as usize)?.finished.clone());
@@ -161,10 +161,10 @@ impl Runner for StageRunner {
                 finished().await;
                 let verdict = story.borrow().skipped_lines.check(options.max_malformed());
                 if let Err(error) = verdict {
-                    active.decide(|desk| desk.end(*job, Outcome::failure(error)));
+                    active.decide(|state| state.end(*job, Outcome::failure(error)));
                 }
             }
-            active.decide(|desk| desk.expect_result(*job, self.replans, LastStage { stage, schema, needs_commit }));
+            active.decide(|state| state.expect_result(*job, self.replans, LastStage { stage, schema, needs_commit }));
         }
         finished().await
     }

@@ -155,9 +155,9 @@ impl Coordinator {
         let script_hash = planning::script_hash(&submission);
         let ticket =
             Ticket { name: name.clone(), user: user.name.clone(), script_hash, priority, submitted_ms, needs_waiter };
-        let opened = active.decide(|desk| match find(&active, &name) {
+        let opened = active.decide(|state| match find(&active, &name) {
             Ok(_) => Ok(None),
-            Err(_) => desk.submit(&ticket, user).map(|id| Some((id, active.ledger.lock().open(id, &ticket).clone()))),
+            Err(_) => state.submit(&ticket, user).map(|id| Some((id, active.ledger.lock().open(id, &ticket).clone()))),
         });
         let is_repeat = matches!(opened, Ok(None));
         if let Some((id, job)) = opened? {
@@ -190,7 +190,7 @@ impl Coordinator {
                 if status.state == JobState::Preparing && api::unix_ms() >= status.submitted_ms + NOTICEABLE_WAIT_MS {
                     status.waiting_for = self.stores().awaited();
                 }
-                Ok(with_reason_to_wait(status, active.decide(|desk| desk.is_waiting_for_workers())))
+                Ok(with_reason_to_wait(status, active.decide(|state| state.is_waiting_for_workers())))
             }
         }
     }
@@ -212,7 +212,7 @@ impl Coordinator {
         let active = self.active()?;
         self.own_status(name, user).await?.check_outcome_is_knowable()?;
         if let Found::Live(id, _) = find(&active, name)?
-            && !active.decide(|desk| desk.end(id, Outcome::Cancelled { by: user.name.clone() }))
+            && !active.decide(|state| state.end(id, Outcome::Cancelled { by: user.name.clone() }))
         {
             return Err(Problem::new(ProblemKind::Failed, format!("too late to cancel: job {name} is committing")));
         }
@@ -234,7 +234,7 @@ impl Coordinator {
             return Err(Problem::new(ProblemKind::Busy, format!("job {name} is still preparing: try again shortly")));
         }
         if let Found::Live(id, job) = find(&active, name)? {
-            active.decide(|desk| desk.set_priority(id, priority));
+            active.decide(|state| state.set_priority(id, priority));
             tracing::info!(job = name, user = user.name, priority, "priority set");
             let logged =
                 wait_for(&job, |it| (it.status.priority == priority || it.status.state.has_ended()).then_some(()));
@@ -247,7 +247,7 @@ impl Coordinator {
     /// Live jobs and the latest ended ones, newest first, without their stages.
     pub async fn jobs(&self) -> Result<Vec<JobStatus>, Problem> {
         let active = self.active()?;
-        let lacks_workers = active.decide(|desk| desk.is_waiting_for_workers());
+        let lacks_workers = active.decide(|state| state.is_waiting_for_workers());
         let summary = |job: &Job| with_reason_to_wait(job.borrow().status.clone(), lacks_workers);
         let mut jobs: Vec<_> = active.ledger.lock().jobs.values().map(summary).collect();
         // Apart, or a few minutes of queries would push last night's job off the list.
@@ -259,7 +259,7 @@ impl Coordinator {
     }
 
     pub fn workers(&self) -> Result<Vec<WorkerStatus>, Problem> {
-        Ok(self.active()?.decide(|desk| desk.workers()).into_iter().map(|(_, worker)| worker).collect())
+        Ok(self.active()?.decide(|state| state.workers()).into_iter().map(|(_, worker)| worker).collect())
     }
 
     /// The job's events, without the first `skip`.
@@ -293,7 +293,7 @@ impl Coordinator {
     }
 
     pub async fn explain(&self, submission: Submission) -> Result<Vec<StageOutline>, Problem> {
-        let cluster = self.active()?.decide(|desk| desk.settings(Default::default()));
+        let cluster = self.active()?.decide(|state| state.settings(Default::default()));
         let _turn = self.process.previews.acquire().await;
         planning::explain(submission, self.catalog().await, self.stores().clone(), cluster).await
     }

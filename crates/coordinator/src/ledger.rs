@@ -414,7 +414,7 @@ impl StageStory {
             status.rows_in += report.rows_in;
             status.rows_out += report.rows_out;
             status.bytes_out += report.bytes_out;
-            self.decoded_bytes_out += report.census.bytes;
+            self.decoded_bytes_out += report.statistics.bytes;
         }
     }
 

@@ -1,7 +1,7 @@
 //! Runs the scheduler against real workers, a job log and clients.
 //!
 //! ```text
-//!  clients --> handle --> desk <-- link <-- workers       The desk decides, ahead of the log.
+//!  clients --> handle --> state <-- link <-- workers      The state decides, ahead of the log.
 //!               ^  driver-^ |        ^
 //!               |    ^      v        |                    Nobody hears of a decision
 //!               |    |     log ------+                    until it is durable.
@@ -17,12 +17,11 @@
 //! `ledger` adds them up for the drivers and for clients' questions. `event`s are for users, and go into the `history`.
 //!
 //! Each file uses only those after it: `server`, `routes`, `handle`, `driver`, `time_left`, `recovery`, `commit`, `link`, `active`, `process`,
-//! `desk`, `history`, `ledger`, `record`, and the rest, which stand alone.
+//! `state`, `history`, `ledger`, `record`, and the rest, which stand alone.
 
 mod active;
 mod catalog;
 mod commit;
-mod desk;
 mod driver;
 mod event;
 mod handle;
@@ -41,6 +40,7 @@ mod recovery;
 mod routes;
 mod server;
 mod snapshot;
+mod state;
 mod time_left;
 
 pub use event::{Event, EventKind, PlannedRead, PlannedTask};

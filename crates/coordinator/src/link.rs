@@ -1,6 +1,6 @@
 //! One worker's control connection. It reads and writes on its own, so a stalled worker holds up nobody else.
 //!
-//! The desk deals in ids. What they stand for (a plan, a task, a peer's address) is added here, on the way out, to the
+//! Decisions name ids. What they stand for (a plan, a task, a peer's address) is added here, on the way out, to the
 //! first order on this connection that needs it.
 
 use std::collections::HashSet;
@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::active::Active;
-use crate::desk::Link;
+use crate::state::Link;
 
 const HELLO_TIME: Duration = Duration::from_secs(10);
 /// Every connection keeps a buffer as large as its largest frame, so a long table goes out in parts.
@@ -38,7 +38,7 @@ pub async fn serve(active: Arc<Active>, mut connection: CoordinatorEnd) -> Resul
     }
     let ((sender, receiver), closed) = (unbounded_channel(), CancellationToken::new());
     let link = Link { sender: sender.clone(), _open: closed.clone().drop_guard() };
-    let worker = active.decide(|desk| desk.connect(hello, link)).map_err(anyhow::Error::msg).context(name.clone())?;
+    let worker = active.decide(|state| state.connect(hello, link)).map_err(anyhow::Error::msg).context(name.clone())?;
     tracing::info!(worker = name, "worker connected");
     active.probe(worker);
 
@@ -49,7 +49,7 @@ pub async fn serve(active: Arc<Active>, mut connection: CoordinatorEnd) -> Resul
         ending = outgoing.write(receiver) => ending,
         () = closed.cancelled() => Ok(()),
     };
-    active.decide(|desk| desk.disconnect(worker, &sender));
+    active.decide(|state| state.disconnect(worker, &sender));
     tracing::info!(worker = name, error = ending.err().map(|error| error.to_string()), "worker disconnected");
     Ok(())
 }
@@ -77,7 +77,7 @@ async fn read(
                     }
                     _ => None,
                 };
-                active.decide(|desk| desk.hear(worker, sender, news, report));
+                active.decide(|state| state.handle_news(worker, sender, news, report));
             }
         }
     }
@@ -151,7 +151,7 @@ impl Outgoing<'_> {
         if strangers.is_empty() {
             return Ok(());
         }
-        let peers = self.active.decide(|desk| strangers.into_iter().map(|id| desk.peer(id)).collect());
+        let peers = self.active.decide(|state| strangers.into_iter().map(|id| state.peer(id)).collect());
         self.sink.feed(ToWorker::Peers(peers)).await
     }
 }

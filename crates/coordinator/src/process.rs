@@ -16,10 +16,10 @@ use tokio_util::task::TaskTracker;
 use url::Url;
 
 use crate::catalog::CatalogFile;
-use crate::desk::SchedulerPanic;
 use crate::history::Folder;
 use crate::metrics::Counters;
 use crate::options::Options;
+use crate::state::SchedulerPanic;
 
 pub struct Process {
     pub options: Arc<Options>,

@@ -17,11 +17,11 @@ use tokio::time::sleep;
 
 use crate::active::Active;
 use crate::commit::insist;
-use crate::desk::Desk;
 use crate::ledger::{DAMAGED, Job, Ledger};
 use crate::log::StoredBatch;
 use crate::process::Process;
 use crate::record::{self, Outcome, Record};
+use crate::state::CoordinatorState;
 
 /// A second panic of the scheduler within this time is taken for a repeat of the first.
 const PANIC_MEMORY: Duration = Duration::from_secs(600);
@@ -53,8 +53,13 @@ pub async fn replay(batches: impl Stream<Item = Result<StoredBatch>>) -> Result<
     Ok((ledger, decisions))
 }
 
-/// Restores the desk without the damaged jobs, and fails one job for each panic of the scheduler that is a repeat.
-pub fn restore_desk(process: &Process, term: Term, ledger: &Ledger, decisions: &[scheduler::Record]) -> Desk {
+/// Restores the state without the damaged jobs, and fails one job for each panic of the scheduler that is a repeat.
+pub fn restore_state(
+    process: &Process,
+    term: Term,
+    ledger: &Ledger,
+    decisions: &[scheduler::Record],
+) -> CoordinatorState {
     let config = process.options.scheduler_config();
     let is_running = |job: &Job| {
         let story = job.borrow();
@@ -75,27 +80,29 @@ pub fn restore_desk(process: &Process, term: Term, ledger: &Ledger, decisions: &
     panics.retain(|(time, _)| time.elapsed() < PANIC_MEMORY);
     let mut blamed = Vec::new();
     let mut suspect = if panics.len() > 1 { panics.pop().and_then(|(_, panic)| culprit(panic.job)) } else { None };
-    let mut desk = loop {
+    let mut state = loop {
         if let Some(job) = suspect {
             // It was still computing, so it had no intent. Without its settings it has no table to be settled by.
             ledger.jobs[&job].send_modify(|story| (story.is_damaged, story.settings) = (true, None));
             blamed.push(job);
         }
-        match catch_unwind(AssertUnwindSafe(|| Desk::restore(process.options.clone(), term, ledger, decisions))) {
-            Ok(desk) => break desk,
+        match catch_unwind(AssertUnwindSafe(|| {
+            CoordinatorState::restore(process.options.clone(), term, ledger, decisions)
+        })) {
+            Ok(state) => break state,
             Err(_) => suspect = Some(culprit(None).expect("a scheduler without jobs can be restored")),
         }
     };
     for (&id, job) in &ledger.jobs {
         let story = job.borrow();
         if story.is_damaged && !story.status.state.has_ended() {
-            desk.record(Record::SetAside(id, story.ticket(), story.target()));
+            state.record(Record::SetAside(id, story.ticket(), story.target()));
         }
     }
     for job in blamed {
-        desk.end(job, Outcome::failure("the scheduler kept failing while this job ran; please report this bug"));
+        state.end(job, Outcome::failure("the scheduler kept failing while this job ran; please report this bug"));
     }
-    desk
+    state
 }
 
 /// The outcome of a resumed job, unless it is to be carried on.
@@ -127,7 +134,7 @@ pub async fn settle(active: &Active, id: JobId, job: &Job) -> Option<Outcome> {
         job.send_modify(|story| story.status.waiting_for = None);
         if let Some(reweave_tables::FoundCommit { version, files, rows }) = found {
             // The committed files may not be those that the log knows of, and must not be tidied away.
-            active.decide(|desk| desk.record(Record::SetAside(id, ticket, target)));
+            active.decide(|state| state.record(Record::SetAside(id, ticket, target)));
             return Some(Outcome::Succeeded(Some(Commit { location: show_location(&table), version, files, rows })));
         }
         // An intent names a version that was free then, so none can name a later one than is free now.

@@ -42,14 +42,14 @@ pub async fn keep_estimating(active: &Active, id: JobId, job: &Job) {
             began = Instant::now();
             continue;
         };
-        let (slots, elapsed) = (active.decide(|desk| desk.slots_per_job()), began.elapsed());
+        let (slots, elapsed) = (active.decide(|state| state.slots_per_job()), began.elapsed());
         let remaining_ms = estimate(&mut history, elapsed, work, slots);
         quietly(job, |story| story.status.remaining_ms = remaining_ms.filter(|_| !story.status.state.has_ended()));
 
         let is_due = elapsed - logged.0 >= elapsed.mul_f64(LOG_SHARE).max(Duration::from_secs(1));
         if let Some(remaining_ms) = remaining_ms.filter(|_| is_due && work.done > logged.1) {
             logged = (elapsed, work.done);
-            active.decide(|desk| desk.record(Record::TimeLeft(id, remaining_ms)));
+            active.decide(|state| state.record(Record::TimeLeft(id, remaining_ms)));
         }
     }
 }

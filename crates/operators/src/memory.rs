@@ -17,7 +17,7 @@ use arrow::datatypes::SchemaRef;
 use bytesize::ByteSize;
 use datafusion::common::{DataFusionError, Result, exec_datafusion_err};
 use itertools::Itertools;
-use reweave_shuffle::{Census, Cut, MAX_SAMPLED_ORDER_BYTES, Output, Point, Reader, Routing, Spread, Writer};
+use reweave_shuffle::{Cut, MAX_SAMPLED_ORDER_BYTES, Output, OutputStatistics, Point, Reader, Routing, Spread, Writer};
 
 use crate::Error;
 use crate::batches::{Batches, bytes_of, is_overrun, joined, later};
@@ -135,20 +135,20 @@ impl Divisible {
     fn run_in_parts(self: Arc<Self>, mut inputs: Vec<Batches>, part_bytes: u64) -> Result<Batches> {
         // The rows that were read need not be typical of the rest, so all are sampled before any is placed.
         let held = std::mem::replace(&mut inputs[self.held], Box::new(iter::empty()));
-        let (whole, census) = self.write(self.held, held, Spread::Even(1), part_bytes / SAMPLES_PER_PART)?;
+        let (whole, statistics) = self.write(self.held, held, Spread::Even(1), part_bytes / SAMPLES_PER_PART)?;
         inputs[self.held] = whole.read(0);
         drop(whole);
         // The one part would be the whole again, for ever.
-        if census.samples.is_empty() {
+        if statistics.samples.is_empty() {
             return Ok(self
                 .memory
                 .indivisible(move |memory| (self.open)(inputs, memory, false), "a task's input".into()));
         }
 
-        let cuts = cuts(&census, census.bytes.div_ceil(part_bytes).clamp(2, MOST_PARTS));
+        let cuts = cuts(&statistics, statistics.bytes.div_ceil(part_bytes).clamp(2, MOST_PARTS));
         let write = |(index, input)| Ok(self.write(index, input, Spread::Cuts(cuts.clone()), u64::MAX >> 1)?.0);
         let files: Vec<_> = inputs.into_iter().enumerate().map(write).collect::<Result<_>>()?;
-        let names = census.key_names;
+        let names = statistics.key_names;
         Ok(Box::new((0..=cuts.len()).flat_map(move |part| {
             let inputs = files.iter().map(|file| file.read(part as u32)).collect();
             match cuts[..part].last().zip(cuts.get(part)).filter(|(start, end)| after(&start.point) == **end) {
@@ -163,7 +163,13 @@ impl Divisible {
         })))
     }
 
-    fn write(&self, index: usize, input: Batches, spread: Spread, sample_bytes: u64) -> Result<(Arc<Spilled>, Census)> {
+    fn write(
+        &self,
+        index: usize,
+        input: Batches,
+        spread: Spread,
+        sample_bytes: u64,
+    ) -> Result<(Arc<Spilled>, OutputStatistics)> {
         let (schema, routing) = &self.inputs[index];
         let routing = Routing { spread, ..routing.clone() };
         std::fs::create_dir_all(&self.scratch)?;
@@ -172,14 +178,14 @@ impl Divisible {
         for batch in input {
             writer.write(batch?)?;
         }
-        let (census, ..) = writer.finish()?;
-        Ok((Arc::new(Spilled { index: Output::open(&path)?, file, schema: schema.clone() }), census))
+        let (statistics, ..) = writer.finish()?;
+        Ok((Arc::new(Spilled { index: Output::open(&path)?, file, schema: schema.clone() }), statistics))
     }
 }
 
 /// Cuts into about `parts`. A point that fills a part gets one to itself, so every other part is smaller than the whole.
-fn cuts(census: &Census, parts: u64) -> Vec<Cut> {
-    let points = census.samples.iter().map(|sample| &sample.point).sorted().collect_vec();
+fn cuts(statistics: &OutputStatistics, parts: u64) -> Vec<Cut> {
+    let points = statistics.samples.iter().map(|sample| &sample.point).sorted().collect_vec();
     let marks = (0..parts as usize).filter_map(|part| points.get(part * points.len() / parts as usize));
     let around = |(count, &point): (usize, &&Point)| {
         iter::once(Cut { point: point.clone(), tie: 0 }).chain((count > 1).then(|| after(point)))

@@ -6,7 +6,7 @@ use std::fmt;
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
 use itertools::Itertools;
-use reweave_shuffle::{Census, Read, Routing, SortKey};
+use reweave_shuffle::{OutputStatistics, Read, Routing, SortKey};
 use reweave_tables::{Destination, FilePart, Layout, SkippedLines, WrittenFile};
 use serde::{Deserialize, Serialize};
 
@@ -91,8 +91,8 @@ pub enum Sink {
         run_bytes: u64,
         sample_bytes: u64,
     },
-    /// Takes a census and keeps no rows.
-    Pilot {
+    /// Gathers output statistics, and keeps no rows.
+    Sample {
         routing: Routing,
         sample_bytes: u64,
     },
@@ -130,7 +130,7 @@ pub struct Report {
     pub skipped_lines: SkippedLines,
     pub cpu_ms: u64,
     pub digest: u64,
-    pub census: Census,
+    pub statistics: OutputStatistics,
     pub files: Vec<WrittenFile>,
     pub rows: Vec<Rows>,
 }

@@ -19,7 +19,7 @@ use crate::streams::as_stream;
 use crate::{Context, Report, Rows, Sink, fuse};
 
 const PART_BYTES: usize = 4 << 20;
-const PILOT_RUN_BYTES: u64 = 4 << 20;
+const SAMPLING_RUN_BYTES: u64 = 4 << 20;
 const ENCODER_BYTES: usize = 8 << 10;
 const DICTIONARY_BYTES: usize = 32 << 10;
 
@@ -27,7 +27,7 @@ impl Sink {
     /// The same rows, unless taking them would fill the worker. The fuse is not armed while a sink runs.
     pub(crate) fn weighed(&self, batches: Batches) -> Batches {
         match self {
-            Sink::Shuffle { .. } | Sink::Pilot { .. } => fuse::before_encoding(batches),
+            Sink::Shuffle { .. } | Sink::Sample { .. } => fuse::before_encoding(batches),
             Sink::Table { schema, .. } => {
                 let dictionaries = schema.fields().iter().filter(|field| field.data_type().is_string()).count();
                 let bytes = encoder_bytes(&DataType::Struct(schema.fields().clone())) + dictionaries * DICTIONARY_BYTES;
@@ -54,10 +54,10 @@ impl Sink {
                     *sample_bytes,
                 )
             }
-            Sink::Pilot { routing, sample_bytes } => {
+            Sink::Sample { routing, sample_bytes } => {
                 let report = shuffle(
                     batches,
-                    Writer::new(io::sink(), routing, PILOT_RUN_BYTES, *sample_bytes, seed),
+                    Writer::new(io::sink(), routing, SAMPLING_RUN_BYTES, *sample_bytes, seed),
                     *sample_bytes,
                 )?;
                 Ok(Report { bytes_out: 0, ..report })
@@ -103,9 +103,9 @@ fn shuffle(batches: Batches, mut writer: Writer<impl Write>, sample_bytes: u64) 
     for batch in batches {
         writer.write(batch?)?;
     }
-    let (mut census, digest, bytes_out) = writer.finish()?;
-    census.shrink_samples(sample_bytes);
-    Ok(Report { rows_out: census.rows, bytes_out, digest, census, ..Report::default() })
+    let (mut statistics, digest, bytes_out) = writer.finish()?;
+    statistics.shrink_samples(sample_bytes);
+    Ok(Report { rows_out: statistics.rows, bytes_out, digest, statistics, ..Report::default() })
 }
 
 fn rows(batches: Batches, schema: &SchemaRef, inline_bytes: usize, context: &Context) -> Result<Report> {

@@ -1,4 +1,4 @@
-//! The output of a stage that has run, as its census describes it, and the ways to make one.
+//! The output of a stage that has run, as its output statistics describe it, and the ways to make one.
 //!
 //! Rows that were written to the wrong buckets are moved by a *relay*: tasks that read even slices of those buckets,
 //! and only route them anew. It is the second hop of a shuffle whose shares would be tiny, it mends a join that was
@@ -31,7 +31,7 @@ pub struct Exchange {
     pub bytes: u64,
     pub rows: u64,
     pub peak_bytes: u64,
-    /// For each bucket, its samples as (producer, position in that producer's census), in producer order.
+    /// For each bucket, its samples as (producer, position in that producer's statistics), in producer order.
     samples: Vec<Vec<(u32, u32)>>,
     /// What each bucket's samples stand for.
     sizes: Vec<Size>,
@@ -84,10 +84,10 @@ impl Exchange {
         let mut samples = vec![Vec::new(); routing.buckets() as usize];
         let (mut bytes, mut rows, mut sizes) = (0, 0, vec![Size::default(); samples.len()]);
         for producer in producers.clone() {
-            let census = &finished.reports[producer as usize].census;
-            bytes += census.bytes;
-            rows += census.rows;
-            for (position, sample) in census.samples.iter().enumerate() {
+            let statistics = &finished.reports[producer as usize].statistics;
+            bytes += statistics.bytes;
+            rows += statistics.rows;
+            for (position, sample) in statistics.samples.iter().enumerate() {
                 let bucket = usize::from(sample.bucket);
                 samples[bucket].push((producer, position as u32));
                 sizes[bucket] = sizes[bucket].with(sample);
@@ -108,7 +108,7 @@ impl Exchange {
     }
 
     fn sample(&self, &(producer, position): &(u32, u32)) -> &Sample {
-        &self.finished.reports[producer as usize].census.samples[position as usize]
+        &self.finished.reports[producer as usize].statistics.samples[position as usize]
     }
 
     pub fn size(&self, buckets: Range<u32>) -> Size {
@@ -135,7 +135,7 @@ impl Exchange {
 
     /// All that these producers wrote.
     pub fn written_by(&self, producers: Range<u32>) -> Portion {
-        let bytes = producers.clone().map(|producer| self.finished.reports[producer as usize].census.bytes).sum();
+        let bytes = producers.clone().map(|producer| self.finished.reports[producer as usize].statistics.bytes).sum();
         Portion { read: Read::new(self.finished.stage, producers, self.buckets()), bytes }
     }
 
@@ -202,7 +202,7 @@ impl Exchange {
 
     /// Such as `hub_id = 1`, if some producer named that key.
     pub fn key_name(&self, hash: u32, names: &[String]) -> Option<String> {
-        let named = || self.finished.reports.iter().flat_map(|report| &report.census.key_names).cloned().collect();
+        let named = || self.finished.reports.iter().flat_map(|report| &report.statistics.key_names).cloned().collect();
         let value = self.key_names.get_or_init(named).get(&hash)?;
         match names {
             [name] => Some(format!("{name} = {value}")),
@@ -252,7 +252,7 @@ pub fn by_hash(keys: Vec<usize>, buckets: u32) -> Routing {
 
 impl Planner<'_> {
     /// Runs the fragment, and routes its rows. `total` is what their readers are expected to read in all, which sets
-    /// how fine the census is.
+    /// how many samples are taken.
     pub(crate) async fn exchange(&self, fragment: Fragment, routing: Routing, total: u64) -> Result<Exchange> {
         let (buckets, sample_bytes) = (routing.buckets(), self.settings.sample_bytes(total));
         let forced = self.settings.forced_buckets(total, fragment.peak_bytes);
@@ -280,7 +280,7 @@ impl Planner<'_> {
     pub(crate) async fn note(&self, step: &'static str, work: Vec<(Node, Vec<Task>)>) -> Result<Exchange> {
         let strands = work.into_iter().map(|(node, tasks)| Strand::new(node, tasks, whole)).collect();
         let fragment = Fragment { is_preliminary: true, ..Fragment::new(strands, 0) };
-        // Their readers go by the exact totals, so the census needs next to no samples.
+        // Their readers go by the exact totals, so next to no samples are needed.
         self.hop(fragment.step(step), by_hash(Vec::new(), 1), self.settings.slot_memory).await
     }
 

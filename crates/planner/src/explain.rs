@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use async_trait::async_trait;
 use itertools::Itertools;
 use reweave_operators::{Report, Sink};
-use reweave_shuffle::{Census, Point, Sample};
+use reweave_shuffle::{OutputStatistics, Point, Sample};
 use reweave_sql::Prepared;
 use serde::{Deserialize, Serialize};
 
@@ -52,7 +52,7 @@ impl Runner for Imagined {
         let mut hash = 0u32;
         let reports = stage.tasks.iter().map(|task| {
             let samples = match &stage.plan.branches[task.branch as usize].sink {
-                Sink::Shuffle { routing, sample_bytes, .. } | Sink::Pilot { routing, sample_bytes } => {
+                Sink::Shuffle { routing, sample_bytes, .. } | Sink::Sample { routing, sample_bytes } => {
                     let count = bytes.div_ceil((*sample_bytes).max(1)).min(4 * u64::from(routing.buckets()).max(64));
                     let sample = |_| {
                         // Steps of the golden ratio fill the range evenly.
@@ -69,7 +69,7 @@ impl Runner for Imagined {
                 _ => Vec::new(),
             };
             Arc::new(Report {
-                census: Census { bytes, rows: bytes / 32, samples, ..Census::default() },
+                statistics: OutputStatistics { bytes, rows: bytes / 32, samples, ..OutputStatistics::default() },
                 ..Report::default()
             })
         });

@@ -12,9 +12,9 @@ use crate::columns::column;
 use crate::nodes::{extend, node, project, select, width_of};
 use crate::settings::BUCKETS_PER_TASK;
 
-/// A pilot runs a slimmed copy of one task in this many.
-const PILOT_STRIDE: usize = 8;
-const MOST_PILOT_TASKS: usize = 64;
+/// A sampling stage runs a smaller copy of one task in this many.
+const SAMPLING_STRIDE: usize = 8;
+const MOST_SAMPLING_TASKS: usize = 64;
 
 #[derive(Clone, Default)]
 pub struct Fragment {
@@ -43,37 +43,38 @@ pub struct Strand {
     pub node: Node,
     pub tasks: Vec<Task>,
     /// Cheap tasks that give a true subset of the rows, each with how many rows one of its own stands for.
-    pub pilots: Vec<(Task, f64)>,
+    pub sampling_tasks: Vec<(Task, f64)>,
 }
 
 impl Strand {
     /// `slim` makes a task smaller, if it can, and says by what factor.
     pub fn new(node: Node, tasks: Vec<Task>, slim: impl Fn(&mut Task) -> f64) -> Self {
-        let count = pilot_count(&tasks);
-        let pilots = evenly_spaced(&tasks, count).map(|task| {
+        let count = sampling_task_count(&tasks);
+        let sampling_tasks = evenly_spaced(&tasks, count).map(|task| {
             let mut task = task.clone();
             let factor = slim(&mut task);
             task.bytes = (task.bytes as f64 / factor) as u64;
             (task, factor * tasks.len() as f64 / count as f64)
         });
-        Self { node, pilots: pilots.collect(), tasks }
+        Self { node, sampling_tasks: sampling_tasks.collect(), tasks }
     }
 
     /// `smaller` covers the same rows as `tasks`, or an even sample of them.
-    pub fn with_pilots_from(node: Node, tasks: Vec<Task>, smaller: &[Task]) -> Self {
-        let pilots = evenly_spaced(smaller, pilot_count(&tasks).min(smaller.len())).cloned().collect_vec();
+    pub fn with_sampling_tasks_from(node: Node, tasks: Vec<Task>, smaller: &[Task]) -> Self {
+        let sampling_tasks =
+            evenly_spaced(smaller, sampling_task_count(&tasks).min(smaller.len())).cloned().collect_vec();
         let bytes = |tasks: &[Task]| tasks.iter().map(|task| task.bytes).sum::<u64>().max(1) as f64;
-        let scale = bytes(&tasks) / bytes(&pilots);
-        Self { node, tasks, pilots: pilots.into_iter().map(|task| (task, scale)).collect() }
+        let scale = bytes(&tasks) / bytes(&sampling_tasks);
+        Self { node, tasks, sampling_tasks: sampling_tasks.into_iter().map(|task| (task, scale)).collect() }
     }
 
     pub fn all_tasks(&mut self) -> impl Iterator<Item = &mut Task> {
-        self.tasks.iter_mut().chain(self.pilots.iter_mut().map(|(task, _)| task))
+        self.tasks.iter_mut().chain(self.sampling_tasks.iter_mut().map(|(task, _)| task))
     }
 }
 
-fn pilot_count(tasks: &[Task]) -> usize {
-    tasks.len().div_ceil(PILOT_STRIDE).min(MOST_PILOT_TASKS)
+fn sampling_task_count(tasks: &[Task]) -> usize {
+    tasks.len().div_ceil(SAMPLING_STRIDE).min(MOST_SAMPLING_TASKS)
 }
 
 fn evenly_spaced<T>(items: &[T], count: usize) -> impl Iterator<Item = &T> {

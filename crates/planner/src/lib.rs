@@ -2,13 +2,13 @@
 //!
 //! The planner is an ordinary recursive function that happens to wait. It walks the logical plan from the leaves,
 //! growing a [`Fragment`](fragment::Fragment): tasks that have not run yet. Where an operator needs rows moved, it
-//! runs the fragment as a stage, waits for the census of the output, and decides the next tasks from that.
+//! runs the fragment as a stage, waits for its output statistics, and decides the next tasks from that.
 //!
 //! | Module | Decides |
 //! |---|---|
 //! | `lower` | Which of the modules below handles each logical operator |
 //! | `exchange` | How a stage's output is *sliced* by producer, and *relayed* to other buckets |
-//! | `pieces` | How it is cut by key and order: pilot, recut, merge |
+//! | `pieces` | How it is cut by key and order: sample, recut, merge |
 //! | `carry` | How each piece of a window's key learns of the others |
 //! | `guess`, `sieve` | How large a side of a join may be, and how its keys thin the other |
 //! | `cost` | Nothing: it estimates the work that is in no stage yet |

@@ -19,9 +19,9 @@ use crate::fragment::{Fragment, Strand, whole};
 use crate::nodes::{node, types_of};
 use crate::sieve::Sifting;
 
-/// How much smaller than a scan task its pilot is.
-const PILOT_SLIMNESS: u64 = 4;
-const MOST_PILOT_FILES: usize = 16_384;
+/// How much smaller than a scan task its sampling task is.
+const SAMPLING_TASK_DIVISOR: u64 = 4;
+const MOST_SAMPLED_FILES: usize = 16_384;
 
 impl Planner<'_> {
     pub(crate) fn lower<'a>(&'a self, plan: &'a LogicalPlan) -> BoxFuture<'a, Result<Fragment>> {
@@ -140,9 +140,10 @@ impl Planner<'_> {
         let types = projection.iter().map(|&column| table.schema.field(column).data_type().clone()).collect();
         let node = Node { operator, inputs: Vec::new(), columns: projection.clone(), types };
         // Cutting up every file of a huge table, to keep a few of the parts, would be most of the planner's memory.
-        let some_files = files.iter().copied().step_by(1 + files.len() / MOST_PILOT_FILES).collect_vec();
-        let smaller = tasks_of(&some_files, task_bytes / PILOT_SLIMNESS);
-        let strand = Strand::with_pilots_from(node, tasks_of(&spread_over_stores(&files), task_bytes), &smaller);
+        let some_files = files.iter().copied().step_by(1 + files.len() / MOST_SAMPLED_FILES).collect_vec();
+        let smaller = tasks_of(&some_files, task_bytes / SAMPLING_TASK_DIVISOR);
+        let strand =
+            Strand::with_sampling_tasks_from(node, tasks_of(&spread_over_stores(&files), task_bytes), &smaller);
         Ok(Fragment::new(vec![strand], table.decoded_bytes(&files, projection)).step("scan"))
     }
 

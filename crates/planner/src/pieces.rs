@@ -1,7 +1,7 @@
 //! Divides rows into even pieces along their (key, order), for sorts, windows, aggregates and partitioned writes.
 //!
-//! 1. **Pilot.** A few slimmed tasks sample the rows, and the stage then writes by cuts made from that sample.
-//! 2. **Recut.** A bucket that is still too large is relayed, alone, by cuts from its real census.
+//! 1. **Sample.** A few small tasks sample the rows, and the stage then writes by cuts made from that sample.
+//! 2. **Recut.** A bucket that is still too large is relayed, alone, by cuts from its real statistics.
 //! 3. **Merge.** Neighbouring buckets become pieces.
 //!
 //! The result is a list of [`Chain`]s. No key is in two chains, and one with several pieces is a hot key.
@@ -62,7 +62,7 @@ impl Pieces {
     /// Goes on from here with those of the strands that have tasks.
     pub fn fragment(&self, mut strands: Vec<Strand>) -> Fragment {
         strands.retain(|strand| !strand.tasks.is_empty());
-        // The pilot's cuts have spread each hot key over many buckets, so only its chain shows how large it was.
+        // The sampled cuts have spread each hot key over many buckets, so only its chain shows how large it was.
         let bucket_bytes = self.chains.iter().map(|chain| task_of(chain).bytes).collect();
         Fragment { splits: self.splits.clone(), bucket_bytes, ..self.exchange.fragment(strands) }
     }
@@ -84,7 +84,7 @@ struct Stretch {
 }
 
 impl Planner<'_> {
-    /// Runs the fragment, after a pilot if it may be large.
+    /// Runs the fragment, after a sampling stage if it may be large.
     pub(crate) async fn divide(&self, fragment: Fragment, division: &Division) -> Result<Pieces> {
         let order = if division.whole_keys_for.is_none() { division.order.clone() } else { Vec::new() };
         let mut routing = Routing { keys: division.keys.clone(), order, spread: Spread::Even(1) };
@@ -92,8 +92,8 @@ impl Planner<'_> {
         let indivisible = division.keys.is_empty() && division.whole_keys_for.is_some();
         let forced = self.settings.forced_buckets(total, fragment.peak_bytes).is_some();
         let is_divided = total > self.settings.task_bytes(total) && fragment.task_count() > 1 && !indivisible;
-        if forced || is_divided && self.settings.is_worth_a_pilot(total) {
-            (routing.spread, total) = self.pilot(&fragment, &routing, division).await?;
+        if forced || is_divided && self.settings.is_worth_sampling(total) {
+            (routing.spread, total) = self.sample_cuts(&fragment, &routing, division).await?;
         } else if is_divided && !division.keys.is_empty() {
             routing.spread = Spread::Even(self.settings.buckets(total, fragment.peak_bytes));
         }
@@ -101,25 +101,26 @@ impl Planner<'_> {
     }
 
     /// Returns cuts, and a better guess at the fragment's size.
-    async fn pilot(&self, fragment: &Fragment, routing: &Routing, division: &Division) -> Result<(Spread, u64)> {
-        let mut pilot = Fragment { splits: Vec::new(), last_operator: None, is_preliminary: true, ..fragment.clone() };
+    async fn sample_cuts(&self, fragment: &Fragment, routing: &Routing, division: &Division) -> Result<(Spread, u64)> {
+        let mut sampling =
+            Fragment { splits: Vec::new(), last_operator: None, is_preliminary: true, ..fragment.clone() };
         let mut scales = Vec::new();
-        for strand in &mut pilot.strands {
-            scales.extend(strand.pilots.iter().map(|(_, scale)| *scale));
-            strand.tasks = strand.pilots.drain(..).map(|(task, _)| task).collect();
+        for strand in &mut sampling.strands {
+            scales.extend(strand.sampling_tasks.iter().map(|(_, scale)| *scale));
+            strand.tasks = strand.sampling_tasks.drain(..).map(|(task, _)| task).collect();
         }
         let forced = |total| self.settings.forced_buckets(total, fragment.peak_bytes);
         let finest = forced(fragment.bytes).map_or(u64::MAX, |buckets| fragment.bytes / u64::from(buckets) / 16);
         let stride = self.settings.sample_bytes(fragment.bytes).min(finest) as f64;
         let sink = |strand: usize| {
-            let scale = fragment.strands[strand].pilots[0].1;
-            Sink::Pilot { routing: routing.clone(), sample_bytes: (stride / scale) as u64 }
+            let scale = fragment.strands[strand].sampling_tasks[0].1;
+            Sink::Sample { routing: routing.clone(), sample_bytes: (stride / scale) as u64 }
         };
-        let finished = self.run(pilot, "sample", sink).await?;
+        let finished = self.run(sampling, "sample", sink).await?;
 
         let samples = finished.reports.iter().zip(scales).flat_map(|(report, scale)| {
             report
-                .census
+                .statistics
                 .samples
                 .iter()
                 .map(move |sample| Weighted::new(&sample.point, f64::from(sample.bytes) * scale))

@@ -144,8 +144,8 @@ impl Settings {
         if total > chance { chance.min(self.most_held_bytes()) } else { 0 }
     }
 
-    /// A pilot is a stage for certain. A recut is one only if there is skew, and of a few rows it costs no more.
-    pub(crate) fn is_worth_a_pilot(&self, total: u64) -> bool {
+    /// Sampling is a stage for certain. A recut is one only if there is skew, and of a few rows it costs no more.
+    pub(crate) fn is_worth_sampling(&self, total: u64) -> bool {
         total > self.options.task_bytes.unwrap_or(USUAL_TASK_BYTES).min(self.most_task_bytes())
     }
 
@@ -189,7 +189,7 @@ impl Settings {
         shares >= MANY_SHARES.max(2 * in_two_hops) && bytes / shares < TINY_SHARE_BYTES
     }
 
-    /// The stride of a census: 256 samples a task size it within 6%. A huge shuffle makes do with fewer.
+    /// The bytes between two samples: 256 samples a task size it within 6%. A huge shuffle makes do with fewer.
     pub(crate) fn sample_bytes(&self, total: u64) -> u64 {
         let task = self.task_bytes(total);
         (total / 1_000_000).clamp(task / 256, task / 32).max(1)

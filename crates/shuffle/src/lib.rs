@@ -36,7 +36,7 @@ pub use output::Output;
 pub use reader::{Reader, Staged};
 pub use routing::{Cut, MAX_BUCKETS, Point, Routing, SortKey, Spread, encode_order};
 use serde::{Deserialize, Serialize};
-pub use writer::{Census, MAX_SAMPLED_ORDER_BYTES, Sample, Writer};
+pub use writer::{MAX_SAMPLED_ORDER_BYTES, OutputStatistics, Sample, Writer};
 
 /// Some of the rows that a stage wrote: these buckets of these producers, by bucket and then by producer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use crate::*;
 struct Written {
     file: Vec<u8>,
     output: Output,
-    census: Census,
+    statistics: OutputStatistics,
 }
 
 fn write(batch: &RecordBatch, routing: &Routing, run_bytes: u64) -> Written {
@@ -21,10 +21,10 @@ fn write(batch: &RecordBatch, routing: &Routing, run_bytes: u64) -> Written {
     for start in (0..batch.num_rows()).step_by(500) {
         writer.write(batch.slice(start, 500.min(batch.num_rows() - start))).unwrap();
     }
-    let (census, digest, bytes) = writer.finish().unwrap();
+    let (statistics, digest, bytes) = writer.finish().unwrap();
     let output = Output::open(file.path()).unwrap();
     assert_eq!((output.digest, output.bytes), (digest, bytes));
-    Written { file: std::fs::read(file.path()).unwrap(), output, census }
+    Written { file: std::fs::read(file.path()).unwrap(), output, statistics }
 }
 
 impl Written {
@@ -125,7 +125,7 @@ fn many_buckets_have_their_rows_in_the_order_written() {
         assert_eq!(read(written.blocks(bucket..bucket + 1), &batch, 0..u64::MAX).unwrap(), expected);
     }
     let is_in_its_bucket = |sample: &Sample| u64::from(sample.bucket) == (u64::from(sample.point.hash) * 3001) >> 32;
-    assert!(written.census.samples.iter().all(is_in_its_bucket));
+    assert!(written.statistics.samples.iter().all(is_in_its_bucket));
 }
 
 #[test]
@@ -227,10 +227,11 @@ fn the_census_weighs_bytes_and_names_the_hot_key() {
     let keys: Int64Array = (0..10_000).map(|row| if row % 100 == 0 { 42 } else { row + 100 }).collect();
     let texts: StringArray =
         keys.values().iter().map(|&key| Some("x".repeat(if key == 42 { 2000 } else { 1 }))).collect();
-    let census =
-        write(&batch_of(vec![Arc::new(keys), Arc::new(texts)]), &by(&[0], &[], Spread::Even(16)), 50_000).census;
-    let (hash, name) = &census.key_names[0];
-    let hot: f32 = census.samples.iter().filter(|sample| sample.point.hash == *hash).map(|sample| sample.bytes).sum();
+    let statistics =
+        write(&batch_of(vec![Arc::new(keys), Arc::new(texts)]), &by(&[0], &[], Spread::Even(16)), 50_000).statistics;
+    let (hash, name) = &statistics.key_names[0];
+    let hot: f32 =
+        statistics.samples.iter().filter(|sample| sample.point.hash == *hash).map(|sample| sample.bytes).sum();
     assert_eq!(name, "42");
     assert!((hot / (100.0 * 2012.0) - 1.0).abs() < 0.05, "{hot}");
 }
@@ -255,8 +256,8 @@ fn damage_is_always_noticed_and_never_panics() {
 #[test]
 fn a_census_keeps_only_the_start_of_a_wide_row() {
     let rows = batch_of(vec![Arc::new(StringArray::from(vec!["x".repeat(2 * MAX_SAMPLED_ORDER_BYTES)]))]);
-    let census = write(&rows, &by(&[0], &[SortKey::ascending(0)], Spread::Even(1)), 1000).census;
-    assert_eq!(census.samples[0].point.order.len(), MAX_SAMPLED_ORDER_BYTES);
+    let statistics = write(&rows, &by(&[0], &[SortKey::ascending(0)], Spread::Even(1)), 1000).statistics;
+    assert_eq!(statistics.samples[0].point.order.len(), MAX_SAMPLED_ORDER_BYTES);
 }
 
 #[test]
@@ -272,8 +273,8 @@ fn nulls_of_a_fixed_size_are_read_no_more_at_once_than_they_were_written() {
 #[test]
 fn nulls_of_a_fixed_size_are_counted_at_their_whole_width() {
     let batch = batch_of(vec![new_null_array(&DataType::new_fixed_size_list(DataType::Int64, 100, true), 50)]);
-    let census = write(&batch, &by(&[], &[], Spread::Even(1)), 1).census;
-    assert!((50 * 800..50 * 900).contains(&census.bytes), "{}", census.bytes);
+    let statistics = write(&batch, &by(&[], &[], Spread::Even(1)), 1).statistics;
+    assert!((50 * 800..50 * 900).contains(&statistics.bytes), "{}", statistics.bytes);
 }
 
 #[test]
@@ -284,10 +285,10 @@ fn samples_of_long_keys_are_bounded_in_bytes_and_keep_their_weight() {
         let point = |number| crate::Point { hash: 0, order: key(number).into() };
         let sample = |number| crate::Sample { bucket: 0, point: point(number), bytes: 1e5, rows: 25.0 };
         let samples = (0..1000).map(sample).collect();
-        let mut census = crate::Census { bytes: 100_000_000, samples, ..Default::default() };
-        census.shrink_samples(100_000);
-        assert!(census.samples.iter().map(|it| it.point.order.len()).sum::<usize>() < 270_000);
-        assert!((0.98e8..1.02e8).contains(&census.samples.iter().map(|it| it.bytes).sum::<f32>()));
-        assert!(census.samples.len() >= least_kept && census.samples.is_sorted_by(|a, b| a.point < b.point));
+        let mut statistics = crate::OutputStatistics { bytes: 100_000_000, samples, ..Default::default() };
+        statistics.shrink_samples(100_000);
+        assert!(statistics.samples.iter().map(|it| it.point.order.len()).sum::<usize>() < 270_000);
+        assert!((0.98e8..1.02e8).contains(&statistics.samples.iter().map(|it| it.bytes).sum::<f32>()));
+        assert!(statistics.samples.len() >= least_kept && statistics.samples.is_sorted_by(|a, b| a.point < b.point));
     }
 }

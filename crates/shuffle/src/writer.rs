@@ -1,4 +1,4 @@
-//! Writes a task's output, and takes its census.
+//! Writes a task's output, and gathers its statistics.
 //!
 //! Exact sizes would cost the coordinator maps x buckets. A sample costs it a fixed amount for each task that it
 //! goes on to plan, and says more: which keys, which producers, and where in the order the bytes are.
@@ -21,7 +21,7 @@ use crate::{Point, Routing, block};
 
 /// Encoded blocks go to the file while they are still in the processor's cache.
 const WRITE_BYTES: usize = 256 << 10;
-/// Or the census of wide rows would be as large as they are. Rows that agree in this much are never cut apart.
+/// Or the samples of wide rows would be as large as they are. Rows that agree in this much are never cut apart.
 pub const MAX_SAMPLED_ORDER_BYTES: usize = 16 << 10;
 /// The coordinator holds and logs up to two million samples of one shuffle.
 const MEAN_ORDER_BYTES: usize = 256;
@@ -40,7 +40,7 @@ pub struct Sample {
 
 /// What is in an output.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Census {
+pub struct OutputStatistics {
     pub rows: u64,
     /// In memory, once decoded.
     pub bytes: u64,
@@ -49,7 +49,7 @@ pub struct Census {
     pub key_names: Vec<(u32, String)>,
 }
 
-impl Census {
+impl OutputStatistics {
     /// Keeps the samples' order keys to [`MEAN_ORDER_BYTES`] for each `stride` of the rows, however long the keys are.
     pub fn shrink_samples(&mut self, stride: u64) {
         let order_bytes = |samples: &[Sample]| samples.iter().map(|it| it.point.order.len() as u64).sum::<u64>();
@@ -90,7 +90,7 @@ pub struct Writer<'a, W> {
     buffered_bytes: u64,
     written: u64,
     index: Index,
-    census: Census,
+    statistics: OutputStatistics,
     /// By hash: how often each was sampled, and its name.
     sampled_keys: BTreeMap<u32, (u32, String)>,
 }
@@ -110,15 +110,15 @@ impl<'a, W: Write> Writer<'a, W> {
             buffered_bytes: 0,
             written: 0,
             index: Index::default(),
-            census: Census::default(),
+            statistics: OutputStatistics::default(),
             sampled_keys: BTreeMap::new(),
         }
     }
 
     pub fn write(&mut self, batch: RecordBatch) -> Result<(), ArrowError> {
-        let first_row = self.first_row.wrapping_add(self.census.rows);
+        let first_row = self.first_row.wrapping_add(self.statistics.rows);
         self.router.route(&batch, first_row, &mut self.buffer.buckets)?;
-        self.census.rows += batch.num_rows() as u64;
+        self.statistics.rows += batch.num_rows() as u64;
         // Grouping takes some memory for each row, even for a row with no columns.
         let mut bytes = batch.num_rows() as u64 * 8;
         for column in batch.columns() {
@@ -129,15 +129,15 @@ impl<'a, W: Write> Writer<'a, W> {
         if self.buffered_bytes >= self.run_bytes { self.write_run() } else { Ok(()) }
     }
 
-    /// Returns the census, the digest and the size of the file.
-    pub fn finish(mut self) -> Result<(Census, u64, u64), ArrowError> {
+    /// Returns the statistics, the digest and the size of the file.
+    pub fn finish(mut self) -> Result<(OutputStatistics, u64, u64), ArrowError> {
         self.write_run()?;
         let mut commonest: Vec<_> = self.sampled_keys.into_iter().collect();
         commonest.sort_by_key(|&(_, (count, _))| std::cmp::Reverse(count));
-        let named = (self.census.samples.len() / SAMPLES_PER_NAME).clamp(4, 64);
-        self.census.key_names = commonest.into_iter().take(named).map(|(hash, (_, name))| (hash, name)).collect();
+        let named = (self.statistics.samples.len() / SAMPLES_PER_NAME).clamp(4, 64);
+        self.statistics.key_names = commonest.into_iter().take(named).map(|(hash, (_, name))| (hash, name)).collect();
         let (digest, index_bytes) = self.index.append_to(&mut self.file)?;
-        Ok((self.census, digest, self.written + index_bytes))
+        Ok((self.statistics, digest, self.written + index_bytes))
     }
 
     fn write_run(&mut self) -> Result<(), ArrowError> {
@@ -183,7 +183,7 @@ impl<'a, W: Write> Writer<'a, W> {
             self.until_sample += weight;
         }
         self.until_sample -= total;
-        self.census.bytes += total;
+        self.statistics.bytes += total;
 
         let routing = self.router.routing;
         let picked = take_rows(batch, sampled.iter().map(|&(row, _)| row as u32).collect())?;
@@ -201,7 +201,7 @@ impl<'a, W: Write> Writer<'a, W> {
             }
             let bucket = (group.first_bucket + group.ends.partition_point(|&end| end as usize <= row)) as u16;
             let rows = bytes / (sizes.before(row + 1) - sizes.before(row)) as f32;
-            self.census.samples.push(Sample { bucket, point, bytes, rows });
+            self.statistics.samples.push(Sample { bucket, point, bytes, rows });
         }
         Ok(())
     }

@@ -62,7 +62,7 @@ async fn check(queries: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_few_tasks_of_rows_are_divided_without_a_pilot() {
+async fn a_few_tasks_of_rows_are_divided_without_sampling() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("t.csv");
     std::fs::write(&path, skewed_table(300_000)).unwrap();
@@ -71,11 +71,11 @@ async fn a_few_tasks_of_rows_are_divided_without_a_pilot() {
     let tasks_that =
         |stages: &[crate::Stage], step| stages.iter().find(|it| it.title.contains(step)).map(|it| it.tasks.len());
 
-    let (piloted, stages) = answer(&query, "task_bytes=1MiB").await.unwrap();
+    let (sampled, stages) = answer(&query, "task_bytes=1MiB").await.unwrap();
     assert!(tasks_that(&stages, "sample").is_some());
     let (rows, stages) = answer_within(1 << 30, &query, "").await.unwrap();
     assert!(tasks_that(&stages, "sample").is_none() && tasks_that(&stages, "window") > Some(1));
-    assert_eq!(rows, piloted);
+    assert_eq!(rows, sampled);
 }
 
 #[tokio::test(flavor = "multi_thread")]

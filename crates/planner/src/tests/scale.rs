@@ -1,4 +1,4 @@
-//! Sizes that no test can run, planned from made-up censuses.
+//! Sizes that no test can run, planned from made-up output statistics.
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use async_trait::async_trait;
 use datafusion::prelude::SessionContext;
 use reweave_operators::{Report, Sink, Task};
-use reweave_shuffle::{Census, Point, Sample, Spread};
+use reweave_shuffle::{OutputStatistics, Point, Sample, Spread};
 use reweave_storage::Stores;
 use twox_hash::XxHash3_64;
 
@@ -33,8 +33,8 @@ impl Runner for HugeHub {
             Sample { bucket: 0, point: Point::default(), bytes: (rows * 8 / 100) as f32, rows: (rows / 100) as f32 };
         let shuffles = matches!(stage.plan.branches[0].sink, Sink::Shuffle { .. });
         let samples = vec![sample; if shuffles { 100 } else { 0 }];
-        let census = Census { rows, bytes: rows * 8, samples, key_names: vec![(0, "1".into())] };
-        let report = Arc::new(Report { census, ..Report::default() });
+        let statistics = OutputStatistics { rows, bytes: rows * 8, samples, key_names: vec![(0, "1".into())] };
+        let report = Arc::new(Report { statistics, ..Report::default() });
         let reports = vec![report; stage.tasks.len()];
         stages.push(stage);
         Arc::new(Finished { stage: stages.len() as u32 - 1, reports })
@@ -88,7 +88,7 @@ async fn rows_that_are_only_stored_are_not_relayed_however_many_partitions_are_a
     assert_eq!(runner.0.load(Relaxed), 1);
 }
 
-/// What the coordinator holds for a shuffle is its census and a few ranges for each task, never maps x buckets.
+/// What the coordinator holds for a shuffle is its statistics and a few ranges for each task, never maps x buckets.
 #[test]
 fn a_shuffle_of_40000_maps_and_32768_buckets_is_described_by_few_samples() {
     const MAPS: u64 = 40_000;
@@ -102,8 +102,12 @@ fn a_shuffle_of_40000_maps_and_32768_buckets_is_described_by_few_samples() {
             let bucket = ((map * per_map + index).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 49) as u16;
             Sample { bucket, point: Point::default(), bytes: stride as f32, rows: 1.0 }
         };
-        let census = Census { bytes: total / MAPS, samples: (0..per_map).map(sample).collect(), ..Census::default() };
-        Arc::new(Report { census, ..Report::default() })
+        let statistics = OutputStatistics {
+            bytes: total / MAPS,
+            samples: (0..per_map).map(sample).collect(),
+            ..OutputStatistics::default()
+        };
+        Arc::new(Report { statistics, ..Report::default() })
     };
     let finished = Arc::new(Finished { stage: 0, reports: (0..MAPS).map(report).collect() });
     let exchange = Exchange::new(finished, 0..MAPS as u32, Vec::new(), by_hash(vec![0], buckets), 0);
@@ -121,7 +125,7 @@ impl Runner for RandomKeys {
         let id = self.0.fetch_add(1, Relaxed);
         let mut draws = (0u64..).map(|draw| XxHash3_64::oneshot_with_seed(id.into(), &draw.to_le_bytes()));
         let report = |task: &Task| {
-            let (Sink::Shuffle { routing, sample_bytes, .. } | Sink::Pilot { routing, sample_bytes }) =
+            let (Sink::Shuffle { routing, sample_bytes, .. } | Sink::Sample { routing, sample_bytes }) =
                 &stage.plan.branches[task.branch as usize].sink
             else {
                 unreachable!("the test runs only shuffles")
@@ -135,7 +139,10 @@ impl Runner for RandomKeys {
                 Sample { bucket: bucket as u16, point, bytes: *sample_bytes as f32, rows: 1.0 }
             };
             let samples = draws.by_ref().take((task.bytes / sample_bytes) as usize).map(sample).collect();
-            Arc::new(Report { census: Census { bytes: task.bytes, samples, ..Census::default() }, ..Report::default() })
+            Arc::new(Report {
+                statistics: OutputStatistics { bytes: task.bytes, samples, ..OutputStatistics::default() },
+                ..Report::default()
+            })
         };
         Arc::new(Finished { stage: id, reports: stage.tasks.iter().map(report).collect() })
     }

@@ -1,6 +1,6 @@
 //! Where decisions are made: the scheduler, the queue of jobs before it, and the roster of workers.
 //!
-//! The desk runs ahead of the log. Whatever it decides goes into an [`Outbox`], whose messages leave only once its
+//! This state runs ahead of the log. Whatever it decides goes into an [`Outbox`], whose messages leave only once its
 //! records are durable. Nothing here waits, so a slow worker or store never holds it up.
 
 use std::cmp::Reverse;
@@ -39,7 +39,7 @@ pub struct Outbox {
     pub is_awaited: bool,
 }
 
-pub struct Desk {
+pub struct CoordinatorState {
     scheduler: Scheduler,
     options: Arc<Options>,
     term: Term,
@@ -109,13 +109,13 @@ struct Worker {
     probe: Option<DropGuard>,
 }
 
-/// The desk's end of a control connection. Dropping it closes the connection.
+/// The coordinator's end of a control connection. Dropping it closes the connection.
 pub struct Link {
     pub sender: UnboundedSender<ToWorker>,
     pub _open: DropGuard,
 }
 
-impl Desk {
+impl CoordinatorState {
     pub fn restore(options: Arc<Options>, term: Term, ledger: &Ledger, decisions: &[scheduler::Record]) -> Self {
         let mut jobs = BTreeMap::new();
         for (&id, job) in &ledger.jobs {
@@ -238,7 +238,7 @@ impl Desk {
 }
 
 /// Jobs.
-impl Desk {
+impl CoordinatorState {
     pub fn submit(&mut self, ticket: &Ticket, user: &User) -> Result<JobId, Problem> {
         user.check_priority(ticket.priority)?;
         let (User { name, admin, .. }, priority) = (user, ticket.priority);
@@ -414,7 +414,7 @@ impl Desk {
 }
 
 /// Workers.
-impl Desk {
+impl CoordinatorState {
     /// Takes a worker in, or says why it must try again later.
     pub fn connect(&mut self, hello: Hello, link: Link) -> Result<WorkerId, String> {
         let same_log = hello.term.filter(|term| term.log == self.term.log);
@@ -434,7 +434,7 @@ impl Desk {
         if replaced.iter().any(|&id| self.workers[&id].identity.address != hello.address && is_alive(id)) {
             return Err("a live worker has its name".into());
         }
-        replaced.into_iter().for_each(|id| self.probed(id, Probe::Gone));
+        replaced.into_iter().for_each(|id| self.handle_probe(id, Probe::Gone));
 
         let id = known.unwrap_or(self.next_worker);
         self.next_worker = self.next_worker.max(id + 1);
@@ -465,7 +465,7 @@ impl Desk {
         }
     }
 
-    pub fn hear(
+    pub fn handle_news(
         &mut self,
         worker: WorkerId,
         sender: &UnboundedSender<ToWorker>,
@@ -486,7 +486,7 @@ impl Desk {
         }
     }
 
-    pub fn probed(&mut self, worker: WorkerId, finding: Probe) {
+    pub fn handle_probe(&mut self, worker: WorkerId, finding: Probe) {
         self.step(Event::Probe(worker, finding));
         if finding == Probe::Gone {
             self.workers.entry(worker).and_modify(|worker| (worker.link, worker.probe) = (None, None));

@@ -1,0 +1,236 @@
+//! Requests go in, and the records that they cause are read back as words.
+
+use std::time::Duration;
+
+use tokio::sync::mpsc::unbounded_channel;
+
+use super::*;
+use crate::event::PlannedTask;
+
+const TERM: Term = Term { log: 7, epoch: 0 };
+
+fn state(max_running: usize, max_queued: usize) -> CoordinatorState {
+    let options = Options { max_running, max_queued, ..Default::default() };
+    CoordinatorState::restore(Arc::new(options), TERM, &Ledger::default(), &[])
+}
+
+fn hello(name: &str, incarnation: u64, address: &str) -> Hello {
+    let (version, name, address) = (String::new(), name.into(), address.into());
+    Hello {
+        version,
+        name,
+        incarnation,
+        address,
+        slots: 1,
+        slot_memory: 1 << 30,
+        term: None,
+        inventory: Inventory::default(),
+    }
+}
+
+fn connect(state: &mut CoordinatorState, hello: Hello) -> Result<WorkerId, String> {
+    state.connect(hello, Link { sender: unbounded_channel().0, _open: CancellationToken::new().drop_guard() })
+}
+
+fn submit(state: &mut CoordinatorState, user: &str, priority: i32) -> Result<JobId, ProblemKind> {
+    let ticket = Ticket { user: user.into(), priority, ..Default::default() };
+    let user = User { name: user.into(), admin: user == "admin", highest_priority: 1 };
+    let id = state.submit(&ticket, &user).map_err(|problem| problem.kind)?;
+    state.enqueue(id, Arc::new(Script { text: String::new(), options: Default::default(), prepared: Bytes::new() }));
+    Ok(id)
+}
+
+/// What was recorded since the last call, apart from submissions and the scheduler's view of jobs.
+fn story(state: &mut CoordinatorState) -> Vec<String> {
+    let words = |(_, record)| match record {
+        Record::Started(job, _) => Some(format!("start {job}")),
+        Record::Intent(job, version) => Some(format!("intend {job} as version {version}")),
+        Record::Ended(job, Outcome::Succeeded(_)) => Some(format!("succeed {job}")),
+        Record::Ended(job, _) => Some(format!("stop {job}")),
+        Record::Worker(id, identity) => Some(format!("{id} is {}", identity.name)),
+        Record::Decision(scheduler::Record::WorkerLost { worker, .. }, _) => Some(format!("lose {worker}")),
+        _ => None,
+    };
+    std::mem::take(&mut state.outbox.records).into_iter().filter_map(words).collect()
+}
+
+fn two_tasks() -> PlannedStage {
+    let outline = (0..2).map(|task| PlannedTask { task, reads: Vec::new(), input_bytes: 1 }).collect();
+    PlannedStage { outline, ..Default::default() }
+}
+
+fn cancel(state: &mut CoordinatorState, job: JobId) -> bool {
+    state.end(job, Outcome::Cancelled { by: String::new() })
+}
+
+#[test]
+fn jobs_wait_for_a_worker_then_for_a_turn_and_past_the_queue_are_refused() {
+    let mut state = state(2, 2);
+    for (id, user) in (0..).zip(["ann", "ann", "ann", "bob"]) {
+        assert_eq!(submit(&mut state, user, 0), Ok(id));
+    }
+    assert_eq!(submit(&mut state, "bob", 0), Err(ProblemKind::Busy));
+    assert!(story(&mut state).is_empty());
+
+    connect(&mut state, hello("w1", 1, "a:1")).unwrap();
+    assert_eq!(story(&mut state), ["start 0", "start 3"]);
+    cancel(&mut state, 3);
+    assert_eq!(story(&mut state), ["stop 3", "start 1"]);
+}
+
+#[test]
+fn a_full_queue_does_not_keep_out_a_higher_priority() {
+    let mut state = state(1, 1);
+    connect(&mut state, hello("w1", 1, "a:1")).unwrap();
+    let answers = [0, 0, 0, 1, 1].map(|priority| submit(&mut state, "ann", priority));
+    assert_eq!(answers, [Ok(0), Ok(1), Err(ProblemKind::Busy), Ok(2), Err(ProblemKind::Busy)]);
+    assert_eq!(story(&mut state), ["start 0", "start 2"]);
+}
+
+#[test]
+fn one_user_can_neither_fill_the_queue_nor_outrank_the_rest() {
+    let options = Options { max_per_user: 2, ..Default::default() };
+    let mut state = CoordinatorState::restore(Arc::new(options), TERM, &Ledger::default(), &[]);
+    assert_eq!(submit(&mut state, "ann", 2), Err(ProblemKind::Forbidden));
+    let answers = ["ann", "ann", "ann", "bob", "admin", "admin", "admin"].map(|user| submit(&mut state, user, 1));
+    assert_eq!(answers, [Ok(0), Ok(1), Err(ProblemKind::Busy), Ok(2), Ok(3), Ok(4), Ok(5)]);
+    cancel(&mut state, 0);
+    assert_eq!(submit(&mut state, "ann", 0), Ok(6));
+}
+
+/// The slots that each job was planned for, of those that started since the last call.
+fn starts(state: &mut CoordinatorState) -> Vec<u32> {
+    let slots = |(_, record)| if let Record::Started(_, settings) = record { Some(settings.slots) } else { None };
+    std::mem::take(&mut state.outbox.records).into_iter().filter_map(slots).collect()
+}
+
+#[test]
+fn a_few_small_workers_do_not_shrink_every_task() {
+    let planned_for = |gibibytes: &[u64]| {
+        let mut state = state(1, 1);
+        for (number, size) in gibibytes.iter().enumerate() {
+            let name = number.to_string();
+            connect(&mut state, Hello { slot_memory: size << 30, ..hello(&name, 1, &name) }).unwrap();
+        }
+        state.settings(Default::default()).slot_memory >> 30
+    };
+    assert_eq!([&[8, 1, 8][..], &[8, 1], &[1, 8, 1, 8], &[8]].map(planned_for), [8, 1, 1, 8]);
+}
+
+fn state_expecting(expected_workers: u32) -> CoordinatorState {
+    CoordinatorState::restore(
+        Arc::new(Options { expected_workers, ..Default::default() }),
+        TERM,
+        &Ledger::default(),
+        &[],
+    )
+}
+
+#[test]
+fn the_first_job_waits_for_the_expected_workers_and_later_ones_do_not() {
+    let mut state = state_expecting(3);
+    submit(&mut state, "ann", 0).unwrap();
+    let started = [("w1", "a:1"), ("w2", "b:1"), ("w3", "c:1")].map(|(name, address)| {
+        connect(&mut state, hello(name, 1, address)).unwrap();
+        starts(&mut state)
+    });
+    assert_eq!(started, [vec![], vec![], vec![3]]);
+
+    state.handle_probe(0, Probe::Gone);
+    submit(&mut state, "ann", 0).unwrap();
+    assert_eq!(starts(&mut state), [2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_wait_for_expected_workers_ends_ten_seconds_after_the_first_joins() {
+    let mut state = state_expecting(3);
+    submit(&mut state, "ann", 0).unwrap();
+    tokio::time::advance(Duration::from_secs(60)).await;
+    connect(&mut state, hello("w1", 1, "a:1")).unwrap();
+    tokio::time::advance(Duration::from_millis(9_999)).await;
+    connect(&mut state, hello("w2", 1, "b:1")).unwrap();
+    state.tick();
+    assert!(starts(&mut state).is_empty() && state.is_waiting_for_workers());
+
+    tokio::time::advance(Duration::from_millis(1)).await;
+    state.tick();
+    assert_eq!(starts(&mut state), [2]);
+}
+
+#[test]
+fn a_successor_plans_a_new_job_for_all_the_workers_that_it_inherits() {
+    let mut old = state(2, 0);
+    let workers = || [hello("w1", 1, "a:1"), hello("w2", 1, "b:1")];
+    workers().into_iter().for_each(|hello| _ = connect(&mut old, hello));
+    let job = submit(&mut old, "ann", 0).unwrap();
+    old.add_stage(job, two_tasks());
+
+    let (mut ledger, mut decisions) = (Ledger::default(), Vec::new());
+    for (time_ms, record) in old.outbox.records {
+        if let Record::Decision(decision, _) = &record {
+            decisions.push(decision.clone());
+        }
+        ledger.apply(0, time_ms, record).unwrap();
+    }
+    let mut new = CoordinatorState::restore(old.options, Term { epoch: 1, ..TERM }, &ledger, &decisions);
+    let job = submit(&mut new, "bob", 0).unwrap();
+    let has_started = workers().map(|hello| {
+        connect(&mut new, hello).unwrap();
+        story(&mut new).contains(&format!("start {job}"))
+    });
+    assert_eq!(has_started, [false, true]);
+}
+
+#[test]
+fn the_last_report_of_a_query_ends_it_and_nothing_before_that_hurries_the_log() {
+    let mut state = state(1, 0);
+    let worker = connect(&mut state, hello("w1", 1, "a:1")).unwrap();
+    let sender = state.workers[&worker].link.as_ref().unwrap().sender.clone();
+    let job = submit(&mut state, "ann", 0).unwrap();
+    let stage = state.add_stage(job, PlannedStage { durable: true, ..two_tasks() }).unwrap();
+    state.expect_result(job, 0, LastStage { stage, schema: Bytes::new(), needs_commit: false });
+    assert!(std::mem::take(&mut state.outbox).is_awaited);
+
+    let is_awaited = [0, 1].map(|index| {
+        let attempt = scheduler::AttemptId { task: scheduler::TaskId { job, stage, index }, number: 1 };
+        let product = scheduler::Product { digest: 0, input_digest: 0, bytes: 0, compute_ms: 0 };
+        state.handle_news(worker, &sender, News::Computing(attempt), None);
+        state.handle_news(worker, &sender, News::Finished(attempt, product), None);
+        state.outbox.is_awaited
+    });
+    assert_eq!(is_awaited, [false, true]);
+    assert_eq!(story(&mut state), ["succeed 0"]);
+}
+
+#[test]
+fn of_a_cancel_and_an_intent_the_first_wins() {
+    let mut state = state(2, 0);
+    let [early, late] = [(); 2].map(|()| submit(&mut state, "ann", 0).unwrap());
+    assert!(cancel(&mut state, early));
+    state.intend(early, 4);
+    state.end(early, Outcome::Succeeded(None));
+    state.intend(late, 4);
+    assert!(!cancel(&mut state, late));
+    state.end(late, Outcome::Succeeded(None));
+    assert_eq!(story(&mut state), ["stop 0", "intend 1 as version 4", "succeed 1"]);
+}
+
+#[test]
+fn a_new_process_replaces_an_old_one_but_cannot_take_a_live_name() {
+    let mut state = state(1, 1);
+    let old = connect(&mut state, hello("w1", 1, "a:1")).unwrap();
+    state.start_probe(old).unwrap();
+    assert_eq!(connect(&mut state, hello("w1", 1, "a:1")), Ok(old));
+    assert!(connect(&mut state, hello("w1", 2, "b:1")).is_err());
+    assert!(story(&mut state).is_empty());
+
+    assert_eq!(connect(&mut state, hello("w2", 3, "a:1")), Ok(old + 1));
+    assert_eq!(story(&mut state), ["0 is w1", "lose 0"]);
+}
+
+#[test]
+fn a_worker_that_has_obeyed_a_successor_is_not_taken_in() {
+    let term = |log| Some(Term { log, epoch: TERM.epoch + 1 });
+    assert!(connect(&mut state(1, 1), Hello { term: term(TERM.log), ..hello("w1", 1, "a:1") }).is_err());
+    assert!(connect(&mut state(1, 1), Hello { term: term(TERM.log + 1), ..hello("w1", 1, "a:1") }).is_ok());
+}
