@@ -21,13 +21,16 @@ which goes only through casts that keep order.
 **Statistics are not all bounds.** Timestamps are cut to milliseconds. A text's maximum is cut to a prefix, which old
 versions of Spark end with U+FFFD, less than any emoji. We raise both. Floats may lack NaN and decimals may have been
 through a float, so we do not use theirs. What we write errs the other way: maxima are rounded up, and a column with a NaN
-has no bounds.
+has no bounds. That was not enough: `tests/spark/read_ours.py` showed that Spark and DuckDB both missed a NaN under
+`ratio > 1`, because the Parquet footer's bounds leave it out too. Floats now have no statistics in the footer.
+
+A lookup of one key in a table of 50,000 files takes 0.3 to 0.6 s on a busy machine, and opens one of them.
 
 ## The size of the output
 
 The nycflights13 table was 1.76 times the size of DuckDB's Parquet, because only texts had dictionaries. That had been
 chosen for speed. Sizes are against DuckDB's file, with the CPU seconds of the whole `COPY`, three alternating runs each on a
-busy machine. *Mixed* is 3 million rows of random numbers, hashes and times.
+busy machine, with the switch that 866044e has for it. *Mixed* is 3 million rows of random numbers, hashes and times.
 
 | Numbers have | flights | TPC-H `lineitem`, scale 0.5 | Mixed |
 |---|---|---|---|

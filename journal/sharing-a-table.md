@@ -34,3 +34,29 @@ cast, cast back and compare, and only when the types differ.
 
 **Constraints** are Spark's SQL, where `/` never truncates and `"a"` is a text. Enforcing them in another dialect could
 admit a bad row, so we enforce a subset that means the same in both, and refuse the rest by name.
+
+## The thousandth night
+
+A table of 1,000 commits and 5,000 files, against one of 10 commits, each given five files more. The store is `test-s3`
+with 20 ms for each request. The figures are medians of five alternating runs, in milliseconds, on a busy machine. No run
+of the last row was more than a tenth above its median. They are the whole of a local `reweave run`, and in brackets the
+time from the last task to the commit.
+
+| | Append, 10th | Append, 1,000th | Partitions, 10th | Partitions, 1,000th |
+|---|---|---|---|---|
+| At e53369f | 518 (136) | 1,227 (253) | 567 (174) | 1,476 (483) |
+| Listing the table seldom | 518 (136) | 671 (260) | 520 (172) | 871 (485) |
+| And fetching each log file once | 470 (138) | 469 (170) | 517 (146) | 518 (208) |
+
+We expected the replay of the files to be the cost, and an append never replays them. Most of it came after the commit:
+two listings of the whole table, for strays and for expired files. The first is now made only if an attempt ended without a
+result or was repeated. The second is made by every overwrite, but by a write of some partitions with a chance of 32 in its
+version, so its average cost stays level; that one night is about a second slower. The rest was round trips: a checkpoint
+was fetched once to be weighed, and then again in pieces for each question that the kernel asked of it.
+
+Replacing partitions still replays every file: on a local disk that commit takes 54 ms against 22. Handing the partitions to
+the kernel's scan as a predicate is the next step, if tables of a million files need it.
+
+**A mistake on the way.** To avoid listing the whole log we let the kernel find the newest version. But a folder is listed
+in no order, so under a busy writer a listing showed a commit without the one before it, and 1 query in 40 failed. Such a
+failure now falls back on a version that has been listed, all of whose predecessors must exist by then.

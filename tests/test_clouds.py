@@ -32,14 +32,22 @@ def az(tmp_path):
     if not shutil.which("azurite-blob"):
         pytest.skip("Azurite is not installed")
     address, key = free_address(), base64.b64encode(KEY).decode()
-    flags = ["--blobPort", address.split(":")[1], "--inMemoryPersistence", "--skipApiVersionCheck", "--disableTelemetry"]
+    flags = [
+        "--blobPort",
+        address.split(":")[1],
+        "--inMemoryPersistence",
+        "--skipApiVersionCheck",
+        "--disableTelemetry",
+    ]
     with Process(["azurite-blob", *flags], tmp_path / "az.log", env={"AZURITE_ACCOUNTS": f"{ACCOUNT}:{key}"}) as server:
         server.wait_until(lambda: accepts_connections(address), "Azurite to listen")
         headers = {"x-ms-date": formatdate(usegmt=True), "x-ms-version": "2021-08-06"}
         signed = ["PUT", *[""] * 11, *map(":".join, headers.items()), f"/{ACCOUNT}/{ACCOUNT}/data", "restype:container"]
         signature = base64.b64encode(hmac.digest(KEY, "\n".join(signed).encode(), hashlib.sha256)).decode()
         headers["Authorization"] = f"SharedKey {ACCOUNT}:{signature}"
-        create = urllib.request.Request(f"http://{address}/{ACCOUNT}/data?restype=container", None, headers, method="PUT")
+        create = urllib.request.Request(
+            f"http://{address}/{ACCOUNT}/data?restype=container", None, headers, method="PUT"
+        )
         urllib.request.build_opener(urllib.request.ProxyHandler({})).open(create)
         yield {
             "AZURE_STORAGE_USE_EMULATOR": "true",
@@ -55,7 +63,11 @@ def test_jobs_commit_once_through_a_restart(request, tmp_path, scheme):
     arguments = ["--allow-write", table, "--retention", "1h"]
     append = f"""COPY (SELECT ${{n}} AS n, 'a/b é' AS part FROM range(1000)) TO '{table}' STORED AS DELTA
         PARTITIONED BY (part) OPTIONS ('mode' 'append')"""
-    how = {"state": f"{scheme}://data/state", "env": request.getfixturevalue(scheme), "coordinator_arguments": arguments}
+    how = {
+        "state": f"{scheme}://data/state",
+        "env": request.getfixturevalue(scheme),
+        "coordinator_arguments": arguments,
+    }
     with Cluster(tmp_path, workers=2, coordinator_env={"REWEAVE_CRASH_AT": "after_commit"}, **how) as cluster:
         jobs = [cluster.submit(append, parameters={"n": n}) for n in range(6)]
         cluster.coordinator.process.wait()

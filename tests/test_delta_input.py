@@ -97,7 +97,12 @@ def test_an_older_version_by_time(cluster, tmp_path):
         deltalake.write_deltalake(tmp_path, pa.table({"day": [day]}), mode="overwrite")
         noon = datetime(2020, 1, day, 12, tzinfo=timezone.utc).timestamp()
         os.utime(tmp_path / "_delta_log" / f"{day - 1:020}.json", (noon, noon))
-    for time, day in [("2020-01-02T12:00:00Z", 2), ("2020-01-02T12:30:00+01:00", 1), ("2020-01-03", 2), ("2021-01-01", 3)]:
+    for time, day in [
+        ("2020-01-02T12:00:00Z", 2),
+        ("2020-01-02T12:30:00+01:00", 1),
+        ("2020-01-03", 2),
+        ("2021-01-01", 3),
+    ]:
         assert cluster.query(select(tmp_path, timestamp=time)).rows["day"].to_pylist() == [day]
     assert "no version as of 2020-01-01" in cluster.query(select(tmp_path, timestamp="2020-01-01"), code=FAILED).stderr
     assert "its newest is 2" in cluster.query(select(tmp_path, version=3), code=FAILED).stderr
@@ -155,6 +160,7 @@ def test_the_log_has_the_statistics_of_what_was_written(cluster, tmp_path):
         "maxValues": {"n": 3, "key": "k3", "price": 0.75, "ratio": 3, **day, "at": "2027-01-04T08:00:00.001"},
         "nullCount": {"n": 0, "key": 1, "price": 0, "ratio": 0, "odd": 0, "nothing": 3, "day": 0, "at": 0},
     }
+    assert connect().sql(f"SELECT n FROM '{tmp_path}/*.parquet' WHERE odd > 1").fetchall() == [(2,)]
 
 
 @pytest.mark.parametrize(("clause", "files"), [("", 1), ("PARTITIONED BY (part)", 2)])

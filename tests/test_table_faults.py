@@ -46,7 +46,9 @@ class AppendTrial(Trial):
     def __init__(self, folder, data, seed=0, **how):
         copy = f"COPY ({QUERY}) TO '${{output}}' STORED AS DELTA OPTIONS ('mode' 'append')"
         previous = pa.table({"key": [0], "n": [0]})
-        super().__init__(folder, data, seed, script=job_files("nightly")[0].read_text() + copy, previous=previous, **how)
+        super().__init__(
+            folder, data, seed, script=job_files("nightly")[0].read_text() + copy, previous=previous, **how
+        )
 
     def __enter__(self):
         super().__enter__()

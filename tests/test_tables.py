@@ -1,7 +1,10 @@
 """A COPY into a table that others also use keeps its definition, its history and the others' commits."""
 
 import contextlib
+import itertools
 import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime, timezone
 from decimal import Decimal
 
@@ -274,6 +277,30 @@ def test_a_table_is_known_through_a_link(cluster, table, tmp_path):
     (tmp_path / "link").symlink_to(table)
     with held(cluster, copy(ALL.format(tmp_path / "link"), table), code=FAILED):
         append(1)(table)
+
+
+def test_a_long_log_is_read_while_commits_are_added(cluster, table):
+    """A large folder is listed in several calls, between which commits can appear out of order."""
+    stopping, versions = threading.Event(), itertools.count(1)
+
+    def commit():
+        (table / "draft").write_text('{"commitInfo": {}}')
+        (table / "draft").rename(table / "_delta_log" / f"{next(versions):020}.json")
+
+    def keep_committing():
+        while not stopping.wait(0.002):
+            commit(), commit()
+
+    for _ in range(2000):
+        commit()
+    deltalake.DeltaTable(table).create_checkpoint()
+    with ThreadPoolExecutor() as background:
+        background.submit(keep_committing)
+        try:
+            for job in [cluster.submit(f"SELECT * FROM '{table}'") for _ in range(20)]:
+                assert len(job.wait().rows) == 3
+        finally:
+            stopping.set()
 
 
 def constrain(table):

@@ -83,12 +83,16 @@ pub async fn tidy(active: &Active, job: &Job) {
     let process = &active.process;
     let Some(tag) = job.borrow().settings.as_ref().map(|settings| settings.job_tag.clone()) else { return };
     let Some(destination) = prepared(job).ok().flatten().and_then(|it| it.destination().cloned()) else { return };
-    let committed = job.borrow().status.commit.is_some();
+    let committed = job.borrow().status.commit.as_ref().map(|commit| commit.version);
+    let has_reruns = job.borrow().full_status().stages.iter().any(|stage| stage.rerun > 0);
     let has_strays = job.borrow().has_strays;
-    let keep = if committed { files(job) } else { Vec::new() };
+    let keep = if committed.is_some() { files(job) } else { Vec::new() };
     let tidy = async {
-        destination.clean_up(&tag, &keep, &process.stores).await?;
-        if committed {
+        // Each of these lists the whole table, which a job that adds one day of a thousand should seldom pay for.
+        if has_strays || has_reruns {
+            destination.clean_up(&tag, &keep, &process.stores).await?;
+        }
+        if committed.is_some_and(|version| destination.is_worth_expiring_at(version)) {
             let jobs: Vec<_> = active.ledger.lock().jobs.values().cloned().collect();
             let tags: Vec<_> =
                 jobs.iter().filter_map(|job| Some(job.borrow().settings.as_ref()?.job_tag.clone())).collect();

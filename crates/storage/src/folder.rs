@@ -24,6 +24,8 @@ use crate::location::{Allowed, on_disk};
 /// Should the writer of so old a draft wake after all, it finds nothing to name, and its put fails without any effect.
 const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
+type Listing = BoxStream<'static, Result<ObjectMeta>>;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Folders {
     disk: LocalFileSystem,
@@ -37,6 +39,14 @@ impl Folders {
 
     fn check(&self, path: &Path) -> Result<()> {
         self.allowed.check(None, path).map_err(|error| Error::Generic { store: "Storage", source: error.into() })
+    }
+
+    fn checked(&self, prefix: Option<&Path>, list: impl FnOnce() -> Listing) -> Listing {
+        if let Err(error) = self.check(prefix.unwrap_or(&Path::default())) {
+            return stream::iter([Err(error)]).boxed();
+        }
+        let this = self.clone();
+        list().map(move |file| file.and_then(|file| this.check(&file.location).map(|()| file))).boxed()
     }
 
     fn unsupported<T>(&self, operation: &str) -> Result<T> {
@@ -81,12 +91,13 @@ impl ObjectStore for Folders {
         self.disk.delete_stream(paths.map(move |path| path.and_then(|path| this.check(&path).map(|()| path))).boxed())
     }
 
-    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        if let Err(error) = self.check(prefix.unwrap_or(&Path::default())) {
-            return stream::iter([Err(error)]).boxed();
-        }
-        let this = self.clone();
-        self.disk.list(prefix).map(move |file| file.and_then(|file| this.check(&file.location).map(|()| file))).boxed()
+    fn list(&self, prefix: Option<&Path>) -> Listing {
+        self.checked(prefix, || self.disk.list(prefix))
+    }
+
+    /// This is how a Delta log is listed, and it spares a look at each file before the last checkpoint.
+    fn list_with_offset(&self, prefix: Option<&Path>, offset: &Path) -> Listing {
+        self.checked(prefix, || self.disk.list_with_offset(prefix, offset))
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {

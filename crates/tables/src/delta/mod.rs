@@ -146,8 +146,15 @@ impl Log {
             return Ok(None);
         }
         let scales = self.scales();
-        let snapshot = match Snapshot::try_new(&*self.log_store(scales.clone()), version).await {
+        let log_store = self.log_store(scales.clone());
+        let snapshot = match Snapshot::try_new(&*log_store, version).await {
             Err(DeltaTableError::NotATable(_)) if version.is_none() => return Ok(None),
+            // A folder is listed in no order, so a listing may show a new commit and miss the one before it. All commits
+            // up to one that was listed are there for the next listing.
+            Err(_) if version.is_none() && self.folder().is_some() => {
+                let listed = self.commits().await?.into_iter().map(|(version, _)| version).max();
+                Snapshot::try_new(&*log_store, listed).await.map_err(|error| self.explain(error))?
+            }
             loaded => loaded.map_err(|error| self.explain(error))?,
         };
         let protocol = serde_json::to_value(snapshot.protocol()).and_then(serde_json::from_value);

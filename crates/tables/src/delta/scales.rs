@@ -3,17 +3,17 @@
 //! The coordinator replays logs, and anybody who can write a file can write one. The library chooses which files it
 //! needs, so they are weighed here and not in a listing. A weight is an estimate of what the replay will hold.
 
-use std::collections::HashSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
 
 use async_trait::async_trait;
 use bytesize::ByteSize;
 use futures::stream::BoxStream;
+use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMultipartOptions,
-    PutOptions, PutPayload, PutResult,
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult,
 };
 use reweave_storage::url_of;
 use tokio::runtime::Handle;
@@ -32,14 +32,14 @@ pub(crate) struct Scales {
     location: Url,
     store: Arc<dyn ObjectStore>,
     runtime: Handle,
-    /// The library reads most files more than once.
-    weighed: Mutex<HashSet<Path>>,
+    /// The library reads most files more than once, and a checkpoint in many pieces, each of which would cost a wait.
+    weighed: InMemory,
     bytes: AtomicU64,
 }
 
 impl Scales {
     pub fn new(location: Url, store: Arc<dyn ObjectStore>, runtime: Handle) -> Scales {
-        Scales { location, store, runtime, weighed: Mutex::default(), bytes: AtomicU64::default() }
+        Scales { location, store, runtime, weighed: InMemory::new(), bytes: AtomicU64::default() }
     }
 
     pub fn add(&self, bytes: u64) -> Result<()> {
@@ -53,22 +53,22 @@ impl Scales {
         Err(Error::about(&self.location, problem))
     }
 
-    async fn weigh(&self, ObjectMeta { location: path, size, .. }: &ObjectMeta) -> Result<()> {
-        if self.weighed().contains(path) {
-            return Ok(());
-        }
-        self.add(*size)?;
+    /// Downloads a file and keeps it, if it is light enough.
+    async fn weigh(&self, path: &Path) -> object_store::Result<()> {
+        let refusal = |error: Error| object_store::Error::Generic { store: "Storage", source: error.into() };
+        let found = self.store.get(path).await?;
+        let size = found.meta.size;
+        self.add(size).map_err(refusal)?;
+        let bytes = found.bytes().await?;
         if path.extension() == Some("parquet") {
-            let file = Arc::new(File::new(url_of(&self.location, path), *size, None));
-            let source = Source { file, store: self.store.clone(), path: path.clone(), runtime: self.runtime.clone() };
-            self.add(columnar::weigh_rows(source, ROWS_AT_ONCE).await? as u64)?;
+            let store = Arc::new(InMemory::new());
+            store.put(path, bytes.clone().into()).await?;
+            let file = Arc::new(File::new(url_of(&self.location, path), size, None));
+            let source = Source { file, store, path: path.clone(), runtime: self.runtime.clone() };
+            let weight = columnar::weigh_rows(source, ROWS_AT_ONCE).await;
+            weight.and_then(|weight| self.add(weight as u64)).map_err(refusal)?;
         }
-        self.weighed().insert(path.clone());
-        Ok(())
-    }
-
-    fn weighed(&self) -> MutexGuard<'_, HashSet<Path>> {
-        self.weighed.lock().expect("nothing panics with the lock")
+        self.weighed.put(path, bytes.into()).await.map(drop)
     }
 }
 
@@ -81,11 +81,13 @@ impl std::fmt::Display for Scales {
 #[async_trait]
 impl ObjectStore for Scales {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> object_store::Result<GetResult> {
-        let found = self.store.get_opts(path, options).await?;
-        match self.weigh(&found.meta).await {
-            Ok(()) => Ok(found),
-            Err(error) => Err(object_store::Error::Generic { store: "Storage", source: error.into() }),
+        if options.head {
+            return self.store.get_opts(path, options).await;
         }
+        if self.weighed.head(path).await.is_err() {
+            self.weigh(path).await?;
+        }
+        self.weighed.get_opts(path, options).await
     }
 
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> object_store::Result<PutResult> {

@@ -15,6 +15,8 @@ use super::{Destination, WrittenFile};
 use crate::Result;
 use crate::delta::{LOG_FOLDER, Log};
 
+/// Up to this version every commit looks for expired files.
+const YOUNG_VERSIONS: u64 = 32;
 const RETENTION: &str = "delta.deletedFileRetentionDuration";
 
 impl Destination {
@@ -27,6 +29,13 @@ impl Destination {
             job_of(file) == Some(&job) && !keep.contains(file.location.filename().unwrap_or_default())
         };
         delete_unreferenced(&log, is_spare, SystemTime::now()).await
+    }
+
+    /// Whether to look for expired files after this commit. The search grows with the table, and what a write of some
+    /// partitions leaves behind does not, so such writes search less often as the table ages. Chance decides, since
+    /// other writers may take any regular choice of versions.
+    pub fn is_worth_expiring_at(&self, version: u64) -> bool {
+        self.options.replaces_all() || rand::random_range(0..=version) < YOUNG_VERSIONS
     }
 
     /// Deletes the files of ours that no version has held for `retention`, or for the table's own retention time if that

@@ -1,14 +1,15 @@
-//! A file's statistics for the log, by which readers skip it. They are taken from the Parquet footer.
+//! A file's statistics for the log, by which readers skip it. They come from the Parquet footer, except for floats.
 //!
 //! A bound that some reader might misread is left out, which can cost that reader time but no rows.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StructArray, UInt64Array};
-use arrow::compute::{SortOptions, cast, sort_limit};
-use arrow::datatypes::{DataType, Float32Type, Float64Type, Int64Type, SchemaRef, TimestampMicrosecondType};
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, StructArray, UInt64Array};
+use arrow::compute::{SortOptions, cast, max, min, sort_limit};
+use arrow::datatypes::{DataType, Float64Type, Int64Type, SchemaRef, TimestampMicrosecondType};
 use arrow::json::writer::{LineDelimited, WriterBuilder};
 use datafusion::error::Result;
+use itertools::izip;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::file::metadata::ParquetMetaData;
 
@@ -20,38 +21,46 @@ const MICROSECONDS_IN_A_DAY: i64 = 86_400_000_000;
 
 pub(super) struct Statistics {
     schema: SchemaRef,
-    /// For each indexed column, whether it holds a NaN, which Parquet's bounds leave out, or an infinity, which JSON lacks.
-    is_unbounded: Vec<bool>,
+    /// For each indexed column, its NULLs so far.
+    nulls: Vec<u64>,
+    /// For each that holds floats, the least and the greatest value of every batch. A NaN is among them if there is one.
+    float_bounds: Vec<Vec<f64>>,
 }
 
 impl Statistics {
     pub fn new(schema: &SchemaRef) -> Self {
-        Statistics { schema: schema.clone(), is_unbounded: vec![false; schema.fields().len().min(INDEXED_COLUMNS)] }
+        let indexed = schema.fields().len().min(INDEXED_COLUMNS);
+        Statistics { schema: schema.clone(), nulls: vec![0; indexed], float_bounds: vec![Vec::new(); indexed] }
     }
 
-    pub fn add(&mut self, batch: &RecordBatch) {
-        for (is_unbounded, column) in self.is_unbounded.iter_mut().zip(batch.columns()) {
-            *is_unbounded |= match column.data_type() {
-                DataType::Float32 => column.as_primitive::<Float32Type>().iter().flatten().any(|it| !it.is_finite()),
-                DataType::Float64 => column.as_primitive::<Float64Type>().iter().flatten().any(|it| !it.is_finite()),
-                _ => false,
-            };
+    pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {
+        for (column, nulls, bounds) in izip!(batch.columns(), &mut self.nulls, &mut self.float_bounds) {
+            *nulls += column.null_count() as u64;
+            if column.data_type().is_floating() {
+                let values = cast(column, &DataType::Float64)?;
+                let values = values.as_primitive::<Float64Type>();
+                bounds.extend(min(values).into_iter().chain(max(values)));
+            }
         }
+        Ok(())
     }
 
     pub fn to_json(&self, footer: &ParquetMetaData) -> Result<String> {
         let count = |count: u64| Arc::new(UInt64Array::from(vec![count])) as ArrayRef;
         let (groups, rows) = (footer.row_groups(), footer.file_metadata().num_rows() as u64);
         let (mut least, mut greatest, mut nulls) = (Vec::new(), Vec::new(), Vec::new());
-        let indexed = self.schema.fields().iter().zip(&self.is_unbounded);
-        for (field, &is_unbounded) in indexed.filter(|(field, _)| !field.data_type().is_nested()) {
+        let indexed = izip!(self.schema.fields(), &self.nulls, &self.float_bounds);
+        for (field, &null_count, floats) in indexed.filter(|(field, ..)| !field.data_type().is_nested()) {
             let name = field.name().as_str();
+            nulls.push((name, count(null_count)));
             let converter = StatisticsConverter::try_new(name, &self.schema, footer.file_metadata().schema_descr())?;
-            nulls.push((name, count(converter.row_group_null_counts(groups)?.values().iter().sum())));
-            let bounds = [(converter.row_group_mins(groups)?, false), (converter.row_group_maxes(groups)?, true)];
-            if let [Some(min), Some(max)] = bounds.map(|(bounds, is_max)| outermost(&bounds, is_max))
-                && !is_unbounded
-            {
+            let (mins, maxes) = match field.data_type().is_floating() {
+                false => (converter.row_group_mins(groups)?, converter.row_group_maxes(groups)?),
+                // JSON has no NaN and no infinity.
+                true if floats.is_empty() || floats.iter().any(|bound| !bound.is_finite()) => continue,
+                true => [(); 2].map(|()| Arc::new(Float64Array::from(floats.clone())) as ArrayRef).into(),
+            };
+            if let Some((min, max)) = outermost(&mins, false).zip(outermost(&maxes, true)) {
                 least.push((name, min));
                 greatest.push((name, max));
             }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, RecordBatch, new_null_array};
 use arrow::compute::interleave_record_batch;
-use arrow::datatypes::{DataType, FieldRef, SchemaRef};
+use arrow::datatypes::{Schema, SchemaRef};
 use arrow::row::{RowConverter, SortField};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::error::Result;
@@ -18,11 +18,10 @@ use datafusion::execution::SendableRecordBatchStream;
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use parquet::arrow::ArrowSchemaConverter;
 use parquet::arrow::arrow_writer::{ArrowWriter, ArrowWriterOptions};
-use parquet::basic::Compression;
-use parquet::file::properties::{
-    DEFAULT_DICTIONARY_PAGE_SIZE_LIMIT, EnabledStatistics, WriterProperties, WriterPropertiesBuilder,
-};
+use parquet::basic::{Compression, Type};
+use parquet::file::properties::{DEFAULT_DICTIONARY_PAGE_SIZE_LIMIT, EnabledStatistics, WriterProperties};
 use reweave_storage::{Access, Stores, url_of};
 use tokio::task::JoinSet;
 
@@ -60,9 +59,9 @@ pub async fn write(
     let schema = Arc::new(to.schema.project(&stored)?);
     // The rest is for the rows once encoded, and for the encoder.
     let room = (memory / 3).min(MOST_HELD_BYTES);
-    let (open, uploads, files) = Default::default();
+    let (properties, file_bytes, (open, uploads, files)) = (properties(&schema)?, room / 2, Default::default());
     let mut writer =
-        Writer { to, job_tag, attempt_tag, stores, keys, stored, schema, file_bytes: room / 2, open, uploads, files };
+        Writer { to, job_tag, attempt_tag, stores, keys, stored, schema, properties, file_bytes, open, uploads, files };
 
     let (mut held, mut held_bytes) = (Vec::new(), 0);
     while let Some(batch) = rows.try_next().await? {
@@ -104,6 +103,25 @@ fn conform(batch: &RecordBatch, to: &Destination) -> Result<RecordBatch> {
     Ok(batch)
 }
 
+fn properties(schema: &Schema) -> Result<WriterProperties> {
+    let leaves = ArrowSchemaConverter::new().with_coerce_types(true).convert(schema)?;
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::SNAPPY)
+        .set_statistics_enabled(EnabledStatistics::Chunk)
+        .set_coerce_types(true)
+        .set_dictionary_page_size_limit(NUMBERS_DICTIONARY_BYTES)
+        .set_dictionary_enabled(leaves.num_columns() <= MOST_DICTIONARIES);
+    let properties = leaves.columns().iter().fold(properties, |all, leaf| match (leaf.physical_type(), leaf.path()) {
+        (Type::BYTE_ARRAY, path) if path.parts().len() == 1 => all
+            .set_column_dictionary_enabled(path.clone(), true)
+            .set_column_dictionary_page_size_limit(path.clone(), DEFAULT_DICTIONARY_PAGE_SIZE_LIMIT),
+        // The library's bounds leave out NaN, and Spark and DuckDB would skip a row group that they should find it in.
+        (Type::FLOAT | Type::DOUBLE, path) => all.set_column_statistics_enabled(path.clone(), EnabledStatistics::None),
+        _ => all,
+    });
+    Ok(properties.build())
+}
+
 struct Writer<'a> {
     to: &'a Destination,
     job_tag: &'a str,
@@ -113,6 +131,7 @@ struct Writer<'a> {
     keys: Vec<usize>,
     stored: Vec<usize>,
     schema: SchemaRef,
+    properties: WriterProperties,
     file_bytes: usize,
     open: Option<OpenFile>,
     uploads: JoinSet<crate::Result<()>>,
@@ -173,14 +192,15 @@ impl Writer<'_> {
     ) -> Result<()> {
         if self.open.as_ref().is_none_or(|file| file.partition_values != partition_values) {
             self.close()?;
-            let options = ArrowWriterOptions::new().with_properties(self.properties()).with_skip_arrow_metadata(true);
+            let options =
+                ArrowWriterOptions::new().with_properties(self.properties.clone()).with_skip_arrow_metadata(true);
             let encoder = ArrowWriter::try_new_with_options(Vec::new(), self.schema.clone(), options)?;
             self.open = Some(OpenFile { partition_values, encoder, statistics: Statistics::new(&self.schema) });
         }
         let file = self.open.as_mut().expect("a file was just opened");
         for batch in batches {
             let batch = batch?;
-            file.statistics.add(&batch);
+            file.statistics.add(&batch)?;
             file.encoder.write(&batch)?;
         }
         file.encoder.flush()?;
@@ -207,21 +227,6 @@ impl Writer<'_> {
         };
         self.uploads.spawn_on(upload, self.stores.runtime());
         Ok(())
-    }
-
-    fn properties(&self) -> WriterProperties {
-        let properties = WriterProperties::builder()
-            .set_compression(Compression::SNAPPY)
-            .set_statistics_enabled(EnabledStatistics::Chunk)
-            .set_coerce_types(true)
-            .set_dictionary_page_size_limit(NUMBERS_DICTIONARY_BYTES)
-            .set_dictionary_enabled(self.schema.flattened_fields().len() <= MOST_DICTIONARIES);
-        let texts = self.schema.fields().iter().filter(|field| *field.data_type() == DataType::Utf8);
-        let with_dictionary = |all: WriterPropertiesBuilder, text: &FieldRef| {
-            all.set_column_dictionary_enabled(text.name().as_str().into(), true)
-                .set_column_dictionary_page_size_limit(text.name().as_str().into(), DEFAULT_DICTIONARY_PAGE_SIZE_LIMIT)
-        };
-        texts.fold(properties, with_dictionary).build()
     }
 
     async fn await_uploads(&mut self, until: usize) -> Result<()> {
