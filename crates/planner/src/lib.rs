@@ -33,6 +33,7 @@ mod limit;
 mod lower;
 mod nodes;
 mod pieces;
+mod scan_limit;
 mod settings;
 mod sieve;
 mod stage;

@@ -18,7 +18,8 @@ use crate::window::evaluating;
 impl Planner<'_> {
     /// Leaves out the first `skip` of the rows that the sort fetches.
     pub(crate) async fn lower_sort(&self, plan: &logical_expr::Sort, skip: u64) -> Result<Fragment> {
-        let rows = self.lower(&plan.input).await?;
+        let bounded = self.bound_top_rows(plan).await?;
+        let rows = self.lower(bounded.as_ref().unwrap_or(&plan.input)).await?;
         let width = rows.types().len();
         let mut columns = Columns::all(self, plan.input.schema(), rows.types());
         let order = columns.add_order(&plan.expr)?;
@@ -58,7 +59,11 @@ impl Planner<'_> {
         {
             return self.lower_sort(&sort, skip as u64).await;
         }
-        self.limit(self.lower(&plan.input).await?, skip as u64, fetch.map(|fetch| fetch as u64)).await
+        let mut rows = self.lower(&plan.input).await?;
+        if let Some(fetch) = fetch {
+            rows = self.enough_rows(rows, fetch.saturating_add(skip) as u64).await?;
+        }
+        self.limit(rows, skip as u64, fetch.map(|fetch| fetch as u64)).await
     }
 
     /// Counts rows task after task, so it keeps any order that they have.

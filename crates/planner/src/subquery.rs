@@ -89,7 +89,7 @@ impl Planner<'_> {
         Ok(plan.clone().map_expressions(|expression| expression.transform_down(substitute))?.data)
     }
 
-    async fn value_of(&self, subquery: &Subquery) -> Result<ScalarValue> {
+    pub(crate) async fn value_of(&self, subquery: &Subquery) -> Result<ScalarValue> {
         let rows = self.limit(self.lower(&subquery.subquery).await?, 0, Some(2)).await?;
         let finished = self.run(rows, "subquery", |_| Sink::Value { most_bytes: self.value_bytes }).await?;
         let mut values = Vec::new();
@@ -110,7 +110,7 @@ impl Planner<'_> {
 
     /// Output statistics describe only a task's first run, so they must not decide an answer. The rows of a
     /// [`Sink::Value`] may: if a differing rerun voids them, the job is planned again.
-    async fn is_empty(&self, rows: &Fragment) -> Result<bool> {
+    pub(crate) async fn is_empty(&self, rows: &Fragment) -> Result<bool> {
         let first = self.limit(rows.clone().truncate(0), 0, Some(1)).await?;
         let finished = self.run(first, "check the end", |_| Sink::Value { most_bytes: self.value_bytes }).await?;
         Ok(finished.reports.iter().all(|report| report.rows_out == 0))
