@@ -12,11 +12,12 @@ from pathlib import Path
 
 from harness import ROOT
 
-from . import jobs, losses, operators, overruns, queries, sharing, sickness, stores
+from . import jobs, losses, operators, overruns, parquet, queries, sharing, sickness, stores
 from .bench import Bench
 
 BENCHMARKS = [
     jobs.local,
+    parquet.parquet,
     jobs.skew,
     jobs.memory,
     overruns.overruns,
@@ -32,6 +33,7 @@ BENCHMARKS = [
     operators.operators,
     queries.tpch,
     queries.latency,
+    parquet.selective,
     sharing.sharing,
 ]
 ON_REQUEST = [losses.soak]

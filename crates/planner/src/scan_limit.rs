@@ -8,11 +8,13 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, Result};
-use datafusion::logical_expr::{Expr, Filter, LogicalPlan, LogicalPlanBuilder, Sort, Subquery, TableScan, lit};
+use datafusion::logical_expr::{
+    Expr, Filter, LogicalPlan, LogicalPlanBuilder, ScalarUDFImpl, Sort, Subquery, TableScan, lit,
+};
 use itertools::Itertools;
 use reweave_functions::numbers::CANONICAL_FLOAT;
 use reweave_operators::Operator;
-use reweave_sql::{scanned_table, scans_text};
+use reweave_sql::{predicate_of, scanned_table, scans_text};
 
 use crate::Planner;
 use crate::fragment::{Fragment, Strand, whole};
@@ -59,7 +61,7 @@ impl Planner<'_> {
         let needed: Vec<usize> = needed.map(|column| table.schema.index_of(&column.name)).try_collect()?;
         let needed = needed.into_iter().sorted().dedup().collect_vec();
 
-        let files = table.files_matching(self.predicate_of(table, scan)?.as_ref());
+        let files = table.files_matching(predicate_of(table, &scan.filters, self.state)?.as_ref());
         let all = scan.projection.clone().unwrap_or_else(|| (0..table.schema.fields().len()).collect());
         let (narrow_bytes, wide_bytes) = (table.decoded_bytes(&files, &needed), table.decoded_bytes(&files, &all));
         let index = table.schema.index_of(&key.name)?;

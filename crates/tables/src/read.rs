@@ -44,13 +44,14 @@ pub fn read(scan: Scan, parts: Vec<FilePart>, stores: Arc<Stores>, skipped: Arc<
     let fields: Vec<_> = scan.projection.iter().map(|&column| scan.layout.schema.fields()[column].clone()).collect();
     let schema = Arc::new(Schema::new(fields));
     let (window, scan) = (Window::new(scan.ahead_bytes, &stores), Arc::new(scan));
+    let prefilter = columnar::Prefilter::of(&scan);
     let open = move |part: FilePart| -> Result<_> {
         let source = Source::open(&part.file, &stores)?;
         let (file, scan, schema) = (source.file.clone(), scan.clone(), schema.clone());
         let portions = match scan.layout.format {
             Format::Json | Format::Csv => text::read(&scan, source, &part, skipped.clone(), window.clone())?,
             Format::Parquet | Format::Delta => {
-                columnar::read(scan.clone(), source, part, window.clone(), stores.clone())
+                columnar::read(scan.clone(), source, part, window.clone(), stores.clone(), prefilter.clone())
             }
         };
         let batch_of = move |decoded: Result<Decoded>| {

@@ -8,13 +8,14 @@ mod decompress;
 mod expansion;
 mod footer;
 mod pages;
+mod prefilter;
 mod prune;
 mod row_group;
+mod selection;
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, new_null_array};
 use arrow::datatypes::{DataType, Field, Fields};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -24,19 +25,23 @@ use reweave_storage::Stores;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
-use crate::delta::{ColumnMapping, with_names_of};
+use crate::delta::{ColumnMapping, DeletedRows};
 use crate::fetch::{REQUESTS_AHEAD, Source, Window};
 use crate::found::{MOST_COLUMNS, Survey, sample, too_many_columns};
-use crate::scan::{Decoded, Portions};
-use crate::types::{adapt, bytes_of, find, has_infinite_time, merge};
+use crate::scan::{DecodedStream, Portions};
+use crate::types::{bytes_of, find, merge};
 use crate::{Error, File, FilePart, Result, Scan};
 use footer::{Footer, Tail};
 use pages::{Memory, Stored};
+pub(crate) use prefilter::Prefilter;
 pub(crate) use prune::prune;
 use row_group::RowGroup;
+use selection::Selection;
 
 /// A gap between two ranges that is cheaper to fetch than a second request.
 const SMALL_GAP_BYTES: u64 = 128 << 10;
+/// A predicate is tested by itself only if the wanted columns are at least this many times as wide as its own.
+const LEAST_PREFILTER_GAIN: usize = 3;
 const FILES_FOR_SCHEMA: usize = 64;
 const FILES_FOR_SIZES: usize = 4;
 /// For the footers, or the pages of a checkpoint, that the coordinator has open at one time, for one table.
@@ -44,80 +49,89 @@ const SURVEY_BYTES: usize = 512 << 20;
 /// A few bytes can stand for endless rows, so weighing stops here, and gives the weight of all so far.
 const MOST_WEIGHED_BYTES: usize = 16 << 30;
 
-pub(crate) fn read(scan: Arc<Scan>, source: Source, part: FilePart, window: Window, stores: Arc<Stores>) -> Portions {
+pub(crate) fn read(
+    scan: Arc<Scan>,
+    source: Source,
+    part: FilePart,
+    window: Window,
+    stores: Arc<Stores>,
+    prefilter: Option<Arc<Prefilter>>,
+) -> Portions {
     let tail = Tail::request(source);
     let portions = async move {
-        let (tail, memory) = (tail.await?, Memory::of(&scan));
+        let tail = tail.await?;
         let file = tail.source.file.clone();
-        let footer = Footer::read(&tail, part.pieces > 1, memory.most()).await;
+        let footer = Footer::read(&tail, part.pieces > 1, Memory::of(&scan).most()).await;
         let footer = footer.and_then(|footer| footer.mapped_by(scan.layout.column_mapping.as_ref()));
         let footer = Arc::new(footer.map_err(|error| explain(&file, error))?);
         let deleted = match &file.deletion_vector {
             Some(vector) => Some(Arc::new(vector.read(&stores).await?)),
             None => None,
         };
-
-        // For each column that is wanted, where the file has it.
-        let wanted = scan.layout.stored_columns().filter(|column| scan.projection.contains(column));
-        let places: Vec<_> =
-            wanted.map(|column| (column, find(&footer.fields, scan.layout.schema.field(column).name()))).collect();
-        let mut roots: Vec<usize> = places.iter().filter_map(|(_, root)| *root).collect();
-        roots.sort_unstable();
-        roots.dedup();
-
-        let (rows, arrow_bytes) = (footer.metadata.file_metadata().num_rows().max(1) as f64, footer.arrow_bytes());
-        let bytes_in_row = |&(column, root): &(usize, Option<usize>)| {
-            root.map_or_else(|| null_bytes(scan.layout.schema.field(column)), |root| arrow_bytes[root] / rows)
-        };
-        let row_bytes: f64 = places.iter().map(bytes_in_row).sum();
-        let (groups, wanted) = (select(&scan, &footer, &part), roots.clone());
-        let mapped_fields = scan.layout.column_mapping.is_some().then(|| footer.fields.clone());
-        let decoded = move |batch: parquet::errors::Result<RecordBatch>| {
-            let batch: RecordBatch = batch.map_err(|error| explain(&file, error))?;
-            let mut columns = vec![None; scan.layout.schema.fields().len()];
-            for &(column, root) in &places {
-                let field = scan.layout.schema.field(column);
-                columns[column] = Some(match root.and_then(|root| roots.binary_search(&root).ok()) {
-                    None => new_null_array(field.data_type(), batch.num_rows()),
-                    Some(at) if has_infinite_time(batch.column(at)) => {
-                        let problem = "holds infinity, which Reweave's dates and times lack: write NULL or a far date";
-                        return Err(Error::about(&file.url, format!("column {} {problem}", field.name())));
-                    }
-                    Some(at) => with_names_of(batch.column(at), mapped_fields.as_ref().map(|all| &*all[roots[at]]))
-                        .and_then(|stored| adapt(&stored, field.data_type(), scan.layout.options.is_inferred))
-                        .map_err(|error| {
-                            Error::about(&file.url, format!("column {}: {}", field.name(), error.message()))
-                        })?,
-                });
-            }
-            Ok(Decoded { rows: batch.num_rows(), columns })
-        };
+        let selection = |columns: &[usize]| Selection::new(scan.clone(), file.clone(), footer.clone(), columns);
+        let wanted = selection(&scan.projection);
+        let prefilter = prefilter.map(|prefilter| (selection(&prefilter.columns), prefilter));
+        let prefilter = prefilter.filter(|(tested, _)| tested.row_bytes * LEAST_PREFILTER_GAIN <= wanted.row_bytes);
 
         // The first row group keeps the footer in memory, so it takes the room for that.
-        let mut footer_bytes = footer.metadata.memory_size() as u64;
-        Ok(stream::iter(groups).then(move |(index, rows)| {
-            let earlier = footer.metadata.row_groups()[..index].iter().map(|group| group.num_rows() as u64);
-            let mut undeleted =
-                deleted.clone().map(|deleted| deleted.filter_from(earlier.sum::<u64>() + rows.start as u64));
-            let group = RowGroup::new(footer.clone(), index, rows, wanted.clone(), row_bytes as usize, memory);
-            let ranges = without_small_gaps(group.worth_fetching());
-            let bytes =
-                ranges.iter().map(|range| range.end - range.start).sum::<u64>() + std::mem::take(&mut footer_bytes);
-            let (tail, window, decoded) = (tail.clone(), window.clone(), decoded.clone());
-            async move {
-                let stored = window.request(bytes, ranges.len().max(1), fetch_all(tail, ranges)).await;
-                let read = move |stored| {
-                    let batches = group.read(stored).map(move |batch| match &mut undeleted {
-                        Some(undeleted) => Ok(undeleted(batch?)?),
-                        None => batch,
-                    });
-                    stream::iter(batches).map(decoded)
-                };
-                Ok(stored.map_ok(read).try_flatten_stream().boxed())
-            }
-        }))
+        let (groups, mut footer_bytes) = (select(&scan, &footer, &part), footer.metadata.memory_size() as u64);
+        let open = Arc::new(OpenFile { tail, footer, deleted, wanted, prefilter, window });
+        let request = move |(index, rows)| open.clone().request(index, rows, std::mem::take(&mut footer_bytes));
+        Ok(stream::iter(groups).then(request).map(Ok))
     };
     portions.try_flatten_stream().boxed()
+}
+
+/// What the row groups of one file share.
+struct OpenFile {
+    tail: Tail,
+    footer: Arc<Footer>,
+    deleted: Option<Arc<DeletedRows>>,
+    wanted: Selection,
+    /// With the columns that it tests.
+    prefilter: Option<(Selection, Arc<Prefilter>)>,
+    window: Window,
+}
+
+impl OpenFile {
+    /// Returns once the download has room, and `more_bytes` besides. Nothing is decoded until the stream is polled.
+    async fn request(self: Arc<Self>, index: usize, rows: Range<usize>, more_bytes: u64) -> DecodedStream {
+        let is_remote = self.tail.source.file.url.has_host();
+        let tested = self.prefilter.as_ref().filter(|(_, prefilter)| prefilter.expects_gain(is_remote));
+        let (fetched, has_all_columns) = tested.map_or((&self.wanted, true), |(tested, _)| (tested, false));
+        let ranges = without_small_gaps(fetched.row_group(index, rows.clone()).worth_fetching());
+        let bytes = ranges.iter().map(|range| range.end - range.start).sum::<u64>() + more_bytes;
+        let stored = self.window.request(bytes, ranges.len().max(1), fetch_all(self.tail.clone(), ranges)).await;
+        stored.and_then(move |stored| self.read(index, rows, stored, has_all_columns)).try_flatten_stream().boxed()
+    }
+
+    async fn read(
+        self: Arc<Self>,
+        index: usize,
+        mut rows: Range<usize>,
+        mut stored: Stored,
+        has_all_columns: bool,
+    ) -> Result<DecodedStream> {
+        if let Some((tested, prefilter)) = &self.prefilter {
+            let batches = tested.row_group(index, rows.clone()).read(stored.clone());
+            rows = prefilter.narrow(rows, batches.map(|batch| tested.decode(batch)))?;
+        }
+        if rows.is_empty() {
+            return Ok(stream::empty().boxed());
+        }
+        let earlier = self.footer.metadata.row_groups()[..index].iter().map(|group| group.num_rows() as u64);
+        let mut undeleted = self.deleted.clone().map(|it| it.filter_from(earlier.sum::<u64>() + rows.start as u64));
+        let group = self.wanted.row_group(index, rows);
+        if !has_all_columns {
+            drop(stored);
+            stored = fetch_all(self.tail.clone(), without_small_gaps(group.worth_fetching())).await?;
+        }
+        let batches = group.read(stored).map(move |batch| match &mut undeleted {
+            Some(undeleted) => Ok(undeleted(batch?)?),
+            None => batch,
+        });
+        Ok(stream::iter(batches).map(move |batch| self.wanted.decode(batch)).boxed())
+    }
 }
 
 fn without_small_gaps(ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {

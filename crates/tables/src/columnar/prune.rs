@@ -21,7 +21,7 @@ use parquet::file::metadata::RowGroupMetaData;
 
 use super::footer::Footer;
 use crate::Scan;
-use crate::types::{find, has_infinite_time};
+use crate::types::{adapt, find, has_infinite_time};
 
 /// For each row group, whether it may have rows that satisfy the scan's predicate. `None` if all may.
 pub(super) fn may_match(scan: &Scan, footer: &Footer) -> Option<Vec<bool>> {
@@ -40,7 +40,7 @@ pub(crate) fn prune(
 }
 
 /// A predicate that holds wherever this one does, in which every operand keeps its column's order.
-fn prunable_part(predicate: &PhysicalExprRef, schema: &Schema) -> PhysicalExprRef {
+pub(super) fn prunable_part(predicate: &PhysicalExprRef, schema: &Schema) -> PhysicalExprRef {
     let binary = predicate.downcast_ref::<BinaryExpr>();
     if let Some(both) = binary.filter(|it| matches!(it.op(), Operator::And | Operator::Or)) {
         let [left, right] = [both.left(), both.right()].map(|side| prunable_part(side, schema));
@@ -91,12 +91,13 @@ impl Statistics<'_> {
 
     /// Only bounds that order values as the query does. Those of floats leave out NaN, those of old writers
     /// compare bytes as signed, and a cast may reorder values.
-    fn of(&self, column: &Column) -> Option<StatisticsConverter<'_>> {
+    fn of(&self, column: &Column) -> Option<(StatisticsConverter<'_>, &DataType)> {
         let layout = &self.scan.layout;
         let field =
             layout.stored_columns().map(|at| layout.schema.field(at)).find(|field| *field.name() == column.name)?;
         let stored = self.schema.field(find(&self.footer.fields, field.name())?);
-        if stored.data_type() != field.data_type() || field.data_type().is_floating() || field.data_type().is_nested() {
+        let (from, to) = (stored.data_type(), field.data_type());
+        if from != to && !cast_keeps_order(from, to) || from.is_floating() || to.is_floating() || to.is_nested() {
             return None;
         }
         let converter = StatisticsConverter::try_new(stored.name(), &self.schema, self.footer.schema());
@@ -104,21 +105,27 @@ impl Statistics<'_> {
         let leaf = converter.parquet_column_index()?;
         let is_old =
             |group: &RowGroupMetaData| group.column(leaf).statistics().is_some_and(|s| s.is_min_max_deprecated());
-        (!self.groups().iter().any(is_old)).then_some(converter)
+        (!self.groups().iter().any(is_old)).then_some((converter, to))
+    }
+
+    fn bounds(&self, stored: parquet::errors::Result<ArrayRef>, to: &DataType) -> Option<ArrayRef> {
+        adapt(&stored.ok().filter(|bounds| !has_infinite_time(bounds))?, to, false).ok()
     }
 }
 
 impl PruningStatistics for Statistics<'_> {
     fn min_values(&self, column: &Column) -> Option<ArrayRef> {
-        self.of(column)?.row_group_mins(self.groups()).ok().filter(|bounds| !has_infinite_time(bounds))
+        let (converter, to) = self.of(column)?;
+        self.bounds(converter.row_group_mins(self.groups()), to)
     }
 
     fn max_values(&self, column: &Column) -> Option<ArrayRef> {
-        self.of(column)?.row_group_maxes(self.groups()).ok().filter(|bounds| !has_infinite_time(bounds))
+        let (converter, to) = self.of(column)?;
+        self.bounds(converter.row_group_maxes(self.groups()), to)
     }
 
     fn null_counts(&self, column: &Column) -> Option<ArrayRef> {
-        Some(Arc::new(self.of(column)?.row_group_null_counts(self.groups()).ok()?))
+        Some(Arc::new(self.of(column)?.0.row_group_null_counts(self.groups()).ok()?))
     }
 
     fn row_counts(&self) -> Option<ArrayRef> {

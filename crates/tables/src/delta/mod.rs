@@ -26,7 +26,7 @@ use tokio::runtime::Handle;
 use url::Url;
 
 use crate::{Error, Result};
-pub(crate) use deletion_vector::DeletionVector;
+pub(crate) use deletion_vector::{DeletedRows, DeletionVector};
 pub(crate) use mapping::{ColumnMapping, with_names_of};
 pub(crate) use pin::pin;
 use scales::Scales;
