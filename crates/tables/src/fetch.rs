@@ -12,8 +12,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use futures::channel::{mpsc, oneshot};
@@ -31,7 +29,6 @@ use crate::{Error, File, Result};
 
 /// Bounds a task's connections, however small its files are.
 pub(crate) const REQUESTS_AHEAD: usize = 16;
-const FIRST_WINDOW_BYTES: u32 = 16 << 20;
 const CHUNK_BYTES: u64 = 1 << 20;
 /// Shorter requests would pass S3's 5,500 a second on a cluster of 600 cores. Longer ones would leave a large file with
 /// too few connections, each of which gives less than a core can parse.
@@ -136,33 +133,17 @@ fn start<T: Send + 'static>(runtime: &Handle, download: impl Future<Output = Res
 
 /// Room for what a task has requested and not yet begun to read. It is taken and given back in the order of reading, so
 /// the reader never waits for a request that has no room.
-///
-/// It starts small, and grows by what is read. Downloads share the link evenly, so if all of a large window were requested
-/// at once, the first bytes would come hardly sooner than the last, and the core would idle until then.
 #[derive(Clone)]
 pub(crate) struct Window {
-    most_bytes: u32,
-    bytes: Arc<AtomicU32>,
+    bytes: u32,
     room: Arc<Semaphore>,
-    requests: Arc<Semaphore>,
     runtime: Handle,
 }
 
 impl Window {
-    pub fn new(most_bytes: u32, stores: &Stores) -> Window {
-        let [room, requests] = [0, REQUESTS_AHEAD].map(|permits| Arc::new(Semaphore::new(permits)));
-        Window {
-            most_bytes: most_bytes.max(1),
-            bytes: Arc::default(),
-            room,
-            requests,
-            runtime: stores.runtime().clone(),
-        }
-    }
-
-    fn grow_to(&self, bytes: u32) {
-        let bytes = bytes.min(self.most_bytes);
-        self.room.add_permits(bytes.saturating_sub(self.bytes.fetch_max(bytes, Relaxed)) as usize);
+    pub fn new(bytes: u32, stores: &Stores) -> Window {
+        let bytes = bytes.max(1);
+        Window { bytes, room: Arc::new(Semaphore::new(bytes as usize)), runtime: stores.runtime().clone() }
     }
 
     /// Waits for room, and starts `download`, which makes this many `requests`. One that is larger than the window
@@ -173,21 +154,16 @@ impl Window {
         requests: usize,
         download: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Fetch<T> {
-        let share = bytes.min(self.most_bytes.into()) as u32;
-        self.grow_to(share.max(FIRST_WINDOW_BYTES));
-        let requests = self.requests.clone().acquire_many_owned(requests.min(REQUESTS_AHEAD) as u32).await;
-        let room = self.room.clone().acquire_many_owned(share).await;
-        let (window, runtime) = (self.clone(), self.runtime.clone());
-        let download = if bytes <= share.into() {
+        let least = u64::from(self.bytes.div_ceil(REQUESTS_AHEAD as u32)) * requests as u64;
+        let share = bytes.max(least).min(self.bytes.into());
+        let room = self.room.clone().acquire_many_owned(share as u32).await;
+        let runtime = self.runtime.clone();
+        let download = if bytes <= share {
             start(&runtime, download)
         } else {
             async move { start(&runtime, download).await }.boxed()
         };
-        let give_back = move |_: &_| {
-            drop((room, requests));
-            window.grow_to(window.bytes.load(Relaxed).saturating_add(share));
-        };
-        download.inspect(give_back).boxed()
+        download.inspect(|_| drop(room)).boxed()
     }
 }
 
