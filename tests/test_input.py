@@ -247,17 +247,20 @@ def test_s3_is_read_in_long_requests_whatever_the_workers_memory(tmp_path, s3, m
 
 
 def test_a_scan_is_spread_over_prefixes_and_outlasts_their_limits(tmp_path, s3):
-    """One task would ask for a prefix's 24 files at once if it read them in order, and only 12 are allowed a second."""
-    days, files = 8, 24
+    """A task takes two files. Those of the last days are larger, which must not make them all start first."""
+    days, files = 8, 16
     for day in range(days):
         (folder := s3.bucket("lake") / "t" / f"day={day}").mkdir(parents=True)
         for number in range(files):
-            (folder / f"{number:02}.json").write_text('{"n": 1}\n')
+            (folder / f"{number:02}.json").write_text('{"n": 1}'.ljust(59 if day < 6 else 69) + "\n")
     with Cluster(tmp_path, workers=1, env=s3.env) as cluster:
-        s3.misbehave(prefix_limit=12)
         script = select("s3://lake/t", "JSON", "(n INT, day INT)", "SELECT day FROM t").removesuffix(";")
-        assert len(set(cluster.query(f"{script} LIMIT 32").rows["day"].to_pylist())) == days
-        assert not s3.fired()
+        result = cluster.query(script, options={"task_bytes": 150})
+        day_of_task = result.rows["day"].to_pylist()[::2]
+        started = [day_of_task[event["task"]] for event in result.events.of("task_started")]
+        assert all(len(set(started[first : first + 2 * days])) == days for first in range(0, 64, 2 * days))
+
+        s3.misbehave(prefix_limit=10)
         result = cluster.query(f"{script} WHERE day = 3")
     assert result.rows["day"].to_pylist() == [3] * files
     assert s3.fired()["prefix_limit"] and not result.events.reruns()

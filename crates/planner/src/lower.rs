@@ -124,13 +124,13 @@ impl Planner<'_> {
         let predicate = predicate_of(table, &scan.filters, self.state)?;
         let files = table.files_matching(predicate.as_ref());
         let task_bytes = self.settings.scan_task_bytes(table.scan_bytes(&files), table.grain);
-        let tasks_of = |files: &[_], bytes: u64| {
+        let tasks_of = |parts: Vec<Vec<FilePart>>| {
             let task = |files: Vec<FilePart>| Task {
                 bytes: files.iter().map(FilePart::bytes).sum(),
                 files,
                 ..Task::default()
             };
-            table.divide(files, bytes.max(1)).into_iter().map(task).pad_using(1, |_| Task::default()).collect_vec()
+            parts.into_iter().map(task).pad_using(1, |_| Task::default()).collect_vec()
         };
         let operator = Operator::Scan {
             layout: table.layout.clone(),
@@ -141,9 +141,14 @@ impl Planner<'_> {
         let node = Node { operator, inputs: Vec::new(), columns: projection.clone(), types };
         // Cutting up every file of a huge table, to keep a few of the parts, would be most of the planner's memory.
         let some_files = files.iter().copied().step_by(1 + files.len() / MOST_SAMPLED_FILES).collect_vec();
-        let smaller = tasks_of(&some_files, task_bytes / SAMPLING_TASK_DIVISOR);
-        let strand =
-            Strand::with_sampling_tasks_from(node, tasks_of(&spread_over_stores(&files), task_bytes), &smaller);
+        let smaller = tasks_of(table.divide(&some_files, task_bytes / SAMPLING_TASK_DIVISOR));
+        let is_remote = files.iter().any(|file| file.url.has_host());
+        let parts = table.divide(&files, task_bytes);
+        let mut tasks = tasks_of(if is_remote { spread_over_stores(parts) } else { parts });
+        if is_remote {
+            level_sizes(&mut tasks, task_bytes);
+        }
+        let strand = Strand::with_sampling_tasks_from(node, tasks, &smaller);
         Ok(Fragment::new(vec![strand], table.decoded_bytes(&files, projection)).step("scan"))
     }
 
@@ -166,6 +171,14 @@ impl Planner<'_> {
         let types = types_of(unnest.schema.fields());
         Ok(self.lower(&unnest.input).await?.map(|rows| node(operator.clone(), vec![rows], types.clone())))
     }
+}
+
+/// Gives the tasks that are more than half full one size, their mean. The scheduler starts larger tasks first, and would
+/// otherwise bring together those of the stores whose files happen to fill tasks best.
+fn level_sizes(tasks: &mut [Task], task_bytes: u64) {
+    let full = tasks.iter_mut().filter(|task| task.bytes > task_bytes / 2 && task.bytes <= task_bytes).collect_vec();
+    let mean = full.iter().map(|task| task.bytes).sum::<u64>() / full.len().max(1) as u64;
+    full.into_iter().for_each(|task| task.bytes = mean);
 }
 
 fn single_task(plan: Arc<dyn ExecutionPlan>) -> Result<Fragment> {

@@ -19,8 +19,8 @@ const MOST_RANGES_AT_ONCE: usize = 32;
 
 /// Every file under `folder`, in the order of the names. `url` is any location in `store`.
 pub async fn list_folder(store: Arc<dyn ObjectStore>, url: &Url, folder: &Path) -> Result<Vec<ObjectMeta>> {
-    // A disk lists in no order, and quickly.
-    let room = Arc::new(Semaphore::new(if url.has_host() { MOST_RANGES_AT_ONCE } else { 0 }));
+    // A disk lists in no order, and Azure in one of its own if it has folders.
+    let room = Arc::new(Semaphore::new(if matches!(url.scheme(), "s3" | "gs") { MOST_RANGES_AT_ONCE } else { 0 }));
     let mut files = KeyRange { store, folder: folder.clone(), after: None, last: None, room }.list(None).await?;
     files.sort_by(|a, b| a.location.cmp(&b.location));
     files.dedup_by(|a, b| a.location == b.location);

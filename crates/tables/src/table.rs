@@ -199,29 +199,25 @@ impl Table {
     }
 }
 
-/// Reorders files on S3 so that every stretch of the result draws on each bucket and each prefix in proportion. In their
-/// own order, all running tasks would read neighbouring files, from one store or one of S3's limited prefixes.
+/// Reorders tasks that read from object stores, so that every stretch of the result draws on each bucket and each prefix in
+/// proportion. In the files' order, all running tasks would read from one store, or one of S3's limited prefixes.
 ///
-/// Files are spread, and not tasks, so that every task has a mix, and it does not matter in which order tasks start.
-pub fn spread_over_stores<'a>(files: &[&'a File]) -> Vec<&'a File> {
+/// A task's own files stay neighbours, since their values are then alike, and its output packs better.
+pub fn spread_over_stores(tasks: Vec<Vec<FilePart>>) -> Vec<Vec<FilePart>> {
     // The fractions of the multiples of the golden ratio leave the most even gaps, at every scale.
     const GOLDEN_RATIO: u64 = 0x9E37_79B9_7F4A_7C15;
-    if files.iter().all(|file| !file.url.has_host()) {
-        return files.to_vec();
-    }
-    let places = (0..files.len()).sorted_by_key(|&index| (index as u64).wrapping_mul(GOLDEN_RATIO));
-    places.map(|index| files[index]).collect()
+    (0_u64..).zip(tasks).sorted_by_key(|(index, _)| index.wrapping_mul(GOLDEN_RATIO)).map(|(_, task)| task).collect()
 }
 
 #[test]
-fn any_stretch_of_spread_files_draws_evenly_on_the_buckets() {
-    for (buckets, files_each) in [(16, 33), (40, 800), (320, 1250)] {
-        let url = |number: usize| format!("s3://in{}/{number}", number / files_each).parse().unwrap();
-        let files = (0..buckets * files_each).map(|number| File::new(url(number), 1, None)).collect_vec();
-        let spread = spread_over_stores(&files.iter().collect_vec());
-        assert_eq!(spread.iter().unique().count(), files.len());
+fn any_stretch_of_spread_tasks_draws_evenly_on_the_buckets() {
+    for (buckets, tasks_each) in [(16, 33), (40, 90), (320, 110)] {
+        let url = |number: usize| format!("s3://in{}/{number}", number / tasks_each).parse().unwrap();
+        let task = |number| vec![FilePart::whole(&File::new(url(number), 1, None))];
+        let spread = spread_over_stores((0..buckets * tasks_each).map(task).collect());
+        assert_eq!(spread.iter().unique().count(), buckets * tasks_each);
         for stretch in spread.chunks_exact(8 * buckets) {
-            let counts = stretch.iter().counts_by(|file| file.url.host_str());
+            let counts = stretch.iter().counts_by(|task| task[0].file.url.host_str());
             assert!(counts.len() == buckets && counts.values().all(|&count| count <= 11), "{counts:?}");
         }
     }
