@@ -4,7 +4,7 @@
 //! loaded worker gets the most urgent task of the job that is furthest below its share.
 //!
 //! Queueing ahead has two costs, each with a remedy. A task may sit behind a long one while another worker idles, so
-//! an idle worker takes it over. And a worker that always has its next task never has a free slot for a newcomer, so
+//! an idle worker takes it over if it would finish it sooner. And a worker that always has its next task never has a free slot for a newcomer, so
 //! there is an `express` lane.
 
 use std::cmp::Reverse;
@@ -22,8 +22,8 @@ const SUSPECT_DEATHS: u32 = 2;
 #[derive(Default)]
 pub(crate) struct Market {
     pub offers: Ranking<Offer>,
-    /// The workers whose slots are all taken while more tasks wait. The latest start means the longest wait.
-    pub crowded: Ranking<Reverse<Millis>>,
+    /// The workers whose slots are all taken while more tasks wait.
+    pub crowded: BTreeSet<WorkerId>,
 }
 
 impl Market {
@@ -99,7 +99,7 @@ impl Scheduler {
                 return true;
             }
             let homeless = |this: &Self| this.jobs[&job].by_home.get(&None).and_then(BTreeSet::first).copied();
-            let thief = self.candidates(head).next();
+            let thief = self.fastest(self.candidates(head));
             let stolen = |this: &mut Self| thief.is_some_and(|thief| this.steal(job, thief)).then(|| homeless(this))?;
             let Some(next) = homeless(self).or_else(|| stolen(self)) else { return false };
             ticket = next;
@@ -148,12 +148,26 @@ impl Scheduler {
         let least_memory = self.least_memory(ticket.task);
         let has_room = |id: &WorkerId| !is_blocked || self.may_launch_blocked(ticket.task, *id);
         // Only a rerun that readers wait for is worth a search for room. Any other blocked task waits in the queue.
-        let mut candidates = self.candidates(ticket).filter(|id| ticket.urgency != Urgency::Blocking || has_room(id));
+        let candidates = self.candidates(ticket).filter(|id| ticket.urgency != Urgency::Blocking || has_room(id));
         let task = self.task(ticket.task);
         let avoids = |id: &WorkerId| task.setbacks.denied_on.contains(id) && !self.is_denied_everywhere(ticket.task);
-        candidates
-            .find(|id| self.workers[id].memory >= least_memory && !task.runners.contains(id) && !avoids(id))
-            .filter(has_room)
+        let mut candidates = candidates
+            .filter(|id| self.workers[id].memory >= least_memory && !task.runners.contains(id) && !avoids(id));
+        // A retry must not go back to the same worker, however fast that is.
+        if task.setbacks.failures > 0 { candidates.next() } else { self.fastest(candidates) }.filter(has_room)
+    }
+
+    /// The fastest of those that are as little loaded as the first. The last tasks of a stage, and the reruns after a
+    /// loss, are placed while many workers are idle, and everything waits for them.
+    fn fastest(&self, candidates: impl Iterator<Item = WorkerId>) -> Option<WorkerId> {
+        let level = |id: &WorkerId| self.market.offers.keys[id].level;
+        let mut candidates = candidates.peekable();
+        let least = level(candidates.peek()?);
+        candidates.take_while(|id| level(id) == least).min_by_key(|id| {
+            // Blocked attempts are no load yet, but they will all want the slot at the same moment.
+            let worker = &self.workers[id];
+            (worker.attempts.len() as u32 / worker.slots, Reverse(worker.speed.class()))
+        })
     }
 
     /// A task that outgrew a worker goes to one that has what it asked for, or else to the largest.
@@ -183,20 +197,24 @@ impl Scheduler {
         self.order(worker, Order::Launch { attempt, rank, memory: self.task(task).setbacks.needed_memory });
     }
 
-    /// A task that moves must fetch anew, which with hundreds of sources can take longer than the wait that it spares.
+    /// Of the waiting tasks that an idle worker would finish sooner, takes back the one that would finish last. A task
+    /// that moves must fetch anew, which with hundreds of sources can take longer than the wait that it spares.
     fn take_back_a_waiting_task(&mut self) -> bool {
-        let worth_moving = |&(Reverse(last_start), worker): &(Reverse<Millis>, WorkerId)| {
+        if self.market.crowded.is_empty() {
+            return false;
+        }
+        let Some(idle) = self.fastest(self.market.offers.order.iter().map(|&(_, id)| id)) else { return false };
+        let worth_moving = |worker: &WorkerId| {
             // The idle worker may be the one that was denied the task's files, and it would come back here for ever.
             let may_move = |attempt: &Attempt| self.task(attempt.id.task).setbacks.denied_on.is_empty();
-            let attempt = self.workers[&worker].next_to_start().filter(may_move)?;
-            let pace = &self.stage(attempt.id.task).pace;
-            let (task, wait_ms) = (attempt.id.task, pace.mean_ms().max(self.now - last_start));
-            let is_worthwhile = wait_ms * pace.fetches >= pace.fetch_ms
-                && (self.home_of_input(task) != Some(worker) || wait_ms > self.move_ms(task))
-                && self.blocker(task).is_none();
-            is_worthwhile.then_some(attempt)
+            let attempt = self.workers[worker].next_to_start().filter(may_move)?;
+            let (task, left_ms) = (attempt.id.task, self.time_if_left_ms(&self.workers[worker], attempt.id.task));
+            let is_worthwhile =
+                self.time_if_moved_ms(&self.workers[&idle], task) <= left_ms && self.blocker(task).is_none();
+            is_worthwhile.then_some((Reverse(left_ms), attempt))
         };
-        self.market.crowded.order.iter().find_map(worth_moving).map(|attempt| self.withdraw(attempt)).is_some()
+        let latest = self.market.crowded.iter().filter_map(worth_moving).min_by_key(|(left_ms, _)| *left_ms);
+        latest.map(|(_, attempt)| self.withdraw(attempt)).is_some()
     }
 
     pub(crate) fn update_offer(&mut self, id: WorkerId) {
@@ -209,6 +227,9 @@ impl Scheduler {
         });
         let crowded = worker.filter(|worker| worker.computing() >= worker.slots && worker.next_to_start().is_some());
         self.market.offers.set(id, offer);
-        self.market.crowded.set(id, crowded.map(|worker| Reverse(worker.last_start)));
+        match crowded {
+            Some(_) => self.market.crowded.insert(id),
+            None => self.market.crowded.remove(&id),
+        };
     }
 }

@@ -74,7 +74,7 @@ impl Scheduler {
         let lane = rotation.into_iter().step_by(LANE_ONE_IN).take(width).collect();
         self.stale_workers.extend(&self.lane.workers ^ &lane);
         for &worker in &lane {
-            if self.market.crowded.has(worker) && (!was_open || self.is_held_up(worker)) {
+            if self.market.crowded.contains(&worker) && (!was_open || self.is_held_up(worker)) {
                 self.withdraw_unstarted(worker);
             }
         }

@@ -15,7 +15,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crate::graph::{Stage, Ticket};
+use crate::graph::{Attempt, Stage, Ticket};
 use crate::health::Worker;
 use crate::outputs::COPY_BYTES_PER_MS;
 use crate::*;
@@ -49,6 +49,11 @@ impl Speed {
     /// 1 is the usual speed.
     fn factor(&self) -> f64 {
         ((self.usual_ms + PRIOR_MS) / (self.own_ms + PRIOR_MS)).clamp(0.1, 3.0)
+    }
+
+    /// Workers of one class are as good as equally fast.
+    pub fn class(&self) -> u32 {
+        (self.factor() * 8.0).round() as u32
     }
 }
 
@@ -141,13 +146,39 @@ impl Scheduler {
         self.workers.values().filter(|worker| worker.is_in_rotation()).map(Worker::capacity).sum()
     }
 
+    /// About how long the worker would compute for this task.
+    fn compute_ms(&self, worker: &Worker, task: TaskId) -> Millis {
+        (self.stage(task).pace.ms_for(self.shape(task).input_bytes) as f64 / worker.speed.factor()) as Millis
+    }
+
+    /// About how long a worker with a free slot would take to fetch the task's input and to compute it.
+    pub(crate) fn time_if_moved_ms(&self, thief: &Worker, task: TaskId) -> Millis {
+        let (shape, pace) = (self.shape(task), &self.stage(task).pace);
+        let bytes = shape.input_bytes / DECODED_PER_FETCHED_BYTE;
+        let sources =
+            shape.dependencies.iter().map(|input| input.producers.len()).sum::<usize>().min(self.workers.len());
+        let fetch_ms = if sources == 0 { 0 } else { bytes / COPY_BYTES_PER_MS + sources as u64 * REQUEST_MS };
+        // Fetching is mostly CPU, so it is slower on a slow core too.
+        let fetch_ms = ((fetch_ms as f64 / thief.speed.factor()) as Millis).max(pace.fetch_ms / pace.fetches.max(1));
+        fetch_ms + self.compute_ms(thief, task)
+    }
+
+    /// About how long a task that is next in line on this worker will take to finish there.
+    pub(crate) fn time_if_left_ms(&self, worker: &Worker, task: TaskId) -> Millis {
+        // An attempt that is overdue is taken to need as long again as it is late.
+        let left_ms = |it: &Attempt| self.compute_ms(worker, it.id.task).abs_diff(self.now - it.started_at);
+        let wait_ms = worker.attempts.values().filter(|it| it.has_started()).map(left_ms).min();
+        // With none, aborted attempts have its slots, and nobody knows for how long.
+        wait_ms.unwrap_or(Millis::MAX / 2) + self.compute_ms(worker, task)
+    }
+
     /// About how long the worker would take for its attempts, and then for `count` tasks like this one.
     fn time_to_finish_ms(&self, worker: &Worker, task: TaskId, count: usize) -> Millis {
         let running_ms = if worker.computing() > 0 { self.now - worker.last_start } else { 0 };
         let task_ms = (self.stage(task).pace.mean_ms() as f64 / worker.speed.factor()) as Millis;
         let rounds = (count as u64 + u64::from(worker.load())).div_ceil(u64::from(worker.slots));
         // One that is overdue shows that the worker has slowed down.
-        task_ms.max(running_ms) * rounds - running_ms.min(task_ms)
+        (task_ms.max(running_ms) * rounds).saturating_sub(running_ms.min(task_ms))
     }
 
     /// Called when a task has finished. Gives homes to its stage's output, if that is going to be large.
@@ -209,7 +240,7 @@ impl Scheduler {
         by_home.into_iter().for_each(|(home, tasks)| self.adopt_tasks(home, &tasks));
     }
 
-    pub(crate) fn home_of_input(&self, task: TaskId) -> Option<WorkerId> {
+    fn home_of_input(&self, task: TaskId) -> Option<WorkerId> {
         let producer = |input: &Dependency| self.stage(TaskId { stage: input.stage, ..task });
         let largest = self.stage(task).own_inputs(task.index).max_by_key(|it| producer(it).pace.output_bytes)?;
         producer(largest).homes.of(&largest.buckets)
@@ -314,21 +345,18 @@ impl Scheduler {
         let Some((home_ms, tickets)) = homes.min_by_key(|&(home_ms, _)| Reverse(home_ms)) else { return false };
 
         let last = last_of(tickets);
-        let thief_ms = self.move_ms(last) + self.time_to_finish_ms(&self.workers[&thief], last, 1);
+        let each_ms = self.time_if_moved_ms(&self.workers[&thief], last);
+        let thief_ms = self.time_to_finish_ms(&self.workers[&thief], last, 0) + each_ms;
         // While a producer is lost, only the home may have its output.
         if home_ms != Millis::MAX && (home_ms <= thief_ms || self.blocker(last).is_some()) {
             return false;
         }
-        let count = self.bundle_size(last, thief).min(tickets.len().div_ceil(2));
+        // Each further task makes the thief later and the home earlier.
+        let more = home_ms.saturating_sub(thief_ms) / (each_ms + self.compute_ms(&self.workers[&thief], last)).max(1);
+        let count = self.bundle_size(last, thief).min(tickets.len().div_ceil(2)).min((more as usize).saturating_add(1));
         let stolen: Vec<TaskId> = tickets.iter().rev().take(count).map(|ticket| ticket.task).collect();
         stolen.into_iter().for_each(|task| self.set_home(task, None));
         true
-    }
-
-    /// About how long another worker than the home would take to fetch the task's input.
-    pub(crate) fn move_ms(&self, task: TaskId) -> Millis {
-        let bytes = self.shape(task).input_bytes / DECODED_PER_FETCHED_BYTE;
-        bytes / COPY_BYTES_PER_MS + self.workers.len() as u64 * REQUEST_MS
     }
 
     /// Called when a task has finished, so that a home's disk empties of one shuffle as it fills with the next.
