@@ -38,6 +38,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Arithmetic that fails on overflow](checked-arithmetic.md)
 - [Sealing deep expressions](sealing-deep-expressions.md)
 - [Pinning and dividing tables](pinning-and-dividing-tables.md)
+- [When bad lines, or one bad worker, should fail a job](bad-lines-and-bad-workers.md)
 - [Writing Delta tables](delta-output.md)
 - [Sharing a table: what a commit checks, and when](sharing-a-table.md)
 - [Reading tables that others wrote, and the size of our own](reading-others-tables.md)
@@ -51,6 +52,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Where a small query's time went](where-a-small-querys-time-went.md)
 - [A core should not wait for the store](downloading-ahead.md)
 - [Keeping every store busy, with few requests](spreading-a-scan.md)
+- [Reading few rows of a wide table](reading-few-rows.md)
 - [Three figures got worse: the machine, or the code?](the-machine-or-the-code.md)
 
 **Memory**

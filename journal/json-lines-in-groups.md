@@ -41,3 +41,4 @@ digits of one line, and damages a few. It fails if a pattern lets a number start
 
 **What is left.** zstd is now much the largest part. Its checksum is 4% of the scan and must stay, and the copy out of its
 window, another 4%, could be saved only through its unstable interface. A timestamp takes 21 ns, and has no pattern.
+Compiling zstd with `-O2`, or for AVX2, changed nothing: 152 and 157 ns a line against 154.

@@ -15,17 +15,22 @@ about 30 on its 32 cores. Commit 084d7a0 has all the candidates.
 |---|---|---|
 | The files' own (f2a942f, one run) | 2.38 | 2.33 |
 | Tasks sorted by a hash | 1.27, 1.24, 1.31 | 1.40, 1.40, 1.40 |
-| Tasks by the golden ratio | 1.21, 1.20, 1.25 | 1.41, 1.35, 1.29 |
-| **Files by the golden ratio, then packed into tasks** | **1.18, 1.20, 1.22** | 1.33, 1.34, 1.34 |
+| **Tasks by the golden ratio** | **1.21, 1.20, 1.25** | 1.41, 1.35, 1.29 |
+| Files by the golden ratio, then packed into tasks | 1.18, 1.20, 1.22 | 1.33, 1.34, 1.34 |
 
-File `i` goes to the place of the fraction of `i` times the golden ratio. Files are listed by bucket and then by key, so
+Task `i` goes to the place of the fraction of `i` times the golden ratio. Files are listed by bucket and then by key, so
 any stretch of the new order has each bucket's share, and each prefix's at any depth, without the planner knowing where
 S3 has cut its partitions. A hash gives that only on average.
 
-Spreading files and spreading tasks differ by no more than the noise. Files were chosen because the scheduler starts large
-tasks first: a store with large files would have large tasks, which would start together again. With mixed tasks the
-order of starting cannot matter. The cost is that a task's files are no longer neighbours. Tables in folders keep their
-order, and so does the planner's sample, which must be evenly spaced in the original order.
+**A wrong choice.** Spreading files and spreading tasks differ by no more than the noise, and files were chosen first
+(bd036d5), because tasks that each have a mix are spread in whatever order they start. On 150 real machines the scan then
+wrote 37.9 GB of shuffle in place of 33.6: the values of files from far apart pack worse. So tasks are spread, and a task's
+files are neighbours (73d55f2).
+
+That brings back a danger. The scheduler starts large tasks first, so a store whose files fill tasks better would have
+them start together. The planner therefore gives one size to all of a scan's tasks that are more than half full. Larger
+ones, of one file each, still go first, and small ones last. Tables in folders keep their order, and so does the planner's
+sample, which must be evenly spaced in the original order.
 
 **What is left.** At 512 MiB a task is only 12 MiB ahead, so it has one or two files open, and by chance some store is
 asked for nothing.
@@ -46,6 +51,11 @@ calculation: 2,800 a second if the scan takes the 185 s that Long suggests, and 
 
 **A wrong guess.** The library's connector for another runtime was assumed to pass on backpressure. It buffers the whole
 answer, so now only the request is sent from the I/O runtime, and the reader polls the body.
+
+**Tried and dropped: a window that grows** from 16 MiB by what is read (9786196). Downloads share a link evenly, so a worker
+that asks for two whole windows at once idles for most of a second before its first bytes are in. One worker on a link of
+130 MB/s scanned 370 MB in 4.3, 4.8 and 4.3 s with the growing window, and in 4.8, 4.8 and 4.6 s without. But on the 16 slow
+stores it gave 1.36, 1.36 and 1.51 (at a load of 80), since fewer files were open. The idling comes once a stage.
 
 **Not chosen:** one request for each file. A connection to S3 gives less than a core can parse of uncompressed text, so a
 large file needs several.
