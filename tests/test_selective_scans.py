@@ -58,7 +58,6 @@ def last_scan_rows(result):
         "ORDER BY key NULLS FIRST, id LIMIT 7 OFFSET 3",
         "ORDER BY key DESC NULLS LAST, id LIMIT 5",
         "ORDER BY x, id LIMIT 1",
-        "ORDER BY x DESC, id DESC LIMIT 1",
         "WHERE code LIKE '%7' ORDER BY x, id LIMIT 10",
     ],
 )
@@ -76,9 +75,13 @@ def test_other_columns_are_read_only_near_the_rows_that_are_wanted(cluster, tabl
     [
         "WHERE key < 20000",
         "WHERE key < 20000 AND id < 30000 OR key = 30000",
+        "WHERE x BETWEEN -1 AND '-0'::DOUBLE",
+        "WHERE x IN ('-0'::DOUBLE, '-nan'::DOUBLE)",
+        "WHERE id BETWEEN '-1.5'::DOUBLE AND '-0'::DOUBLE",
         "WHERE key = 12345 ORDER BY x LIMIT 100",
         "ORDER BY key NULLS FIRST, id LIMIT 2",
         "WHERE key = 12345 LIMIT 100",
+        "ORDER BY x DESC, id DESC LIMIT 1",
     ],
 )
 def test_a_filter_or_a_limit_that_spares_nothing_loses_nothing(cluster, table, rest):

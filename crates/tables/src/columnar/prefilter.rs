@@ -17,7 +17,7 @@ use arrow::compute::prep_null_mask_filter;
 use arrow::datatypes::{DataType, Float32Type, Float64Type, Schema, SchemaRef};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::expressions::{BinaryExpr, InListExpr, LikeExpr};
+use datafusion::physical_expr::expressions::{BinaryExpr, LikeExpr};
 use datafusion::physical_expr::utils::{collect_columns, reassign_expr_columns};
 use datafusion::physical_expr::{PhysicalExprRef, conjunction_opt, split_conjunction};
 use itertools::Itertools;
@@ -53,7 +53,7 @@ impl Prefilter {
             !layout.partition_columns.contains(column) && !data_type.is_nested() && *data_type != DataType::Float16
         };
         let conditions = split_conjunction(&prunable).into_iter().filter(|condition| {
-            let is_risky = condition.exists(|part| Ok(is_risky(part, &layout.schema))).unwrap_or(true);
+            let is_risky = condition.exists(|part| Ok(may_take_much_memory(part))).unwrap_or(true);
             !is_risky && !columns_of(condition).is_empty() && columns_of(condition).iter().all(is_plain)
         });
         let condition = conjunction_opt(conditions.cloned())?;
@@ -102,13 +102,10 @@ impl Prefilter {
     }
 }
 
-/// Whether it could take much memory, or could disagree with the query's own filter about -0.0 or NaN.
-fn is_risky(part: &PhysicalExprRef, schema: &Schema) -> bool {
+fn may_take_much_memory(part: &PhysicalExprRef) -> bool {
     use Operator::*;
     if let Some(binary) = part.downcast_ref::<BinaryExpr>() {
         !matches!(binary.op(), And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
-    } else if let Some(list) = part.downcast_ref::<InListExpr>() {
-        list.expr().data_type(schema).is_ok_and(|data_type| data_type.is_floating())
     } else if let Some(like) = part.downcast_ref::<LikeExpr>() {
         !collect_columns(like.pattern()).is_empty() || like.pattern().to_string().len() > LONGEST_PATTERN
     } else {

@@ -57,8 +57,17 @@ pub(super) fn prunable_part(predicate: &PhysicalExprRef, schema: &Schema) -> Phy
 }
 
 fn keeps_order(operand: &PhysicalExprRef, schema: &Schema) -> bool {
+    if let Some(literal) = operand.downcast_ref::<Literal>() {
+        // A scan's predicate compares floats by their bits, which places these two otherwise than SQL does.
+        let is_odd = |x: f64| x.is_nan() || x == 0.0 && x.is_sign_negative();
+        return match *literal.value() {
+            ScalarValue::Float64(Some(x)) => !is_odd(x),
+            ScalarValue::Float32(Some(x)) => !is_odd(x.into()),
+            _ => true,
+        };
+    }
     let Some(cast) = operand.downcast_ref::<CastExpr>() else {
-        return operand.is::<expressions::Column>() || operand.is::<Literal>();
+        return operand.is::<expressions::Column>();
     };
     keeps_order(cast.expr(), schema)
         && cast.expr().data_type(schema).is_ok_and(|from| cast_keeps_order(&from, cast.cast_type()))
