@@ -1,6 +1,7 @@
 """A Parquet copy of the scans, against DuckDB."""
 
 import re
+from functools import partial
 
 from harness import assert_same_rows, connect, job_files, read_delta
 
@@ -74,8 +75,8 @@ def selective(bench):
     rows = []
     with bench.scratch() as scratch, ENGINES["Reweave"](scratch / "cluster", {"scans": scans}, bench.cores) as reweave:
         for name in bench.chosen(SELECTIVE):
-            query = SELECTIVE[name]
-            runs = bench.take_turns({"Reweave": lambda: checked(reweave, query), "DuckDB": lambda: checked(duckdb, query)})
+            engines = {"Reweave": reweave, "DuckDB": duckdb}
+            runs = bench.take_turns({who: partial(checked, engine, SELECTIVE[name]) for who, engine in engines.items()})
             ours, theirs = (own.median("wall") for own in runs.values())
             walls = {f"{engine} s": own.every("wall", 3) for engine, own in runs.items()}
             cpus = {f"{engine} CPU s": own.median("cpu") for engine, own in runs.items()}

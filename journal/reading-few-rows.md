@@ -29,6 +29,12 @@ trial is more than a quarter of the scan, so all that fail add less than 30%.
 **Statistics also prune through a declared type now**, if the cast keeps order. Before, a column declared `TIMESTAMP` over
 microseconds was never pruned.
 
+**The cost to other queries.** TPC-H at scale 2 took 20.5 s of CPU in all against 20.2, and no query more than 1.07 times as
+much (medians of three, in turns, on a loaded machine; that build also had the reading of deletion vectors).
+
+**A bug on the way.** A scan's predicate compares floats by their bits, so `x IN (-0.0, NaN)` lost rows for a few commits. A
+condition with either constant now skips nothing.
+
 **Not built: page statistics and Bloom filters.** Once the predicate is tested first, they could spare only the decoding of
 its own columns. Dictionary strings are still expanded before they are tested, which is most of the third query's time.
 

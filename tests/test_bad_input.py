@@ -211,7 +211,10 @@ def test_too_many_malformed_lines_fail_the_job_though_they_may_be_skipped(refuse
     (tmp_path / "bad.json").write_text('{"id": 1}\n' * good + '{"id": "seven"}\n' * bad)
     tables, skip = table(tmp_path / "bad.json"), {"on_malformed": "skip"}
     error = refused("SELECT * FROM t", FAILED, tables, options=skip)
-    assert f"{bad} of {good + bad} lines" in error and f'bad.json, line {good + 1}: id should be Int64, but is "seven"' in error
+    assert (
+        f"{bad} of {good + bad} lines" in error
+        and f'bad.json, line {good + 1}: id should be Int64, but is "seven"' in error
+    )
     assert "max_malformed" in cluster.run(f"{tables} SELECT count(*) FROM t", options=skip, code=FAILED).stderr
 
     allowed = cluster.query(f"{tables} SELECT count(*) AS n FROM t", options=skip | {"max_malformed": 1})
@@ -221,7 +224,9 @@ def test_too_many_malformed_lines_fail_the_job_though_they_may_be_skipped(refuse
 def test_a_large_clean_table_does_not_excuse_a_small_malformed_one(refused, good, tmp_path):
     (tmp_path / "small.csv").write_text("id\n" + "seven\n" * 20)
     tables = good + f"CREATE EXTERNAL TABLE s (id INT) STORED AS CSV LOCATION '{tmp_path}/small.csv';"
-    error = refused("SELECT t.* FROM t LEFT JOIN s USING (id) WHERE s.id IS NULL", FAILED, tables, options={"on_malformed": "skip"})
+    error = refused(
+        "SELECT t.* FROM t LEFT JOIN s USING (id) WHERE s.id IS NULL", FAILED, tables, options={"on_malformed": "skip"}
+    )
     assert "small.csv: 20 of 20 lines" in error
 
 

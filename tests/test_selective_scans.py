@@ -86,10 +86,15 @@ def test_other_columns_are_read_only_near_the_rows_that_are_wanted(cluster, tabl
 )
 def test_a_filter_or_a_limit_that_spares_nothing_loses_nothing(cluster, table, rest):
     script, db = table
-    assert_same_rows(db.sql(f"FROM t {rest}").project("id, text"), cluster.query(f"{script} SELECT id, text FROM t {rest}", options=SMALL_TASKS).rows)
+    assert_same_rows(
+        db.sql(f"FROM t {rest}").project("id, text"),
+        cluster.query(f"{script} SELECT id, text FROM t {rest}", options=SMALL_TASKS).rows,
+    )
 
 
-@pytest.mark.parametrize("rest, count", [("LIMIT 10", 10), ("LIMIT 3000 OFFSET 50", 3000), ("WHERE key < 400 LIMIT 20", 20)])
+@pytest.mark.parametrize(
+    "rest, count", [("LIMIT 10", 10), ("LIMIT 3000 OFFSET 50", 3000), ("WHERE key < 400 LIMIT 20", 20)]
+)
 def test_a_limit_reads_only_the_first_files(cluster, table, rest, count):
     result = cluster.query(f"{table[0]} SELECT id, text FROM t {rest}", options=SMALL_TASKS)
     assert len(set(result.rows["id"].to_pylist())) == result.rows.num_rows == count

@@ -56,7 +56,7 @@ def test_a_worker_with_bad_keys_is_named_and_others_do_its_tasks(tmp_path):
 
 
 def test_a_worker_that_lacks_the_mount_is_named_and_others_do_its_tasks(tmp_path):
-    if not shutil.which("unshare") or subprocess.run(["unshare", "--mount", "true"]).returncode:
+    if not shutil.which("unshare") or subprocess.run(["unshare", "--mount", "true"], check=False).returncode:
         pytest.skip("hiding a folder from one process needs root")
     write_input(tmp_path / "in")
     with Cluster(tmp_path, workers=1) as cluster:

@@ -19,13 +19,14 @@ use tokio::task::{block_in_place, spawn_blocking};
 
 const CHUNK_BYTES: u64 = 256 << 10;
 
+type Names = Arc<[String]>;
 type Reply<T> = S3Result<S3Response<T>>;
 
 pub struct Objects {
     root: PathBuf,
     library: s3s_fs::FileSystem,
     /// Folders as they were last read, with the times of their last changes. Otherwise each page would cost a whole folder.
-    folders: Mutex<HashMap<PathBuf, (SystemTime, Arc<[String]>)>>,
+    folders: Mutex<HashMap<PathBuf, (SystemTime, Names)>>,
 }
 
 impl Objects {
@@ -46,7 +47,7 @@ impl Objects {
     }
 
     /// What is in a folder, in the order of keys. The names of folders end in a slash.
-    fn names_in(&self, folder: &Path) -> Arc<[String]> {
+    fn names_in(&self, folder: &Path) -> Names {
         let Ok(changed) = fs::metadata(folder).and_then(|folder| folder.modified()) else { return Arc::default() };
         if let Some((_, names)) = self.folders.lock().unwrap().get(folder).filter(|(time, _)| *time == changed) {
             return names.clone();
@@ -59,7 +60,7 @@ impl Objects {
         };
         let mut names: Vec<String> = fs::read_dir(folder).into_iter().flatten().flatten().filter_map(name).collect();
         names.sort_unstable();
-        let names: Arc<[String]> = names.into();
+        let names: Names = names.into();
         if has_settled {
             self.folders.lock().unwrap().insert(folder.to_owned(), (changed, names.clone()));
         }
