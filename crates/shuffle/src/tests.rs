@@ -223,7 +223,7 @@ fn integers_of_every_width_and_count_come_back() {
 }
 
 #[test]
-fn the_census_weighs_bytes_and_names_the_hot_key() {
+fn statistics_weigh_bytes_and_name_the_hot_key() {
     let keys: Int64Array = (0..10_000).map(|row| if row % 100 == 0 { 42 } else { row + 100 }).collect();
     let texts: StringArray =
         keys.values().iter().map(|&key| Some("x".repeat(if key == 42 { 2000 } else { 1 }))).collect();
@@ -254,7 +254,7 @@ fn damage_is_always_noticed_and_never_panics() {
 }
 
 #[test]
-fn a_census_keeps_only_the_start_of_a_wide_row() {
+fn a_sample_keeps_only_the_start_of_a_wide_row() {
     let rows = batch_of(vec![Arc::new(StringArray::from(vec!["x".repeat(2 * MAX_SAMPLED_ORDER_BYTES)]))]);
     let statistics = write(&rows, &by(&[0], &[SortKey::ascending(0)], Spread::Even(1)), 1000).statistics;
     assert_eq!(statistics.samples[0].point.order.len(), MAX_SAMPLED_ORDER_BYTES);
