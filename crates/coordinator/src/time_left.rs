@@ -43,7 +43,7 @@ pub async fn keep_estimating(active: &Active, id: JobId, job: &Job) {
             continue;
         };
         let (slots, elapsed) = (active.decide(|state| state.slots_per_job()), began.elapsed());
-        let remaining_ms = estimate(&mut history, elapsed, work, slots);
+        let remaining_ms = estimate(&mut history, elapsed, work, slots).filter(|_| has_a_rate(&job.borrow(), slots));
         quietly(job, |story| story.status.remaining_ms = remaining_ms.filter(|_| !story.status.state.has_ended()));
 
         let is_due = elapsed - logged.0 >= elapsed.mul_f64(LOG_SHARE).max(Duration::from_secs(1));
@@ -52,6 +52,13 @@ pub async fn keep_estimating(active: &Active, id: JobId, job: &Job) {
             active.decide(|state| state.record(Record::TimeLeft(id, remaining_ms)));
         }
     }
+}
+
+/// Only finished tasks count, so the rate seems far too low until each slot has finished a few.
+fn has_a_rate(story: &Story, slots: f64) -> bool {
+    let (finished, planned) =
+        story.stages.iter().fold((0, 0), |(a, b), it| (a + it.status.finished, b + it.status.tasks));
+    f64::from(finished) >= (2.0 * slots).min(f64::from(planned) / 2.0)
 }
 
 /// The job's work at recent times.

@@ -27,7 +27,9 @@ const READ_SHUFFLE: Cost = Cost(0.0, 0.4);
 const EXPRESSIONS: Cost = Cost(2.0, 0.0);
 const JOIN: Cost = Cost(25.0, 0.6);
 const SORT: Cost = Cost(60.0, 1.0);
-const AGGREGATE: Cost = Cost(15.0, 0.4);
+const PARTIAL_AGGREGATE: Cost = Cost(15.0, 0.4);
+/// Rows that survive a partial aggregate have many keys, so they miss the processor's caches.
+const FINAL_AGGREGATE: Cost = Cost(40.0, 1.0);
 
 impl Cost {
     fn of(self, rows: f64, width: f64) -> f64 {
@@ -147,14 +149,14 @@ impl CostModel {
                 let (mut rows, width) = (rows[input], self.operators[input].width);
                 if let Kind::Aggregate { has_keys } = kind {
                     // The input's stage aggregates in part, so its measured output has shrunk already.
-                    charge(input, AGGREGATE.of(rows, width));
+                    charge(input, PARTIAL_AGGREGATE.of(rows, width));
                     if !measured.contains_key(&input) {
                         rows = if has_keys { rows / SHRINKAGE as f64 } else { 1.0 };
                     }
                 }
                 let (cost, is_shuffled) = match kind {
                     Kind::Join { .. } => (JOIN, !is_broadcast),
-                    Kind::Aggregate { .. } => (AGGREGATE, true),
+                    Kind::Aggregate { .. } => (FINAL_AGGREGATE, true),
                     Kind::Sort => (SORT, true),
                     Kind::Result => (WRITE_RESULT, false),
                     Kind::Scan { .. } | Kind::Map { .. } | Kind::Limit { .. } => (EXPRESSIONS, false),
