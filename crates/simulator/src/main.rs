@@ -14,6 +14,8 @@ usage: simulate seeds FROM TO   check the promises on small random runs
                                 show a calm run's stages, and what one silent loss costs at each of many moments
        simulate storm local|long|wide|real LOSSES SEEDS
                                 show what that many silent losses cost, at random times
+       simulate freezes local|long|wide|real MOMENTS
+                                show what a machine that freezes for 20 s costs at each of many moments
        simulate predict local|wide EVENTS
                                 replay a real job's events, on one machine or on many, once for each line of the
                                 input. A line is `silent`, `killed` or `notice`, and the times of the losses in ms";
@@ -31,6 +33,7 @@ fn main() -> ExitCode {
         (Some("trace"), &[seed]) => println!("{:?}", run(&Setup { trace: true, ..seeds::setup(seed) })),
         (Some("compare"), []) => compare(),
         (Some("sweep"), &[moments]) => sweep(&named_setup(&arguments[1]), moments),
+        (Some("freezes"), &[moments]) => freezes(&named_setup(&arguments[1]), moments),
         (Some("storm"), &[losses, seeds]) => storm(&named_setup(&arguments[1]), losses, seeds),
         (Some("predict"), []) if arguments.len() == 3 => predict(&arguments[1], &arguments[2]),
         _ => {
@@ -86,6 +89,21 @@ fn sweep(setup: &Setup, moments: u64) {
     }
     let (mean, worst) = (costs.iter().sum::<f64>() / moments as f64, costs.iter().copied().fold(0.0, f64::max));
     println!("A loss costs {mean:.1} s on average, and {worst:.1} s at worst.");
+}
+
+fn freezes(setup: &Setup, moments: u64) {
+    let calm = print_calm_run(setup);
+    let time = |moment: u64| calm.wall_ms[&0] * (2 * moment + 1) / (2 * moments);
+    let frozen = |seed| Setup { seed, faults: vec![(time(seed), Fault::Freeze(20_000))], ..setup.clone() };
+    let mut harmless = 0;
+    for (moment, outcome) in (0..).zip(in_parallel(0..moments, |it| run(&frozen(it)).expect("the promises hold"))) {
+        let cost = seconds(outcome.wall_ms[&0]) - seconds(calm.wall_ms[&0]);
+        let reruns: u64 =
+            [Reason::OutputLost, Reason::Interrupted].iter().filter_map(|it| outcome.starts.get(it)).sum();
+        println!("A freeze at {:.1} s costs {cost:.1} s and {reruns} reruns", seconds(time(moment)));
+        harmless += u64::from(reruns == 0);
+    }
+    println!("{harmless} of {moments} freezes rerun nothing.");
 }
 
 fn storm(setup: &Setup, losses: u64, seeds: u64) {
