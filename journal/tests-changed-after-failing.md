@@ -216,16 +216,17 @@ The faults, seeds, limits and checks are unchanged. Somebody else read the chang
 
 ## A stall is now waited out for 25 s, not for the grace
 
-[Guarantee 5 changed](going-round-a-sick-worker.md), and so did the tests that stated the old one.
+[Guarantee 5 changed](going-round-a-sick-worker.md), and so did the tests that stated the old one. Somebody else read
+each change.
 
-| Change | Why |
-|---|---|
-| `test_a_worker_that_wakes_after_it_was_given_up_does_no_harm` runs with `--wait-out-silence` | It took the first rerun for a sign that the worker had been given up. Without the option, that now comes 20 s earlier. Its steps and assertions are the same |
-| The fault runner's judge takes `slow` and `stuck` as it takes `partitioned` | They are the new reasons for a worker's work to be out of reach. The tests of a 20 s stall still demand no rerun at all |
-| The simulator's oracle excuses stalls of 25 s in all, or a third stall, where it excused 45 s in all | That is the new promise. It is looser than the old one on purpose. The oracle also fails an exclusion that no fault explains |
-| The oracle excuses the only peer with which a sick worker has trouble | Nobody can tell the two ends of one bad link apart. It always did so for a cut |
-| Three transcripts wait 12 s for a cut to be acted on, not 4 s | A cut of 5 s must now have no consequences |
-| Three tests of the worker no longer expect a report to be taken back when the last reader leaves | That was the cause of the repeated reports. One of them now checks that a later reader does not report again |
+| Change | Why | As strict as the new guarantee allows? |
+|---|---|---|
+| The test of a worker that wakes after it was given up runs with `--wait-out-silence` | It took the first rerun for a sign that the worker had been given up. Without the option, that now comes 20 s earlier | Yes: its steps and assertions are the same |
+| The fault runner's judge lets an excluded worker's work be redone | `slow` and `stuck` are new reasons for that | **No.** It took the scheduler's word, from the first verdict on. Now only a victim, or the far end of a cut, may be excluded, and outputs count as lost only from the second verdict |
+| The simulator's oracle excuses stalls of 25 s in all, or a third stall, where it excused 45 s in all | That is the new promise | **No.** Any three stalls counted, and any fault excused any exclusion. Now each stall must last over a second, and the excluded worker must be at fault or have waited for one that is |
+| The oracle excuses the only peer with which a sick worker has trouble | Nobody can tell the two ends of one bad link apart. It always did so for a cut | Yes |
+| Three transcripts wait longer for a cut to be acted on | A cut of 5 s must now have no consequences | **No.** They waited 12 s at once. Now they show nothing after 5 s, and the verdict after 11 |
+| Three tests of the worker no longer expect a report to be taken back when the last reader leaves | That was the cause of the repeated reports | Yes, and one now checks that a later reader does not report again |
 
 ## What the bounds leave open
 

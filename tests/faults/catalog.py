@@ -182,6 +182,7 @@ def _partial_partition(trial, cut):
     """These never heal, so the job must find a way around."""
     victim, outputs = trial.pick_victim()
     peers = _peers(trial, victim)
+    trial.far_ends.update(peer.name for peer in peers)
     _drops_packets(trial, cut(victim, peers))
     return victim, outputs
 

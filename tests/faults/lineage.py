@@ -10,8 +10,8 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-# A stalled worker is not here: its work must be waited for, until it is called stuck.
-OUT_OF_REACH = ("silent", "partitioned", "slow", "stuck")
+# Only this verdict puts an excluded worker's outputs out of reach. Before it, only its attempts may be raced.
+BYPASSED = "what it holds is redone"
 # No attempt may be doubled for slowness sooner. The shipped value is 5 s; the rest is for the events' rounding.
 SPECULATION_FLOOR_MS = 4_500
 
@@ -45,7 +45,7 @@ class Lineage:
         # For each stage, which tasks read which range of its producers.
         self._readers = defaultdict(lambda: defaultdict(list))
         self._first_read_at = {}
-        self._out_of_reach, self._stalled = set(), set()
+        self._out_of_reach, self._stalled, self._excluded = set(), set(), set()
         # Each rerun's position, event, task, unanswered gaps, and whether it doubled a slow attempt.
         self._reruns = []
         self._now = 0
@@ -131,7 +131,8 @@ class Lineage:
         task = self._task(event)
         if task.starts:
             slow = len(task.running) == 1 and all(
-                event["time_ms"] - first["time_ms"] >= SPECULATION_FLOOR_MS and first["worker"] not in self._stalled
+                (event["time_ms"] - first["time_ms"] >= SPECULATION_FLOOR_MS or first["worker"] in self._excluded)
+                and first["worker"] not in self._stalled
                 for first in task.running.values()
             )
             self._reruns.append((self._now, event, task, task.unanswered, slow))
@@ -165,15 +166,20 @@ class Lineage:
         self._review(self._task(event))
 
     def _on_worker_suspected(self, event):
+        """A stalled worker's work must be waited for, until it is called stuck."""
+        if detail := event.get("detail") or "":
+            self._excluded.add(event["worker"])
+            self._stalled.discard(event["worker"])
         if event["evidence"] == "stalled":
             self._stalled.add(event["worker"])
-        elif event["evidence"] in OUT_OF_REACH:
+        elif event["evidence"] == "silent" or BYPASSED in detail:
             self._out_of_reach.add(event["worker"])
             self._review(*self.tasks.values())
 
     def _on_worker_returned(self, event):
         self._out_of_reach.discard(event["worker"])
         self._stalled.discard(event["worker"])
+        self._excluded.discard(event["worker"])
         self._review(*self.tasks.values())
 
     def _on_worker_lost(self, event):

@@ -75,6 +75,8 @@ class Trial:
         # The workers that a fault has struck, and of those the ones that may be declared lost.
         self.victims, self.mortal = set(), set()
         self.full_disks = set()
+        # The workers that have a bad link to a victim. Nobody can tell which end of such a link is at fault.
+        self.far_ends = set()
         self.attempts_may_fail = self.coordinator_was_away = False
         # The nodes that a fault keeps paused.
         self.held = set()
@@ -270,6 +272,8 @@ class Trial:
         assert not (violations := lineage.violations()), violations[:5]
         assert not events.of("task_started", reason="input_changed")
         assert {event["worker"] for event in events.of("worker_lost")} <= self.mortal
+        for event in events.of("worker_suspected"):
+            assert not event["detail"] or event["worker"] in self.victims | self.far_ends, f"a false alarm: {event}"
         if self.attempts_may_fail:
             return
         excused = {"interrupted": self.victims, "disk_full": self.full_disks}

@@ -2,7 +2,7 @@
 //!
 //! It keeps its own books and works everything out the slow and obvious way. It never takes the scheduler's word for a
 //! fault: redoing a worker's work needs an *excuse*, and only a fault that really struck that worker gives one. A
-//! stall of the process or its disk gives none, unless it is too long or is the third. Nor do a broken connection, and
+//! stall of the process or its disk gives none, unless it is too long or is the third long one. Nor do a broken connection, and
 //! a crash or pause of the coordinator.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +31,8 @@ pub struct Oracle<'a> {
 
     rerunnable: BTreeSet<WorkerId>,
     slow: BTreeSet<WorkerId>,
+    /// Each (reader, source) whose fetch was ever overdue.
+    pub waits: BTreeSet<(WorkerId, WorkerId)>,
     absence_ms: BTreeMap<WorkerId, Millis>,
     /// How long each time was that the worker was absent, or that its disk hung.
     stalls_ms: BTreeMap<WorkerId, Vec<Millis>>,
@@ -63,6 +65,7 @@ impl<'a> Oracle<'a> {
             holdings: BTreeMap::new(),
             rerunnable: BTreeSet::new(),
             slow: BTreeSet::new(),
+            waits: BTreeSet::new(),
             absence_ms: BTreeMap::new(),
             stalls_ms: BTreeMap::new(),
             coordinator_absence_ms: 0,
@@ -112,7 +115,10 @@ impl<'a> Oracle<'a> {
     fn is_excused(&self, worker: WorkerId) -> bool {
         // A worker that stalls while the coordinator is cut off cannot be told from one that is gone.
         let was_unseen = self.coordinator_absence_ms > 0 && self.absence_ms.contains_key(&worker);
-        let is_too_much = |stalls: &Vec<Millis>| stalls.len() >= 3 || stalls.iter().sum::<Millis>() >= LONGEST_STALL_MS;
+        let is_too_much = |stalls: &Vec<Millis>| {
+            stalls.iter().filter(|&&ms| ms > HEARTBEAT_MS + SLACK_MS).count() >= 3
+                || stalls.iter().sum::<Millis>() >= LONGEST_STALL_MS
+        };
         let is_limping = self.stalls_ms.get(&worker).is_some_and(is_too_much);
         self.rerunnable.contains(&worker) || self.may_be_lost(worker) || was_unseen || is_limping
     }
@@ -232,7 +238,11 @@ impl<'a> Oracle<'a> {
             Record::WorkerSuspected { worker, evidence: Evidence::Silent, .. } => _ = self.doubted.insert(worker),
             Record::WorkerSuspected { worker, detail: Some(_), .. } => {
                 *outcome.verdicts.entry(worker).or_default() += 1;
-                self.require(!self.nothing_is_excused(), "no false alarms: a worker was excluded", record);
+                // A reader may be asked to make way for a source that is at fault, but nothing of its may be redone.
+                let mut awaited = self.waits.iter().filter(|wait| wait.0 == worker).map(|wait| wait.1);
+                let has_excuse =
+                    self.is_excused(worker) || self.slow.contains(&worker) || awaited.any(|it| self.is_excused(it));
+                self.require(has_excuse, "no false alarms: a sound worker was excluded", record);
                 self.doubted.insert(worker);
             }
             Record::WorkerSuspected { .. } => {}

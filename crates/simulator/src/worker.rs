@@ -46,6 +46,7 @@ impl World<'_> {
             self.break_link(id);
         }
         let heartbeat = self.heartbeat(id);
+        self.oracle.waits.extend(heartbeat.overdue_sources.iter().map(|&source| (id, source)));
         self.say(id, News::Heartbeat(heartbeat));
         self.wake(id);
     }
