@@ -38,7 +38,7 @@ fn growth(name: &str) -> Option<Growth> {
             Growth::Sum(1)
         }
         "array_union" | "array_replace" | "arrays_zip" => Growth::Sum(1),
-        "encode" | "translate" | "string_to_array" | "to_char" => Growth::Sum(5),
+        "encode" | "translate" | "string_to_array" | "split" | "to_char" => Growth::Sum(5),
         "replace" | "regexp_replace" | "array_replace_n" | "array_replace_all" => Growth::AtEveryByte(2),
         "array_to_string" => Growth::AtEveryByte(1),
         "concat_ws" => Growth::Between,

@@ -39,14 +39,16 @@ mod bounded;
 pub mod budget;
 mod fixes;
 pub mod intervals;
+mod json;
 mod markers;
 pub mod meter;
 pub mod nested;
 pub mod numbers;
-mod percentile_disc;
+mod patterns;
 mod precision;
 mod random;
 mod ranks;
+mod rewritten_aggregates;
 mod simple;
 mod sum;
 #[cfg(test)]
@@ -83,8 +85,10 @@ fn build() -> Result<SessionState> {
         &numbers::ALL[..],
         &intervals::ALL,
         &texts::ALL,
+        &patterns::ALL,
+        &json::ALL,
         &times::ALL,
-        &[precision::CHECKED, OF_ONE_ROW, nested::WITHOUT_HIDDEN_VALUES],
+        &[precision::CHECKED, OF_ONE_ROW, nested::WITHOUT_HIDDEN_VALUES, nested::SORT_KEY],
     ]
     .concat();
     let markers = [Marker::Sealed, Marker::SpelledOut, Marker::Nullable].map(Marker::function);
@@ -100,8 +104,10 @@ fn build() -> Result<SessionState> {
     for function in ranks::functions() {
         state.register_udwf(function)?;
     }
-    let aggregates = [sum::function(), fixes::imprecise_corr::function(), percentile_disc::function()];
-    for function in fixes::min_max_of_floats::functions().into_iter().chain(aggregates) {
+    let aggregates = [sum::function(), fixes::imprecise_corr::function()];
+    for function in
+        fixes::min_max_of_floats::functions().into_iter().chain(aggregates).chain(rewritten_aggregates::functions())
+    {
         state.register_udaf(function)?;
     }
     Ok(state)

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, AsArray, StructArray, UInt32Array};
-use datafusion::arrow::compute::{is_null, nullif, take};
+use datafusion::arrow::compute::{SortOptions, is_null, nullif, take};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::row::{RowConverter, SortField};
 
 use crate::simple::{Naming, Simple, as_first};
 
@@ -27,5 +29,18 @@ pub const WITHOUT_HIDDEN_VALUES: Simple = Simple {
             Some(nulls.clone()),
             values.len(),
         )?))
+    },
+};
+
+/// Bytes that sort as the value does, with a NULL inside it larger than any value. A NULL itself stays NULL.
+pub const SORT_KEY: Simple = Simple {
+    name: "sort_key",
+    naming: Naming::Argument,
+    result: |_| Some(DataType::Binary),
+    body: |values, _| {
+        let nulls_last = SortOptions { descending: false, nulls_first: false };
+        let converter =
+            RowConverter::new(vec![SortField::new_with_options(values[0].data_type().clone(), nulls_last)])?;
+        Ok(nullif(&converter.convert_columns(&values[..1])?.try_into_binary()?, &is_null(&values[0])?)?)
     },
 };

@@ -11,7 +11,8 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
-/// A function that gives NULL only where an argument is NULL. Its arguments are not coerced.
+/// A scalar function whose arguments are not coerced. Unless it is named as a call, it gives NULL only where an argument
+/// is NULL.
 #[derive(Clone, Copy, Debug)]
 pub struct Simple {
     pub(crate) name: &'static str,
@@ -88,7 +89,8 @@ impl ScalarUDFImpl for Simple {
     fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
         let fields = arguments.arg_fields;
         let types: Vec<_> = fields.iter().map(|field| field.data_type().clone()).collect();
-        Ok(Arc::new(Field::new(self.name, self.return_type(&types)?, fields.iter().any(|field| field.is_nullable()))))
+        let is_nullable = self.naming == Naming::Call || fields.iter().any(|field| field.is_nullable());
+        Ok(Arc::new(Field::new(self.name, self.return_type(&types)?, is_nullable)))
     }
 
     fn is_strict(&self) -> bool {

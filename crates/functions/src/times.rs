@@ -6,7 +6,7 @@ use chrono::{Datelike, NaiveDateTime, Offset, TimeDelta, TimeZone};
 use datafusion::arrow::array::temporal_conversions::as_datetime;
 use datafusion::arrow::array::timezone::Tz;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, TimestampMicrosecondArray};
-use datafusion::arrow::compute::kernels::numeric::sub;
+use datafusion::arrow::compute::kernels::numeric::{div, sub};
 use datafusion::arrow::datatypes::{DataType, Int64Type, TimeUnit, TimestampMicrosecondType};
 use datafusion::common::{Result, exec_datafusion_err, exec_err};
 
@@ -57,7 +57,15 @@ const DATE_DIFF: Simple = Simple {
     },
     body: |values, _| {
         let periods = |times| by_row::<Int64Array>(&values[0], times, periods_until);
-        Ok(sub(&periods(&values[2])?, &periods(&values[1])?)?)
+        let difference = sub(&periods(&values[2])?, &periods(&values[1])?)?;
+        // Weeks begin on different days in different countries. So, as in DuckDB, they count whole spans of 7 days.
+        let parts = cast(&values[0], &DataType::Utf8)?;
+        let is_week = |part: Option<&str>| {
+            part.is_some_and(|part| part.get(..4).is_some_and(|it| it.eq_ignore_ascii_case("week")))
+        };
+        let lengths: Int64Array =
+            parts.as_string::<i32>().iter().map(|part| if is_week(part) { 7 } else { 1 }).collect();
+        Ok(div(&difference, &lengths)?)
     },
 };
 
@@ -68,14 +76,14 @@ fn periods_until(part: &str, time: NaiveDateTime) -> Result<i64> {
         "year" => months.div_euclid(12),
         "quarter" => months.div_euclid(3),
         "month" => months,
-        "day" => microseconds.div_euclid(86_400_000_000),
+        "day" | "week" => microseconds.div_euclid(86_400_000_000),
         "hour" => microseconds.div_euclid(3_600_000_000),
         "minute" => microseconds.div_euclid(60_000_000),
         "second" => microseconds.div_euclid(1_000_000),
         "millisecond" => microseconds.div_euclid(1_000),
         _ => {
             return exec_err!(
-                "date_diff counts in year, quarter, month, day, hour, minute, second or millisecond, not {part}"
+                "date_diff counts in year, quarter, month, week, day, hour, minute, second or millisecond, not {part}"
             );
         }
     })

@@ -92,6 +92,7 @@ impl Appetite {
             "array_resize" => Self::Resize,
             "arrays_zip" => Self::Zip,
             "regexp_like" => Self::Regex { flags: 2, copies_groups: false },
+            "regexp_extract" => Self::Regex { flags: 3, copies_groups: true },
             "regexp_match" => Self::Regex { flags: 2, copies_groups: true },
             "regexp_count" | "regexp_replace" => Self::Regex { flags: 3, copies_groups: false },
             "regexp_instr" => Self::Regex { flags: 4, copies_groups: false },
@@ -225,7 +226,8 @@ fn every_function_has_been_weighed() {
         concatenate contains corr cos cosh cosine_distance cot count covar_pop covar_samp cume_dist current_date
         current_time date_bin decimal_as_double degrees dense_rank empty ends_with epoch_ms exp factorial
         file_row_index first_value flatten floor gcd generate_series get_field greatest grouping inner_product
-        input_file_name interval_length isnan iszero lag last_value lcm lead least left ln log log10 log2
+        input_file_name interval_length isnan iszero json_extract json_extract_string mode sort_key split
+        lag last_value lcm lead least left ln log log10 log2
         make_array make_date make_time map map_entries map_extract map_keys map_values max md5 median min named_struct
         nanvl nearest_whole now nth_value ntile nullable nullif nvl nvl2 octet_length of_one_row overlay percent_rank
         percentile_cont percentile_disc pi power radians random range rank regr_avgx regr_avgy regr_count

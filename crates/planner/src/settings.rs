@@ -46,12 +46,18 @@ pub struct Options {
     pub partitions: Option<u32>,
     pub skip_malformed: bool,
     pub max_malformed: Option<f64>,
+    pub max_recursion: Option<u32>,
 }
 
 impl Options {
     /// The share of a table's lines that may be skipped.
     pub fn max_malformed(&self) -> f64 {
         self.max_malformed.unwrap_or(0.01)
+    }
+
+    /// The most rounds of a recursive query. One that has no end would otherwise run for ever.
+    pub fn max_recursion(&self) -> u32 {
+        self.max_recursion.unwrap_or(4_000)
     }
 
     pub fn set(&mut self, name: &str, value: &str) -> Result<(), String> {
@@ -64,6 +70,9 @@ impl Options {
                 let count = value.parse().ok().filter(|count| (1..=MAX_BUCKETS / 2).contains(count));
                 self.partitions = Some(count.ok_or_else(|| expected(&format!("from 1 to {}", MAX_BUCKETS / 2)))?);
             }
+            ("max_recursion", _) => {
+                self.max_recursion = Some(value.parse().map_err(|_| expected("a number of rounds"))?)
+            }
             ("on_malformed", "error" | "skip") => self.skip_malformed = value == "skip",
             ("on_malformed", _) => return Err(expected("'error' or 'skip'")),
             ("max_malformed", _) => {
@@ -71,7 +80,8 @@ impl Options {
                 self.max_malformed = Some(share.ok_or_else(|| expected("a share of the lines, from 0 to 1"))?);
             }
             _ => {
-                let known = "broadcast_limit, task_bytes, partitions, on_malformed, max_malformed and priority";
+                let known =
+                    "broadcast_limit, task_bytes, partitions, on_malformed, max_malformed, max_recursion and priority";
                 return Err(format!("there is no option '{name}'; the options are {known}"));
             }
         }

@@ -13,7 +13,6 @@ use reweave_operators::{Aggregate, Emit, Join, JoinKind, Rows, Sink};
 use crate::Planner;
 use crate::fragment::Fragment;
 
-const MOST_ROUNDS: usize = 1000;
 /// The coordinator holds the values of a job's scalar subqueries, and copies them into its log and its plans.
 const BYTES_OF_ALL_VALUES: u64 = 32 << 20;
 
@@ -121,7 +120,8 @@ impl Planner<'_> {
         let mut added = self.lower(&plan.static_term).await?;
         let columns = (0..added.types().len()).collect_vec();
         let mut all: Option<Fragment> = None;
-        for _ in 0..MOST_ROUNDS {
+        let most_rounds = self.settings.options.max_recursion();
+        for _ in 0..=most_rounds {
             if plan.is_distinct {
                 added = self
                     .reduce(added, Aggregate { keys: columns.clone(), calls: Vec::new(), emit: Emit::Values }, &[])
@@ -142,6 +142,9 @@ impl Planner<'_> {
             inner.work_tables.push((plan.name.clone(), round));
             added = inner.lower(&plan.recursive_term).await?;
         }
-        exec_err!("the recursive query {} has not ended after {MOST_ROUNDS} rounds", plan.name)
+        exec_err!(
+            "the recursive query {} has not ended after {most_rounds} rounds; the option max_recursion allows more",
+            plan.name
+        )
     }
 }

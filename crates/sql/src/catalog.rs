@@ -20,11 +20,11 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    /// Reads CREATE EXTERNAL TABLE and CREATE VIEW statements. Their locations need not exist yet.
+    /// Reads CREATE EXTERNAL TABLE, VIEW and FUNCTION statements. Their locations need not exist yet.
     pub fn parse(text: &str) -> Result<Catalog> {
         let script = Script::parse(Source::fill(text, &BTreeMap::new())?)?;
         if let Some(query) = &script.query {
-            return Err(script.source.error_at(query.place, "a catalog only declares tables and views"));
+            return Err(script.source.error_at(query.place, "a catalog only declares tables and views, and functions"));
         }
         Scope::new(&script, &Script::default(), &session_state()).check_tables()?;
         Ok(Catalog { script: Arc::new(script) })

@@ -13,6 +13,7 @@ mod error;
 mod explain;
 mod fixes;
 mod information_schema;
+mod macros;
 mod optimizer;
 mod path_table;
 mod placeholders;
@@ -60,6 +61,7 @@ pub struct Prepared {
     tables: Pinned,
     now: DateTime<Utc>,
     destination: Option<Destination>,
+    dialect_notices: Vec<String>,
     /// Preparing has to plan, to find errors. Only a successor needs to plan again.
     #[serde(skip)]
     plan: Option<LogicalPlan>,
@@ -91,8 +93,9 @@ pub async fn prepare(
             Some(destination)
         }
     };
+    let dialect_notices = dialect::spark::notices(&script.source.tokens()?, &plan).map_err(|it| scope.explain(&it))?;
     let catalog = catalog.script.source.clone();
-    Ok(Prepared { catalog, script: script.source, tables, now, destination, plan: Some(plan) })
+    Ok(Prepared { catalog, script: script.source, tables, now, destination, dialect_notices, plan: Some(plan) })
 }
 
 /// The script's query as it was written, with no types coerced and no rule applied. Tests judge the optimizer by it.
@@ -109,9 +112,9 @@ impl Prepared {
         &self.script.text
     }
 
-    /// What the user should know of how the tables are read.
+    /// What the user should know of how the tables and the script are read.
     pub fn notices(&self) -> Vec<String> {
-        self.tables.values().flat_map(|table| table.notices.clone()).collect()
+        self.tables.values().flat_map(|table| table.notices.clone()).chain(self.dialect_notices.clone()).collect()
     }
 
     /// Where a COPY writes. A SELECT has none.

@@ -47,7 +47,7 @@ const BEFORE_OPTIMIZER: &[Rewrite] = &[
     fixes::values_under_nulls::clear_in_arguments,
     dialect::averages::add_whole_numbers,
     dialect::casts::prepare_values,
-    fixes::nested_sort_keys::split_keys,
+    fixes::nested_sort_keys::encode_keys,
     fixes::type_of_round::keep_type,
     fixes::eager_evaluation::guard_arguments,
     fixes::match_all_pattern::keep_nulls,
@@ -61,6 +61,7 @@ const BEFORE_OPTIMIZER: &[Rewrite] = &[
 const AFTER_OPTIMIZER: &[Rewrite] = &[
     splitting::whole_partitions::aggregate_and_join,
     splitting::percentiles::by_position,
+    splitting::modes::by_counting,
     fixes::eager_evaluation::guard_conditions,
     fixes::constant_in_lists::seal_varying_items,
 ];
@@ -90,8 +91,11 @@ const RULE_CHANGES: &[(&str, Change)] = &[
     ("decorrelate_lateral_join", SwitchOff),
     // This is no bug: the stage planner splits any number of DISTINCT aggregates by itself.
     ("single_distinct_aggregation_to_group_by", SwitchOff),
+    // These move the fields of structs towards the scans, which read whole structs anyway.
+    ("extract_leaf_expressions", SwitchOff),
+    ("push_down_leaf_projections", SwitchOff),
     ("simplify_expressions", Replace(BottomUp, fixes::merged_in_lists::simplify)),
-    ("push_down_filter", Replace(TopDown, fixes::filters_below_totals::push_down_filter)),
+    ("push_down_filter", Replace(TopDown, push_down_filter)),
     ("eliminate_cross_join", RunBefore(TopDown, fixes::null_safe_joins::before_reordering)),
     ("extract_equijoin_predicate", RunBefore(TopDown, fixes::null_safe_joins::before_adding_keys)),
     ("optimize_projections", RunBefore(BottomUp, fixes::equal_projections::tell_apart)),
@@ -100,6 +104,11 @@ const RULE_CHANGES: &[(&str, Change)] = &[
     ("eliminate_duplicated_expr", RunBefore(TopDown, fixes::unique_keys::forget_in_rule)),
     ("optimize_projections", RunBefore(TopDown, fixes::unique_keys::forget_in_rule)),
 ];
+
+/// The first fix must see each filter as it arrives, so it cannot be a rule of its own.
+fn push_down_filter(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    fixes::filters_below_totals::push_down_filter(fixes::reversed_comparisons::put_columns_first(node)?, config)
+}
 
 /// Coerces types, after which they are final.
 pub fn analyze(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
@@ -184,8 +193,8 @@ mod tests {
     #[test]
     fn every_rule_that_we_change_exists_and_no_rule_is_new() {
         const UNCHANGED: &str = "common_sub_expression_eliminate eliminate_filter eliminate_group_by_constant \
-            eliminate_limit eliminate_outer_join extract_leaf_expressions filter_null_join_keys optimize_unions \
-            propagate_empty_relation push_down_leaf_projections push_down_limit unions_to_filter";
+            eliminate_limit eliminate_outer_join filter_null_join_keys optimize_unions \
+            propagate_empty_relation push_down_limit unions_to_filter";
         let known = RULE_CHANGES.iter().map(|(name, _)| *name).chain(UNCHANGED.split(' '));
         let rules = Optimizer::new().rules;
         assert_eq!(rules.iter().map(|rule| rule.name()).sorted().collect_vec(), known.sorted().dedup().collect_vec());

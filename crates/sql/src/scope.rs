@@ -34,6 +34,7 @@ use crate::error::suggest;
 use crate::explain::explain;
 use crate::fixes::{ambiguous_call_names, unique_keys, unnamed_subqueries};
 use crate::information_schema::Listing;
+use crate::macros::{self, Macro};
 use crate::scan::PinnedTable;
 use crate::script::{Asks, Declaration, Script, column_name};
 use crate::source::Place;
@@ -204,6 +205,13 @@ impl<'a> Scope<'a> {
         self.view_from(self.declarations.len(), tables).list()
     }
 
+    /// The macros that were defined before the declaration at `index`, or before the query.
+    fn macros_before(&self, index: usize) -> Vec<&Macro> {
+        let of_catalog = self.catalog.macros.iter().filter(|it| it.position <= index);
+        let of_script = self.script.macros.iter().filter(|it| self.catalog.declarations.len() + it.position <= index);
+        of_catalog.chain(of_script).collect()
+    }
+
     fn view_from(&'a self, visible: usize, tables: &'a Pinned) -> Viewpoint<'a> {
         Viewpoint { scope: self, visible, tables }
     }
@@ -219,6 +227,7 @@ struct Viewpoint<'a> {
 impl Viewpoint<'_> {
     fn plan(&self, statement: &Statement) -> DataFusionResult<LogicalPlan> {
         let mut statement = statement.clone();
+        macros::expand(&mut statement, &self.scope.macros_before(self.visible))?;
         syntax::rewrite(&mut statement, &|table| self.column_names(table), &self.scope.labels)?;
         let options = ParserOptions::from(&self.options().sql_parser).with_collect_spans(true);
         let plan = SqlToRel::new_with_options(self, options).statement_to_plan(statement)?;
@@ -236,7 +245,9 @@ impl Viewpoint<'_> {
         let find = || {
             let inside = self.scope.view_from(index, self.tables);
             let mut view = self.scope.declarations[index].statement.clone();
-            syntax::rewrite(&mut view, &|table| inside.column_names(table), &Default::default()).unwrap_or_default()
+            macros::expand(&mut view, &self.scope.macros_before(index))
+                .and_then(|()| syntax::rewrite(&mut view, &|table| inside.column_names(table), &Default::default()))
+                .unwrap_or_default()
         };
         self.scope.view_columns[index].get_or_init(find).clone()
     }

@@ -1,4 +1,4 @@
-//! The shape of a script: declarations of tables and views, then one query.
+//! The shape of a script: declarations of tables, views and functions, then one query.
 //!
 //! This is the allow-list. A statement that is not named here, such as SET, INSERT or DROP, never reaches DataFusion.
 
@@ -13,6 +13,7 @@ use reweave_tables::WriteOptions;
 
 use crate::Result;
 use crate::explain::explain;
+use crate::macros::Macro;
 use crate::size::{Scale, check_nesting};
 use crate::source::{Place, SECRET, Source};
 
@@ -20,6 +21,7 @@ use crate::source::{Place, SECRET, Source};
 pub struct Script {
     pub source: Source,
     pub declarations: Vec<Declaration>,
+    pub macros: Vec<Macro>,
     pub query: Option<Query>,
 }
 
@@ -94,6 +96,14 @@ impl Script {
             Statement::CopyTo(copy) => (Asks::Rows(copied_rows(copy)?), Some(output_of(copy)?)),
             Statement::Statement(sql) => match &**sql {
                 Sql::CreateView(view) => return self.declare(view.name.clone(), view.or_replace, statement, place),
+                Sql::CreateFunction(function) => {
+                    let new = Macro::new(function, self.declarations.len())?;
+                    if !function.or_replace && self.macros.iter().any(|known| known.name == new.name) {
+                        return plan_err!("{} already exists; say CREATE OR REPLACE to hide the earlier one", new.name);
+                    }
+                    self.macros.push(new);
+                    return Ok(());
+                }
                 Sql::Query(_) => (Asks::Rows(statement), None),
                 Sql::ShowTables { show_options, .. } if show_options.to_string().is_empty() => {
                     (Asks::Rows(select_all("information_schema.tables")?), None)
@@ -142,13 +152,13 @@ fn holds_credentials(table: &CreateExternalTable) -> bool {
 
 fn refuse<T>() -> DataFusionResult<T> {
     plan_err!(
-        "this statement is not allowed: a script is CREATE EXTERNAL TABLE and CREATE VIEW, then a SELECT or a COPY"
+        "this statement is not allowed: a script is CREATE EXTERNAL TABLE, VIEW and FUNCTION, then a SELECT or a COPY"
     )
 }
 
 fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
     check_nesting(tokens)?;
-    let mut tokens = tokens.to_vec();
+    let mut tokens = without_materialized(tokens);
     // Or `sum(CASE value WHEN ...)` would be read as the pair of a key and a VALUE, which no function here takes.
     for token in &mut tokens {
         if let Token::Word(word @ Word { keyword: Keyword::VALUE, .. }) = &mut token.token {
@@ -157,6 +167,28 @@ fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
     }
     let mut statements = contained(|| DFParserBuilder::new(tokens).build()?.parse_statements())?;
     statements.pop_front().map_or_else(refuse, Ok)
+}
+
+/// Drops the hint of `WITH name AS [NOT] MATERIALIZED (...)`, which the parser does not know. It cannot change an answer,
+/// and the planner decides by itself what to compute only once.
+fn without_materialized(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
+    let mut kept: Vec<TokenWithSpan> = Vec::new();
+    for token in tokens {
+        if token.token == Token::LParen {
+            let before = kept.iter().enumerate().rev().filter(|(_, it)| !matches!(it.token, Token::Whitespace(_)));
+            let keywords = before.take(3).map(|(place, it)| match &it.token {
+                Token::Word(word) => (place, word.keyword),
+                _ => (place, Keyword::NoKeyword),
+            });
+            if let [(_, Keyword::MATERIALIZED), (start, Keyword::NOT), (_, Keyword::AS)]
+            | [(start, Keyword::MATERIALIZED), (_, Keyword::AS), _] = keywords.collect::<Vec<_>>()[..]
+            {
+                kept.truncate(start);
+            }
+        }
+        kept.push(token.clone());
+    }
+    kept
 }
 
 /// Without places, since it is not in the script.

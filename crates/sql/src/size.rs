@@ -164,6 +164,7 @@ impl Visitor for Scale {
 fn copies_of_operands(expr: &Expr) -> usize {
     match expr {
         Expr::Function(call) if matches!(key(&call.name).as_str(), "coalesce" | "ifnull" | "nvl") => 2,
+        Expr::Function(call) if matches!(key(&call.name).as_str(), "max_by" | "min_by" | "arg_max" | "arg_min") => 2,
         Expr::Between { .. } => 2,
         Expr::Cube(keys) => 2usize.saturating_pow(keys.len() as u32),
         Expr::Rollup(keys) => keys.len() + 1,

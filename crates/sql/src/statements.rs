@@ -49,17 +49,18 @@ fn offset(text: &str, at: Location) -> usize {
 
 /// A CREATE statement.
 pub struct Declared {
-    /// As SQL would write it.
-    pub name: String,
+    /// A query that fails if what was declared cannot be used.
+    pub check: String,
     /// With its `${names}` filled.
     pub text: String,
 }
 
 pub fn declared_by(statement: &str, parameters: &BTreeMap<String, String>) -> Result<Option<Declared>> {
-    let Script { source, declarations, .. } = Script::parse(Source::fill(statement, parameters)?)?;
+    let Script { source, declarations, macros, .. } = Script::parse(Source::fill(statement, parameters)?)?;
     let quoted = |part: &String| format!("\"{}\"", part.replace('"', "\"\""));
     let name = declarations.first().map(|declared| declared.name.to_vec().iter().map(quoted).collect::<Vec<_>>());
-    Ok(name.map(|parts| Declared { name: parts.join("."), text: source.text }))
+    let check = name.map(|parts| format!("DESCRIBE {}", parts.join("."))).or(macros.first().map(|_| "SELECT 1".into()));
+    Ok(check.map(|check| Declared { check, text: source.text }))
 }
 
 #[test]

@@ -126,7 +126,7 @@ impl Session {
         let parameters = self.settings.parameters.iter().cloned().collect();
         if let Some(declared) = reweave_sql::declared_by(statement, &parameters).map_err(usage)? {
             // Describing it finds a wrong path or column now, rather than in every later query.
-            let check = self.submission(&format!("{statement}\n;DESCRIBE {}", declared.name));
+            let check = self.submission(&format!("{statement}\n;{}", declared.check));
             let status = self.follow(&check, &mut interrupts).await?;
             if status.state != JobState::Succeeded {
                 return conclude(&status);

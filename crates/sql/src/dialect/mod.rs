@@ -5,6 +5,8 @@ pub mod averages;
 pub mod casts;
 pub mod error_context;
 pub mod float_constants;
+pub mod json;
+pub mod spark;
 pub mod spellings;
 pub mod subquery_order;
 pub mod typing;

@@ -1,9 +1,9 @@
 //! What the standard, PostgreSQL or DuckDB spell in one way, and DataFusion only in another.
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArg, FunctionArguments, Ident, JoinOperator, LimitClause, NullTreatment,
-    ObjectName, OrderByExpr, OrderByKind, Query, Select, SelectFlavor, SelectItem, SetExpr, TableAliasColumnDef,
-    TableFactor, Value, ValueWithSpan,
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments, Ident,
+    JoinOperator, LimitClause, NullTreatment, ObjectName, OrderByExpr, OrderByKind, OrderByOptions, Query, Select,
+    SelectFlavor, SelectItem, SetExpr, TableAliasColumnDef, TableFactor, Value, ValueWithSpan,
 };
 use itertools::Itertools;
 
@@ -183,6 +183,25 @@ fn in_call(call: &mut Function) -> Option<Expr> {
         call.null_treatment = Some(NullTreatment::IgnoreNulls);
         return None;
     }
+    if let ("max_by" | "min_by" | "arg_max" | "arg_min", FunctionArguments::List(list)) =
+        (name.as_str(), &mut call.args)
+        && let [_, FunctionArg::Unnamed(FunctionArgExpr::Expr(key))] = &list.args[..]
+        && list.clauses.is_empty()
+    {
+        // The first value in the order of the key, among the rows that have one.
+        let (key, mut has_key) = (key.clone(), fill("($1) IS NOT NULL", [&mut key.clone()]));
+        let options = OrderByOptions { asc: Some(name.contains("min")), nulls_first: None };
+        list.args.pop();
+        list.clauses.push(FunctionArgumentClause::OrderBy(vec![OrderByExpr { expr: key, options, with_fill: None }]));
+        if let Some(filter) = &mut call.filter {
+            has_key = fill("($1) AND $2", [&mut **filter, &mut has_key]);
+        }
+        call.filter = Some(has_key.into());
+        call.name = ObjectName::from(Ident::with_span(span, "first_value"));
+        // DuckDB's pass over a NULL value, and Spark's do not.
+        call.null_treatment = name.starts_with("arg_").then_some(NullTreatment::IgnoreNulls).or(call.null_treatment);
+        return None;
+    }
     if let ("string_agg", FunctionArguments::List(list)) = (name.as_str(), &mut call.args)
         && list.args.len() == 1
     {
@@ -214,8 +233,8 @@ pub fn synonym(name: &str) -> Option<&'static str> {
         // DataFusion's own turn dates into text, and decimals into floats.
         "ifnull" | "nvl" => "coalesce",
         "ceiling" => "ceil",
-        "datediff" => "date_diff",
         "first" => "first_value",
+        "get_json_object" => "json_extract_string",
         "grouping_id" => "grouping",
         "last" => "last_value",
         "len" => "length",
@@ -224,6 +243,7 @@ pub fn synonym(name: &str) -> Option<&'static str> {
         "rand" => "random",
         "regexp_matches" => "regexp_like",
         "sign" => "signum",
+        "string_split" => "split",
         "variance" => "var_samp",
         _ => return None,
     })
@@ -238,6 +258,10 @@ pub fn definition(name: &str, arguments: usize) -> Option<String> {
         ("dayofyear", 1) => "date_part('doy', $1)",
         ("dayname", 1) => "to_char($1, '%A')",
         ("monthname", 1) => "to_char($1, '%B')",
+        ("date_add", 2) => "(($1) + ($2))",
+        ("date_sub", 2) => "(($1) - ($2))",
+        ("date_diff" | "datediff", 2) => "date_diff('day', $2, $1)",
+        ("datediff", 3) => "date_diff($1, $2, $3)",
         ("date", 1) => "CAST($1 AS DATE)",
         ("last_day", 1) => "CAST(date_trunc('month', $1) + INTERVAL '1 month -1 day' AS DATE)",
         ("strftime", 2) => "to_char(CAST($1 AS TIMESTAMP), $2)",

@@ -27,6 +27,13 @@ pub fn check(call: &mut Function) -> Result<()> {
     {
         check_time_format(format)?;
     }
+    // Spark's separator is a regular expression, and ours is not.
+    if written == "split"
+        && let [_, separator] = &mut plain_arguments(&mut call.args)[..]
+        && text_of(separator).is_some_and(|it| it.len() > 1 && it.contains(['\\', '[', '+']))
+    {
+        return plan_err!("split takes plain text, not a pattern; if this is plain text, write string_split");
+    }
     let FunctionArguments::List(list) = &call.args else { return Ok(()) };
     let is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
     let has_aggregate_clause = is_distinct

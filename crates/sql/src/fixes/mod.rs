@@ -33,6 +33,7 @@ pub mod numbers_as_dates;
 pub mod operator_precedence;
 pub mod order_by_names;
 pub mod range_frames;
+pub mod reversed_comparisons;
 pub mod star_options;
 pub mod type_of_round;
 pub mod unique_keys;

@@ -1,22 +1,30 @@
-//! In an aggregate's ORDER BY, DataFusion lets NULLS FIRST and NULLS LAST place the NULLs inside a struct or a list too.
-//! Everywhere else, those are larger than any value. So such a key is split into whether it is NULL, and its value.
+//! DataFusion's aggregates do not agree on where a NULL inside a struct or a list belongs. It depends on NULLS FIRST,
+//! and on whether the rows meet in one batch or in a merge. Everywhere else, such a NULL is larger than any value.
+//!
+//! So an aggregate is ordered by the bytes that encode such a key, and `min` and `max` become `first_value`.
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
+use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::OptimizerConfig;
+use reweave_functions::nested::SORT_KEY;
 
 use crate::plans::rewrite_expressions;
 
-pub fn split_keys(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+pub fn encode_keys(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     rewrite_expressions(node, |mut part, schema| {
         let Expr::AggregateFunction(call) = &mut part else { return Ok(Transformed::no(part)) };
-        for mut key in std::mem::take(&mut call.params.order_by) {
-            if key.nulls_first == key.asc && key.expr.get_type(schema)?.is_nested() {
-                call.params.order_by.push(key.expr.clone().is_null().sort(!key.nulls_first, false));
-                key.nulls_first = !key.asc;
+        let params = &mut call.params;
+        if matches!(call.func.name(), "min" | "max") && params.args[0].get_type(schema)?.is_nested() {
+            params.order_by = vec![params.args[0].clone().sort(call.func.name() == "min", false)];
+            (call.func, params.distinct) = (first_value_udaf(), false);
+        }
+        // With DISTINCT, the key must stay the same as the value.
+        for key in params.order_by.iter_mut().filter(|_| !params.distinct) {
+            if key.expr.get_type(schema)?.is_nested() {
+                key.expr = SORT_KEY.call([std::mem::take(&mut key.expr)]);
             }
-            call.params.order_by.push(key);
         }
         Ok(Transformed::yes(part))
     })

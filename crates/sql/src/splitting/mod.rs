@@ -1,4 +1,5 @@
 //! Rewrites of operators that would need all rows of a key in one task, into ones that can be divided between tasks.
 
+pub mod modes;
 pub mod percentiles;
 pub mod whole_partitions;

@@ -72,7 +72,7 @@ fn as_aggregate(expr: &Expr) -> Option<(Vec<Expr>, Expr)> {
         let is_current_row = *bound == WindowFrameBound::CurrentRow;
         bound.is_unbounded() || (is_current_row && all_are_peers && frame.units != WindowFrameUnits::Rows)
     };
-    let holds_every_value = params.distinct || percentiles::is_percentile(&function);
+    let holds_every_value = params.distinct || percentiles::is_percentile(&function) || function.name() == "mode";
     (holds_every_value && reaches(&frame.start_bound) && reaches(&frame.end_bound)).then(|| {
         let call = AggregateFunction::new_udf(
             function,

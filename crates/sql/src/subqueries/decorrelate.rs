@@ -353,7 +353,9 @@ impl OuterQuery<'_> {
     fn union(&self, inputs: &[&LogicalPlan], schema: &DFSchema) -> Result<Decorrelated> {
         let keys = self.columns().iter().map(|_| fresh_column("outer", self.config)).collect_vec();
         let mut branches = Vec::new();
-        for input in inputs {
+        for &input in inputs {
+            // Coercion has given each branch the union's schema, whose names its expressions need not have.
+            let input = &input.clone().recompute_schema()?;
             let (branch, own_keys) = self.join_domain(self.decorrelate(input)?, JoinType::Inner)?;
             let values = named_as(columns_of(input.schema()).collect(), schema);
             let own_keys = own_keys.into_iter().zip(&keys).map(|(own, key)| Expr::Column(own).alias(&key.name));

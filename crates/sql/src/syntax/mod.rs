@@ -23,7 +23,7 @@ use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 
 pub use random_labels::Labels;
 
-use crate::dialect::spellings;
+use crate::dialect::{json, spark, spellings};
 use crate::fixes::{
     duplicate_names, group_by_keys, ignored_arguments, ignored_clauses, named_windows, operator_precedence, unique_keys,
 };
@@ -85,12 +85,16 @@ impl VisitorMut for BeforeNames {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> Flow {
-        flow(if let Expr::Function(call) = expr { ignored_arguments::check(call) } else { Ok(()) })
+        flow(if let Expr::Function(call) = expr {
+            spark::check_name(&name_of_call(call)).and_then(|()| ignored_arguments::check(call))
+        } else {
+            Ok(())
+        })
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> Flow {
         spellings::in_expression(expr);
-        flow(ignored_clauses::in_expression(expr))
+        flow(json::operator_as_call(expr).and_then(|()| ignored_clauses::in_expression(expr)))
     }
 }
 

@@ -362,3 +362,13 @@ fn calls_and_comparisons_that_make_no_sense_are_refused() {
         assert!(error.contains(words), "{value}: {error}");
     }
 }
+
+/// The oracles found these.
+#[test]
+fn nested_keys_and_the_branches_of_a_correlated_union_are_not_confused() {
+    check("SELECT count(*) FROM t WHERE 3 IN (SELECT y FROM u WHERE u.k = t.k AND y IN (3))", "3");
+    check("SELECT max({'k': k, 'y': y}), min([y]) FROM u WHERE k = 2", "{k: 2, y: NULL} [1]");
+    let branches =
+        "SELECT y AS k FROM u WHERE y = t.x UNION SELECT b.k FROM t a LEFT JOIN u b ON a.x = b.y WHERE a.k = 3";
+    check(&format!("SELECT count(*) FROM t WHERE EXISTS (SELECT 1 FROM ({branches}) v WHERE k IS NULL)"), "8");
+}

@@ -280,7 +280,6 @@ impl Grammar {
         clauses
     }
 
-    /// A call of this type, or else a count.
     fn aggregate(&mut self, kind: Type, scope: &Scope, may_be_distinct: bool) -> Column {
         let scope = &scope.plain().without_outer();
         let filter =
@@ -288,7 +287,6 @@ impl Grammar {
         let function = match kind {
             Integer => self.random.pick(&["count", "count", "sum", "min", "max"]),
             Double => self.random.pick(&["sum", "min", "max"]),
-            Struct | List => "count",
             _ => self.random.pick(&["min", "max"]),
         };
         let distinct = if may_be_distinct && self.random.percent(12) { "DISTINCT " } else { "" };
@@ -296,7 +294,7 @@ impl Grammar {
             return Column { text: format!("count(*){filter}"), kind: Integer };
         }
         let text = format!("{function}({distinct}{}){filter}", self.value(kind, scope, 1));
-        Column { text, kind: if function == "count" { Integer } else { kind } }
+        Column { text, kind }
     }
 
     fn window(&mut self, scope: &Scope) -> Column {
@@ -398,7 +396,7 @@ impl Grammar {
 
     fn scalar_subquery(&mut self, kind: Type, scope: &Scope, depth: usize) -> String {
         let outer = scope.own.iter().filter(|column| !column.text.contains('(')).cloned().collect_vec();
-        if self.random.percent(40) || matches!(kind, Struct | List) {
+        if self.random.percent(40) {
             let rows = self.subquery(kind, scope, depth);
             return match rows.contains(" ORDER BY 1") || self.random.percent(15) {
                 true => format!("(SELECT * FROM ({rows}) ORDER BY 1 LIMIT 1)"),

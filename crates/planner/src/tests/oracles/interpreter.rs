@@ -231,7 +231,9 @@ impl Interpreter {
         if distinct {
             values = values.into_iter().unique_by(|value| text_of(std::slice::from_ref(value))).collect();
         }
-        let order = |left: &ScalarValue, right: &ScalarValue| left.partial_cmp(right).unwrap();
+        let order = |left: &ScalarValue, right: &ScalarValue| {
+            compare(&vec![left.clone()], &vec![right.clone()], &[lit(0).sort(true, false)])
+        };
         let result = match function {
             "count" => Some((values.len() as i64).into()),
             "sum" => values.into_iter().reduce(|sum, value| sum.add(value).unwrap()),

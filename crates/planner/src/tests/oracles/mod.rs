@@ -1,7 +1,7 @@
 //! Looks for wrong answers without another engine to compare with, as SQLancer does. Each oracle asks a random question
 //! in two ways that must agree.
 //!
-//! A case is a function of its seed. `ORACLE_SEEDS=5000:9000` tries others than CI's, and `17:18` repeats one.
+//! A case is a function of its seed. `ORACLE_SEEDS=5000:9000` tries others than CI's, and `17:18` repeats one and prints its plan.
 
 mod grammar;
 mod interpreter;
@@ -26,7 +26,7 @@ use interpreter::{Interpreter, text_of};
 use itertools::Itertools;
 use reweave_storage::Stores;
 
-use super::runner::answer;
+use super::runner::{answer, prepared};
 
 const SEEDS_FOR_EACH_SET_OF_TABLES: u64 = 20;
 /// Tasks of a few rows, with nothing broadcast.
@@ -125,6 +125,11 @@ async fn check(seeds_in_ci: u64, case: impl AsyncFn(u64, &Tables) -> Case) {
             tables = Tables::new(seed / SEEDS_FOR_EACH_SET_OF_TABLES);
         }
         let Case { query, is_ordered, mut expected, mut actual } = case(seed, &tables).await;
+        if end - first == 1 {
+            let stores = Stores::new(&Default::default()).unwrap();
+            let plan = prepared(&format!("{}{query}", tables.parquet), &stores).await.plan().await.unwrap().1;
+            println!("{query}\n{}", plan.display_indent());
+        }
         if !is_ordered {
             expected.iter_mut().chain(&mut actual).for_each(|rows| rows.sort());
         }

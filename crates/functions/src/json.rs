@@ -1,0 +1,105 @@
+//! Reads one value out of JSON text, by a path such as `$.items[0].name`, a key, or a position counted from 0.
+//!
+//! The result is NULL if there is no such value, or if the text is malformed on the way to it.
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::arrow::array::{ArrayRef, AsArray, StringBuilder};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Result, exec_err};
+use jiter::{Jiter, Peek};
+use regex::Regex;
+
+use crate::simple::{Naming, Simple, cast};
+
+pub(crate) const ALL: [Simple; 2] = [AS_JSON, AS_TEXT];
+
+/// Gives JSON, in which a string keeps its quotes.
+const AS_JSON: Simple = Simple {
+    name: "json_extract",
+    naming: Naming::Call,
+    result: |arguments| match arguments {
+        [text, path] if text.is_string() || text.is_null() => {
+            (path.is_string() || path.is_integer()).then_some(DataType::Utf8)
+        }
+        _ => None,
+    },
+    body: |values, _| extract(values, false),
+};
+
+/// Gives a string without its quotes, and NULL for JSON's `null`.
+const AS_TEXT: Simple = Simple { name: "json_extract_string", body: |values, _| extract(values, true), ..AS_JSON };
+
+enum Step<'a> {
+    Key(&'a str),
+    Position(usize),
+}
+
+fn extract(values: &[ArrayRef], as_text: bool) -> Result<ArrayRef> {
+    let (texts, paths) = (cast(&values[0], &DataType::Utf8)?, cast(&values[1], &DataType::Utf8)?);
+    let (mut results, mut last_path, mut steps) = (StringBuilder::new(), None, Vec::new());
+    for row in texts.as_string::<i32>().iter().zip(paths.as_string::<i32>()) {
+        let (Some(text), Some(path)) = row else {
+            results.append_null();
+            continue;
+        };
+        if last_path.replace(path) != Some(path) {
+            steps = parse_path(path, values[1].data_type().is_integer())?;
+        }
+        let mut json = Jiter::new(text.as_bytes());
+        results.append_option(match find(&mut json, &steps) {
+            Some(Peek::Null) if as_text => None,
+            Some(Peek::String) if as_text => json.known_str().ok(),
+            Some(value) => {
+                let start = json.current_index();
+                json.known_skip(value).ok().map(|()| &text[start..json.current_index()])
+            }
+            None => None,
+        });
+    }
+    Ok(Arc::new(results.finish()))
+}
+
+fn parse_path(path: &str, is_number: bool) -> Result<Vec<Step<'_>>> {
+    static STEP: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r#"^(?:\.([^.\["*]+)|\."([^"]*)"|\[([0-9]{1,9})\])"#).expect("a valid pattern"));
+    // DuckDB reads a leading slash as another kind of path, so such a key must be written in full.
+    let mut rest = match path.strip_prefix('$') {
+        None if is_number && let Ok(position) = path.parse() => return Ok(vec![Step::Position(position)]),
+        None if !is_number && !path.starts_with('/') => return Ok(vec![Step::Key(path)]),
+        rest => rest.unwrap_or(path),
+    };
+    let mut steps = Vec::new();
+    while !rest.is_empty() {
+        let Some(step) = STEP.captures(rest) else {
+            return exec_err!(
+                "a JSON path is $ and then steps such as .key, .\"a key\" and [0]; it cannot have {rest}"
+            );
+        };
+        steps.push(match step.get(1).or(step.get(2)) {
+            Some(key) => Step::Key(key.as_str()),
+            None => Step::Position(step[3].parse().expect("these are at most nine digits")),
+        });
+        rest = &rest[step[0].len()..];
+    }
+    Ok(steps)
+}
+
+/// Leaves `json` at the start of the value that the steps lead to.
+fn find(json: &mut Jiter, steps: &[Step]) -> Option<Peek> {
+    steps.iter().try_fold(json.peek().ok()?, |value, step| match (value, step) {
+        (Peek::Object, Step::Key(wanted)) => {
+            let mut is_found = json.known_object().ok()?? == *wanted;
+            while !is_found {
+                json.next_skip().ok()?;
+                is_found = json.next_key().ok()?? == *wanted;
+            }
+            json.peek().ok()
+        }
+        (Peek::Array, &Step::Position(position)) => (0..position).try_fold(json.known_array().ok()??, |item, _| {
+            json.known_skip(item).ok()?;
+            json.array_step().ok()?
+        }),
+        _ => None,
+    })
+}

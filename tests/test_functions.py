@@ -1,0 +1,154 @@
+"""The functions that Reweave adds to DataFusion's, macros, and the help for those who know Spark."""
+
+import re
+
+import pytest
+from answers import Tables, splits
+from harness.processes import ROOT
+
+SPREAD = {"broadcast_limit": 0, "task_bytes": 1000}
+DOCUMENTS = [
+    '{"a": {"b": [1, "x\\u00e9", null, {"c":true}]}, "a b": 2.5, "k": "v"}',
+    '{"k": null, "a": 1}',
+    "[10, 20]",
+    "{}",
+]
+
+
+@pytest.fixture(scope="module")
+def tables(tmp_path_factory):
+    tables = Tables(tmp_path_factory.mktemp("tables"))
+    tables.add(
+        "t",
+        """SELECT i AS id, CASE WHEN i % 10 < 8 THEN 0 ELSE nullif(i % 7, 6) END AS k, nullif(least(i % 11, 7), 3) AS x,
+            CASE WHEN i % 13 > 0 AND i % 7 <> 5 THEN (i * 37) % 601 END AS y, DATE '2027-01-01' + i::INT AS d,
+            ['ab12,c', '', 'é,,9', NULL][i % 4 + 1] AS s FROM range(600) r(i)""",
+    )
+    tables.add("j", f"SELECT unnest({DOCUMENTS + [None]}) AS doc".replace("None", "NULL").replace("\\\\", "\\"))
+    return tables
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        "regexp_extract(s, '[0-9]+'), regexp_extract(s, '([a-z]+)([0-9]+)', 2), regexp_extract(s, '(z)?b', 1)",
+        "split(s, ','), split(s, ''), string_split(s, '[,]'), split(s, ',')[2]",
+        "date_add(d, 3), date_add(d, INTERVAL '90 minutes'), date_diff('week', DATE '2027-03-03', d)",
+    ],
+)
+def test_values(cluster, tables, values):
+    tables.check(cluster, f"SELECT id, {values} FROM t", **SPREAD)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "json_extract_string(doc, '$.a.b[1]')",
+        "json_extract_string(doc, '$.a.b[2]')",
+        "json_extract_string(doc, '$.a.b[3]')",
+        "json_extract_string(doc, '$.a.b[4]')",
+        "json_extract_string(doc, '$.\"a b\"')::DOUBLE",
+        "json_extract(doc, '$.k')",
+        "doc ->> 'k'",
+        "doc ->> 1",
+        "doc -> 'a' -> 'b' ->> 0",
+    ],
+)
+def test_json(cluster, tables, value):
+    tables.check(cluster, f"SELECT doc, {value} AS v FROM j")
+
+
+@pytest.mark.parametrize("test", ["{} = 'v'", "'v' = {}", "{} IS NULL", "{} IN ('v') AND true", "NOT {} || 'w' LIKE 'vw'"])
+def test_an_arrow_binds_tighter_than_a_comparison(cluster, tables, test):
+    query = f"SELECT doc FROM j WHERE {test}"
+    tables.check(cluster, query.format("doc ->> 'k'"), reference=query.format("(doc ->> 'k')"))
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT k, max_by(id, y), min_by(d, y), max_by(id, y) FILTER (WHERE x < 3), arg_min(x, y) FROM t GROUP BY k",
+        "SELECT k, max_by(id, y) FROM t GROUP BY ALL",
+        "SELECT mode(x), mode(x) FILTER (WHERE x < 0), count(*) FROM t",
+        "SELECT id, mode(x) OVER (PARTITION BY k = 0) FROM t",
+        "WITH a AS MATERIALIZED (FROM t), b AS NOT MATERIALIZED (FROM a) SELECT count(*) FROM a JOIN b USING (id)",
+    ],
+)
+def test_aggregates(cluster, tables, query):
+    tables.check(cluster, query, **SPREAD)
+
+
+def test_the_mode_of_a_hot_key_is_split_and_takes_the_least_of_a_tie(cluster, tables):
+    counts = "SELECT k, y % 50 AS v, count(y) AS n FROM t GROUP BY ALL"
+    reference = f"SELECT k, first(v ORDER BY n DESC, v), first(v ORDER BY n DESC, v DESC) FROM ({counts}) GROUP BY k"
+    query = "SELECT k, mode(y % 50), mode() WITHIN GROUP (ORDER BY y % 50 DESC) AS greatest FROM t GROUP BY k"
+    result = tables.check(cluster, query, reference=reference, broadcast_limit=0, task_bytes=100)
+    assert splits(result)
+
+
+MACROS = """CREATE FUNCTION twice(x BIGINT) RETURNS BIGINT RETURN x + x;
+CREATE FUNCTION mix(id BIGINT, x BIGINT) RETURNS DOUBLE RETURN twice(id) - x;
+CREATE VIEW doubled AS SELECT twice(id) AS n FROM t;
+CREATE OR REPLACE FUNCTION twice(x BIGINT) RETURNS BIGINT RETURN 0;
+"""
+
+
+@pytest.mark.parametrize(
+    ("query", "reference"),
+    [
+        ("SELECT mix(x, id - 1) * 2 FROM t", "SELECT (2 * x - (id - 1)) * 2 FROM t"),
+        ("SELECT mix(k, 1), count(*) FROM t GROUP BY ROLLUP (mix(k, 1))", "SELECT 2 * k - 1, count(*) FROM t GROUP BY ROLLUP (1)"),
+        ("SELECT max(n), max(twice(n)), mix('2', 0) FROM doubled", "SELECT 1198, 0, 4"),
+    ],
+)
+def test_macros(cluster, tables, query, reference):
+    tables.check(cluster, MACROS + query, reference=reference, **SPREAD)
+
+
+DOUBLING = "".join(f"CREATE FUNCTION f{n + 1}(x INT) RETURNS INT RETURN f{n}(x) + f{n}(x);" for n in range(30))
+
+
+@pytest.mark.parametrize(
+    ("script", "words"),
+    [
+        ("CREATE FUNCTION f(a INT) RETURNS INT RETURN a + id; SELECT 1", "id is not a parameter"),
+        ("CREATE FUNCTION f(a INT) RETURNS INT RETURN (SELECT 1); SELECT 1", "subquery"),
+        ("CREATE FUNCTION f(a INT) RETURNS INT RETURN f(a); SELECT f(1)", "Invalid function 'f'"),
+        (f"{MACROS} SELECT mix(1)", "mix(id, x)"),
+        (f"CREATE FUNCTION f0(x INT) RETURNS INT RETURN x; {DOUBLING} SELECT f30(1)", "too large"),
+        ("SELECT collect_list(x) FROM t", "array_agg"),
+        ("SELECT split(s, '\\\\|') FROM t", "plain text"),
+    ],
+)
+def test_what_is_refused_says_why(cluster, tables, script, words):
+    assert words in cluster.run(tables.declarations + script, code=2).stderr
+
+
+@pytest.mark.parametrize(
+    ("value", "words"),
+    [
+        ("sum(x) / count(*)", "7 / 2 is 3"),
+        ("max(split(s, ',')[0])", "count from 1"),
+        ("max(dayofweek(d))", "Sunday"),
+        ("sum(x) // count(*), sum(x) * 1.0 // count(*)", None),
+        ("max(x / 2), sum(x) * 1.0 / count(*)", None),
+    ],
+)
+def test_a_likely_surprise_gets_a_note(cluster, tables, value, words):
+    stderr = cluster.run(f"{tables.declarations}SELECT {value} FROM t").stderr
+    assert words in stderr if words else "Spark" not in stderr
+
+
+def test_the_guide_for_spark_users_gives_our_answers(cluster):
+    rows = re.findall(r"^\| `(.*?)` \| .*? \| `(.*?)` \|", (ROOT / "docs/if-you-know-spark.md").read_text(), re.M)
+    assert len(rows) > 10
+    for value, answer in rows:
+        result = cluster.query(f"SELECT coalesce(CAST({value} AS VARCHAR), 'NULL') AS v")
+        assert result.rows["v"].to_pylist() == [answer], value
+
+
+def test_recursion_has_a_limit_that_an_option_raises(cluster):
+    days = """WITH RECURSIVE r (d) AS (SELECT DATE '2024-01-01' UNION ALL SELECT d + 1 FROM r WHERE d < '2026-12-31')
+        SELECT count(*) AS n FROM r"""
+    assert "max_recursion" in cluster.run(days, options={"max_recursion": 5}, code=1).stderr
+    assert cluster.query(days).rows["n"].to_pylist() == [1096]
