@@ -35,6 +35,8 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 **Right answers, from input to output**
 
 - [What is rewritten in DataFusion's plan](sql-rewrites.md)
+- [We turn subqueries into joins ourselves](decorrelating-subqueries.md)
+- [Fixes to DataFusion that can be removed again](fixes-that-can-be-removed.md)
 - [Arithmetic that fails on overflow](checked-arithmetic.md)
 - [Sealing deep expressions](sealing-deep-expressions.md)
 - [Pinning and dividing tables](pinning-and-dividing-tables.md)
@@ -76,6 +78,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 **Testing**
 
 - [The simulator, and how far to trust it](simulator.md)
+- [Oracles that need no other engine](oracles.md)
 - [Fault tests move the job in lockstep](fault-tests-in-lockstep.md)
 - [Tests that were changed after they failed](tests-changed-after-failing.md)
 - [Where CI's time went](where-cis-time-went.md)

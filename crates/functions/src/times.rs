@@ -12,7 +12,7 @@ use datafusion::common::{Result, exec_datafusion_err, exec_err};
 
 use crate::simple::{Naming, Simple, cast};
 
-pub(crate) const ALL: [Simple; 3] = [EPOCH_MS, DATE_DIFF, TIMEZONE];
+pub(crate) const ALL: [Simple; 4] = [DATE_OR_TIME, EPOCH_MS, DATE_DIFF, TIMEZONE];
 
 /// SQL's TIMESTAMP. DataFusion's counts nanoseconds, and so ends in 2262, but files are fond of the year 9999.
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
@@ -22,6 +22,18 @@ const MILLISECONDS: DataType = DataType::Timestamp(TimeUnit::Millisecond, None);
 fn is_time(given: &DataType) -> bool {
     matches!(given, DataType::Timestamp(..) | DataType::Date32 | DataType::Date64 | DataType::Null)
 }
+
+/// The first argument of `date_add`, which must not be a number. Text is read as a date.
+const DATE_OR_TIME: Simple = Simple {
+    name: "date_or_time",
+    naming: Naming::Argument,
+    result: |arguments| match arguments {
+        [text] if text.is_string() => Some(DataType::Date32),
+        [time] => is_time(time).then(|| time.clone()),
+        _ => None,
+    },
+    body: |values, result| cast(&values[0], result),
+};
 
 /// A timestamp or date as milliseconds since 1970, or such a count as a timestamp.
 const EPOCH_MS: Simple = Simple {

@@ -84,7 +84,7 @@ impl Appetite {
             "as_interval" => Self::PerByte(32),
             "to_time" => Self::PerByte(256),
             "to_date" | "to_unixtime" | "from_unixtime" | "timezone" => QUOTED,
-            "date_part" | "date_trunc" | "date_diff" => QUOTED,
+            "date_or_time" | "date_part" | "date_trunc" | "date_diff" => QUOTED,
             _ if name.starts_with("to_timestamp") => QUOTED,
             "array_distinct" | "array_union" | "array_intersect" | "array_except" => Self::Sets,
             "list_as_text" | "time_as_text" | "with_seconds" | "without_fraction" => Self::Cast(DataType::Utf8),

@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{Location, Span};
 
 use crate::error::{Error, suggest};
+use crate::fixes::unnamed_subqueries;
 use crate::source::{Place, Source};
 
 /// Shows DataFusion's complaint about the statement that starts at `statement`, at the best place that is known.
@@ -31,7 +32,10 @@ pub fn explain(error: &DataFusionError, source: &Source, statement: Place) -> Er
             (message, place)
         }
     };
-    source.error_at(innermost_place(error).or(place).unwrap_or(statement), message)
+    source.error_at(
+        innermost_place(error).or(place).unwrap_or(statement),
+        unnamed_subqueries::ADDED.replace_all(&message, ""),
+    )
 }
 
 /// An error in a view is wrapped in one about the view's use.

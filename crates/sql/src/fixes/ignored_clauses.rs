@@ -56,6 +56,7 @@ pub fn in_expression(expr: &Expr) -> Result<()> {
     match expr {
         // DataFusion reads it as `~`. PostgreSQL and DuckDB read it in two other ways.
         Expr::SimilarTo { .. } => plan_err!("SIMILAR TO is not supported; write LIKE, or x ~ '^(pattern)$'"),
+        Expr::RLike { .. } => plan_err!("RLIKE is written ~ here, and a backslash in the pattern is not doubled"),
         Expr::InSubquery { expr, .. } if matches!(**expr, Expr::Tuple(_)) => {
             plan_err!("(a, b) IN (SELECT ...) works only in WHERE and without NOT; write EXISTS or NOT EXISTS")
         }

@@ -1,6 +1,6 @@
 //! As it pushes a filter down, DataFusion merges the comparisons of one column with constants. It gets those wrong that
 //! have the constant on the left: `x = 2 AND 2 = x` becomes FALSE, and `x >= 2 AND 2 < x` becomes `x >= 2`. They arise
-//! when a constant is filled in for a column, or comes from a join's condition.
+//! in the condition of a join, which the simplifier does not turn round.
 //!
 //! They are turned round first.
 
@@ -32,6 +32,6 @@ pub fn put_columns_first(node: LogicalPlan) -> Result<LogicalPlan> {
 
 #[test]
 fn datafusion_has_this_bug() {
-    let query = "SELECT count(*) FROM (SELECT 2 AS c, x FROM t WHERE x = 2) v WHERE c = x";
-    crate::tests::assert_fixed(query, "0", "1");
+    let query = "SELECT count(*) FROM t JOIN u ON 3 = u.y WHERE u.y = 3";
+    crate::tests::assert_fixed(query, "0", "8");
 }

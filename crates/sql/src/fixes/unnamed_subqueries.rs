@@ -11,6 +11,9 @@ use datafusion::sql::sqlparser::ast::Ident;
 use itertools::Itertools;
 use regex::Regex;
 
+/// Finds such a name before that of a column.
+pub static ADDED: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"__side_\d+\.").expect("a valid pattern"));
+
 /// The name of the table at this place in a FROM.
 pub fn name_for(place: usize) -> Ident {
     Ident::new(format!("__side_{place}"))
@@ -18,7 +21,6 @@ pub fn name_for(place: usize) -> Ident {
 
 /// Takes the names that were given to unnamed tables out of the result's column names, as in `sum(__side_0.x)`.
 pub fn hide_added_names(plan: LogicalPlan) -> Result<LogicalPlan> {
-    static ADDED: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"__side_\d+\.").expect("a valid pattern"));
     let columns = plan.schema().columns();
     let names = columns.iter().map(|column| ADDED.replace_all(&column.name, "")).collect_vec();
     if !columns.iter().any(|column| ADDED.is_match(&column.name)) || !names.iter().all_unique() {

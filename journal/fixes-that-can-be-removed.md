@@ -1,0 +1,32 @@
+# Fixes to DataFusion that can be removed again
+
+**The problem.** Fixes for DataFusion's bugs were mixed with our own choices of meaning, in `rewrite/` and `syntax/`, under
+names such as `lost_nulls`. Nothing would have said when one was no longer needed, or that a rule which we wrap had been
+renamed.
+
+**Now** each bug has a file in a `fixes` folder, with a test that holds two answers: DataFusion's wrong one and ours. We
+first meant to assert only that DataFusion's differs. But a typing error in the query would then pass for the bug for
+ever. There are two such folders, because the workers need the functions and must not depend on the planner of SQL.
+[Upgrading](../docs/upgrading-datafusion.md) says what to do when a test fails.
+
+**Corners of DuckDB's that we no longer imitate.** None may become a wrong answer, so each is refused, or now has an
+answer that another engine gives too.
+
+| Corner | Now |
+|---|---|
+| `GROUP BY`, `DISTINCT`, `greatest`, `least` and `nullif` of intervals | Refused. Comparing and sorting stay, and so does all of this for a difference of timestamps |
+| `SIMILAR TO`, for the patterns that have one reading | Refused |
+| A `RANGE` offset finer than its key, or a bare number over dates | Refused |
+| `SELECT DISTINCT ... ORDER BY` something else, by its least value | Refused, as in PostgreSQL |
+| `upper('ß')` as one letter | `SS`, as Unicode says |
+| A double as the text `1e+20` | `1e20` |
+| `1e-9` asks for a double | It is a constant like `0.000000001`. A product of several may overflow, which is an error |
+
+We looked at more, and kept them because dropping them leaves a silent surprise in everyday SQL: casts that round,
+quotients and averages of decimals, exact `price * 0.07`, `score = 0.1` of a `FLOAT`, `'12.0'` as an integer, and the letters
+of `strftime`. So this removed about 150 lines, not the better part of 2,000.
+
+**JSON.** We meant to use `datafusion-functions-json`. Version 0.55.6 needs `jiter` 0.17, the JSON reader needs 0.21, and
+Cargo refuses both in one build, because each names another `pyo3` as an optional dependency. Two functions on our own
+`jiter` are some 80 lines, and take the paths that DuckDB and Spark take, which that library does not. We did not try
+`datafusion-spark`: the few functions that we wanted from it are a line of template each, or differ on purpose.
