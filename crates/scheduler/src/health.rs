@@ -312,6 +312,9 @@ impl Scheduler {
     }
 
     fn lose(&mut self, id: WorkerId, evidence: Evidence) {
+        if self.workers[&id].exclusion.is_some() {
+            self.stragglers.begin_probation(id);
+        }
         for attempt in self.attempts_on(id) {
             let may_be_the_cause = evidence == Evidence::Gone && attempt.has_started();
             self.end(attempt, if may_be_the_cause { Ending::Died } else { Ending::Interrupted });

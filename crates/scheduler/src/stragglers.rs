@@ -186,6 +186,12 @@ impl Stragglers {
         self.standing_mut(id).heartbeat = Heartbeat::default();
     }
 
+    /// Called when an exclusion ends, also if that is because the worker is lost.
+    pub fn begin_probation(&mut self, id: WorkerId) {
+        let standing = self.standing_mut(id);
+        (standing.delay_ms, standing.probation_ms) = (0, PROBATION_MS);
+    }
+
     /// Whether it has lately spent nearly all its time waiting, for a core, a disk or a store.
     pub fn mostly_waits(&self, id: WorkerId) -> bool {
         self.standings.get(&id).is_some_and(|it| it.heartbeat.cpu_ms * 10 < it.heartbeat.elapsed_ms)
@@ -379,6 +385,8 @@ impl Scheduler {
         let is_bypassed = match symptom {
             Symptom::Stuck => true,
             Symptom::Quiet | Symptom::Serving { .. } if is_on_probation => true,
+            // A link that holds up orders also holds up heartbeats, so this is no mere stall.
+            Symptom::Quiet => exclusion.is_some_and(|it| it.symptom == Symptom::Deaf),
             Symptom::Serving { .. } => delay_ms >= self.config.stall_ms().min(patience_ms + self.time_to_redo_ms(id)),
             _ => false,
         };
@@ -440,8 +448,7 @@ impl Scheduler {
 
     fn readmit(&mut self, id: WorkerId) {
         self.worker_mut(id).exclusion.take().expect("only an excluded worker is readmitted");
-        let standing = self.stragglers.standing_mut(id);
-        (standing.delay_ms, standing.probation_ms) = (0, PROBATION_MS);
+        self.stragglers.begin_probation(id);
         self.update_health(id);
     }
 
