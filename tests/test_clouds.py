@@ -17,14 +17,26 @@ from harness import Cluster, run_local
 from harness.processes import Process, accepts_connections, free_address
 
 ACCOUNT, KEY = "account", b"a key for tests"
+CSV = b"n\n" + b"1\n" * 1000
 
 
 @pytest.fixture
 def gs(s3):
-    s3.bucket("data")
+    (s3.bucket("data") / "in").mkdir()
+    (s3.bucket("data") / "in" / "n.csv").write_bytes(CSV)
     service_account = {"gcs_base_url": s3.endpoint, "disable_oauth": True}
     service_account |= {"client_email": "", "private_key": "", "private_key_id": ""}
     return {"GOOGLE_SERVICE_ACCOUNT_KEY": json.dumps(service_account), "GOOGLE_SKIP_SIGNATURE": "true"}
+
+
+def put_on_azure(address, target, body=b"", **headers):
+    headers |= {"x-ms-date": formatdate(usegmt=True), "x-ms-version": "2021-08-06"}
+    resource = f"/{ACCOUNT}/{ACCOUNT}/{target}".replace("?", "\n").replace("=", ":")
+    signed = ["PUT", "", "", str(len(body) or ""), "", "text/csv", *[""] * 6, *map(":".join, headers.items()), resource]
+    signature = base64.b64encode(hmac.digest(KEY, "\n".join(signed).encode(), hashlib.sha256)).decode()
+    headers |= {"Authorization": f"SharedKey {ACCOUNT}:{signature}", "Content-Type": "text/csv"}
+    request = urllib.request.Request(f"http://{address}/{ACCOUNT}/{target}", body, headers, method="PUT")
+    urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
 
 
 @pytest.fixture
@@ -41,14 +53,8 @@ def az(tmp_path):
     ]
     with Process(["azurite-blob", *flags], tmp_path / "az.log", env={"AZURITE_ACCOUNTS": f"{ACCOUNT}:{key}"}) as server:
         server.wait_until(lambda: accepts_connections(address), "Azurite to listen")
-        headers = {"x-ms-date": formatdate(usegmt=True), "x-ms-version": "2021-08-06"}
-        signed = ["PUT", *[""] * 11, *map(":".join, headers.items()), f"/{ACCOUNT}/{ACCOUNT}/data", "restype:container"]
-        signature = base64.b64encode(hmac.digest(KEY, "\n".join(signed).encode(), hashlib.sha256)).decode()
-        headers["Authorization"] = f"SharedKey {ACCOUNT}:{signature}"
-        create = urllib.request.Request(
-            f"http://{address}/{ACCOUNT}/data?restype=container", None, headers, method="PUT"
-        )
-        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(create)
+        put_on_azure(address, "data?restype=container")
+        put_on_azure(address, "data/in/n.csv", CSV, **{"x-ms-blob-type": "BlockBlob"})
         yield {
             "AZURE_STORAGE_USE_EMULATOR": "true",
             "AZURITE_BLOB_STORAGE_URL": f"http://{address}",
@@ -60,8 +66,8 @@ def az(tmp_path):
 @pytest.mark.parametrize("scheme", ["gs", "az"])
 def test_jobs_commit_once_through_a_restart(request, tmp_path, scheme):
     table = f"{scheme}://data/a table"
-    arguments = ["--allow-write", table, "--retention", "1h"]
-    append = f"""COPY (SELECT ${{n}} AS n, 'a/b é' AS part FROM range(1000)) TO '{table}' STORED AS DELTA
+    arguments = ["--allow-write", table, "--allow-read", f"{scheme}://data/in"]
+    append = f"""COPY (SELECT ${{n}} AS n, 'a/b é' AS part FROM '{scheme}://data/in/') TO '{table}' STORED AS DELTA
         PARTITIONED BY (part) OPTIONS ('mode' 'append')"""
     how = {
         "state": f"{scheme}://data/state",
