@@ -44,6 +44,14 @@ So it was not dictionaries that were slow, but filling a large one only to aband
 holds as many numbers as DuckDB's dictionaries do. zstd is a quarter to two fifths smaller for a tenth more CPU. We passed
 it over without measuring its memory: the library keeps a zstd context for each open column, outside a task's budget.
 
+In a small file a dictionary never fills, and so only adds to columns of unique values: `late-scans.sql` wrote 3.1 MB in
+place of 2.6. A column whose first batch hardly repeats now gets none. The three tables are then at 0.97, 1.02 and 1.01.
+
 A task's rows used to become a file each time they filled a twelfth of its memory. The file now stays open while rows of
 its partition come. Tasks that would write under 8 MiB each, or under 64 MiB together, are first gathered by one more
 stage, in order. Gathering every output would give better files, but would shuffle a large one once more.
+
+That rule still gave `late-scans.sql` 21 files for 48,000 rows, since the planner's estimate takes a filter to keep
+everything. So rows that pass a filter in the last stage are always gathered, which costs in proportion to what is kept. For
+that job the CPU is the same, 4.5 s, and there is one file. The worst case is a plain copy whose filter keeps nearly all:
+`lineitem` then takes 3.8 s of CPU in place of 2.7. A sampling stage could tell the two apart, but every job would pay for it.

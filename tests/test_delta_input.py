@@ -173,9 +173,17 @@ def test_many_small_tasks_do_not_make_many_small_files(cluster, tmp_path, clause
     assert_same_rows(rows, read_delta(tmp_path / "t"))
 
 
-def test_output_is_about_as_small_as_duckdbs(cluster, tmp_path):
-    numbers = ", ".join(f"CAST(hash(i, {count}) % {count} AS BIGINT) * 7919 AS n{count}" for count in (12, 365, 20_000))
-    connect().sql(f"COPY (SELECT {numbers} FROM range(300000) t(i)) TO '{tmp_path}/rows.parquet'")
+@pytest.mark.parametrize(("rows", "counts"), [(300_000, (12, 365, 20_000)), (20_000, (10**9, 10**8))])
+def test_output_is_about_as_small_as_duckdbs(cluster, tmp_path, rows, counts):
+    numbers = ", ".join(f"CAST(hash(i, {count}) % {count} AS BIGINT) * 7919 AS n{count}" for count in counts)
+    connect().sql(f"COPY (SELECT {numbers} FROM range({rows}) t(i)) TO '{tmp_path}/rows.parquet'")
     cluster.run(f"COPY (SELECT * FROM '{tmp_path}/rows.parquet') TO '{tmp_path}/t' STORED AS DELTA")
     written = sum(file.stat().st_size for file in tmp_path.glob("t/*.parquet"))
     assert written <= 1.15 * (tmp_path / "rows.parquet").stat().st_size
+
+
+def test_a_filter_that_keeps_few_rows_of_many_makes_one_file(cluster, tmp_path):
+    connect().sql(f"COPY (SELECT i, i % 1000 AS key FROM range(12000000) t(i)) TO '{tmp_path}/rows.parquet'")
+    cluster.run(f"COPY (SELECT * FROM '{tmp_path}/rows.parquet' WHERE key = 7) TO '{tmp_path}/t' STORED AS DELTA")
+    assert len(deltalake.DeltaTable(tmp_path / "t").file_uris()) == 1
+    assert read_delta(tmp_path / "t")["i"].to_pylist() == list(range(7, 12_000_000, 1000))

@@ -13,7 +13,7 @@ use bytesize::ByteSize;
 use datafusion::arrow::datatypes::Schema;
 use datafusion::common::{Result, plan_err};
 use itertools::{Itertools, izip};
-use reweave_operators::{Sink, Task};
+use reweave_operators::{Node, Operator, Sink, Task};
 use reweave_shuffle::{Cut, MAX_BUCKETS, Point, Routing, SortKey, Spread};
 
 use crate::exchange::{Exchange, Portion, end_to_end, merge, task_of};
@@ -248,13 +248,19 @@ impl Planner<'_> {
             let division = Division { keys, key_names: names.to_vec(), ..Division::default() };
             return Ok(planner.divide(rows, &division).await?.read());
         }
-        if !self.settings.makes_small_files(rows.bytes, rows.task_count()) {
+        // A filter may keep next to nothing, and only running it will tell.
+        let least_bytes = if rows.strands.iter().any(|strand| has_filter(&strand.node)) { 0 } else { rows.bytes };
+        if !self.settings.makes_small_files(least_bytes, rows.task_count()) {
             return Ok(rows);
         }
         // Slices keep the order of the rows, so each file's statistics stay narrow.
         let stored = planner.store(rows).await?;
         Ok(stored.read_by(&planner.even_slices(&stored, 0)))
     }
+}
+
+fn has_filter(node: &Node) -> bool {
+    matches!(node.operator, Operator::Filter(_)) || node.inputs.iter().any(has_filter)
 }
 
 fn stretches(exchange: &Arc<Exchange>, first_continues: bool) -> impl Iterator<Item = Stretch> {

@@ -8,14 +8,16 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, RecordBatch, new_null_array};
+use arrow::array::{Array, ArrayRef, RecordBatch, new_null_array};
 use arrow::compute::interleave_record_batch;
 use arrow::datatypes::{Schema, SchemaRef};
 use arrow::row::{RowConverter, SortField};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::error::Result;
 use datafusion::execution::SendableRecordBatchStream;
 use futures::TryStreamExt;
+use itertools::Itertools;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use parquet::arrow::ArrowSchemaConverter;
@@ -41,6 +43,8 @@ const LONGEST_NAME_BYTES: usize = 1 << 10;
 const NUMBERS_DICTIONARY_BYTES: usize = 256 << 10;
 /// Even an empty dictionary takes memory, so in a wider file only texts have one.
 const MOST_DICTIONARIES: usize = 512;
+/// A batch of 8,192 rows is this unique only if it is drawn from over 100,000 values.
+const UNIQUE_PERCENT: usize = 97;
 const UPLOADS_AT_ONCE: usize = 16;
 /// What it costs to note a row's place among the held batches.
 const PLACE_BYTES: usize = size_of::<(usize, usize)>();
@@ -122,6 +126,18 @@ fn properties(schema: &Schema) -> Result<WriterProperties> {
     Ok(properties.build())
 }
 
+/// The columns in which hardly any value repeats. A dictionary would only add to their size.
+fn unique_columns(sample: &RecordBatch) -> impl Iterator<Item = &str> {
+    let is_unique = |column: &ArrayRef| {
+        let mut hashes = vec![0; column.len()];
+        !column.data_type().is_nested()
+            && create_hashes([column], &RandomState::default(), &mut hashes).is_ok()
+            && hashes.iter().unique().count() * 100 >= column.len() * UNIQUE_PERCENT
+    };
+    let columns = sample.schema_ref().fields().iter().zip(sample.columns());
+    columns.filter(move |(_, column)| is_unique(column)).map(|(field, _)| field.name().as_str())
+}
+
 struct Writer<'a> {
     to: &'a Destination,
     job_tag: &'a str,
@@ -190,10 +206,14 @@ impl Writer<'_> {
         partition_values: Vec<Option<String>>,
         batches: impl Iterator<Item = Result<RecordBatch>>,
     ) -> Result<()> {
+        let mut batches = batches.peekable();
         if self.open.as_ref().is_none_or(|file| file.partition_values != partition_values) {
             self.close()?;
-            let options =
-                ArrowWriterOptions::new().with_properties(self.properties.clone()).with_skip_arrow_metadata(true);
+            let mut properties = self.properties.clone().into_builder();
+            for column in batches.peek().into_iter().flatten().flat_map(unique_columns) {
+                properties = properties.set_column_dictionary_enabled(column.into(), false);
+            }
+            let options = ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);
             let encoder = ArrowWriter::try_new_with_options(Vec::new(), self.schema.clone(), options)?;
             self.open = Some(OpenFile { partition_values, encoder, statistics: Statistics::new(&self.schema) });
         }
