@@ -47,12 +47,12 @@ impl World<'_> {
         for input in &shape.dependencies {
             let bytes = self.setup.bytes_read(task.job, input);
             all_bytes += bytes;
-            match self.cover(id, task.job, input) {
-                (parts, gaps) if gaps.is_empty() => prefetched.push(parts),
-                _ => {
-                    fetched_bytes += bytes;
-                    wants.extend(self.wants(id, task.job, input));
-                }
+            let (parts, gaps) = self.cover(id, task.job, input);
+            if gaps.is_empty() && !parts.iter().any(|part| part.borrow().has_released_any_of(&input.buckets)) {
+                prefetched.push(parts);
+            } else {
+                fetched_bytes += bytes;
+                wants.extend(self.wants(id, task.job, input));
             }
         }
         let bytes = if wants.is_empty() {

@@ -18,12 +18,18 @@ pub struct Prefetch {
     pub job: JobId,
     pub input: Dependency,
     pub is_released: bool,
+    /// The buckets that have been released by themselves.
+    spent: Vec<Range<u32>>,
     pub gathering: Gathering,
     /// What it has yet to ask for, if it began while the producers were running.
     batches: Option<Rc<Batches>>,
 }
 
 impl Prefetch {
+    pub fn has_released_any_of(&self, buckets: &Range<u32>) -> bool {
+        self.spent.iter().any(|spent| spent.start.max(buckets.start) < spent.end.min(buckets.end))
+    }
+
     pub fn is_complete(&self, now: Millis) -> bool {
         self.batches.is_none() && self.gathering.is_complete(now)
     }
@@ -46,7 +52,7 @@ impl World<'_> {
                 let requests = if std::mem::take(&mut is_first) { wants.len() } else { 0 };
                 self.request(id, &mut wants, segment_bytes, requests);
                 let gathering = Gathering { due: 0, wants, segment_bytes, digest: 0 };
-                let prefetch = Prefetch { job, input, is_released: false, gathering, batches };
+                let prefetch = Prefetch { job, input, is_released: false, spent: Vec::new(), gathering, batches };
                 self.worker(id).prefetches.push(Rc::new(RefCell::new(prefetch)));
             }
         }
@@ -88,6 +94,15 @@ impl World<'_> {
             prefetch.is_released |= is_unwanted(&prefetch);
         }
         self.worker(id).prefetches.retain(|prefetch| !prefetch.borrow().is_released || Rc::strong_count(prefetch) > 1);
+    }
+
+    pub fn release_buckets(&mut self, id: WorkerId, job: JobId, stage: StageId, buckets: Range<u32>) {
+        for prefetch in &self.worker(id).prefetches {
+            let prefetch = &mut *prefetch.borrow_mut();
+            if (prefetch.job, prefetch.input.stage) == (job, stage) {
+                prefetch.spent.push(buckets.clone());
+            }
+        }
     }
 
     /// Asks each source for its new outputs once they are worth a request, as the real worker does.

@@ -63,6 +63,8 @@ struct Player {
     /// Every attempt's worker, and the digest of its input once it has fetched that.
     attempts: BTreeMap<AttemptId, (WorkerId, Option<Digest>)>,
     inventories: BTreeMap<WorkerId, Inventory>,
+    /// Each bucket that a worker has been told to prefetch, and not yet to release.
+    prefetched: BTreeSet<(WorkerId, JobId, StageId, u32)>,
     talking: BTreeSet<WorkerId>,
     heartbeats: BTreeMap<WorkerId, Heartbeat>,
 }
@@ -141,6 +143,7 @@ impl Player {
             ["joins" | "reconnects", ref size @ ..] => {
                 let memory = if size == ["small"] { MEMORY / 2 } else { MEMORY };
                 self.talking.insert(id);
+                self.prefetched.retain(|it| it.0 != id);
                 Event::Connected {
                     worker: id,
                     slots: 1,
@@ -294,6 +297,15 @@ impl Player {
                 }
                 Command::Order(id, Order::Abort(attempt)) => self.inventory(id).running.retain(|it| *it != attempt),
                 Command::Order(id, Order::Drop(task)) => self.inventory(id).outputs.retain(|it| it.0 != task),
+                Command::Order(id, Order::Prefetch { job, inputs, .. }) => {
+                    for Dependency { stage, buckets, .. } in inputs {
+                        self.prefetched.extend(buckets.map(|bucket| (id, job, stage, bucket)));
+                    }
+                }
+                Command::Order(id, Order::Release { job, stage, buckets }) => {
+                    let buckets = buckets.unwrap_or(0..u32::MAX);
+                    self.prefetched.retain(|it| (it.0, it.1, it.2) != (id, job, stage) || !buckets.contains(&it.3));
+                }
                 Command::Record(record) => {
                     if let Record::TaskFinished { attempt: AttemptId { task, .. }, worker, product, .. } = record {
                         self.versions.insert(task, product.digest);
@@ -323,9 +335,15 @@ impl Player {
                 Order::Prefetch { job, inputs, .. } => {
                     let list =
                         inputs.iter().map(|it| format!("buckets {:?} of {}", it.buckets, stage_name(*job, it.stage)));
-                    format!("w{id} prefetches {}", list.collect::<Vec<_>>().join(", "))
+                    let has = |it: &Dependency| {
+                        it.buckets.clone().all(|bucket| self.prefetched.contains(&(*id, *job, it.stage, bucket)))
+                    };
+                    let verb = if inputs.iter().all(has) { "already has" } else { "prefetches" };
+                    format!("w{id} {verb} {}", list.collect::<Vec<_>>().join(", "))
                 }
-                Order::Release { buckets: Some(_), .. } => return None,
+                Order::Release { job, stage, buckets: Some(buckets) } => {
+                    format!("w{id} releases buckets {buckets:?} of {}", stage_name(*job, *stage))
+                }
                 Order::Release { job, stage, buckets: None } => format!("w{id} releases {}", stage_name(*job, *stage)),
                 Order::Leave => format!("w{id} may leave"),
                 Order::Locations { job, stage, changes } if self.shows_locations => {

@@ -117,7 +117,7 @@ impl World<'_> {
                 self.prefetch(id, job, &inputs, expected_bytes.is_some())
             }
             // Only a rerun would miss the buckets of a task that has finished.
-            Order::Release { buckets: Some(_), .. } => {}
+            Order::Release { job, stage, buckets: Some(buckets) } => self.release_buckets(id, job, stage, buckets),
             Order::Release { job, stage, buckets: None } => {
                 self.release(id, |it| (it.job, it.input.stage) == (job, stage))
             }
