@@ -10,10 +10,10 @@ use crate::world::{Alarm, World};
 impl World<'_> {
     /// How long this worker's core takes for what a standard core does in this time.
     pub fn on_core(&self, id: WorkerId, ms: Millis) -> Millis {
-        let (slowest, fastest) = self.setup.speed_percent.clone().into_inner();
         // Steps of the golden ratio spread any number of workers evenly over the range.
         let place = u64::from(id) * 618 % 1_000;
-        ms * 100 / (slowest + (fastest - slowest) * place / 1_000)
+        let [slower, faster] = [0, 1].map(|next| self.setup.speed_percent[place as usize / 100 + next]);
+        ms * 100 / (slower + (faster - slower) * (place % 100) / 100)
     }
 
     /// Makes the attempts that are computing share their core with a transfer.

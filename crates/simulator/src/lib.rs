@@ -31,7 +31,6 @@ mod scenarios;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 pub use faults::Fault;
 use reweave_scheduler::{Config, JobId, Millis, Reason, StageId, WorkerId};
@@ -55,8 +54,8 @@ pub struct Setup {
     pub request_us: u64,
     /// How much of a worker's core its transfers take while they last. This stands for serving others, too.
     pub transfer_cpu_percent: u64,
-    /// The slowest and the fastest core, beside one that takes as long as [`workload::Work`] says.
-    pub speed_percent: RangeInclusive<u64>,
+    /// The cores' speeds at each tenth of the cluster, from the slowest. At 100 a task takes what [`workload::Work`] says.
+    pub speed_percent: [u64; 11],
     /// How long a batch takes to reach the job log.
     pub log_ms: Millis,
     /// Whether messages are now and then very late, or doubled.
@@ -82,7 +81,7 @@ impl Setup {
             bytes_per_ms: 100_000,
             request_us: 0,
             transfer_cpu_percent: 0,
-            speed_percent: 100..=100,
+            speed_percent: [100; 11],
             log_ms: 5,
             rough_network: false,
             whole_stage_reruns: false,

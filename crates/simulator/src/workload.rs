@@ -150,15 +150,15 @@ pub fn nightly(scans: u64, maps: u32, pieces: u32) -> Job {
         inputs,
     };
     let plan = [
-        cost(maps, 460.0, 178.0, 11.7, &[]),  // 0: download and parse the scans
+        cost(maps, 664.0, 178.0, 12.5, &[]),  // 0: download and parse the scans
         cost(maps / 12, 1.0, 0.5, 0.11, &[]), // 1: read the parcels
-        cost(samples, 80.0 * sampled, 32.0 * sampled, 0.0, &[0, 1]), // 2: sample the join
-        cost(pieces, 125.0, 32.0, 10.3, &[0, 1]), // 3: join
-        cost(pieces, 19.0, 32.0, 0.00002, &[3]), // 4: summarize the pieces of hot hubs
+        cost(samples, 130.0 * sampled, 32.0 * sampled, 0.0, &[0, 1]), // 2: sample the join
+        cost(pieces, 229.0, 32.0, 10.8, &[0, 1]), // 3: join
+        cost(pieces, 29.0, 32.0, 0.00002, &[3]), // 4: summarize the pieces of hot hubs
         cost(groups, 0.01, 0.00001, 0.000001, &[4]), // 5: condense the summaries
-        cost(pieces, 107.0, 32.0, 0.75, &[3, 4, 5]), // 6: rank, and group in part
-        cost((pieces / 12).max(pieces.min(900) / 3), 8.0, 3.5, 0.04, &[6]), // 7: merge the groups
-        cost(pieces.min(900) / 6, 0.1, 0.1, 0.001, &[7]), // 8: merge them again
+        cost(pieces, 162.0, 32.0, 0.78, &[3, 4, 5]), // 6: rank, and group in part
+        cost((pieces / 12).max(pieces.min(2_400) / 3), 14.5, 3.6, 0.09, &[6]), // 7: merge the groups
+        cost(pieces.min(2_400) / 4, 0.4, 0.36, 0.001, &[7]), // 8: merge them again
         cost(pieces.min(64) / 32, 0.002, 0.002, 0.0, &[8]), // 9: write the report
     ];
     let buckets_of = |stage: StageId| if matches!(stage, SUMMARIES | CONDENSED) { 1 } else { 4 * pieces };
@@ -206,13 +206,14 @@ pub fn nightly(scans: u64, maps: u32, pieces: u32) -> Job {
 
 /// The one-core machines of `docs/benchmarks-at-scale.md`.
 ///
-/// A byte costs a core 8 ns and a request 0.4 ms, both ends together. Their hypervisor takes 14% of each core.
+/// A byte costs a core 12 ns and a request 0.6 ms, both ends together. The speeds allow for the hypervisor,
+/// which takes 15% of each core.
 pub fn cluster(workers: u32, job: Job) -> Setup {
     Setup {
-        bytes_per_ms: 90_000,
-        request_us: 550,
+        bytes_per_ms: 60_000,
+        request_us: 830,
         transfer_cpu_percent: 72,
-        speed_percent: 45..=127,
+        speed_percent: [56, 64, 69, 73, 76, 78, 82, 86, 91, 102, 208],
         ..Setup::calm(workers, vec![job])
     }
 }
@@ -224,7 +225,7 @@ pub fn real_size(maps: u32) -> Setup {
 
 /// 3.2 TB on 150 workers.
 pub fn long() -> Setup {
-    cluster(150, nightly(16_000_000_000, 3_600, 2_500))
+    cluster(150, nightly(16_000_000_000, 3_000, 2_400))
 }
 
 /// 300 GB on 600 workers.
