@@ -31,7 +31,8 @@ impl World<'_> {
         attempt.due = due;
         self.at(due, Alarm::Wake(id));
         // The scheduler cannot tell this from any other slowness, and may rightly speculate.
-        if due - started_at > 3 * self.setup.work(task).compute_ms {
+        let on_median_core_ms = self.setup.work(task).compute_ms * 100 / self.setup.speed_percent[5];
+        if due - started_at > 3 * on_median_core_ms {
             self.oracle.excuse_slowness(id);
         }
     }

@@ -150,15 +150,15 @@ pub fn nightly(scans: u64, maps: u32, pieces: u32) -> Job {
         inputs,
     };
     let plan = [
-        cost(maps, 664.0, 178.0, 12.5, &[]),  // 0: download and parse the scans
+        cost(maps, 460.0, 178.0, 11.7, &[]),  // 0: download and parse the scans
         cost(maps / 12, 1.0, 0.5, 0.11, &[]), // 1: read the parcels
-        cost(samples, 130.0 * sampled, 32.0 * sampled, 0.0, &[0, 1]), // 2: sample the join
-        cost(pieces, 229.0, 32.0, 10.8, &[0, 1]), // 3: join
-        cost(pieces, 29.0, 32.0, 0.00002, &[3]), // 4: summarize the pieces of hot hubs
+        cost(samples, 80.0 * sampled, 32.0 * sampled, 0.0, &[0, 1]), // 2: sample the join
+        cost(pieces, 125.0, 32.0, 10.3, &[0, 1]), // 3: join
+        cost(pieces, 19.0, 32.0, 0.00002, &[3]), // 4: summarize the pieces of hot hubs
         cost(groups, 0.01, 0.00001, 0.000001, &[4]), // 5: condense the summaries
-        cost(pieces, 162.0, 32.0, 0.78, &[3, 4, 5]), // 6: rank, and group in part
-        cost((pieces / 12).max(pieces.min(2_400) / 3), 14.5, 3.6, 0.09, &[6]), // 7: merge the groups
-        cost(pieces.min(2_400) / 4, 0.4, 0.36, 0.001, &[7]), // 8: merge them again
+        cost(pieces, 107.0, 32.0, 0.75, &[3, 4, 5]), // 6: rank, and group in part
+        cost((pieces / 12).max(pieces.min(2_400) / 3), 8.0, 3.5, 0.09, &[6]), // 7: merge the groups
+        cost(pieces.min(2_400) / 4, 0.25, 0.36, 0.001, &[7]), // 8: merge them again
         cost(pieces.min(64) / 32, 0.002, 0.002, 0.0, &[8]), // 9: write the report
     ];
     let buckets_of = |stage: StageId| if matches!(stage, SUMMARIES | CONDENSED) { 1 } else { 4 * pieces };
@@ -192,8 +192,9 @@ pub fn nightly(scans: u64, maps: u32, pieces: u32) -> Job {
             (shape, Work { compute_ms, output_bytes: (scans * cost.output_bytes) as u64, ..Work::default() })
         };
         let mut stage = Stage::new(cost.output_bytes == 0.0, (0..cost.tasks).map(task));
-        (stage.shape_mut().buckets, stage.shape_mut().is_preliminary) =
-            (buckets_of(id), id == SAMPLE || id == SUMMARIES);
+        let shape = stage.shape_mut();
+        shape.buckets = if shape.durable { 0 } else { buckets_of(id) };
+        shape.is_preliminary = id == SAMPLE || id == SUMMARIES;
         // Planning takes longer the more tasks the job has.
         stage.planning_ms += Millis::from(pieces) / 100;
         stage
@@ -206,14 +207,14 @@ pub fn nightly(scans: u64, maps: u32, pieces: u32) -> Job {
 
 /// The one-core machines of `docs/benchmarks-at-scale.md`.
 ///
-/// A byte costs a core 12 ns and a request 0.6 ms, both ends together. The speeds allow for the hypervisor,
-/// which takes 15% of each core.
+/// A byte costs a standard core 8 ns and a request 0.4 ms, both ends together. The speeds are those of a run on 150
+/// machines, whose hypervisor took 15% of each core. A cluster of 30 was half as fast again.
 pub fn cluster(workers: u32, job: Job) -> Setup {
     Setup {
-        bytes_per_ms: 60_000,
-        request_us: 830,
+        bytes_per_ms: 90_000,
+        request_us: 550,
         transfer_cpu_percent: 72,
-        speed_percent: [56, 64, 69, 73, 76, 78, 82, 86, 91, 102, 208],
+        speed_percent: [37, 42, 45, 48, 50, 51, 54, 57, 60, 67, 137],
         ..Setup::calm(workers, vec![job])
     }
 }
