@@ -151,10 +151,35 @@ impl Scheduler {
         let candidates = self.candidates(ticket).filter(|id| ticket.urgency != Urgency::Blocking || has_room(id));
         let task = self.task(ticket.task);
         let avoids = |id: &WorkerId| task.setbacks.denied_on.contains(id) && !self.is_denied_everywhere(ticket.task);
-        let mut candidates = candidates
-            .filter(|id| self.workers[id].memory >= least_memory && !task.runners.contains(id) && !avoids(id));
+        let suits =
+            |id: &WorkerId| self.workers[id].memory >= least_memory && !task.runners.contains(id) && !avoids(id);
+        let mut candidates = candidates.filter(suits);
         // A retry must not go back to the same worker, however fast that is.
-        if task.setbacks.failures > 0 { candidates.next() } else { self.fastest(candidates) }.filter(has_room)
+        if task.setbacks.failures > 0 {
+            return candidates.next().filter(has_room);
+        }
+        self.place_rerun(ticket, suits).or_else(|| self.fastest(candidates).filter(has_room))
+    }
+
+    /// Readers wait for the last of a lost worker's outputs. So each goes where it will finish first, which may be
+    /// ahead of the queue on a fast worker that has no room, rather than on a slow one that is idle.
+    fn place_rerun(&self, ticket: Ticket, suits: impl Fn(&WorkerId) -> bool) -> Option<WorkerId> {
+        if ticket.urgency != Urgency::Blocking || !self.may_queue_ahead(ticket) || self.task(ticket.task).was_taken_back
+        {
+            return None;
+        }
+        let has_room = |&id: &WorkerId| {
+            let tasks = || self.workers[&id].attempts.keys().copied();
+            (tasks().filter(|&task| self.stage(task).has_readers).count() as u32) < self.workers[&id].slots
+                && !tasks().any(|task| self.is_suspect(task))
+                && !self.lane.workers.contains(&id)
+                && self.may_launch_blocked(ticket.task, id)
+        };
+        self.rotation().filter(suits).filter(has_room).min_by_key(|id| {
+            let worker = &self.workers[id];
+            let finish_ms = self.time_to_free_slot_ms(worker) + self.time_if_moved_ms(worker, ticket.task);
+            (finish_ms, worker.attempts.len(), worker.last_launch)
+        })
     }
 
     /// The fastest of those that are as little loaded as the first. The last tasks of a stage, and the reruns after a
@@ -191,6 +216,7 @@ impl Scheduler {
         self.worker_mut(worker).last_launch = self.launches;
         let attempt = AttemptId { task, number: self.task(task).launches + 1 };
         self.set_home(task, None);
+        self.task_mut(task).was_taken_back = false;
         self.record(Record::TaskLaunched { attempt, worker });
         self.subscribe(worker, task);
         let rank = u64::from(urgency != Urgency::Blocking) << 63 | self.launches;
@@ -208,13 +234,17 @@ impl Scheduler {
             // The idle worker may be the one that was denied the task's files, and it would come back here for ever.
             let may_move = |attempt: &Attempt| self.task(attempt.id.task).setbacks.denied_on.is_empty();
             let attempt = self.workers[worker].next_to_start().filter(may_move)?;
-            let (task, left_ms) = (attempt.id.task, self.time_if_left_ms(&self.workers[worker], attempt.id.task));
+            let (task, holder) = (attempt.id.task, &self.workers[worker]);
+            let left_ms = self.time_to_free_slot_ms(holder) + self.compute_ms(holder, task);
             let is_worthwhile =
                 self.time_if_moved_ms(&self.workers[&idle], task) <= left_ms && self.blocker(task).is_none();
             is_worthwhile.then_some((Reverse(left_ms), attempt))
         };
         let latest = self.market.crowded.iter().filter_map(worth_moving).min_by_key(|(left_ms, _)| *left_ms);
-        latest.map(|(_, attempt)| self.withdraw(attempt)).is_some()
+        let Some((_, attempt)) = latest else { return false };
+        self.task_mut(attempt.id.task).was_taken_back = true;
+        self.withdraw(attempt);
+        true
     }
 
     pub(crate) fn update_offer(&mut self, id: WorkerId) {
@@ -222,7 +252,8 @@ impl Scheduler {
         let offer = worker.and_then(|worker| {
             let has_suspect = worker.attempts.values().any(|it| !it.blocked && self.is_suspect(it.id.task));
             let level = worker.load() * FULL / worker.slots;
-            let limit = if self.lane.workers.contains(&id) { FULL } else { 2 * FULL };
+            // A very slow worker would begin a queued task when the others are about to finish, and hold them all up.
+            let limit = if self.lane.workers.contains(&id) || worker.speed.is_very_slow() { FULL } else { 2 * FULL };
             (!has_suspect && level < limit).then_some(Offer { level, last_launch: worker.last_launch })
         });
         let crowded = worker.filter(|worker| worker.computing() >= worker.slots && worker.next_to_start().is_some());

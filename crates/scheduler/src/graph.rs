@@ -106,6 +106,8 @@ pub(crate) struct Task {
     pub queued: Option<Urgency>,
     /// The worker that it is kept for until its first launch, because that is prefetching its input.
     pub home: Option<WorkerId>,
+    /// Whether it is queued for the sake of an idle worker. If it went to a busy one, it would be taken back for ever.
+    pub was_taken_back: bool,
     /// The holder that readers are sent to.
     pub location: Option<WorkerId>,
 }

@@ -51,6 +51,10 @@ impl Speed {
         ((self.usual_ms + PRIOR_MS) / (self.own_ms + PRIOR_MS)).clamp(0.1, 3.0)
     }
 
+    pub fn is_very_slow(&self) -> bool {
+        self.factor() < 1.0 / 3.0
+    }
+
     /// Workers of one class are as good as equally fast.
     pub fn class(&self) -> u32 {
         (self.factor() * 8.0).round() as u32
@@ -147,7 +151,7 @@ impl Scheduler {
     }
 
     /// About how long the worker would compute for this task.
-    fn compute_ms(&self, worker: &Worker, task: TaskId) -> Millis {
+    pub(crate) fn compute_ms(&self, worker: &Worker, task: TaskId) -> Millis {
         (self.stage(task).pace.ms_for(self.shape(task).input_bytes) as f64 / worker.speed.factor()) as Millis
     }
 
@@ -163,13 +167,13 @@ impl Scheduler {
         fetch_ms + self.compute_ms(thief, task)
     }
 
-    /// About how long a task that is next in line on this worker will take to finish there.
-    pub(crate) fn time_if_left_ms(&self, worker: &Worker, task: TaskId) -> Millis {
+    /// About how long it will be until one of the worker's slots stops computing.
+    pub(crate) fn time_to_free_slot_ms(&self, worker: &Worker) -> Millis {
         // An attempt that is overdue is taken to need as long again as it is late.
         let left_ms = |it: &Attempt| self.compute_ms(worker, it.id.task).abs_diff(self.now - it.started_at);
-        let wait_ms = worker.attempts.values().filter(|it| it.has_started()).map(left_ms).min();
+        let soonest_ms = worker.attempts.values().filter(|it| it.has_started()).map(left_ms).min();
         // With none, aborted attempts have its slots, and nobody knows for how long.
-        wait_ms.unwrap_or(Millis::MAX / 2) + self.compute_ms(worker, task)
+        if worker.computing() < worker.slots { 0 } else { soonest_ms.unwrap_or(Millis::MAX / 2) }
     }
 
     /// About how long the worker would take for its attempts, and then for `count` tasks like this one.
@@ -295,7 +299,9 @@ impl Scheduler {
             return;
         }
         let Some(homeless) = self.jobs[&first.job].by_home.get(&None) else { return };
-        let each = homeless.len().div_ceil(self.market.workers_with_a_free_slot().max(1));
+        // If nobody is idle, everybody will soon want some. A lost home's few tasks must not queue on one link.
+        let takers = Some(self.market.workers_with_a_free_slot()).filter(|&idle| idle > 0);
+        let each = homeless.len().div_ceil(takers.unwrap_or(self.workers.len()));
         let size =
             self.bundle_size(first, worker).min((each as f64 * self.workers[&worker].speed.factor()).ceil() as usize);
         let bundle: Vec<TaskId> = homeless.iter().map(|ticket| ticket.task).take(size).filter(may_join).collect();
