@@ -29,6 +29,9 @@ groups, and one number. So plans are coerced, then decorrelated, then coerced ag
 found within 20,000 cases. Coercion gives each branch of a union the union's column names in its schema, but not in its
 expressions, so a filter on `k` was pushed to another table's `k`.
 
-**Still refused:** a subquery in the condition of an outer join, the outer row under `ROLLUP` or `DISTINCT ON`, and a
-second reading of outer rows that may differ from the first. The last is four fifths of the refusals. It could be mended
-by storing those rows once, as a `WITH` query that calls `random()` is.
+**Outer rows that may differ when read again**, as those of a `LIMIT` with ties may, were refused at first, and made four
+fifths of the refusals. But "the top ten, and for each a `LATERAL` count" had worked before. Such rows are now optimized
+apart and stored once, as a `WITH` query that calls `random()` is.
+
+**Still refused:** a subquery in the condition of an outer join, the outer row under `ROLLUP` or `DISTINCT ON`, and outer
+rows that may differ and also depend on a query further out.

@@ -177,6 +177,17 @@ def test_a_window_that_reads_its_input_twice_loses_no_tied_row(cluster, tables):
     tables.check(cluster, f"SELECT sum(n), max(s), max(x) FROM ({counted})", **SPREAD)
 
 
+@pytest.mark.parametrize(
+    "outer",
+    ["SELECT id, s FROM t ORDER BY random() LIMIT 50", "SELECT id, s FROM t ORDER BY k LIMIT 50"],
+    ids=["sample", "tied top"],
+)
+def test_a_subquery_that_reads_the_outer_rows_twice_finds_each_of_them(cluster, tables, outer):
+    below = "LATERAL (SELECT count(*) AS n FROM t WHERE t.id < o.id) b"
+    query = f"SELECT count(s), count(*) FILTER (WHERE n = id) FROM ({outer}) o, {below}"
+    tables.check(cluster, query, reference="SELECT 50, 50", **SPREAD)
+
+
 def test_samples_that_are_written_alike_differ(cluster, tables):
     sample = "(SELECT id, random() AS r FROM t)"
     query = f"SELECT count(*) FROM {sample} a JOIN {sample} b ON a.id = b.id AND a.r = b.r"

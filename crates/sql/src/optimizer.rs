@@ -126,7 +126,14 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
     if let Some(part) = fixes::copied_ctes::varying_and_used_twice(&plan)? {
         return fixes::copied_ctes::optimize_apart(&part, plan, state, optimize);
     }
-    let plan = apply(BEFORE_OPTIMIZER, analyze(plan, state)?, state)?;
+    optimize_analyzed(analyze(plan, state)?, state)
+}
+
+fn optimize_analyzed(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+    if let Some(part) = subqueries::varying_outer_rows(&plan)? {
+        return fixes::copied_ctes::optimize_apart(&part, plan, state, optimize_analyzed);
+    }
+    let plan = apply(BEFORE_OPTIMIZER, plan, state)?;
     let plan = with_changes(Optimizer::new().rules).optimize(plan, state, |_, _| {})?;
     fixes::window_arguments::refuse_variables(&plan)?;
     finish(plan, state)

@@ -1,10 +1,12 @@
 //! DataFusion's aggregates do not agree on where a NULL inside a struct or a list belongs. It depends on NULLS FIRST,
 //! and on whether the rows meet in one batch or in a merge. Everywhere else, such a NULL is larger than any value.
 //!
-//! So an aggregate is ordered by the bytes that encode such a key, and `min` and `max` become `first_value`.
+//! So an aggregate is ordered by the bytes that encode such a key, and `min` and `max` become `first_value`. As
+//! windows over structs, they are refused.
 
-use datafusion::common::Result;
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
+use datafusion::common::{Result, plan_err};
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::OptimizerConfig;
@@ -14,6 +16,14 @@ use crate::plans::rewrite_expressions;
 
 pub fn encode_keys(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     rewrite_expressions(node, |mut part, schema| {
+        if let Expr::WindowFunction(call) = &part
+            && matches!(call.fun.name(), "min" | "max")
+            && matches!(part.get_type(schema)?, DataType::Struct(_))
+        {
+            return plan_err!(
+                "min and max of a struct cannot be windows; write first_value(s) OVER (... ORDER BY ...)"
+            );
+        }
         let Expr::AggregateFunction(call) = &mut part else { return Ok(Transformed::no(part)) };
         let params = &mut call.params;
         if matches!(call.func.name(), "min" | "max") && params.args[0].get_type(schema)?.is_nested() {

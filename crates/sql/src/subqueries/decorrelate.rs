@@ -24,8 +24,8 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 
-use super::refuse;
-use crate::plans::{columns_of, filtered, fresh_column, may_vary, named_as, row_number};
+use super::{is_correlated, refuse};
+use crate::plans::{columns_of, filtered, find_step, fresh_column, may_vary, named_as, row_number};
 
 /// For one outer row, the subquery's result is those of `rows` that meet the `conditions`.
 pub struct Decorrelated {
@@ -127,6 +127,17 @@ fn is_sorted(plan: &LogicalPlan) -> bool {
         }
         _ => matches!(plan, LogicalPlan::Sort(_)),
     }
+}
+
+/// Outer rows that are read a second time for a domain, and might not be the same then. They must be computed once.
+pub fn varying_outer_rows(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    let domain = find_step(plan, |step| match step {
+        LogicalPlan::Aggregate(domain) if let [Expr::Alias(key), ..] = &domain.group_expr[..] => {
+            Ok(key.name.starts_with("__domain") && may_vary(&domain.input)?)
+        }
+        _ => Ok(false),
+    })?;
+    Ok(domain.map(|domain| domain.inputs()[0].clone()))
 }
 
 /// The query in which a subquery stands.
@@ -250,13 +261,14 @@ impl OuterQuery<'_> {
 
     /// Joins the domain to `input` on its conditions. Returns the domain's columns too, which are the new keys.
     fn join_domain(&self, input: Decorrelated, kind: JoinType) -> Result<(Decorrelated, Vec<Column>)> {
-        if may_vary(self.rows)? {
+        // The two copies of such rows would be decorrelated in turn, and then no longer be recognized as equal.
+        if (is_correlated(self.rows) || is_sorted(self.rows)) && may_vary(self.rows)? {
             return refuse(
                 "the outer rows would be read twice, but come from random(), LIMIT, row_number() or the like",
             );
         }
         let outer = self.columns();
-        let keys = outer.iter().map(|_| fresh_column("outer", self.config)).collect_vec();
+        let keys = outer.iter().map(|_| fresh_column("domain", self.config)).collect_vec();
         let values = outer.iter().zip(&keys).map(|(column, key)| Expr::Column(column.clone()).alias(&key.name));
         let domain = LogicalPlanBuilder::new(self.rows.clone()).aggregate(values, Vec::<Expr>::new())?.build()?;
         let on: Vec<_> = input.conditions.into_iter().map(|it| replace_outer(it.test, &outer, &keys)).try_collect()?;

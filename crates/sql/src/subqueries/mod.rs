@@ -30,6 +30,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::OptimizerConfig;
 use decorrelate::OuterQuery;
+pub use decorrelate::varying_outer_rows;
 use reweave_functions::OF_ONE_ROW;
 
 use crate::plans::{columns_of, filtered, find_step, fresh_column, project_as, rewrite_expressions};

@@ -81,7 +81,6 @@ fn a_subquery_that_no_join_can_stand_for_is_refused() {
     for query in [
         "FROM t LEFT JOIN u ON t.x IN (SELECT y FROM u w WHERE w.k = u.k)",
         "SELECT 1 FROM t WHERE x IN (SELECT count(*) FROM u WHERE u.k = t.k GROUP BY ROLLUP (y))",
-        "SELECT (SELECT count(*) FROM u WHERE u.k < t.k) FROM (FROM t LIMIT 2) t",
     ] {
         assert!(error_of(&format!("{TABLES} {query}")).contains("cannot be turned into a join"), "{query}");
     }
@@ -271,6 +270,7 @@ fn what_would_be_ignored_or_wrong_is_refused() {
     for (query, remedy) in [
         ("SELECT * FROM t TABLESAMPLE (1 PERCENT)", "random()"),
         ("SELECT k FROM t GROUP BY k WITH ROLLUP", "ROLLUP (...)"),
+        ("SELECT max({'x': x}) OVER () FROM t", "first_value"),
         ("SELECT * ILIKE 'k' FROM t", "name the columns"),
         ("SELECT * FROM range(3) WITH ORDINALITY", "row_number"),
         ("SELECT to_char(DATE '2027-01-04', 'YYYY-MM')", "%Y"),
