@@ -40,7 +40,7 @@ pub fn narrow_constants(node: LogicalPlan, config: &dyn OptimizerConfig) -> Resu
     })
 }
 
-/// Of a constant within the range of a FLOAT.
+/// The value as a FLOAT, if it is a constant within a FLOAT's range.
 fn as_float(value: &Expr) -> Option<f32> {
     let Expr::Literal(ScalarValue::Float64(Some(constant)), _) = *value else { return None };
     Some(constant as f32).filter(|float| float.is_normal() || constant == 0.0)

@@ -1,4 +1,4 @@
-//! What the standard, PostgreSQL or DuckDB spell in one way, and DataFusion only in another.
+//! Accepts the common spellings of things that DataFusion knows only under another, such as `FETCH FIRST` and `year(d)`.
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments, Ident,
@@ -124,12 +124,12 @@ pub fn in_expression(expr: &mut Expr) {
             let places = (1..=list.elem.len()).map(|place| format!("${place}")).join(", ");
             *expr = fill(&format!("make_array({places})"), &mut list.elem)
         }
-        // DataFusion's is XOR.
+        // To DataFusion, `^` is XOR.
         Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right } => {
             *expr = fill("power($1, $2)", [&mut **left, right])
         }
         Expr::BinaryOp { op: op @ BinaryOperator::DuckIntegerDivide, .. } => *op = BinaryOperator::Divide,
-        // DataFusion's only labels the instant with the zone.
+        // DataFusion's AT TIME ZONE only labels the instant with the zone.
         Expr::AtTimeZone { timestamp, time_zone } => *expr = fill("timezone($1, $2)", [&mut **time_zone, timestamp]),
         Expr::Like { pattern, escape_char, .. } | Expr::ILike { pattern, escape_char, .. } => {
             escape_by_backslash(pattern, escape_char)
@@ -177,7 +177,7 @@ fn in_call(call: &mut Function) -> Option<Expr> {
         call.name = ObjectName::from(Ident::with_span(span, known));
         return None;
     }
-    // DataFusion's ignores an ORDER BY.
+    // DataFusion's `any_value` ignores an ORDER BY.
     if name == "any_value" && matches!(&call.args, FunctionArguments::List(list) if !list.clauses.is_empty()) {
         call.name = ObjectName::from(Ident::with_span(span, "first_value"));
         call.null_treatment = Some(NullTreatment::IgnoreNulls);
@@ -198,7 +198,7 @@ fn in_call(call: &mut Function) -> Option<Expr> {
         }
         call.filter = Some(has_key.into());
         call.name = ObjectName::from(Ident::with_span(span, "first_value"));
-        // DuckDB's pass over a NULL value, and Spark's do not.
+        // DuckDB's `arg_max` passes over a NULL value, and Spark's `max_by` does not.
         call.null_treatment = name.starts_with("arg_").then_some(NullTreatment::IgnoreNulls).or(call.null_treatment);
         return None;
     }
@@ -230,7 +230,7 @@ fn as_to_char_reads(format: &str) -> String {
 
 pub fn synonym(name: &str) -> Option<&'static str> {
     Some(match name {
-        // DataFusion's own turn dates into text, and decimals into floats.
+        // DataFusion's own functions of these names turn dates into text, and decimals into floats.
         "ifnull" | "nvl" => "coalesce",
         "ceiling" => "ceil",
         "first" => "first_value",

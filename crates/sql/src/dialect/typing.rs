@@ -1,4 +1,4 @@
-//! The types of times and of arithmetic, where DataFusion's would lose hours, years or digits. Ours are DuckDB's.
+//! Chooses the types of times and of arithmetic as DuckDB does, where DataFusion's would lose hours, years or digits.
 //!
 //! These are steps of the SQL planner, because a later rewrite may not change a column's type.
 
@@ -131,7 +131,7 @@ fn make_exact(value: &mut Expr, value_type: &DataType, other: &Expr, other_type:
     }
 }
 
-/// Leaves alone what has no [`digits_of`].
+/// Casts a constant to the narrowest decimal that holds it. Does nothing if [`digits_of`] cannot tell its digits.
 pub fn constant_as_decimal(value: &mut Expr) {
     if let Some((whole, scale)) = digits_of(value) {
         let exact = DataType::Decimal128((whole + scale) as u8, scale);

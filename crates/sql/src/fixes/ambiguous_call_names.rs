@@ -42,7 +42,7 @@ fn spell_out(arguments: Vec<Expr>) -> Result<Vec<Expr>> {
     arguments.into_iter().map(spell).collect()
 }
 
-/// Even in full, all subqueries are spelled alike.
+/// All subqueries have the same name, even in full. So an argument that has one is named by a hash of its plan.
 fn name_by_subqueries(argument: &Expr) -> Result<Option<String>> {
     let mut plans = Vec::new();
     argument.apply(|part| {

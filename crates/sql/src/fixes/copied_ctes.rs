@@ -42,7 +42,7 @@ pub fn optimize_apart(
     optimize(plan.transform_up_with_subqueries(hide).data()?, state)?.transform_up_with_subqueries(restore).data()
 }
 
-/// A named query that may vary and is used twice, with no other inside it. What is repeated only because a larger one
+/// A WITH query that may vary and is used twice, with no other inside it. What is repeated only because a larger one
 /// is does not count, so that a ranking stays with the filter on its ranks.
 pub fn varying_and_used_twice(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     let (mut seen, mut repeated) = (HashSet::new(), Vec::new());

@@ -69,7 +69,7 @@ pub fn widen_decimals(mut node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<
     })
 }
 
-/// And not a constant that such a decimal can hold.
+/// Whether it is a float, and not just a constant that a decimal of 15 places can hold.
 fn is_float(value: &Expr, schema: &DFSchema) -> bool {
     match value {
         Expr::Alias(named) => return is_float(&named.expr, schema),

@@ -38,7 +38,7 @@ fn is_mistaken(item: &Expr, order: &mut Option<OrderBy>) -> bool {
     found
 }
 
-/// About what DataFusion would name it.
+/// Roughly the name that DataFusion would give to the expression's column.
 fn name_of(expr: &Expr) -> String {
     let mut bare = expr.clone();
     each_expression(&mut bare, |part| match part {

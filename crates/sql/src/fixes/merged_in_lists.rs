@@ -31,7 +31,7 @@ fn hide(part: Expr) -> Result<Transformed<Expr>> {
         _ if combines_tests(&part) => part.map_children(|test| {
             Ok(if combines_tests(&test) { Transformed::no(test) } else { Transformed::yes(Opaque.around(test)) })
         }),
-        // These are no sets even if x is never NULL, and then a CASE can turn into an AND of them.
+        // A list with a NULL or a column is hidden anywhere, since the simplifier can turn a CASE into an AND.
         Expr::InList(test) if !test.list.iter().all(is_value) => Ok(Transformed::yes(Opaque.around(part))),
         _ => Ok(Transformed::no(part)),
     }

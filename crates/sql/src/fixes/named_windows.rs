@@ -46,7 +46,7 @@ impl Named {
         self.0.get(&normalized(name)).cloned().ok_or_else(|| plan_datafusion_err!("there is no window named {name}"))
     }
 
-    /// With what it leaves out taken from the window that it names.
+    /// Fills in what `window` leaves out from the window that it names.
     fn complete(&self, window: &WindowSpec) -> Result<WindowSpec> {
         let Some(name) = &window.window_name else { return Ok(window.clone()) };
         let (base, own) = (self.get(name)?, window.clone());

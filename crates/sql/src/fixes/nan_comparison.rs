@@ -15,7 +15,7 @@ use reweave_functions::numbers::CANONICAL_FLOAT;
 
 use crate::plans::{columns_of, compared_parts, fresh_column, project_as, rewrite_expressions};
 
-/// Constants cannot wait, since the optimizer compares them: it would drop `x > -0.0` beside `x >= 0`.
+/// Constants are made canonical before the optimizer runs, since it compares them: it would drop `x > -0.0` beside `x >= 0`.
 pub fn make_constants_canonical(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let varies =
         |part: &Expr| Ok(matches!(part, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)));
@@ -57,7 +57,7 @@ pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result
     Ok(Transformed::yes(node))
 }
 
-/// Those of the functions that compare their arguments, and may return one.
+/// The arguments of `expr`, if it is a function that compares them and may return one.
 fn compared_arguments(expr: &mut Expr) -> &mut [Expr] {
     match expr {
         Expr::ScalarFunction(call) if matches!(call.func.name(), "greatest" | "least" | "nullif") => &mut call.args,

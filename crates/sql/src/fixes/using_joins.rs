@@ -81,8 +81,8 @@ impl Sides {
         self.tables.push((name, columns));
     }
 
-    /// Those of the tables from `first` on. As in DuckDB, a shared column hides its namesakes, unless one of them is
-    /// shared too.
+    /// The bare names of the columns of the tables from `first` on. As in DuckDB, a column that a join shares hides
+    /// others of its name, unless one of them is shared too.
     pub fn names(&self, first: usize) -> Names {
         let columns = self.columns.iter().filter(|column| column.table >= first);
         let by_name = columns.into_group_map_by(|column| column.name.clone()).into_iter();

@@ -54,7 +54,7 @@ struct Percentile {
     /// NULL for rows that do not count.
     value: Expr,
     distinct: bool,
-    /// Of the way from the first value to the last.
+    /// How far the wanted value is from the first to the last, from 0 to 1.
     fraction: f64,
     is_descending: bool,
     /// It is always one of the values.

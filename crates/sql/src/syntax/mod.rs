@@ -216,7 +216,7 @@ pub fn select_from(rows: &str) -> Select {
     parser(&format!("SELECT * FROM {rows}")).parse_select().expect("a template is SQL")
 }
 
-/// Bare tokens have no places, which errors would take for places in the script.
+/// The tokens are given no positions, because errors would take those for positions in the script.
 pub fn parser(template: &str) -> Parser<'static> {
     let tokens = Tokenizer::new(&GenericDialect, template).tokenize().expect("a template is SQL");
     Parser::new(&GenericDialect).with_tokens(tokens)
@@ -240,7 +240,7 @@ pub fn fill<'a>(template: &str, values: impl IntoIterator<Item = &'a mut Expr>) 
     filled
 }
 
-/// Those of a call's arguments that are plain values.
+/// A call's arguments, without any `*` or named argument.
 pub fn plain_arguments(arguments: &mut FunctionArguments) -> Vec<&mut Expr> {
     let FunctionArguments::List(list) = arguments else { return Vec::new() };
     let values = list.args.iter_mut().filter_map(|argument| match argument {
