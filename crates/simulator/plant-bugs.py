@@ -22,13 +22,14 @@ BUGS = [
     ("a started rerun is stopped when its last reader ends", "need.rs", "if is_missing && attempt.has_started()", "if must_run && attempt.has_started()"),
     ("a stalled worker is treated as a silent one", "health.rs", "Some(_) => Reach::Expected", "Some(_) => Reach::Doubtful"),
     ("the coordinator blames workers for its own pause", "lib.rs", ".min(LONGEST_GAP_MS)", ""),
-    ("waiting readers keep their worker's room", "need.rs", "self.set_blocked(attempt.worker, id, blocker.is_some());", ""),
+    ("waiting readers keep their worker's room", "need.rs", "self.set_blocked(attempt.worker, id, is_blocked);", ""),
     ("waiting readers pile up on a worker", "need.rs", "BLOCKED_PER_SLOT: u32 = 3;", "BLOCKED_PER_SLOT: u32 = 300;"),
     ("partial partitions are ignored", "lib.rs", "self.check_progress();", ""),
+    ("a stall is charged as slowness is", "stragglers.rs", "self.config.stall_ms() => 0.0", "self.config.stall_ms() => elapsed_ms as f64"),
     ("a draining worker leaves too early", "outputs.rs", "in_flight == 0 && !holds_needed && ", ""),
     ("a reconnected worker is not sent locations again", "health.rs", "self.unsubscribe(id);", ""),
-    ("a successor does not wait for workers", "health.rs", "Worker { last_heard: now, suspicion", "Worker { reach: Reach::Doubtful, last_heard: now, suspicion"),
-    ("speculation ignores input size", "graph.rs", "self.mean_ms().max(by_size as Millis)", "self.mean_ms()"),
+    ("a successor does not wait for workers", "health.rs", "Worker { liveness, ..", "Worker { reach: Reach::Doubtful, liveness, .."),
+    ("speculation ignores input size", "graph.rs", "self.mean_ms().max(self.ms_for(input_bytes))", "self.mean_ms()"),
 ]
 
 

@@ -204,7 +204,7 @@ impl Scheduler {
 
     /// Called on a heartbeat and not on a tick, so that time which a worker spends stalled is never held against it.
     pub(crate) fn look_for_slow_attempts(&mut self, worker: WorkerId) {
-        let (steady_since, stall_ms) = (self.workers[&worker].steady_since, self.stall_ms(worker));
+        let (steady_since, stall_ms) = (self.workers[&worker].liveness.steady_since, self.stall_ms(worker));
         for attempt in self.attempts_on(worker).into_iter().filter(|attempt| attempt.has_started() && !attempt.slow) {
             let (task, stage) = (attempt.id.task, self.stage(attempt.id.task));
             let limit_ms = if stage.pace.attempts * 4 >= stage.tasks.len() as u64 {

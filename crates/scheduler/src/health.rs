@@ -49,12 +49,7 @@ pub(crate) struct Worker {
     /// The slots that aborted attempts have not yet given back.
     pub abandoned_slots: u32,
     pub memory: u64,
-    pub connected: bool,
-    pub last_heard: Millis,
-    /// When it last connected or came back from suspicion.
-    pub steady_since: Millis,
-    pub host_answers: bool,
-    pub suspicion: Option<Evidence>,
+    pub liveness: Liveness,
     pub reach: Reach,
 
     pub draining: bool,
@@ -70,15 +65,28 @@ pub(crate) struct Worker {
     pub last_start: Millis,
 }
 
+/// The evidence that a worker is there.
+#[derive(Default)]
+pub(crate) struct Liveness {
+    pub connected: bool,
+    pub last_heard: Millis,
+    /// When it last connected or came back from suspicion.
+    pub steady_since: Millis,
+    /// Whether its kernel answers the probe. Until a probe has said so, only a worker that has connected is believed.
+    host_answers: bool,
+    pub suspicion: Option<Evidence>,
+}
+
 impl Worker {
     pub fn awaited(now: Millis) -> Self {
-        Worker { last_heard: now, suspicion: Some(Evidence::Disconnected), ..Worker::default() }
+        let liveness = Liveness { last_heard: now, suspicion: Some(Evidence::Disconnected), ..Liveness::default() };
+        Worker { liveness, ..Worker::default() }
     }
 
     /// The gravest evidence against it.
     fn evidence(&self) -> Option<Evidence> {
-        let exclusion = self.exclusion.as_ref().filter(|_| self.suspicion != Some(Evidence::Silent));
-        exclusion.map(Exclusion::evidence).or(self.suspicion)
+        let exclusion = self.exclusion.as_ref().filter(|_| self.liveness.suspicion != Some(Evidence::Silent));
+        exclusion.map(Exclusion::evidence).or(self.liveness.suspicion)
     }
 
     /// Why it gets no work, in the word that users see.
@@ -145,11 +153,13 @@ impl Scheduler {
 
     pub(crate) fn handle_connection(&mut self, id: WorkerId, slots: u32, memory: u64, inventory: Inventory) {
         let now = self.now;
-        self.workers.entry(id).or_insert_with(|| Worker { host_answers: true, ..Worker::awaited(now) });
+        let is_new = !self.workers.contains_key(&id);
+        self.workers.entry(id).or_insert_with(|| Worker::awaited(now)).liveness.host_answers |= is_new;
         self.forget_connection(id);
         let worker = self.worker_mut(id);
-        (worker.connected, worker.slots, worker.memory, worker.told_to_leave) = (true, slots.max(1), memory, false);
-        (worker.last_heard, worker.steady_since) = (now, now);
+        (worker.liveness.connected, worker.slots, worker.memory, worker.told_to_leave) =
+            (true, slots.max(1), memory, false);
+        (worker.liveness.last_heard, worker.liveness.steady_since) = (now, now);
         self.update_health(id);
 
         for attempt in self.attempts_on(id) {
@@ -174,7 +184,7 @@ impl Scheduler {
         if self.workers[&id].told_to_leave {
             return self.lose(id, Evidence::Drained);
         }
-        self.worker_mut(id).connected = false;
+        self.worker_mut(id).liveness.connected = false;
         self.forget_connection(id);
         self.update_health(id);
     }
@@ -192,7 +202,7 @@ impl Scheduler {
             Probe::Gone if self.workers[&id].draining => self.lose(id, Evidence::Drained),
             Probe::Gone => self.lose(id, Evidence::Gone),
             Probe::HostAnswers | Probe::Silent => {
-                self.worker_mut(id).host_answers = probe == Probe::HostAnswers;
+                self.worker_mut(id).liveness.host_answers = probe == Probe::HostAnswers;
                 self.update_health(id);
             }
         }
@@ -200,12 +210,12 @@ impl Scheduler {
 
     pub(crate) fn handle_sign_of_life(&mut self, id: WorkerId) {
         let worker = self.workers.get_mut(&id).expect("the worker is known");
-        let quiet_ms = self.now - std::mem::replace(&mut worker.last_heard, self.now);
+        let quiet_ms = self.now - std::mem::replace(&mut worker.liveness.last_heard, self.now);
         if quiet_ms > HEARTBEAT_MS {
             // The time for which it was stalled does not make its attempts slow.
             worker.attempts.values_mut().for_each(|it| it.started_at = self.now.min(it.started_at + quiet_ms));
         }
-        if worker.suspicion.is_some() {
+        if worker.liveness.suspicion.is_some() {
             self.update_health(id);
         }
     }
@@ -226,7 +236,7 @@ impl Scheduler {
     pub(crate) fn check_health(&mut self) {
         let now = self.now;
         // Half the limit, so that the last of a crowd is counted before the first is judged.
-        let quiet = self.workers.values().filter(|worker| now - worker.last_heard > QUIET_MS / 2).count();
+        let quiet = self.workers.values().filter(|worker| now - worker.liveness.last_heard > QUIET_MS / 2).count();
         let most_are_quiet = quiet * 2 > self.workers.len();
         let doubt = &mut self.self_doubt;
         if most_are_quiet && !doubt.most_were_quiet {
@@ -239,7 +249,9 @@ impl Scheduler {
         }
         doubt.most_were_quiet = most_are_quiet;
 
-        for id in self.workers_that(|worker| now - worker.last_heard >= QUIET_MS || worker.rests_until.is_some()) {
+        for id in
+            self.workers_that(|worker| now - worker.liveness.last_heard >= QUIET_MS || worker.rests_until.is_some())
+        {
             self.worker_mut(id).rests_until.take_if(|until| *until <= now);
             self.update_health(id);
         }
@@ -247,13 +259,13 @@ impl Scheduler {
 
     pub(crate) fn update_health(&mut self, id: WorkerId) {
         let worker = &self.workers[&id];
-        let quiet_ms = self.now - worker.last_heard;
+        let quiet_ms = self.now - worker.liveness.last_heard;
         let suspicion = if quiet_ms < QUIET_MS {
-            (!worker.connected).then_some(Evidence::Disconnected)
-        } else if !worker.host_answers {
+            (!worker.liveness.connected).then_some(Evidence::Disconnected)
+        } else if !worker.liveness.host_answers {
             Some(Evidence::Silent)
         } else {
-            Some(if worker.connected { Evidence::Stalled } else { Evidence::Disconnected })
+            Some(if worker.liveness.connected { Evidence::Stalled } else { Evidence::Disconnected })
         };
         if let Some(evidence) = suspicion.filter(|_| quiet_ms >= self.config.grace_ms) {
             return self.lose(id, evidence);
@@ -271,8 +283,8 @@ impl Scheduler {
 
         let now = self.now;
         let worker = self.worker_mut(id);
-        if std::mem::replace(&mut worker.suspicion, suspicion).is_some() && suspicion.is_none() {
-            worker.steady_since = now;
+        if std::mem::replace(&mut worker.liveness.suspicion, suspicion).is_some() && suspicion.is_none() {
+            worker.liveness.steady_since = now;
         }
         let (evidence, old_reach) = (worker.evidence(), std::mem::replace(&mut worker.reach, reach));
         // That a worker has not yet found a new coordinator is no news, until it has been quiet for too long.
@@ -301,7 +313,7 @@ impl Scheduler {
             job.queue.len() as u64 * task_ms > BACKLOG_FACTOR * (redo_ms + task_ms) * slots
         };
         let is_starved = |other: &&Worker| !other.attempts.values().any(|it| it.has_started() || it.is_ready);
-        self.now - worker.last_heard < self.config.stall_ms()
+        self.now - worker.liveness.last_heard < self.config.stall_ms()
             && self.jobs.values().filter(|job| job.workers.contains(&id)).all(has_backlog)
             && others().filter(is_starved).count() * STARVED_ONE_IN < others().count()
     }

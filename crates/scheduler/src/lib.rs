@@ -186,7 +186,7 @@ impl Scheduler {
     }
 
     fn is_connected(&self, worker: WorkerId) -> bool {
-        self.workers.get(&worker).is_some_and(|worker| worker.connected)
+        self.workers.get(&worker).is_some_and(|worker| worker.liveness.connected)
     }
 
     /// A worker that is not connected misses the order, and is set right from its next inventory.

@@ -136,7 +136,7 @@ impl Scheduler {
     fn has_room_to_block(&self, attempt: Attempt) -> bool {
         let worker = &self.workers[&attempt.worker];
         let blocked = || worker.attempts.values().filter(|it| it.blocked).count() as u32;
-        attempt.blocked || !worker.connected || blocked() < BLOCKED_PER_SLOT * worker.slots
+        attempt.blocked || !worker.liveness.connected || blocked() < BLOCKED_PER_SLOT * worker.slots
     }
 
     pub(crate) fn set_blocked(&mut self, worker: WorkerId, task: TaskId, blocked: bool) {

@@ -136,7 +136,7 @@ impl Scheduler {
     /// others follow if there is time, since a later stage or a later loss may make them needed.
     pub(crate) fn drain(&mut self, id: WorkerId) {
         let is_draining =
-            |worker: &&health::Worker| worker.draining && worker.suspicion.is_none() && !worker.told_to_leave;
+            |worker: &&health::Worker| worker.draining && worker.liveness.suspicion.is_none() && !worker.told_to_leave;
         if self.workers.get(&id).filter(is_draining).is_none() {
             return;
         }
@@ -186,8 +186,8 @@ impl Scheduler {
     pub(crate) fn check_disks(&mut self) {
         // What a worker said before an absence may no longer hold.
         let is_stuck = |worker: &health::Worker| {
-            let since = worker.full_since.map(|since| since.max(worker.steady_since));
-            since.is_some_and(|since| worker.last_heard >= since + self.config.grace_ms)
+            let since = worker.full_since.map(|since| since.max(worker.liveness.steady_since));
+            since.is_some_and(|since| worker.liveness.last_heard >= since + self.config.grace_ms)
         };
         if self.workers.is_empty() || !self.workers.values().all(is_stuck) {
             return;

@@ -12,8 +12,8 @@
 //! A worker that makes no progress at all may be stalled, and about to go on at full speed. So a stall is charged only
 //! for its first moments, until it outlasts [`Config::stall_ms`]. Nobody is charged while most workers are behind.
 //!
-//! An excluded worker is *readmitted* after a while, on probation: until it has done some work, little delay excludes it
-//! again. Each offence doubles the exclusion. Offences fade, and so does delay. The last worker is never excluded.
+//! An excluded worker is *readmitted* after a while, on probation: until it has done some work, little delay excludes
+//! it again. Each offence doubles the exclusion. Offences fade, and so does delay. The last worker is never excluded.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -276,7 +276,7 @@ impl Scheduler {
         standings.retain(|id, standing| {
             let worker = self.workers.get(id);
             // Trouble with a peer that is absent says nothing about this worker.
-            let is_present = |peer: &WorkerId| self.workers.get(peer).is_some_and(|it| it.suspicion.is_none());
+            let is_present = |peer: &WorkerId| self.workers.get(peer).is_some_and(|it| it.liveness.suspicion.is_none());
             standing.troubled_peers.retain(|peer, last| self.now < *last + MEMORY_MS && is_present(peer));
             standing.delay_ms = standing.delay_ms.saturating_sub(elapsed_ms / FADING_ONE_IN);
             if worker.is_some_and(|worker| worker.exclusion.is_some()) {
@@ -294,16 +294,20 @@ impl Scheduler {
     pub(crate) fn stall_ms(&self, id: WorkerId) -> Millis {
         let worker = &self.workers[&id];
         let reported_ms = self.stragglers.standings.get(&id).map_or(0, |it| it.heartbeat.stalled_ms);
-        if self.is_quiet(id) { self.now - worker.last_heard } else { reported_ms.min(self.now - worker.steady_since) }
+        if self.is_quiet(id) {
+            self.now - worker.liveness.last_heard
+        } else {
+            reported_ms.min(self.now - worker.liveness.steady_since)
+        }
     }
 
     fn is_quiet(&self, id: WorkerId) -> bool {
-        self.now - self.workers[&id].last_heard > HEARTBEAT_MS
+        self.now - self.workers[&id].liveness.last_heard > HEARTBEAT_MS
     }
 
     /// Blames one end of each wait that keeps a slot idle: the end that has lately had trouble with more of its peers.
-    /// One reader's word is not enough against a source, so then it is the reader, whose tasks can move without anything
-    /// being redone. If the next reader waits too, the source has had trouble with two.
+    /// One reader's word is not enough against a source, so then it is the reader, whose tasks can move without
+    /// anything being redone. If the next reader waits too, the source has had trouble with two.
     fn attribute_waits(&self) -> BTreeMap<WorkerId, Symptom> {
         let standings = &self.stragglers.standings;
         let weight = |id: WorkerId| {
@@ -313,7 +317,7 @@ impl Scheduler {
             (is_stalled, !self.is_last(id), history)
         };
         // After an absence, fetches that are backing off need time to find out that it is over.
-        let is_steady = |id: WorkerId| self.now >= self.workers[&id].steady_since + QUIET_MS;
+        let is_steady = |id: WorkerId| self.now >= self.workers[&id].liveness.steady_since + QUIET_MS;
         let is_in_use = |id: &WorkerId| self.workers.get(id).is_some_and(|it| it.reach != Reach::Doubtful);
         let mut waits = BTreeMap::new();
         for (&reader, worker) in &self.workers {

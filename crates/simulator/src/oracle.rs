@@ -2,8 +2,8 @@
 //!
 //! It keeps its own books and works everything out the slow and obvious way. It never takes the scheduler's word for a
 //! fault: redoing a worker's work needs an *excuse*, and only a fault that really struck that worker gives one. A
-//! stall of the process or its disk gives none, unless it is too long or is the third long one. Nor do a broken connection, and
-//! a crash or pause of the coordinator.
+//! stall of the process or its disk gives none, unless it is too long or is the third long one. Nor do a broken
+//! connection, and a crash or pause of the coordinator.
 
 use std::collections::{BTreeMap, BTreeSet};
 
