@@ -111,7 +111,7 @@ impl Planner<'_> {
         }
         let forced = |total| self.settings.forced_buckets(total, fragment.peak_bytes);
         let finest = forced(fragment.bytes).map_or(u64::MAX, |buckets| fragment.bytes / u64::from(buckets) / 16);
-        let stride = self.settings.sample_bytes(fragment.bytes).min(finest) as f64;
+        let stride = self.settings.sample_bytes_for_cuts(fragment.bytes).min(finest) as f64;
         let sink = |strand: usize| {
             let scale = fragment.strands[strand].sampling_tasks[0].1;
             Sink::Sample { routing: routing.clone(), sample_bytes: (stride / scale) as u64 }

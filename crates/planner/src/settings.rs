@@ -205,6 +205,12 @@ impl Settings {
         (total / 1_000_000).clamp(task / 256, task / 32).max(1)
     }
 
+    /// The same for a sampling stage. All workers wait while its samples are logged and sorted, and buckets are merged
+    /// by their real sizes afterwards, so a large shuffle makes do with 64 for each task.
+    pub(crate) fn sample_bytes_for_cuts(&self, total: u64) -> u64 {
+        (total / 100_000).min(self.task_bytes(total) / 64).max(self.sample_bytes(total))
+    }
+
     /// How much a writer buffers: little enough to stay in the processor's cache, unless that makes blocks tiny.
     pub(crate) fn run_bytes(&self, buckets: u32) -> u64 {
         (u64::from(buckets) * 32 * KIB).max(8 * MIB).min(self.slot_memory / 16).min(512 * MIB)
