@@ -48,6 +48,9 @@ bytes a cut it is 670 MB, or some 7 s of a link of 100 MB/s. It also showed as m
 large as its largest frame. Plans are now compressed. That alone would not do: each cut had a random share of a tie, even where
 the "tie" was one sample. Without those, 65,535 cuts take 218 KB, and the peak fell from 3.3 to 2.1 GiB.
 
+On Long, 0.9 s passed between the sampling stage and the join. So a large shuffle's cuts now come from 64 samples for each task, in
+place of 256. What that saves was not measured.
+
 ## Samples of long keys
 
 A task's samples may now hold 256 bytes of order key on average. Longer keys are first cut to what tells them from their

@@ -24,7 +24,7 @@ jobs, a sort, a `lag`, a grouping into 66 million groups and a self-join. Nanose
 | Window | 115 to 150 | 200 |
 | Sort, and write Parquet | 210 | |
 
-The real machines of Long took 360, 116 and 100 for the first three, so the constants travel better than we expected. Where the
+The real machines of a fifth of Long took 360, 116 and 100 for the first three, so the constants travel better than we expected. Where the
 finished stages cost more or less than the model says, later ones are scaled by the square root of that: the cause may be the
 machines, or only those stages' data.
 
@@ -33,6 +33,8 @@ machines, or only those stages' data.
 - **Two windows that share a sort were charged twice.** The nightly job's estimate was 39% too long in mid-job.
 - **A stall made the estimate explode**, to ten times the job's length, when the machine froze for 12 s. The rate now counts as at
   least half of its mean over the whole job.
+- **The first estimates were up to 18 times too long**, since only finished tasks count. None is now given until each slot has
+  finished two. One that follows a sampling stage can still be far too long for a second.
 - A scan that waits for slow storage has a low rate, which says nothing of later stages. So those are taken to get at least 40% of
   their slots. That figure is a guess, from the 48% that Long showed.
 
@@ -43,10 +45,18 @@ as a share of the job's length.
 
 | Run | Length | Worst error |
 |---|---|---|
-| Nightly, 100 million scans, 6 workers on a crowded machine | 12 s | -9% |
-| Late-scans, the same | 24 s | +33% |
+| **Long**, on 150 machines | 201 s | **+36%, a miss** |
+| Nightly, 100 million scans on a crowded machine, four runs | 12 to 32 s | -9%, +9%, +17%, +4% |
+| Late-scans, the same, two runs | 24 and 49 s | +33%, +17% |
+| Not used in fitting: a top three for each key | 20 and 14 s | +27%, -13% |
+| A window and then a join | 28 and 21 s | +17%, +55% |
+| Two `count(DISTINCT)`, one of them of a unique column | 44 and 33 s | -33%, -26% |
+| A median and a `count(DISTINCT)` | 49 and 37 s | -32%, -34% |
 
-Short jobs on a crowded machine are judged harshly: a fifth of the way in, hardly any task has finished.
+Long was within 16% during its scan, and went wrong during its join. We did not record its build, but it was made within minutes of
+the mend for shared sorts, and seems to lack it: its estimates then imply 370 ns a scan of later work, where the model now gives 170
+and the run took 170. The last two queries are underestimated because their partial aggregates hardly shrink the rows. The cost of a
+final aggregate was raised between their two runs. The load average was 60 to 170 on 32 cores, which makes the rate jump.
 
 **What it cannot see:** a costly expression, a filter that keeps far more or less than a quarter, or a join that multiplies rows,
 until its stage begins. Nor does it know how many rounds a recursive query has.

@@ -1,8 +1,8 @@
 //! One term of office: from a claim on the job log until the log is lost.
 //!
 //! The event loop that writes the log is also the only way out for decisions. While a batch is being written the next
-//! one gathers, so a busy coordinator writes large batches and an idle one writes at once. Records that nobody waits for
-//! linger a moment, since a write of their own would hold up the next one that matters.
+//! one gathers, so a busy coordinator writes large batches and an idle one writes at once. Records that nobody waits
+//! for linger a moment, since a write of their own would hold up the next one that matters.
 
 use std::sync::Arc;
 use std::time::Duration;
