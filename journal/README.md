@@ -72,6 +72,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [A small query beside the nightly job](sharing-slots.md)
 - [Forty analysts beside the nightly job](forty-analysts.md)
 - [Flight SQL and the shell](flight-sql.md)
+- [The Python package runs the program](a-thin-python-package.md)
 - [The time that a job has left](time-left.md)
 - [A web page for 400,000 tasks](a-web-page-for-400000-tasks.md)
 

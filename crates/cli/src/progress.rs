@@ -1,6 +1,7 @@
 //! Says in words how a job is going: live lines on a terminal, plain lines elsewhere, and a summary at the end.
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
+use std::sync::Once;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
@@ -9,6 +10,9 @@ use reweave_protocol::api::{JobState, JobStatus, StageStatus, duration, plural, 
 
 /// How often a log that nobody watches hears of an unfinished stage.
 const PLAIN_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A query that ends sooner shows no progress in the shell or in Python.
+pub const QUIET_TIME: Duration = Duration::from_millis(500);
 
 const MOST_SKEW_LINES: usize = 3;
 
@@ -19,6 +23,8 @@ pub struct Progress {
     lines: Vec<Line>,
     waiting_for: Option<String>,
     quiet_until: Instant,
+    /// Whether the Python package reads the progress, and draws it.
+    is_embedded: bool,
 }
 
 struct Line {
@@ -40,11 +46,18 @@ impl Progress {
             terminal: std::io::stderr().is_terminal().then(MultiProgress::new),
             lines: Vec::new(),
             waiting_for: None,
+            is_embedded: false,
         }
     }
 
+    pub fn embedded() -> Self {
+        let mut progress = Self::after(QUIET_TIME);
+        progress.is_embedded = true;
+        progress
+    }
+
     pub fn refresh_interval(&self) -> Duration {
-        Duration::from_millis(if self.terminal.is_some() { 150 } else { 1000 })
+        Duration::from_millis(if self.terminal.is_some() || self.is_embedded { 150 } else { 1000 })
     }
 
     pub fn say(&self, words: &str) {
@@ -68,6 +81,9 @@ impl Progress {
             return;
         }
         self.waiting_for(status.waiting_for.as_deref());
+        if self.is_embedded {
+            return report_to_parent(status);
+        }
         for (index, stage) in status.stages.iter().enumerate() {
             if index == self.lines.len() {
                 let style = ProgressStyle::with_template("{bar:20.cyan/dim} {wide_msg}").expect("a valid template");
@@ -112,6 +128,17 @@ impl Drop for Progress {
         if self.terminal.is_some() && !self.lines.is_empty() {
             say!("");
         }
+    }
+}
+
+/// Writes one line of JSON. If the parent has died, nobody can receive the result, so the job is cancelled.
+fn report_to_parent(status: &JobStatus) {
+    static CANCEL: Once = Once::new();
+    let stages: Vec<_> = status.stages.iter().map(|stage| (stage.finished, stage.tasks, stage_line(stage))).collect();
+    let line = format!("{}\n", serde_json::json!({ "stages": stages, "time_left": time_left(status) }));
+    if std::io::stderr().write_all(line.as_bytes()).is_err() {
+        // SAFETY: raising a signal touches no memory, and `Interrupts` is listening for this one.
+        CANCEL.call_once(|| _ = unsafe { libc::raise(libc::SIGTERM) });
     }
 }
 

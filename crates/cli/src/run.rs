@@ -35,12 +35,15 @@ pub struct Arguments {
     /// How long to go on when no coordinator answers
     #[arg(long, env = "REWEAVE_PATIENCE", value_name = "TIME", default_value = "60s", value_parser = humantime::parse_duration)]
     patience: Duration,
+    /// For the Python package: report progress as JSON, and cancel the job once nobody reads that
+    #[arg(long, hide = true)]
+    embedded: bool,
     #[command(flatten)]
     target: Target,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { script, job_id, events, format, patience, target } = arguments;
+    let Arguments { script, job_id, events, format, patience, embedded, target } = arguments;
     let (mut submission, note) = script.read()?;
     submission.id = job_id.unwrap_or(submission.id);
     api::check_job_id(&submission.id)?;
@@ -51,7 +54,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let events = events.map(create).transpose()?;
     let mut interrupts = Interrupts::listen()?;
     let run_on = async |client: &Client| {
-        let mut status = follow(client, &submission, &mut interrupts, Progress::new()).await?;
+        let progress = if embedded { Progress::embedded() } else { Progress::new() };
+        let mut status = follow(client, &submission, &mut interrupts, progress).await?;
         if let (true, Some(error), Some(note)) = (status.bad_script, &mut status.error, note) {
             *error += &format!("\n{note}");
         }

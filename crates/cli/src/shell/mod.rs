@@ -16,7 +16,7 @@ use reweave_protocol::{Client, outline};
 use crate::inspect::print_lines;
 use crate::interrupts::Interrupts;
 use crate::local::LocalCluster;
-use crate::progress::Progress;
+use crate::progress::{Progress, QUIET_TIME};
 use crate::rows::Format;
 use crate::run::{conclude, follow, print_rows};
 use crate::script::{self, Settings};
@@ -32,8 +32,6 @@ End each statement with a semicolon.
   Up, Down, Ctrl-R                    history
   Ctrl-C                              cancel the query, or clear the line
   Ctrl-D or .quit                     leave";
-/// A query that ends sooner shows no progress.
-const QUIET_TIME: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]

@@ -1,0 +1,103 @@
+"""Runs SQL with Reweave, on this machine or on a cluster.
+
+Each call runs `reweave run`, so it outlasts the same faults, and the engine cannot crash the interpreter.
+"""
+
+import json
+import mmap
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+from importlib import metadata
+
+import pyarrow
+
+from ._progress import Progress
+
+__all__ = ["Connection", "Error", "connect", "sql"]
+
+_DISTRIBUTION = metadata.distribution("reweave-engine")
+_PROGRAM = next(file.locate() for file in _DISTRIBUTION.files if file.name == "reweave")
+__version__ = _DISTRIBUTION.version
+
+
+class Error(Exception):
+    """A script was refused, or its job failed. `exit_code` is that of `reweave run`: 75 means to try again."""
+
+    def __init__(self, message, exit_code=1):
+        super().__init__(message)
+        self.exit_code = exit_code
+
+
+def sql(script, *, workers=None, memory=None, **how):
+    """Runs a script on this machine, with `workers` processes of `memory` each. See `Connection.sql` for the rest."""
+    return Connection(coordinator=None, workers=workers, memory=memory).sql(script, **how)
+
+
+def connect(address, *, token=None, tls_ca=None, tls_name=None, patience=None):
+    """Names a cluster by `host:port`, or by `host:port,host:port` with a standby. Nothing is sent until a query."""
+    if not address:
+        raise Error("give the coordinator's address as host:port", 2)
+    return Connection(coordinator=address, token=token, tls_ca=tls_ca, tls_name=tls_name, patience=patience)
+
+
+class Connection:
+    """Where scripts run. It holds nothing open and remembers no statements, so threads may share it."""
+
+    def __init__(self, **settings):
+        # Settings travel in the environment, because other users can read a token on a command line.
+        self._settings = {f"REWEAVE_{name.upper()}": str(it) for name, it in settings.items() if it is not None}
+
+    def sql(self, script, *, parameters=None, options=None, job_id=None, progress=True):
+        """Runs a script and returns its rows as a `pyarrow.Table`, which is empty for a `COPY`.
+
+        `parameters`, `options` and `job_id` are the command's `--set`, `--option` and `--job-id`.
+        """
+        command = [_PROGRAM, "run", "-", "--format=arrow", "--embedded"]
+        command += [f"--set={name}={value}" for name, value in (parameters or {}).items()]
+        command += [f"--option={name}={value}" for name, value in (options or {}).items()]
+        command += [f"--job-id={job_id}"] if job_id else []
+        ours = ("REWEAVE_COORDINATOR", "REWEAVE_JOB_ID", "REWEAVE_LOG_JSON")
+        environment = {name: value for name, value in os.environ.items() if name not in ours} | self._settings
+        with tempfile.TemporaryFile() as text, tempfile.TemporaryFile() as rows:
+            text.write(script.encode())
+            text.seek(0)
+            _run(command, Progress(progress), stdin=text, stdout=rows, env=environment)
+            if os.fstat(rows.fileno()).st_size == 0:
+                return pyarrow.table({})
+            # The table points into the mapped file, so a large result need not fit in memory.
+            return pyarrow.ipc.open_stream(mmap.mmap(rows.fileno(), 0, access=mmap.ACCESS_READ)).read_all()
+
+
+def _run(command, progress, **how):
+    # The program gets a session of its own, or it would hear each Ctrl-C twice, and leave without cancelling.
+    with subprocess.Popen(command, stderr=subprocess.PIPE, start_new_session=True, **how) as program:
+        try:
+            error = _follow(program, progress)
+        except BaseException:
+            program.send_signal(signal.SIGINT)
+            try:
+                _follow(program, progress)
+            finally:
+                # After a second Ctrl-C, this stops the program waiting for the job to end.
+                program.send_signal(signal.SIGINT)
+            raise
+    if program.returncode != 0:
+        raise Error(error or f"reweave ended with status {program.returncode}", program.returncode)
+
+
+def _follow(program, progress):
+    """Shows progress and passes notices on until the program ends. Returns the message of its error, if any."""
+    error = ""
+    for line in (line.decode(errors="replace") for line in program.stderr):
+        if error or line.startswith("error: "):
+            error += line
+        elif line.startswith('{"stages":'):
+            progress.show(**json.loads(line))
+        elif not re.match(r"job \S+ (succeeded|failed) ", line):
+            progress.keep()
+            sys.stderr.write(line)
+    return error.removeprefix("error: ").rstrip()

@@ -1,0 +1,156 @@
+"""The wheel, installed in a new environment that has no Rust."""
+
+import fcntl
+import json
+import os
+import shutil
+import subprocess
+import sys
+import sysconfig
+import time
+
+import pexpect
+import pytest
+from jupyter_client.kernelspec import KernelSpec
+from jupyter_client.manager import KernelManager
+
+from harness import REWEAVE, ROOT, wait_for
+from harness.clients import ENDLESS, TOKENS, guarded_cluster
+from harness.documents import blocks
+from harness.processes import PATIENCE_S, environment
+
+GUIDE = "docs/python-package.md"
+
+
+def build_wheel(folder):
+    """Runs maturin with a `cargo` that compiles nothing, since a build would replace the program under other tests."""
+    cargo, program = shutil.which("cargo"), shutil.copy(REWEAVE, folder / "reweave")
+    packages = json.loads(subprocess.check_output([cargo, "metadata", "--no-deps", "--format-version=1"], cwd=ROOT))
+    [package] = [it for it in packages["packages"] if it["name"] == "reweave"]
+    artifact = {
+        "reason": "compiler-artifact",
+        "package_id": package["id"],
+        "manifest_path": package["manifest_path"],
+        "target": next(it for it in package["targets"] if it["kind"] == ["bin"]),
+        "profile": {"opt_level": "3", "debuginfo": 0, "debug_assertions": False, "overflow_checks": False, "test": False},
+        "features": [],
+        "filenames": [str(program)],
+        "executable": str(program),
+        "fresh": True,
+    }
+    stand_in = folder / "cargo"
+    stand_in.write_text(f"#!/bin/sh\n[ \"$1\" = rustc ] || exec {cargo} \"$@\"\necho '{json.dumps(artifact)}'\n")
+    stand_in.chmod(0o755)
+    command = [sys.executable, "-m", "maturin", "build", "--release", "--compression-level=1", "--target-dir", folder]
+    path = f"{folder}:{os.environ['PATH']}"
+    subprocess.run(command, cwd=ROOT, env=environment({"CARGO": str(stand_in), "PATH": path}), check=True)
+    [wheel] = (folder / "wheels").iterdir()
+    return wheel
+
+
+def install(home):
+    build = home.with_name("wheel-build")
+    build.mkdir(exist_ok=True)
+    subprocess.run([sys.executable, "-m", "venv", home], check=True)
+    # PyArrow, pandas and Polars are borrowed from the tests' environment, so nothing is downloaded.
+    next(home.glob("lib/*/site-packages")).joinpath("borrowed.pth").write_text(sysconfig.get_path("purelib"))
+    subprocess.run([home / "bin/pip", "install", "--no-index", build_wheel(build)], env=alone(home), check=True)
+    shutil.rmtree(build)
+
+
+def alone(home):
+    """An environment in which the only programs are those of `home`."""
+    return {"PATH": str(home / "bin"), "HOME": str(home), "TERM": "xterm", "LANG": "C.UTF-8", "REWEAVE_WORKERS": "2"}
+
+
+@pytest.fixture(scope="session")
+def home(tmp_path_factory, worker_id):
+    """Made once for all of pytest's processes."""
+    ours = tmp_path_factory.getbasetemp()
+    home = (ours if worker_id == "master" else ours.parent) / "wheel"
+    with open(home.with_suffix(".lock"), "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not (home / "bin/reweave").exists():
+            install(home)
+    return home
+
+
+def python(home, program, folder):
+    how = {"env": alone(home), "cwd": folder, "capture_output": True, "text": True, "timeout": PATIENCE_S}
+    done = subprocess.run([home / "bin/python", "-c", program], **how)
+    assert done.returncode == 0, done.stderr
+    return done
+
+
+def state_of(cluster, job):
+    return cluster.records("status", job)[0]["state"]
+
+
+def test_the_command_and_the_guides_examples(home, cluster, tmp_path):
+    assert subprocess.check_output(["reweave", "--version"], env=alone(home), text=True).startswith("reweave ")
+    done = python(home, "".join(blocks(GUIDE, "python")).replace("127.0.0.1:7420", cluster.address), tmp_path)
+    for expected in blocks(GUIDE, "output"):
+        assert expected.strip() in done.stdout
+    assert done.stderr.startswith("committed 2 rows") and len(done.stderr.splitlines()) == 1
+
+
+def test_results_errors_and_credentials(home, tmp_path):
+    with guarded_cluster(tmp_path / "cluster", workers=1) as cluster:
+        program = f"""if True:
+            import polars, pyarrow, pytest, reweave
+
+            many = reweave.sql("SELECT value, CAST(value % 7 AS VARCHAR) AS s FROM range(1000000) ORDER BY value")
+            assert polars.DataFrame(many)["value"].to_list() == list(range(1000000))
+            assert pyarrow.RecordBatchReader.from_stream(many).read_pandas()["s"].nunique() == 7
+            assert reweave.sql("SELECT 1 AS one WHERE false").column_names == ["one"]
+
+            with pytest.raises(reweave.Error, match="(?i)divide by zero") as failure:
+                reweave.sql("SELECT 1 / value FROM range(3)")
+            assert failure.value.exit_code == 1
+            with pytest.raises(reweave.Error, match="host:port"):
+                reweave.connect("nowhere").sql("SELECT 1")
+            with pytest.raises(reweave.Error, match="token"):
+                reweave.connect({cluster.address!r}).sql("SELECT 1")
+            assert reweave.connect({cluster.address!r}, token={TOKENS["bob"]!r}).sql("SELECT 1").num_rows == 1
+        """
+        python(home, program, tmp_path)
+        assert [job["user"] for job in cluster.records("jobs")] == ["bob"]
+
+
+@pytest.mark.parametrize("how", ["ctrl-c", "killed"])
+def test_a_terminal_shows_progress_and_the_job_ends_with_its_caller(home, cluster, how):
+    program = f"import reweave; reweave.connect({cluster.address!r}).sql({ENDLESS!r}, job_id={how!r})"
+    with pexpect.spawn(str(home / "bin/python"), ["-c", program], env=alone(home), timeout=PATIENCE_S) as terminal:
+        terminal.expect(r"stage 0 +\d+/\d+ tasks")
+        if how == "ctrl-c":
+            terminal.sendintr()
+            terminal.expect("(?s)was cancelled.*KeyboardInterrupt")
+        else:
+            terminal.kill(9)
+        wait_for(lambda: state_of(cluster, how) == "cancelled", "the job to be cancelled")
+
+
+def test_a_notebook_shows_progress_and_its_stop_button_cancels(home, cluster, tmp_path):
+    kernel = KernelManager(connection_file=str(tmp_path / "kernel.json"), transport="ipc", ip=str(tmp_path / "k"))
+    kernel._kernel_spec = KernelSpec(argv=[str(home / "bin/python"), "-m", "ipykernel", "-f", "{connection_file}"])
+    kernel.start_kernel(env=alone(home))
+    notebook = kernel.client()
+
+    def next_output(kind):
+        deadline = time.monotonic() + PATIENCE_S
+        while (message := notebook.get_iopub_msg(timeout=PATIENCE_S))["msg_type"] not in (kind, "error"):
+            assert time.monotonic() < deadline, f"no {kind}"
+        assert message["msg_type"] == kind, message["content"]
+        return message["content"]
+
+    try:
+        notebook.start_channels()
+        notebook.wait_for_ready(PATIENCE_S)
+        notebook.execute(f"import reweave; reweave.connect({cluster.address!r}).sql({ENDLESS!r}, job_id='notebook')")
+        assert "stage 0" in next_output("update_display_data")["data"]["text/plain"]
+        kernel.interrupt_kernel()
+        assert next_output("error")["ename"] == "KeyboardInterrupt"
+        assert state_of(cluster, "notebook") == "cancelled"
+    finally:
+        notebook.stop_channels()
+        kernel.shutdown_kernel(now=True)
