@@ -171,6 +171,8 @@ fn usage(message: impl std::fmt::Display) -> anyhow::Error {
 }
 
 fn start_logging(filter: &str, json: bool) {
+    // Delta's kernel logs each error that it also returns, even that a table which is about to be made does not exist.
+    let filter = format!("buoyant_kernel=off,{filter}");
     let logger = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter)).with_writer(std::io::stderr);
     match json {
         true => logger.json().flatten_event(true).init(),
