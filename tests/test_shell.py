@@ -109,3 +109,19 @@ def test_ctrl_c_cancels_the_query_and_keeps_the_session(cluster, tmp_path):
         terminal.type("\x03", "was cancelled")
         wait_for(lambda: not any(worker["running"] for worker in cluster.records("workers")), "the slots to be free")
         terminal.type("SELECT 6 * 7;\r", "| 42 ")
+
+
+def test_tab_completes_names_but_not_in_pasted_text(pets):
+    with Terminal(pets, "--workers", "1") as terminal:
+        terminal.type("CREATE VIEW animals AS SELECT * FROM 'pets.csv';\r", "\r\n")
+        terminal.type("SELECT count(*) + 40 FROM ani\t HAVING sum(animals.le\t) = 6;\r", "| 42 ", "succeeded")
+        terminal.type("\x1b[200~SELECT 7 AS le\t, 8 AS x;\x1b[201~\r", "| le | x |", "succeeded")
+
+
+def test_a_long_result_is_cut_short_only_as_a_table_on_a_terminal(cluster, tmp_path):
+    query = "SELECT value FROM range({}) ORDER BY value;\r"
+    with Terminal(tmp_path, "--coordinator", cluster.address) as terminal:
+        terminal.type(query.format(50_000), "| 99    |\r\n+-------+\r\nonly the first 100 rows are shown")
+        terminal.type(query.format(100), "| 99    |\r\n+-------+\r\njob ")
+        terminal.type(".format csv\r" + query.format(200), "\n199\r\n", "succeeded")
+    assert "| 199 " in cluster.command("sql", "-c", query.format(200)).stdout

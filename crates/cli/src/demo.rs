@@ -82,7 +82,7 @@ async fn show(scans: u64, cluster: &mut LocalCluster, client: &Client, interrupt
     }
     match &report.error {
         Some(error) => bail!("{error}"),
-        None => print_rows(client, &report, Format::Table).await,
+        None => print_rows(client, &report, Format::Table, None).await,
     }
 }
 

@@ -66,7 +66,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
         conclude(&status)?;
         tokio::select! {
-            printed = print_rows(client, &status, format) => printed,
+            printed = print_rows(client, &status, format, None) => printed,
             () = interrupts.next() => bail!("interrupted"),
         }
     };
@@ -190,18 +190,27 @@ pub fn conclude(status: &JobStatus) -> Result<()> {
     Ok(())
 }
 
-pub async fn print_rows(client: &Client, status: &JobStatus, format: Format) -> Result<()> {
+/// Stops after `most` rows, and says so if there were more.
+pub async fn print_rows(client: &Client, status: &JobStatus, format: Format, most: Option<usize>) -> Result<()> {
     let mut parts = stream::iter(0..status.row_parts).map(|part| client.rows(&status.id, part)).buffered(4);
-    let mut printer = None;
-    while let Some(part) = parts.try_next().await? {
+    let (mut printer, mut room, mut is_cut) = (None, most.unwrap_or(usize::MAX), false);
+    while !is_cut && let Some(part) = parts.try_next().await? {
         let reader = StreamReader::try_new(part.as_slice(), None).context("cannot read the rows")?;
         let printer = match &mut printer {
             Some(printer) => printer,
             none => none.insert(Printer::new(format, reader.schema()).context("cannot print the rows")?),
         };
         for batch in reader {
-            printer.print(batch?).context("cannot print the rows")?;
+            let batch = batch?;
+            let shown = batch.num_rows().min(room);
+            is_cut |= shown < batch.num_rows();
+            room -= shown;
+            printer.print(batch.slice(0, shown)).context("cannot print the rows")?;
         }
     }
-    printer.map_or(Ok(()), Printer::finish).context("cannot print the rows")
+    printer.map_or(Ok(()), Printer::finish).context("cannot print the rows")?;
+    if let (true, Some(most)) = (is_cut, most) {
+        say!("only the first {most} rows are shown: for all of them, use the format csv, or redirect the output");
+    }
+    Ok(())
 }

@@ -1,5 +1,5 @@
-// Shows the view that the address names, and keeps it fresh: "#" is the jobs, "#workers" the workers, and
-// "#job=ID" one job, with the zoom of its timeline in further parameters.
+// Shows the view that the address names, and keeps it fresh: "#" is the jobs, "#search=WORDS" some of them,
+// "#workers" the workers, and "#job=ID" one job, with the zoom of its timeline in further parameters.
 
 import { jobView } from "./job.js";
 import { badge, bytes, clock, duration, element, exact, fill, plural, table } from "./parts.js";
@@ -7,6 +7,7 @@ import { badge, bytes, clock, duration, element, exact, fill, plural, table } fr
 const REFRESH_MS = 1000;
 const main = document.querySelector("main");
 const problem = document.querySelector("#problem");
+const search = document.querySelector("#search");
 
 async function get(path) {
   // A fetch is refused if it inherits an address with a name and password in it.
@@ -18,7 +19,14 @@ async function get(path) {
   return response.json();
 }
 
-function showJobs(jobs) {
+/** Whether the job has every word that is searched for. */
+function matches(job) {
+  const text = [job.id, job.user, job.state, job.script, job.error, job.commit?.location].join("\n").toLowerCase();
+  return search.value.toLowerCase().split(/\s+/).every((word) => text.includes(word));
+}
+
+function showJobs(all) {
+  const jobs = all.filter(matches);
   const outcome = (job) => {
     if (job.commit) return `${plural(job.commit.rows, "row")} to ${job.commit.location}`;
     return job.waiting_for ? `waiting for ${job.waiting_for}` : (job.error ?? job.script);
@@ -33,8 +41,9 @@ function showJobs(jobs) {
     ["Workers lost", (job) => job.lost_workers.length || "", "number"],
     ["", (job) => outcome(job).slice(0, 300), "rest"],
   ];
-  const list = (title, jobs, none) =>
-    element("section", element("h2", title), jobs.length ? table(columns, jobs) : element("p.quiet", none));
+  const empty = (advice) => element("p.quiet", search.value ? `None of the ${all.length} newest jobs match.` : advice);
+  const list = (title, jobs, advice) =>
+    element("section", element("h2", title), jobs.length ? table(columns, jobs) : empty(advice));
   const [live, past] = [jobs.filter((job) => !job.ended_ms), jobs.filter((job) => job.ended_ms)];
   fill(
     main,
@@ -70,6 +79,7 @@ async function refresh() {
   const address = location.hash;
   const parameters = new URLSearchParams(address.slice(1));
   const job = parameters.get("job");
+  search.value = parameters.get("search") ?? "";
   if (shown.job !== job) {
     fill(main, element("p.quiet", "Loading…"));
     shown = { job, show: job && jobView(main) };
@@ -90,6 +100,12 @@ async function refresh() {
   if (!answer?.status?.ended_ms && !document.hidden) timer = setTimeout(refresh, REFRESH_MS);
 }
 
+search.addEventListener("input", () => {
+  // A whole search makes one entry of the browser's history, and not one for each letter.
+  const record = location.hash.startsWith("#search=") ? "replaceState" : "pushState";
+  history[record](null, "", `#${new URLSearchParams({ search: search.value })}`);
+  refresh();
+});
 addEventListener("hashchange", refresh);
 document.addEventListener("visibilitychange", refresh);
 refresh();

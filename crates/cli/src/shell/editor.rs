@@ -5,17 +5,24 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
-use liner::{BasicCompleter, Context, Emacs, KeyMap, Prompt};
-use termion::event::Key;
-use termion::input::{Keys, TermRead};
+use liner::{BasicCompleter, Buffer, Context, Emacs, KeyMap, Prompt};
+use termion::event::{Event, Key};
+use termion::input::{Events, TermRead};
 use termion::raw::IntoRawMode;
 
+use super::names::is_in_name;
+
 const PROMPT: &str = "reweave> ";
+/// In bracketed paste mode a terminal marks pasted text, whose tabs must not complete anything.
+const PASTE_MODE_ON: &str = "\x1b[?2004h";
+const PASTE_MODE_OFF: &str = "\x1b[?2004l";
+const PASTE_START: &[u8] = b"\x1b[200~";
 
 pub struct Editor {
     context: Context,
     /// It reads ahead, so it must last from one statement to the next.
-    keys: Keys<io::Stdin>,
+    keys: Events<io::Stdin>,
+    is_pasting: bool,
     /// One JSON string a line. The shell works without it.
     history: Option<PathBuf>,
 }
@@ -25,25 +32,53 @@ impl Editor {
         let history = std::env::home_dir().map(|home| home.join(".reweave_history"));
         let saved = history.iter().flat_map(std::fs::read_to_string).collect::<String>();
         let mut context = Context::new();
+        context.word_divider_fn = Box::new(words_of);
         for entry in saved.lines().flat_map(serde_json::from_str::<String>) {
             let _ = context.history.push(entry.into());
         }
-        Self { context, keys: io::stdin().keys(), history }
+        Self { context, keys: io::stdin().events(), is_pasting: false, history }
     }
 
     /// Enter starts another line until the text `is_whole`. Returns `None` at the end of the input.
-    pub fn read(&mut self, is_whole: impl Fn(&str) -> bool) -> io::Result<Option<String>> {
+    /// Tab completes one of the `names` that suit the text.
+    pub async fn read(
+        &mut self,
+        is_whole: impl Fn(&str) -> bool,
+        names: impl AsyncFnMut(&str) -> Vec<String>,
+    ) -> io::Result<Option<String>> {
+        write!(io::stdout(), "{PASTE_MODE_ON}")?;
+        let text = self.edit(is_whole, names).await;
+        write!(io::stdout(), "{PASTE_MODE_OFF}").and_then(|()| io::stdout().flush()).and(text)
+    }
+
+    async fn edit(
+        &mut self,
+        is_whole: impl Fn(&str) -> bool,
+        mut names: impl AsyncFnMut(&str) -> Vec<String>,
+    ) -> io::Result<Option<String>> {
         let terminal = io::stdout().into_raw_mode()?;
         let mut editor = liner::Editor::new(terminal, Prompt::from(PROMPT), None, &mut self.context)?;
         let (mut emacs, mut completer) = (Emacs::new(), BasicCompleter::new(Vec::<String>::new()));
         emacs.init(&mut editor);
         let mut is_searching = false;
         loop {
-            let Some(key) = self.keys.next().transpose()? else { return Ok(None) };
+            let key = match self.keys.next().transpose()? {
+                None => return Ok(None),
+                Some(Event::Key(key)) => key,
+                Some(other) => {
+                    self.is_pasting = matches!(other, Event::Unsupported(code) if code == PASTE_START);
+                    continue;
+                }
+            };
+            let before_cursor = editor.cursor().checked_sub(1).and_then(|at| editor.current_buffer().char_after(at));
             is_searching = key == Key::Ctrl('r') || is_searching && matches!(key, Key::Char(_) | Key::Backspace);
             let handled = match key {
                 Key::Char('\n') if !is_searching && !is_whole(&editor.current_buffer().to_string()) => {
                     editor.insert_after_cursor('\n').and_then(|()| editor.flush()).map(|()| false)
+                }
+                Key::Char('\t') if !self.is_pasting && before_cursor.is_some_and(is_in_name) => {
+                    let names = names(&editor.current_buffer().to_string()).await;
+                    emacs.handle_key(key, &mut editor, &mut BasicCompleter::new(names))
                 }
                 // Pasted text may be indented with tabs.
                 Key::Char('\t') => emacs.handle_key(Key::Char(' '), &mut editor, &mut completer),
@@ -70,4 +105,16 @@ impl Editor {
         let line = format!("{}\n", serde_json::to_string(text)?);
         OpenOptions::new().append(true).create(true).mode(0o600).open(path)?.write_all(line.as_bytes())
     }
+}
+
+/// Where each word starts and ends. Punctuation parts words, so that a name is completed after `sum(` or `t.` too.
+fn words_of(text: &Buffer) -> Vec<(usize, usize)> {
+    let mut words: Vec<(usize, usize)> = Vec::new();
+    for (at, _) in text.chars().enumerate().filter(|(_, letter)| is_in_name(**letter)) {
+        match words.last_mut() {
+            Some((_, end)) if *end == at => *end += 1,
+            _ => words.push((at, at + 1)),
+        }
+    }
+    words
 }

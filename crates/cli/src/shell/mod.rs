@@ -3,6 +3,7 @@
 //! The coordinator keeps no sessions. The shell remembers the CREATE statements, and sends them before each query.
 
 mod editor;
+mod names;
 
 use std::io::IsTerminal;
 use std::path::PathBuf;
@@ -29,9 +30,12 @@ End each statement with a semicolon.
   CREATE EXTERNAL TABLE, CREATE VIEW  remembered until you leave
   SHOW TABLES;  DESCRIBE name;  EXPLAIN SELECT ...;  COPY (...) TO '...' STORED AS DELTA;
   .format table|csv|json              how to print rows
+  Tab                                 complete the name of a table or a column
   Up, Down, Ctrl-R                    history
   Ctrl-C                              cancel the query, or clear the line
   Ctrl-D or .quit                     leave";
+/// How many rows of a table are printed on a terminal.
+const MOST_ROWS_SHOWN: usize = 100;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -58,7 +62,8 @@ pub async fn sql(arguments: Arguments) -> Result<()> {
         settings.warn_of_unused(&(texts.concat() + command));
     }
     let converse = async |client| {
-        let mut session = Session { client, settings, format, declarations: String::new() };
+        let mut session =
+            Session { client, settings, format, declarations: String::new(), known_names: Default::default() };
         for text in &texts {
             session.run_all(text).await?;
         }
@@ -85,6 +90,7 @@ struct Session {
     settings: Settings,
     format: Format,
     declarations: String,
+    known_names: names::Known,
 }
 
 impl Session {
@@ -92,7 +98,7 @@ impl Session {
         println!("Reweave {}. Type .help for help.", reweave_protocol::VERSION);
         let mut editor = editor::Editor::open();
         let is_whole = |text: &str| is_meta(text) || reweave_sql::split(text).1.is_empty();
-        while let Some(text) = editor.read(is_whole)? {
+        while let Some(text) = editor.read(is_whole, async |text| self.names(text).await).await? {
             let outcome = match text.trim().trim_end_matches(';').split_whitespace().collect::<Vec<_>>()[..] {
                 _ if !is_meta(&text) => self.run_all(&text).await,
                 [".quit" | ".exit" | "\\q" | "quit" | "exit"] => break,
@@ -129,13 +135,15 @@ impl Session {
             if status.state != JobState::Succeeded {
                 return conclude(&status);
             }
+            self.known_names.clear();
             self.declarations += &declared.text;
             self.declarations += if declared.text.ends_with(';') { "\n" } else { "\n;" };
             return Ok(());
         }
         let status = self.follow(&self.submission(statement), &mut interrupts).await?;
+        let is_watched = matches!(self.format, Format::Table) && std::io::stdout().is_terminal();
         tokio::select! {
-            printed = print_rows(&self.client, &status, self.format) => printed?,
+            printed = print_rows(&self.client, &status, self.format, is_watched.then_some(MOST_ROWS_SHOWN)) => printed?,
             () = interrupts.next() => bail!("interrupted"),
         }
         conclude(&status)
