@@ -117,6 +117,26 @@ def test_explain_draws_the_stages_and_runs_nothing(cluster, data, tmp_path):
     assert not (tmp_path / "out" / "_delta_log").exists()
 
 
+def test_explain_names_tables_keys_conditions_and_skipped_files(cluster, tmp_path):
+    rows = "SELECT value % 10 AS day, value AS id FROM range(1000)"
+    cluster.run(f"COPY ({rows}) TO '{tmp_path}/t' STORED AS DELTA PARTITIONED BY (day)")
+    script = f"""
+        CREATE EXTERNAL TABLE t STORED AS DELTA LOCATION '{tmp_path}/t';
+        SELECT a.day, rank() OVER (PARTITION BY a.day ORDER BY sum(b.id)) AS place
+        FROM t a JOIN t b ON a.id = b.id + 1 WHERE a.day = 3 AND b.day < 3 GROUP BY a.day ORDER BY place LIMIT 5"""
+    drawing = cluster.command("explain", "-", input=script).stdout
+    for expected in (
+        r"scan t \[day, id\]: reads 1 of 10 files \(.*\), skips 9",
+        r"reads 3 of 10 files \(.*\), skips 7",
+        r"filter t.day = Int64\(3\)",
+        r"inner join on .*a.id = .*b.id|inner join on .*b.id.* = a.id",
+        r"aggregate \[sum\(b.id\)\] by \[a.day\]",
+        r"window rank\(\) PARTITION BY \[a.day\]",
+        r"sort by place",
+    ):
+        assert re.search(expected, drawing), drawing
+
+
 @pytest.mark.parametrize("how", ["ctrl-c", "cancel"])
 def test_a_cancelled_job_commits_nothing_and_frees_its_slot(tmp_path, how):
     with Cluster(tmp_path, workers=1) as cluster:

@@ -4,13 +4,16 @@
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
+use datafusion::common::Result;
+use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use itertools::Itertools;
 use reweave_operators::{Report, Sink};
 use reweave_shuffle::{OutputStatistics, Point, Sample};
-use reweave_sql::Prepared;
+use reweave_sql::{Prepared, predicate_of, scanned_table};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Finished, Runner, Settings, Stage, drive};
+use crate::fragment::Fragment;
+use crate::{Error, Finished, Planner, Runner, Settings, Stage, drive};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExplainedStage {
@@ -27,23 +30,62 @@ pub async fn explain(prepared: &Prepared, settings: &Settings) -> Result<Vec<Exp
     Ok(runner.0.into_inner().expect("no one panicked").into_iter().map(|(_, stage)| stage).collect())
 }
 
+impl Planner<'_> {
+    /// Adds a line about the top operator of `plan`, which gave these rows.
+    pub(crate) fn describe(&self, plan: &LogicalPlan, mut rows: Fragment) -> Result<Fragment> {
+        if !self.runner.wants_details() {
+            return Ok(rows);
+        }
+        rows.details.push(match plan {
+            LogicalPlan::TableScan(scan) => self.describe_scan(scan)?,
+            LogicalPlan::Filter(filter) => format!("filter {}", filter.predicate),
+            LogicalPlan::Join(join) => {
+                let keys = join.on.iter().map(|(left, right)| format!("{left} = {right}"));
+                let conditions = keys.chain(join.filter.iter().map(Expr::to_string)).pad_using(1, |_| "true".into());
+                format!("{} join on {}", join.join_type.to_string().to_lowercase(), { conditions }.join(" AND "))
+            }
+            LogicalPlan::Aggregate(it) => {
+                format!("aggregate [{}] by [{}]", it.aggr_expr.iter().format(", "), it.group_expr.iter().format(", "))
+            }
+            LogicalPlan::Sort(sort) => format!("sort by {}", sort.expr.iter().format(", ")),
+            _ => return Ok(rows),
+        });
+        Ok(rows)
+    }
+
+    fn describe_scan(&self, scan: &TableScan) -> Result<String> {
+        let columns = scan.projected_schema.fields().iter().map(|field| field.name()).join(", ");
+        let line = format!("scan {} [{columns}]", scan.table_name);
+        let Some(table) = scanned_table(scan) else { return Ok(line) };
+        let files = table.files_matching(predicate_of(table, &scan.filters, self.state)?.as_ref());
+        let (read, all) = (files.len(), table.files.len() + table.skipped_files);
+        let size = bytesize::ByteSize(files.iter().map(|file| file.size).sum());
+        Ok(format!("{line}: reads {read} of {all} files ({size}), skips {}", all - read))
+    }
+}
+
 #[derive(Default)]
 struct Imagined(Mutex<Vec<(u128, ExplainedStage)>>);
 
 #[async_trait]
 impl Runner for Imagined {
+    fn wants_details(&self) -> bool {
+        true
+    }
+
     async fn run(&self, stage: Stage) -> Arc<Finished> {
         let mut stages = self.0.lock().expect("no one panicked");
         let fingerprint = stage.fingerprint();
         let id = stages.iter().position(|(known, _)| *known == fingerprint).unwrap_or(stages.len());
         if id == stages.len() {
             let reads = stage.tasks.iter().flat_map(|task| &task.reads);
+            let operators = stage.plan.branches.iter().map(|branch| branch.node.to_string()).unique().join(" | ");
             let explained = ExplainedStage {
                 stage: id as u32,
                 title: stage.title.clone(),
                 tasks: stage.tasks.len() as u32,
                 inputs: reads.map(|read| read.stage).unique().sorted().collect(),
-                operators: stage.plan.branches.iter().map(|branch| branch.node.to_string()).unique().join(" | "),
+                operators: [&operators].into_iter().chain(&stage.details).join("\n  "),
             };
             stages.push((fingerprint, explained));
         }

@@ -33,6 +33,8 @@ pub struct Fragment {
     /// Whether a later stage will read the same input again.
     pub is_preliminary: bool,
     pub steps: Vec<&'static str>,
+    /// See [`Stage::details`](crate::Stage).
+    pub details: Vec<String>,
     pub splits: Vec<Split>,
     pub bucket_bytes: Vec<u64>,
 }
@@ -168,6 +170,7 @@ impl Fragment {
         self.ordered = false;
         self.peak_bytes = self.peak_bytes.max(other.peak_bytes);
         self.held_bytes = self.held_bytes.max(other.held_bytes);
+        self.details.extend(other.details);
         self.splits.extend(other.splits);
         self.bucket_bytes.extend(other.bucket_bytes);
         Ok(other.steps.into_iter().fold(self, Self::step))

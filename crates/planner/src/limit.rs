@@ -57,7 +57,7 @@ impl Planner<'_> {
             && !self.repeated.contains(&plan.input)
             && let LogicalPlan::Sort(sort) = self.with_subquery_values(&plan.input).await?
         {
-            return self.lower_sort(&sort, skip as u64).await;
+            return self.describe(&plan.input, self.lower_sort(&sort, skip as u64).await?);
         }
         let mut rows = self.lower(&plan.input).await?;
         if let Some(fetch) = fetch {

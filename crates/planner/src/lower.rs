@@ -43,7 +43,7 @@ impl Planner<'_> {
             let below = inputs.map(|input| sinking.iter().filter_map(|sieve| sieve.below(plan, input)).collect());
 
             let rows = self.lower_operator(&self.with_subquery_values(plan).await?, &below.collect_vec()).await?;
-            let rows = Fragment { last_operator: self.costs.position_of(plan), ..rows };
+            let rows = Fragment { last_operator: self.costs.position_of(plan), ..self.describe(plan, rows)? };
             if is_shared { self.share(rows).await?.0 } else { rows }.sifted(staying)
         }
         .boxed()

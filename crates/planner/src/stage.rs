@@ -20,11 +20,19 @@ pub trait Runner: Send + Sync {
 
     /// Tells of the job's operators, before its first stage.
     fn announce(&self, _costs: &CostModel) {}
+
+    /// Whether stages should come with their [`Stage::details`].
+    fn wants_details(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stage {
     pub title: String,
+    /// For EXPLAIN, a line for each logical operator that it completes, with the script's own names.
+    #[serde(skip)]
+    pub details: Vec<String>,
     pub plan: StagePlan,
     pub tasks: Vec<Task>,
     pub splits: Vec<Split>,
@@ -112,8 +120,17 @@ impl Planner<'_> {
         let plan = StagePlan { branches, seed: self.settings.seed, memory: self.slot_memory };
         let Fragment { mut splits, bucket_bytes, bytes: expected_bytes, last_operator, is_preliminary, .. } = fragment;
         splits.sort_by_key(|split| std::cmp::Reverse(split.rows));
-        let mut stage =
-            Stage { title, plan, tasks, splits, bucket_bytes, expected_bytes, last_operator, is_preliminary };
+        let mut stage = Stage {
+            title,
+            details: fragment.details,
+            plan,
+            tasks,
+            splits,
+            bucket_bytes,
+            expected_bytes,
+            last_operator,
+            is_preliminary,
+        };
         // Different stages must draw different random numbers.
         stage.plan.seed = stage.fingerprint() as u64;
         Ok(self.runner.run(stage).await)

@@ -70,6 +70,9 @@ impl Planner<'_> {
             split.frame_bytes = widest.filter(|&bytes| bytes > task_bytes);
         }
         let mut rows = evaluating(&window, &pieces, &carries, &results)?.step("window");
+        if self.runner.wants_details() {
+            rows.details.extend(plan.schema.fields()[width..].iter().map(|call| format!("window {}", call.name())));
+        }
         rows.bytes += pieces.exchange.rows * width_of(&results);
         Ok(rows.select(&(0..width).chain(computed..computed + results.len()).collect_vec()))
     }

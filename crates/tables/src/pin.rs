@@ -89,6 +89,7 @@ async fn survey(listing: &Listing, mut options: TextOptions, location: &Url, sto
         },
         schema,
         files,
+        skipped_files: 0,
         column_shares,
         grain: survey.grain,
         delta_version: None,

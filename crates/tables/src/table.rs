@@ -70,6 +70,9 @@ pub struct Table {
     /// They are dropped once [`Table::narrow`] has used them, so that the job log need not hold them.
     #[serde(skip)]
     pub(crate) statistics: FileStatistics,
+    /// How many files [`Table::narrow`] left out. Only EXPLAIN needs it, so the job log does not hold it.
+    #[serde(skip)]
+    pub skipped_files: usize,
     /// Where the inferred columns are probably not what the user expects.
     pub notices: Vec<String>,
 }

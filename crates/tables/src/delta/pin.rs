@@ -92,6 +92,7 @@ pub(crate) async fn pin(
         grain: 0,
         delta_version: Some(PinnedVersion { location: location.clone(), table_id, number }),
         statistics,
+        skipped_files: 0,
         notices: Vec::new(),
     })
 }

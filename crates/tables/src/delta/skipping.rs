@@ -49,6 +49,7 @@ impl Table {
         Ok(Table {
             schema: self.schema.clone(),
             layout: self.layout.clone(),
+            skipped_files: self.files.len() - files.len(),
             files,
             column_shares: survey.shares_of(self.schema.fields().iter().map(AsRef::as_ref)),
             grain: survey.grain,
