@@ -20,3 +20,12 @@ fails, Python has died, and the program cancels its job.
 every dependency. But it moves `target/release/reweave` while it works, under the other tests. So
 [the test](../tests/test_wheel.py) gives maturin a `cargo` that answers the one build command with a copy of the program
 already built. Packaging, installing and all that follows are real.
+
+**Measured** at 14c3bf1, on a busy machine of 32 cores. After `cargo build --release --workspace`, `maturin build
+--release` compiled nothing and took 12 s. The wheel is 78 MB, and installing it with PyArrow took 5 s. A local `SELECT 42`
+takes 0.1 s with four workers and 0.3 s with 32, which is what starting them anew costs.
+
+The program is 247 MB, or 194 MB stripped. No feature of a dependency has been dropped, and by the symbols' sizes that
+would gain little: DataFusion's bzip2, xz and BLAKE code is 0.2 MB, and the second TLS library that Delta's kernel brings
+is 1.4 MB. Code for `sqlparser`'s types is 35 MB and for Arrow's arrays 11 MB. That is probably generic code compiled
+many times over, so link-time optimization is the thing to try.
