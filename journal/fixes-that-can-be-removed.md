@@ -24,7 +24,8 @@ answer that another engine gives too.
 
 We looked at more, and kept them because dropping them leaves a silent surprise in everyday SQL: casts that round,
 quotients and averages of decimals, exact `price * 0.07`, `score = 0.1` of a `FLOAT`, `'12.0'` as an integer, and the letters
-of `strftime`. So this removed about 150 lines, not the better part of 2,000.
+of `strftime`. So the product hardly shrank. The commits that moved the fixes and dropped these corners removed 25
+lines of code on balance, since a file for each bug has its own imports, and the table of rules is new.
 
 **JSON.** We meant to use `datafusion-functions-json`. Version 0.55.6 needs `jiter` 0.17, the JSON reader needs 0.21, and
 Cargo refuses both in one build, because each names another `pyo3` as an optional dependency. Two functions on our own

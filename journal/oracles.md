@@ -41,7 +41,31 @@ these cases. `* REPLACE` they cannot find: the interpreter starts from the same 
 
 ## On fresh seeds
 
-A run of 200,000 cases is under way.
+Half of these cases are of the first oracle, four tenths of the second and a tenth of the third. A case is two to four
+queries. The code had [our own decorrelation](decorrelating-subqueries.md) by then.
+
+| Code | Seeds from | Cases | Agreed, with rows | With none | Refused | No reference | **Wrong** | **Failed** |
+|---|---|---|---|---|---|---|---|---|
+| 7e6f2bc | 1,000,000 | 100,000 | 71,580 | 25,324 | 2,455 | 635 | **4** | **2** |
+| 1f801cf | 2,000,000 | 66,900 | 47,829 | 17,031 | 1,536 | 504 | 0 | 0 |
+| ecfaeb3 | 4,000,000 | 60,000 | 43,036 | 15,991 | 553 | 420 | 0 | 0 |
+
+"Refused" is an error that the query deserves or that the guide lists. A case has no reference if the other side fails,
+mostly because a subquery gives several rows. The grammar gained `min` and `max` of structs after the first run, so its
+seeds give other queries now. All findings came from the first oracle. With those of some 25,000 trial cases before:
+
+| Finding | Whose | Now |
+|---|---|---|
+| `JOIN u ON 3 = u.y WHERE u.y = 3` has no rows. It had none at f2a942f either | DataFusion takes `3 = y` and `y = 3` for a contradiction | `fixes/reversed_comparisons.rs` |
+| `HAVING max(k) > 2` means the alias `k`, over a subquery without a name | DataFusion's SQL planner. The grammar met it as an error on both sides | `fixes/unnamed_subqueries.rs` |
+| `coalesce((SELECT {...} FROM nothing), x)` is NULL | Our fix for empty subqueries missed a column that becomes a constant later | `fixes/empty_scalar_subqueries.rs` |
+| `first_value(x ORDER BY a_struct)` places an inner NULL by how rows meet (two of the four) | DataFusion's accumulators | `fixes/nested_sort_keys.rs` |
+| A filter over a correlated `UNION` goes to another table's column | Our decorrelation | Mended |
+| "Schema contains qualified field name" for fields of structs (both failures) | DataFusion's two rules that move fields towards scans | Switched off |
+| A mark column loses its table's name; a `LATERAL` inside a subquery is taken for a correlation | Our decorrelation | Mended |
+
+The second and third oracles found nothing in 113,400 cases. As a check on the interpreter, and on the SQL planner that it
+shares, we also gave 3,816 of the grammar's queries to DuckDB, once. It refused 134 and we 16, and the rest agreed.
 
 ## What they cannot see
 

@@ -11,8 +11,8 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
-/// A scalar function whose arguments are not coerced. Unless it is named as a call, it gives NULL only where an argument
-/// is NULL.
+/// A scalar function whose arguments are not coerced. Unless it is named as a call, it gives NULL only where an
+/// argument is NULL.
 #[derive(Clone, Copy, Debug)]
 pub struct Simple {
     pub(crate) name: &'static str,

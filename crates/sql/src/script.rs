@@ -169,8 +169,8 @@ fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
     statements.pop_front().map_or_else(refuse, Ok)
 }
 
-/// Drops the hint of `WITH name AS [NOT] MATERIALIZED (...)`, which the parser does not know. It cannot change an answer,
-/// and the planner decides by itself what to compute only once.
+/// Drops the hint of `WITH name AS [NOT] MATERIALIZED (...)`, which the parser does not know. It cannot change an
+/// answer, and the planner decides by itself what to compute only once.
 fn without_materialized(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
     let mut kept: Vec<TokenWithSpan> = Vec::new();
     for token in tokens {

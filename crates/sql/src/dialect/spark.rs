@@ -1,5 +1,5 @@
-//! Help for those who know Spark's SQL. It is not a second dialect: an error gives our spelling, and a notice says where
-//! the same words mean something else. `docs/if-you-know-spark.md` lists the differences.
+//! Help for those who know Spark's SQL. It is not a second dialect: an error gives our spelling, and a notice says
+//! where the same words mean something else. `docs/if-you-know-spark.md` lists the differences.
 
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, plan_err};

@@ -1,4 +1,5 @@
-//! Accepts the common spellings of things that DataFusion knows only under another, such as `FETCH FIRST` and `year(d)`.
+//! Accepts the common spellings of things that DataFusion knows only under another, such as `FETCH FIRST` and
+//! `year(d)`.
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments, Ident,

@@ -25,11 +25,14 @@ pub fn make_nullable(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Trans
 
 /// Frees the subqueries that are still known to be nullable, so that the stage planner can see their values.
 pub fn unwrap(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    rewrite_expressions(node, |part, schema| match &part {
-        Expr::ScalarFunction(call) if matches!(&call.args[..], [it @ Expr::ScalarSubquery(_)] if it.nullable(schema)?) => {
-            Ok(Nullable.remove(part))
+    rewrite_expressions(node, |part, schema| {
+        if let Expr::ScalarFunction(call) = &part
+            && let [subquery @ Expr::ScalarSubquery(_)] = &call.args[..]
+            && subquery.nullable(schema)?
+        {
+            return Ok(Nullable.remove(part));
         }
-        _ => Ok(Transformed::no(part)),
+        Ok(Transformed::no(part))
     })
 }
 

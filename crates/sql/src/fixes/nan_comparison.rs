@@ -15,7 +15,8 @@ use reweave_functions::numbers::CANONICAL_FLOAT;
 
 use crate::plans::{columns_of, compared_parts, fresh_column, project_as, rewrite_expressions};
 
-/// Constants are made canonical before the optimizer runs, since it compares them: it would drop `x > -0.0` beside `x >= 0`.
+/// Constants are made canonical before the optimizer runs, since it compares them: it would drop `x > -0.0` beside `x
+/// >= 0`.
 pub fn make_constants_canonical(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let varies =
         |part: &Expr| Ok(matches!(part, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)));
