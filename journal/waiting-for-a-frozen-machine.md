@@ -6,11 +6,26 @@ has its tasks run twice". Waiting always (`--wait-out-silence`) costs every real
 
 **The choice: wait for as long as waiting is free.** A silent worker's work is left alone, for up to 25 s, while
 
-- every job that it has a part in has a backlog, for each slot, of three times what the redoing and one more task take
-  (reruns wait for a slot, their outputs are fetched, and then their readers run), and
+- every job that it has a part in has a backlog, for each slot, of twice what the redoing and one more task take, and
 - fewer than one worker in twenty has nothing that it can compute.
 
-The second condition is what makes this safe without a model of the shuffle. Where readers have prefetched the silent
-worker's outputs, they go on. Where they have not, they starve at once, and the redoing begins after 3 s as before.
+The second condition makes this safe without a model of the shuffle. Where readers have prefetched the silent worker's
+outputs, they go on. Where they have not, they starve at once, and the redoing begins after 3 s as before.
 
 A stage that has no readers yet needed no change: a silent worker's tasks there were always redone only in spare slots.
+That covers the scan, which is most of the gain.
+
+**How much backlog.** These are the simulator's figures on 3adf5e1, from `simulate freezes` and `simulate sweep`, at 20
+even moments of the job (40 for a loss on Long). A freeze lasts 20 s.
+
+| Backlog, in times the redoing | Real size: freezes that rerun nothing | A real loss costs, mean and worst | Long: freezes | A real loss |
+|---|---|---|---|---|
+| 4 | 12 of 20 | 0.8 s, 4.2 s | 9 of 20 | 2.2 s, 8.3 s |
+| **2** | **15 of 20** | 0.8 s, 3.3 s | 9 of 20 | 2.2 s, 8.3 s |
+
+So a freeze reruns nothing over about three quarters of the real job: all of the scan but its last 25 s, and the first
+half of the join and of the window. Long's stages after the scan are too short to wait in.
+
+**Wrong guess: that a wide margin is free.** The estimate of the redoing already takes the worker's dearest output with
+its whole lineage, 15 to 20 s in the real join. Four times that was more than the join ever had left for 20 s on end,
+so the rule never applied.

@@ -23,7 +23,7 @@ pub(crate) const QUIET_MS: Millis = 3_000;
 const SELF_DOUBT_MS: Millis = 10_000;
 /// A silent worker's work is redone once the others' backlog is less than this many times what the redoing takes. The
 /// reruns wait for slots, their outputs must be fetched, and then their readers must run.
-const BACKLOG_FACTOR: u64 = 4;
+const BACKLOG_FACTOR: u64 = 2;
 /// It is also redone once one of this many workers has nothing that it can compute.
 const STARVED_ONE_IN: usize = 20;
 
