@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::hash::{DefaultHasher, Hasher};
-use std::io::{self, BufWriter, Seek, Write};
+use std::io::{self, Seek, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -225,6 +225,10 @@ impl Staging {
     fn write_extents(&self, new_place: Option<Place>) -> io::Result<()> {
         if let Some(place) = new_place {
             let file = File::options().read(true).write(true).create_new(true).open(&place.path)?;
+            if self.is_prefetch && std::env::var_os("REWEAVE_DIRECT").is_some() {
+                // A file system that refuses this goes through the page cache.
+                let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
+            }
             self.state.lock().scratch = Some(Arc::new(Scratch { file, _place: place }));
         }
         let (scratch, spilled): (_, Vec<_>) = {
@@ -233,8 +237,8 @@ impl Staging {
             (state.scratch.clone(), filled.map(|(&key, bucket)| (key, bucket.in_memory.clone())).collect())
         };
         let scratch = scratch.expect("the first spill creates the file");
-        let mut file = BufWriter::with_capacity(WRITE_BYTES, &scratch.file);
-        let (mut extents, mut start) = (Vec::new(), file.stream_position()?);
+        let mut file = PageWriter { file: &scratch.file, buffer: Pages::new(WRITE_BYTES), filled: 0 };
+        let (mut extents, mut start) = (Vec::new(), (&scratch.file).stream_position()?);
         for (_, entries) in &spilled {
             let numbers = entries.iter().flat_map(|(transfer, blocks)| [*transfer, blocks.len() as u32]);
             let index: Vec<u8> = numbers.flat_map(u32::to_le_bytes).collect();
@@ -396,9 +400,10 @@ impl Scratch {
     }
 
     fn read(&self, start: u64, length: usize) -> io::Result<Bytes> {
-        let mut bytes = vec![0; length];
-        self.file.read_exact_at(&mut bytes, start)?;
-        Ok(bytes.into())
+        let skipped = start as usize % PAGE_BYTES;
+        let mut pages = Pages::new((skipped + length).next_multiple_of(PAGE_BYTES));
+        self.file.read_exact_at(pages.as_mut(), start - skipped as u64)?;
+        Ok(Bytes::from(pages.bytes).slice(pages.span.start + skipped..).slice(..length))
     }
 }
 
@@ -406,4 +411,47 @@ impl Scratch {
 fn verified(blocks: Bytes) -> io::Result<Bytes> {
     verify(&blocks).map_err(io::Error::other)?;
     Ok(blocks)
+}
+
+const PAGE_BYTES: usize = 4096;
+
+/// Whole pages of memory, which a read or a write that goes round the page cache needs.
+struct Pages {
+    bytes: Vec<u8>,
+    span: Range<usize>,
+}
+
+impl Pages {
+    fn new(length: usize) -> Self {
+        let bytes = vec![0; length + PAGE_BYTES];
+        let start = bytes.as_ptr().align_offset(PAGE_BYTES);
+        Self { bytes, span: start..start + length }
+    }
+
+    fn as_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes[self.span.clone()]
+    }
+}
+
+/// Buffers writes into whole pages. A flush fills the last one up.
+struct PageWriter<'a> {
+    file: &'a File,
+    buffer: Pages,
+    filled: usize,
+}
+
+impl Write for PageWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.filled == self.buffer.span.len() {
+            self.flush()?;
+        }
+        let taken = (&mut self.buffer.as_mut()[self.filled..]).write(bytes)?;
+        self.filled += taken;
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let length = std::mem::take(&mut self.filled).next_multiple_of(PAGE_BYTES);
+        self.file.write_all(&self.buffer.as_mut()[..length])
+    }
 }
