@@ -32,6 +32,12 @@ them start together. The planner therefore gives one size to all of a scan's tas
 ones, of one file each, still go first, and small ones last. Tables in folders keep their order, and so does the planner's
 sample, which must be evenly spaced in the original order.
 
+**The final order has not been measured on a quiet machine, and may miss the aim of 1.25.** At a load of 90 to 110 it gave
+1.35, 1.46 and 1.34, and 1.58, 1.52 and 1.43 at 512 MiB. Run at a higher priority than that load, it gave 1.30, 1.25 and 1.33.
+Load explains much: the order of files, which gave 1.20 above, gave 1.52 and 1.38 at a load of over 100, beside 1.56 and 1.42
+for this one. In the runs at a higher priority the scan took 24.1 to 24.7 s, the parcels ended up to 1 s after it, and the join
+took 1 to 2 s.
+
 **What is left.** At 512 MiB a task is only 12 MiB ahead, so it has one or two files open, and by chance some store is
 asked for nothing.
 
