@@ -1,6 +1,6 @@
 use reweave_scheduler::*;
 
-use crate::workload::{Stage, Work, local, nightly, real_size};
+use crate::workload::{Stage, Work, local, long, nightly, real_size};
 use crate::*;
 
 fn starts(outcome: &Outcome, reason: Reason) -> u64 {
@@ -82,6 +82,35 @@ fn thirty_losses_an_hour_add_at_most_a_tenth_at_the_real_size() {
     assert!((1..=losses * 600).contains(&stormy.source_reports), "{stormy:?}");
     assert!(starts(&stormy, Reason::Interrupted) <= losses, "{stormy:?}");
     assert_eq!(starts(&stormy, Reason::Failed) + starts(&stormy, Reason::InputChanged), 0);
+}
+
+/// The plan is the one that the planner makes for 40 TB. The losses are silent, and fall at random times.
+#[test]
+fn at_the_real_size_30_losses_an_hour_add_at_most_3_percent_and_120_at_most_10() {
+    const SEEDS: u64 = 4;
+    let setup = real_size(36_000);
+    let calm_ms = run(&setup).unwrap().wall_ms[&0];
+    let limits = [(30, 3), (120, 10)];
+    let check = |seed: u64| {
+        let (each_hour, percent) = limits[(seed / SEEDS) as usize];
+        // The losses go on for as long as the job may.
+        let limit_ms = calm_ms * (100 + percent) / 100;
+        let losses = (each_hour * limit_ms).div_ceil(3_600_000) as usize;
+        let wall_ms = run(&setup.clone().with_losses(seed, losses, 0..limit_ms, Fault::Vanish)).unwrap().wall_ms[&0];
+        println!("seed {seed}: {wall_ms} ms with {losses} losses, against {calm_ms}");
+        wall_ms <= limit_ms
+    };
+    assert!(seeds::in_parallel(0..2 * SEEDS, check).into_iter().all(|is_met| is_met));
+}
+
+#[test]
+fn on_long_a_freeze_of_20_s_in_the_first_half_of_the_scan_reruns_nothing() {
+    let calm = run(&long()).unwrap();
+    let scan_ms = calm.stage_ends.iter().find(|end| end.stage == 0).unwrap().time;
+    let starts_with_freeze = |seed| {
+        run(&Setup { seed, faults: vec![(scan_ms * seed / 8, Fault::Freeze(20_000))], ..long() }).unwrap().starts
+    };
+    assert_eq!(seeds::in_parallel(1..5, starts_with_freeze), vec![calm.starts; 4]);
 }
 
 /// The oracle adds that nothing is redone but what the lost worker had.
