@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Plants bugs in a copy of the scheduler, one at a time, and fails unless the simulator's seeds catch each."""
+"""Plants bugs in a copy of the scheduler, one at a time, and fails unless the simulator's seeds catch each.
+
+`plant-bugs.py I N` plants only every Nth bug, from the Ith, so that N of them can run side by side.
+"""
 
 import collections
 import pathlib
@@ -10,7 +13,8 @@ import sys
 import tempfile
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
-SEEDS = "10000"
+# Those that the tests run: plain ones, those with a sick worker, and those in which workers prefetch.
+SEEDS = [range(10_000), range(1_000_000, 1_003_000), range(1_000_000_000, 1_000_010_000)]
 
 # What goes wrong, the file, the right code, and the wrong code.
 BUGS = [
@@ -30,14 +34,22 @@ BUGS = [
     ("a reconnected worker is not sent locations again", "health.rs", "self.unsubscribe(id);", ""),
     ("a successor does not wait for workers", "health.rs", "Worker { liveness, ..", "Worker { reach: Reach::Doubtful, liveness, .."),
     ("speculation ignores input size", "graph.rs", "self.mean_ms().max(self.ms_for(input_bytes))", "self.mean_ms()"),
+    ("a home is not told where outputs are", "homes.rs", "self.subscribe_to_stage(home, job, *stage);", ""),
+    ("a home keeps a version that was replaced", "attempts.rs", "self.release_home(worker);", ""),
+    ("a worker that only prefetched is not told that the job ended", "homes.rs", "self.job_mut(job).workers.insert(home);", ""),
+    ("tasks wait for a home that has gone", "homes.rs", "orphans.into_iter().for_each(|task| self.set_home(task, None));", ""),
+    ("nothing is stolen from a home that gets no work", "homes.rs", "_ => Millis::MAX,\n        };", "_ => 0,\n        };"),
 ]
 
 
 def check(folder):
     """Returns how many seeds broke each promise."""
     subprocess.run(["cargo", "build", "--release", "--quiet", "--bin", "simulate"], cwd=folder, check=True, capture_output=True)
-    report = subprocess.run([folder / "target/release/simulate", "seeds", "0", SEEDS], capture_output=True, text=True).stdout
-    assert f"of {SEEDS} seeds" in report, "the simulator did not finish"
+    report = ""
+    for seeds in SEEDS:
+        command = [folder / "target/release/simulate", "seeds", str(seeds.start), str(seeds.stop)]
+        report += subprocess.run(command, capture_output=True, text=True).stdout
+        assert report.endswith(f"of {len(seeds)} seeds broke a promise\n"), "the simulator did not finish"
     return collections.Counter(re.findall(r"^seed \d+: ([^:(\n]+)", report, re.MULTILINE))
 
 
@@ -50,9 +62,9 @@ def main():
             shutil.copytree(ROOT / "crates" / crate, folder / "crates" / crate)
         assert not check(folder), "the scheduler breaks a promise as it is"
 
-        print(f"| Bug | Seeds of {SEEDS} that catch it |\n|---|---|")
+        print(f"| Bug | Seeds of {sum(map(len, SEEDS)):,} that catch it |\n|---|---|")
         missed = 0
-        for bug, file, right, wrong in BUGS:
+        for bug, file, right, wrong in BUGS[int(sys.argv[1]) :: int(sys.argv[2])] if sys.argv[1:] else BUGS:
             path = folder / "crates/scheduler/src" / file
             source = path.read_text()
             assert source.count(right) == 1, f"{file} has changed, so there is no place for: {bug}"

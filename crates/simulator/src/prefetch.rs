@@ -44,7 +44,8 @@ impl World<'_> {
                 let segment_bytes = self.setup.bytes_read(job, &input) / input.producers.len().max(1) as u64;
                 let mut wants = self.wants(id, job, &input);
                 let unlocated = wants.extract_if(.., |want| is_early && want.source.is_none()).next();
-                let size = (REQUEST_BYTES / segment_bytes.max(1)) as usize;
+                // Only homes with the same size of batch share the work of simulating them, so it is rounded.
+                let size = (REQUEST_BYTES * 3 / 4 / segment_bytes.max(1)).next_power_of_two() as usize;
                 let batches = unlocated.map(|it| self.tables.batches(&it, input.producers.end as usize, size));
                 // Readers begin with different sources, and all the inputs of one order share their requests.
                 let first = id as usize % wants.len().max(1);
