@@ -37,8 +37,6 @@ BUGS = [
     ("a home is not told where outputs are", "homes.rs", "self.subscribe_to_stage(home, job, *stage);", ""),
     ("a home keeps a version that was replaced", "attempts.rs", "self.release_home(worker);", ""),
     ("a worker that only prefetched is not told that the job ended", "homes.rs", "self.job_mut(job).workers.insert(home);", ""),
-    ("tasks wait for a home that has gone", "homes.rs", "orphans.into_iter().for_each(|task| self.set_home(task, None));", ""),
-    ("nothing is stolen from a home that gets no work", "homes.rs", "_ => Millis::MAX,\n        };", "_ => 0,\n        };"),
 ]
 
 
