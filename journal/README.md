@@ -24,6 +24,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 
 - [The shuffle transport](shuffle-transport.md)
 - [Waiting for a source](waiting-for-a-source.md)
+- [The ends of stages, and what a loss waits for](the-ends-of-stages.md)
 - [Going round a sick worker](going-round-a-sick-worker.md)
 - [Waiting for a frozen machine](waiting-for-a-frozen-machine.md)
 - [The coordinator at 400,000 tasks](coordinator-at-the-real-size.md)

@@ -22,25 +22,29 @@ second run looked unprovoked; the oracle now excuses exactly the tasks that real
 tasks once storage had erred. In one seed a lone worker, ten times too slow, was still making progress at the deadline
 of an hour; a seed with a slow worker now has an hour plus ten times its work.
 
-**Planted bugs.** `crates/simulator/plant-bugs.py` plants each in a copy of the scheduler. At e3973e1:
+**Planted bugs.** `crates/simulator/plant-bugs.py` plants each in a copy of the scheduler. Just after 0c7e3fb:
 
-| Bug | Seeds of 10000 that catch it |
+| Bug | Seeds of 23,000 that catch it |
 |---|---|
-| readers of a replaced version are kept | 369 (exact) |
-| only direct readers of a replaced version are redone | 87 (exact) |
-| a reader's proof of its input is not checked | 313 (exact), 10 (precise) |
-| every lost output is redone | 1383 (precise) |
-| a reader that leaves is counted as staying | 990 (precise) |
-| a started rerun is stopped when its last reader ends | 8 (precise) |
-| a stalled worker is treated as a silent one | 2786 (precise) |
-| the coordinator blames workers for its own pause | 162 (no false deaths), 4 (precise) |
-| waiting readers keep their worker's room | 197 (it ends) |
-| waiting readers pile up on a worker | 442 (memory) |
-| partial partitions are ignored | 425 (it ends) |
-| a draining worker leaves too early | 497 (drain) |
-| a reconnected worker is not sent locations again | 664 (protocol), 91 (it ends) |
-| a successor does not wait for workers | 613 (precise) |
-| speculation ignores input size | 3459 (precise) |
+| readers of a replaced version are kept | 826 (exact) |
+| only direct readers of a replaced version are redone | 218 (exact) |
+| a reader's proof of its input is not checked | 743 (exact), 16 (precise) |
+| every lost output is redone | 2989 (precise) |
+| a reader that leaves is counted as staying | 2153 (precise) |
+| a started rerun is stopped when its last reader ends | 23 (precise) |
+| a stalled worker is treated as a silent one | 5509 (precise) |
+| the coordinator blames workers for its own pause | 344 (no false deaths), 7 (no false alarms), 4 (precise) |
+| waiting readers keep their worker's room | 431 (it ends) |
+| waiting readers pile up on a worker | 982 (memory) |
+| partial partitions are ignored | 1095 (it ends) |
+| a stall is charged as slowness is | 593 (no false alarms), 1 (precise) |
+| a draining worker leaves too early | 1019 (drain) |
+| a reconnected worker is not sent locations again | 1499 (protocol), 393 (it ends) |
+| a successor does not wait for workers | 1169 (precise) |
+| speculation ignores input size | 8039 (precise) |
+| a home is not told where outputs are | 6483 (protocol) |
+| a home keeps a version that was replaced | 7 (only a job's own fault fails it) |
+| a worker that only prefetched is not told that the job ended | 962 (tidy) |
 
 The third was missed at first. With ordered connections no fault made a reader fetch the wrong version, so the proof
 was never needed. The simulator now has a fault that does. The sixth was a real bug, which the audit found and the
@@ -51,19 +55,58 @@ stopped its only sound attempt.
 keeping one that a later loss has blocked. Lifting only the second passed all 10,000 seeds, and every transcript. The
 transcript "A second loss blocks no more than three readers for each slot either" now fails without it.
 
-**Task costs** are from the events of one real run of the nightly job: 100 million scans, 16 workers, no broadcast.
+Two more bugs in homes broke no promise, because each mechanism covers for the other: leaving a lost home's tasks with
+it, and stealing nothing from a home that gets no work. They are not in the script.
 
-| Stage | Tasks | CPU for each scan | Bytes written for each scan |
+**Task costs** are from the events of the nightly job on 30 one-core machines and 3.2 billion scans, at 3b6f7b2. They
+include each stage's share of the machine's CPU outside the tasks, such as the scan's download.
+
+| Stage | Tasks at 3.2 TB, and at 40 TB | CPU for each scan | Bytes written for each scan |
 |---|---|---|---|
-| Parse the scans | 89 | 570 ns | 9.0 |
-| Join | 66 | 223 ns | 10.1 |
-| Summarize the pieces of hot hubs | 33 | 74 ns | 0 |
-| Rank, and group in part | 67 | 343 ns | 0.66 |
-| Merge the groups | 64 | 20 ns | 0.47 |
-| The other five | 63 | 10 ns | 0.16 |
+| Download and parse the scans | 3,000; 36,000 | 460 ns | 11.7 |
+| Join | 2,400; 32,000 | 125 ns | 10.3 |
+| Summarize the pieces of hot hubs | 2,400; 32,000 | 19 ns | 0 |
+| Rank, and group in part | 2,400; 32,000 | 107 ns | 0.75 |
+| Merge the groups | 800; 2,700 | 8 ns | 0.09 |
 
-The 100 MB/s of a worker's network is the workload's figure, and the spread of task times is a guess. Disk reads are not
-modelled. This table serves the real size, where there is no run to replay.
+A shuffled byte costs a core 8 ns and a request 0.4 ms, both ends together. The reader is charged for both, and its
+transfers take 72% of its core while they last. Disks are not modelled, nor are the stores, nor keys that cost more
+than their bytes.
+
+| Calm run | Measured | Simulated | Bytes sent for each one written: measured, simulated |
+|---|---|---|---|
+| 30 machines, homes of equal size (the run that gave the costs) | 121.3 s | 123.4 s | 1.17, 1.17 |
+| 30 machines, bundles only | 118.2 s | 127.7 s | 1.03, 1.08 |
+| Long, predicted before it ran, with the cores of those 30 machines | 200.7 s | 134.3 s | 1.19, 1.11 |
+| Long, with the speeds of its own cores | 200.7 s | 194.9 s | 1.19, 1.11 |
+
+So the blind prediction was **33% short**. Long's machines took 1.55 times as long for the same work, in computing and
+in moving bytes alike, and no model of the scheduler can know that. The last row takes that one factor, and the spread
+of the speeds, from the run itself; it also has the changes in [the ends of stages](the-ends-of-stages.md), which are
+worth a few seconds. Its four large stages take 112, 45, 5.9 and 27.3 s, where 108, 49.5, 7.9 and 27.6 were measured.
+`workload::cluster` now has those cores: four in five are within a fifth of the median, and the fastest is 2.7 times as
+fast. The real size then takes 590 s, and on cores like the first 30 it took 387 s.
+
+**Losses at the real size** are silent, at random times, and each victim is replaced after 10 s. The calm run takes
+588.3 s, and differs by a second or two with any small change. A test holds these to 3% and 10%:
+
+| Losses an hour | In each run | Four seeds, s | Worst |
+|---|---|---|---|
+| 30 | 6 | 589.5, 592.5, 595.6, 601.5 | +2.2% |
+| 120 | 22 | 607.2, 613.4, 618.8, 620.4 | +5.4% |
+
+On Long, one loss at each of 32 evenly spaced moments adds 1.9 s to the wall time on average, and 7.0 s at worst. These
+have not been compared with real losses on the new shuffle.
+
+**A freeze of 20 s** at the real size, at 16 evenly spaced moments, reran nothing of the frozen machine's at the nine
+in the first 312 s, which is **about 53% of the job**: the scan, but for its last 30 s. The one or two speculative
+attempts in three of those runs are what calm runs have too. At 320 s it redid 66 tasks, and in the join, the summaries
+and the window stage 40 to 179. It never added more than 6 s.
+
+**Keeping it fast.** Early prefetching is work for each producer and worker: 240 million pairs in the test with 400,000
+tasks, which then took many minutes. All homes are told the same locations, so they now share one chain of batches,
+and a batch's size is rounded to a power of two so that homes of different widths share it too. Each home still reads
+each batch from the source's disk, at its own time, so the oracle sees as much as before. A run takes about 35 s of CPU.
 
 **Memory.** One worker with `--memory 4GiB` ran the nightly job on 20 million scans, at 0ab7b69:
 
