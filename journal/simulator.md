@@ -95,13 +95,15 @@ fast. The real size then takes 590 s, and on cores like the first 30 it took 387
 | 30 | 6 | 589.5, 592.5, 595.6, 601.5 | +2.2% |
 | 120 | 22 | 607.2, 613.4, 618.8, 620.4 | +5.4% |
 
-On Long, one loss at each of 32 evenly spaced moments adds 1.9 s to the wall time on average, and 7.0 s at worst. These
-have not been compared with real losses on the new shuffle.
+On Long, one loss at each of 32 evenly spaced moments adds 1.9 s to the wall time on average, and 7.0 s at worst. At
+the real size, over 24 moments, it is 1.5 and 7.7 s: 0.4 s in the scan, 3 to 4 s in the join, and most at the join's end.
+Wide takes 10.5 s when calm, and 19.3 to 21.8 s with 30 losses; its stores are not modelled. None of these has
+been compared with real losses on the new shuffle.
 
-**A freeze of 20 s** at the real size, at 16 evenly spaced moments, reran nothing of the frozen machine's at the nine
-in the first 312 s, which is **about 53% of the job**: the scan, but for its last 30 s. The one or two speculative
-attempts in three of those runs are what calm runs have too. At 320 s it redid 66 tasks, and in the join, the summaries
-and the window stage 40 to 179. It never added more than 6 s.
+**A freeze of 20 s** at the real size reruns nothing if it begins in the first 312 s, which is the scan but for its last
+30 s, or from about 355 to 400 s, early in the join. That is **about 60% of the job**, judged from some twenty moments.
+At 320, 330 and 420 s it redid about 60 tasks, and in the summaries and the window stage about 170. It never added more
+than 6 s. Some of these runs have one or two speculative attempts, as calm runs do.
 
 **Keeping it fast.** Early prefetching is work for each producer and worker: 240 million pairs in the test with 400,000
 tasks, which then took many minutes. All homes are told the same locations, so they now share one chain of batches,
