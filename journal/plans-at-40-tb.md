@@ -15,6 +15,8 @@ average of 50 to 90. So the times are rough, and the tasks, splits and memory ar
 | Late-scans at 152859c | 68,691, 27,969 | 91,260 | 28.0 s | 5.6 GiB |
 | Late-scans now | 60,252, 1 | 0 to 16 | 2.1 s | 2.1 GiB |
 
+With [prefetching to homes](../crates/scheduler/src/homes.rs), at e6aa818, the peaks were 1.4 and 2.0 GiB. The stand-ins move no bytes.
+
 Before the scan come another 3 s of listing, logging and dividing the files. With the coordinator killed half-way through the
 join, tasks finished again after 1.5 s for the nightly job, and 2.5 s for late-scans from a snapshot.
 

@@ -45,7 +45,9 @@ as a share of the job's length.
 
 | Run | Length | Worst error |
 |---|---|---|
-| **Long**, on 150 machines | 201 s | **+36%, a miss** |
+| **Long** on 150 machines, an early build, two runs | 201 and 190 s | **+36% and +55%, misses** |
+| **Long**, later builds, five calm runs with different settings of the shuffle | 164 to 192 s | +16%, -17%, +15%, -25%, +20% |
+| **Long**, the last of those builds, with 6 workers lost | 174 s | +19% |
 | Nightly, 100 million scans on a crowded machine, four runs | 12 to 32 s | -9%, +9%, +17%, +4% |
 | Late-scans, the same, two runs | 24 and 49 s | +33%, +17% |
 | Not used in fitting: a top three for each key | 20 and 14 s | +27%, -13% |
@@ -53,7 +55,7 @@ as a share of the job's length.
 | Two `count(DISTINCT)`, one of them of a unique column | 44 and 33 s | -33%, -26% |
 | A median and a `count(DISTINCT)` | 49 and 37 s | -32%, -34% |
 
-Long was within 16% during its scan, and went wrong during its join. We did not record its build, but it was made within minutes of
+The early build of Long went wrong from its join on. We did not record its commit, but it was made within minutes of
 the mend for shared sorts, and seems to lack it: its estimates then imply 370 ns a scan of later work, where the model now gives 170
 and the run took 170. The last two queries are underestimated because their partial aggregates hardly shrink the rows. The cost of a
 final aggregate was raised between their two runs. The load average was 60 to 170 on 32 cores, which makes the rate jump.
