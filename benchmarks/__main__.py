@@ -18,6 +18,7 @@ from .bench import Bench
 BENCHMARKS = [
     jobs.local,
     parquet.parquet,
+    jobs.parquet,
     jobs.skew,
     jobs.memory,
     overruns.overruns,

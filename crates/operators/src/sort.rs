@@ -8,8 +8,11 @@ use std::iter;
 use std::ops::{BitOr, Range, Shl};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, RecordBatch, UInt32Array, UInt64Array};
-use arrow::compute::{SortOptions, cast, take};
+use arrow::array::{
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, RecordBatch, Scalar, UInt32Array, UInt64Array,
+};
+use arrow::compute::kernels::cmp;
+use arrow::compute::{SortOptions, cast, filter_record_batch, take};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type, SchemaRef, UInt64Type};
 use datafusion::common::Result;
 use datafusion::physical_plan::aggregates::group_values::new_group_values;
@@ -59,15 +62,26 @@ pub(crate) fn candidates(
     memory: Memory,
 ) -> Batches {
     let (mut input, all, keys) = (input.fuse(), Selection::all(schema.clone()), keys.to_vec());
+    // The first key of the last row that is wanted among those seen so far.
+    let mut bound: Option<ArrayRef> = None;
     let mut next = move || {
         let (mut held, mut rows, mut bytes) = (Vec::new(), 0, 0);
-        while let Some(batch) = input.next().transpose()? {
+        while let Some(mut batch) = input.next().transpose()? {
+            if let Some(bound) = &bound {
+                batch = without_rows_after(bound, keys[0], &batch)?;
+            }
+            if batch.num_rows() == 0 {
+                continue;
+            }
             (rows, bytes) = (rows + batch.num_rows(), bytes + bytes_of(&batch));
             held.push(batch);
             let has_room = memory.can_hold(2 * bytes + rows * WORKING_BYTES_PER_ROW)?;
             // Prune whenever the rows held are mostly ones that cannot be wanted.
             if rows / 2 >= fetch && (rows >= BATCH_ROWS || !has_room) && memory.can_hold(bytes)? {
                 let first = sort(held.into_iter().map(Ok), &all.schema, &keys, fetch, &all, memory)?;
+                bound =
+                    keys.first().zip(fetch.checked_sub(1)).map(|(key, last)| first.column(key.column).slice(last, 1));
+                bound.take_if(|bound| bound.data_type().is_nested() || bound.logical_null_count() > 0);
                 (rows, bytes, held) = (fetch, bytes_of(&first), vec![first]);
             } else if !has_room {
                 break;
@@ -76,6 +90,18 @@ pub(crate) fn candidates(
         Ok((!held.is_empty()).then_some(held))
     };
     Box::new(std::iter::from_fn(move || next().transpose()).flatten_ok())
+}
+
+/// Arrow compares floats in the same total order as the sort does.
+fn without_rows_after(bound: &ArrayRef, key: SortKey, batch: &RecordBatch) -> Result<RecordBatch> {
+    let compare = if key.descending { cmp::gt_eq } else { cmp::lt_eq };
+    let (is_in_time, nulls) = compare(batch.column(key.column), &Scalar::new(bound))?.into_parts();
+    let is_kept = match nulls {
+        None => is_in_time,
+        Some(valid) if key.nulls_first => &is_in_time | &!valid.inner(),
+        Some(valid) => &is_in_time & valid.inner(),
+    };
+    Ok(filter_record_batch(batch, &BooleanArray::new(is_kept, None))?)
 }
 
 /// Rows in sorted order. Equal rows keep their order.
