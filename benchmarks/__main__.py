@@ -18,7 +18,6 @@ from .bench import Bench
 BENCHMARKS = [
     jobs.local,
     parquet.parquet,
-    jobs.parquet,
     jobs.skew,
     jobs.memory,
     overruns.overruns,

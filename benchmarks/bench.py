@@ -22,24 +22,6 @@ NO_BROADCAST = {"broadcast_limit": 0}
 VARIANTS = {"skewed": [], "uniform": ["--uniform"], "moved": ["--hot-hub", 217]}
 
 
-class ParquetCopy(Dataset):
-    """The same rows, with the scans in Parquet as DuckDB writes it."""
-
-    @staticmethod
-    def make(data, folder, threads):
-        data.connect(threads).execute(f"COPY scans TO '{folder}/scans' (FORMAT parquet, FILE_SIZE_BYTES '256MB')")
-        shutil.copytree(data.folder / "parcels", folder / "parcels")
-        tables = job_files("nightly")[0].read_text()
-        as_parquet = re.sub(r"(TABLE scans) \(.*?JSON( LOCATION '.*?').*?;", r"\1 STORED AS PARQUET\2;", tables, flags=re.S)
-        (folder / "tables.sql").write_text(as_parquet)
-
-    def scans(self):
-        return f"'{self.folder}/scans/*.parquet'"
-
-    def job_files(self, job):
-        return [self.folder / "tables.sql", job_files(job)[1]]
-
-
 class Bench:
     def __init__(self, arguments):
         vars(self).update(vars(arguments))
@@ -83,10 +65,6 @@ class Bench:
         folder = self.kept(f"{variant}-{scans}", lambda folder: Dataset.generate(folder, scans, *VARIANTS[variant]))
         return self._datasets.setdefault(folder, Dataset(folder))
 
-    def parquet_copy(self):
-        folder = self.kept(f"parquet-{self.scans}", lambda folder: ParquetCopy.make(self.dataset(), folder, self.cores))
-        return self._datasets.setdefault(folder, ParquetCopy(folder))
-
     def answer(self, data, job):
         """Asking for it before the first run also brings the input into the page cache."""
         return data.answer(job, self.cores)
@@ -108,7 +86,7 @@ class Bench:
         with self.scratch() as scratch:
             parameters = {"input": data.folder, "output": scratch / "out"}
             figures, result = self.run_local(
-                scratch, data.job_files(job), workers, parameters=parameters, options=NO_BROADCAST
+                scratch, job_files(job), workers, parameters=parameters, options=NO_BROADCAST
             )
             assert_same_rows(expected, read_delta(scratch / "out"))
         return figures, result

@@ -22,15 +22,8 @@ def times(runs):
 
 def local(bench):
     """Each job against DuckDB. Reweave's time includes starting its processes, and DuckDB's does not."""
-    against_duckdb(bench, bench.dataset())
+    data = bench.dataset()
 
-
-def parquet(bench):
-    """The same from a Parquet copy of the scans, which takes the JSON readers out of the comparison."""
-    against_duckdb(bench, bench.parquet_copy())
-
-
-def against_duckdb(bench, data):
     def duckdb(job):
         with bench.scratch() as scratch, data.connect(bench.cores) as db, stopwatch() as figures:
             db.execute(f"COPY ({data.query(job)}) TO '{scratch}/out.parquet'")

@@ -38,20 +38,13 @@ class Dataset:
         reweave("generate", folder, "--scans", scans, *arguments, timeout=None)
         return cls(folder)
 
-    def scans(self):
-        """How DuckDB reads them."""
-        declared = re.search(r"TABLE scans \((.*?)\)", (ROOT / "jobs" / "tables.sql").read_text(), re.S)[1]
-        columns = dict(re.findall(r"(\w+) +(\w+)", declared))
-        return f"read_json('{self.folder}/scans/*.zst', format = 'newline_delimited', columns = {columns})"
-
-    def job_files(self, job):
-        return job_files(job)
-
     def connect(self, threads=4):
         """A DuckDB with the tables and views of jobs/tables.sql."""
         script = re.sub(r"--.*", "", (ROOT / "jobs" / "tables.sql").read_text())
+        columns = dict(re.findall(r"(\w+) +(\w+)", re.search(r"TABLE scans \((.*?)\)", script, re.S)[1]))
         db = connect(threads)
-        db.execute(f"CREATE VIEW scans AS FROM {self.scans()}")
+        scans = f"read_json('{self.folder}/scans/*.zst', format = 'newline_delimited', columns = {columns})"
+        db.execute(f"CREATE VIEW scans AS FROM {scans}")
         db.execute(f"CREATE VIEW parcels AS FROM '{self.folder}/parcels/*.parquet'")
         for view in re.findall(r"CREATE VIEW[^;]*", script):
             db.execute(view)

@@ -109,7 +109,8 @@ struct PackedKeys<const WORDS: usize> {
     columns: Vec<PackedColumn>,
     /// The key of each group.
     keys: Vec<[u64; WORDS]>,
-    /// Groups by hash, with linear probing. The length is a power of two, and at most half are taken.
+    /// Groups by hash, with linear probing. The length is a power of two, and at most half are taken. The bits that a
+    /// group's number does not need hold more of the hash, so that a collision seldom costs a look at another key.
     slots: Vec<u32>,
     seed: u64,
 }
@@ -133,33 +134,68 @@ impl<const WORDS: usize> PackedKeys<WORDS> {
         keys
     }
 
-    fn hash(&self, key: &[u64; WORDS]) -> usize {
+    /// The low bits choose the slot, and the others are kept in it.
+    fn hash(&self, key: &[u64; WORDS]) -> u32 {
         let fold = |hash: u64, word: &u64| {
             let product = u128::from(hash ^ word) * 0x9E37_79B9_7F4A_7C15;
             (product >> 64) as u64 ^ product as u64
         };
-        key.iter().fold(self.seed, fold) as u32 as usize
+        key.iter().fold(self.seed, fold) as u32
     }
 
-    /// The slot that has this key's group, or the empty one where it belongs.
+    fn mask(&self) -> u32 {
+        (self.slots.len() - 1) as u32
+    }
+
+    /// The group in a slot, if the rest of the slot agrees with the hash. Otherwise it is a number that no group has.
+    fn candidate(&self, slot: u32, hash: u32) -> u32 {
+        self.slots[slot as usize] ^ (hash & !self.mask())
+    }
+
+    /// Each key's candidate in the first slot that it may be in. Having no branches, this waits for many slots at once.
+    fn first_candidates(&self, keys: &[[u64; WORDS]]) -> Vec<u32> {
+        keys.iter().map(|key| self.hash(key)).map(|hash| self.candidate(hash & self.mask(), hash)).collect()
+    }
+
+    fn is_key_of(&self, group: u32, key: &[u64; WORDS]) -> bool {
+        self.keys.get(group as usize) == Some(key)
+    }
+
+    /// The key's group, or else the empty slot where it belongs.
     #[inline]
-    fn find(&self, key: &[u64; WORDS], hash: usize) -> usize {
-        let mask = self.slots.len() - 1;
-        let mut slot = hash & mask;
-        while self.keys.get(self.slots[slot] as usize).is_some_and(|other| other != key) {
-            slot = (slot + 1) & mask;
+    fn find(&self, key: &[u64; WORDS], hash: u32) -> Result<u32, usize> {
+        let mut slot = hash & self.mask();
+        while self.slots[slot as usize] != NONE {
+            if self.is_key_of(self.candidate(slot, hash), key) {
+                return Ok(self.candidate(slot, hash));
+            }
+            slot = (slot + 1) & self.mask();
         }
-        slot
+        Err(slot as usize)
+    }
+
+    fn find_or_insert(&mut self, key: &[u64; WORDS]) -> u32 {
+        if self.keys.len() * slots_per_key(self.slots.len()) >= self.slots.len() {
+            self.rebuild(2 * self.slots.len());
+        }
+        let (hash, group) = (self.hash(key), self.keys.len() as u32);
+        self.find(key, hash).unwrap_or_else(|slot| {
+            self.slots[slot] = hash & !self.mask() | group;
+            self.keys.push(*key);
+            group
+        })
     }
 
     fn rebuild(&mut self, slots: usize) {
+        let mask = u32::try_from(slots - 1).expect("a task's groups fit its memory");
         self.slots = vec![NONE; slots];
         for (key, group) in self.keys.iter().zip(0..) {
-            let mut slot = self.hash(key) & (slots - 1);
-            while self.slots[slot] != NONE {
-                slot = (slot + 1) & (slots - 1);
+            let hash = self.hash(key);
+            let mut slot = hash & mask;
+            while self.slots[slot as usize] != NONE {
+                slot = (slot + 1) & mask;
             }
-            self.slots[slot] = group;
+            self.slots[slot as usize] = hash & !mask | group;
         }
     }
 }
@@ -167,13 +203,9 @@ impl<const WORDS: usize> PackedKeys<WORDS> {
 impl<const WORDS: usize> PackedTable for PackedKeys<WORDS> {
     fn groups_of(&self, arrays: &[ArrayRef]) -> Vec<u32> {
         let keys = self.pack(arrays);
-        // A loop without branches lets the processor wait for the slots of many rows at once.
-        let mask = self.slots.len() - 1;
-        let mut groups: Vec<u32> = keys.iter().map(|key| self.slots[self.hash(key) & mask]).collect();
-        for (group, key) in groups.iter_mut().zip(&keys) {
-            if self.keys.get(*group as usize).is_some_and(|other| other != key) {
-                *group = self.slots[self.find(key, self.hash(key) + 1)];
-            }
+        let mut groups = self.first_candidates(&keys);
+        for (group, key) in groups.iter_mut().zip(&keys).filter(|(group, key)| !self.is_key_of(**group, key)) {
+            *group = self.find(key, self.hash(key)).unwrap_or(NONE);
         }
         groups
     }
@@ -182,20 +214,12 @@ impl<const WORDS: usize> PackedTable for PackedKeys<WORDS> {
 impl<const WORDS: usize> GroupValues for PackedKeys<WORDS> {
     fn intern(&mut self, arrays: &[ArrayRef], groups: &mut Vec<usize>) -> Result<()> {
         let keys = self.pack(arrays);
-        // With the hashes made beforehand, the processor can wait for the slots of several rows at once.
         groups.clear();
-        groups.extend(keys.iter().map(|key| self.hash(key)));
-        for (key, hash_then_group) in keys.iter().zip(groups) {
-            let slot = self.find(key, *hash_then_group);
-            if self.slots[slot] == NONE {
-                self.slots[slot] = u32::try_from(self.keys.len()).expect("a task's groups fit its memory");
-                self.keys.push(*key);
-            }
-            *hash_then_group = self.slots[slot] as usize;
-            if self.keys.len() * slots_per_key(self.slots.len()) > self.slots.len() {
-                self.rebuild(2 * self.slots.len());
-            }
-        }
+        groups.extend(
+            self.first_candidates(&keys).into_iter().zip(&keys).map(|(group, key)| {
+                (if self.is_key_of(group, key) { group } else { self.find_or_insert(key) }) as usize
+            }),
+        );
         Ok(())
     }
 

@@ -44,6 +44,10 @@ impl Picks {
         self.places.as_ref().map_or(Some(row), |places| places.is_valid(row).then(|| places.value(row) as usize))
     }
 
+    pub fn is_constant(&self) -> bool {
+        self.values.len() == 1 && self.places.as_ref().is_none_or(|places| places.null_count() == 0)
+    }
+
     pub fn slice(&self, start: usize, rows: usize) -> Self {
         match &self.places {
             _ if rows == self.len() => self.clone(),

@@ -171,13 +171,14 @@ fn sort_by<Word>(digits: &[Digit], position_bits: u32, is_first: bool, order: &m
 where
     Word: Copy + Ord + From<u64> + Into<u128> + Shl<u32, Output = Word> + BitOr<Output = Word>,
 {
-    let mut words: Vec<Word> = (0..order.rows.len() as u64).map(Word::from).collect();
-    let mut shift = position_bits;
+    let (mut words, mut shift) = (Vec::<Word>::new(), position_bits);
     // By the number of bits up to the highest one in which two words differ.
     let mut column_of_difference = [u16::MAX; u128::BITS as usize + 1];
     for digit in digits {
-        for (word, &row) in words.iter_mut().zip(&order.rows) {
-            *word = *word | Word::from(digit.values[row as usize]) << shift;
+        let shifted = order.rows.iter().map(|&row| Word::from(digit.values[row as usize]) << shift);
+        match words.is_empty() {
+            true => words.extend(shifted.enumerate().map(|(position, bits)| bits | Word::from(position as u64))),
+            false => words.iter_mut().zip(shifted).for_each(|(word, bits)| *word = *word | bits),
         }
         column_of_difference[shift as usize + 1..].fill(digit.column);
         shift += digit.bits;

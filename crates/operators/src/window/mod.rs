@@ -196,7 +196,8 @@ impl Window {
             order.values().iter().zip(0..).for_each(|(&source, place)| places[source as usize] = place);
             let places = UInt32Array::from(places);
             for result in &mut results {
-                *result = result.next().expect("it comes whole")?.at(&places)?.whole();
+                let sorted = result.next().expect("it comes whole")?;
+                *result = if sorted.is_constant() { sorted } else { sorted.at(&places)? }.whole();
             }
         } else {
             // Each column is freed once it has been put in order, so that the rows are never held twice.

@@ -3,12 +3,14 @@
 //! A *source* is a position in [summaries before, own rows, summaries after], as they arrived. A *row* is a position
 //! in sorted order. The sort is stable, so peers stay in the order of their pieces.
 
+use std::iter;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::SortOptions;
 use arrow::datatypes::Int64Type;
 use datafusion::common::Result;
+use itertools::Itertools;
 
 use super::Window;
 use crate::batches::joined;
@@ -56,7 +58,11 @@ impl Sorted {
 
         let mut columns = sort_columns(window, own, summaries).collect::<Result<Vec<_>>>()?;
         let order = sorted_order(&columns, rows)?;
-        let key_starts = starts(&order.shared_columns, window.keys.len());
+        // Keys are usually few, so unlike peers they are found without writing anything for each row.
+        let starts_key = |&shared: &u16| usize::from(shared) < window.keys.len();
+        let later_keys = order.shared_columns.iter().positions(starts_key).filter(|&row| row > 0);
+        let key_starts =
+            iter::once(0).chain(later_keys).chain((rows > 0).then_some(rows)).map(|row| row as u32).collect();
         let peer_starts = starts(&order.shared_columns, columns.len());
         let source_of_row = UInt32Array::from(order.rows);
 
@@ -76,8 +82,7 @@ impl Sorted {
 
     fn weigh(&mut self, [before, after]: &[RecordBatch; 2]) {
         let mut total = Weight::default();
-        for row in 0..self.len() {
-            let source = self.source(row);
+        for (row, source) in self.source_of_row.values().iter().map(|&source| source as usize).enumerate() {
             let (summary, index) = match source {
                 _ if source < self.own_sources.start => (before, source),
                 _ if source >= self.own_sources.end => (after, source - self.own_sources.end),
