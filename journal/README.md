@@ -50,6 +50,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 **Speed**
 
 - [Where the nightly job's time went](where-the-nightly-jobs-time-went.md)
+- [What a row costs after it has been read](after-the-readers.md)
 - [Reading JSON lines by their shape](json-lines-by-shape.md), and [in groups](json-lines-in-groups.md)
 - [Where TPC-H's time went](where-tpch-time-went.md)
 - [Where a small query's time went](where-a-small-querys-time-went.md)

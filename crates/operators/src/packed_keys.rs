@@ -147,18 +147,13 @@ impl<const WORDS: usize> PackedKeys<WORDS> {
         (self.slots.len() - 1) as u32
     }
 
-    /// The group in a slot, if the rest of the slot agrees with the hash. Otherwise it is a number that no group has.
-    fn candidate(&self, slot: u32, hash: u32) -> u32 {
-        self.slots[slot as usize] ^ (hash & !self.mask())
-    }
-
-    /// Each key's candidate in the first slot that it may be in. Having no branches, this waits for many slots at once.
-    fn first_candidates(&self, keys: &[[u64; WORDS]]) -> Vec<u32> {
-        keys.iter().map(|key| self.hash(key)).map(|hash| self.candidate(hash & self.mask(), hash)).collect()
-    }
-
-    fn is_key_of(&self, group: u32, key: &[u64; WORDS]) -> bool {
-        self.keys.get(group as usize) == Some(key)
+    /// Also brings each key's first slot into the cache. Having no branches, that loop waits for many slots at once.
+    fn hashes(&self, keys: &[[u64; WORDS]]) -> Vec<u32> {
+        let hashes: Vec<u32> = keys.iter().map(|key| self.hash(key)).collect();
+        if self.slots.len() > CACHED_SLOTS {
+            std::hint::black_box(hashes.iter().fold(0, |all, hash| all ^ self.slots[(hash & self.mask()) as usize]));
+        }
+        hashes
     }
 
     /// The key's group, or else the empty slot where it belongs.
@@ -166,24 +161,24 @@ impl<const WORDS: usize> PackedKeys<WORDS> {
     fn find(&self, key: &[u64; WORDS], hash: u32) -> Result<u32, usize> {
         let mut slot = hash & self.mask();
         while self.slots[slot as usize] != NONE {
-            if self.is_key_of(self.candidate(slot, hash), key) {
-                return Ok(self.candidate(slot, hash));
+            // It is the number of no group unless the rest of the slot agrees with the hash.
+            let group = self.slots[slot as usize] ^ (hash & !self.mask());
+            if self.keys.get(group as usize).is_some_and(|other| other == key) {
+                return Ok(group);
             }
             slot = (slot + 1) & self.mask();
         }
         Err(slot as usize)
     }
 
-    fn find_or_insert(&mut self, key: &[u64; WORDS]) -> u32 {
-        if self.keys.len() * slots_per_key(self.slots.len()) >= self.slots.len() {
+    fn insert(&mut self, key: &[u64; WORDS], hash: u32, slot: usize) -> u32 {
+        let group = self.keys.len() as u32;
+        self.slots[slot] = hash & !self.mask() | group;
+        self.keys.push(*key);
+        if self.keys.len() * slots_per_key(self.slots.len()) > self.slots.len() {
             self.rebuild(2 * self.slots.len());
         }
-        let (hash, group) = (self.hash(key), self.keys.len() as u32);
-        self.find(key, hash).unwrap_or_else(|slot| {
-            self.slots[slot] = hash & !self.mask() | group;
-            self.keys.push(*key);
-            group
-        })
+        group
     }
 
     fn rebuild(&mut self, slots: usize) {
@@ -203,10 +198,8 @@ impl<const WORDS: usize> PackedKeys<WORDS> {
 impl<const WORDS: usize> PackedTable for PackedKeys<WORDS> {
     fn groups_of(&self, arrays: &[ArrayRef]) -> Vec<u32> {
         let keys = self.pack(arrays);
-        let mut groups = self.first_candidates(&keys);
-        for (group, key) in groups.iter_mut().zip(&keys).filter(|(group, key)| !self.is_key_of(**group, key)) {
-            *group = self.find(key, self.hash(key)).unwrap_or(NONE);
-        }
+        let mut groups = self.hashes(&keys);
+        groups.iter_mut().zip(&keys).for_each(|(hash, key)| *hash = self.find(key, *hash).unwrap_or(NONE));
         groups
     }
 }
@@ -214,12 +207,10 @@ impl<const WORDS: usize> PackedTable for PackedKeys<WORDS> {
 impl<const WORDS: usize> GroupValues for PackedKeys<WORDS> {
     fn intern(&mut self, arrays: &[ArrayRef], groups: &mut Vec<usize>) -> Result<()> {
         let keys = self.pack(arrays);
-        groups.clear();
-        groups.extend(
-            self.first_candidates(&keys).into_iter().zip(&keys).map(|(group, key)| {
-                (if self.is_key_of(group, key) { group } else { self.find_or_insert(key) }) as usize
-            }),
-        );
+        groups.resize(keys.len(), 0);
+        for ((key, hash), group) in keys.iter().zip(self.hashes(&keys)).zip(groups) {
+            *group = self.find(key, hash).unwrap_or_else(|slot| self.insert(key, hash, slot)) as usize;
+        }
         Ok(())
     }
 
