@@ -215,13 +215,18 @@ def test_a_stall_of_20_seconds_reruns_nothing(tmp_path, data, share):
 
 @pytest.mark.long
 def test_a_worker_that_wakes_after_it_was_given_up_does_no_harm(tmp_path, data):
-    # Without the option, its work is redone before it is given up.
-    with Trial(tmp_path, data, coordinator_arguments=["--wait-out-silence"]) as trial:
+    with Trial(tmp_path, data) as trial:
         trial.start(0.3)
         victim, outputs = catalog.stall(trial, for_s=3600)
         trial.mortal.add(victim.name)
         trial.advance_until(lambda: outputs & keys(trial.events.reruns()), "its work to be redone")
-        trial.release(victim)
+        # That is 20 s before it is given up. The others stall meanwhile, or the job would end first.
+        workers = trial.cluster.workers.values()
+        for worker in workers:
+            trial.hold(worker)
+        trial.run_until(lambda: "worker_lost" in trial.cluster.event_lines(trial.job), "it to be given up")
+        for worker in workers:
+            trial.release(worker)
         assert trial.finish().events.of("worker_lost", worker=victim.name)
         trial.cluster.wait_for_workers()
 

@@ -13,6 +13,8 @@ from pathlib import Path
 import psutil
 
 STALL_S = 20
+# For how long guarantee 5 has a stall waited out.
+LONGEST_STALL_S = 25
 REPLACEMENT_S = 10
 COMMIT_STEPS = ["before_intent", "after_intent", "after_commit", "after_log"]
 
@@ -93,6 +95,8 @@ def sigterm(trial, notice_s=3):
 def stall(trial, for_s=STALL_S):
     """The process stops, while its host's kernel goes on answering."""
     victim, outputs = trial.pick_victim()
+    if for_s < LONGEST_STALL_S:
+        trial.briefly_stalled.add(victim.name)
     trial.hold(victim)
     outlasted = []
 
@@ -178,21 +182,23 @@ def cut_from_coordinator(trial):
     return _partition(trial, lambda victim: trial.network.cut([victim], trial.cluster.coordinators))
 
 
-def _partial_partition(trial, cut):
+def _partial_partition(trial, choose_peers, cut):
     """These never heal, so the job must find a way around."""
     victim, outputs = trial.pick_victim()
-    peers = _peers(trial, victim)
+    peers = choose_peers(_peers(trial, victim))
     trial.far_ends.update(peer.name for peer in peers)
     _drops_packets(trial, cut(victim, peers))
     return victim, outputs
 
 
 def cut_from_some_peers(trial):
-    return _partial_partition(trial, lambda victim, peers: trial.network.cut([victim], peers[: len(peers) // 2 + 1]))
+    return _partial_partition(
+        trial, lambda peers: peers[: len(peers) // 2 + 1], lambda victim, peers: trial.network.cut([victim], peers)
+    )
 
 
 def peers_cannot_call_it(trial):
-    return _partial_partition(trial, lambda victim, peers: trial.network.cut(peers, [victim], only_calls=True))
+    return _partial_partition(trial, list, lambda victim, peers: trial.network.cut(peers, [victim], only_calls=True))
 
 
 # Disks

@@ -4,6 +4,9 @@ A task is *covered* while it has a durable result, an output on a reachable work
 times between are its *gaps*. Each gap allows one start, and only if the task was needed then: its result is durable,
 no stage had been planned to read it yet, or a reader was in a gap too and was itself needed. Time is the position in
 the list of events.
+
+Verdicts on workers are taken as given here, since the events do not show the faults. `Trial.check_reruns` knows the
+faults, and rejects a verdict that they do not explain.
 """
 
 import math

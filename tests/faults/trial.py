@@ -77,6 +77,8 @@ class Trial:
         self.full_disks = set()
         # The workers that have a bad link to a victim. Nobody can tell which end of such a link is at fault.
         self.far_ends = set()
+        # The victims whose only fault is one stall that must be waited out.
+        self.briefly_stalled = set()
         self.attempts_may_fail = self.coordinator_was_away = False
         # The nodes that a fault keeps paused.
         self.held = set()
@@ -272,8 +274,9 @@ class Trial:
         assert not (violations := lineage.violations()), violations[:5]
         assert not events.of("task_started", reason="input_changed")
         assert {event["worker"] for event in events.of("worker_lost")} <= self.mortal
+        may_be_excluded = (self.victims - self.briefly_stalled) | self.far_ends
         for event in events.of("worker_suspected"):
-            assert not event["detail"] or event["worker"] in self.victims | self.far_ends, f"a false alarm: {event}"
+            assert not event["detail"] or event["worker"] in may_be_excluded, f"a false alarm: {event}"
         if self.attempts_may_fail:
             return
         excused = {"interrupted": self.victims, "disk_full": self.full_disks}
