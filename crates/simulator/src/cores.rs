@@ -19,21 +19,21 @@ impl World<'_> {
     /// Makes the attempts that are computing share their core with a transfer.
     pub fn share_core(&mut self, id: WorkerId, transfer: Range<Millis>) {
         let mut attempts = std::mem::take(&mut self.worker(id).attempts);
-        for (task, attempt) in attempts.iter_mut().map(|(id, attempt)| (id.task, attempt)) {
-            self.delay(id, task, attempt, &transfer);
+        for (&attempt_id, attempt) in &mut attempts {
+            self.delay(id, attempt_id, attempt, &transfer);
         }
         self.worker(id).attempts = attempts;
     }
 
-    pub fn delay(&mut self, id: WorkerId, task: TaskId, attempt: &mut Attempt, transfer: &Range<Millis>) {
+    pub fn delay(&mut self, id: WorkerId, attempt_id: AttemptId, attempt: &mut Attempt, transfer: &Range<Millis>) {
         let due = delayed(attempt.due, transfer, self.setup.transfer_cpu_percent);
         let Some(started_at) = attempt.started_at.filter(|_| due > attempt.due) else { return };
         attempt.due = due;
         self.at(due, Alarm::Wake(id));
         // The scheduler cannot tell this from any other slowness, and may rightly speculate.
-        let on_median_core_ms = self.setup.work(task).compute_ms * 100 / self.setup.speed_percent[5];
+        let on_median_core_ms = self.setup.work(attempt_id.task).compute_ms * 100 / self.setup.speed_percent[5];
         if due - started_at > 3 * on_median_core_ms {
-            self.oracle.excuse_slowness(id);
+            self.oracle.excuse_slow_attempt(attempt_id);
         }
     }
 }

@@ -26,6 +26,8 @@ pub mod workload;
 mod world;
 
 #[cfg(test)]
+mod fixed_workload;
+#[cfg(test)]
 mod scenarios;
 #[cfg(test)]
 mod tests;

@@ -16,6 +16,8 @@ use crate::{Outcome, Setup};
 const SLACK_MS: Millis = 3_000;
 /// For how long guarantee 5 has a stall waited out.
 const LONGEST_STALL_MS: Millis = 25_000;
+/// Only a verdict with these words puts a worker's outputs out of reach.
+const BYPASSED: &str = "what it holds is redone";
 
 pub struct Oracle<'a> {
     setup: &'a Setup,
@@ -25,12 +27,14 @@ pub struct Oracle<'a> {
     /// By job, then by stage, as far as they are planned.
     tasks: Vec<Vec<Vec<Task>>>,
     ended: BTreeSet<JobId>,
-    /// The workers that the log calls silent, or has excluded.
-    doubted: BTreeSet<WorkerId>,
+    doubted: Doubted,
     holdings: BTreeMap<WorkerId, BTreeSet<TaskId>>,
 
     rerunnable: BTreeSet<WorkerId>,
     slow: BTreeSet<WorkerId>,
+    slow_attempts: BTreeSet<AttemptId>,
+    /// For each sick worker, the peers that it has had trouble with.
+    troubled_peers: BTreeMap<WorkerId, BTreeSet<WorkerId>>,
     /// Each (reader, source) whose fetch was ever overdue.
     pub waits: BTreeSet<(WorkerId, WorkerId)>,
     absence_ms: BTreeMap<WorkerId, Millis>,
@@ -39,6 +43,22 @@ pub struct Oracle<'a> {
     coordinator_absence_ms: Millis,
     failed: BTreeSet<TaskId>,
     misread: BTreeSet<TaskId>,
+}
+
+/// The workers whose work may count as out of reach. A worker that the log calls silent is in both sets.
+#[derive(Default)]
+struct Doubted {
+    /// A verdict has said that what it holds is redone.
+    outputs: BTreeSet<WorkerId>,
+    /// It is excluded, and is itself at fault.
+    attempts: BTreeSet<WorkerId>,
+}
+
+impl Doubted {
+    fn remove(&mut self, worker: WorkerId) {
+        self.outputs.remove(&worker);
+        self.attempts.remove(&worker);
+    }
 }
 
 #[derive(Clone, Default)]
@@ -61,10 +81,12 @@ impl<'a> Oracle<'a> {
             broken: None,
             tasks: vec![Vec::new(); setup.jobs.len()],
             ended: BTreeSet::new(),
-            doubted: BTreeSet::new(),
+            doubted: Doubted::default(),
             holdings: BTreeMap::new(),
             rerunnable: BTreeSet::new(),
             slow: BTreeSet::new(),
+            slow_attempts: BTreeSet::new(),
+            troubled_peers: BTreeMap::new(),
             waits: BTreeSet::new(),
             absence_ms: BTreeMap::new(),
             stalls_ms: BTreeMap::new(),
@@ -86,6 +108,14 @@ impl<'a> Oracle<'a> {
         self.slow.insert(worker);
     }
 
+    pub fn excuse_slow_attempt(&mut self, attempt: AttemptId) {
+        self.slow_attempts.insert(attempt);
+    }
+
+    pub fn note_trouble(&mut self, sick: WorkerId, peers: Vec<WorkerId>) {
+        self.troubled_peers.entry(sick).or_default().extend(peers);
+    }
+
     pub fn excuse_failure(&mut self, task: TaskId) {
         self.failed.insert(task);
     }
@@ -105,7 +135,7 @@ impl<'a> Oracle<'a> {
     }
 
     pub fn note_stall(&mut self, worker: WorkerId, ms: Millis) {
-        self.stalls_ms.entry(worker).or_default().push(ms + SLACK_MS);
+        self.stalls_ms.entry(worker).or_default().push(ms);
     }
 
     fn may_be_lost(&self, worker: WorkerId) -> bool {
@@ -116,11 +146,13 @@ impl<'a> Oracle<'a> {
         // A worker that stalls while the coordinator is cut off cannot be told from one that is gone.
         let was_unseen = self.coordinator_absence_ms > 0 && self.absence_ms.contains_key(&worker);
         let is_too_much = |stalls: &Vec<Millis>| {
-            stalls.iter().filter(|&&ms| ms > HEARTBEAT_MS + SLACK_MS).count() >= 3
-                || stalls.iter().sum::<Millis>() >= LONGEST_STALL_MS
+            stalls.iter().filter(|&&ms| ms > HEARTBEAT_MS).count() >= 3
+                || stalls.iter().sum::<Millis>() + SLACK_MS >= LONGEST_STALL_MS
         };
         let is_limping = self.stalls_ms.get(&worker).is_some_and(is_too_much);
-        self.rerunnable.contains(&worker) || self.may_be_lost(worker) || was_unseen || is_limping
+        // Until a sick worker has trouble with a second peer, nobody can tell which of the two is at fault.
+        let is_only_peer = self.troubled_peers.values().any(|peers| peers.iter().eq([&worker]));
+        self.rerunnable.contains(&worker) || self.may_be_lost(worker) || was_unseen || is_limping || is_only_peer
     }
 
     fn nothing_is_excused(&self) -> bool {
@@ -193,7 +225,11 @@ impl<'a> Oracle<'a> {
                 *outcome.starts.entry(reason).or_default() += 1;
                 self.task_mut(attempt.task).attempts.insert(attempt.number, (worker, true));
                 self.require((run == 1) == (reason == Reason::First), "only a first run is called so", record);
-                let has_excuse = run == 1 || self.failed.contains(&attempt.task) || !self.nothing_is_excused();
+                let follows_slow_attempt = |number| self.slow_attempts.contains(&AttemptId { number, ..attempt });
+                let has_excuse = run == 1
+                    || self.failed.contains(&attempt.task)
+                    || (1..attempt.number).any(follows_slow_attempt)
+                    || !self.nothing_is_excused();
                 self.require(has_excuse, "no false deaths: a task ran twice", record);
                 let was_abandoned = std::mem::take(&mut self.task_mut(attempt.task).abandoned);
                 let starts_over = was_abandoned && reason != Reason::InputChanged;
@@ -221,8 +257,8 @@ impl<'a> Oracle<'a> {
                 outcome.moves += u64::from(run.is_none() && *ending == Ending::Withdrawn);
                 let is_waste = run.is_some()
                     && *ending == Ending::Withdrawn
-                    && !self.doubted.contains(&worker)
-                    && !self.is_at_hand(attempt.task, &BTreeSet::new());
+                    && !self.doubted.attempts.contains(&worker)
+                    && !self.is_at_hand(attempt.task, &Doubted::default());
                 let task = self.task_mut(attempt.task);
                 task.attempts.remove(&attempt.number);
                 task.abandoned |= is_waste && task.attempts.values().all(|(_, started)| !started);
@@ -235,21 +271,25 @@ impl<'a> Oracle<'a> {
             Record::OutputDropped { task, worker, .. } => self.task_mut(task).holders.retain(|&it| it != worker),
             Record::SourceReported { .. } => outcome.source_reports += 1,
             Record::WorkerSuspected { evidence: Evidence::Silent, .. } if self.setup.config.wait_out_silence => {}
-            Record::WorkerSuspected { worker, evidence: Evidence::Silent, .. } => _ = self.doubted.insert(worker),
-            Record::WorkerSuspected { worker, detail: Some(_), .. } => {
+            Record::WorkerSuspected { worker, evidence: Evidence::Silent, .. } => {
+                self.doubted.outputs.insert(worker);
+                self.doubted.attempts.insert(worker);
+            }
+            Record::WorkerSuspected { worker, detail: Some(ref detail), .. } => {
                 *outcome.verdicts.entry(worker).or_default() += 1;
                 // A reader may be asked to make way for a source that is at fault, but nothing of its may be redone.
                 let mut awaited = self.waits.iter().filter(|wait| wait.0 == worker).map(|wait| wait.1);
-                let has_excuse =
-                    self.is_excused(worker) || self.slow.contains(&worker) || awaited.any(|it| self.is_excused(it));
+                let is_at_fault = self.is_excused(worker) || self.slow.contains(&worker);
+                let has_excuse = is_at_fault || awaited.any(|it| self.is_excused(it));
                 self.require(has_excuse, "no false alarms: a sound worker was excluded", record);
-                self.doubted.insert(worker);
+                self.doubted.outputs.extend(detail.contains(BYPASSED).then_some(worker));
+                self.doubted.attempts.extend(is_at_fault.then_some(worker));
             }
             Record::WorkerSuspected { .. } => {}
-            Record::WorkerReturned { worker } => _ = self.doubted.remove(&worker),
+            Record::WorkerReturned { worker } => self.doubted.remove(worker),
             Record::WorkerLost { worker, .. } => {
                 self.require(self.may_be_lost(worker), "no false deaths: a worker was given up", record);
-                self.doubted.remove(&worker);
+                self.doubted.remove(worker);
                 for task in self.holdings.remove(&worker).unwrap_or_default() {
                     self.task_mut(task).holders.retain(|&holder| holder != worker);
                 }
@@ -274,27 +314,29 @@ impl<'a> Oracle<'a> {
             let has_excuse = task.holders.iter().chain([&task.maker]).all(|&worker| self.is_excused(worker));
             self.require(has_excuse, "precise: reran the output of a sound worker", attempt);
         }
-        for (worker, started) in task.attempts.into_values() {
-            let has_excuse = self.is_excused(worker) || (started && self.slow.contains(&worker));
+        for (number, (worker, started)) in task.attempts {
+            let is_slow = self.slow.contains(&worker) || self.slow_attempts.contains(&AttemptId { number, ..attempt });
+            let has_excuse = self.is_excused(worker) || (started && is_slow);
             self.require(has_excuse, "precise: doubled the attempt of a sound worker", attempt);
         }
     }
 
-    fn is_at_hand(&self, id: TaskId, doubted: &BTreeSet<WorkerId>) -> bool {
+    fn is_at_hand(&self, id: TaskId, doubted: &Doubted) -> bool {
         let task = self.task(id);
-        let is_kept = self.setup.stage(id).shape.durable || task.holders.iter().any(|it| !doubted.contains(it));
+        let is_kept = self.setup.stage(id).shape.durable || task.holders.iter().any(|it| !doubted.outputs.contains(it));
         task.result.is_some() && is_kept
     }
 
     /// The rule as the design states it.
-    fn is_needed(&self, id: TaskId, doubted: &BTreeSet<WorkerId>) -> bool {
+    fn is_needed(&self, id: TaskId, doubted: &Doubted) -> bool {
         let mut has_readers = false;
         for stage in id.stage + 1..self.tasks[id.job as usize].len() as StageId {
             for (index, shape) in (0..).zip(&self.setup.stage(TaskId { stage, ..id }).shape.tasks) {
                 for input in shape.dependencies.iter().filter(|input| input.stage == id.stage) {
                     has_readers = true;
                     let reader = TaskId { job: id.job, stage, index };
-                    let has_its_input = |&(worker, started): &(WorkerId, bool)| started && !doubted.contains(&worker);
+                    let has_its_input =
+                        |&(worker, started): &(WorkerId, bool)| started && !doubted.attempts.contains(&worker);
                     if input.producers.contains(&id.index)
                         && !self.is_at_hand(reader, doubted)
                         && !self.task(reader).attempts.values().any(has_its_input)
@@ -312,7 +354,7 @@ impl<'a> Oracle<'a> {
         for id in self.holdings.get(&worker).cloned().unwrap_or_default() {
             let is_only_copy = !self.has_ended(id.job) && self.task(id).holders == [worker];
             self.require(
-                !(is_only_copy && self.is_needed(id, &BTreeSet::new())),
+                !(is_only_copy && self.is_needed(id, &Doubted::default())),
                 "drain: left with a needed output",
                 id,
             );

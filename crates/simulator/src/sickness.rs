@@ -129,19 +129,16 @@ impl World<'_> {
         true
     }
 
-    /// While a sick worker has trouble with only one peer, nobody can tell which of the two is at fault.
-    fn excuse_only_peer(&mut self, id: WorkerId) {
+    fn note_troubled_peers(&mut self, id: WorkerId) {
         let waits = |reader: WorkerId, source: WorkerId| self.workers[reader as usize].failing.contains_key(&source);
         let peers =
             (0..self.workers.len() as WorkerId).filter(|&peer| peer != id && (waits(id, peer) || waits(peer, id)));
-        if let [peer] = peers.collect::<Vec<_>>()[..] {
-            self.oracle.excuse_reruns(peer);
-        }
+        self.oracle.note_trouble(id, peers.collect());
     }
 
     pub fn heartbeat(&mut self, id: WorkerId) -> Heartbeat {
         if self.sickness(id).is_some_and(|sickness| sickness != Sickness::HungDisk) {
-            self.excuse_only_peer(id);
+            self.note_troubled_peers(id);
         }
         let (now, sickness, one_in) = (self.now, self.sickness(id), self.core_one_in(id));
         let bytes_per_ms = sickness.map_or(self.setup.bytes_per_ms, Sickness::bytes_per_ms);

@@ -1,6 +1,7 @@
 use reweave_scheduler::*;
 
-use crate::workload::{Stage, Work, local, long, nightly, real_size};
+use crate::fixed_workload::fixed_nightly;
+use crate::workload::{Stage, Work, local, long, real_size};
 use crate::*;
 
 fn starts(outcome: &Outcome, reason: Reason) -> u64 {
@@ -189,7 +190,7 @@ fn tasks_that_fail_together_are_not_retried_together() {
 
 #[test]
 fn tasks_too_large_for_their_workers_are_noticed() {
-    let with_pieces = |pieces| run(&Setup::calm(16, vec![nightly(2_000_000_000, 320, pieces)]));
+    let with_pieces = |pieces| run(&Setup::calm(16, vec![fixed_nightly(2_000_000_000, 320, pieces)]));
     assert!(with_pieces(160).unwrap().peak_memory_bytes > 1 << 30);
     assert!(with_pieces(32).unwrap_err().to_string().starts_with("memory"));
 }
@@ -197,23 +198,28 @@ fn tasks_too_large_for_their_workers_are_noticed() {
 #[test]
 fn killing_a_fifth_of_the_workers_at_once_fails_no_job() {
     for seed in 0..10 {
-        let mut setup = Setup { seed, ..Setup::calm(100, vec![nightly(1_000_000_000, 1_000, 300)]) };
-        setup.faults = vec![(1_000 * (seed + 1), Fault::Kill); 20];
-        assert!(run(&setup).unwrap().wall_ms.contains_key(&0));
+        let mut setup = Setup { seed, ..Setup::calm(100, vec![fixed_nightly(1_000_000_000, 1_000, 300)]) };
+        let killed_at = 1_000 * (seed + 1);
+        setup.faults = vec![(killed_at, Fault::Kill); 20];
+        assert!(run(&setup).unwrap().wall_ms[&0] > killed_at, "seed {seed}: the kills missed the job");
     }
 }
 
 #[test]
 fn notice_spares_every_output() {
+    let calm = Setup { jobs: vec![fixed_nightly(100_000_000, 89, 66)], ..local() };
     for seed in 0..50 {
-        let outcome = run(&local().with_losses(seed, 3, 0..6_000, Fault::Drain(3_000))).unwrap();
+        let setup = calm.clone().with_losses(seed, 3, 0..6_000, Fault::Drain(3_000));
+        let outcome = run(&setup).unwrap();
+        let mut notices = setup.faults.iter().filter(|(_, fault)| matches!(fault, Fault::Drain(_)));
+        assert!(notices.all(|(time, _)| *time < outcome.wall_ms[&0]), "seed {seed}: a notice missed the job");
         assert_eq!(starts(&outcome, Reason::OutputLost), 0, "seed {seed}");
     }
 }
 
 #[test]
 fn a_slow_worker_does_not_hold_up_the_job() {
-    let mut setup = Setup::calm(16, vec![nightly(2_000_000_000, 320, 160)]);
+    let mut setup = Setup::calm(16, vec![fixed_nightly(2_000_000_000, 320, 160)]);
     let calm = run(&setup).unwrap();
     setup.faults.push((0, Fault::Slow));
     let helped = run(&setup).unwrap();
@@ -263,10 +269,13 @@ fn busy_jobs_hold_the_slots_that_they_are_due() {
 
 #[test]
 fn the_nightly_job_goes_first_without_starving_forty_analysts() {
-    let nightly_job = Job { priority: 1, ..nightly(300_000_000, 288, 144) };
+    let nightly_job = Job { priority: 1, ..fixed_nightly(300_000_000, 288, 144) };
     let alone = run(&Setup::calm(16, vec![nightly_job.clone()])).unwrap().wall_ms[&0];
-    let query =
-        |number| Job { user: format!("analyst {}", number % 40), submit_at: number * 50, ..nightly(50_000, 1, 1) };
+    let query = |number| Job {
+        user: format!("analyst {}", number % 40),
+        submit_at: number * 50,
+        ..fixed_nightly(50_000, 1, 1)
+    };
     let jobs = std::iter::once(nightly_job).chain((0..alone / 50).map(query)).collect();
     let mut wall_ms = run(&Setup::calm(16, jobs)).unwrap().wall_ms;
 
@@ -276,11 +285,11 @@ fn the_nightly_job_goes_first_without_starving_forty_analysts() {
 
 #[test]
 fn forty_clients_that_never_pause_neither_slow_the_nightly_job_nor_wait_long() {
-    let nightly_job = Job { priority: 1, ..nightly(100_000_000, 144, 144) };
+    let nightly_job = Job { priority: 1, ..fixed_nightly(100_000_000, 144, 144) };
     let ends = |jobs| run(&Setup { log_ms: 10, ..Setup::calm(16, jobs) }).unwrap().wall_ms;
     let alone = ends(vec![nightly_job.clone()])[&0];
     let follows = |id: u64| id.checked_sub(40).filter(|&earlier| earlier > 0);
-    let query = |id| Job { user: format!("client {}", id % 40), follows: follows(id), ..nightly(40_000, 1, 1) };
+    let query = |id| Job { user: format!("client {}", id % 40), follows: follows(id), ..fixed_nightly(40_000, 1, 1) };
     let ended = ends(std::iter::once(nightly_job).chain((1..1_000).map(query)).collect());
 
     assert!(ended[&999] > ended[&0], "the clients must outlast the job");

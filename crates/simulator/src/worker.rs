@@ -176,7 +176,7 @@ impl World<'_> {
             let (mut attempt, transfers) =
                 (worker.attempts.remove(&next).expect("it is ready"), now..worker.prefetching_until);
             (attempt.started_at, attempt.due) = (Some(now), due);
-            self.delay(id, next.task, &mut attempt, &transfers);
+            self.delay(id, next, &mut attempt, &transfers);
             self.worker(id).attempts.insert(next, attempt);
             self.say(id, News::Computing(next));
             self.at(due, Alarm::Wake(id));
