@@ -228,6 +228,38 @@ each change.
 | Three transcripts wait longer for a cut to be acted on | A cut of 5 s must now have no consequences | **No.** They waited 12 s at once. Now they show nothing after 5 s, and the verdict after 11 |
 | Three tests of the worker no longer expect a report to be taken back when the last reader leaves | That was the cause of the repeated reports | Yes, and one now checks that a later reader does not report again |
 
+## A review of the fault tests since f2a942f
+
+Somebody who had written none of them read the fault tests that had changed, and found nine places where they were looser
+than before, or than the guarantees allow. Each was tightened. No seed or limit changed, and the engine needed no mending.
+
+| What was loose | Now |
+|---|---|
+| The simulator's nightly job fell from about 1,235 to 720 ns a scan while the faults kept their times, so late ones could miss it | The tests of a fifth killed, notice, a slow worker, memory, forty analysts and forty clients run `fixed_nightly`: f2a942f's stages and costs, with buckets. The first two assert that every kill and notice comes before the job's end |
+| The fault runner accepted any verdict on any victim | A verdict on a victim whose only fault is one stall under 25 s is a false alarm |
+| Every peer counted as the far end of a partial cut | Only those that are cut do |
+| The oracle added 3 s of slack to each stall | It adds them once, to their sum |
+| The oracle doubted all of a worker's work from the first verdict | It doubts outputs once a verdict says that they are redone, and attempts only if their worker is itself at fault |
+| One attempt that transfers had slowed excused its worker for good | Only that attempt is excused |
+| A sick worker's only troubled peer was excused for good | The excuse ends for good once a second peer has trouble |
+| Three transcripts passed a verdict on a cut at any time from 5 to 11 s | They show nothing by 8 s, and the verdict by 10. In two of them the second verdict, that outputs are redone, comes in the eleventh second, and is held to that |
+| The worker that wakes after it was given up ran only with `--wait-out-silence` | It runs with the defaults, and wakes once `worker_lost` is logged. The other workers are paused for the 20 s between the first rerun and that event, so that the job is still running |
+
+With a planted bug that redoes a worker's outputs from the first verdict, 652 of the 3,000 seeds with a sick worker now
+fail, where 6 did.
+
+The tightened test of the waking worker and one of a 20 s stall failed once, when a healthy worker died of SIGHUP. They had
+been started in the background, and their shell ended while the runner had workers paused. Run in the foreground, both passed.
+
+These changes had not been recorded:
+
+- **The costs of `nightly()` changed**, to those of runs on a cluster. Costs taken directly from Long broke the test of forty
+  clients, where the slowest query took 2.2 s against a limit of 2 s. Those of the run on a fifth of Long were used instead.
+- **`real_size` changed.** It has 32,000 pieces where it had 10,000, and slower cores. It keeps the new costs, and its losses
+  are spread over the job's own length.
+- **Transcripts changed.** 21b reruns at 25 s, not at the grace. "A second loss..." gains a launch. The large task's
+  speculative attempt moves to w3. The step "cannot reach" also sends heartbeats that call the source overdue.
+
 ## What the bounds leave open
 
 `lag` and `lead` read as many neighbouring rows as their offset. In trap 4, with an offset of 1,000, a task read all
