@@ -139,6 +139,25 @@ def test_08_the_hub_is_null(cluster, tmp_path, query):
     check_split(cluster, hub(tmp_path, key="NULL"), query)
 
 
+@pytest.mark.parametrize("keys", ["a.k = b.k", "a.k = b.k AND a.id - a.id = b.id - b.id"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        *(f"SELECT a.id, b.id AS other FROM t a {kind} JOIN t b ON {{}}" for kind in ["INNER", "LEFT", "RIGHT", "FULL"]),
+        *(
+            f"SELECT id FROM t a WHERE {test} (SELECT 1 FROM t b WHERE {{}} AND a.id <= b.id)"
+            for test in ["EXISTS", "NOT EXISTS", "id < 5 OR EXISTS"]
+        ),
+    ],
+)
+def test_08_null_keys_on_both_sides_do_not_meet(cluster, tmp_path, query, keys):
+    tables = Tables(tmp_path).add("t", "SELECT i AS id, CASE WHEN i % 3 = 0 THEN i END AS k FROM range(1500) r(i)")
+    result = tables.check(cluster, query.format(keys), **TINY)
+    # Each side is scanned and then read from its shuffle. A full join reads its NULLs again to find them unmatched.
+    assert sum(task["rows_in"] for task in result.events.of("task_finished")) < 1500 * (7 if "FULL" in query else 4.5)
+    assert largest_task(result) <= PIECE_ROWS
+
+
 def test_08_one_null_in_any_slice_empties_not_in(cluster, tmp_path):
     tables = hub(tmp_path, key="CASE WHEN i <> 1000 THEN 0 END")
     assert not tables.check(cluster, "SELECT id FROM u WHERE k NOT IN (SELECT k FROM t)", **TINY).rows

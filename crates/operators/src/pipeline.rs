@@ -104,11 +104,7 @@ fn open_holder(
     output: Selection,
     sources: &Sources,
 ) -> Batches {
-    let by = |keys: &[usize], order: &[SortKey]| Routing {
-        keys: keys.to_vec(),
-        order: order.to_vec(),
-        spread: Spread::Even(1),
-    };
+    let by = |keys: &[usize], order: &[SortKey]| Routing::new(keys.to_vec(), order.to_vec(), Spread::Even(1));
     let division = match operator {
         Operator::Sort { keys, .. } => Some((0, vec![by(&[], keys)])),
         Operator::Join(join) => Some((join.build, join.keys.iter().map(|keys| by(keys, &[])).collect())),

@@ -38,7 +38,7 @@ impl Sieve {
     pub const TYPES: [DataType; 2] = [DataType::UInt32, DataType::UInt64];
 
     fn hashes(&self, rows: &RecordBatch) -> Result<Vec<u32>> {
-        let routing = Routing { keys: self.keys.clone(), order: Vec::new(), spread: Spread::Even(self.words) };
+        let routing = Routing::new(self.keys.clone(), Vec::new(), Spread::Even(self.words));
         Ok(routing.hashes(rows)?.collect())
     }
 

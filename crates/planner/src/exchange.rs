@@ -247,7 +247,7 @@ impl Exchange {
 
 pub fn by_hash(keys: Vec<usize>, buckets: u32) -> Routing {
     let buckets = if keys.is_empty() { 1 } else { buckets };
-    Routing { keys, order: Vec::new(), spread: Spread::Even(buckets) }
+    Routing::new(keys, Vec::new(), Spread::Even(buckets))
 }
 
 impl Planner<'_> {

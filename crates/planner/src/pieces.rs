@@ -87,7 +87,7 @@ impl Planner<'_> {
     /// Runs the fragment, after a sampling stage if it may be large.
     pub(crate) async fn divide(&self, fragment: Fragment, division: &Division) -> Result<Pieces> {
         let order = if division.whole_keys_for.is_none() { division.order.clone() } else { Vec::new() };
-        let mut routing = Routing { keys: division.keys.clone(), order, spread: Spread::Even(1) };
+        let mut routing = Routing::new(division.keys.clone(), order, Spread::Even(1));
         let mut total = fragment.bytes;
         let indivisible = division.keys.is_empty() && division.whole_keys_for.is_some();
         let forced = self.settings.forced_buckets(total, fragment.peak_bytes).is_some();

@@ -46,7 +46,7 @@ fn main() {
     let (buckets, run_mib): (u32, u64) = (arguments[0].parse().unwrap(), arguments[1].parse().unwrap());
     let mut random = StdRng::seed_from_u64(0);
     let batches: Vec<_> = (0..BATCHES).map(|n| scans(n * BATCH_ROWS, arguments.len() > 2, &mut random)).collect();
-    let routing = Routing { keys: vec![0], order: Vec::new(), spread: Spread::Even(buckets) };
+    let routing = Routing::new(vec![0], Vec::new(), Spread::Even(buckets));
     let (schema, rows) = (batches[0].schema(), (BATCHES * BATCH_ROWS) as f64);
     let types: Vec<_> = schema.fields().iter().map(|field| field.data_type().clone()).collect();
 

@@ -34,7 +34,7 @@ pub use block::{Corrupt, split_by_bucket, verify, whole_blocks};
 pub use column::typical_width;
 pub use output::Output;
 pub use reader::{Reader, Staged};
-pub use routing::{Cut, MAX_BUCKETS, Point, Routing, SortKey, Spread, encode_order};
+pub use routing::{Cut, MAX_BUCKETS, NullKeys, Point, Routing, SortKey, Spread, encode_order};
 use serde::{Deserialize, Serialize};
 pub use writer::{MAX_SAMPLED_ORDER_BYTES, OutputStatistics, Sample, Writer};
 

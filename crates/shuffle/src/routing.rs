@@ -9,8 +9,9 @@
 use std::iter;
 use std::ops::Range;
 
-use arrow::array::{ArrayRef, RecordBatch};
-use arrow::compute::{SortOptions, cast};
+use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
+use arrow::buffer::NullBuffer;
+use arrow::compute::{SortOptions, cast, filter_record_batch};
 use arrow::datatypes::{DataType, Float64Type};
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, Rows, SortField};
@@ -80,14 +81,29 @@ pub enum Spread {
     Cuts(Vec<Cut>),
 }
 
+/// What becomes of a row that has a NULL in its key. In most joins such a row matches nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NullKeys {
+    /// NULL is a value like any other.
+    Hashed,
+    /// The row's hash is inverted, which keeps it away from the equal keys of a side that is `Hashed`.
+    Inverted,
+    Dropped,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Routing {
     pub keys: Vec<usize>,
     pub order: Vec<SortKey>,
     pub spread: Spread,
+    pub null_keys: NullKeys,
 }
 
 impl Routing {
+    pub fn new(keys: Vec<usize>, order: Vec<SortKey>, spread: Spread) -> Self {
+        Self { keys, order, spread, null_keys: NullKeys::Hashed }
+    }
+
     pub fn buckets(&self) -> u32 {
         match &self.spread {
             Spread::Even(buckets) => *buckets,
@@ -111,7 +127,7 @@ impl Routing {
         let lasts = fine.iter().map(|end| coarse.partition_point(|cut| cut < end));
         let overlaps = iter::once(0).chain(firsts).zip(lasts.chain([coarse.len()]));
         let overlaps = overlaps.map(|(first, last)| first as u32..first.max(last) as u32 + 1).collect();
-        (Self { spread: Spread::Cuts(coarse), keys: self.keys.clone(), order: self.order.clone() }, overlaps)
+        (Self { spread: Spread::Cuts(coarse), ..self.clone() }, overlaps)
     }
 
     pub(crate) fn points(&self, batch: &RecordBatch) -> Result<Vec<Point>, ArrowError> {
@@ -135,7 +151,25 @@ impl Routing {
                 Values::Strings(values) => absorb(&mut hashes, &column, |row| XxHash3_64::oneshot(values.value(row))),
             }
         }
+        if let Some(nulls) = self.key_nulls(batch, NullKeys::Inverted) {
+            (!nulls.inner()).set_indices().for_each(|row| hashes[row] = !hashes[row]);
+        }
         Ok(hashes.into_iter().map(|hash| (hash >> 32) as u32))
+    }
+
+    /// The batch without the rows that go to no bucket.
+    pub(crate) fn kept_rows(&self, batch: RecordBatch) -> Result<RecordBatch, ArrowError> {
+        match self.key_nulls(&batch, NullKeys::Dropped) {
+            Some(nulls) => filter_record_batch(&batch, &BooleanArray::new(nulls.into_inner(), None)),
+            None => Ok(batch),
+        }
+    }
+
+    /// Which rows have a NULL in their key, if some do and they are to get this `treatment`.
+    fn key_nulls(&self, batch: &RecordBatch, treatment: NullKeys) -> Option<NullBuffer> {
+        let keys = self.keys.iter().filter(|_| self.null_keys == treatment);
+        let nulls = keys.filter_map(|&key| batch.column(key).logical_nulls()).filter(|nulls| nulls.null_count() > 0);
+        nulls.reduce(|all, next| NullBuffer::new(all.inner() & next.inner()))
     }
 
     fn orders(&self, batch: &RecordBatch) -> Result<Option<Rows>, ArrowError> {
@@ -300,7 +334,7 @@ mod tests {
     fn both_searches_agree_with_counting() {
         for count in (0..70).chain([MAX_BUCKETS - 1]) {
             let cuts = (0..count).map(|cut| Cut::before_key(cut / 2 * 2 + 1)).collect();
-            let routing = Routing { keys: Vec::new(), order: Vec::new(), spread: Spread::Cuts(cuts) };
+            let routing = Routing::new(Vec::new(), Vec::new(), Spread::Cuts(cuts));
             let router = Router::new(&routing);
             let own: Vec<u128> = (0..count + 3).map(|hash| prefix(hash, &[])).chain([u128::MAX]).collect();
             for (own, found) in own.iter().zip(router.cuts_before(&own)) {

@@ -52,7 +52,7 @@ fn batch_of(columns: Vec<ArrayRef>) -> RecordBatch {
 }
 
 fn by(keys: &[usize], order: &[SortKey], spread: Spread) -> Routing {
-    Routing { keys: keys.to_vec(), order: order.to_vec(), spread }
+    Routing::new(keys.to_vec(), order.to_vec(), spread)
 }
 
 /// Every kind of column, with integers of every width in bits.

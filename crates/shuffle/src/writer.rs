@@ -116,6 +116,7 @@ impl<'a, W: Write> Writer<'a, W> {
     }
 
     pub fn write(&mut self, batch: RecordBatch) -> Result<(), ArrowError> {
+        let batch = self.router.routing.kept_rows(batch)?;
         let first_row = self.first_row.wrapping_add(self.statistics.rows);
         self.router.route(&batch, first_row, &mut self.buffer.buckets)?;
         self.statistics.rows += batch.num_rows() as u64;

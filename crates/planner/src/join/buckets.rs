@@ -6,9 +6,10 @@ use datafusion::common::Result;
 use futures::try_join;
 use itertools::Itertools;
 use reweave_operators::{Join, JoinKind, Task};
+use reweave_shuffle::{Routing, Spread};
 
 use super::grid::{Grid, kind_in_cells};
-use crate::exchange::{Exchange, Portion, by_hash, merge, task_of};
+use crate::exchange::{Exchange, Portion, merge, task_of};
 use crate::fragment::{Fragment, Strand, first_bucket, first_producers, whole};
 use crate::nodes::{join_node, reader, width_of};
 use crate::{Planner, Split};
@@ -73,8 +74,8 @@ impl Planner<'_> {
         if routing.keys.is_empty() || usual <= self.settings.task_bytes(total) || buckets < 2 * routing.buckets() {
             return Ok(None);
         }
-        let again =
-            |side: &Exchange| self.exchange(self.relay(side).0, by_hash(side.routing.keys.clone(), buckets), total);
+        let finer = |side: &Exchange| Routing { spread: Spread::Even(buckets), ..side.routing.clone() };
+        let again = |side: &Exchange| self.exchange(self.relay(side).0, finer(side), total);
         Ok(Some(try_join!(again(sides[0]), again(sides[1]))?.into()))
     }
 }

@@ -11,6 +11,7 @@ use datafusion::physical_expr::PhysicalExprRef;
 use futures::try_join;
 use itertools::Itertools;
 use reweave_operators::{Condition, Expression, Join, JoinKind};
+use reweave_shuffle::{NullKeys, Routing};
 
 use crate::Planner;
 use crate::columns::{Columns, columns_in, name_of, narrowed, position_of};
@@ -124,8 +125,7 @@ impl Planner<'_> {
         let is_selective = first.share <= MOST_SHARE && !join.keys[0].is_empty();
         let may_be_small = first.unfiltered_bytes() as f64 * first.share < (limit * MAY_SHRINK) as f64;
         let other_is_large = other.unfiltered_bytes() > self.settings.task_bytes(0);
-        let other_may_lose_rows = join.kind == JoinKind::Semi || !join.kind.judges(1 - side);
-        (is_selective && may_be_small && other_is_large && other_may_lose_rows).then_some(side)
+        (is_selective && may_be_small && other_is_large && !keeps_unmatched(join, 1 - side)).then_some(side)
     }
 
     /// A side that is almost sure to be broadcast need not wait until the other has been planned, which may take stages.
@@ -154,7 +154,7 @@ impl Planner<'_> {
     async fn shuffle_input(&self, inputs: &[Input<'_>; 2], side: usize, join: &Join) -> Result<Exchange> {
         let rows = self.lower_input(&inputs[side], None).await?;
         let total = rows.bytes.saturating_add(inputs[1 - side].guess.unfiltered_bytes());
-        let routing = by_hash(join.keys[side].clone(), self.settings.buckets(total, rows.peak_bytes));
+        let routing = routing_of(join, side, self.settings.buckets(total, rows.peak_bytes));
         self.exchange(rows, routing, total).await
     }
 
@@ -162,7 +162,7 @@ impl Planner<'_> {
     pub(crate) async fn join(&self, [left, right]: [Fragment; 2], join: &Join, names: &[String]) -> Result<Fragment> {
         let total = left.bytes.saturating_add(right.bytes);
         let buckets = self.settings.buckets(total, left.peak_bytes.max(right.peak_bytes));
-        let shuffle = |side: usize, rows| self.exchange(rows, by_hash(join.keys[side].clone(), buckets), total);
+        let shuffle = |side: usize, rows| self.exchange(rows, routing_of(join, side, buckets), total);
 
         let (bytes, limit) = ([left.bytes, right.bytes], self.settings.broadcast_limit());
         let candidates = [1, 0].into_iter().filter(|&side| !join.kind.judges(side) && bytes[side] < limit * MAY_SHRINK);
@@ -187,7 +187,7 @@ impl Planner<'_> {
             return Ok(broadcast(&first, other, Join { build: side, ..join.clone() }));
         }
         let (routing, total) =
-            (by_hash(join.keys[1 - side].clone(), first.routing.buckets()), first.bytes.saturating_add(other.bytes));
+            (routing_of(join, 1 - side, first.routing.buckets()), first.bytes.saturating_add(other.bytes));
         let other = self.exchange(other, routing, total).await?;
         self.join_buckets(if side == 0 { [&first, &other] } else { [&other, &first] }, join, names).await
     }
@@ -202,6 +202,23 @@ impl Planner<'_> {
         let explodes = join.keys[0].is_empty() && small.rows > 1000;
         fits && cheaper && !explodes
     }
+}
+
+/// The two sides' NULL keys must not share a bucket unless they match, since a grid costs the product of its sides.
+fn routing_of(join: &Join, side: usize, buckets: u32) -> Routing {
+    let null_keys = if join.null_equals_null {
+        NullKeys::Hashed
+    } else if !keeps_unmatched(join, side) {
+        NullKeys::Dropped
+    } else {
+        [NullKeys::Hashed, NullKeys::Inverted][side]
+    };
+    Routing { null_keys, ..by_hash(join.keys[side].clone(), buckets) }
+}
+
+/// Whether a row of this side is in the result even if nothing matches it.
+fn keeps_unmatched(join: &Join, side: usize) -> bool {
+    join.kind.judges(side) && join.kind != JoinKind::Semi
 }
 
 fn broadcast(small: &Exchange, mut large: Fragment, join: Join) -> Fragment {

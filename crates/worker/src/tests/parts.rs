@@ -41,7 +41,7 @@ async fn a_block_store_without_room_reads_indexes_from_the_files_and_checks_them
     let dir = tempfile::tempdir().unwrap();
     let folder = Folder::claim(dir.path()).unwrap();
     let write = |path: &std::path::Path, rows| {
-        let routing = Routing { keys: vec![0], order: Vec::new(), spread: Spread::Even(100) };
+        let routing = Routing::new(vec![0], Vec::new(), Spread::Even(100));
         let mut writer = Writer::new(fs::File::create(path).unwrap(), &routing, 1 << 20, 1 << 20, 0);
         let column: ArrayRef = Arc::new(Int64Array::from_iter_values(0..rows));
         writer.write(RecordBatch::try_from_iter([("n", column)]).unwrap()).unwrap();

@@ -81,7 +81,7 @@ impl Work {
     fn planned(self) -> (StagePlan, Task) {
         let operator = Operator::Values(postcard::to_stdvec(&self).unwrap().into());
         let node = PlanNode { operator, inputs: Vec::new(), columns: Vec::new(), types: Vec::new() };
-        let routing = Routing { keys: vec![0], order: Vec::new(), spread: Spread::Even(BUCKETS) };
+        let routing = Routing::new(vec![0], Vec::new(), Spread::Even(BUCKETS));
         let (sink, reads) = match self {
             Self::Read(reads) => (Sink::Value { most_bytes: u64::MAX }, reads),
             _ => (Sink::Shuffle { routing, run_bytes: 4 << 20, sample_bytes: 1 << 30 }, Vec::new()),
