@@ -19,7 +19,7 @@ meeting its two nations. Query 17 averaged all 2M parts to use 2,000, and query 
 | DataFusion's dynamic filters | They exist | Filled through shared memory, at a moment that depends on timing, so tasks would not repeat. Not built |
 | **A Bloom filter of the side that ran first, sunk into the other's plan** | Needs only measured sizes. Chains from join to join, which makes their order matter little | More stages, one after another |
 
-The third is the [sieve](../crates/planner/src/sieve.rs). It is a stage's output like any other, so recovery needed
+The third is the [sieve](../crates/planner/src/runtime_filter.rs), now called a runtime filter. It is a stage's output like any other, so recovery needed
 nothing new.
 
 | Query | 7 | 17 | 18 | 20 | 21 | 22 |

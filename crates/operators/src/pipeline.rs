@@ -63,8 +63,8 @@ pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
             output.among(&wanted).of_each(filter(inputs.remove(0), &predicate, &input_schemas[0], once)?)
         }
         Operator::Number => number(inputs.remove(0), output),
-        Operator::Weave(sieve) => sieve.weave(inputs.remove(0), output),
-        Operator::Sift(sieve) => sieve.test(inputs.remove(0), inputs.remove(0), output)?,
+        Operator::BuildBloomFilter(bloom) => bloom.build(inputs.remove(0), output),
+        Operator::TestBloomFilter(bloom) => bloom.test(inputs.remove(0), inputs.remove(0), output)?,
         Operator::Limit { skip, fetch } => output.of_each(limit(inputs.remove(0), skip, fetch)),
         Operator::Sort { keys, fetch: Some(fetch) } => {
             let candidates = sort::candidates(inputs.remove(0), &input_schemas[0], &keys, fetch as usize, memory);

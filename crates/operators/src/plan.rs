@@ -10,7 +10,7 @@ use reweave_shuffle::{OutputStatistics, Read, Routing, SortKey};
 use reweave_tables::{Destination, FilePart, Layout, SkippedLines, WrittenFile};
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, Expression, Join, Sieve, Unnest, Window, WindowCall};
+use crate::{Aggregate, BloomFilter, Expression, Join, Unnest, Window, WindowCall};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StagePlan {
@@ -67,10 +67,10 @@ pub enum Operator {
         fetch: Option<u64>,
     },
     Join(Join),
-    /// Makes a sieve of its input's keys, or a part of one.
-    Weave(Sieve),
-    /// Appends whether each row passes the sieve that is its second input.
-    Sift(Sieve),
+    /// Makes a Bloom filter of its input's keys, or a part of one.
+    BuildBloomFilter(BloomFilter),
+    /// Appends whether each row passes the Bloom filter that is its second input.
+    TestBloomFilter(BloomFilter),
     Aggregate(Aggregate),
     /// Appends a column for each call. For a piece of a key, more inputs give the summaries before and after it.
     Window(Window),
@@ -211,8 +211,8 @@ impl fmt::Display for Node {
             Operator::Limit { .. } => "limit",
             Operator::Sort { .. } => "sort",
             Operator::Join(_) => "join",
-            Operator::Weave(_) => "sieve",
-            Operator::Sift(_) => "sift",
+            Operator::BuildBloomFilter(_) => "Bloom filter",
+            Operator::TestBloomFilter(_) => "runtime filter",
             Operator::Aggregate(_) => "aggregate",
             Operator::Window(_) => "window",
             Operator::Summarize(_) => "summarize",

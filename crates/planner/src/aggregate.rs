@@ -22,7 +22,7 @@ use crate::exchange::by_hash;
 use crate::fragment::{Fragment, Strand, first_bucket, whole};
 use crate::nodes::{aggregate_node, extend, project, reader};
 use crate::pieces::{Division, Pieces};
-use crate::sieve::Sifting;
+use crate::runtime_filter::RuntimeFilter;
 
 /// A guess at how much a partial aggregate shrinks its input.
 pub const SHRINKAGE: u64 = 8;
@@ -58,8 +58,12 @@ impl Term {
 }
 
 impl Planner<'_> {
-    pub(crate) async fn lower_aggregate(&self, plan: &logical_expr::Aggregate, sieves: &[Sifting]) -> Result<Fragment> {
-        let rows = self.lower_sifted(&plan.input, sieves).await?;
+    pub(crate) async fn lower_aggregate(
+        &self,
+        plan: &logical_expr::Aggregate,
+        filters: &[RuntimeFilter],
+    ) -> Result<Fragment> {
+        let rows = self.lower_filtered(&plan.input, filters).await?;
         let calls: Vec<&AggregateFunction> = plan.aggr_expr.iter().map(aggregate_in).try_collect()?;
         let key_expressions = grouping_set_to_exprlist(&plan.group_expr)?;
         let sets = grouping_sets(&plan.group_expr, &key_expressions);

@@ -10,7 +10,7 @@
 //! | `exchange` | How a stage's output is *sliced* by producer, and *relayed* to other buckets |
 //! | `pieces` | How it is cut by key and order: sample, recut, merge |
 //! | `carry` | How each piece of a window's key learns of the others |
-//! | `guess`, `sieve` | How large a side of a join may be, and how its keys thin the other |
+//! | `guess`, `runtime_filter` | How large a side of a join may be, and how its keys thin the other |
 //! | `cost` | Nothing: it estimates the work that is in no stage yet |
 //! | `join`, `aggregate`, `window`, `limit` | What each operator does with a key that is too large for one task |
 //!
@@ -33,9 +33,9 @@ mod limit;
 mod lower;
 mod nodes;
 mod pieces;
+mod runtime_filter;
 mod scan_limit;
 mod settings;
-mod sieve;
 mod stage;
 mod subquery;
 #[cfg(test)]

@@ -17,7 +17,7 @@ use reweave_tables::{FilePart, Table, spread_over_stores};
 use crate::Planner;
 use crate::fragment::{Fragment, Strand, whole};
 use crate::nodes::{node, types_of};
-use crate::sieve::Sifting;
+use crate::runtime_filter::RuntimeFilter;
 
 /// How much smaller than a scan task its sampling task is.
 const SAMPLING_TASK_DIVISOR: u64 = 4;
@@ -25,58 +25,63 @@ const MOST_SAMPLED_FILES: usize = 16_384;
 
 impl Planner<'_> {
     pub(crate) fn lower<'a>(&'a self, plan: &'a LogicalPlan) -> BoxFuture<'a, Result<Fragment>> {
-        self.lower_sifted(plan, &[])
+        self.lower_filtered(plan, &[])
     }
 
-    /// Hands each sieve to the inputs that can take it, and applies the others here.
-    pub(crate) fn lower_sifted<'a>(
+    /// Hands each runtime filter to the inputs that can take it, and applies the others here.
+    pub(crate) fn lower_filtered<'a>(
         &'a self,
         plan: &'a LogicalPlan,
-        sieves: &'a [Sifting],
+        filters: &'a [RuntimeFilter],
     ) -> BoxFuture<'a, Result<Fragment>> {
         async move {
             // A subplan that is used twice must stay the same for both uses.
             let is_shared = self.repeated.contains(plan);
             let inputs = 0..plan.inputs().len();
-            let sinks = |sieve: &&Sifting| !is_shared && inputs.clone().any(|input| sieve.below(plan, input).is_some());
-            let (sinking, staying): (Vec<_>, Vec<_>) = sieves.iter().partition(sinks);
-            let below = inputs.map(|input| sinking.iter().filter_map(|sieve| sieve.below(plan, input)).collect());
+            let sinks = |it: &&RuntimeFilter| !is_shared && inputs.clone().any(|input| it.below(plan, input).is_some());
+            let (sinking, staying): (Vec<_>, Vec<_>) = filters.iter().partition(sinks);
+            let below = inputs.map(|input| sinking.iter().filter_map(|it| it.below(plan, input)).collect());
 
-            let rows = self.lower_operator(&self.with_subquery_values(plan).await?, &below.collect_vec()).await?;
+            let bound = match plan {
+                LogicalPlan::TableScan(scan) if !is_shared => self.with_key_conditions(scan, filters).await?,
+                _ => self.with_subquery_values(plan).await?,
+            };
+            let rows = self.lower_operator(&bound, &below.collect_vec()).await?;
             let rows = Fragment { last_operator: self.costs.position_of(plan), ..self.describe(plan, rows)? };
-            if is_shared { self.share(rows).await?.0 } else { rows }.sifted(staying)
+            if is_shared { self.share(rows).await?.0 } else { rows }.with_runtime_filters(staying)
         }
         .boxed()
     }
 
-    /// Takes the sieves for each input. Each arm is boxed, so that a deep plan needs little stack.
+    /// Takes the runtime filters for each input. Each arm is boxed, so that a deep plan needs little stack.
     fn lower_operator<'a>(
         &'a self,
         plan: &'a LogicalPlan,
-        sieves: &'a [Vec<Sifting>],
+        filters: &'a [Vec<RuntimeFilter>],
     ) -> BoxFuture<'a, Result<Fragment>> {
         match plan {
             LogicalPlan::TableScan(scan) => self.lower_scan(scan).boxed(),
             LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_) => self.lower_constant(plan).boxed(),
-            LogicalPlan::SubqueryAlias(alias) => self.lower_sifted(&alias.input, &sieves[0]),
+            LogicalPlan::SubqueryAlias(alias) => self.lower_filtered(&alias.input, &filters[0]),
             LogicalPlan::Subquery(subquery) => self.lower(&subquery.subquery),
             LogicalPlan::Repartition(repartition) => self.lower(&repartition.input),
             LogicalPlan::Projection(projection) => Box::pin(async move {
                 let expressions =
                     projection.expr.iter().map(|expression| self.compile(expression, projection.input.schema()));
                 let expressions = expressions.try_collect()?;
-                self.lower_sifted(&projection.input, &sieves[0]).await?.project(expressions)
+                self.lower_filtered(&projection.input, &filters[0]).await?.project(expressions)
             }),
-            LogicalPlan::Filter(filter) => self.lower_filter(filter, &sieves[0]).boxed(),
+            LogicalPlan::Filter(filter) => self.lower_filter(filter, &filters[0]).boxed(),
             LogicalPlan::Union(union) => Box::pin(async move {
-                let inputs = union.inputs.iter().zip(sieves).map(|(input, sieves)| self.lower_sifted(input, sieves));
+                let inputs =
+                    union.inputs.iter().zip(filters).map(|(input, filters)| self.lower_filtered(input, filters));
                 let mut inputs = try_join_all(inputs).await?.into_iter();
                 let first = inputs.next().ok_or_else(|| internal_datafusion_err!("a union of nothing"))?;
                 inputs.try_fold(first, Fragment::union)
             }),
             LogicalPlan::Unnest(unnest) => self.lower_unnest(unnest).boxed(),
-            LogicalPlan::Join(join) => self.lower_join(join, sieves).boxed(),
-            LogicalPlan::Aggregate(aggregate) => self.lower_aggregate(aggregate, &sieves[0]).boxed(),
+            LogicalPlan::Join(join) => self.lower_join(join, filters).boxed(),
+            LogicalPlan::Aggregate(aggregate) => self.lower_aggregate(aggregate, &filters[0]).boxed(),
             LogicalPlan::Window(window) => self.lower_window(window, None).boxed(),
             LogicalPlan::Sort(sort) => self.lower_sort(sort, 0).boxed(),
             LogicalPlan::Limit(limit) => self.lower_limit(limit).boxed(),
@@ -86,7 +91,7 @@ impl Planner<'_> {
     }
 
     /// A window that is directly below, but for a choice of columns, is told of the filter.
-    async fn lower_filter(&self, filter: &Filter, sieves: &[Sifting]) -> Result<Fragment> {
+    async fn lower_filter(&self, filter: &Filter, runtime_filters: &[RuntimeFilter]) -> Result<Fragment> {
         let below = match &*filter.input {
             LogicalPlan::Projection(only) if only.expr.iter().all(|it| it.try_as_col().is_some()) => &only.input,
             _ => &filter.input,
@@ -96,9 +101,12 @@ impl Planner<'_> {
             let LogicalPlan::Window(window) = self.with_subquery_values(below).await? else { unreachable!() };
             let columns = filter.input.schema().columns();
             let columns: Vec<_> = columns.iter().map(|column| window.schema.index_of_column(column)).try_collect()?;
-            self.lower_window(&window, Some(&filter.predicate)).await?.select(&columns).sifted(sieves)?
+            self.lower_window(&window, Some(&filter.predicate))
+                .await?
+                .select(&columns)
+                .with_runtime_filters(runtime_filters)?
         } else {
-            self.lower_sifted(&filter.input, sieves).await?
+            self.lower_filtered(&filter.input, runtime_filters).await?
         };
         rows.filter(&self.compile(&filter.predicate, filter.input.schema())?)
     }

@@ -1,11 +1,14 @@
 //! Plans inside plans: scalar subqueries, subplans that are used twice, and recursive queries.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
+use datafusion::arrow::array::{NullArray, RecordBatch};
 use datafusion::arrow::ipc::reader::StreamReader;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, internal_err, not_impl_err};
-use datafusion::logical_expr::{Expr, LogicalPlan, RecursiveQuery, Subquery};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, RecursiveQuery, Subquery};
 use futures::future::try_join_all;
 use itertools::Itertools;
 use reweave_operators::{Aggregate, Emit, Join, JoinKind, Rows, Sink};
@@ -51,6 +54,12 @@ fn is_dear(step: &LogicalPlan) -> bool {
     }
 }
 
+/// Whether it uses no column, and computes only numbers and times. A text may be huge, which only a task can measure.
+fn is_small_constant(expression: &Expr) -> Result<bool> {
+    let is_small = |part: &Expr| part.get_type(&DFSchema::empty()).is_ok_and(|it| it.is_primitive());
+    Ok(!expression.exists(|part| Ok(!matches!(part, Expr::Literal(..)) && !is_small(part)))?)
+}
+
 impl Planner<'_> {
     /// Stores the rows, so that every use of them reads the same stage.
     pub(crate) async fn share(&self, rows: Fragment) -> Result<(Fragment, u64)> {
@@ -85,12 +94,50 @@ impl Planner<'_> {
             Expr::ScalarSubquery(subquery) => Ok(Transformed::yes(Expr::Literal(values[subquery].clone(), None))),
             _ => Ok(Transformed::no(part)),
         };
-        Ok(plan.clone().map_expressions(|expression| expression.transform_down(substitute))?.data)
+        Ok(self
+            .filter_into_scan(plan.clone().map_expressions(|expression| expression.transform_down(substitute))?.data))
+    }
+
+    /// Gives a filter's conditions to the scan below it, which could not skip anything by them while they had subqueries.
+    fn filter_into_scan(&self, mut plan: LogicalPlan) -> LogicalPlan {
+        if let LogicalPlan::Filter(filter) = &mut plan
+            && let LogicalPlan::TableScan(scan) = &*filter.input
+            && !self.repeated.contains(&filter.input)
+        {
+            let mut scan = scan.clone();
+            let conditions = split_conjunction(&filter.predicate).into_iter();
+            let is_new = |condition: &&Expr| !condition.is_volatile() && !scan.filters.contains(condition);
+            let conditions = conditions.filter(is_new).filter_map(|it| self.fold_constants(it).ok()).collect_vec();
+            scan.filters.extend(conditions);
+            filter.input = LogicalPlan::TableScan(scan).into();
+        }
+        plan
+    }
+
+    /// Statistics can be compared only with a literal, and not with `DATE '2027-01-04' - 7`.
+    fn fold_constants(&self, condition: &Expr) -> Result<Expr> {
+        let row = RecordBatch::try_from_iter([("none", Arc::new(NullArray::new(1)) as _)])?;
+        let folded = condition.clone().transform_down(|part| match part {
+            Expr::BinaryExpr(_) | Expr::Cast(_) | Expr::ScalarFunction(_) if is_small_constant(&part)? => {
+                let value = self.compile(&part, &DFSchema::empty())?.evaluate(&row)?.into_array(1)?;
+                Ok(Transformed::yes(Expr::Literal(ScalarValue::try_from_array(&value, 0)?, None)))
+            }
+            other => Ok(Transformed::no(other)),
+        });
+        Ok(folded?.data)
     }
 
     pub(crate) async fn value_of(&self, subquery: &Subquery) -> Result<ScalarValue> {
         let rows = self.limit(self.lower(&subquery.subquery).await?, 0, Some(2)).await?;
-        let finished = self.run(rows, "subquery", |_| Sink::Value { most_bytes: self.value_bytes }).await?;
+        match self.values_of(rows, "subquery", self.value_bytes).await?.into_iter().at_most_one() {
+            Ok(value) => value.unwrap_or(ScalarValue::Null).cast_to(subquery.subquery.schema().field(0).data_type()),
+            Err(_) => exec_err!("a scalar subquery returned more than one row"),
+        }
+    }
+
+    /// Runs the fragment, and brings its first column to the planner.
+    pub(crate) async fn values_of(&self, rows: Fragment, verb: &str, most_bytes: u64) -> Result<Vec<ScalarValue>> {
+        let finished = self.run(rows, verb, |_| Sink::Value { most_bytes }).await?;
         let mut values = Vec::new();
         for part in finished.reports.iter().flat_map(|report| &report.rows) {
             let Rows::Inline(bytes) = part else { return internal_err!("a subquery's value is not in its report") };
@@ -99,12 +146,7 @@ impl Planner<'_> {
                 values.extend((0..column.len()).map(|row| ScalarValue::try_from_array(&column, row)));
             }
         }
-        match values.into_iter().at_most_one() {
-            Ok(value) => {
-                value.unwrap_or(Ok(ScalarValue::Null))?.cast_to(subquery.subquery.schema().field(0).data_type())
-            }
-            Err(_) => exec_err!("a scalar subquery returned more than one row"),
-        }
+        values.into_iter().collect()
     }
 
     /// Output statistics describe only a task's first run, so they must not decide an answer. The rows of a

@@ -5,9 +5,12 @@
 mod buckets;
 mod grid;
 
+use std::sync::Arc;
+
 use datafusion::common::{JoinType, NullEquality, Result, not_impl_err};
 use datafusion::logical_expr::{self, Expr, LogicalPlan};
 use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_expr::expressions::CastExpr;
 use futures::try_join;
 use itertools::Itertools;
 use reweave_operators::{Condition, Expression, Join, JoinKind};
@@ -19,7 +22,7 @@ use crate::exchange::{Exchange, by_hash};
 use crate::fragment::{Fragment, Strand};
 use crate::guess::Guess;
 use crate::nodes::{distinct, join_node, reader, types_of};
-use crate::sieve::{MOST_SHARE, Sifting};
+use crate::runtime_filter::{MOST_SHARE, RuntimeFilter};
 
 /// A side whose estimate is within this factor of the limit is run first, in case its filters make it small.
 const MAY_SHRINK: u64 = 64;
@@ -29,7 +32,7 @@ const BUILD_COST: u64 = 8;
 /// A side of a join, before it has been planned.
 struct Input<'a> {
     plan: &'a LogicalPlan,
-    sieves: Vec<Sifting>,
+    filters: Vec<RuntimeFilter>,
     guess: Guess,
     /// What the join reads of it: its own columns, and then any keys that must be computed.
     expressions: Vec<PhysicalExprRef>,
@@ -37,19 +40,40 @@ struct Input<'a> {
     is_set: bool,
 }
 
+impl Input<'_> {
+    /// The plan's columns that these keys are, if all are plain columns. An integer may have been widened, which changes
+    /// neither its hash nor its order.
+    fn columns_of(&self, keys: &[usize]) -> Option<Vec<usize>> {
+        let column_of = |&key: &usize| {
+            let Some(cast) = self.expressions[key].downcast_ref::<CastExpr>() else {
+                return position_of(&self.expressions[key]);
+            };
+            let column = position_of(cast.expr())?;
+            let (from, to) = (self.plan.schema().field(column).data_type(), cast.cast_type());
+            let are_signed = from.is_signed_integer() && to.is_signed_integer();
+            (are_signed && from.primitive_width() <= to.primitive_width()).then_some(column)
+        };
+        keys.iter().map(column_of).collect()
+    }
+}
+
 impl Planner<'_> {
-    pub(crate) async fn lower_join(&self, plan: &logical_expr::Join, sieves: &[Vec<Sifting>]) -> Result<Fragment> {
-        let (join, inputs, names) = self.read_join(plan, sieves)?;
+    pub(crate) async fn lower_join(
+        &self,
+        plan: &logical_expr::Join,
+        filters: &[Vec<RuntimeFilter>],
+    ) -> Result<Fragment> {
+        let (join, inputs, names) = self.read_join(plan, filters)?;
         let guesses = inputs.each_ref().map(|input| input.guess);
-        let joined = if let Some(side) = self.sifting_side(&join, guesses) {
-            let first = self.shuffle_input(&inputs, side, &join).await?;
-            let sieve = self.weave(&first, guesses[side], guesses[1 - side]).await?;
-            let other = self.lower_input(&inputs[1 - side], sieve.map(|it| it.of(join.keys[1 - side].clone()))).await?;
-            self.join_to(first, side, other, &join, &names).await?
+        let joined = if let Some(side) = self.filtering_side(&join, &inputs) {
+            let first = Arc::new(self.shuffle_input(&inputs, side, &join).await?);
+            let filter = self.runtime_filter(&first, &join, side, guesses).await?;
+            let other = self.lower_input(&inputs[1 - side], Some(filter)).await?;
+            self.join_to(&first, side, other, &join, &names).await?
         } else if let Some(side) = self.tiny_side(&join, guesses) {
             let (first, other) =
                 try_join!(self.shuffle_input(&inputs, side, &join), self.lower_input(&inputs[1 - side], None))?;
-            self.join_to(first, side, other, &join, &names).await?
+            self.join_to(&first, side, other, &join, &names).await?
         } else {
             let sides = try_join!(self.lower_input(&inputs[0], None), self.lower_input(&inputs[1], None))?;
             self.join(sides.into(), &join, &names).await?
@@ -65,7 +89,7 @@ impl Planner<'_> {
     fn read_join<'a>(
         &self,
         plan: &'a logical_expr::Join,
-        sieves: &[Vec<Sifting>],
+        filters: &[Vec<RuntimeFilter>],
     ) -> Result<(Join, [Input<'a>; 2], Vec<String>)> {
         if plan.null_aware {
             return not_impl_err!("this form of NOT IN cannot be spread over workers; write it with NOT EXISTS");
@@ -85,11 +109,11 @@ impl Planner<'_> {
         let plans = order.map(|side| &**[&plan.left, &plan.right][side]);
         let on = order.map(|side| plan.on.iter().map(|(left, right)| [left, right][side]).collect_vec());
         let input = |side: usize| -> Result<(Vec<usize>, Input)> {
-            let (plan, sieves) = (plans[side], sieves[order[side]].clone());
+            let (plan, filters) = (plans[side], filters[order[side]].clone());
             let mut columns = Columns::all(self, plan.schema(), &types_of(plan.schema().fields()));
             let keys = columns.add_all(on[side].iter().copied())?;
-            let guess = sieves.iter().map(Sifting::share).fold(self.guess(plan)?, Guess::thinned);
-            Ok((keys, Input { plan, sieves, guess, expressions: columns.expressions, is_set: false }))
+            let guess = filters.iter().map(RuntimeFilter::share).fold(self.guess(plan)?, Guess::thinned);
+            Ok((keys, Input { plan, filters, guess, expressions: columns.expressions, is_set: false }))
         };
         let ((left_keys, left), (right_keys, mut right)) = (input(0)?, input(1)?);
         let mut join = Join {
@@ -115,17 +139,22 @@ impl Planner<'_> {
         Ok(Condition { predicate: Expression::new(&narrowed(&predicate, &used)?)?, columns, first: 0 })
     }
 
-    /// The side to run before the other is even planned, if a sieve may come of it.
-    fn sifting_side(&self, join: &Join, guesses: [Guess; 2]) -> Option<usize> {
-        let limit = self.settings.broadcast_limit();
+    /// The side to run before the other is even planned, if a runtime filter may come of it.
+    fn filtering_side(&self, join: &Join, inputs: &[Input; 2]) -> Option<usize> {
+        let (limit, guesses) = (self.settings.broadcast_limit(), inputs.each_ref().map(|input| input.guess));
         // A share counts twice: it makes its own side small, and then the other.
         let cost = |guess: Guess| (guess.unfiltered_bytes() > limit, guess.unfiltered_rows * guess.share.powi(2));
         let side = usize::from(cost(guesses[1]) <= cost(guesses[0]));
         let (first, other) = (guesses[side], guesses[1 - side]);
         let is_selective = first.share <= MOST_SHARE && !join.keys[0].is_empty();
-        let may_be_small = first.unfiltered_bytes() as f64 * first.share < (limit * MAY_SHRINK) as f64;
+        let bytes = (first.unfiltered_bytes() as f64 * first.share) as u64;
         let other_is_large = other.unfiltered_bytes() > self.settings.task_bytes(0);
-        (is_selective && may_be_small && other_is_large && !keeps_unmatched(join, 1 - side)).then_some(side)
+        let may_drop_rows = is_selective && bytes < limit * MAY_SHRINK && other_is_large;
+        // A short list of days has no filter of its own, and yet rules out most partitions.
+        let columns =
+            inputs[1 - side].columns_of(&join.keys[1 - side]).filter(|_| bytes <= self.settings.task_bytes(0));
+        let may_skip_partitions = columns.is_some_and(|keys| self.reaches_partitions(inputs[1 - side].plan, &keys));
+        ((may_drop_rows || may_skip_partitions) && !keeps_unmatched(join, 1 - side)).then_some(side)
     }
 
     /// A side that is almost sure to be broadcast need not wait until the other has been planned, which may take stages.
@@ -136,18 +165,16 @@ impl Planner<'_> {
         ((1..=most).contains(&bytes[side]) && !join.kind.judges(side)).then_some(side)
     }
 
-    /// `sieve` tests the input's `expressions`. It sinks into the plan only if those that it tests are plain columns.
-    async fn lower_input(&self, input: &Input<'_>, sieve: Option<Sifting>) -> Result<Fragment> {
-        let sunk = sieve.as_ref().and_then(|sieve| {
-            Some(sieve.of(sieve.keys.iter().map(|&key| position_of(&input.expressions[key])).collect::<Option<_>>()?))
-        });
-        let staying = sieve.filter(|_| sunk.is_none());
-        let sieves = input.sieves.iter().cloned().chain(sunk).collect_vec();
-        let mut rows = self.lower_sifted(input.plan, &sieves).await?.project(input.expressions.clone())?;
+    /// `filter` tests the input's `expressions`. It sinks into the plan only if those that it tests are plain columns.
+    async fn lower_input(&self, input: &Input<'_>, filter: Option<RuntimeFilter>) -> Result<Fragment> {
+        let sunk = filter.as_ref().and_then(|filter| Some(filter.on(input.columns_of(&filter.keys)?)));
+        let staying = filter.filter(|_| sunk.is_none());
+        let filters = input.filters.iter().cloned().chain(sunk).collect_vec();
+        let mut rows = self.lower_filtered(input.plan, &filters).await?.project(input.expressions.clone())?;
         if input.is_set {
             rows = rows.map(|rows| distinct(rows, Some(self.settings.flush_bytes())));
         }
-        rows.sifted(&staying)
+        rows.with_runtime_filters(&staying)
     }
 
     /// Shuffles one side while only a guess is known of the other.
@@ -171,25 +198,25 @@ impl Planner<'_> {
             return self.join_buckets([&left, &right], join, names).await;
         };
         let (first, other) = if small == 0 { (left, right) } else { (right, left) };
-        self.join_to(shuffle(small, first).await?, small, other, join, names).await
+        self.join_to(&shuffle(small, first).await?, small, other, join, names).await
     }
 
     /// Finishes a join of which one `side` has been shuffled.
     async fn join_to(
         &self,
-        first: Exchange,
+        first: &Exchange,
         side: usize,
         other: Fragment,
         join: &Join,
         names: &[String],
     ) -> Result<Fragment> {
-        if !join.kind.judges(side) && self.worth_broadcasting(&first, &other, join) {
-            return Ok(broadcast(&first, other, Join { build: side, ..join.clone() }));
+        if !join.kind.judges(side) && self.worth_broadcasting(first, &other, join) {
+            return Ok(broadcast(first, other, Join { build: side, ..join.clone() }));
         }
         let (routing, total) =
             (routing_of(join, 1 - side, first.routing.buckets()), first.bytes.saturating_add(other.bytes));
         let other = self.exchange(other, routing, total).await?;
-        self.join_buckets(if side == 0 { [&first, &other] } else { [&other, &first] }, join, names).await
+        self.join_buckets(if side == 0 { [first, &other] } else { [&other, first] }, join, names).await
     }
 
     fn worth_broadcasting(&self, small: &Exchange, large: &Fragment, join: &Join) -> bool {

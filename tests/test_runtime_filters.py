@@ -27,8 +27,8 @@ def rows_shuffled(result):
     return sum(task["rows_out"] for task in result.events.of("task_finished"))
 
 
-def has_sifted(result):
-    return any("sift" in stage["title"] for stage in result.events.stages().values())
+def has_runtime_filter(result):
+    return any("runtime filter" in stage["title"] for stage in result.events.stages().values())
 
 
 @pytest.mark.parametrize(
@@ -57,10 +57,64 @@ def test_rows_that_cannot_match_are_not_shuffled(cluster, tables, other):
         pytest.param("SELECT v FROM t ORDER BY id LIMIT 200", id="limited"),
     ],
 )
-def test_a_sieve_stops_where_dropping_a_row_would_change_another(cluster, tables, other):
+def test_a_runtime_filter_stops_where_dropping_a_row_would_change_another(cluster, tables, other):
     kept = "SELECT v FROM few WHERE v > 80 OR v IS NULL AND id < 20"
     query = f"SELECT * FROM ({kept}) kept LEFT JOIN ({other}) other ON kept.v IS NOT DISTINCT FROM other.v"
-    assert has_sifted(tables.check(cluster, query, task_bytes=TASK_BYTES))
+    assert has_runtime_filter(tables.check(cluster, query, task_bytes=TASK_BYTES))
+
+
+@pytest.fixture(scope="module")
+def visits(tmp_path_factory):
+    """100 days of 100 rows, in order in `stored`, and as a folder for each day in `partitioned`. One day is NULL."""
+    folder = tmp_path_factory.mktemp("visits")
+    tables = Tables(folder).add("stored", "SELECT i AS id, nullif(i // 100 - 10, 89)::INT AS day FROM range(10000) r(i)")
+    tables.add("days", "SELECT nullif(i - 10, 89) AS day, i % 50 AS kind, i // 30 AS month FROM range(100) r(i)")
+    tables.add("wanted", "SELECT unnest([-3, 70]) AS day")
+    tables.db.execute(f"CREATE VIEW partitioned AS FROM stored; COPY stored TO '{folder}/p' (FORMAT parquet, PARTITION_BY day)")
+    tables.declarations += (
+        f"CREATE EXTERNAL TABLE partitioned (id BIGINT, day INT) STORED AS PARQUET PARTITIONED BY (day) LOCATION '{folder}/p/';"
+    )
+    return tables
+
+
+def rows_read(result):
+    return sum(task["rows_in"] for task in result.events.of("task_finished"))
+
+
+@pytest.mark.parametrize("table", ["stored", "partitioned"])
+@pytest.mark.parametrize(
+    ("rest", "days"),
+    [
+        ("JOIN days d ON v.day = d.day WHERE kind = 7", 2),
+        ("JOIN days d ON v.day = d.day WHERE month = 1", 30),
+        ("JOIN days d ON v.day = d.day WHERE kind = 70", 0),
+        ("JOIN days d ON v.day IS NOT DISTINCT FROM d.day WHERE kind = 49", 2),
+        ("RIGHT JOIN days d ON v.day = d.day WHERE kind = 49", 1),
+        ("WHERE day IN (SELECT day FROM days WHERE kind = 7)", 2),
+        ("WHERE day = (SELECT max(day) FROM days)", 1),
+        ("WHERE day > (SELECT max(day) FROM days) - 3 AND id % 2 = 0", 3),
+        ("WHERE day = (SELECT max(day) FROM days WHERE kind = 70)", 0),
+    ],
+)
+def test_keys_and_subqueries_skip_partitions_and_row_groups(cluster, visits, table, rest, days):
+    result = visits.check(cluster, f"SELECT count(*), sum(id) FROM {table} v {rest}", task_bytes=20_000)
+    assert rows_read(result) < 100 * days + 1200
+
+
+def test_a_table_with_no_filter_skips_partitions(cluster, visits):
+    assert rows_read(visits.check(cluster, "SELECT count(*), sum(id) FROM partitioned JOIN wanted USING (day)")) < 400
+
+
+def test_a_side_whose_unmatched_rows_count_is_read_whole(cluster, visits):
+    visits.check(cluster, "SELECT count(*), sum(id) FROM partitioned LEFT JOIN wanted USING (day)")
+    visits.check(cluster, "SELECT count(*), sum(id) FROM partitioned WHERE day NOT IN (SELECT day FROM wanted)")
+
+
+def test_keys_too_many_to_list_skip_by_their_range(cluster, tmp_path):
+    tables = Tables(tmp_path).add("t", "SELECT i AS id, i * 7 AS v FROM range(400000) r(i)", rows_per_file=4000)
+    tables.add("u", "SELECT 29999 - i AS id, i // 3000 AS kind FROM range(30000) r(i)", rows_per_file=30000)
+    result = tables.check(cluster, "SELECT count(*), sum(v) FROM t JOIN u USING (id) WHERE kind = 4")
+    assert rows_read(result) < 100_000
 
 
 def relation(random, depth):
@@ -95,9 +149,9 @@ def relation(random, depth):
 
 
 def test_random_trees_of_joins(cluster, tables):
-    sifted = 0
+    filtered = 0
     for seed in SEEDS:
         query = f"SELECT id, i, s, o, v FROM ({relation(Random(seed), 3)}) whole"
         print(f"seed {seed}: {query}")
-        sifted += has_sifted(tables.check(cluster, query, task_bytes=TASK_BYTES))
-    assert sifted >= len(SEEDS) / 4
+        filtered += has_runtime_filter(tables.check(cluster, query, task_bytes=TASK_BYTES))
+    assert filtered >= len(SEEDS) / 4

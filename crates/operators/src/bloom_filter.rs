@@ -1,4 +1,4 @@
-//! A sieve: a Bloom filter of the keys of one side of a join, with which the other side drops rows early.
+//! A Bloom filter of the keys of one side of a join, with which the other side drops rows early.
 //!
 //! It travels as rows of (position, word), so tasks can each make a part and a reader simply ORs them together.
 //!
@@ -29,12 +29,12 @@ static PATTERNS: [u64; 256] = {
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sieve {
+pub struct BloomFilter {
     pub keys: Vec<usize>,
     pub words: u32,
 }
 
-impl Sieve {
+impl BloomFilter {
     pub const TYPES: [DataType; 2] = [DataType::UInt32, DataType::UInt64];
 
     fn hashes(&self, rows: &RecordBatch) -> Result<Vec<u32>> {
@@ -49,7 +49,7 @@ impl Sieve {
         (position as usize, PATTERNS[usize::from(hash as u8)].rotate_left(hash >> 8))
     }
 
-    pub(crate) fn weave(self, rows: Batches, output: Selection) -> Batches {
+    pub(crate) fn build(self, rows: Batches, output: Selection) -> Batches {
         Box::new(once_with(move || {
             let mut words = vec![0; self.words as usize];
             for batch in rows {
@@ -64,9 +64,9 @@ impl Sieve {
         }))
     }
 
-    pub(crate) fn test(self, rows: Batches, woven: Batches, output: Selection) -> Result<Batches> {
+    pub(crate) fn test(self, rows: Batches, parts: Batches, output: Selection) -> Result<Batches> {
         let mut words = vec![0; self.words as usize];
-        for part in woven {
+        for part in parts {
             let part = part?;
             let positions = part.column(0).as_primitive::<UInt32Type>().values();
             for (&position, word) in positions.iter().zip(part.column(1).as_primitive::<UInt64Type>().values()) {
