@@ -110,6 +110,14 @@ def test_a_side_whose_unmatched_rows_count_is_read_whole(cluster, visits):
     visits.check(cluster, "SELECT count(*), sum(id) FROM partitioned WHERE day NOT IN (SELECT day FROM wanted)")
 
 
+def test_a_join_that_is_used_twice_is_filtered_for_each_use(cluster, visits):
+    query = """WITH sums AS (
+            SELECT kind, sum(a.id + b.day) AS total FROM stored a JOIN stored b USING (id) JOIN days ON a.day = days.day
+            GROUP BY kind)
+        SELECT x.total, y.total AS other FROM sums x, sums y WHERE x.kind = 7 AND y.kind = 8"""
+    assert rows_shuffled(visits.check(cluster, query, task_bytes=20_000)) < 5000
+
+
 def test_keys_too_many_to_list_skip_by_their_range(cluster, tmp_path):
     tables = Tables(tmp_path).add("t", "SELECT i AS id, i * 7 AS v FROM range(400000) r(i)", rows_per_file=4000)
     tables.add("u", "SELECT 29999 - i AS id, i // 3000 AS kind FROM range(30000) r(i)", rows_per_file=30000)

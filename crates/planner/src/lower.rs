@@ -35,11 +35,8 @@ impl Planner<'_> {
         filters: &'a [RuntimeFilter],
     ) -> BoxFuture<'a, Result<Fragment>> {
         async move {
-            // A subplan that is used twice must stay the same for both uses.
-            let is_shared = self.repeated.contains(plan);
-            let inputs = 0..plan.inputs().len();
-            let sinks = |it: &&RuntimeFilter| !is_shared && inputs.clone().any(|input| it.below(plan, input).is_some());
-            let (sinking, staying): (Vec<_>, Vec<_>) = filters.iter().partition(sinks);
+            let (is_shared, inputs) = (self.is_shared(plan, filters)?, 0..plan.inputs().len());
+            let (sinking, staying): (Vec<_>, Vec<_>) = filters.iter().partition(|it| !is_shared && it.sinks(plan));
             let below = inputs.map(|input| sinking.iter().filter_map(|it| it.below(plan, input)).collect());
 
             let bound = match plan {

@@ -187,6 +187,10 @@ impl RuntimeFilter {
         self.source.share
     }
 
+    pub fn sinks(&self, plan: &LogicalPlan) -> bool {
+        (0..plan.inputs().len()).any(|input| self.below(plan, input).is_some())
+    }
+
     /// The same test on one of the plan's inputs, if dropping rows there changes no row that passes.
     pub fn below(&self, plan: &LogicalPlan, input: usize) -> Option<Self> {
         Some(self.on(columns_below(plan, input, &self.keys)?))
