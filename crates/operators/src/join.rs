@@ -1,5 +1,5 @@
 //! Joins two inputs with DataFusion's hash join, or its nested loop if there are no keys, unless our
-//! [own](crate::packed_join) can.
+//! own [hash join](crate::packed_join) or [range join](crate::range_join) can.
 //!
 //! Any row may be repeated to fill a batch, so a batch has only as many rows as the widest allows. DataFusion takes that
 //! number once for each partition of the side that it streams. So that side is read in *gears*, which are partitions
@@ -26,6 +26,7 @@ use crate::expression::{column, narrow, schema_of};
 use crate::memory::{Memory, collect};
 use crate::packed_join::PackedJoin;
 use crate::packed_keys::packed_table;
+use crate::range_join::RangeJoin;
 use crate::selection::Selection;
 use crate::streams::{as_plan, execute};
 
@@ -71,6 +72,9 @@ pub struct Condition {
     pub columns: [Vec<usize>; 2],
     /// The side whose columns the predicate has first.
     pub first: usize,
+    /// For a join with no keys: each side's columns with the low and the high end of an interval, if the predicate holds
+    /// only where the two overlap.
+    pub intervals: Option<[[usize; 2]; 2]>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,13 +95,20 @@ impl Join {
         if let Some(condition) = &mut mirrored.condition {
             condition.columns.reverse();
             condition.first = 1 - condition.first;
+            condition.intervals.iter_mut().for_each(|intervals| intervals.reverse());
         }
         mirrored
     }
 
+    pub fn is_range_join(&self) -> bool {
+        self.condition.as_ref().is_some_and(|condition| condition.intervals.is_some())
+    }
+
     /// Returns the columns of the right side that the join tests, and makes it expect only those.
     pub fn narrow_right(&mut self) -> Vec<usize> {
-        let tested = self.condition.iter_mut().flat_map(|condition| &mut condition.columns[1]);
+        let tested = self.condition.iter_mut().flat_map(|Condition { columns, intervals, .. }| {
+            columns[1].iter_mut().chain(intervals.iter_mut().flat_map(|intervals| &mut intervals[1]))
+        });
         narrow(self.keys[1].iter_mut().chain(tested))
     }
 
@@ -117,6 +128,10 @@ impl Join {
         {
             let held = collect(&mut inputs[build], &schemas[build], memory, HELD)?;
             return Ok(PackedJoin::new(self, table, held, output)?.stream(inputs.swap_remove(probe)));
+        }
+        if let Some(condition @ Condition { intervals: Some(ends), .. }) = &self.condition {
+            let held = collect(&mut inputs[build], &schemas[build], memory, HELD)?;
+            return Ok(RangeJoin::new(self, condition, *ends, held, schemas, output)?.stream(inputs.swap_remove(probe)));
         }
 
         // DataFusion builds on its left.

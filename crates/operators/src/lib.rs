@@ -28,6 +28,7 @@ mod patterns;
 mod picks;
 mod pipeline;
 mod plan;
+mod range_join;
 mod sealed;
 mod selection;
 mod sink;

@@ -95,6 +95,7 @@ struct Planner<'a> {
 /// Runs a job's stages through `runner`, and returns once the last has finished.
 pub async fn drive(prepared: &Prepared, settings: &Settings, runner: &dyn Runner) -> Result<Outcome, Error> {
     let (state, plan) = prepared.plan().await?;
+    let plan = join::order::reorder_joins(plan, &state)?;
     let repeated = subquery::repeated_subplans(&plan)?;
     let value_bytes = subquery::bytes_for_each_value(&plan)?;
     let costs = &CostModel::new(&plan, &repeated, settings.broadcast_limit())?;

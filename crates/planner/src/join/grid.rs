@@ -142,7 +142,7 @@ fn likely_pairs(sides: [&Exchange; 2], bucket: u32, join: &Join) -> f64 {
         return 0.0;
     }
     if join.keys[0].is_empty() {
-        return sides[0].rows as f64 * sides[1].rows as f64;
+        return sides[0].rows as f64 * sides[1].rows as f64 * super::share_of_pairs_tried(join);
     }
     if sides.iter().any(|side| side.size(bucket..bucket + 1).samples < 2) {
         return 0.0;

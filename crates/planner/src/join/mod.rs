@@ -4,11 +4,14 @@
 
 mod buckets;
 mod grid;
+pub(crate) mod order;
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{JoinType, NullEquality, Result, not_impl_err};
-use datafusion::logical_expr::{self, Expr, LogicalPlan};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{self, BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator};
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::expressions::CastExpr;
 use futures::try_join;
@@ -20,7 +23,7 @@ use crate::Planner;
 use crate::columns::{Columns, columns_in, name_of, narrowed, position_of};
 use crate::exchange::{Exchange, by_hash};
 use crate::fragment::{Fragment, Strand};
-use crate::guess::Guess;
+use crate::guess::{Guess, guess};
 use crate::nodes::{distinct, join_node, reader, types_of};
 use crate::runtime_filter::{MOST_SHARE, RuntimeFilter};
 
@@ -34,7 +37,7 @@ struct Input<'a> {
     plan: &'a LogicalPlan,
     filters: Vec<RuntimeFilter>,
     guess: Guess,
-    /// What the join reads of it: its own columns, and then any keys that must be computed.
+    /// What the join reads of it: its own columns, and then any keys or ends of intervals that must be computed.
     expressions: Vec<PhysicalExprRef>,
     /// Whether all that counts is which keys it has.
     is_set: bool,
@@ -108,11 +111,12 @@ impl Planner<'_> {
         };
         let plans = order.map(|side| &**[&plan.left, &plan.right][side]);
         let on = order.map(|side| plan.on.iter().map(|(left, right)| [left, right][side]).collect_vec());
+        let ends = plan.filter.as_ref().filter(|_| plan.on.is_empty()).and_then(|filter| interval_ends(filter, plans));
         let input = |side: usize| -> Result<(Vec<usize>, Input)> {
             let (plan, filters) = (plans[side], filters[order[side]].clone());
             let mut columns = Columns::all(self, plan.schema(), &types_of(plan.schema().fields()));
-            let keys = columns.add_all(on[side].iter().copied())?;
-            let guess = filters.iter().map(RuntimeFilter::share).fold(self.guess(plan)?, Guess::thinned);
+            let keys = columns.add_all(ends.as_ref().map_or(&on[side][..], |ends| &ends[side]).iter().copied())?;
+            let guess = filters.iter().map(RuntimeFilter::share).fold(guess(plan, self.state)?, Guess::thinned);
             Ok((keys, Input { plan, filters, guess, expressions: columns.expressions, is_set: false }))
         };
         let ((left_keys, left), (right_keys, mut right)) = (input(0)?, input(1)?);
@@ -123,6 +127,9 @@ impl Planner<'_> {
             condition: plan.filter.as_ref().map(|filter| self.condition(filter, plans)).transpose()?,
             build: 1,
         };
+        if let (Some(condition), Some(_)) = (&mut join.condition, ends) {
+            condition.intervals = Some(std::mem::take(&mut join.keys).map(|ends| [ends[0], ends[1]]));
+        }
         // Where only the existence of a match counts, the right side needs no other columns.
         if !kind.gives_pairs() {
             right.expressions = join.narrow_right().into_iter().map(|kept| right.expressions[kept].clone()).collect();
@@ -136,7 +143,7 @@ impl Planner<'_> {
         let (used, width) = (columns_in([&predicate]), left.schema().fields().len());
         let (left, right) = used.split_at(used.partition_point(|&index| index < width));
         let columns = [left.to_vec(), right.iter().map(|index| index - width).collect()];
-        Ok(Condition { predicate: Expression::new(&narrowed(&predicate, &used)?)?, columns, first: 0 })
+        Ok(Condition { predicate: Expression::new(&narrowed(&predicate, &used)?)?, columns, first: 0, intervals: None })
     }
 
     /// The side to run before the other is even planned, if a runtime filter may come of it.
@@ -226,9 +233,35 @@ impl Planner<'_> {
         let cheaper =
             small.bytes * (large.task_count() - 1) <= (large.bytes / BUILD_COST).max(self.settings.broadcast_limit());
         // Without keys every pair is tried, which may be work for more tasks than the large side has.
-        let explodes = join.keys[0].is_empty() && small.rows > 1000;
+        let explodes = join.keys[0].is_empty() && small.rows as f64 * share_of_pairs_tried(join) > 1000.0;
         fits && cheaper && !explodes
     }
+}
+
+/// The low and the high end of an interval on each side, if the condition holds only where those overlap.
+fn interval_ends<'a>(condition: &'a Expr, sides: [&LogicalPlan; 2]) -> Option<[[&'a Expr; 2]; 2]> {
+    let is_end = |value: &Expr, side: usize| {
+        let schema = sides[side].schema();
+        let is_ordered = |it: DataType| it.is_numeric() || matches!(it, DataType::Date32 | DataType::Timestamp(..));
+        let is_own = value.any_column_refs() && value.column_refs().iter().all(|column| schema.has_column(column));
+        is_own && !value.is_volatile() && value.get_type(schema).is_ok_and(is_ordered)
+    };
+    let comparisons = split_conjunction(condition).into_iter().filter_map(|part| match part {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Lt | Operator::LtEq, right }) => Some((&**left, &**right)),
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Gt | Operator::GtEq, right }) => Some((&**right, &**left)),
+        _ => None,
+    });
+    let from = |side: usize| comparisons.clone().filter(move |(low, high)| is_end(low, side) && is_end(high, 1 - side));
+    let both = from(0).cartesian_product(from(1).collect_vec());
+    let intervals =
+        both.map(|((left_low, right_high), (right_low, left_high))| [[left_low, left_high], [right_low, right_high]]);
+    // The two halves of a BETWEEN test one value, and belong together.
+    intervals.min_by_key(|sides| sides.iter().all(|[low, high]| low != high))
+}
+
+/// A guess, for a join with no keys.
+fn share_of_pairs_tried(join: &Join) -> f64 {
+    if join.is_range_join() { 0.001 } else { 1.0 }
 }
 
 /// The two sides' NULL keys must not share a bucket unless they match, since a grid costs the product of its sides.
@@ -256,7 +289,7 @@ fn broadcast(small: &Exchange, mut large: Fragment, join: Join) -> Fragment {
     large.held_bytes += small.bytes;
     large.ordered = false;
     if join.keys[0].is_empty() && join.kind.gives_pairs() {
-        large.bytes = large.bytes.saturating_mul(small.rows.max(1));
+        large.bytes = large.bytes.saturating_mul((small.rows as f64 * share_of_pairs_tried(&join)).max(1.0) as u64);
     }
     let sides = |rows| if join.build == 0 { [reader(&small.types), rows] } else { [rows, reader(&small.types)] };
     large.map(|rows| join_node(sides(rows), join.clone(), false)).step("join")

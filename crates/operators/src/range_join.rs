@@ -1,0 +1,181 @@
+//! Joins rows whose intervals overlap, as in `time BETWEEN start AND finish`, without trying every pair.
+//!
+//! The held rows are sorted by their low ends, so two binary searches find a streamed row's candidates. The ends are
+//! compared as floats, which keeps their order but may make unequal ones equal. The whole condition then decides.
+
+use std::iter;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Float64Type, SchemaRef};
+use datafusion::common::Result;
+use datafusion::physical_expr::PhysicalExprRef;
+use itertools::{Itertools, izip};
+
+use crate::batches::{Batches, at_most, rows_for_constants, without_small_batches};
+use crate::expression::{evaluate, schema_of};
+use crate::picks::{Picks, side_by_side};
+use crate::selection::Selection;
+use crate::{Condition, Join, JoinKind, fuse};
+
+struct Interval {
+    low: f64,
+    high: f64,
+    row: u32,
+}
+
+/// All the held rows, or one batch of the streamed ones.
+struct Side {
+    rows: RecordBatch,
+    /// A row with a NULL end has none.
+    intervals: Vec<Interval>,
+    is_matched: Vec<bool>,
+}
+
+pub(crate) struct RangeJoin {
+    kind: JoinKind,
+    build: usize,
+    ends: [[usize; 2]; 2],
+    sides: [Side; 2],
+    /// For each held interval, the greatest high end up to it.
+    reach: Vec<f64>,
+    /// The streamed interval that is being joined, and the first held one that it has not met.
+    cursor: (usize, usize),
+    predicate: PhysicalExprRef,
+    /// The predicate's columns among those of a pair.
+    tested: Selection,
+    output: Selection,
+}
+
+impl RangeJoin {
+    pub fn new(
+        join: &Join,
+        condition: &Condition,
+        ends: [[usize; 2]; 2],
+        held: RecordBatch,
+        schemas: &[SchemaRef],
+        output: Selection,
+    ) -> Result<Self> {
+        let (build, probe) = (join.build, 1 - join.build);
+        let mut held = Side::new(held, ends[build])?;
+        held.intervals.sort_by(|a, b| a.low.total_cmp(&b.low));
+        let highs = held.intervals.iter().map(|interval| interval.high);
+        let reach = highs.scan(f64::NEG_INFINITY, |reach, high| {
+            *reach = reach.max(high);
+            Some(*reach)
+        });
+        let reach = reach.collect();
+        let mut sides = [held, Side::new(RecordBatch::new_empty(schemas[probe].clone()), ends[probe])?];
+        sides.rotate_left(build);
+
+        let fields = schemas.iter().flat_map(|schema| schema.fields()).collect_vec();
+        let in_pair = |side: usize| condition.columns[side].iter().map(move |it| it + side * schemas[0].fields().len());
+        let columns = in_pair(condition.first).chain(in_pair(1 - condition.first)).collect_vec();
+        let schema = schema_of(columns.iter().map(|&column| fields[column].data_type()));
+        let (predicate, tested) = (condition.predicate.bind(&schema)?, Selection { columns, schema });
+        Ok(Self { kind: join.kind, build, ends, sides, reach, cursor: (0, 0), predicate, tested, output })
+    }
+
+    pub fn stream(mut self, streamed: Batches) -> Batches {
+        let (probe, mut streamed) = (1 - self.build, Some(streamed));
+        let mut step = move || -> Result<Option<Batches>> {
+            fuse::check()?;
+            if self.cursor.0 < self.sides[probe].intervals.len() {
+                return self.next_matches().map(Some);
+            }
+            let Some(batches) = &mut streamed else { return Ok(None) };
+            let verdicts = self.verdicts(probe);
+            let Some(batch) = batches.next().transpose()? else {
+                streamed = None;
+                return Ok(Some(Box::new(verdicts.chain(self.verdicts(self.build)))));
+            };
+            (self.sides[probe], self.cursor) = (Side::new(batch, self.ends[probe])?, (0, 0));
+            Ok(Some(verdicts))
+        };
+        let steps = iter::from_fn(move || step().transpose());
+        without_small_batches(Box::new(steps.flatten_ok().map(Result::flatten)))
+    }
+
+    /// At most `most` further pairs whose intervals overlap, as the rows of each side.
+    fn next_candidates(&mut self, most: usize) -> [Vec<u32>; 2] {
+        let (held, streamed) = (&self.sides[self.build], &self.sides[1 - self.build]);
+        let needs_one_match = !self.kind.gives_pairs() && self.build == 1;
+        let mut rows = [Vec::new(), Vec::new()];
+        while let Some(own) = streamed.intervals.get(self.cursor.0) {
+            let is_settled = needs_one_match && streamed.is_matched[own.row as usize];
+            let start = self.reach.partition_point(|&reach| reach < own.low).max(self.cursor.1);
+            let others = held.intervals.iter().enumerate().skip(start).filter(|_| !is_settled);
+            for (position, other) in others.take_while(|(_, other)| other.low <= own.high) {
+                if rows[0].len() == most {
+                    self.cursor.1 = position;
+                    return rows;
+                }
+                if other.high >= own.low {
+                    rows[self.build].push(other.row);
+                    rows[1 - self.build].push(own.row);
+                }
+            }
+            self.cursor = (self.cursor.0 + 1, 0);
+        }
+        rows
+    }
+
+    /// Tests some candidates, notes which rows they match, and gives the pairs if the join wants those.
+    fn next_matches(&mut self) -> Result<Batches> {
+        let most = rows_for_constants([&self.predicate]);
+        let candidates = self.next_candidates(most).map(UInt32Array::from);
+        let (mut matches, mut tested) = ([Vec::new(), Vec::new()], 0);
+        for batch in at_most(most, self.pairs(candidates.clone(), None, self.tested.clone())) {
+            let passed = cast(&evaluate(&self.predicate, &batch?)?, &DataType::Boolean)?;
+            for pair in passed.as_boolean().iter().positions(|passed| passed == Some(true)) {
+                for (side, rows, matches) in izip!(&mut self.sides, &candidates, &mut matches) {
+                    matches.push(rows.value(tested + pair));
+                    side.is_matched[rows.value(tested + pair) as usize] = true;
+                }
+            }
+            tested += passed.len();
+        }
+        Ok(match self.kind.gives_pairs() {
+            true => self.pairs(matches.map(UInt32Array::from), None, self.output.clone()),
+            false => Box::new(iter::empty()),
+        })
+    }
+
+    /// What the join gives for the rows of a side, once they have met all those of the other.
+    fn verdicts(&self, side: usize) -> Batches {
+        if !self.kind.judges(side) {
+            return Box::new(iter::empty());
+        }
+        let is_matched = &self.sides[side].is_matched;
+        let is_given = |&is_matched: &bool| self.kind == JoinKind::Mark || is_matched == (self.kind == JoinKind::Semi);
+        let given: UInt32Array = is_matched.iter().positions(is_given).map(|row| row as u32).collect();
+        let padding = UInt32Array::new_null(given.len());
+        let marks = (self.kind == JoinKind::Mark).then(|| Arc::new(BooleanArray::from(is_matched.clone())) as _);
+        self.pairs(if side == 0 { [given, padding] } else { [padding, given] }, marks, self.output.clone())
+    }
+
+    /// These rows of the two sides beside each other. `marks` take the place of the right side.
+    fn pairs(&self, rows: [UInt32Array; 2], marks: Option<ArrayRef>, output: Selection) -> Batches {
+        let sides = self.sides.iter().zip(&rows).take(if marks.is_some() { 1 } else { 2 });
+        let columns = sides
+            .flat_map(|(side, rows)| side.rows.columns().iter().map(|values| Picks::new(values.clone(), rows.clone())));
+        side_by_side(columns.chain(marks.map(Picks::all)).map(Picks::whole).collect(), rows[0].len(), output)
+    }
+}
+
+impl Side {
+    fn new(rows: RecordBatch, ends: [usize; 2]) -> Result<Self> {
+        let [lows, highs] = ends.map(|column| {
+            let values = rows.column(column);
+            let numbers = if values.data_type().is_temporal() { &cast(values, &DataType::Int64)? } else { values };
+            cast(numbers, &DataType::Float64)
+        });
+        let (lows, highs) = (lows?, highs?);
+        // In SQL, NaN is above every number.
+        let ordered = |end: f64| if end.is_nan() { f64::INFINITY } else { end };
+        let intervals = izip!(lows.as_primitive::<Float64Type>(), highs.as_primitive::<Float64Type>(), 0..)
+            .filter_map(|(low, high, row)| Some(Interval { low: ordered(low?), high: ordered(high?), row }));
+        Ok(Self { intervals: intervals.collect(), is_matched: vec![false; rows.num_rows()], rows })
+    }
+}

@@ -1,0 +1,193 @@
+//! Reorders a tree of inner joins, if the order in which it was written is likely to be several times dearer.
+//!
+//! Runtime filters already carry a selective table's keys to the others. What is left is a join that multiplies rows, as
+//! that of customers and suppliers by their nation does. Keys that are equal to each other form a *class*, which is taken to
+//! have as many values as its smallest table has rows. The order is greedy: the join with the fewest rows comes next.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::{DFSchema, JoinConstraint, JoinType, NullEquality, Result};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, Projection};
+use itertools::Itertools;
+
+use crate::guess::{Guess, guess};
+
+const MOST_TABLES: usize = 24;
+/// Guesses are rough, so an order that was written stays unless it seems to cost this many times as much.
+const LEAST_GAIN: f64 = 3.0;
+
+/// A set of the tree's leaves, with a bit for each.
+type Tables = u32;
+/// The two sides of each join, after those that make them.
+type Order = Vec<[Tables; 2]>;
+/// One side of an equality, and the table that it reads.
+type Key<'a> = (&'a Expr, Tables);
+
+#[derive(Default)]
+struct Graph<'a> {
+    leaves: Vec<&'a LogicalPlan>,
+    guesses: Vec<Guess>,
+    equalities: Vec<[Key<'a>; 2]>,
+    classes: Vec<Vec<Key<'a>>>,
+    conditions: Vec<(&'a Expr, Tables)>,
+    written: Order,
+}
+
+pub fn reorder_joins(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+    let reorder = |plan: LogicalPlan| {
+        let mut graph = Graph::default();
+        if !matches!(plan, LogicalPlan::Join(_)) || graph.add(&plan).is_none() || graph.leaves.len() < 3 {
+            return Ok(Transformed::no(plan));
+        }
+        graph.guesses = graph.leaves.iter().map(|leaf| guess(leaf, state)).try_collect()?;
+        let order = graph.greedy_order();
+        if graph.cost(&graph.written) <= LEAST_GAIN * graph.cost(&order) || !graph.has_distinct_names() {
+            return Ok(Transformed::no(plan));
+        }
+        let joined = graph.build(Tables::MAX >> (Tables::BITS - graph.leaves.len() as u32), &order, plan.schema())?;
+        Ok(Transformed::yes(LogicalPlan::Projection(Projection::new_from_schema(joined, plan.schema().clone()))))
+    };
+    plan.transform_down_with_subqueries(reorder).data()
+}
+
+impl<'a> Graph<'a> {
+    /// Takes the tree apart, and returns its tables. `None` if it cannot be reordered.
+    fn add(&mut self, plan: &'a LogicalPlan) -> Option<Tables> {
+        let mut below = plan;
+        while let LogicalPlan::Projection(projection) = below
+            && projection.expr.iter().all(|it| matches!(it, Expr::Column(_)))
+        {
+            below = &projection.input;
+        }
+        let join = match below {
+            LogicalPlan::Join(join) if is_movable(join) => join,
+            _ => {
+                self.leaves.push(plan);
+                return (self.leaves.len() <= MOST_TABLES).then(|| 1 << (self.leaves.len() - 1));
+            }
+        };
+        let sides = [self.add(&join.left)?, self.add(&join.right)?];
+        for (left, right) in &join.on {
+            let keys = [left, right].map(|key| (key, self.tables_of(key)));
+            if keys.iter().any(|(_, tables)| tables.count_ones() != 1) {
+                return None;
+            }
+            let merged = self.classes.extract_if(.., |class| keys.iter().any(|key| class.contains(key)));
+            let merged = merged.flatten().chain(keys).unique().collect();
+            self.classes.push(merged);
+            self.equalities.push(keys);
+        }
+        for condition in join.filter.iter().flat_map(split_conjunction) {
+            // One that reads fewer than two tables has no first join that it belongs to, so it stays where these meet.
+            let tables = Some(self.tables_of(condition)).filter(|tables| tables.count_ones() > 1);
+            self.conditions.push((condition, tables.unwrap_or(sides[0] | sides[1])));
+        }
+        self.written.push(sides);
+        Some(sides[0] | sides[1])
+    }
+
+    fn tables_of(&self, expression: &Expr) -> Tables {
+        let columns = expression.column_refs();
+        let is_read = |leaf: &&LogicalPlan| columns.iter().any(|column| leaf.schema().has_column(column));
+        self.leaves.iter().positions(is_read).map(|leaf| 1 << leaf).sum()
+    }
+
+    /// A projection between two joins may have hidden a column that has the name of another.
+    fn has_distinct_names(&self) -> bool {
+        self.leaves.iter().try_fold(DFSchema::empty(), |all, leaf| all.join(leaf.schema())).is_ok()
+    }
+
+    fn guesses_of(&self, tables: Tables) -> impl Iterator<Item = &Guess> {
+        self.guesses.iter().enumerate().filter(move |(leaf, _)| tables & 1 << leaf != 0).map(|(_, guess)| guess)
+    }
+
+    /// A key of each side, for each class that both have a part in.
+    fn shared_classes(&self, sides: [Tables; 2]) -> impl Iterator<Item = (&Vec<Key<'a>>, [Key<'a>; 2])> {
+        self.classes.iter().filter_map(move |class| {
+            let [left, right] = sides.map(|side| class.iter().find(|(_, table)| table & side != 0));
+            Some((class, [*left?, *right?]))
+        })
+    }
+
+    /// The rows of these tables, when they are joined in this order.
+    fn rows(&self, tables: Tables, order: &Order) -> f64 {
+        match order.iter().find(|[left, right]| left | right == tables) {
+            Some(&sides) => self.joined_rows(sides, order),
+            None => self.guesses_of(tables).map(|guess| guess.unfiltered_rows.max(1.0) * guess.share).sum(),
+        }
+    }
+
+    fn joined_rows(&self, sides: [Tables; 2], order: &Order) -> f64 {
+        let sizes = |tables| self.guesses_of(tables).map(|guess| guess.unfiltered_rows.max(1.0));
+        let values_of = |class: &Vec<Key>| class.iter().flat_map(|(_, table)| sizes(*table)).fold(f64::MAX, f64::min);
+        let values: f64 = self.shared_classes(sides).map(|(class, _)| values_of(class)).product();
+        // Several keys together are taken for a foreign key, which has a value for each row of the smaller side.
+        let [left, right] = sides.map(|side| sizes(side).fold(1.0, f64::max));
+        self.rows(sides[0], order) * self.rows(sides[1], order) / values.min(left).min(right)
+    }
+
+    /// All the rows that are read or made.
+    fn cost(&self, order: &Order) -> f64 {
+        let read: f64 = self.guesses.iter().map(|guess| guess.unfiltered_rows.max(1.0)).sum();
+        read + order.iter().map(|&sides| self.joined_rows(sides, order)).sum::<f64>()
+    }
+
+    fn greedy_order(&self) -> Order {
+        let (mut parts, mut order) = ((0..self.leaves.len()).map(|leaf| 1 << leaf).collect_vec(), Order::new());
+        while parts.len() > 1 {
+            let pairs = parts.iter().copied().array_combinations::<2>();
+            let ranked = pairs
+                .map(|sides| (self.shared_classes(sides).next().is_none(), self.joined_rows(sides, &order), sides));
+            let (.., sides) =
+                ranked.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).expect("there are two parts");
+            parts.retain(|part| !sides.contains(part));
+            parts.push(sides[0] | sides[1]);
+            order.push(sides);
+        }
+        order
+    }
+
+    /// Joins these tables, and keeps the columns that the `result` or a later join needs.
+    fn build(&self, tables: Tables, order: &Order, result: &DFSchema) -> Result<Arc<LogicalPlan>> {
+        let Some(&sides) = order.iter().find(|[left, right]| left | right == tables) else {
+            return Ok(Arc::new(self.leaves[tables.trailing_zeros() as usize].clone()));
+        };
+        let is_first_met = |used: Tables| used & !tables == 0 && sides.iter().all(|side| used & side != 0);
+        let mut keys = self.equalities.iter().copied().filter(|[a, b]| is_first_met(a.1 | b.1)).collect_vec();
+        for (class, implied) in self.shared_classes(sides) {
+            if !keys.iter().any(|[key, _]| class.contains(key)) {
+                keys.push(implied);
+            }
+        }
+        let on = keys
+            .into_iter()
+            .map(|[a, b]| if a.1 & sides[0] != 0 { (a.0.clone(), b.0.clone()) } else { (b.0.clone(), a.0.clone()) });
+        let filter = conjunction(self.conditions.iter().filter(|(_, used)| is_first_met(*used)).map(|it| it.0.clone()));
+        let (left, right) = (self.build(sides[0], order, result)?, self.build(sides[1], order, result)?);
+        let (kind, nulls) = (JoinType::Inner, NullEquality::NullEqualsNothing);
+        let join = Join::try_new(left, right, on.collect(), filter, kind, JoinConstraint::On, nulls, false)?;
+
+        let open_classes = self.classes.iter().filter(|class| class.iter().any(|(_, table)| table & tables == 0));
+        let later = open_classes.flatten().chain(self.conditions.iter().filter(|(_, used)| used & !tables != 0));
+        let needed = later.flat_map(|(expression, _)| expression.column_refs()).collect_vec();
+        let kept = join
+            .schema
+            .columns()
+            .into_iter()
+            .filter(|column| result.has_column(column) || needed.iter().any(|it| it.name == column.name));
+        Ok(LogicalPlan::Projection(Projection::try_new(
+            kept.map(Expr::Column).collect(),
+            LogicalPlan::Join(join).into(),
+        )?)
+        .into())
+    }
+}
+
+fn is_movable(join: &Join) -> bool {
+    let mut expressions = join.on.iter().flat_map(|(left, right)| [left, right]).chain(&join.filter);
+    let is_plain = join.join_type == JoinType::Inner && join.null_equality == NullEquality::NullEqualsNothing;
+    is_plain && !expressions.any(Expr::is_volatile)
+}

@@ -1,0 +1,50 @@
+"""A bad order of joins is mended, and a join on a range does not try every pair. Neither changes an answer."""
+
+from itertools import permutations
+
+import pytest
+from answers import Tables
+
+
+@pytest.fixture(scope="module")
+def tables(tmp_path_factory):
+    tables = Tables(tmp_path_factory.mktemp("tables"))
+    tables.add("nations", "SELECT i AS id, 'n' || i AS name FROM range(3) r(i)")
+    tables.add("buyers", "SELECT i AS id, nullif(i % 4, 3) AS nation FROM range(600) r(i)")
+    tables.add("sellers", "SELECT i AS id, i % 3 AS nation FROM range(500) r(i)")
+    sales = "i AS id, i * 7 % 600 AS buyer, i * 11 % 499 AS seller"
+    tables.add("sales", f"SELECT {sales} FROM range(2000) r(i)", rows_per_file=500)
+    spans = "i AS id, nullif(i * 37 % 1000, 74) AS low, i * 37 % 1000 + CASE i WHEN 5 THEN 900 ELSE i % 9 - 2 END AS high"
+    return tables.add("spans", f"SELECT {spans} FROM range(300) r(i)")
+
+
+@pytest.mark.parametrize("order", permutations(["buyers b", "sellers s", "nations n", "sales"]), ids=", ".join)
+def test_no_order_pairs_all_the_buyers_and_sellers_of_a_nation(cluster, tables, order):
+    query = f"""SELECT name, sales.id, b.id AS b, s.id AS s FROM {", ".join(order)}
+        WHERE b.nation = s.nation AND s.nation = n.id AND buyer = b.id AND seller = s.id AND (b.id + s.id) % 5 > 0"""
+    result = tables.check(cluster, query, broadcast_limit=0)
+    assert sum(task["rows_out"] for task in result.events.of("task_finished")) < 20_000
+
+
+@pytest.mark.parametrize("options", [{}, {"task_bytes": 2000, "broadcast_limit": 0}], ids=["broadcast", "grid"])
+@pytest.mark.parametrize("kind", ["INNER", "LEFT", "RIGHT", "FULL"])
+@pytest.mark.parametrize(
+    "value",
+    [
+        "{}",
+        "9007199254740992 + {}",
+        "{}::DECIMAL(9, 2)",
+        "DATE '2027-01-01' + {}::INT",
+        "CASE WHEN {0} > 950 THEN 'NaN'::DOUBLE ELSE ({0} - 100) * 0.5::DOUBLE END",
+    ],
+)
+def test_a_range_join_is_exact(cluster, tables, value, kind, options):
+    point, low, high = (value.format(column) for column in ["(b.id * 2)", "low", "high"])
+    query = f"SELECT b.id, s.id AS span FROM buyers b {kind} JOIN spans s ON {point} >= {low} AND {point} < {high}"
+    tables.check(cluster, query, **options)
+
+
+def test_a_range_join_of_a_trillion_pairs_ends(cluster):
+    query = """SELECT count(*) AS n FROM range(1000000) a JOIN range(1000000) b
+        ON a.value BETWEEN b.value * 2 AND b.value * 2 + 2"""
+    assert cluster.run(query).rows.to_pylist() == [{"n": 1_499_999}]
