@@ -73,6 +73,10 @@ impl Runner for Imagined {
         true
     }
 
+    fn gives_values(&self) -> bool {
+        false
+    }
+
     async fn run(&self, stage: Stage) -> Arc<Finished> {
         let mut stages = self.0.lock().expect("no one panicked");
         let fingerprint = stage.fingerprint();

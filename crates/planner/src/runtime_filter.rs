@@ -167,7 +167,7 @@ impl Planner<'_> {
                 column.clone().gt_eq(lit(least.clone())).and(column.clone().lt_eq(lit(greatest.clone())))
             }
             (Some(_), _) => column.clone().in_list(values.into_iter().map(lit).collect(), false),
-            (None, _) => lit(false),
+            (None, _) => lit(!self.runner.gives_values()),
         };
         Ok(if source.null_equals_null { condition.or(column.is_null()) } else { condition })
     }

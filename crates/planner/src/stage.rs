@@ -18,6 +18,11 @@ pub trait Runner: Send + Sync {
     /// Runs the stage, unless one with its fingerprint has run. If the job fails, the planner is simply dropped.
     async fn run(&self, stage: Stage) -> Arc<Finished>;
 
+    /// Whether stages really run. If not, a subquery's value and a join's keys are unknown, and must skip no files.
+    fn gives_values(&self) -> bool {
+        true
+    }
+
     /// Tells of the job's operators, before its first stage.
     fn announce(&self, _costs: &CostModel) {}
 

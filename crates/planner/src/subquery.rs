@@ -117,6 +117,7 @@ impl Planner<'_> {
         if let LogicalPlan::Filter(filter) = &mut plan
             && let LogicalPlan::TableScan(scan) = &*filter.input
             && !self.repeated.contains(&filter.input)
+            && self.runner.gives_values()
         {
             let mut scan = scan.clone();
             let conditions = split_conjunction(&filter.predicate).into_iter();
