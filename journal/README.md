@@ -57,6 +57,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [A core should not wait for the store](downloading-ahead.md)
 - [Keeping every store busy, with few requests](spreading-a-scan.md)
 - [Reading few rows of a wide table](reading-few-rows.md)
+- [Joins that read less](joins-that-read-less.md)
 - [Three figures got worse: the machine, or the code?](the-machine-or-the-code.md)
 
 **Memory**

@@ -1,6 +1,7 @@
 """A bad order of joins is mended, and a join on a range does not try every pair. Neither changes an answer."""
 
 from itertools import permutations
+from random import Random
 
 import pytest
 from answers import Tables
@@ -14,16 +15,37 @@ def tables(tmp_path_factory):
     tables.add("sellers", "SELECT i AS id, i % 3 AS nation FROM range(500) r(i)")
     sales = "i AS id, i * 7 % 600 AS buyer, i * 11 % 499 AS seller"
     tables.add("sales", f"SELECT {sales} FROM range(2000) r(i)", rows_per_file=500)
-    spans = "i AS id, nullif(i * 37 % 1000, 74) AS low, i * 37 % 1000 + CASE i WHEN 5 THEN 900 ELSE i % 9 - 2 END AS high"
+    spans = (
+        "i AS id, nullif(i * 37 % 1000, 74) AS low, i * 37 % 1000 + CASE i WHEN 5 THEN 900 ELSE i % 9 - 2 END AS high"
+    )
     return tables.add("spans", f"SELECT {spans} FROM range(300) r(i)")
 
 
-@pytest.mark.parametrize("order", permutations(["buyers b", "sellers s", "nations n", "sales"]), ids=", ".join)
+@pytest.mark.parametrize("order", [*permutations(["buyers b", "sellers s", "nations n", "sales"])], ids=", ".join)
 def test_no_order_pairs_all_the_buyers_and_sellers_of_a_nation(cluster, tables, order):
     query = f"""SELECT name, sales.id, b.id AS b, s.id AS s FROM {", ".join(order)}
         WHERE b.nation = s.nation AND s.nation = n.id AND buyer = b.id AND seller = s.id AND (b.id + s.id) % 5 > 0"""
     result = tables.check(cluster, query, broadcast_limit=0)
     assert sum(task["rows_out"] for task in result.events.of("task_finished")) < 20_000
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_random_joins_that_begin_badly(cluster, tables, seed):
+    random = Random(seed)
+    extras = [
+        "sales.id = p.id",
+        "p.low = b.id",
+        "p.id = s.id",
+        "p.id = b.id",
+        "b.id + s.id < p.high",
+        "p.id % 3 = n.id",
+    ]
+    conditions = ["b.nation = s.nation", f"{random.choice('bs')}.nation = n.id", "buyer = b.id", "seller = s.id"]
+    conditions += [random.choice(extras[:4]), *random.sample(extras, random.randrange(2)), "b.id <> s.id"]
+    random.shuffle(conditions)
+    later = ", ".join(random.sample(["nations n", "sales", "spans p"], 3))
+    columns = random.choice(["count(*)", "name, high", "b.nation, sales.id", "s.id + b.id"])
+    tables.check(cluster, f"SELECT {columns} FROM buyers b, sellers s, {later} WHERE {' AND '.join(conditions)}")
 
 
 @pytest.mark.parametrize("options", [{}, {"task_bytes": 2000, "broadcast_limit": 0}], ids=["broadcast", "grid"])

@@ -67,13 +67,15 @@ def test_a_runtime_filter_stops_where_dropping_a_row_would_change_another(cluste
 def visits(tmp_path_factory):
     """100 days of 100 rows, in order in `stored`, and as a folder for each day in `partitioned`. One day is NULL."""
     folder = tmp_path_factory.mktemp("visits")
-    tables = Tables(folder).add("stored", "SELECT i AS id, nullif(i // 100 - 10, 89)::INT AS day FROM range(10000) r(i)")
+    tables = Tables(folder).add(
+        "stored", "SELECT i AS id, nullif(i // 100 - 10, 89)::INT AS day FROM range(10000) r(i)"
+    )
     tables.add("days", "SELECT nullif(i - 10, 89) AS day, i % 50 AS kind, i // 30 AS month FROM range(100) r(i)")
     tables.add("wanted", "SELECT unnest([-3, 70]) AS day")
-    tables.db.execute(f"CREATE VIEW partitioned AS FROM stored; COPY stored TO '{folder}/p' (FORMAT parquet, PARTITION_BY day)")
-    tables.declarations += (
-        f"CREATE EXTERNAL TABLE partitioned (id BIGINT, day INT) STORED AS PARQUET PARTITIONED BY (day) LOCATION '{folder}/p/';"
+    tables.db.execute(
+        f"CREATE VIEW partitioned AS FROM stored; COPY stored TO '{folder}/p' (FORMAT parquet, PARTITION_BY day)"
     )
+    tables.declarations += f"CREATE EXTERNAL TABLE partitioned (id BIGINT, day INT) STORED AS PARQUET PARTITIONED BY (day) LOCATION '{folder}/p/';"
     return tables
 
 

@@ -143,7 +143,10 @@ def test_08_the_hub_is_null(cluster, tmp_path, query):
 @pytest.mark.parametrize(
     "query",
     [
-        *(f"SELECT a.id, b.id AS other FROM t a {kind} JOIN t b ON {{}}" for kind in ["INNER", "LEFT", "RIGHT", "FULL"]),
+        *(
+            f"SELECT a.id, b.id AS other FROM t a {kind} JOIN t b ON {{}}"
+            for kind in ["INNER", "LEFT", "RIGHT", "FULL"]
+        ),
         *(
             f"SELECT id FROM t a WHERE {test} (SELECT 1 FROM t b WHERE {{}} AND a.id <= b.id)"
             for test in ["EXISTS", "NOT EXISTS", "id < 5 OR EXISTS"]
