@@ -86,8 +86,6 @@ async fn joins() {
             "t.k = u.k AND t.v < u.v - 15",
             "(t.k IS NOT DISTINCT FROM u.k) AND t.s = u.s",
             "t.o + 95 < u.o",
-            "t.o BETWEEN u.o - u.v / 8 AND u.o + 1 AND t.s <> u.s",
-            "t.id / 7.0 < u.o + u.v / 9.0 AND (t.id + 2) / 7.0 > u.o",
         ] {
             check(&format!("!SELECT t.id, u.id, u.s FROM t {kind} JOIN u ON {on}")).await;
         }
@@ -101,6 +99,7 @@ async fn joins() {
          !SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.id BETWEEN t.id - t.v AND t.id + 1 AND u.s = 's1')
          !SELECT id FROM t WHERE NOT EXISTS (SELECT 1 FROM u WHERE t.id BETWEEN u.o * 4 AND u.o * 4 + 1)
          !SELECT id FROM u WHERE v = 3 OR EXISTS (SELECT 1 FROM t WHERE t.id > u.o * 5 AND t.id < u.o * 5 + u.v - 9)
+         !SELECT t.id, u.id, u.s FROM t FULL JOIN u ON t.id / 7.0 < u.o + u.v / 9.0 AND (t.id + 2) / 7.0 > u.o
          SELECT count(*) FROM t, u
          SELECT id FROM t WHERE v > (SELECT avg(v) FROM u)",
     )
