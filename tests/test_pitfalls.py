@@ -82,6 +82,26 @@ def test_scalar_subqueries(cluster, tables, query):
     tables.check(cluster, query, **SPREAD)
 
 
+def test_a_lateral_join_never_takes_an_outer_table_for_its_left_side(cluster, tables):
+    query = "SELECT id, (SELECT max(n) FROM u AS o, {} l(n)) AS n FROM t AS o WHERE id < 9"
+    count = "(SELECT count(*) FROM t WHERE t.k = o.k)"
+    tables.check(cluster, query.format(f"LATERAL (SELECT o.id + {count})"))
+    tables.check(cluster, query.format(f"unnest([o.id, {count}])"))
+    for right in (f"LATERAL (SELECT {count})", f"unnest([{count}])"):
+        assert "only if it is LATERAL" in cluster.run(tables.declarations + query.format(right), code=2).stderr
+
+
+@pytest.mark.parametrize("value", ["[{}]", "{{'a': {}}}", "[{{'a': {}}}]"])
+def test_a_null_inside_a_struct_or_list_compares_as_it_sorts(cluster, tables, value):
+    rows = f"WITH v AS (SELECT id, CASE WHEN id > 0 THEN {value.format('y')} END AS s FROM u)"
+    one = value.format(1)
+    tables.check(cluster, f"{rows} SELECT id, s < {one} AS a, s >= {one} AS b, s BETWEEN {one} AND s AS c FROM v")
+    tables.check(cluster, f"{rows} SELECT v.id, w.id AS other FROM v JOIN v AS w ON v.s > w.s")
+    tables.check(cluster, f"{rows} SELECT id FROM v WHERE s >= ALL (SELECT s FROM v WHERE id > 0)")
+    refused = cluster.run(f"{tables.declarations} {rows} SELECT greatest(s, {one}) FROM v", code=2)
+    assert "does not take structs or lists" in refused.stderr
+
+
 def test_a_scalar_subquery_with_one_row_in_each_of_two_tasks_fails(cluster, tables):
     script = tables.declarations + "SELECT (SELECT id FROM t WHERE id IN (0, 599))"
     assert "more than one row" in cluster.run(script, options=SPREAD, code=1).stderr

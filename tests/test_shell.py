@@ -4,7 +4,7 @@ import json
 
 import pexpect
 import pytest
-from harness import REWEAVE, ROOT, reweave, wait_for
+from harness import REWEAVE, ROOT, Cluster, reweave, wait_for
 from harness.clients import ENDLESS
 from harness.processes import PATIENCE_S, environment
 
@@ -65,6 +65,17 @@ def test_files_of_declarations_come_first(cluster, data):
     arguments = [ROOT / "jobs" / "tables.sql", "--set", f"input={data.folder}", "--format", "json"]
     printed = cluster.command("sql", *arguments, "-c", "SELECT count(*) AS n FROM delays").stdout
     assert json.loads(printed)["n"] == data.connect().sql("SELECT count(*) FROM delays").fetchone()[0]
+
+
+def test_a_function_is_remembered_and_may_call_the_catalogs(tmp_path):
+    (tmp_path / "catalog.sql").write_text("CREATE FUNCTION twice(x INT) RETURNS INT RETURN 2 * x")
+    script = """
+        CREATE FUNCTION f(x INT) RETURNS INT RETURN twice(x) + 1;
+        CREATE VIEW v AS SELECT f(2) AS a;
+        CREATE OR REPLACE FUNCTION f(x INT) RETURNS INT RETURN twice(x);
+        SELECT a, f(2) AS b FROM v;"""
+    with Cluster(tmp_path, workers=1, coordinator_arguments=["--catalog", tmp_path / "catalog.sql"]) as cluster:
+        assert cluster.command("sql", "--format", "csv", input=script).stdout == "a,b\n5,4\n"
 
 
 def test_a_pipe_stops_at_the_first_error(cluster):

@@ -49,6 +49,12 @@ pub fn to_joins(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Trans
         LogicalPlan::Join(ref join) if let Some(subquery) = lateral(&join.right) => {
             lateral_join(join, subquery, config)?
         }
+        LogicalPlan::Join(ref join) if may_be_lateral(join) => {
+            return refuse(
+                "the right side of a join can use the left side only if it is LATERAL, and not only in a subquery of \
+                 its own (if an outer table of the same name is meant, give that another alias)",
+            );
+        }
         other if !has_subqueries => return Ok(Transformed::no(other)),
         LogicalPlan::Filter(Filter { predicate, input, .. }) => {
             in_filter(predicate, Arc::unwrap_or_clone(input), config)?
@@ -63,7 +69,15 @@ pub fn to_joins(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Trans
     project_as(joined.into(), columns_of(&schema).collect(), &schema)
 }
 
-/// DataFusion does not mark a join as LATERAL if only a subquery inside its right side uses the left side.
+/// DataFusion does not mark a join as LATERAL if only a subquery inside its right side uses the left side. Such a
+/// column would then be taken from an outer query that has one of the same name.
+fn may_be_lateral(join: &Join) -> bool {
+    let is_left = |it: &Expr| matches!(it, Expr::OuterReferenceColumn(_, name) if join.left.schema().has_column(name));
+    matches!(join.join_type, JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full)
+        && join.right.all_out_ref_exprs().iter().any(is_left)
+}
+
+/// A use of an outer row that is left after [`to_joins`] could not be run.
 pub fn refuse_leftovers(plan: &LogicalPlan) -> Result<()> {
     match find_step(plan, |step| Ok(step.contains_outer_reference()))? {
         Some(_) => refuse("it uses a column of a query that is further out than it can reach"),

@@ -3,7 +3,7 @@
 //! Such a subquery starts from one empty row. Here it starts from the left side instead, whose columns are carried
 //! through each step under names of their own. That needs no join, and so no shuffle.
 
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder};
 use datafusion::optimizer::OptimizerConfig;
@@ -30,6 +30,10 @@ pub fn apply_to_rows(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<
 
 /// The carried columns, and then those of `step`.
 fn applied(step: &LogicalPlan, left: &LogicalPlan, carried: &[Column]) -> Result<Option<LogicalPlanBuilder>> {
+    // A subquery of the step would no longer find the left side's columns, once they have other names.
+    if step.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop))? == TreeNodeRecursion::Stop {
+        return Ok(None);
+    }
     let input = match (step, &step.inputs()[..]) {
         (LogicalPlan::EmptyRelation(start), _) if start.produce_one_row => {
             let columns = columns_of(left.schema()).zip(carried).map(|(old, new)| old.alias(&new.name));
