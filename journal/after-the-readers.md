@@ -69,3 +69,20 @@ So the build settings stay, and LTO would also have been paid again for each of 
 is 10 to 15% of a profile on the loaded machine, and we took mimalloc's pages for each size and thread to be the cause.
 But its version 2 touched more memory, and a best-fit allocator saved under 2 s of system time and lost as much in
 user time.
+
+## Where that leaves the Local run
+
+`benchmarks/run local parquet --only nightly` on a quiet 32-core EPYC, in turns, with every answer checked. The new
+build is bbabbbe's operators on a slightly earlier main, with the new shuffle and readers.
+
+| | Wall s, each run | Median | DuckDB's median / this | Target |
+|---|---|---|---|---|
+| From JSON, f2a942f | 5.47, 5.92, 5.90, 6.00, 5.97, 5.65 | 5.91 | 2.4 | |
+| From JSON, now | 5.90, 4.86, 5.18, 4.98, 5.20, 5.03 | 5.11 | 2.8 | 3.2, **missed** |
+| From Parquet, f2a942f | 3.42, 3.64, 3.36, 3.47, 3.42, 3.57 | 3.45 | 1.36 | |
+| From Parquet, now | 3.66, 3.55, 3.87, 3.93, 3.49, 3.72 | 3.69 | 1.27 | 1.6, **missed** |
+
+From Parquet the job is 7% slower than it was, so the stages' gains above do not show in the whole job. We have not
+found out whether they vanish on a quiet machine, or are spent in the new shuffle and the Parquet reader. The next step is
+each stage's CPU for both builds on that machine. In the earlier trial there, the scan took 10 to 12 s of CPU, the join 9
+to 12 s and the window 13 to 15 s, and about 7 s were outside the tasks.
