@@ -42,7 +42,7 @@ const MOST_VALUES_FOR_ROW_GROUPS: usize = 20;
 /// Values go into the job log and into plans, so texts are taken only from a side of at most this size.
 const MOST_TEXT_BYTES: u64 = 1 << 20;
 /// A scan waits for one task to find the values, so each slot must have this many times that task's bytes to scan.
-const SCAN_BYTES_PER_SOURCE_BYTE: u64 = 8;
+const SCAN_BYTES_PER_SOURCE_BYTE: u64 = 64;
 
 /// The keys of one side of a join, and the columns of some plan that must be among them.
 #[derive(Clone)]

@@ -15,6 +15,7 @@ use reweave_operators::{Aggregate, Emit, Join, JoinKind, Rows, Sink};
 
 use crate::Planner;
 use crate::fragment::Fragment;
+use crate::guess::guess;
 use crate::runtime_filter::{MOST_SHARE, RuntimeFilter};
 
 /// The coordinator holds the values of a job's scalar subqueries, and copies them into its log and its plans.
@@ -62,17 +63,20 @@ fn is_small_constant(expression: &Expr) -> Result<bool> {
 }
 
 impl Planner<'_> {
-    /// Whether this use of the plan reads rows that are stored for all its uses. If only joins make it dear, a use that
-    /// brings a selective runtime filter does better to join its own few rows.
+    /// Whether this use of the plan reads rows that are stored for all its uses. If only joins make it dear, and it
+    /// has no filter of its own, a use that brings a selective runtime filter does better to join its own few rows.
     pub(crate) fn is_shared(&self, plan: &LogicalPlan, filters: &[RuntimeFilter]) -> Result<bool> {
         if !self.repeated.contains(plan) {
             return Ok(false);
         }
         let is_filtered = filters.iter().any(|filter| filter.share() <= MOST_SHARE && filter.sinks(plan));
+        if !is_filtered || guess(plan, self.state)?.share < 1.0 {
+            return Ok(true);
+        }
         let is_plain_join = |step: &LogicalPlan| {
             matches!(step, LogicalPlan::Join(_)) && !step.expressions().iter().any(Expr::is_volatile)
         };
-        Ok(!is_filtered || plan.exists(|step| Ok(is_dear(step) && !is_plain_join(step)))?)
+        plan.exists(|step| Ok(is_dear(step) && !is_plain_join(step)))
     }
 
     /// Stores the rows, so that every use of them reads the same stage.
