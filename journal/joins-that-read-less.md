@@ -13,7 +13,6 @@ are exact, and times are good to about a third. The data is TPC-H at scale 1 and
 | TPC-DS 21, whose dates skip row groups | 0.34 s, 17M | 0.06 s, 0.7M |
 | TPC-DS 39, which uses a join twice | 3.5 s, 52M | 0.2 s, 1.9M |
 | TPC-DS 74, likewise | 3.8 s, 31M | 1.6 s, 19M |
-| TPC-DS 24, where only one of the two uses has a filter | 1.3 s, 9M | 2.1 s, 19M |
 | TPC-H 5, written with customers and suppliers first | 19 s, 117M | 0.7 s, 12M |
 | 1.5M orders `BETWEEN` the ends of 1,000 ranges | 8.1 s | 0.11 s |
 
@@ -25,11 +24,14 @@ row's bucket to follow from the row. The price is that the two sides of an outer
 **Keys become a condition on the scan.** When a runtime filter sinks to a scan that is partitioned by its column, or is large
 and Parquet, one small stage lists the keys and finds the least and the greatest. They reach the planner as a subquery's value
 does, since they decide the answer. From there on they are an ordinary `IN` or range, so no reader had to change. A Delta
-log's statistics are dropped before the job is logged, so only partitions and footers skip by such a condition.
+log's statistics are dropped before the job is logged, so only partitions and footers skip by such a condition. Where the keys are
+spread over all row groups, the stage and the test gain nothing. That cost TPC-H 9% of its CPU, so for row groups a side
+must now be at most a 64th of what each slot scans, and not an eighth.
 
 **A join that is used twice** is stored only for the uses that bring no selective runtime filter. Never storing a join was
-tried first, and took TPC-DS 27 from 9M rows to 23M. Aggregates, windows, sorts, scans of text and whatever is random are
-stored as before.
+tried first, and took TPC-DS 27 from 9M rows to 23M. A join with a filter of its own is still stored: computing it for each
+use (d33f3a1) took TPC-DS 24 from 9M rows to 19M, and 88 from 18M to 48M. So are aggregates, windows, sorts, scans of text
+and whatever is random.
 
 **The order of joins** is chosen greedily, but the written one stays unless it seems three times dearer, because the only
 statistics are the tables' sizes. A key is taken to have as many values as the smallest table that it is equated with has
