@@ -163,7 +163,7 @@ impl Settings {
     /// that share a `grain` of a file may each have to decode all of it, so only a large one is divided.
     pub(crate) fn scan_task_bytes(&self, total: u64, grain: u64) -> u64 {
         let most = good_task_bytes(total / SCAN_BYTES_PER_TASK_BYTE) * SCAN_BYTES_PER_TASK_BYTE;
-        let most = most.min(trial_setting("REWEAVE_SCAN_MIB").map_or(MOST_SCAN_TASK_BYTES, |mib| mib * MIB));
+        let most = most.min(MOST_SCAN_TASK_BYTES);
         self.options
             .task_bytes
             .unwrap_or_else(|| self.even_share(total, most).max(LEAST_TASK_BYTES).max(grain.min(most / 2)))
@@ -184,9 +184,7 @@ impl Settings {
 
     /// How many buckets to write for such a shuffle.
     pub(crate) fn buckets(&self, bytes: u64, peak: u64) -> u32 {
-        let wanted = bytes
-            .saturating_mul(trial_setting("REWEAVE_BUCKETS").unwrap_or(BUCKETS_PER_TASK))
-            .div_ceil(self.task_bytes(bytes));
+        let wanted = bytes.saturating_mul(BUCKETS_PER_TASK).div_ceil(self.task_bytes(bytes));
         // More buckets make smaller blocks, so past half of the limit they are added only to give each task one.
         let wanted = wanted.min(u64::from(MAX_BUCKETS / 2)).max(wanted / BUCKETS_PER_TASK);
         self.forced_buckets(bytes, peak).unwrap_or(wanted.clamp(1, MAX_BUCKETS.into()) as u32)
@@ -232,12 +230,6 @@ pub(crate) fn inline_bytes(tasks: u64) -> u64 {
     (INLINE_RESULT_BYTES / tasks).min(INLINE_PART_BYTES)
 }
 
-/// For comparing sizes on a cluster, with one build.
-fn trial_setting(name: &str) -> Option<u64> {
-    std::env::var(name).ok()?.parse().ok()
-}
-
 fn good_task_bytes(total: u64) -> u64 {
-    (total.isqrt() * trial_setting("REWEAVE_SHARE_KIB").map_or(SHARE_BYTES, |kib| kib * KIB).isqrt())
-        .max(USUAL_TASK_BYTES)
+    (total.isqrt() * SHARE_BYTES.isqrt()).max(USUAL_TASK_BYTES)
 }

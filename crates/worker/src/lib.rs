@@ -24,6 +24,7 @@ mod meter;
 mod options;
 mod prefetch;
 mod priority_semaphore;
+mod scratch;
 mod server;
 mod session;
 mod slots;

@@ -10,28 +10,26 @@
 //! Nothing ever waits for the budget, so an attempt that is stuck with much input cannot hold up another.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::hash::{DefaultHasher, Hasher};
-use std::io::{self, Seek, Write};
+use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reweave_scheduler::{Dependency, Digest, input_term};
 use reweave_shuffle::{Corrupt, Staged, verify};
-#[cfg(target_os = "linux")]
-use rustix::fs::{FallocateFlags, fallocate};
 use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 
 use crate::Worker;
 use crate::folder::Place;
+use crate::scratch::Scratch;
 
 /// A bucket is left at its producers once it has this many times its expected size. It is probably a hot key, which
 /// many workers will read in slices, and all of it might not fit on one disk.
 const OVERSIZED: u64 = 8;
-const WRITE_BYTES: usize = 1 << 20;
+/// Smaller spills than this make extents so small that reading them needs the page cache.
+const LEAST_UNCACHED_SPILL_BYTES: usize = 16 << 20;
 /// An extent begins with an index that gives each entry's transfer and length, as two `u32`s.
 const INDEX_ENTRY_BYTES: usize = 8;
 
@@ -45,6 +43,8 @@ pub struct Staging {
     pub inputs: Vec<Dependency>,
     /// Whether it is kept for attempts that may be far in the future.
     is_prefetch: bool,
+    /// The final size of a prefetch that began before its producers had finished.
+    expected_bytes: Option<u64>,
     most_bucket_bytes: u64,
     state: Mutex<State>,
     /// Changes when more segments are whole, or it has failed.
@@ -91,11 +91,6 @@ struct Extent {
     index_hash: u64,
 }
 
-struct Scratch {
-    file: File,
-    _place: Place,
-}
-
 /// A chunk in memory, which counts against the budget until its last block has been spilled or dropped.
 struct Counted {
     data: Vec<u8>,
@@ -109,13 +104,13 @@ impl AsRef<[u8]> for Counted {
 }
 
 impl Staging {
-    /// `expected_bytes` is for a prefetch that begins before its size is known.
     pub fn new(inputs: Vec<Dependency>, is_prefetch: bool, expected_bytes: Option<u64>) -> Arc<Self> {
         let buckets: usize = inputs.iter().map(|input| input.buckets.len()).sum();
         let digests = inputs.iter().map(|input| vec![None; input.producers.len()]).collect();
         Arc::new(Self {
             inputs,
             is_prefetch,
+            expected_bytes,
             most_bucket_bytes: expected_bytes.map_or(u64::MAX, |bytes| OVERSIZED * bytes / buckets.max(1) as u64),
             state: Mutex::new(State { digests, ..State::default() }),
             progress: watch::Sender::default(),
@@ -146,7 +141,9 @@ impl Staging {
             holes.extend(unread.into_iter().flat_map(|bucket| bucket.on_disk));
         }
         if let Some(scratch) = state.scratch.clone().filter(|_| !holes.is_empty()) {
-            worker.folder.in_background(move || holes.iter().for_each(|extent| scratch.punch_hole(extent)));
+            worker
+                .folder
+                .in_background(move || holes.iter().for_each(|extent| scratch.punch_hole(extent.start, extent.bytes)));
         }
         self.progress.send_replace(());
     }
@@ -219,17 +216,15 @@ impl Staging {
     pub async fn spill(self: &Arc<Self>, worker: &Worker) -> io::Result<()> {
         let (spilling, staging) = (self.spilling.clone().lock_owned().await, self.clone());
         let place = self.state.lock().scratch.is_none().then(|| worker.folder.place("staged"));
-        worker.writers.run(move || staging.write_extents(place).inspect(|()| drop(spilling))).await
+        let is_uncached = self.expected_bytes > Some(worker.budget.prefetch_bytes as u64)
+            && worker.budget.spill_bytes >= LEAST_UNCACHED_SPILL_BYTES;
+        worker.writers.run(move || staging.write_extents(place, is_uncached).inspect(|()| drop(spilling))).await
     }
 
-    fn write_extents(&self, new_place: Option<Place>) -> io::Result<()> {
+    fn write_extents(&self, new_place: Option<Place>, is_uncached: bool) -> io::Result<()> {
         if let Some(place) = new_place {
-            let file = File::options().read(true).write(true).create_new(true).open(&place.path)?;
-            if self.is_prefetch && std::env::var_os("REWEAVE_DIRECT").is_some() {
-                // A file system that refuses this goes through the page cache.
-                let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
-            }
-            self.state.lock().scratch = Some(Arc::new(Scratch { file, _place: place }));
+            let scratch = Scratch::create(place, is_uncached)?;
+            self.state.lock().scratch = Some(Arc::new(scratch));
         }
         let (scratch, spilled): (_, Vec<_>) = {
             let state = self.state.lock();
@@ -237,8 +232,7 @@ impl Staging {
             (state.scratch.clone(), filled.map(|(&key, bucket)| (key, bucket.in_memory.clone())).collect())
         };
         let scratch = scratch.expect("the first spill creates the file");
-        let mut file = PageWriter { file: &scratch.file, buffer: Pages::new(WRITE_BYTES), filled: 0 };
-        let (mut extents, mut start) = (Vec::new(), (&scratch.file).stream_position()?);
+        let ((mut start, mut file), mut extents) = (scratch.append()?, Vec::new());
         for (_, entries) in &spilled {
             let numbers = entries.iter().flat_map(|(transfer, blocks)| [*transfer, blocks.len() as u32]);
             let index: Vec<u8> = numbers.flat_map(u32::to_le_bytes).collect();
@@ -326,9 +320,14 @@ impl Slice {
         let permit = u32::try_from(on_disk).ok().filter(|&bytes| bytes > 0);
         let permit = permit.and_then(|bytes| worker.staging_bytes.clone().try_acquire_many_owned(bytes).ok());
         let (is_loaded_now, staging) = (permit.is_some(), self.staging.clone());
-        let blocks = buckets.into_iter().flat_map(move |bucket| match self.in_producer_order(bucket, is_loaded_now) {
-            Ok(stored) => Box::new(stored.into_iter().map(Stored::load)) as Staged,
-            Err(error) => Box::new(std::iter::once(Err(error))),
+        // A task is planned with room to spare for one ordinary bucket, still packed.
+        let most_bytes = if is_loaded_now { u64::MAX } else { worker.budget.slot_memory / 32 };
+        let blocks = buckets.into_iter().flat_map(move |bucket| {
+            let reads_whole_extents = bucket.bytes <= most_bytes;
+            match self.in_producer_order(bucket, reads_whole_extents) {
+                Ok(stored) => Box::new(stored.into_iter().map(Stored::load)) as Staged,
+                Err(error) => Box::new(std::iter::once(Err(error))),
+            }
         });
         let blocks = blocks.inspect(move |blocks| {
             let _keeps_the_extents = &readers;
@@ -387,71 +386,8 @@ impl Stored {
     }
 }
 
-impl Scratch {
-    /// A file system that cannot do this frees the space when the whole file goes.
-    fn punch_hole(&self, extent: &Extent) {
-        #[cfg(target_os = "linux")]
-        let _ = fallocate(
-            &self.file,
-            FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
-            extent.start,
-            extent.bytes as u64,
-        );
-    }
-
-    fn read(&self, start: u64, length: usize) -> io::Result<Bytes> {
-        let skipped = start as usize % PAGE_BYTES;
-        let mut pages = Pages::new((skipped + length).next_multiple_of(PAGE_BYTES));
-        self.file.read_exact_at(pages.as_mut(), start - skipped as u64)?;
-        Ok(Bytes::from(pages.bytes).slice(pages.span.start + skipped..).slice(..length))
-    }
-}
-
 /// The blocks were sound when they were written, but our own disk can damage them as well as the source's can.
 fn verified(blocks: Bytes) -> io::Result<Bytes> {
     verify(&blocks).map_err(io::Error::other)?;
     Ok(blocks)
-}
-
-const PAGE_BYTES: usize = 4096;
-
-/// Whole pages of memory, which a read or a write that goes round the page cache needs.
-struct Pages {
-    bytes: Vec<u8>,
-    span: Range<usize>,
-}
-
-impl Pages {
-    fn new(length: usize) -> Self {
-        let bytes = vec![0; length + PAGE_BYTES];
-        let start = bytes.as_ptr().align_offset(PAGE_BYTES);
-        Self { bytes, span: start..start + length }
-    }
-
-    fn as_mut(&mut self) -> &mut [u8] {
-        &mut self.bytes[self.span.clone()]
-    }
-}
-
-/// Buffers writes into whole pages. A flush fills the last one up.
-struct PageWriter<'a> {
-    file: &'a File,
-    buffer: Pages,
-    filled: usize,
-}
-
-impl Write for PageWriter<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.filled == self.buffer.span.len() {
-            self.flush()?;
-        }
-        let taken = (&mut self.buffer.as_mut()[self.filled..]).write(bytes)?;
-        self.filled += taken;
-        Ok(taken)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        let length = std::mem::take(&mut self.filled).next_multiple_of(PAGE_BYTES);
-        self.file.write_all(&self.buffer.as_mut()[..length])
-    }
 }

@@ -143,3 +143,23 @@ async fn a_released_bucket_leaves_the_disk_and_is_fetched_again_if_it_is_wanted(
     reader.run(first(reduce(1)), Work::read_all(0..1)).await;
     reader.expect_numbers(0..MANY);
 }
+
+#[tokio::test]
+async fn a_prefetch_that_is_too_large_for_the_page_cache_is_read_back_exactly() {
+    let coordinator = Coordinator::start().await;
+    let (_a, mut source, peer) = coordinator.hire(0, &[]).await;
+    let (node, mut reader, _) = coordinator.hire(1, &["--memory", "1GiB"]).await;
+    for index in 0..10 {
+        source.run(first(map(index)), Work::Make(i64::from(index) * MANY..i64::from(index + 1) * MANY)).await;
+    }
+    reader.locate(0..10, Some(&peer));
+    reader.order(prefetch(0..10, 0..BUCKETS, Some(1 << 30)));
+    reader.run(first(reduce(0)), Work::read_all(0..10)).await;
+    reader.expect_numbers(0..10 * MANY);
+
+    eventually(|| node.worker.prefetch_bytes.available_permits() == node.worker.budget.prefetch_bytes).await;
+    assert_eq!(node.files("staged").len(), 1);
+    reader.locate(0..10, None);
+    reader.run(first(reduce(1)), Work::read_all(3..4)).await;
+    reader.expect_numbers(3 * MANY..4 * MANY);
+}
