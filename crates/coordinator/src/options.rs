@@ -82,13 +82,7 @@ impl Default for Options {
 impl Options {
     pub(crate) fn scheduler_config(&self) -> reweave_scheduler::Config {
         let grace_ms = self.grace.as_millis() as u64;
-        let bundles_only = std::env::var_os("REWEAVE_BUNDLES_ONLY").is_some();
-        reweave_scheduler::Config {
-            bundles_only,
-            grace_ms,
-            wait_out_silence: self.wait_out_silence,
-            ..Default::default()
-        }
+        reweave_scheduler::Config { grace_ms, wait_out_silence: self.wait_out_silence, ..Default::default() }
     }
 
     pub(crate) fn crash_if_at(&self, step: CommitStep) {

@@ -22,8 +22,6 @@ pub struct Config {
     /// No attempt is called slow before it has computed for this long.
     pub speculation_floor_ms: Millis,
     pub copies: Copies,
-    /// For comparison: prefetch nothing until the readers are planned, and then in bundles of up to eight tasks.
-    pub bundles_only: bool,
 }
 
 impl Config {
@@ -44,12 +42,6 @@ pub enum Copies {
 
 impl Default for Config {
     fn default() -> Self {
-        Config {
-            grace_ms: 45_000,
-            wait_out_silence: false,
-            speculation_floor_ms: 5_000,
-            copies: Copies::Selective,
-            bundles_only: false,
-        }
+        Config { grace_ms: 45_000, wait_out_silence: false, speculation_floor_ms: 5_000, copies: Copies::Selective }
     }
 }

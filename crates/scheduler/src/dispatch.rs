@@ -95,7 +95,6 @@ impl Scheduler {
         if head.urgency == Urgency::Ordinary && self.jobs[&job].by_home.keys().any(Option::is_some) {
             if let Some((ticket, home)) = self.next_at_home(head) {
                 self.launch(ticket, home);
-                self.claim_ahead(job, home);
                 return true;
             }
             let homeless = |this: &Self| this.jobs[&job].by_home.get(&None).and_then(BTreeSet::first).copied();
@@ -109,7 +108,6 @@ impl Scheduler {
             (Some(worker), _) => {
                 self.claim_bundle(ticket.task, worker);
                 self.launch(ticket, worker);
-                self.claim_ahead(job, worker);
             }
             (None, Some(blocker)) => self.wait_for(ticket.task, blocker),
             (None, None) => return false,

@@ -188,7 +188,7 @@ impl Scheduler {
     /// Called when a task has finished. Gives homes to its stage's output, if that is going to be large.
     pub(crate) fn assign_homes_early(&mut self, task: TaskId) {
         let stage = self.stage(task);
-        if !stage.could_get_homes_early() || self.config.bundles_only {
+        if !stage.could_get_homes_early() {
             return;
         }
         // The two sides of a join have the same buckets. They must have the same homes, however small one of them is.
@@ -317,24 +317,8 @@ impl Scheduler {
         let fair = unfinished as f64 * worker.speed.factor() / self.cluster_capacity();
         let fair = (fair.ceil() as usize).saturating_sub((worker.load() / worker.slots) as usize);
         let full_requests = REQUEST_BYTES * self.workers.len() as u64 * DECODED_PER_FETCHED_BYTE;
-        let mut filling = full_requests.div_ceil(self.shape(task).input_bytes.max(1)) as usize;
-        if self.config.bundles_only && worker.load() > 0 {
-            (filling,) = (filling.max(8).min(fair / 2),);
-        }
+        let filling = full_requests.div_ceil(self.shape(task).input_bytes.max(1)) as usize;
         filling.min(fair).max(1)
-    }
-
-    /// Claims the next bundle while the worker still has some tasks of its last.
-    pub(crate) fn claim_ahead(&mut self, job: JobId, worker: WorkerId) {
-        let by_home = &self.jobs[&job].by_home;
-        let Some(next) = by_home.get(&None).and_then(BTreeSet::first).map(|ticket| ticket.task) else { return };
-        let own = by_home.get(&Some(worker)).map_or(0, BTreeSet::len);
-        if self.config.bundles_only
-            && self.market.workers_with_a_free_slot() == 0
-            && own < self.bundle_size(next, worker)
-        {
-            self.claim_bundle(next, worker);
-        }
     }
 
     /// Takes the last tasks from the home that is furthest behind, for an underloaded worker. Says whether it did.
