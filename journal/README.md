@@ -23,6 +23,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 **Shuffles, and losses at scale**
 
 - [The shuffle transport](shuffle-transport.md)
+- [Homes against bundles: prefetching a shuffle](homes-or-bundles.md)
 - [Waiting for a source](waiting-for-a-source.md)
 - [The ends of stages, and what a loss waits for](the-ends-of-stages.md)
 - [Going round a sick worker](going-round-a-sick-worker.md)
