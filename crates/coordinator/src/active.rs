@@ -186,15 +186,17 @@ struct Compaction {
     writing: Option<AbortOnDropHandle<Result<Snapshot>>>,
     /// The slot at which the last one began, whether it succeeded or not.
     began_at: u64,
-    /// The snapshot that the log named when older ones were last deleted.
-    swept_for: Option<Option<Snapshot>>,
+    /// When snapshots were last deleted: the one that the log named, and whether its floor had passed all of them.
+    swept_for: Option<(Option<Snapshot>, bool)>,
 }
 
 impl Compaction {
     /// Call it just after an append, so that the log's header is durable and the ledger is level with it.
     fn begin_if_due(&mut self, active: &Active, log: &Log, ledger: &Ledger) {
         let (process, span) = (&active.process, log.span());
-        if self.swept_for.replace(log.snapshot()) != Some(log.snapshot()) {
+        // One that was never named, ours or a predecessor's, can go only once the floor has passed it.
+        let state = (log.snapshot(), span.start > self.began_at.max(log.term().epoch));
+        if self.swept_for.replace(state) != Some(state) {
             tokio::spawn(Snapshot::delete_before(process.snapshots.clone(), span.start));
         }
         if self.writing.is_none() && span.end - span.start.max(self.began_at) >= process.options.snapshot_slots {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use reweave_scheduler::*;
 
 use crate::machines::Attempt;
+use crate::oracle::SLACK_MS;
 use crate::world::{Alarm, World};
 
 impl World<'_> {
@@ -32,7 +33,9 @@ impl World<'_> {
         self.at(due, Alarm::Wake(id));
         // The scheduler cannot tell this from any other slowness, and may rightly speculate.
         let on_median_core_ms = self.setup.work(attempt_id.task).compute_ms * 100 / self.setup.speed_percent[5];
-        if due - started_at > 3 * on_median_core_ms {
+        if due - started_at > 3 * on_median_core_ms
+            && due - started_at + SLACK_MS >= self.setup.config.speculation_floor_ms
+        {
             self.oracle.excuse_slow_attempt(attempt_id);
         }
     }

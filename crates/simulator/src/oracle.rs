@@ -13,7 +13,7 @@ use crate::workload::Flaw;
 use crate::{Outcome, Setup};
 
 /// What reconnecting and late messages may add to an absence.
-const SLACK_MS: Millis = 3_000;
+pub const SLACK_MS: Millis = 3_000;
 /// For how long guarantee 5 has a stall waited out.
 const LONGEST_STALL_MS: Millis = 25_000;
 /// Only a verdict with these words puts a worker's outputs out of reach.

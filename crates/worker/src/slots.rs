@@ -16,7 +16,8 @@ use crate::priority_semaphore::{Permit, PrioritySemaphore};
 /// Most aborted work stops well within this time, and moving the tasks that wait for its slot would only delay them.
 const TIME_TO_STOP: Duration = Duration::from_millis(250);
 /// A thread that has had less than one part in this many of a core has only woken to look at what it waits for.
-const STALLED_ONE_IN: u32 = 500;
+/// On a crowded machine, each such look can take half a millisecond.
+const STALLED_ONE_IN: u32 = 100;
 
 type Work = Box<dyn FnOnce() + Send>;
 
