@@ -30,7 +30,7 @@ Wall seconds, on one set of machines, in turns. [Every run](../docs/benchmarks-a
 |---|---|---|---|
 | A fifth of Long, calm (3b6f7b2) | 121.3 | 118.2 | 130.0 |
 | Long, calm (d44b3d0; homes ran first, on fresh machines) | 200.7 | 189.7 | 208.5 |
-| Long, calm (59bfcf1) | 163.9 | 156.2 | @YARD@ |
+| Long, calm (59bfcf1) | 163.9 | 156.2 | 190.3 |
 | Sent over written | 1.13 | 1.06 | 1.48 |
 | Long, 6 silent losses (59bfcf1) | 174.0 | 179.7 | |
 | The cost of a loss, mean and worst | 1.2 and 5.3 | 3.8 and 10.5 | |

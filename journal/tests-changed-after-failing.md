@@ -264,3 +264,13 @@ These changes had not been recorded:
 
 `lag` and `lead` read as many neighbouring rows as their offset. In trap 4, with an offset of 1,000, a task read all
 1,230 rows of the hub. That costs time and memory, not answers, and `run` says so. Offsets of 15 are held to the bound.
+
+## A second review, and a hung disk on a crowded machine
+
+A second reviewer read the tightened tests, and asked for two more things, both done: the waking worker is tested with
+`--wait-out-silence` as well as without, and the oracle excuses an attempt that shares its core only near the 5 s floor.
+
+With the machine at a load of about 100, three of the four tests of a hung disk failed: the worker was called `slow`
+after 4 s, where it should have been waited for. On a quiet machine the same build passed. A slot counted as stalled only
+under a 500th of a core, and we take it that the waiting thread's brief wakings cost more than that under load. The
+system's threshold is now a hundredth. The tests did not change.

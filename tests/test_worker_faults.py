@@ -231,6 +231,18 @@ def test_a_worker_that_wakes_after_it_was_given_up_does_no_harm(tmp_path, data):
         trial.cluster.wait_for_workers()
 
 
+@pytest.mark.long
+def test_a_worker_that_wakes_after_it_was_waited_for_and_given_up_does_no_harm(tmp_path, data):
+    with Trial(tmp_path, data, coordinator_arguments=["--wait-out-silence"]) as trial:
+        trial.start(0.3)
+        victim, outputs = catalog.stall(trial, for_s=3600)
+        trial.mortal.add(victim.name)
+        trial.advance_until(lambda: outputs & keys(trial.events.reruns()), "its work to be redone")
+        trial.release(victim)
+        assert trial.finish().events.of("worker_lost", worker=victim.name)
+        trial.cluster.wait_for_workers()
+
+
 @pytest.mark.parametrize("share", [0.2, 0.6])
 @pytest.mark.parametrize(
     "fault", cases(catalog.cut_off, catalog.hears_nobody, catalog.nobody_hears_it, catalog.cut_from_coordinator)
