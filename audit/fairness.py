@@ -7,8 +7,6 @@ the time that its tasks ran, by its events, while all the jobs had some waiting.
 import argparse
 import contextlib
 import gzip
-import os
-import socket
 import subprocess
 import sys
 import tempfile
@@ -16,7 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from machines import KEYS
+from machines import ENVIRONMENT, Process, free_address
 from recorder import json_lines
 
 WORKERS, SLOTS, FILES = 6, 4, 1200
@@ -33,11 +31,6 @@ CROWDS = {
     "all at once": [*[("ada", 1, 3 / 13)] * 2, ("bo", 1, 6 / 13), ("bo", 0, 1 / 26), ("cy", 0, 1 / 26)],
 }
 FAULTS = {"no fault": None, "worker killed": "w0", "coordinator killed": "c0"}
-
-
-def free_address():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return f"127.0.0.1:{server.getsockname()[1]}"
 
 
 class Cluster(contextlib.AbstractContextManager):
@@ -65,15 +58,10 @@ class Cluster(contextlib.AbstractContextManager):
             self.kill(name)
 
     def start(self, name):
-        environment = {**os.environ, **KEYS, "TOKIO_WORKER_THREADS": "2"}
-        with open(self.folder / f"{name}.log", "a") as log:
-            self.processes[name] = subprocess.Popen(
-                self.commands[name], cwd=self.folder, stderr=log, stdout=log, env=environment
-            )
+        self.processes[name] = Process(self.commands[name], self.folder / f"{name}.log", ENVIRONMENT, cwd=self.folder)
 
     def kill(self, name):
         self.processes[name].kill()
-        self.processes[name].wait()
 
     def ask(self, user, *arguments, script=None):
         command = [self.reweave, *arguments, self.addresses, f"--token={user * 16}", "--patience=30s"]

@@ -11,8 +11,8 @@ import tempfile
 from pathlib import Path
 
 import workload
-from faults import STORIES, Faults
-from machines import ISOLATE, Namespaces
+from scenarios import STORIES, Faults
+from machines import ISOLATE, Machines
 from promises import struck_by
 from recorder import Recorder
 from report import report
@@ -39,7 +39,7 @@ def record_cluster(arguments):
     number, folder = arguments.cluster, arguments.out / f"cluster{arguments.cluster}"
     folder.mkdir()
     flaky_store = number % 3 == 2
-    machines = Namespaces(arguments.reweave, arguments.s3, folder, arguments.out / "input", flaky_store, 1 + number % 2)
+    machines = Machines(arguments.reweave, arguments.s3, folder, arguments.out / "input", flaky_store, 1 + number % 2)
     recorder = Recorder(machines, folder, random.Random(f"{arguments.seed}/{number}"))
 
     # The clusters start at different places of one shuffled list, so that each fault gets about as many turns.

@@ -97,6 +97,8 @@ def check_outcome(job, versions):
         yield "1. Exact", "a division by zero succeeded"
     if len(versions) > 1 or len(of_kind(job, "job_submitted")) > 1:
         yield "3. Once", f"ran twice, and is in versions {versions}"
+    if (code := job.get("impostor", {"code": 2})["code"]) != 2:
+        yield "3. Once", f"its id with another script gave exit code {code}"
     if (1 in codes or cancelled) and (versions or successes):
         yield "3. Once", f"reported as failed or cancelled, yet has exit codes {codes} and versions {versions}"
     if job["table"] and successes:

@@ -19,7 +19,6 @@ from pathlib import Path
 from urllib.request import Request, urlopen
 
 import workload
-from machines import KEYS
 from promises import LOSSES
 from recorder import Recorder
 from report import report
@@ -35,7 +34,7 @@ class Cluster:
 
     def __init__(self, settings):
         self.reweave, self.coordinators = settings["reweave"], settings["coordinators"].split(",")
-        self.reader_options = {**KEYS, "AWS_ENDPOINT_URL": settings["s3_endpoint"], "AWS_ALLOW_HTTP": "true"}
+        self.reader_options = {**workload.KEYS, "AWS_ENDPOINT_URL": settings["s3_endpoint"], "AWS_ALLOW_HTTP": "true"}
 
     def client(self, *arguments):
         return [self.reweave, *arguments, "--coordinator", ",".join(self.coordinators)]

@@ -15,7 +15,7 @@ import pyarrow.parquet as pq
 import workload
 from deltalake import DeltaTable
 from deltalake.exceptions import TableNotFoundError
-from faults import Faults
+from scenarios import Faults
 from promises import missing
 
 DEADLINE = 150  # Seconds for a client: the longest fault, then the grace and the longest wait that is documented.
@@ -173,13 +173,19 @@ class Recorder:
             self.machines.start(node)
 
     def revisit(self):
-        """Once all coordinators have restarted: submits every id with another script, and reads each table's history."""
+        """Once all coordinators have restarted: submits every id again, and reads each table's history."""
+
+        def submit_again(job):
+            self._call(job, script=workload.script(job | {"id": "impostor"}))
+            job["impostor"] = job["calls"].pop()
+            self._call(job)
+
         for job in self.record["jobs"]:
             job["told"] += missing(job["events"], job["told"])
             job["events"] = self._events(job)
         with ThreadPoolExecutor(4) as pool:
             ended = [job for job in self.record["jobs"] if job["calls"][-1]["code"] != "hung"]
-            list(pool.map(lambda job: self._call(job, script=workload.script(job | {"id": "impostor"})), ended))
+            list(pool.map(submit_again, ended))
         for table in {job["table"] for job in self.record["jobs"]} - {None}:
             for version in range(self._version(table) + 1):
                 rows = self._open(table, version).to_pyarrow_table()

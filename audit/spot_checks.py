@@ -9,7 +9,6 @@ import gzip
 import json
 import os
 import shutil
-import signal
 import sys
 import tempfile
 import threading
@@ -68,11 +67,7 @@ class Cluster(fairness.Cluster):
     def watch_memory(self):
         while not self.ended.wait(0.02):
             for name, process in list(self.processes.items()):
-                try:
-                    pages = int(Path(f"/proc/{process.pid}/statm").read_text().split()[1])
-                except OSError:
-                    continue
-                resident = pages * os.sysconf("SC_PAGESIZE")
+                resident = process.resident_bytes()
                 self.peaks[name] = max(resident, self.peaks.get(name, 0))
                 if resident > KILL_AT:
                     process.kill()
@@ -137,10 +132,10 @@ def check_deposed(cluster):
     with ThreadPoolExecutor(3) as pool:
         calls = [pool.submit(cluster.run, job, "ada") for job in "ab"]
         cluster.await_start("a")
-        cluster.processes["c0"].send_signal(signal.SIGSTOP)
+        cluster.processes["c0"].pause()
         change = pool.submit(cluster.change, "ada", "a", 1)
         time.sleep(9)
-        cluster.processes["c0"].send_signal(signal.SIGCONT)
+        cluster.processes["c0"].resume()
     return {
         "a confirmed change was lost": change.result() and cluster.status("a")["priority"] != 1,
         "an answer is wrong": any(call.result().stdout != ANSWER for call in calls),
@@ -227,7 +222,7 @@ def check_too_much(cluster, victims):
     print({name: peak >> 20 for name, peak in cluster.peaks.items()}, "MiB at most", file=sys.stderr)
     reasons = {event.get("reason", "first") for job in answers.result() for event in cluster.events(job)}
     return wrong | {
-        "a process died": any(process.poll() is not None for process in cluster.processes.values()),
+        "a process died": any(not process.running for process in cluster.processes.values()),
         "a process had to be killed": max(cluster.peaks.values()) > KILL_AT,
         "another job's answer is wrong": set(answers.result().values()) != {ANSWER},
         f"another job's task ran twice: {reasons}": reasons != {"first"} and not victims,

@@ -6,6 +6,7 @@ that has one answer is compared with DuckDB's. One that has many comes with the 
 
 import duckdb
 
+KEYS = {"AWS_ACCESS_KEY_ID": "audit", "AWS_SECRET_ACCESS_KEY": "audit", "AWS_REGION": "us-east-1"}
 TABLES = """
 CREATE EXTERNAL TABLE all_sales STORED AS PARQUET LOCATION 's3://input/sales/';
 CREATE EXTERNAL TABLE items (item BIGINT, maker VARCHAR, weight BIGINT) STORED AS CSV LOCATION 's3://input/items/';

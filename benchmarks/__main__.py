@@ -1,7 +1,7 @@
 """Runs benchmarks on this machine, checks every answer, and prints each run in Markdown tables.
 
 What is compared takes turns, on the same cores, with the input in the page cache. A wrong answer ends the benchmark.
-For a rehearsal: benchmarks/run --scans 2000000 --cores 4 --seeds 1 --crowd 40 --stress 20 --tpch-scale 0.1
+For a rehearsal: benchmarks/run --scans 2000000 --cores 4 --seeds 1 --crowd 40 --stress 20 --tpc-scale 0.1
 """
 
 import argparse
@@ -32,6 +32,8 @@ BENCHMARKS = [
     losses.crowd,
     operators.operators,
     queries.tpch,
+    queries.tpcds,
+    queries.traps,
     queries.latency,
     parquet.selective,
     sharing.sharing,
@@ -57,8 +59,8 @@ def main():
     option("--crowd", type=int, nargs="+", default=[600, 1000], metavar="N", help="workers of crowd (600 1000)")
     option("--stress", type=int, default=100, metavar="N", help="workers of stress and soak (%(default)s)")
     option("--soak-minutes", type=float, default=60, help="(%(default)s)")
-    option("--tpch-scale", type=float, default=10, help="(%(default)s)")
-    option("--peers", nargs="+", default=[], choices=["Ballista", "Spark"], help="for tpch; see engines.py")
+    option("--tpc-scale", type=float, default=10, help="(%(default)s)")
+    option("--peers", nargs="+", default=[], choices=["DataFusion", "Ballista", "Spark"], help="of tpch and tpcds")
     option("--only", metavar="REGEX", help="of the jobs, faults and queries in a benchmark, those whose name matches")
     option("--data", type=Path, default=ROOT / "target" / "benchmarks", help="keeps the inputs (target/benchmarks)")
     arguments = parser.parse_args()

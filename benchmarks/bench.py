@@ -110,8 +110,15 @@ def stopwatch(whose=resource.RUSAGE_SELF):
 
 
 def peak_mib(process):
-    """The kernel's own high-water mark of a live process's resident memory."""
-    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[1]) / 1024
+    """The kernel's own high-water marks of the resident memory of a program and its live children, added up. They need not
+    have peaked together, so this errs on the high side. The pages of the program's file count once."""
+
+    def kib(each):
+        status = dict(re.findall(r"(\w+):\s*(\d+) kB", Path(f"/proc/{each.pid}/status").read_text()))
+        return int(status.get("VmHWM", 0)), int(status.get("RssFile", 0))
+
+    peaks, shared = zip(*process.of_each_process(kib))
+    return (sum(peaks) - sum(shared) + max(shared)) / 1024
 
 
 class Runs(list):
@@ -144,6 +151,7 @@ def print_peaks(heading, runs, limit_mib):
                 heading: name,
                 "Wall s, each run": own.every("wall", 1),
                 "Peak MiB, each run": own.every("peak", 0),
+                **({"Processes killed": own.every("overruns", 0)} if "overruns" in own[0] else {}),
                 "Within the limit": "yes" if own.worst("peak") <= limit_mib else "**no**",
             }
             for name, own in runs.items()

@@ -16,7 +16,7 @@ import adbc_driver_flightsql.dbapi
 import datafusion
 import psutil
 import pyarrow
-from harness import Cluster
+from harness import Cluster, connect
 from harness.processes import Process, accepts_connections, free_address
 
 from .bench import stopwatch
@@ -29,10 +29,10 @@ def declarations(tables):
 
 
 def timed(work, pids=()):
-    """The CPU seconds are this process's, and those of the `pids`."""
+    """The CPU seconds are this process's, and those of the `pids` and their children."""
 
     def others_cpu_s():
-        return sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids)
+        return sum(sum(each.cpu_times()[:4]) for it in map(psutil.Process, pids) for each in [it, *it.children(True)])
 
     before = others_cpu_s()
     with stopwatch() as figures:
@@ -59,6 +59,14 @@ def reweave(scratch, tables, cores):
             return figures, job.wait().rows
 
         yield run
+
+
+@contextmanager
+def duckdb(_, tables, cores):
+    db = connect(cores)
+    for name, files in tables.items():
+        db.execute(f"CREATE VIEW {name} AS FROM '{files}/**/*.parquet'")
+    yield lambda query: timed(lambda: db.sql(query).to_arrow_table())
 
 
 @contextmanager
@@ -125,4 +133,4 @@ def spark(scratch, tables, cores):
         yield lambda query: timed(lambda: session.sql(query).toArrow(), java)
 
 
-ENGINES = {"Reweave": reweave, "DataFusion": datafusion_alone, "Ballista": ballista, "Spark": spark}
+ENGINES = {"Reweave": reweave, "DuckDB": duckdb, "DataFusion": datafusion_alone, "Ballista": ballista, "Spark": spark}

@@ -94,14 +94,16 @@ class Run:
         figures["tasks"] = sum(len(stage["tasks"]) for stage in events.stages().values())
         figures["reruns"] = len(events.reruns())
         figures["output_lost"] = len(events.of("task_started", reason="output_lost"))
+        # An attempt that was interrupted reports no CPU, so the one that replaces it counts here in its place.
+        figures["redone_cpu"] = sum(e["cpu_ms"] for e in events.of("task_finished") if e["attempt"] > 1) / 1000
         print(figures, file=sys.stderr)
         return figures
 
     def _cpu_of(self, nodes):
         """It counts their earlier processes too. The kernel knows a dead one's time until we wait for it."""
         for node in nodes:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                self._cpu_s.setdefault(node, {})[node.process] = sum(psutil.Process(node.process.pid).cpu_times()[:2])
+            known = self._cpu_s.setdefault(node, {})
+            known[node.process] = max(known.get(node.process, 0), node.process.cpu_s())
         return sum(sum(self._cpu_s[node].values()) for node in nodes)
 
     def _end(self, node):
@@ -191,10 +193,11 @@ def faults(bench):
         row = {"Fault": name, "Faults that struck": own.every("struck", 0), "Wall s": own.every("wall")}
         row |= {
             "CPU s": own.every("cpu", 1),
+            "Of redone tasks": own.every("redone_cpu", 1),
             "Reruns": own.every("reruns", 0),
             "Of lost output": own.every("output_lost", 0),
         }
-        row |= {"Worst wall s (limit)": "", "Worst CPU / calm (limit)": "", "Met": ""}
+        row |= {"Worst wall s (limit)": "", "Worst CPU / calm (limit)": f"{own.worst('cpu') / calm_cpu_s:.2f}", "Met": ""}
         if name in FAULTS:
             strike, (factor, extra_s), most_cpu = FAULTS[name]
             most_s, cpu = factor * calm_s + extra_s, own.worst("cpu") / calm_cpu_s
@@ -221,7 +224,7 @@ def predictions(bench):
     for name in [name for name in SIMULATED if name in measured]:
         lines = "".join(f"{SIMULATED[name]} {' '.join(map(str, run['times_ms']))}\n" for run in measured[name])
         by_calm_run = [
-            subprocess.check_output([PROGRAMS / "simulate", "predict", "local", events], input=lines, text=True)
+            subprocess.check_output([PROGRAMS / "simulate", "predict", events], input=lines, text=True)
             for events in kept.glob("calm-*.jsonl")
         ]
         predicted = [
@@ -310,10 +313,10 @@ def holdings(cluster):
     workers = [psutil.Process(node.process.pid) for node in nodes]
     coordinator = psutil.Process(cluster.coordinator.process.pid)
     return {
-        "Coordinator's MiB": coordinator.memory_info().rss >> 20,
+        "Coordinator's MiB": cluster.coordinator.process.resident_bytes() >> 20,
         "Its open files": coordinator.num_fds(),
         "State MiB": disk_mib(cluster.state),
-        "Largest worker's MiB": max(worker.memory_info().rss for worker in workers) >> 20,
+        "Largest worker's MiB": max(node.process.resident_bytes() for node in nodes) >> 20,
         "Most open files": max(worker.num_fds() for worker in workers),
         "Workers' folders, MiB": sum(disk_mib(node.folder) for node in nodes),
     }

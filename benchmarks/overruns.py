@@ -1,5 +1,6 @@
 """Queries that hold or make far more than a task's memory, on one small worker."""
 
+import time
 from functools import partial
 
 import pyarrow as pa
@@ -79,10 +80,17 @@ def overruns(bench):
 
     def run(query):
         with bench.scratch() as scratch, Cluster(scratch, workers=1, memory=f"{MEMORY_MIB}MiB") as cluster:
+            worker, peak = cluster.workers["w1"].process, 0
             with stopwatch() as figures:
-                result = cluster.submit(views + query).wait(patience_s=None)
+                job = cluster.submit(views + query)
+                # A process that is killed takes its high-water mark with it.
+                while job.client.running:
+                    peak = max(peak, worker.resident_bytes() / 2**20)
+                    time.sleep(0.002)
+                result = job.wait(patience_s=None)
             assert_same_rows(db.sql(query), result.rows)
-            return {"wall": figures["wall"], "peak": peak_mib(cluster.workers["w1"].process)}
+            overruns = sum(stop["cause"].startswith("overran") for stop in result.events.of("task_stopped"))
+            return {"wall": figures["wall"], "peak": max(peak, peak_mib(worker)), "overruns": overruns}
 
     runs = bench.take_turns({name: partial(run, QUERIES[name]) for name in bench.chosen(QUERIES)})
     print_peaks("Query", runs, MEMORY_MIB)

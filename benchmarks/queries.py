@@ -13,7 +13,7 @@ from harness import connect
 from .bench import print_table
 from .engines import ENGINES
 
-TPCH_TABLES = ["customer", "lineitem", "nation", "orders", "part", "partsupp", "region", "supplier"]
+GENERATORS = {"tpch": "dbgen", "tpcds": "dsdgen"}
 SMALL_QUERIES = {
     "constant": "SELECT 1",
     "filter": "SELECT count(*) FROM orders WHERE o_totalprice > 300000",
@@ -22,15 +22,31 @@ SMALL_QUERIES = {
     "window": "SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY o_clerk ORDER BY o_totalprice) AS r FROM orders)",
 }
 
+TRAPS = {
+    "left self-join, 30% NULL keys": "SELECT count(*), sum(b.id) FROM visits a LEFT JOIN visits b ON a.other = b.other",
+    "full self-join, 30% NULL keys": "SELECT count(*), sum(b.id) FROM visits a FULL JOIN visits b ON a.other = b.other",
+    "one of 1,823 days, by a join": "SELECT sum(id) FROM sales JOIN days USING (day) WHERE name = 'day 700'",
+    "one of 1,823 days, by a subquery": "SELECT sum(id) FROM sales WHERE day = (SELECT max(day) FROM days)",
+    "a bad order of joins": """SELECT n_name, sum(l_extendedprice) FROM customer, supplier, nation, orders, lineitem
+        WHERE c_nationkey = s_nationkey AND s_nationkey = n_nationkey AND n_regionkey = 2 AND c_custkey = o_custkey
+        AND o_orderkey = l_orderkey AND l_suppkey = s_suppkey AND o_orderdate < DATE '1993-01-01' GROUP BY n_name""",
+    "BETWEEN join": """SELECT day, count(*) FROM orders JOIN days
+        ON o_totalprice BETWEEN day * 300 AND day * 300 + 299 GROUP BY day""",
+    "corr, covar and regr": """SELECT count(c), avg(v), avg(s) FROM (SELECT corr(l_quantity, l_tax) AS c,
+        covar_pop(l_quantity, l_tax) AS v, regr_slope(l_tax, l_quantity) AS s FROM lineitem GROUP BY l_suppkey)""",
+    "dictionary texts": """SELECT l_shipmode, l_shipinstruct, count(*) FROM lineitem
+        WHERE lower(l_shipinstruct) LIKE '%c%' GROUP BY ALL""",
+}
 
-def tpch_data(bench, scale):
+
+def tpc_data(bench, suite, scale):
     def make(folder):
-        db = connect_with("tpch", bench.cores)
-        db.execute(f"CALL dbgen(sf = {scale})")
-        for table in TPCH_TABLES:
+        db = connect_with(suite, bench.cores)
+        db.execute(f"CALL {GENERATORS[suite]}(sf = {scale})")
+        for (table,) in db.sql("SHOW TABLES").fetchall():
             db.execute(f"COPY {table} TO '{folder}/{table}' (FORMAT parquet, FILE_SIZE_BYTES '256MB')")
 
-    return bench.kept(f"tpch-{scale:g}", make)
+    return bench.kept(f"{suite}-{scale:g}", make)
 
 
 def assert_close_rows(expected, actual):
@@ -46,12 +62,12 @@ def assert_close_rows(expected, actual):
         assert all(same), f"{got}, not {wanted}"
 
 
-def compare(bench, folder, queries, peers):
+def compare(bench, folders, queries, peers):
     """The runs of each query on each engine, all of which have been started before."""
     db = connect(bench.cores)
-    tables = {table: folder / table for table in TPCH_TABLES}
+    tables = {files.name: files for folder in folders for files in sorted(folder.iterdir())}
     for table, files in tables.items():
-        db.execute(f"CREATE VIEW {table} AS FROM '{files}/*.parquet'")
+        db.execute(f"CREATE VIEW {table} AS FROM '{files}/**/*.parquet'")
 
     def checked(engine, query, expected):
         try:
@@ -66,7 +82,7 @@ def compare(bench, folder, queries, peers):
     with bench.scratch() as scratch, ExitStack() as running:
         engines = {
             name: running.enter_context(ENGINES[name](scratch / name, tables, bench.cores))
-            for name in ["Reweave", "DataFusion", *peers]
+            for name in ["Reweave", *peers]
         }
         results = {}
         for name in bench.chosen(queries):
@@ -77,10 +93,19 @@ def compare(bench, folder, queries, peers):
 
 
 def tpch(bench):
-    """The 22 queries of TPC-H. In total: at most 1.5 x single-process DataFusion, and faster than any --peers."""
-    listed = connect_with("tpch", 1).sql("SELECT query_nr, query FROM tpch_queries()").fetchall()
+    """The 22 queries of TPC-H. In total: at most 1.25 x DuckDB, and faster than Ballista and Spark."""
+    run_suite(bench, "tpch")
+
+
+def tpcds(bench):
+    """The 99 queries of TPC-DS. In total: at most 1.4 x DuckDB. Each: at most 4 x DuckDB, plus 50 ms."""
+    run_suite(bench, "tpcds")
+
+
+def run_suite(bench, suite):
+    listed = connect_with(suite, 1).sql(f"SELECT query_nr, query FROM {suite}_queries()").fetchall()
     queries = {f"q{number:02}": query for number, query in listed}
-    results = compare(bench, tpch_data(bench, bench.tpch_scale), queries, bench.peers)
+    results = compare(bench, [tpc_data(bench, suite, bench.tpc_scale)], queries, ["DuckDB", *bench.peers])
 
     rows = [
         {"Query": name, **{f"{engine} s": own.every("wall") for engine, own in runs.items()}}
@@ -101,9 +126,36 @@ def tpch(bench):
             "Reweave / this, wall, on those": total("Reweave", "wall") / (total(engine, "wall") or math.nan),
         }
 
-    print(f"Scale {bench.tpch_scale:g}.\n")
+    def beyond_50_ms(name):
+        return (results[name]["Reweave"].median("wall") - 0.05) / results[name]["DuckDB"].median("wall")
+
+    print(f"Scale {bench.tpc_scale:g}.\n")
     print_table(rows)
     print_table([totals(engine) for engine in next(iter(results.values()))])
+    worst = ", ".join(f"{name} {beyond_50_ms(name):.2f}" for name in sorted(results, key=beyond_50_ms)[:-6:-1])
+    print(f"The worst multiples of DuckDB's time, once 50 ms are taken off: {worst}.\n")
+
+
+def traps(bench):
+    """Queries that were 3 to 16 times slower than in DuckDB, each for a reason of its own."""
+
+    def make(folder):
+        db = connect(bench.cores)
+        for table, rows, options in [
+            ("visits", "i AS id, CASE WHEN hash(i) % 10 > 2 THEN i * 7 % 10000000 END AS other FROM range(10000000)", ""),
+            ("days", "i AS day, 'day ' || i AS name FROM range(1823)", ""),
+            ("sales", "i AS id, i // 5000 AS day FROM range(1823 * 5000)", "PARTITION_BY day"),
+        ]:
+            options = options or "FILE_SIZE_BYTES '256MB'"
+            db.execute(f"COPY (SELECT {rows} r(i)) TO '{folder}/{table}' (FORMAT parquet, {options})")
+
+    folders = [bench.kept("traps", make), tpc_data(bench, "tpch", bench.tpc_scale)]
+    print_table(
+        [
+            {"Query": name, **{f"{engine} s": own.every("wall") for engine, own in runs.items()}}
+            for name, runs in compare(bench, folders, TRAPS, ["DuckDB"]).items()
+        ]
+    )
 
 
 def latency(bench):
@@ -117,6 +169,6 @@ def latency(bench):
                     1000 * (runs["Reweave"].median("wall") - runs["DataFusion"].median("wall"))
                 ),
             }
-            for name, runs in compare(bench, tpch_data(bench, 0.1), SMALL_QUERIES, []).items()
+            for name, runs in compare(bench, [tpc_data(bench, "tpch", 0.1)], SMALL_QUERIES, ["DataFusion"]).items()
         ]
     )

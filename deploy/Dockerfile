@@ -3,6 +3,7 @@ FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
+COPY tools tools
 COPY jobs jobs
 RUN cargo build --release --locked --bin reweave
 

@@ -2,7 +2,21 @@
 
 Each entry is one decision: the problem, the options with their numbers, the wrong guesses, and the choice. Its figures
 are those of the commit that it names. Today's are in [the benchmarks](../docs/benchmarks.md). Read
-[ARCHITECTURE.md](../ARCHITECTURE.md) first, and then these in order.
+[ARCHITECTURE.md](../ARCHITECTURE.md) first, and then these in order. Entries keep the words of their day:
+
+| An older entry says | The code now says |
+|---|---|
+| census | output statistics |
+| pilot | sampling stage |
+| relay, recut | repartition |
+| share (of a shuffle) | block |
+| carry | the summaries that a piece reads |
+| judging a row, verdict | tracking whether a row has a match |
+| picks | indexed columns |
+| sieve | runtime filter |
+| twin | speculative attempt |
+| survey, grain | inference, the size of a row group |
+| exile, pardon | exclude, readmit |
 
 **The core ideas**
 
@@ -17,6 +31,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 
 - [A census in place of sizes](a-census-in-place-of-sizes.md)
 - [Cuts come from a pilot, with a recut when it misleads](pilot-recut-or-sorted-runs.md)
+- [One repartition stage in place of three](one-repartition-stage.md)
 - [One evaluator for split windows](one-evaluator-for-split-windows.md)
 - [Outer joins in a grid](judging-rows-across-a-grid.md)
 
@@ -26,8 +41,10 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Homes against bundles: prefetching a shuffle](homes-or-bundles.md)
 - [Waiting for a source](waiting-for-a-source.md)
 - [The ends of stages, and what a loss waits for](the-ends-of-stages.md)
+- [Where a real worker's core goes, and the last tasks of a stage](a-real-workers-profile.md)
 - [Going round a sick worker](going-round-a-sick-worker.md)
 - [Waiting for a frozen machine](waiting-for-a-frozen-machine.md)
+- [The worst moments for a loss](noticing-a-loss-sooner.md)
 - [The coordinator at 400,000 tasks](coordinator-at-the-real-size.md)
 - [The real jobs' plans at 40 TB](plans-at-40-tb.md)
 - [What 600 real machines showed](at-scale.md)
@@ -52,12 +69,17 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 
 - [Where the nightly job's time went](where-the-nightly-jobs-time-went.md)
 - [What a row costs after it has been read](after-the-readers.md)
+- [A row should go to memory once](rows-to-memory-and-back.md)
 - [Reading JSON lines by their shape](json-lines-by-shape.md), and [in groups](json-lines-in-groups.md)
 - [Where TPC-H's time went](where-tpch-time-went.md)
+- [Where TPC-DS's time went](where-tpcds-time-went.md)
 - [Where a small query's time went](where-a-small-querys-time-went.md)
 - [A core should not wait for the store](downloading-ahead.md)
 - [Keeping every store busy, with few requests](spreading-a-scan.md)
 - [Reading few rows of a wide table](reading-few-rows.md)
+- [Page indexes, Bloom filters, and a Delta log's bounds](page-indexes-and-bloom-filters.md)
+- [Measuring each operator](measuring-each-operator.md)
+- [The size of the program](the-size-of-the-program.md)
 - [Joins that read less](joins-that-read-less.md)
 - [Three figures got worse: the machine, or the code?](the-machine-or-the-code.md)
 
@@ -70,11 +92,14 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Shuffle indexes within the budget](shuffle-indexes-within-the-budget.md)
 - [One huge query](huge-queries.md)
 - [A fuse behind the forecasts](the-fuse.md)
+- [Tasks in child processes](tasks-in-child-processes.md)
+- [Planning in child processes](planning-in-child-processes.md)
 
 **Analysts**
 
 - [A small query beside the nightly job](sharing-slots.md)
 - [Forty analysts beside the nightly job](forty-analysts.md)
+- [Sharing slots with two mechanisms in place of five](fair-queueing.md)
 - [Flight SQL and the shell](flight-sql.md)
 - [The Python package runs the program](a-thin-python-package.md)
 - [The time that a job has left](time-left.md)
@@ -82,8 +107,10 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 
 **Testing**
 
+- [Giving each part of the scheduler its own state](the-parts-of-the-scheduler.md)
 - [The simulator, and how far to trust it](simulator.md)
 - [Oracles that need no other engine](oracles.md)
 - [Fault tests move the job in lockstep](fault-tests-in-lockstep.md)
+- [What the audits found](what-the-audits-found.md)
 - [Tests that were changed after they failed](tests-changed-after-failing.md)
 - [Where CI's time went](where-cis-time-went.md)

@@ -1,5 +1,7 @@
 # Forty analysts beside the nightly job
 
+*The leads and the fixed lane on this page have since been [replaced](fair-queueing.md).*
+
 `benchmarks/run sharing`: 16 one-slot workers, the job at priority 1, and 40 ADBC clients, each a user of its own, that
 query 100,000 scans. The clients and the coordinator share the workers' cores. The targets are 1.25 x for the job, and
 2 s for the slowest 1% of queries. "Forty clients" can mean two things, so it runs both.
@@ -98,7 +100,7 @@ twice, once when it was prepared and once when it was run. And each of those beg
 | | Coordinator's CPU for each query, ms |
 |---|---|
 | a0577fc | 43.2, 37.4, 36.2, 41.0 |
-| Tables whose files have not changed are [remembered](../crates/tables/src/recent.rs) | 30.4, 30.6, 33.1, 31.9 |
+| Tables whose files have not changed are [remembered](../crates/tables/src/pin/cache.rs) | 30.4, 30.6, 33.1, 31.9 |
 | And planning threads are reused | 25.4, 26.7, 27.6, 29.2 |
 
 In turns, on a busy machine. The clients themselves take 15 to 19 ms for each query. We did not remember listings or

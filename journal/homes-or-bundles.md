@@ -24,7 +24,7 @@ the next bundle while it computes the last. **Homes.** Once a fifth of the produ
 range of buckets, and fetches it while the rest run. Tasks that have no home are still handed out in bundles. Both are in
 59bfcf1, where `REWEAVE_BUNDLES_ONLY` chooses the first.
 
-Wall seconds, on one set of machines, in turns. [Every run](../docs/benchmarks-at-scale.md#long) is published.
+Wall seconds, on one set of machines, in turns. [Every run](#every-run-of-long) is below.
 
 | | Homes | Bundles | Before |
 |---|---|---|---|
@@ -65,12 +65,42 @@ fetch outputs that are still in the page cache and bundles would not, but that i
 
 ## What still waits
 
-Calm Long leaves the workers idle for 12% of the time, nearly all at the ends of stages:
+At 59bfcf1, calm Long left the workers idle for 12% of the time, nearly all at the ends of stages.
+[A later page](a-real-workers-profile.md#the-last-tasks-of-a-stage) says what came of these ideas.
 
 - The last scans take 5 to 6 s each, so the cluster empties over 8 s. Making only the last round of scans smaller would
-  cost none of the CPU that smaller tasks throughout did. It is not built.
+  cost none of the CPU that smaller tasks throughout did.
 - Some neighbouring pieces of a window cost three times as much for the same bytes, because the aggregate after them
   shrinks nothing there. They share two homes, and are stolen only when others have run dry. Stealing from a home as
-  soon as it falls behind would start them earlier. It is not built.
+  soon as it falls behind would start them earlier.
 - One worker whose core has just become five times slower holds up the stage by 4 s with its last task. That is under
   the 5 s after which a speculative attempt is allowed.
+
+## Every run of Long
+
+All runs, in order, on one set of machines. *Bundles* is the design that was not kept.
+*Uncached* is how large prefetches are now spilled. The middle rows are of a build between 508ab1c and 0c7e3fb.
+The build that is called 59bfcf1 lacked two of that commit's ancestors: 14c3bf1, which changes `EXPLAIN`, and eb9a8bb,
+which waits more readily for a silent machine. So the cost of a loss may differ at 59bfcf1 itself.
+
+| Build | Run | Wall s | Machine CPU s | Idle | Sent / written | Reruns |
+|---|---|---|---|---|---|---|
+| d44b3d0 | Calm | 200.7 | 23,246 | 9% | 1.19 | 1 speculative |
+| Yardstick | Calm | 208.5 | 23,346 | 12% | 1.48 | 0 |
+| d44b3d0 | Bundles | 189.7 | 21,755 | 11% | 1.08 | 1 speculative |
+| d44b3d0 | 5 lost. We stopped it after its window stage, to try a newer build | | | | | |
+| Between | Calm | 178.1 | 20,775 | 8% | 1.17 | 0 |
+| Between | Uncached. 8 machines were really lost near its end | 185.1 | | | | 887 lost |
+| Between | Smaller tasks, on the other 142 | 192.2 | 21,775 | 6% | 1.18 | 1 speculative |
+| Between | Bundles, on the other 142 | 184.7 | 19,886 | 12% | 1.06 | 0 |
+| 59bfcf1 | **Uncached** | **163.9** | 18,445 | 12% | 1.13 | 0 |
+| 59bfcf1 | Uncached, 6 lost | 174.0 | 18,985 | 14% | 1.16 | 107 lost, 6 interrupted |
+| 59bfcf1 | Bundles, uncached | 156.2 | 17,543 | 13% | 1.06 | 0 |
+| 59bfcf1 | Bundles, uncached, 6 lost | 179.7 | 17,931 | 23% | 1.08 | 113 lost, 3 interrupted |
+| Yardstick | Calm | 190.3 | 21,619 | 10% | 1.48 | 0 |
+| 59bfcf1 | Uncached, one frozen for 20 s | 160.0 | 18,313 | 10% | 1.14 | 0 |
+| 59bfcf1 | Late-scans. 21 machines were really lost, 4 of them stores | | | | | |
+
+The lineage called for every rerun. The six losses with homes cost -0.1, 0.0, 0.0 and -0.6 s in the scan, 2.7 s in the
+join and 5.3 s in the summaries. The figures carry the noise of the calm run that they are measured against. Peaks at
+59bfcf1 were 1,899 MB of memory and 7.9 GB of disk on a worker, and 515 MB on the coordinator.

@@ -31,7 +31,7 @@ must now be at most a 64th of what each slot scans, and not an eighth.
 **A join that is used twice** is stored only for the uses that bring no selective runtime filter. Never storing a join was
 tried first, and took TPC-DS 27 from 9M rows to 23M. A join with a filter of its own is still stored: computing it for each
 use (d33f3a1) took TPC-DS 24 from 9M rows to 19M, and 88 from 18M to 48M. So are aggregates, windows, sorts, scans of text
-and whatever is random.
+and whatever is random. ([Later](where-tpcds-time-went.md), exact aggregates became an exception.)
 
 **The order of joins** is chosen greedily, but the written one stays unless it seems three times dearer, because the only
 statistics are the tables' sizes. A key is taken to have as many values as the smallest table that it is equated with has

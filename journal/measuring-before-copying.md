@@ -50,3 +50,5 @@ prefixes could hide a few huge rows; [that was closed later](weighing-input-file
 `CASE` took a 512 MiB worker to between 5 and 9 GiB (0bad4ec), while `replace` was refused at 125 MiB. So the excess grows
 with the value, and one query can take a worker down. Counting each finished column of a projection against the budget
 would close these cases, but not the arguments of one call. So we built [a fuse](the-fuse.md) after all.
+
+**Later** tasks moved into [child processes](tasks-in-child-processes.md), and most of these forecasts were deleted.

@@ -21,7 +21,7 @@ long response would sit idle while a slow query computes, and needs a timeout th
 A range has a short timeout, is retried alone, and works the same on a folder. This was not timed against streaming.
 
 **The test server builds apart.** In the workspace, `s3s` adds features to `digest`, `simdutf8` and `arrayvec`, and so
-changes how the product is compiled. `crates/test-s3` has a lock file of its own.
+changes how the product is compiled. `tools/test-s3` has a lock file of its own.
 
 **That "never a changed value" was not true.** We read files from pyarrow, DuckDB and Polars beside DuckDB, and found
 these silent changes. Each has a test, most in [`test_foreign_files.py`](../tests/test_foreign_files.py).

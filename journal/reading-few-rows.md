@@ -35,8 +35,8 @@ much (medians of three, in turns, on a loaded machine; that build also had the r
 **A bug on the way.** A scan's predicate compares floats by their bits, so `x IN (-0.0, NaN)` lost rows for a few commits. A
 condition with either constant now skips nothing.
 
-**Not built: page statistics and Bloom filters.** Once the predicate is tested first, they could spare only the decoding of
-its own columns. Dictionary strings are still expanded before they are tested, which is most of the third query's time.
+**Page statistics and Bloom filters** [came later](page-indexes-and-bloom-filters.md). Dictionary strings were still expanded
+before they were tested, which was most of the third query's time.
 
 **The nightly job from Parquet has little to gain here.** In its profile, Snappy was 4.5%, copying from the page cache 2%,
 and the library's decoders under 3%. The rest is the shuffle, the join and the window.

@@ -5,7 +5,7 @@ Written afterwards, from the code and from 02f6598. No figures were recorded for
 **Problem.** Expressions travel to workers in DataFusion's protobuf form, and the decoder refuses messages that nest a
 hundred deep. An operator takes two levels, so fifty columns joined by `||` were planned and then could not be run.
 
-**Choice.** DataFusion calls a hook for each child of a node. [Ours](../crates/operators/src/sealed.rs) encodes the child
+**Choice.** DataFusion calls a hook for each child of a node. [Ours](../crates/operators/src/codec.rs) encodes the child
 by itself, and leaves it in the parent as opaque bytes. No decoder then sees more than one node, and the format of each
 node is still DataFusion's. `tests/test_jobs.py` runs chains of 120 terms.
 

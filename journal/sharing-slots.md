@@ -1,5 +1,7 @@
 # A small query beside the nightly job
 
+*The leads and the fixed lane on this page have since been [replaced](fair-queueing.md).*
+
 **The problem.** Each worker is given its next task early, so that it can fetch meanwhile. A busy cluster then never
 has a free slot, and a query's task would always land behind a long one. So while several jobs are live, one worker in
 eight (at first, one in four) has nothing queued ahead, and a small job takes only free slots.
@@ -67,5 +69,5 @@ The test now holds unequal tasks to the same limit as equal ones.
 A priority was fixed at submission, so the only way to hurry a job was to cancel it and lose its work. `reweave priority`
 changes it (364f989), under the same grant as a submission. The scheduler needed no new event: being told of a live job
 again changes that job's priority, and the log replays it in the same way. A job that is still `preparing` is not yet
-saved, so a change of coordinator at that moment forgot the new priority with it. [The audit](../docs/audit.md#smaller-promises)
+saved, so a change of coordinator at that moment forgot the new priority with it. [The audit](what-the-audits-found.md)
 showed that, and such a job is now refused with exit 75 (172652a).

@@ -22,7 +22,7 @@ second run looked unprovoked; the oracle now excuses exactly the tasks that real
 tasks once storage had erred. In one seed a lone worker, ten times too slow, was still making progress at the deadline
 of an hour; a seed with a slow worker now has an hour plus ten times its work.
 
-**Planted bugs.** `crates/simulator/plant-bugs.py` plants each in a copy of the scheduler. Just after 0c7e3fb:
+**Planted bugs.** `tools/simulator/plant-bugs.py` plants each in a copy of the scheduler. Just after 0c7e3fb:
 
 | Bug | Seeds of 23,000 that catch it |
 |---|---|
@@ -117,7 +117,7 @@ each batch from the source's disk, at its own time, so the oracle sees as much a
 | The worker's peak | 639 MiB | 842 | 1,093 | 1,371 |
 
 That is about 590 MiB, and 3 bytes for each unpacked byte or 9 for each packed one, of which two tasks' staged input
-makes 2. [`memory.rs`](../crates/simulator/src/memory.rs) adds these up whenever a worker acts. The real worker spills
+makes 2. [`memory.rs`](../tools/simulator/src/memory.rs) adds these up whenever a worker acts. The real worker spills
 staged input, so the sum breaks only for tasks that are too large. What the scheduler can get wrong is how many tasks
 stage their input on one worker. We first guessed a bound of four a slot from one stage, and 5 of 10,000 seeds reached
 five, which is what the rules allow: three that wait for a lost output, and two that do not. None of the first 110,000
@@ -145,7 +145,7 @@ runs with notice kept 14.5 cores busy, as many as the calm ones. Against the sam
 
 This explains the miss, but is no prediction: those runs' events were not kept, so the tasks are a later run's, scaled.
 
-**Replay.** Since 32754c6 the simulator [takes a job from a calm run's events](../crates/simulator/src/replay.rs). A
+**Replay.** Since 32754c6 the simulator [takes a job from a calm run's events](../tools/simulator/src/replay.rs). A
 task's CPU is its own, and the rest of its time shrinks as fewer workers are busy. `benchmarks/run faults predictions`
 makes the comparison afresh. Its first run (20226f5: 20 million scans, one of six workers lost, three seeds, on an
 overloaded machine) gave 0.88 to 0.95 of the measured means. On the two calm runs of 600 real machines (28.1 and 27.8 s), with the scheduler of that
@@ -154,3 +154,30 @@ cost of a request there, 1 ms, was read off those same calm runs.
 
 **The scheduler's own cost.** With 425,000 tasks, 1,000 workers and 30 losses, at 7fa87c0, it took 1.4 million events
 and gave 600,000 orders. A profile put 28% of that run's 33 s of CPU in the scheduler, or about 7 µs an event.
+
+## Predicting Long
+
+No model of the scheduler can know how fast tomorrow's machines are, so [`predict.py`](../benchmarks/cluster/predict.py) takes that
+from one calm run (7742fc9).
+
+- **Input:** the plan, each task's CPU, each machine's speed, the hypervisor's part, the CPU for a shuffled byte, and the CPU
+  for a scan's download. Together these are all the time that the calm run's machines were not idle, about 88% of it.
+- **Predicted:** where and when each task runs, which bytes move, all idle time, and what faults cost. Of a run with faults
+  it is told only their kind and times. It draws its own victims, eight times.
+
+| Calibrated on | Run | Measured, s | Predicted, s | Error |
+|---|---|---|---|---|
+| The calm run at 59bfcf1 | Itself | 163.9 | 165.5 | +1% |
+| The same | 6 lost | 174.0 | 171.3 (170.2 to 173.2) | -2% |
+| The same | One frozen for 20 s | 160.0 | 164.4 (161.9 to 168.1) | +3% |
+| The calm run at d44b3d0 | Itself | 200.7 | 202.4 | +1% |
+| The calm run between those | Itself | 178.1 | 182.3 | +2% |
+
+In the first row every stage ends within 2 s of its real end, and 1.13 bytes are sent for each one written, as measured. A run
+that predicts itself tests only the idle time, though. And 15% of the wall time is a weak test of losses, since six of them
+cost only 6%: the simulator gave them **5.8 s where the two runs differ by 10.1**. Calm runs differ by about 4 s, so that is not
+shown to be wrong, nor right. The first try was 16% short, because a replayed stage's output had no size and its prefetches
+took no time. No constant was fitted to these runs.
+
+The synthetic `long` and `real` keep their costs, as does the older workload `fixed_nightly`, because the fault tests'
+times and limits were chosen for them.

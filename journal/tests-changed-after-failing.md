@@ -274,3 +274,55 @@ With the machine at a load of about 100, three of the four tests of a hung disk 
 after 4 s, where it should have been waited for. On a quiet machine the same build passed. A slot counted as stalled only
 under a 500th of a core, and we take it that the waiting thread's brief wakings cost more than that under load. The
 system's threshold is now a hundredth. The tests did not change.
+
+## The audit's second submission
+
+At its end the audit submitted every id again with another script, and expected the first outcome. Since an id with another
+script became an error, every job's last call exited with 2, and the audit failed without any fault.
+
+The test was wrong, since the [guarantees](../docs/guarantees.md) now promise that error. It now submits each id twice more.
+The other script must exit with 2, and must not reach any table. The job's own script must give the first outcome, under
+all the rules that the old call was held to. No limit, timing, workload or seed changed. A reviewer found it stricter than the old one.
+
+## The simulator's test of a storm of reports
+
+`a_host_that_vanishes_under_2000_reducers_causes_no_storm` expected exactly one report from each of 99 survivors. Since
+[a silent host is noticed sooner](noticing-a-loss-sooner.md), the lost outputs are redone before any reader has waited
+the 2 s after which it reports, so there were none. No promise asks for a report. The test now plays the same workload,
+fault and seed twice. With the default settings it allows at most 99 reports, and holds the reruns and the moves as before.
+With `wait_out_silence` the readers do wait, and it asks for exactly 99. A reviewer found it as strict as the old one.
+
+The same reviewer found two more checks that had become weaker, and both were tightened:
+
+- The storm test with real processes could now pass with no report at all. It also runs with `--wait-out-silence`, where there
+  must be reports.
+- In `simulate`'s commands, any attempt that had started was allowed a speculative attempt. Now only one is that takes three
+  times what its size predicts, and nearly the 5 s floor. The tests and the seeds never had that allowance.
+
+## When tasks moved into child processes
+
+No fault test's limits, timing, workload or seed changed, but their tools did. A pause now stops a node's whole process group, as a frozen machine
+would, and CPU and memory are counted over that group. These tests of [deleted forecasts](tasks-in-child-processes.md) changed:
+
+- The huge queries hold a worker and its child to `--memory` (512 MiB), where they held the worker to 1 GiB. They run with `--planning-time 10s`.
+- The cancelled `levenshtein` must free the cluster's only slot, where the job had to go round it. The scenario of abandoned slots went with them.
+- The unit test of the first of many wide rows has 33 times the rows and 16 times the memory, since its memory was below one batch.
+- The forged files ask for gigabytes. The forged Delta checkpoint is no longer tested, since it is no longer refused.
+
+A review found some of the changes weaker than they had to be, and these were undone:
+
+- "A batch of long lists" had been cut from 100,000 rows to 200, and now runs at both sizes. The large one used to be refused, and is now 800 GB
+  of honest work. So it must overrun, keep within the limit for 10 s of CPU, and end when it is cancelled. It no longer has to end by itself.
+- The audit's watch on memory read only a node's own process, and now includes its children.
+- The three small pages that understate their size must again fail their job with the file's name. The small page with too many lengths
+  is **no longer refused**: the library ignores the surplus, and only our own parser objected. Its test now requires the page's one value.
+- A footer that kills its planner process is refused without the file's name. The guide now says so.
+- A type that doubles 14 times must again give the right answer or be refused.
+
+## Still weaker than before
+
+A second review of the tests of hostile queries found two that do not hold the engine to what they once did. Both gaps are now
+stated in [the guarantees](../docs/guarantees.md), and neither is mended:
+
+- The case of a forged Delta checkpoint is gone, because the coordinator has no defence against one in a table that it writes.
+- "A batch of long lists" is cancelled by its test, where the engine used to refuse it.

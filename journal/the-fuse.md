@@ -33,7 +33,7 @@ expression or one operator, and the query chooses how many it has. More forecast
 - *A process for each task.* Still the only complete answer, and still too dear for small queries.
 
 **Choice.** The allocator counts for each thread, and the loops over expressions, columns, accumulators and window
-calls look at the count ([`fuse.rs`](../crates/operators/src/fuse.rs)). A check is one line, and knows nothing of sizes.
+calls look at the count (`fuse.rs`). A check is one line, and knows nothing of sizes.
 Three details took thought:
 
 - **It only fails a task.** The count does not repeat exactly, so if it shortened batches, a rerun could give other bytes.
@@ -61,7 +61,7 @@ a `CUBE` of 26 keys passed 2 GiB *after* its job was logged, and so again after 
 loop to put a check in: an alias of 5,000 terms used 5,000 times, a filter pushed through 28 doublings, a constant of type
 `BIGINT[1000000000]`. A limit for each would again be one query behind. So we took an option that we had
 [rejected](huge-queries.md), and the allocator now *abandons* a thread that takes 512 MiB to plan
-([`meter.rs`](../crates/functions/src/meter.rs)). Our objection had been that it keeps its locks and its memory. In parsing
+(`meter.rs`, since [replaced](planning-in-child-processes.md)). Our objection had been that it keeps its locks and its memory. In parsing
 and optimizing it has no locks. The memory is lost, but only by a query that would otherwise have ended the process, and
 a single huge request loses nothing, since it is never granted. Those queries now fail within 6 s, with the coordinator
 at 65 to 665 MiB. A process for planning would lose nothing, but the plan would have to be made a second time, on this
@@ -73,7 +73,7 @@ We then repeated each of 73 pieces of syntax up to the length of a script. None 
 That count stood in for a clock, and missed every loop that allocates nothing: forty nested `struct(s, s)`, whose type is
 shared but compared field by field, or `levenshtein` of two constants of a megabyte. Neither had an end in sight. We
 first meant to weigh the type of each table as it is planned, but a chain of `LATERAL`s passes no hook of ours, and the
-second example has no types at all. So a [timer](../crates/functions/src/alarm.rs) on the thread's own CPU replaced the count.
+second example has no types at all. So a timer on the thread's own CPU replaced the count.
 Its first signal only marks the thread, which might be inside the allocator. Both queries now fail after 130 s. Types are
 still weighed once the plan is made, since sixteen levels passed the SQL planner at once, and then took over 40 s.
 
@@ -100,7 +100,7 @@ sinks, on values of up to 80 MB and lists of up to 7 million items. Of the first
 
 We had guessed that results would be the trouble. Most of it was scratch space, NULLs and errors.
 
-**Choice.** Such a step has an [appetite](../crates/operators/src/appetite.rs): the fuse evaluates its arguments, weighs
+**Choice.** Such a step has an *appetite*: the fuse evaluates its arguments, weighs
 them, and only then lets it run. We did not add these to the budget below, which refuses at a fixed size, and would have
 refused an honest pattern of twenty groups in a join's condition. Nor can the allocator abandon a task as it does a plan,
 since a worker would lose the memory for good. A test fails for any function in the registry that has not been classed.
@@ -123,3 +123,5 @@ built neither, and [the guarantees](../docs/guarantees.md) state the limit.
 
 **What is left.** A worker's forecasts are estimates: sorting by one list of 4 million items takes it to 553 MiB. Each
 abandoned plan can cost the coordinator up to 800 MiB, so a dozen different ones, sent on purpose, would force a restart.
+
+**Later** tasks moved into [child processes](tasks-in-child-processes.md), and most of these forecasts were deleted.

@@ -1,5 +1,6 @@
 """The commands, their exit codes, Ctrl-C, and job ids."""
 
+import functools
 import os
 import pty
 import re
@@ -126,7 +127,7 @@ def test_explain_names_tables_keys_conditions_and_skipped_files(cluster, tmp_pat
         FROM t a JOIN t b ON a.id = b.id + 1 WHERE a.day = 3 AND b.day < 3 GROUP BY a.day ORDER BY place LIMIT 5"""
     drawing = cluster.command("explain", "-", input=script).stdout
     for expected in (
-        r"scan t \[day, id\]: reads 1 of 10 files \(.*\), skips 9",
+        r"scan t: reads 1 of 10 files \(.*\), skips 9, for \[day, id\]",
         r"reads 3 of 10 files \(.*\), skips 7",
         r"filter t.day = Int64\(3\)",
         r"inner join on .*a.id = .*b.id|inner join on .*b.id.* = a.id",
@@ -152,27 +153,23 @@ def test_a_cancelled_job_commits_nothing_and_frees_its_slot(tmp_path, how):
     assert not deltalake.DeltaTable.is_deltatable(str(tmp_path / "out"))
 
 
-def test_the_next_job_does_not_wait_for_a_cancelled_call_that_cannot_stop(tmp_path, data):
+def test_a_cancel_stops_a_task_in_the_middle_of_a_call(tmp_path, data):
     texts = "repeat(CAST(value AS VARCHAR), 1000000), repeat(CAST(value + 1 AS VARCHAR), 1000000)"
-    with Cluster(tmp_path, workers=3) as cluster:
+    with Cluster(tmp_path, workers=1) as cluster:
         job = cluster.submit(f"SELECT levenshtein({texts}) FROM generate_series(1, 1)")
-        (start,) = wait_for(lambda: cluster.events(job).of("task_started"), "the call to begin")
-        stuck = psutil.Process(cluster.workers[start["worker"]].process.pid)
-        wait_for(lambda: stuck.cpu_times().user > 1, "the call to be under way")
+        wait_for(lambda: cluster.workers["w1"].process.cpu_s() > 1, "the call to be under way")
         cluster.command("cancel", job.id)
         job.wait(code=1)
 
-        # The call takes many times longer than this waits.
+        # The call would keep the only slot for many times longer than this waits.
         cluster.run(job_files("nightly"), parameters={"input": data.folder, "output": tmp_path / "out"})
-        states = {worker["name"]: worker["state"] for worker in cluster.records("workers")}
-        assert states[start["worker"]] == "aborting"
 
 
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL], ids=lambda ending: ending.name)
 def test_a_local_cluster_ends_with_its_command(tmp_path, ending):
     job = Job(tmp_path, ENDLESS, arguments=["--workers", 2, "--dir", tmp_path / "scratch"])
     with job.client:
-        children = psutil.Process(job.client.pid).children
+        children = functools.partial(psutil.Process(job.client.pid).children, recursive=True)
         job.client.wait_until(lambda: sum(sum(child.cpu_times()[:2]) for child in children()) > 1, "work to begin")
         workers = children()
         job.client.signal(ending)
@@ -269,10 +266,11 @@ def test_up_serves_until_ctrl_c(data, tmp_path):
 
         up.wait_until(joined, "two workers")
         reweave("run", *nightly(data, tmp_path), "--coordinator", address)
-        workers = psutil.Process(up.pid).children()
+        children = psutil.Process(up.pid).children()
+        workers = [child for child in children if "worker" in child.cmdline()]
         up.signal(signal.SIGINT)
         assert up.wait() == 0
-    assert len(workers) == 2 and not any(map(alive, workers))
+    assert len(workers) == 2 and not any(map(alive, children))
     assert_same_rows(data.answer("nightly"), read_delta(tmp_path / "out"))
 
 

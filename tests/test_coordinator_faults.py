@@ -186,7 +186,7 @@ def test_requests_to_the_job_log_outlast_an_outage(tmp_path, data, unanswered, r
 
 @stores
 def test_a_successor_keeps_all_finished_work_that_is_in_a_snapshot(tmp_path, data, s3):
-    with Trial(tmp_path, data, s3=s3, coordinator_env={"REWEAVE_SNAPSHOT_SLOTS": "8"}) as trial:
+    with Trial(tmp_path, data, s3=s3, coordinator_env={"REWEAVE_SNAPSHOT_ENTRIES": "8"}) as trial:
         trial.start(0.6)
         assert list(tmp_path.glob("**/snapshots/0*"))
         catalog.restart_coordinator(trial)

@@ -99,9 +99,18 @@ def test_explain_gives_the_stages_and_runs_nothing(cluster, cursor):
     cursor.execute(f"CREATE VIEW unused AS SELECT 1; /* why so slow? */ explain {query.format('?')};", ["EXPLAINED"])
     drawn = cluster.command("explain", "-", input=query.format("'EXPLAINED'")).stdout
     assert cursor.fetch_arrow_table()["plan"].to_pylist() == drawn.splitlines()
-    assert not [job for job in cluster.records("jobs") if "EXPLAINED" in job["script"]]
+    [job] = [job for job in cluster.records("jobs") if "EXPLAINED" in job["script"]]
+    assert [stage["title"] for stage in cluster.records("status", job["id"])[0]["stages"]] == ["return"]
     with pytest.raises(adbc.ProgrammingError, match="did you mean hub_id"):
         cursor.execute("EXPLAIN SELECT hub FROM scans")
+
+
+def test_explain_analyze(cursor):
+    query = "EXPLAIN ANALYZE SELECT * FROM range(1000) WHERE value % 10 = ?"
+    cursor.execute(query, [3])
+    operators = cursor.fetch_arrow_table()
+    assert operators["rows"].to_pylist() == [100, 100, 1000]
+    assert cursor.adbc_execute_schema(query, [3]) == operators.schema
 
 
 def test_tables_and_their_columns_are_listed(cluster):

@@ -69,6 +69,11 @@ def test_an_arrow_binds_tighter_than_a_comparison(cluster, tables, test):
     [
         "SELECT k, max_by(id, y), min_by(d, y), max_by(id, y) FILTER (WHERE x < 3), arg_min(x, y) FROM t GROUP BY k",
         "SELECT k, max_by(id, y) FROM t GROUP BY ALL",
+        "SELECT k, corr(id, y), covar_pop(x, y), covar_samp(id, x) FILTER (WHERE id % 3 = 0) FROM t GROUP BY k",
+        "SELECT k, regr_slope(id, y), regr_intercept(id, y), regr_r2(x, y), regr_count(x, y) FROM t GROUP BY ROLLUP (k)",
+        "SELECT k, regr_avgx(x, y), regr_avgy(x, y), regr_sxx(x, y), regr_syy(x, y), regr_sxy(x, y) FROM t GROUP BY k",
+        "SELECT id, max_by(id, y) OVER (PARTITION BY k), min_by(d, y) OVER () FROM t",
+        "SELECT id, arg_min(x, y) FILTER (WHERE id > 9) OVER w FROM t WINDOW w AS (PARTITION BY k)",
         "SELECT mode(x), mode(x) FILTER (WHERE x < 0), count(*) FROM t",
         "SELECT id, mode(x) OVER (PARTITION BY k = 0) FROM t",
         "WITH a AS MATERIALIZED (FROM t), b AS NOT MATERIALIZED (FROM a) SELECT count(*) FROM a JOIN b USING (id)",
@@ -115,11 +120,12 @@ DOUBLING = "".join(f"CREATE FUNCTION f{n + 1}(x INT) RETURNS INT RETURN f{n}(x) 
         ("CREATE FUNCTION f(a INT) RETURNS INT RETURN (SELECT 1); SELECT 1", "subquery"),
         ("CREATE FUNCTION f(a INT) RETURNS INT RETURN f(a); SELECT f(1)", "Invalid function 'f'"),
         (f"{MACROS} SELECT mix(1)", "mix(id, x)"),
-        (f"CREATE FUNCTION f0(x INT) RETURNS INT RETURN x; {DOUBLING} SELECT f30(1)", "too large"),
+        (f"CREATE FUNCTION f0(x INT) RETURNS INT RETURN x; {DOUBLING} SELECT f30(1)", "too much memory"),
         ("SELECT date_add(id, 3) FROM t", "does not take (Int64)"),
         ("SELECT s RLIKE 'a' FROM t", "written ~"),
         ("SELECT k FROM (FROM t) GROUP BY x", "add k to GROUP BY"),
         ("SELECT collect_list(x) FROM t", "array_agg"),
+        ("SELECT date_add(hour, 3, d) FROM t", "INTERVAL '1 hour'"),
         ("SELECT split(s, '\\\\|') FROM t", "plain text"),
     ],
 )
@@ -155,3 +161,15 @@ def test_recursion_has_a_limit_that_an_option_raises(cluster):
         SELECT count(*) AS n FROM r"""
     assert "max_recursion" in cluster.run(days, options={"max_recursion": 5}, code=1).stderr
     assert cluster.query(days).rows["n"].to_pylist() == [1096]
+
+
+def test_the_length_of_a_json_array(cluster):
+    texts = """unnest(['[]', '[1, [2, 3], {"a": 4}]', '{}', '[1,', NULL])"""
+    rows = cluster.query(f"SELECT json_array_length(text) AS n FROM (SELECT {texts} AS text)").rows
+    assert rows["n"].to_pylist() == [0, 3, None, None, None]
+
+
+def test_a_column_may_be_declared_as_key_or_index(cluster, tmp_path):
+    (tmp_path / "t.json").write_text('{"key": "a", "index": 1}')
+    table = f"CREATE EXTERNAL TABLE t (key VARCHAR, index INT) STORED AS JSON LOCATION '{tmp_path}/t.json'"
+    assert cluster.query(f"{table}; SELECT key, index FROM t").rows.to_pylist() == [{"key": "a", "index": 1}]

@@ -1,6 +1,7 @@
 """The three jobs in jobs/ commit exactly DuckDB's answer, however they are cut and wherever the files are."""
 
 import shutil
+from pathlib import Path
 
 import duckdb
 import pytest
@@ -58,7 +59,7 @@ def test_an_expression_may_nest_over_a_hundred_deep(cluster, tmp_path, operator,
     assert_same_rows(duckdb.sql(query), read_delta(tmp_path / "out"))
 
 
-def test_tiny_shares_go_in_two_hops(cluster, tmp_path):
+def test_tiny_blocks_go_in_two_hops(cluster, tmp_path):
     query = """
         WITH t AS (SELECT n AS id, n % 3 * (n % 50) AS k, n % 2 * n AS o FROM range(100000) AS numbers(n)),
         ranked AS (SELECT a.o, rank() OVER (PARTITION BY a.k ORDER BY b.o) AS r FROM t a JOIN t b USING (id))
@@ -69,12 +70,12 @@ def test_tiny_shares_go_in_two_hops(cluster, tmp_path):
 
     stages = result.events.stages()
     assert max(len(stage["tasks"]) for stage in stages.values()) < 2000, "a join of unknown size became a grid"
-    relays = [number for number, stage in stages.items() if "relay" in stage["title"]][-2:]
+    hops = [number for number, stage in stages.items() if "second hop" in stage["title"]][-2:]
     reads = [(stage["title"], read) for stage in stages.values() for task in stage["tasks"] for read in task["reads"]]
-    for relay, reader in zip(relays, ["window", "join"], strict=True):
-        assert any(reader in title for title, read in reads if read["stage"] == relay)
-        shares = sum(len(range(*read["producers"])) for _, read in reads if read["stage"] == relay)
-        assert shares < len(stages[relay]["tasks"]) ** 2 / 2
+    for hop, reader in zip(hops, ["window", "join"], strict=True):
+        assert any(reader in title for title, read in reads if read["stage"] == hop)
+        blocks = sum(len(range(*read["producers"])) for _, read in reads if read["stage"] == hop)
+        assert blocks < len(stages[hop]["tasks"]) ** 2 / 2
 
 
 @pytest.mark.parametrize("job", JOBS)
@@ -129,8 +130,8 @@ def test_a_worker_that_is_short_of_memory_gives_up_huge_pages(data, tmp_path):
     """With them it grows past its limit, though only after dozens of jobs."""
     with Cluster(tmp_path, workers=1, memory="128MiB") as cluster:
         cluster.run(job_files("plain"), parameters={"input": data.folder, "output": tmp_path / "out"})
-        with open(f"/proc/{cluster.workers['w1'].process.pid}/status") as status:
-            assert "THP_enabled:\t0\n" in list(status)
+        statuses = cluster.workers["w1"].process.of_each_process(lambda it: Path(f"/proc/{it.pid}/status").read_text())
+        assert len(statuses) == 2 and all("THP_enabled:\t0\n" in status for status in statuses)
 
 
 def test_jobs_side_by_side_do_not_mix(cluster, data, tmp_path):

@@ -70,3 +70,23 @@ def test_a_range_join_of_a_trillion_pairs_ends(cluster):
     query = """SELECT count(*) AS n FROM range(1000000) a JOIN range(1000000) b
         ON a.value BETWEEN b.value * 2 AND b.value * 2 + 2"""
     assert cluster.run(query).rows.to_pylist() == [{"n": 1_499_999}]
+
+
+@pytest.mark.parametrize("kind", ["LEFT", "RIGHT", "FULL"])
+@pytest.mark.parametrize("test", ["b.nation = n.id", "sales.seller = n.id", "b.nation IS NOT DISTINCT FROM nullif(n.id, 1)"])
+def test_an_outer_join_below_an_inner_one(cluster, tables, kind, test):
+    outer = f"sales {kind} JOIN buyers b ON buyer = b.id + 300"
+    tables.check(cluster, f"SELECT sales.id, b.id AS b, name FROM {outer} JOIN nations n ON {test}")
+
+
+def test_an_outer_join_whose_padding_is_dropped_passes_on_a_runtime_filter(cluster, tables):
+    query = """SELECT sales.id FROM sales LEFT JOIN buyers b ON buyer = b.id JOIN spans p ON b.id = p.id
+        WHERE p.low < 20"""
+    result = tables.check(cluster, query, task_bytes=2000)
+    assert sum(task["rows_out"] for task in result.events.of("task_finished")) < 300
+
+
+def test_a_long_chain_of_filters_with_subqueries_is_planned_once(cluster, tables):
+    step = "w{} AS (SELECT id, count(*) AS n FROM w{} GROUP BY id HAVING count(*) > (SELECT min(id) FROM nations))"
+    query = f"WITH w0 AS (FROM nations), {', '.join(step.format(n + 1, n) for n in range(24))} FROM w24"
+    tables.check(cluster, query, reference="SELECT id, 1 AS n FROM nations")

@@ -165,3 +165,43 @@ def test_random_trees_of_joins(cluster, tables):
         print(f"seed {seed}: {query}")
         filtered += has_runtime_filter(tables.check(cluster, query, task_bytes=TASK_BYTES))
     assert filtered >= len(SEEDS) / 4
+
+
+@pytest.mark.parametrize(("hint", "scans"), [("MATERIALIZED", 1), ("NOT MATERIALIZED", 2)])
+def test_a_materialized_query_is_computed_once(cluster, visits, hint, scans):
+    query = f"""WITH w AS {hint} (SELECT id, id % 7 AS k FROM stored)
+        SELECT (SELECT sum(id) FROM w WHERE k = 1) AS one, count(*) FROM w WHERE k = 2"""
+    stages = visits.check(cluster, query).events.stages().values()
+    assert sum("scan" in stage["title"] for stage in stages) == scans
+
+
+def test_keys_are_not_listed_for_a_column_that_every_row_group_spans(cluster, tmp_path):
+    tables = Tables(tmp_path).add("t", "SELECT i AS id, i % 100 AS k FROM range(20000) r(i)", rows_per_file=2000)
+    tables.add("u", "SELECT i AS id FROM range(100) r(i)")
+    for column, is_listed in [("id", True), ("k", False)]:
+        query = f"SELECT sum(t.id + k) FROM t JOIN u ON t.{column} = u.id WHERE u.id % 50 = 7"
+        stages = tables.check(cluster, query, task_bytes=20_000).events.stages().values()
+        assert any("list the keys" in stage["title"] for stage in stages) == is_listed
+
+
+def test_the_small_tables_of_a_star_are_read_at_once(cluster, visits):
+    query = """SELECT count(*) FROM stored s, days a, days b
+        WHERE s.day = a.day AND s.id = b.month AND a.kind < 20 AND b.kind > 30"""
+    events = visits.check(cluster, query, task_bytes=20_000, broadcast_limit=20_000).events
+    kinds = [event["event"] for event in events.of("stage_planned", "task_finished")]
+    assert kinds[:2] == ["stage_planned"] * 2
+
+
+@pytest.mark.parametrize(("total", "is_filtered"), [("sum(id)", True), ("sum(id / 8::DOUBLE)", False)])
+def test_an_exact_aggregate_that_is_used_twice_is_filtered_for_each_use(cluster, visits, total, is_filtered):
+    use = "SELECT total FROM totals JOIN days ON totals.id = days.day WHERE kind = {}"
+    query = f"WITH totals AS (SELECT id, {total} AS total FROM stored GROUP BY id) {use.format(7)} UNION ALL {use.format(8)}"
+    assert (rows_shuffled(visits.check(cluster, query, task_bytes=20_000)) < 1000) == is_filtered
+
+
+@pytest.mark.parametrize("key", ["i - 300", "(i - 300) * 4294967296", "(i % 200 - 100)::TINYINT"])
+def test_integer_keys_pass_a_bitmap_whatever_their_range(cluster, tmp_path, key):
+    tables = Tables(tmp_path).add("t", f"SELECT nullif({key}, 0) AS k FROM range(600) r(i), range(20)", rows_per_file=3000)
+    tables.add("u", f"SELECT {key} AS k, i % 20 AS kind FROM range(600) r(i)", rows_per_file=600)
+    result = tables.check(cluster, "SELECT k, kind FROM t JOIN u USING (k) WHERE kind = 0", task_bytes=TASK_BYTES)
+    assert has_runtime_filter(result)

@@ -100,3 +100,59 @@ def test_a_limit_reads_only_the_first_files(cluster, table, rest, count):
     assert len(set(result.rows["id"].to_pylist())) == result.rows.num_rows == count
     scans = [stage for stage in result.events.stages().values() if stage["title"].startswith("scan")]
     assert sum(len(stage["tasks"]) for stage in scans) <= 9
+
+
+@pytest.fixture(scope="module")
+def odd_keys(tmp_path_factory):
+    """Wide rows, whose keys at either end of the order are tied, NULL, NaN or zero, and in different files."""
+    folder, draw, count = tmp_path_factory.mktemp("odd"), random.Random(2), 40_000
+    floats = {3: float("nan"), 15_000: NEGATIVE_NAN, 25_000: float("inf"), 9: -0.0, 12_000: 0.0, 39_000: -0.0}
+    rows = pa.table(
+        {
+            "id": range(count),
+            "tied": [0 if n % 5_000 == 1 else 99 if n % 5_000 == 2 else draw.randrange(1, 99) for n in range(count)],
+            "sparse": [n if n % 10_000 == 7 else None for n in range(count)],
+            "holed": [None if n % 10_000 == 7 else draw.randrange(10**9) for n in range(count)],
+            "x": [floats.get(n, draw.uniform(0.001, 1)) for n in range(count)],
+            "text": [f"{n:0200}" for n in range(count)],
+        }
+    )
+    for file in range(4):
+        (folder / f"part={file}").mkdir()
+        pq.write_table(rows.slice(file * 10_000, 10_000), folder / f"part={file}" / "0.parquet", row_group_size=1000)
+    db = connect()
+    db.register("rows", rows)
+    db.execute("CREATE TABLE t AS SELECT *, id // 10000 AS part FROM rows")
+    return f"CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION '{folder}';", db
+
+
+def scans_of(result):
+    return sum(stage["title"].startswith("scan") for stage in result.events.stages().values())
+
+
+@pytest.mark.parametrize("key", ["tied", "sparse", "holed", "x", "part"])
+@pytest.mark.parametrize("order", ["NULLS FIRST", "NULLS LAST", "DESC NULLS FIRST", "DESC NULLS LAST"])
+def test_the_bound_on_top_rows_keeps_ties_nulls_and_odd_floats(cluster, odd_keys, key, order):
+    script, db = odd_keys
+    for rest in ("LIMIT 1", "LIMIT 4", "LIMIT 3 OFFSET 2", "LIMIT 9"):
+        query = f"SELECT id, text FROM t ORDER BY {key} {order}, id DESC {rest}"
+        result = cluster.query(script + query, options=SMALL_TASKS)
+        assert result.rows.to_pylist() == db.sql(query).to_arrow_table().to_pylist(), query
+        assert scans_of(result) == 2, "the last key is found first"
+
+
+@pytest.mark.parametrize(
+    ("query", "is_bounded"),
+    [
+        ("SELECT * FROM (SELECT holed AS k, id, text FROM t WHERE tied > 50) AS v ORDER BY k LIMIT 5", True),
+        ("SELECT id, text FROM t WHERE sparse > 0 ORDER BY holed, id LIMIT 10", True),
+        ("SELECT id, text FROM t ORDER BY -holed LIMIT 5", False),
+        ("SELECT * FROM (SELECT -holed AS holed, id, text FROM t) ORDER BY holed LIMIT 5", False),
+        ("SELECT id FROM t ORDER BY holed LIMIT 5", False),
+    ],
+)
+def test_top_rows_are_bounded_only_by_a_narrow_stored_column(cluster, odd_keys, query, is_bounded):
+    script, db = odd_keys
+    result = cluster.query(script + query, options=SMALL_TASKS)
+    assert_same_rows(db.sql(query), result.rows)
+    assert (scans_of(result) == 2) == is_bounded

@@ -110,7 +110,7 @@ def test_coordinators_wait_for_room_in_a_full_state(tmp_path):
 def test_a_long_job_is_resumed_from_a_snapshot(tmp_path, is_damaged):
     """The log stays short while a job waits and others come and go, and snapshots last only while they are needed."""
     snapshots = tmp_path / "state/snapshots"
-    with Cluster(tmp_path, workers=0, env={"REWEAVE_SNAPSHOT_SLOTS": "16"}) as cluster:
+    with Cluster(tmp_path, workers=0, env={"REWEAVE_SNAPSHOT_ENTRIES": "16"}) as cluster:
         job = cluster.submit("SELECT 7 AS n")
         wait_for(lambda: cluster.events(job), "the job to be logged")
         for _ in range(60):

@@ -3,7 +3,6 @@
 import socket
 from collections import Counter
 
-import psutil
 import pytest
 from harness import Cluster, wait_for
 from harness.clients import ENDLESS, TOKENS, as_user, flight, guarded_cluster
@@ -239,6 +238,7 @@ HUGE = {
     "one long value": "SELECT length(repeat(CAST(value AS VARCHAR), 2000000000)) FROM range(3)",
     "a batch of long values": "SELECT max(repeat(CAST(value AS VARCHAR), 50000)) FROM range(100000)",
     "a batch of long lists": "SELECT max(cardinality(range(value, 1000000))) FROM range(100000)",
+    "a few long lists": "SELECT max(cardinality(range(value, 1000000))) FROM range(200)",
     "one large group": "SELECT cardinality(array_agg(value)) FROM range(150000000)",
     "one long text": "SELECT length(string_agg(CAST(value AS VARCHAR), ',')) FROM range(150000000)",
     "a long constant": "SELECT " + ", ".join(f"repeat('{n}', 2000000000)" for n in range(10)),
@@ -256,17 +256,25 @@ HUGE = {
 
 @pytest.mark.parametrize("name", HUGE)
 def test_a_huge_query_harms_only_itself(tmp_path, name):
-    """It may fail or succeed. The limit on each process stands for its container's, and protects this machine."""
-    with Cluster(tmp_path, workers=2, memory="512MiB") as cluster:
-        nodes = [cluster.coordinator, *cluster.workers.values()]
+    """It may fail or succeed. The limit on each node stands for its container's, and protects this machine."""
+    with Cluster(tmp_path, workers=2, memory="512MiB", coordinator_arguments=["--planning-time", "10s"]) as cluster:
+        limits = {cluster.coordinator: 2**30} | dict.fromkeys(cluster.workers.values(), 2**29)
         job = cluster.submit(HUGE[name])
 
         def has_ended():
-            for node in nodes:
+            for node, limit in limits.items():
                 assert node.running, f"{node} exited:\n{node.process.output()[-2000:]}"
-                assert psutil.Process(node.process.pid).memory_info().rss < 2**30, f"{node} would have been killed"
+                assert node.process.resident_bytes() < limit, f"{node} would have been killed"
             return not job.client.running
 
+        if name == "a batch of long lists":
+            # It is 800 GB of honest work. So it is watched while it computes after its overrun, and then cancelled.
+            def cpu_s():
+                return sum(node.process.cpu_s() for node in cluster.workers.values())
+
+            wait_for(lambda: has_ended() or cpu_s() > 10, "the query to have computed for a while")
+            assert cluster.events(job).of("task_stopped", cause="overran: ran out of memory")
+            cluster.command("cancel", job.id)
         wait_for(has_ended, "the query to end")
         assert job.wait(None).code in (0, 1, 2)
         assert cluster.query("SELECT sum(value) AS n FROM range(100)").rows["n"].to_pylist() == [4950]
@@ -278,29 +286,22 @@ def test_a_task_that_fills_its_worker_is_stopped_and_its_neighbour_is_not(tmp_pa
         neighbour = cluster.submit(ENDLESS)
         wait_for(lambda: states(cluster)["running"], "the first job to start")
         for name in ("many copies of a value", "many aggregates"):
-            assert "stopped to save its worker" in cluster.run(HUGE[name], code=1).stderr
+            assert "ran out of memory" in cluster.run(HUGE[name], code=1).stderr
         assert cluster.query("SELECT 1 AS n").rows["n"].to_pylist() == [1]
         events = cluster.events(neighbour)
         assert neighbour.client.running and events.of("task_started") and not events.of("task_stopped")
 
 
-def test_a_script_that_was_given_up_costs_nothing_when_it_is_sent_again(tmp_path):
-    script = "SELECT NULL::BIGINT[${items}] IS NULL AS missing"
-    with Cluster(tmp_path, workers=1) as cluster:
-        for _ in range(3):
-            assert "too much memory" in cluster.run(script, parameters={"items": 10**9}, code=2).stderr
-        assert cluster.coordinator.process.output().count("too large to plan") == 1
-        assert cluster.query(script, parameters={"items": 2}).rows["missing"].to_pylist() == [True]
-
-
-def test_a_type_that_doubles_is_refused(tmp_path):
+def test_a_type_that_doubles_is_given_up(tmp_path):
     def structs(levels):
         steps = ", ".join(f"v{n + 1} AS (SELECT struct(s, s) AS s FROM v{n})" for n in range(levels))
         return f"WITH v0 AS (SELECT value AS s FROM range(2)), {steps} SELECT count(s) AS n FROM v{levels}"
 
-    with Cluster(tmp_path, workers=1) as cluster:
+    with Cluster(tmp_path, workers=1, coordinator_arguments=["--planning-time", "3s"]) as cluster:
         assert cluster.query(structs(8)).rows["n"].to_pylist() == [2]
-        assert "nested fields" in cluster.run(structs(14), code=2).stderr
+        result = cluster.submit(structs(14)).wait(None)
+        assert result.code == 2 or (result.code == 0 and result.rows["n"].to_pylist() == [2])
+        assert "too much time" in cluster.run(structs(40), code=2).stderr
 
 
 def test_an_error_quotes_only_the_ends_of_a_long_value(tmp_path):

@@ -95,6 +95,7 @@ def test_a_session(cluster, pets, local):
         terminal.type("SHOW TABLES;\r", "| dogs ", "VIEW", "| pets ", "BASE TABLE", "succeeded")
         terminal.type("DESCRIBE dogs;\r", "| name ", "| legs ", "Int64", "succeeded")
         terminal.type("EXPLAIN SELECT count(*) FROM dogs;\r", "stage 0: ")
+        terminal.type("EXPLAIN ANALYZE SELECT count(*) FROM dogs;\r", "spilled_bytes")
         terminal.type("SELECT nmae FROM dogs;\r", "did you mean name?")
         terminal.type(".format json\rSELECT * FROM dogs;\r", '{"name":"Rex","legs":4}', "succeeded")
         terminal.type(".help\r", "Ctrl-R")

@@ -99,6 +99,7 @@ def test_a_job_that_loses_a_worker_and_splits_a_hub(page, tmp_path):
             expect(page.locator("#reruns")).to_contain_text("Its output was on w1, which died.")
             expect(page.locator("#findings")).to_contain_text(re.compile(r"Lost w1\. \d+ of \d+ tasks ran again"))
             expect(page.locator("#findings")).to_contain_text("hub_id = 1 held")
+            expect(page.locator("#operators tr", has_text="scan scans:")).to_contain_text("2,000,000")
             expect(page.locator("#stages circle")).to_have_count(len(events.stages()))
             inputs = [
                 {read["stage"] for task in it["tasks"] for read in task["reads"]} for it in events.stages().values()

@@ -267,12 +267,14 @@ def test_waiting_out_a_silence_reruns_nothing(tmp_path, data):
 
 
 @namespaces
-def test_a_host_that_vanishes_under_2000_reducers_causes_no_storm(tmp_path, data):
+@pytest.mark.parametrize("waiting", [[], ["--wait-out-silence"]], ids=["redone at once", "waited for"])
+def test_a_host_that_vanishes_under_2000_reducers_causes_no_storm(tmp_path, data, waiting):
     def reducers_have_begun():
         wide = [number for number, stage in trial.events.stages().items() if len(stage["tasks"]) >= 2000]
         return wide and trial.events.of("task_finished", stage=wide[0])
 
-    with Trial(tmp_path, data, workers=8, namespaces=True, options={"partitions": 2000}) as trial:
+    options = {"partitions": 2000}
+    with Trial(tmp_path, data, workers=8, namespaces=True, options=options, coordinator_arguments=waiting) as trial:
         trial.start()
         trial.advance_until(reducers_have_begun, "the reducers to begin")
         victim, outputs = catalog.silent_loss(trial)
@@ -282,21 +284,23 @@ def test_a_host_that_vanishes_under_2000_reducers_causes_no_storm(tmp_path, data
     assert max(Counter((event["stage"], event["task"]) for event in events.reruns()).values()) == 1
     assert keys(events.reruns()) <= keys(events.of("task_started", worker=victim.name))
     reports = events.of("source_reported", source=victim.name)
+    # Unless the silence is waited out, the outputs may have moved before any reader has failed often enough to report.
+    assert reports or not waiting
     assert len(reports) == len({report["worker"] for report in reports})
     assert all(report["retries"] <= 10 for report in reports)
 
 
 def test_a_loss_after_a_shuffle_in_two_hops_redoes_what_was_lost(tmp_path, data):
-    def relay_is_read():
-        relays = [number for number, stage in trial.events.stages().items() if stage["title"].startswith("relay")]
-        return relays and trial.events.of("task_finished", stage=relays[0] + 1)
+    def second_hop_is_read():
+        hops = [number for number, stage in trial.events.stages().items() if "second hop" in stage["title"]]
+        return hops and trial.events.of("task_finished", stage=hops[0] + 1)
 
     with Trial(tmp_path, data, options={"partitions": 400}) as trial:
         trial.start()
-        trial.advance_until(relay_is_read, "the second hop to be read")
+        trial.advance_until(second_hop_is_read, "the second hop to be read")
         catalog.kill(trial)
         events = trial.finish().events
-    assert any(events.stages()[rerun["stage"]]["title"].startswith("relay") for rerun in events.reruns())
+    assert any("second hop" in events.stages()[rerun["stage"]]["title"] for rerun in events.reruns())
 
 
 @namespaces

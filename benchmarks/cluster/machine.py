@@ -68,14 +68,18 @@ class Sampler(threading.Thread):
         return Sample(*(round(value, 2) for value in values))
 
     def sample_process(self, pid):
-        """Notes its CPU time, and returns its peak memory since the last call."""
-        with suppress(OSError, IndexError):
-            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-            self.cpu_s[pid] = (int(fields[11]) + int(fields[12])) / TICKS_PER_S
-            peak_kib = Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]
-            Path(f"/proc/{pid}/clear_refs").write_text("5")
-            return int(peak_kib) * 1024 / 1e6
-        return 0
+        """Notes the CPU time of a process group, and returns the sum of its peaks of memory since the last call."""
+        ticks, private_kib, shared_kib = 0, 0, 0
+        for each in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError, IndexError):
+                if pid in (int(each.name), os.getpgid(int(each.name))):
+                    ticks += sum(map(int, (each / "stat").read_text().rpartition(")")[2].split()[11:15]))
+                    status = (each / "status").read_text()
+                    peak, shared = (int(status.partition(name)[2].split()[0]) for name in ("VmHWM:", "RssFile:"))
+                    private_kib, shared_kib = private_kib + peak - shared, max(shared_kib, shared)
+                    (each / "clear_refs").write_text("5")
+        self.cpu_s[pid] = max(self.cpu_s.get(pid, 0), ticks / TICKS_PER_S)
+        return (private_kib + shared_kib) * 1024 / 1e6
 
 
 class Worker(threading.Thread):
@@ -116,7 +120,9 @@ class Worker(threading.Thread):
         set_outgoing_ports(outgoing)
         self.ports = [str(port), "{}-{}".format(*outgoing)]
         with self.log.open("a") as log:
-            self.process = subprocess.Popen(self.command + place, env=self.environment, stdout=log, stderr=log)
+            self.process = subprocess.Popen(
+                self.command + place, env=self.environment, stdout=log, stderr=log, process_group=0
+            )
         self.sampler.pid = self.process.pid
 
     def watch(self, name, outgoing):
@@ -133,12 +139,12 @@ class Worker(threading.Thread):
                 self.cut_off("add")
             if kind == "lose":
                 return self.sampler.sample_process(self.process.pid)
-            self.process.send_signal(signal.SIGSTOP)
+            os.killpg(self.process.pid, signal.SIGSTOP)
             self.stopped.wait(FREEZE_S)
             if kind == "freeze":
                 self.cut_off("delete")
             set_outgoing_ports(outgoing)
-            self.process.send_signal(signal.SIGCONT)
+            os.killpg(self.process.pid, signal.SIGCONT)
 
     def record(self, kind, name, absent_s):
         self.faults.append({"kind": kind, "worker": name, "time": time.time(), "until": time.time() + absent_s})

@@ -1,14 +1,16 @@
 """Generates the input and runs a list of trials. Every machine of the cluster runs it with the same arguments.
 
-Machine 0 is the head, with the coordinator, its log and the output. The stores come next, and then the workers. Each
-machine works through its own part of the list. They keep in step by marker objects in S3, which hold only times and
+Machine 0 is the head, with the coordinator, its log and the output. The stores come next, and the workers are the last.
+Each machine works through its own part of the list. They keep in step by marker objects in S3, which hold only times and
 measurements. Every trial has a new coordinator and new workers.
 """
 
 import argparse
 import gzip
+import itertools
 import json
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -30,8 +32,10 @@ FIRST_COORDINATOR_PORT = 7000
 POLLS_PER_S = 250
 # The unit in which machines share out the generation: about 400 MB of files.
 SCANS_PER_PART = 12_000_000
-# How long the head waits for the last few machines, and a store for a part that a worker has claimed.
+# How long a machine waits for another that it needs, and a store for a part that a worker has claimed.
 PATIENCE_S = 60
+# Once most machines have reported and no further one does for this long, the rest are taken to be gone.
+STRAGGLERS_S = 8
 
 
 def request(url, method="GET", data=None, headers=()):
@@ -52,6 +56,13 @@ def wait_for(condition, period_s=0.2, timeout_s=float("inf")):
             return None
         time.sleep(period_s)
     return value
+
+
+def wait_for_most(count, expected):
+    """Waits until `count()` reaches `expected`, or is near it and has stopped growing."""
+    wait_for(lambda: count() >= 0.8 * expected, timeout_s=PATIENCE_S)
+    while (seen := count()) < expected and wait_for(lambda: count() > seen, timeout_s=STRAGGLERS_S):
+        pass
 
 
 def put(url, data):
@@ -77,6 +88,7 @@ class Node:
         self.options, self.index, self.folder = options, options.index, options.dir
         self.host, self.head = options.hosts.format(self.index), options.hosts.format(0)
         self.machines = 1 + options.stores + options.workers
+        self.first_worker = 1 + options.stores + options.unused
         self.poll_s = max(0.25, self.machines / POLLS_PER_S)
         self.root = self.folder / "s3"
         self.data_set = f"{options.scans}-{options.seed}"
@@ -151,8 +163,8 @@ class StoreNode(Node):
             if self.claim(store, part):
                 (done / str(part)).write_bytes(self.generate(store, part, folder))
         wait_for(lambda: not missing(), timeout_s=PATIENCE_S)
-        for part in missing():
-            (done / str(part)).write_bytes(self.generate(store, part, folder))
+        while parts := missing():
+            (done / str(parts[0])).write_bytes(self.generate(store, parts[0], folder))
         # Otherwise the first trial would share the disk with the writing back.
         os.sync()
         lines = [line for file in done.iterdir() for line in file.read_bytes().splitlines(keepends=True)[1:]]
@@ -161,8 +173,12 @@ class StoreNode(Node):
 
 class WorkerNode(Node):
     def run(self):
-        me = self.index - 1 - self.options.stores
+        me = self.index - self.first_worker
         self.help_to_fill(me % self.options.stores)
+        # Machines differ in speed, and a store that was replaced begins empty.
+        while unfilled := self.unfilled_stores():
+            self.help_to_fill(random.choice(unfilled))
+            time.sleep(self.poll_s)
         self.touch_memory()
         for number, trial in enumerate(self.options.trials):
             shutil.rmtree(self.folder / "worker", ignore_errors=True)
@@ -184,9 +200,14 @@ class WorkerNode(Node):
                 worker.stop()
             self.hand_in(number, samples=samples, faults=worker.faults, log=worker.log.read_text()[-4000:])
 
+    def unfilled_stores(self):
+        return self.read_marker("unfilled")["stores"]
+
     def help_to_fill(self, store):
+        """Makes the parts that nobody else has claimed."""
         made = self.folder / "generated"
-        wait_for(lambda: request(f"{self.store(store)}/_faults"), timeout_s=PATIENCE_S)
+        if wait_for(lambda: request(f"{self.store(store)}/_faults"), timeout_s=PATIENCE_S) is None:
+            return
         for part in reversed(range(self.parts_per_store)):
             if self.claim(store, part):
                 totals = self.generate(store, part, made)
@@ -208,8 +229,7 @@ class HeadNode(Node):
         self.results = self.options.results / self.options.run
         self.results.mkdir(parents=True, exist_ok=True)
         with ExitStack() as reports, self.serve("out", "markers"):
-            say("generating")
-            wait_for(lambda: self.count("totals") == self.options.stores)
+            self.wait_for_input()
             walls_s = []
             for number, trial in enumerate(self.options.trials):
                 baselines = [n for n in range(number) if self.options.trials[n].is_baseline_of(trial)]
@@ -219,6 +239,18 @@ class HeadNode(Node):
                 report = ["nice", sys.executable, HERE / "report.py", self.received, str(number), self.results]
                 reports.enter_context(subprocess.Popen(report))
         subprocess.run([sys.executable, HERE / "report.py", self.received, "summary", self.results], check=False)
+
+    def wait_for_input(self):
+        """Keeps the workers told which stores still need their help."""
+        for second in itertools.count():
+            totals = self.received / "totals"
+            unfilled = [store for store in range(self.options.stores) if not (totals / f"{store}.csv").exists()]
+            self.write_marker("unfilled", stores=unfilled)
+            if not unfilled:
+                return
+            if second % 30 == 0:
+                say(f"generating: {len(unfilled)} stores are not yet full, such as {unfilled[:8]}")
+            time.sleep(1)
 
     def count(self, folder):
         return len(list((self.received / folder).glob("*")))
@@ -230,13 +262,13 @@ class HeadNode(Node):
         sampler = Sampler(self.folder, self.options.network)
         with (
             (self.results / f"{number}.log").open("w") as log,
-            running(command, env=self.environment(trial), stdout=log, stderr=log) as coordinator,
+            running(command, env=self.environment(trial), stdout=log, stderr=log, process_group=0) as coordinator,
         ):
             sampler.pid = coordinator.pid
             sampler.start()
             wait_for(lambda: request(f"http://{address}/api/workers"), timeout_s=PATIENCE_S)
             self.write_marker(f"{number}/coordinator")
-            wait_for(lambda: self.ready_workers(address) >= self.options.workers, timeout_s=PATIENCE_S)
+            wait_for_most(lambda: self.ready_workers(address), self.options.workers)
             # Every victim must have read the marker before its fault is due.
             start = time.time() + (0 if trial.is_calm() else self.poll_s) + 1
             self.write_marker(f"{number}/started", time=start, calm_s=calm_s)
@@ -249,7 +281,7 @@ class HeadNode(Node):
             self.hand_in(number, samples=sampler.stop())
             events = request(f"http://{address}/api/jobs/{name}/events") or b""
             (self.received / str(number) / "events").write_bytes(events)
-        wait_for(lambda: self.count(f"{number}/samples") == self.machines, timeout_s=PATIENCE_S)
+        wait_for_most(lambda: self.count(f"{number}/samples"), self.machines)
         facts = {"trial": trial.text, "job": trial.job, "start": start, "wall_s": wall_s, "baseline": baseline}
         facts |= {"scans": self.options.scans, "stores": self.options.stores, "workers": self.options.workers}
         facts |= {"output": str(self.root / "out" / name / "table"), "reference": self.options.reference}
@@ -284,6 +316,7 @@ def main():
     parser.add_argument("--network", required=True, help="the cluster's addresses, such as 10.0.0.0/16")
     parser.add_argument("--stores", type=int, required=True)
     parser.add_argument("--workers", type=int, required=True)
+    parser.add_argument("--unused", type=int, default=0, help="how many machines after the stores take no part")
     parser.add_argument("--scans", type=lambda text: int(float(text)), required=True, help="such as 16e9")
     parser.add_argument("--seed", type=int, default=0, help="of the data")
     parser.add_argument("--memory-mib", type=int, default=3500, help="of each worker")
@@ -303,6 +336,8 @@ def main():
             parser.error(f"{trial.text} needs `during`, or a calm trial before it")
 
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    if 0 < options.index - options.stores <= options.unused:
+        return
     options.dir.mkdir(parents=True, exist_ok=True)
     role = HeadNode if options.index == 0 else StoreNode if options.index <= options.stores else WorkerNode
     role(options).run()

@@ -3,14 +3,14 @@
 Those that harm a worker return it, with the needed outputs that it alone had.
 """
 
-import errno
-import os
 import re
 import shutil
 import signal
 from pathlib import Path
 
 import psutil
+
+from . import disks
 
 STALL_S = 20
 # For how long guarantee 5 has a stall waited out.
@@ -230,13 +230,7 @@ def _task_of(file):
 
 
 def corrupt_shuffle_files(trial):
-    def flip_a_bit(file):
-        with open(file, "r+b") as opened:
-            place = trial.random.randrange(file.stat().st_size // 2)
-            byte = os.pread(opened.fileno(), 1, place)[0]
-            os.pwrite(opened.fileno(), bytes([byte ^ 1 << trial.random.randrange(8)]), place)
-
-    return _damage_outputs(trial, flip_a_bit)
+    return _damage_outputs(trial, lambda file: disks.flip_a_bit(file, trial.random))
 
 
 def missing_shuffle_files(trial):
@@ -257,12 +251,7 @@ def fill_disk(trial, victim):
     disk, filled = _disk(victim), []
 
     def fill():
-        with open(disk / "filler", "ab", buffering=0) as filler:
-            try:
-                while True:
-                    filler.write(bytes(1 << 20))
-            except OSError as error:
-                filled.append(error.errno == errno.ENOSPC)
+        filled.append(disks.fill(disk))
         trial.after(0.05, fill)
 
     fill()

@@ -20,6 +20,7 @@ import pyarrow as pa
 from harness import S3, Cluster, Events, assert_same_rows, job_files
 from harness.processes import PATIENCE_S
 
+from . import disks
 from .lineage import Lineage
 from .network import Network
 from .reader import Reader
@@ -32,7 +33,6 @@ STEP_S = 0.01
 REDEFINE = "OPTIONS ('overwrite_schema' 'true')"
 # The coordinator lets starts and finishes linger for 20 ms before it logs them, and only then do they show as events.
 LINGER_S = 0.03
-SMALL_DISK = ["unshare", "--mount", "sh", "-c", 'mkdir -p "$0" && mount -t tmpfs -o size=128m disk "$0" && exec "$@"']
 
 
 class Trial:
@@ -197,7 +197,7 @@ class Trial:
     def add_worker(self):
         node = self.cluster.add_worker(start=False)
         if self.network:
-            node.prefix = [*node.prefix, *SMALL_DISK, node.folder]
+            node.prefix = [*node.prefix, *disks.for_one_process(node.folder, "128m")]
         if self.fallible_disks:
             give_fallible_disk(node)
         return node.start()

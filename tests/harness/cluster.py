@@ -35,7 +35,8 @@ class Node:
 
     def start(self, env=None):
         cluster = self.cluster
-        command = [*self.prefix, REWEAVE, *self.arguments, "--listen", self.address, *cluster.network.server_arguments]
+        arguments = [*self.arguments, "--listen", self.address, *cluster.network.server_arguments]
+        command = [*self.prefix, cluster.program, *arguments]
         self.process = Process(command, cluster.folder / f"{self.name}.log", env=cluster.env | (env or {}))
         cluster.processes.append(self.process)
         return self
@@ -47,7 +48,7 @@ class Node:
 class Cluster:
     """Use it in a `with` statement, which waits for the workers to join, and kills every process at its end.
 
-    `env` is for every process, such as `S3.env`. Coordinators after the first are standbys.
+    `env` is for every process, such as `S3.env`. Coordinators after the first are standbys. `program` is what the nodes run.
     """
 
     def __init__(
@@ -64,8 +65,9 @@ class Cluster:
         coordinator_arguments=(),
         worker_arguments=(),
         network=None,
+        program=REWEAVE,
     ):
-        self.folder = Path(folder)
+        self.folder, self.program = Path(folder), program
         self.env = env or {}
         self.network = network or Loopback()
         self.state = state or self.folder / "state"

@@ -1,5 +1,6 @@
 """Programs, ports and waiting. Nothing here sleeps for a fixed time, so a loaded machine only makes a test slower."""
 
+import contextlib
 import os
 import random
 import signal
@@ -7,6 +8,8 @@ import socket
 import subprocess
 import time
 from pathlib import Path
+
+import psutil
 
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAMS = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "release"
@@ -73,7 +76,7 @@ def reweave(*arguments, env=None, check=True, **how):
 
 
 class Process:
-    """A program in the background, whose output goes to a file."""
+    """A program in the background, whose output goes to a file. It leads a process group, which its children join."""
 
     def __init__(self, command, log, env=None, stdout=None, cwd=None):
         self.log = Path(log)
@@ -86,6 +89,7 @@ class Process:
                 stdin=subprocess.DEVNULL,
                 stdout=stdout or output,
                 stderr=output,
+                process_group=0,
             )
         self.pid = self._child.pid
         self.paused = False
@@ -125,7 +129,29 @@ class Process:
         return wait_for(check, what)
 
     def signal(self, number):
-        self._child.send_signal(number)
+        """A machine freezes all of its processes at once, so stopping and going on reach the children too."""
+        if number in (signal.SIGSTOP, signal.SIGCONT) and self.running:
+            os.killpg(self.pid, number)
+        else:
+            self._child.send_signal(number)
+
+    def of_each_process(self, measure):
+        """What `measure` gives for the `psutil.Process` of the program and of each of its children."""
+        values = []
+        for pid in psutil.pids():
+            with contextlib.suppress(OSError, psutil.Error):
+                if os.getpgid(pid) == self.pid:
+                    values.append(measure(psutil.Process(pid)))
+        return values
+
+    def cpu_s(self):
+        """It includes the children, also those that have ended."""
+        return sum(self.of_each_process(lambda process: sum(process.cpu_times()[:4])))
+
+    def resident_bytes(self):
+        """It includes the children. The pages of the program's file, which they all share, count once."""
+        sizes = self.of_each_process(psutil.Process.memory_info)
+        return sum(size.rss - size.shared for size in sizes) + max((size.shared for size in sizes), default=0)
 
     def pause(self):
         self.signal(signal.SIGSTOP)

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
@@ -56,6 +57,9 @@ struct Arguments {
     #[arg(long, default_value_t = 0)]
     lose: usize,
 }
+
+/// The most that a coordinator and its planner processes have held together, since it was last printed.
+static PEAK_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// For each stage, when each of its tasks reached a stand-in.
 static ARRIVALS: Mutex<BTreeMap<u32, Vec<Instant>>> = Mutex::new(BTreeMap::new());
@@ -158,7 +162,21 @@ fn start_coordinator(address: &str, folder: &Path) -> Result<Child> {
     let program = std::env::current_exe()?.ancestors().nth(2).context("not in a target folder")?.join("reweave");
     let mut command = Command::new(&program);
     command.args(["coordinator", "--log=warn", "--listen", address, "--state"]).arg(folder.join("state"));
-    command.stdin(Stdio::null()).kill_on_drop(true).spawn().with_context(|| format!("build {}", program.display()))
+    let process = command.stdin(Stdio::null()).kill_on_drop(true).spawn();
+    let process = process.with_context(|| format!("build {}", program.display()))?;
+    tokio::spawn(watch_memory(process.id().context("the coordinator has ended")?));
+    Ok(process)
+}
+
+/// Keeps [`PEAK_BYTES`] up to date, until the coordinator is gone.
+async fn watch_memory(coordinator: u32) {
+    while let Ok(threads) = std::fs::read_dir(format!("/proc/{coordinator}/task")) {
+        let lists = threads.filter_map(|thread| std::fs::read_to_string(thread.ok()?.path().join("children")).ok());
+        let children = lists.collect::<String>();
+        let processes = children.split_whitespace().flat_map(str::parse).chain([coordinator]);
+        PEAK_BYTES.fetch_max(processes.map(reweave_child::private_bytes).sum(), Relaxed);
+        sleep(Duration::from_millis(20)).await;
+    }
 }
 
 /// Returns at the job's end too.
@@ -172,15 +190,13 @@ async fn wait_until(client: &Client, is_reached: impl Fn(&JobStatus) -> bool) ->
     }
 }
 
-/// As Linux counts it.
+/// The CPU time is the coordinator's own, with that of the planner processes that have ended.
 fn usage(process: &Child) -> Result<String> {
-    let read = |file| std::fs::read_to_string(format!("/proc/{}/{file}", process.id().unwrap_or_default()));
-    let (status, stat) = (read("status")?, read("stat")?);
-    let peak_kib: u64 =
-        status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).context("no peak")?.parse()?;
-    ensure!(ByteSize::kib(peak_kib) <= MOST_MEMORY, "the coordinator took {}", ByteSize::kib(peak_kib));
-    let ticks: u64 = stat.split(' ').skip(13).take(2).flat_map(str::parse::<u64>).sum();
-    Ok(format!("{:.1} s of CPU, and at most {}", ticks as f64 / 100.0, ByteSize::kib(peak_kib)))
+    let stat = std::fs::read_to_string(format!("/proc/{}/stat", process.id().unwrap_or_default()))?;
+    let peak = ByteSize(PEAK_BYTES.swap(0, Relaxed));
+    ensure!(peak <= MOST_MEMORY, "the coordinator and its planners took {peak}");
+    let ticks: u64 = stat.split(' ').skip(13).take(4).flat_map(str::parse::<u64>).sum();
+    Ok(format!("{:.1} s of CPU, and at most {peak}", ticks as f64 / 100.0))
 }
 
 /// Keeps the promises that a worker makes to its coordinator, and does none of the work.
@@ -344,7 +360,7 @@ fn pretend(plan: &StagePlan, task: &Task) -> (Report, Product) {
     }
     let input_digest =
         task.reads.iter().map(|read| digest_of(read.stage, read.producers.clone())).fold(0, u64::wrapping_add);
-    let product = Product { digest: DIGEST, input_digest, bytes: bytes / 3, compute_ms: 2_000 };
+    let product = Product { digest: DIGEST, input_digest, bytes: bytes / 3, compute_ms: 2_000, shrinks: 0 };
     (Report { digest: DIGEST, rows_out: rows, bytes_out: product.bytes, statistics, ..Default::default() }, product)
 }
 

@@ -3,15 +3,15 @@
 //! Memory that goes back to the system must be zeroed again for the next task, which costs up to a third more CPU.
 //! But kept memory fragments, to about twice what is in use, and would take a worker past its `--memory`.
 //!
-//! So a process is in one of three states, by its resident size:
+//! So a process is in one of three states, by its private memory:
 //!
 //! | State | From | Freed memory | Huge pages |
 //! |---|---|---|---|
 //! | Small | Its start | Is kept | No: zeroing them would take a small query longer than its work |
-//! | Grown | 128 MiB | Is kept | Yes: they save a large job some CPU |
+//! | Grown | 64 MiB, or 8 in a large worker | Is kept | Yes: they save a large job some CPU |
 //! | Short | Half the limit, until it is under a quarter | Goes back at once | Never again: one small block that lives on holds 2 MiB |
 //!
-//! Only a worker has a limit. The states change speed and size, and nothing else depends on them. The measurements are in
+//! Only a worker and its slots have limits. The states change speed and size, and nothing else depends on them. The measurements are in
 //! `journal/keeping-a-worker-within-its-memory.md` and `journal/where-a-small-querys-time-went.md`.
 
 use std::alloc::{GlobalAlloc, Layout};
@@ -20,8 +20,6 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use mimalloc::MiMalloc;
-use reweave_functions::meter;
-use reweave_operators::fuse::{self, resident_bytes};
 
 /// The bindings leave this option unnamed.
 const PURGE_DELAY_MS: mi_option_t = 15;
@@ -29,8 +27,7 @@ const KEEP_MS: i64 = 30_000;
 /// Smaller blocks are reused well, and are too many to count.
 const LARGE_BYTES: usize = 64 << 10;
 
-const HUGE_PAGES_FROM_BYTES: usize = 128 << 20;
-
+static HUGE_PAGES_FROM_BYTES: AtomicUsize = AtomicUsize::new(64 << 20);
 static LIMIT: AtomicUsize = AtomicUsize::new(usize::MAX);
 static UNCHECKED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static IS_SHORT: AtomicBool = AtomicBool::new(false);
@@ -42,9 +39,17 @@ pub fn start_small() {
     allow_huge_pages(false);
 }
 
-pub fn keep_within(bytes: u64) {
-    LIMIT.store(bytes as usize, Relaxed);
-    fuse::protect_worker_of(bytes as usize);
+/// For a worker's own process, which holds little but buffers of shuffle input, and fills every page of those. A small
+/// worker cannot afford what huge pages waste, so call [`keep_up_to`] first.
+pub fn use_huge_pages_early() {
+    if LIMIT.load(Relaxed) >= 1 << 30 {
+        HUGE_PAGES_FROM_BYTES.store(8 << 20, Relaxed);
+    }
+}
+
+/// Freed memory is kept until the process has `bytes`, which is half of its limit.
+pub fn keep_up_to(bytes: u64) {
+    LIMIT.store(2 * bytes as usize, Relaxed);
     // SAFETY: it stores an integer that the allocator reads.
     unsafe { mi_option_set(PURGE_DELAY_MS, KEEP_MS) };
 }
@@ -59,15 +64,14 @@ fn before_allocating(bytes: usize) {
 /// Looks at the process's size each time that a small part of the limit has been allocated. It allocates nothing.
 #[cold]
 fn adapt(bytes: usize) {
-    let limit = LIMIT.load(Relaxed);
-    if UNCHECKED_BYTES.fetch_add(bytes, Relaxed).saturating_add(bytes) < (limit / 64).min(HUGE_PAGES_FROM_BYTES / 4) {
+    let (limit, grown) = (LIMIT.load(Relaxed), HUGE_PAGES_FROM_BYTES.load(Relaxed));
+    if UNCHECKED_BYTES.fetch_add(bytes, Relaxed).saturating_add(bytes) < (limit / 64).min(grown / 4) {
         return;
     }
     UNCHECKED_BYTES.store(0, Relaxed);
-    // Where its size cannot be read, a process that has a limit takes itself to be at it.
-    let size = resident_bytes().unwrap_or(if limit == usize::MAX { 0 } else { limit }).saturating_add(bytes);
+    let size = (reweave_child::own_private_bytes() as usize).saturating_add(bytes);
     // Under a low limit it grows and is short in one step, so that it cannot take up huge pages afterwards.
-    if size > HUGE_PAGES_FROM_BYTES.min(limit / 2) && !HAS_GROWN.swap(true, Relaxed) {
+    if size > grown.min(limit / 2) && !HAS_GROWN.swap(true, Relaxed) {
         allow_huge_pages(true);
     }
     // SAFETY: these calls may be made from any thread, and this one is not inside mimalloc.
@@ -94,25 +98,25 @@ fn allow_huge_pages(is_allowed: bool) {
 // SAFETY: every call is passed on to mimalloc unchanged.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        meter::count(layout.size() as isize);
+        reweave_child::count(layout.size() as isize);
         before_allocating(layout.size());
         unsafe { MiMalloc.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        meter::count(layout.size() as isize);
+        reweave_child::count(layout.size() as isize);
         before_allocating(layout.size());
         unsafe { MiMalloc.alloc_zeroed(layout) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        meter::count(size as isize - layout.size() as isize);
+        reweave_child::count(size as isize - layout.size() as isize);
         before_allocating(size);
         unsafe { MiMalloc.realloc(block, layout, size) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        meter::count(-(layout.size() as isize));
+        reweave_child::count(-(layout.size() as isize));
         unsafe { MiMalloc.dealloc(block, layout) }
     }
 }

@@ -25,6 +25,6 @@ impl Credentials {
         let security = Security { tls_ca: self.tls_ca.clone(), tls_name: self.tls_name.clone(), ..Default::default() };
         let client =
             Client::new(coordinators.to_vec(), security.load().map_err(crate::usage)?, self.token.clone(), patience);
-        Ok(client.telling(|words| say!("{words}")))
+        Ok(client.notifying(|words| say!("{words}")))
     }
 }

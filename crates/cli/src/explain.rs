@@ -24,8 +24,9 @@ pub struct Arguments {
 pub async fn explain(Arguments { script, json, target }: Arguments) -> Result<()> {
     let (submission, _) = script.read()?;
     let stages = if target.coordinator.is_empty() {
-        let stores = reweave_storage::Stores::new(&target.storage).map_err(usage)?;
-        reweave_coordinator::explain_alone(submission, stores, target.local.count()).await?
+        // The planner process could only crash on a bad option.
+        reweave_storage::Stores::new(&target.storage).map_err(usage)?;
+        reweave_coordinator::explain_alone(submission, target.storage, target.local.count()).await?
     } else {
         target.credentials.client(&target.coordinator, Duration::from_secs(2))?.explain(&submission).await?
     };

@@ -66,6 +66,8 @@ pub struct LocalCluster {
 
 struct Worker {
     name: String,
+    /// The process group of the worker and its slots.
+    group: i32,
     process: Child,
     _lifeline: Option<ChildStdin>,
 }
@@ -109,6 +111,12 @@ impl LocalCluster {
             coordinator.become_active().await?;
         }
 
+        // A killed worker's children then become ours to wait for, so `time` counts their CPU with this command's.
+        // SAFETY: it only sets a flag of the process.
+        #[cfg(target_os = "linux")]
+        unsafe {
+            libc::prctl(libc::PR_SET_CHILD_SUBREAPER, 1usize)
+        };
         let program = std::env::current_exe()?;
         let start_worker = |number: u32| {
             let name = format!("w{number}");
@@ -129,7 +137,8 @@ impl LocalCluster {
                 .process_group(0);
             async move {
                 let mut process = tokio::task::spawn_blocking(move || command.spawn()).await??;
-                anyhow::Ok(Worker { name, _lifeline: process.stdin.take(), process })
+                let group = process.id().expect("nobody has waited for it") as i32;
+                anyhow::Ok(Worker { name, group, _lifeline: process.stdin.take(), process })
             }
         };
         let workers = stream::iter(1..=options.count()).map(start_worker).buffered(PARALLEL_STARTS).try_collect().await;
@@ -147,7 +156,7 @@ impl LocalCluster {
     }
 
     /// Returns once no worker is left.
-    pub async fn deserted(&mut self) {
+    pub async fn all_workers_exited(&mut self) {
         for worker in &mut self.workers {
             let _ = worker.process.wait().await;
         }
@@ -159,9 +168,13 @@ impl LocalCluster {
         }
         let removals = self.workers.iter_mut().map(|worker| async {
             let _ = worker.process.wait().await;
+            let group = worker.group;
+            // SAFETY: it only waits, until no child of ours is left in the group. They all die with their worker.
+            let reap = move || while unsafe { libc::waitpid(-group, std::ptr::null_mut(), 0) } > 0 {};
+            let _ = tokio::task::spawn_blocking(reap).await;
             let _ = tokio::fs::remove_dir_all(self.folder.path().join(&worker.name)).await;
         });
-        futures::future::join_all(removals).await;
+        tokio::join!(futures::future::join_all(removals), self.coordinator.close_planners());
         self.coordinator.finish(TIDYING_TIME).await;
         self.coordinator.stop();
     }

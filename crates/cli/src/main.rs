@@ -69,6 +69,12 @@ enum Command {
     Coordinator(reweave_coordinator::Options),
     /// Start a worker
     Worker(serve::WorkerArguments),
+    /// Plan scripts for the coordinator that started this process
+    #[command(hide = true)]
+    Planner(reweave_coordinator::PlannerOptions),
+    /// Run the tasks of one of a worker's slots
+    #[command(hide = true)]
+    Slot,
     /// List the live and recent jobs
     Jobs(inspect::Cluster),
     /// List the workers
@@ -94,6 +100,8 @@ impl Command {
             Self::Up(arguments) => serve::up(arguments).await,
             Self::Coordinator(arguments) => serve::coordinator(arguments).await,
             Self::Worker(arguments) => serve::worker(arguments).await,
+            Self::Planner(options) => reweave_coordinator::serve_as_planner(options).await,
+            Self::Slot => serve::slot().await,
             Self::Jobs(cluster) => inspect::jobs(cluster).await,
             Self::Workers(cluster) => inspect::workers(cluster).await,
             Self::Status(job) => inspect::status(job).await,
@@ -115,6 +123,7 @@ impl Command {
     fn io_threads(&self) -> usize {
         match self {
             Self::Worker(arguments) => arguments.options.io_threads(),
+            Self::Slot => 1,
             _ => 4,
         }
     }

@@ -8,13 +8,13 @@ use bytesize::ByteSize;
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use reweave_protocol::api::{JobState, JobStatus, StageStatus, duration, plural, unix_ms};
 
-/// How often a log that nobody watches hears of an unfinished stage.
+/// How often an unfinished stage is reported when stderr is not a terminal.
 const PLAIN_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A query that ends sooner shows no progress in the shell or in Python.
 pub const QUIET_TIME: Duration = Duration::from_millis(500);
 
-const MOST_SKEW_LINES: usize = 3;
+const MAX_SKEW_LINES: usize = 3;
 
 pub struct Progress {
     terminal: Option<MultiProgress>,
@@ -143,7 +143,7 @@ fn report_to_parent(status: &JobStatus) {
 }
 
 fn time_left(status: &JobStatus) -> Option<String> {
-    status.remaining_ms.map(|ms| format!("about {} left in the whole job", duration(ms)))
+    status.remaining_ms.filter(|&ms| ms > 0).map(|ms| format!("about {} left in the whole job", duration(ms)))
 }
 
 pub fn stage_line(stage: &StageStatus) -> String {
@@ -161,7 +161,7 @@ pub fn stage_line(stage: &StageStatus) -> String {
 /// What happened that the user should know of, then how the job stands.
 pub fn summary(status: &JobStatus) -> Vec<String> {
     let mut lines = status.skew();
-    lines.truncate(MOST_SKEW_LINES);
+    lines.truncate(MAX_SKEW_LINES);
     if let others @ 1.. = status.split_count() - lines.len() {
         lines.push(format!(
             "{} also too large for one task: `reweave events` lists them",

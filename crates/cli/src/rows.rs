@@ -93,7 +93,7 @@ impl Printer {
     }
 }
 
-/// By way of a buffer, since the CSV writer would hide that the pipe has closed.
+/// The text goes through a buffer, because the CSV writer's error would hide that the pipe has closed.
 fn print_csv(batch: &RecordBatch, with_header: bool) -> Result<()> {
     let mut text = Vec::new();
     csv::WriterBuilder::new().with_header(with_header).build(&mut text).write(&flattened(batch)?)?;

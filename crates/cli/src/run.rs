@@ -47,7 +47,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let (mut submission, note) = script.read()?;
     submission.id = job_id.unwrap_or(submission.id);
     api::check_job_id(&submission.id)?;
-    // Opened first, so that a wrong path is not found out after the job has committed.
+    // The file is opened first, so that a wrong path is not found out after the job has committed.
     let create = |path: PathBuf| {
         std::fs::File::create(&path).map_err(|error| usage(format!("cannot write {}: {error}", path.display())))
     };
@@ -74,9 +74,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         return run_on(&client).await;
     }
     let (mut cluster, client) = LocalCluster::private(&target.local, target.storage).await?;
-    // Nobody would bring new workers. Cancelling, rather than leaving, lets a commit that has begun finish.
+    // No new workers will come. The job is cancelled, and not just left, so that a commit that has begun can finish.
     let give_up = async {
-        cluster.deserted().await;
+        cluster.all_workers_exited().await;
         say!("every local worker has exited");
         while matches!(client.cancel(&submission.id).await, Err(Problem { kind: ProblemKind::NotFound, .. })) {}
         std::future::pending().await
@@ -89,7 +89,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     outcome
 }
 
-/// Shows the job's progress until it ends. The first interrupt cancels it, and the second leaves it to its fate.
+/// Shows the job's progress until it ends. The first interrupt cancels it, and the second stops waiting.
 pub async fn follow(
     client: &Client,
     submission: &Submission,
@@ -101,8 +101,8 @@ pub async fn follow(
     let outcome = async {
         let submit = async {
             let status = client.submit(submission).await?;
-            // Nobody else knows an id that was made up, so there only our own request was repeated.
-            if status.is_repeat && !api::is_made_up(id) {
+            // Nobody else knows a random id, so a repeat of one is only our own request that was sent twice.
+            if status.is_repeat && !api::is_generated_id(id) {
                 progress.say(&already_submitted(&status));
             }
             wait(client, submission, status, &mut progress).await
@@ -132,9 +132,9 @@ pub async fn follow(
             () = interrupts.next() => Err(Problem::new(ProblemKind::Unavailable, "interrupted")),
         }
     };
-    // An id that was made up just now, and sent to nobody, names no job.
+    // The outcome is in doubt unless the id is a random one that never reached a coordinator.
     outcome.await.map_err(|problem| match problem.kind {
-        ProblemKind::Unavailable if client.has_connected() || !api::is_made_up(id) => {
+        ProblemKind::Unavailable if client.has_connected() || !api::is_generated_id(id) => {
             anyhow::Error::from(problem).context(unknown)
         }
         _ => problem.into(),
@@ -163,7 +163,7 @@ async fn wait(
             Err(Problem { kind: ProblemKind::NotFound, .. }) if status.state == JobState::Preparing => {
                 client.submit(submission).await?
             }
-            // Running it again might commit it twice.
+            // The job is not submitted again, since that might commit it twice.
             Err(Problem { kind: ProblemKind::NotFound, .. }) => {
                 return Err(Problem::new(
                     ProblemKind::Unavailable,

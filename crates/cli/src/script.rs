@@ -1,4 +1,4 @@
-//! From a command's arguments to the submission of a job.
+//! Turns a command's arguments into the submission of a job.
 
 use std::path::{Path, PathBuf};
 
@@ -54,7 +54,7 @@ impl Settings {
         }
     }
 
-    /// Under a new id.
+    /// A submission of this script, under a new random id.
     pub fn submission(&self, script: String) -> Submission {
         Submission {
             id: api::new_job_id(),

@@ -12,7 +12,7 @@ use crate::interrupts::Interrupts;
 use crate::local::{self, LocalCluster, start_coordinator};
 use crate::usage;
 
-/// A shorter wait is not worth telling of.
+/// A shorter wait to become active is not logged.
 const NOTICEABLE_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -60,11 +60,17 @@ async fn failure(coordinator: &Coordinator) -> anyhow::Error {
 }
 
 pub async fn worker(arguments: WorkerArguments) -> Result<()> {
-    crate::allocator::keep_within(arguments.options.memory.as_u64());
+    crate::allocator::keep_up_to(arguments.options.usual_bytes());
+    crate::allocator::use_huge_pages_early();
     if let Some(folder) = &arguments.end_with_parent {
         local::end_with_parent(folder);
     }
     reweave_worker::run(arguments.options).await
+}
+
+pub async fn slot() -> Result<()> {
+    // Among the runtime's own tasks, a message from the worker does not have to wake another thread.
+    tokio::spawn(reweave_worker::serve_tasks(reweave_operators::run, crate::allocator::keep_up_to)).await?
 }
 
 pub async fn up(UpArguments { local, coordinator }: UpArguments) -> Result<()> {
@@ -78,7 +84,7 @@ pub async fn up(UpArguments { local, coordinator }: UpArguments) -> Result<()> {
         error = failure(&cluster.coordinator) => Err(error),
         () = interrupts.next() => Ok(()),
     };
-    // First, so that it does not take the end of its workers for a loss.
+    // The coordinator stops first, so that it does not take the end of its workers for a loss.
     cluster.coordinator.stop();
     cluster.stop().await;
     outcome

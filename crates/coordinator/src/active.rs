@@ -1,9 +1,10 @@
-//! One term of office: from a claim on the job log until the log is lost.
+//! One term as the active coordinator, which lasts from a claim on the job log until the log is lost.
 //!
 //! The event loop that writes the log is also the only way out for decisions. While a batch is being written the next
 //! one gathers, so a busy coordinator writes large batches and an idle one writes at once. Records that nobody waits
 //! for linger a moment, since a write of their own would hold up the next one that matters.
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,51 +13,61 @@ use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use reweave_protocol::api::unix_ms;
-use reweave_scheduler::{TICK_MS, WorkerId};
+use reweave_scheduler::{JobId, TICK_MS, WorkerId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::history::History;
-use crate::ledger::{Ledger, Story};
-use crate::log::{LEASE_INTERVAL, Log, StoredBatch, TAKEOVER_AFTER};
+use crate::ledger::{JobProgress, Ledger};
+use crate::log::{LEASE_INTERVAL, Log, TAKEOVER_AFTER};
 use crate::options::CommitStep;
 use crate::process::Process;
-use crate::record::{self, Outcome, Record};
+use crate::record::{self, Outcome, Record, StoredBatch};
 use crate::snapshot::Snapshot;
-use crate::state::{CoordinatorState, Outbox};
-use crate::{probe, recovery};
+use crate::state::{BrokenInvariant, CoordinatorState, Outbox};
+use crate::{probe, replay};
 
 const LINGER: Duration = Duration::from_millis(20);
 
-/// Whoever needs both locks takes that of the state first.
+/// The coordinator while it is the active one. Code that needs both of its locks must take `state` before `ledger`.
 pub struct Active {
     pub process: Arc<Process>,
     state: Mutex<CoordinatorState>,
     pub ledger: Mutex<Ledger>,
     pub history: History,
     /// Cancelled when the term ends, which stops every task that belongs to it.
-    pub over: CancellationToken,
-    has_mail: Notify,
+    pub term_ended: CancellationToken,
+    has_outbox_work: Notify,
     is_awaited: Notify,
     last_write: Mutex<Instant>,
 }
 
 impl Active {
-    /// Replays the log, and takes up its workers. Nothing leaves until [`Active::write_log`] runs.
+    /// Replays the log, and starts to probe the workers that it names. No message is sent until [`Active::write_log`]
+    /// runs.
     pub async fn resume(process: Arc<Process>, log: &mut Log) -> Result<Arc<Active>> {
         let (term, batches) = (log.term(), all_batches(&process, log));
         let restoring = tokio::spawn(async move {
             let history = History::open(process.state.clone(), process.rows.clone());
-            let (history, (mut ledger, decisions)) = tokio::try_join!(history, recovery::replay(batches))?;
+            let (history, (mut ledger, decisions)) = tokio::try_join!(history, replay::replay(batches))?;
             // The record that such a job was archived may be among those that are lost.
-            let is_archived = |story: &Story| story.is_damaged && history.has(&story.status.id);
+            let is_archived = |progress: &JobProgress| progress.is_damaged && history.has(&progress.status.id);
             ledger.jobs.retain(|_, job| !is_archived(&job.borrow()));
-            let state = tokio::task::block_in_place(|| recovery::restore_state(&process, term, &ledger, &decisions));
-            let (state, ledger, over) = (Mutex::new(state), Mutex::new(ledger), process.stopped.child_token());
-            let (has_mail, is_awaited, last_write) = (Notify::new(), Notify::new(), Mutex::new(Instant::now()));
-            anyhow::Ok(Arc::new(Active { process, state, ledger, history, over, has_mail, is_awaited, last_write }))
+            let state = tokio::task::block_in_place(|| replay::restore_state(&process, term, &ledger, &decisions));
+            let (state, ledger, term_ended) = (Mutex::new(state), Mutex::new(ledger), process.stopped.child_token());
+            let (has_outbox_work, is_awaited, last_write) = (Notify::new(), Notify::new(), Mutex::new(Instant::now()));
+            anyhow::Ok(Arc::new(Active {
+                process,
+                state,
+                ledger,
+                history,
+                term_ended,
+                has_outbox_work,
+                is_awaited,
+                last_write,
+            }))
         });
         let mut restoring = AbortOnDropHandle::new(restoring);
         // A long replay must not look like a death to the other standbys.
@@ -80,12 +91,12 @@ impl Active {
         Ok(active)
     }
 
-    /// Runs until the log is lost.
+    /// Appends each batch of records to the log, and then sends its messages. It returns only when the log is lost.
     pub async fn write_log(&self, log: &mut Log) -> Result<std::convert::Infallible> {
         let mut compaction = Compaction::default();
         loop {
             let lease_due = *self.last_write.lock() + LEASE_INTERVAL;
-            if timeout_at(lease_due, self.has_mail.notified()).await.is_ok() {
+            if timeout_at(lease_due, self.has_outbox_work.notified()).await.is_ok() {
                 let _ = timeout(LINGER, self.is_awaited.notified()).await;
             }
             let Outbox { records, messages, .. } = {
@@ -99,8 +110,8 @@ impl Active {
             if !records.is_empty() || Instant::now() >= lease_due {
                 compaction.adopt_finished(self, log);
                 let (began, batch) = (Instant::now(), record::encode(&records)?);
-                let (bytes, oldest_needed) = (batch.len(), self.ledger.lock().oldest_needed_slot());
-                let slot = log.append(batch, oldest_needed).await?;
+                let (bytes, oldest_needed) = (batch.len(), self.ledger.lock().oldest_needed_entry());
+                let entry = log.append(batch, oldest_needed).await?;
                 self.process.counters.lock().count(&records, bytes, began.elapsed());
                 *self.last_write.lock() = Instant::now();
 
@@ -109,7 +120,7 @@ impl Active {
                     if matches!(record, Record::Ended(_, Outcome::Succeeded(Some(_)))) {
                         self.process.options.crash_if_at(CommitStep::AfterLog);
                     }
-                    ledger.apply(slot, time_ms, record)?;
+                    ledger.apply(entry, time_ms, record)?;
                 }
                 compaction.begin_if_due(self, log, &ledger);
             }
@@ -119,18 +130,29 @@ impl Active {
         }
     }
 
-    /// Whether no standby can have run out of patience. Safety never rests on this. It only keeps a coordinator that
-    /// was paused, or has lost its storage, from holding on to clients and workers until its next write fails.
+    /// Whether the last write is so recent that no standby can have taken over for lack of one. Safety never rests on
+    /// this. It only keeps a coordinator that was paused, or has lost its storage, from holding on to clients and
+    /// workers until its next write fails.
     pub fn has_lease(&self) -> bool {
-        !self.over.is_cancelled() && self.last_write.lock().elapsed() < TAKEOVER_AFTER
+        !self.term_ended.is_cancelled() && self.last_write.lock().elapsed() < TAKEOVER_AFTER
     }
 
-    /// The only way to the coordinator's state.
+    /// Lets `decide` use the coordinator's state, and wakes the event loop if it left anything to log or send.
     pub fn decide<T>(&self, decide: impl FnOnce(&mut CoordinatorState) -> T) -> T {
+        self.decide_about(None, decide)
+    }
+
+    /// The same as [`Active::decide`], for a decision that names the job to blame if it breaks an invariant.
+    pub fn decide_about<T>(&self, job: Option<JobId>, decide: impl FnOnce(&mut CoordinatorState) -> T) -> T {
         let mut state = self.state.lock();
-        let decided = decide(&mut state);
+        let decided = catch_unwind(AssertUnwindSafe(|| decide(&mut state))).unwrap_or_else(|panic| {
+            // The state may be half changed. So its outbox is never logged, and the term ends.
+            state.broken.get_or_insert(BrokenInvariant { job });
+            self.has_outbox_work.notify_one();
+            resume_unwind(panic)
+        });
         if !state.outbox.records.is_empty() || !state.outbox.messages.is_empty() || state.broken.is_some() {
-            self.has_mail.notify_one();
+            self.has_outbox_work.notify_one();
         }
         if state.outbox.is_awaited {
             self.is_awaited.notify_one();
@@ -139,7 +161,7 @@ impl Active {
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.over.clone().run_until_cancelled_owned(task));
+        tokio::spawn(self.term_ended.clone().run_until_cancelled_owned(task));
     }
 
     /// Probes the worker's host until the worker is lost, unless that is being done.
@@ -184,7 +206,7 @@ fn all_batches(process: &Process, log: &Log) -> impl Stream<Item = Result<Stored
 #[derive(Default)]
 struct Compaction {
     writing: Option<AbortOnDropHandle<Result<Snapshot>>>,
-    /// The slot at which the last one began, whether it succeeded or not.
+    /// The log entry at which the last snapshot began, whether it succeeded or not.
     began_at: u64,
     /// When snapshots were last deleted: the one that the log named, and whether its floor had passed all of them.
     swept_for: Option<(Option<Snapshot>, bool)>,
@@ -194,12 +216,13 @@ impl Compaction {
     /// Call it just after an append, so that the log's header is durable and the ledger is level with it.
     fn begin_if_due(&mut self, active: &Active, log: &Log, ledger: &Ledger) {
         let (process, span) = (&active.process, log.span());
-        // One that was never named, ours or a predecessor's, can go only once the floor has passed it.
+        // A snapshot that the log never named, ours or a predecessor's, can be deleted only once the floor has passed
+        // it.
         let state = (log.snapshot(), span.start > self.began_at.max(log.term().epoch));
         if self.swept_for.replace(state) != Some(state) {
             tokio::spawn(Snapshot::delete_before(process.snapshots.clone(), span.start));
         }
-        if self.writing.is_none() && span.end - span.start.max(self.began_at) >= process.options.snapshot_slots {
+        if self.writing.is_none() && span.end - span.start.max(self.began_at) >= process.options.snapshot_entries {
             let live = ledger.jobs.keys().copied().collect();
             let write = Snapshot::write(process.snapshots.clone(), span.end, all_batches(process, log), live);
             (self.writing, self.began_at) = (Some(AbortOnDropHandle::new(tokio::spawn(write))), span.end);
@@ -218,11 +241,11 @@ impl Compaction {
         // One part may now hold both a job's first records and its intent, so what would settle it is logged again.
         let jobs = active.ledger.lock().jobs.clone();
         for (id, job) in jobs {
-            let story = job.borrow();
-            let may_commit = !story.status.state.has_ended() && (story.intent.is_some() || story.is_damaged);
-            let target = may_commit.then(|| story.target()).flatten().map(|it| (story.ticket(), it));
-            drop(story);
-            target.into_iter().for_each(|(ticket, it)| active.decide(|state| state.record_target(id, ticket, it)));
+            let progress = job.borrow();
+            let may_commit = !progress.status.state.has_ended() && (progress.intent.is_some() || progress.is_damaged);
+            let target = may_commit.then(|| progress.target()).flatten().map(|it| (progress.request(), it));
+            drop(progress);
+            target.into_iter().for_each(|(request, it)| active.decide(|state| state.record_target(id, request, it)));
         }
     }
 }

@@ -11,7 +11,8 @@ use anyhow::{Context, Result, anyhow};
 use reweave_sql::Catalog;
 use tokio::sync::Mutex;
 
-use crate::planning::{apart, failed, fingerprint};
+use crate::planning::{Planners, Question};
+use crate::submission::failed;
 
 /// How often the file is read while no query comes, so that whoever broke it is told at once.
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,34 +25,37 @@ pub struct CatalogFile {
 struct LastRead {
     /// What the file held, or why it could not be read.
     text: Result<String, String>,
-    catalog: Arc<Catalog>,
+    /// The last text that was sound.
+    catalog: Arc<str>,
     fault: Option<String>,
 }
 
 impl CatalogFile {
     /// At the start there is no older catalog to keep, so a faulty file is an error.
     pub fn open(path: Option<PathBuf>) -> Result<Self> {
-        let (mut text, mut catalog) = (String::new(), Catalog::default());
+        let mut text = String::new();
         if let Some(path) = &path {
             text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-            catalog = Catalog::parse(&text).map_err(|error| anyhow!("{}: {error}", path.display()))?;
+            Catalog::parse(&text).map_err(|error| anyhow!("{}: {error}", path.display()))?;
         }
-        Ok(Self { path, last: Mutex::new(LastRead { text: Ok(text), catalog: Arc::new(catalog), fault: None }) })
+        Ok(Self { path, last: Mutex::new(LastRead { catalog: text.as_str().into(), text: Ok(text), fault: None }) })
     }
 
-    /// The catalog that is in force, and what users should know if the file holds another.
-    pub async fn current(&self) -> (Arc<Catalog>, Option<String>) {
+    /// The text of the catalog that is in force, and what users should know if the file holds another.
+    pub async fn current(&self, planners: &Planners) -> (Arc<str>, Option<String>) {
         let mut last = self.last.lock().await;
         if let Some(path) = &self.path
             && let text = tokio::fs::read_to_string(path).await.map_err(|error| error.to_string())
             && text != last.text
         {
-            let source = text.clone();
-            let parse = async move || Catalog::parse(&source.map_err(failed)?).map_err(failed);
-            match apart(fingerprint(&text), parse).await {
+            let check = async {
+                let catalog: Arc<str> = text.as_deref().map_err(failed)?.into();
+                planners.ask::<()>(Question::CheckCatalog, catalog.clone(), None, drop).await.map(|_| catalog)
+            };
+            match check.await {
                 Ok(catalog) => {
                     tracing::info!("the catalog was read again from {}", path.display());
-                    (last.catalog, last.fault) = (Arc::new(catalog), None);
+                    (last.catalog, last.fault) = (catalog, None);
                 }
                 Err(problem) => {
                     let fault = format!("the catalog {} is faulty, so the previous one is in force", path.display());
@@ -64,10 +68,10 @@ impl CatalogFile {
         (last.catalog.clone(), last.fault.clone())
     }
 
-    pub async fn watch(&self) {
+    pub async fn watch(&self, planners: &Planners) {
         while self.path.is_some() {
             tokio::time::sleep(WATCH_INTERVAL).await;
-            self.current().await;
+            self.current(planners).await;
         }
     }
 }

@@ -3,30 +3,27 @@
 //! Each step asks for a decision and waits until the ledger shows it. A successor's driver takes the same
 //! steps, and finds the early ones done: it even runs the planner again, whose stages answer from the log.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
-use arrow::ipc::writer::StreamWriter;
-use async_trait::async_trait;
-use bytes::Bytes;
-use reweave_operators::Sink;
-use reweave_planner::{CostModel, Finished, Runner, Settings, Stage};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use reweave_planner::Settings;
 use reweave_protocol::api::{Problem, ProblemKind, Submission};
-use reweave_scheduler::JobId;
-use reweave_sql::Prepared;
+use reweave_scheduler::{JobId, StageId};
 
 use crate::active::Active;
 use crate::ledger::{self, Job, wait_for};
-use crate::planning::{apart, failed, fingerprint, prepare};
+use crate::planning::{Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind};
 use crate::record::{Outcome, PlannedStage, Record, Script};
-use crate::state::LastStage;
-use crate::{commit, recovery, time_left};
+use crate::state::{CoordinatorState, LastStage};
+use crate::submission::read_options;
+use crate::{commit, time_left};
 
-/// How long a job that needs a waiter goes on without one.
+/// How long a job that was submitted with `needs_waiter` may run while no client waits for it.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 
-#[derive(Clone)]
 struct Driver {
     active: Arc<Active>,
     id: JobId,
@@ -38,44 +35,45 @@ pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<Submi
     let driver = Driver { active: active.clone(), id, job };
     active.spawn(active.process.drivers.track_future(async move {
         let run = async {
-            let outcome = driver.run(submission).await;
+            // Without its driver the job would never end, so a broken invariant here fails this job, and no other.
+            let outcome = AssertUnwindSafe(driver.run(submission)).catch_unwind().await;
+            let outcome =
+                outcome.unwrap_or_else(|_| Outcome::failure("the job's driver panicked; please report this bug"));
             driver.active.decide(|state| state.end(id, outcome));
             std::future::pending().await
         };
         // The scheduler or a user may end the job first.
         tokio::select! {
             biased;
-            () = wait_for(&driver.job, |story| story.status.state.has_ended().then_some(())) => {}
+            () = wait_for(&driver.job, |progress| progress.status.state.has_ended().then_some(())) => {}
             () = run => {}
             () = driver.cancel_if_abandoned() => {}
             () = time_left::keep_estimating(&driver.active, id, &driver.job) => {}
         }
-        driver.retire().await;
+        driver.archive().await;
     }));
 }
 
 impl Driver {
+    fn decide<T>(&self, decide: impl FnOnce(&mut CoordinatorState) -> T) -> T {
+        self.active.decide_about(Some(self.id), decide)
+    }
+
     async fn run(&self, submission: Option<Submission>) -> Outcome {
         if submission.is_none()
-            && let Some(outcome) = recovery::settle(&self.active, self.id, &self.job).await
+            && let Some(outcome) = commit::settle(&self.active, self.id, &self.job).await
         {
             return outcome;
         }
-        let driver = self.clone();
-        let script = match &submission {
-            Some(submission) => fingerprint((&submission.script, &submission.parameters)),
-            None => fingerprint(self.id),
+        let computing = async {
+            if let Some(submission) = submission {
+                self.enqueue(submission).await?;
+            }
+            let (script, settings) =
+                wait_for(&self.job, |progress| progress.script.clone().zip(progress.settings.clone())).await;
+            self.compute(&script, &settings).await?;
+            Ok((script.destination.clone(), settings.job_tag))
         };
-        let computing = apart(script, async move || {
-            let prepared = match submission {
-                Some(submission) => driver.enqueue(submission).await?,
-                None => ledger::prepared(&driver.job).map_err(failed)?.expect("a successor keeps only prepared jobs"),
-            };
-            driver.job.send_modify(|story| story.status.notices.extend(prepared.notices()));
-            let settings = wait_for(&driver.job, |story| story.settings.clone()).await;
-            driver.compute(&prepared, &settings).await.map_err(failed)?;
-            Ok((prepared.destination().cloned(), settings.job_tag))
-        });
         match computing.await {
             Ok((Some(destination), tag)) => commit::commit(&self.active, self.id, &self.job, &destination, &tag).await,
             Ok((None, _)) => Outcome::Succeeded(None),
@@ -85,102 +83,121 @@ impl Driver {
         }
     }
 
-    /// Never returns.
+    /// Cancels the job once no client has waited for it for some time, if it was submitted that way. It never returns.
     async fn cancel_if_abandoned(&self) {
         let Some(waiters) = self.job.borrow().waiters.clone() else { return std::future::pending().await };
         waiters.none_for(ABANDONED_AFTER).await;
         let by = "the coordinator, since no client is waiting for it".into();
-        self.active.decide(|state| state.end(self.id, Outcome::Cancelled { by }));
+        self.decide(|state| state.end(self.id, Outcome::Cancelled { by }));
         std::future::pending().await
     }
 
-    async fn enqueue(&self, submission: Submission) -> Result<Prepared, Problem> {
-        let process = &self.active.process;
-        let (catalog, fault) = process.catalog.current().await;
-        self.job.send_modify(|story| story.status.notices.extend(fault));
-        let (options, prepared) = prepare(&submission, &catalog, &process.stores).await?;
-        let encoded = serde_json::to_vec(&prepared).map_err(failed)?.into();
-        let script = Arc::new(Script { text: prepared.text().to_owned(), options, prepared: encoded });
-        self.active.decide(|state| state.enqueue(self.id, script));
-        Ok(prepared)
+    /// Prepares the script, and puts the job in the queue.
+    async fn enqueue(&self, submission: Submission) -> Result<(), Problem> {
+        let (process, (priority, options)) = (&self.active.process, read_options(&submission)?);
+        // An urgent job never waits for others' scripts, which may be slow to prepare.
+        let _turn = if priority > 0 { None } else { Some(process.preparing.acquire().await) };
+        let (catalog, fault) = process.catalog.current(&process.planners).await;
+        self.job.send_modify(|progress| progress.status.notices.extend(fault));
+        let waiting_for =
+            |server| ledger::update_without_waking(&self.job, |progress| progress.status.waiting_for = server);
+        let (PreparedScript { text, notices, destination }, prepared) =
+            process.planners.ask(Question::Prepare(submission), catalog, Some(self.id), waiting_for).await?;
+        let script = Arc::new(Script { text, options, notices, destination, prepared });
+        self.decide(|state| state.enqueue(self.id, script));
+        Ok(())
     }
 
-    async fn compute(&self, prepared: &Prepared, settings: &Settings) -> Result<()> {
+    /// Returns once the job's result is fixed.
+    async fn compute(&self, script: &Script, settings: &Settings) -> Result<(), Problem> {
         while self.job.borrow().computed.is_none() {
             let replans = self.job.borrow().replans;
-            let runner = StageRunner { driver: self.clone(), replans };
             let planning = async {
-                reweave_planner::drive(prepared, settings, &runner).await?;
-                std::future::pending::<Result<()>>().await
+                let (last, result) = self.plan(script, settings).await?;
+                self.run_last_stage(last, result, settings, replans).await;
+                std::future::pending::<Result<(), Problem>>().await
             };
             // A new plan finds the stages that did not use the voided rows in the log, as a successor's does.
             tokio::select! {
                 biased;
-                () = wait_for(&self.job, |story| (story.computed.is_some() || story.replans > replans).then_some(())) => {}
+                () = wait_for(&self.job, |progress| (progress.computed.is_some() || progress.replans > replans).then_some(())) => {}
                 failed = planning => failed?,
             }
         }
         Ok(())
     }
 
-    /// Until this is done the job stays in the log, so that a successor would do it instead.
-    async fn retire(&self) {
-        let status = self.job.borrow().status.clone();
-        tracing::info!(job = status.id, user = status.user, error = status.error, "job {}", status.state.name());
-        // It is not known which of a damaged job's files were committed. The others expire after a later job.
-        if !self.job.borrow().is_damaged {
-            commit::tidy(&self.active, &self.job).await;
+    /// Runs all stages but the last, and returns that. If the planner process is killed, another plans the same again.
+    async fn plan(&self, script: &Script, settings: &Settings) -> Result<(PlannedStage, ResultKind), Problem> {
+        let mut lease = self.active.process.planners.lease(Some(self.id));
+        loop {
+            let planner = lease.planner().await?;
+            planner.sender.send_with(&Request::Plan(settings.clone()), vec![script.prepared.clone()]);
+            let outcome = self.run_stages(planner).await;
+            if let Some(last) = lease.finish(outcome, None)? {
+                return Ok(last);
+            }
         }
-        let complain = |error| tracing::warn!(job = status.id, "cannot archive the job: {error:#}");
-        commit::insist(|| self.active.history.add(self.id, &self.job), complain).await;
-        self.active.decide(|state| state.record(Record::Archived(self.id)));
     }
-}
 
-/// Runs the stages of one plan of a job.
-struct StageRunner {
-    driver: Driver,
-    replans: u32,
-}
-
-#[async_trait]
-impl Runner for StageRunner {
-    async fn run(&self, stage: Stage) -> Arc<Finished> {
-        let Driver { active, id: job, job: story } = &self.driver;
-        let (fingerprint, result) = (stage.fingerprint(), result_of(&stage));
-        let id = active.decide(|state| state.known_stage(*job, fingerprint)).or_else(|| {
-            let planned = PlannedStage::new(fingerprint, stage);
-            active.decide(|state| state.add_stage(*job, planned))
-        });
-        // Without an id the job has ended, and this future is about to be dropped.
-        let finished = || wait_for(story, |story| story.stages.get(id? as usize)?.finished.clone());
-        if let Some((stage, (schema, needs_commit))) = id.zip(result) {
-            let options = wait_for(story, |story| Some(story.settings.as_ref()?.options.clone())).await;
-            if options.skip_malformed {
-                // The last stage may read files too, so the share of bad lines is known only when it has finished.
-                finished().await;
-                let verdict = story.borrow().skipped_lines.check(options.max_malformed());
-                if let Err(error) = verdict {
-                    active.decide(|state| state.end(*job, Outcome::failure(error)));
+    /// Starts each stage that the planner asks for, and sends it the statistics of each that finishes.
+    async fn run_stages(&self, planner: &mut Planner) -> Result<(PlannedStage, ResultKind), PlannerError> {
+        let mut running = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                reply = planner.receive() => match reply?.0 {
+                    Reply::Stage(last, Some(result)) => return Ok((*last, result)),
+                    Reply::Stage(planned, None) => running.push(async move {
+                        let fingerprint = planned.fingerprint;
+                        let stage = self.add_stage(*planned).await as usize;
+                        (fingerprint, wait_for(&self.job, |progress| progress.stages.get(stage)?.finished.clone()).await)
+                    }),
+                    Reply::Costs(costs) => ledger::update_without_waking(&self.job, |progress| progress.costs = Some(Arc::new(costs))),
+                    Reply::Failed(problem) => return Err(PlannerError::Refused(problem)),
+                    Reply::Answer(_) | Reply::WaitingFor(_) => unreachable!("no question was asked"),
+                },
+                Some((fingerprint, finished)) = running.next() => {
+                    let payload = postcard::to_stdvec(&finished).expect("plain data always encodes");
+                    planner.sender.send_with(&Request::Finished(fingerprint), vec![payload.into()]);
                 }
             }
-            active.decide(|state| state.expect_result(*job, self.replans, LastStage { stage, schema, needs_commit }));
         }
-        finished().await
     }
 
-    fn announce(&self, costs: &CostModel) {
-        ledger::quietly(&self.driver.job, |story| story.costs = Some(Arc::new(costs.clone())));
+    /// Never returns if the job has ended, since this future is then about to be dropped.
+    async fn add_stage(&self, planned: PlannedStage) -> StageId {
+        match self.decide(|state| state.add_stage(self.id, planned)) {
+            Some(stage) => stage,
+            None => std::future::pending().await,
+        }
     }
-}
 
-/// If the stage is a job's last: the schema of its rows, and whether they go to a table.
-fn result_of(stage: &Stage) -> Option<(Bytes, bool)> {
-    let (schema, is_table) = match &stage.plan.branches.first()?.sink {
-        Sink::Rows { schema, .. } => (schema, false),
-        Sink::Table { schema, .. } => (schema, true),
-        _ => return None,
-    };
-    let stream = StreamWriter::try_new(Vec::new(), schema).and_then(StreamWriter::into_inner);
-    Some((stream.expect("any schema can be written to memory").into(), is_table))
+    async fn run_last_stage(&self, planned: PlannedStage, result: ResultKind, settings: &Settings, replans: u32) {
+        let stage = self.add_stage(planned).await;
+        if settings.options.skip_malformed {
+            // The last stage may read files too, so the share of bad lines is known only when it has finished.
+            wait_for(&self.job, |progress| progress.stages.get(stage as usize)?.finished.clone()).await;
+            let verdict = self.job.borrow().skipped_lines.check(settings.options.max_malformed());
+            if let Err(error) = verdict {
+                self.decide(|state| state.end(self.id, Outcome::failure(error)));
+            }
+        }
+        let last = LastStage { stage, schema: result.schema, needs_commit: result.is_table };
+        self.decide(|state| state.expect_result(self.id, replans, last));
+    }
+
+    /// Cleans up after the ended job, and moves it to the history. It stays in the log until then, so that a successor
+    /// would do this instead.
+    async fn archive(&self) {
+        let status = self.job.borrow().status.clone();
+        tracing::info!(job = status.id, user = status.user, error = status.error, "job {}", status.state.name());
+        // Nobody knows which of a damaged job's files were committed, so none is deleted here. Those that were not will
+        // expire.
+        if !self.job.borrow().is_damaged {
+            commit::clean_up(&self.active, &self.job).await;
+        }
+        let on_error = |error| tracing::warn!(job = status.id, "cannot archive the job: {error:#}");
+        commit::retry_forever(|| self.active.history.add(self.id, &self.job), on_error).await;
+        self.decide(|state| state.record(Record::Archived(self.id)));
+    }
 }

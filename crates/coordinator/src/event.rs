@@ -1,4 +1,4 @@
-//! A job's story as users get it. From these alone, a checker can work out which reruns were allowed.
+//! The events of a job, as users get them. From these alone, a checker can work out which reruns were allowed.
 
 use std::sync::Arc;
 
@@ -160,6 +160,7 @@ fn describe(ending: &Ending) -> String {
         Ending::InputChanged => "input_changed".into(),
         Ending::Failed(Failure::DiskFull) => "disk_full".into(),
         Ending::Failed(Failure::NeedsMemory(_)) => "needs_memory".into(),
+        Ending::Failed(Failure::Overrun(what)) => format!("overran: {what}"),
         Ending::Failed(Failure::Query(error) | Failure::Transient(error) | Failure::Access(error)) => {
             format!("failed: {error}")
         }

@@ -9,26 +9,30 @@ use bytes::Bytes;
 use reweave_protocol::User;
 use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus};
 use reweave_scheduler::JobId;
-use reweave_sql::{Catalog, Description};
-use reweave_storage::{Slots, Stores};
+use reweave_sql::{Description, Listing};
+use reweave_storage::{NumberedFiles, Stores};
+use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::active::Active;
+use crate::driver;
 use crate::event::Event;
 use crate::holder::Holder;
 use crate::ledger::{Job, Waiters, wait_for};
 use crate::log::{Fenced, Log, TAKEOVER_AFTER, Unreadable};
+use crate::planning::Question;
 use crate::process::Process;
-use crate::record::{Outcome, Ticket};
-use crate::{driver, planning};
+use crate::record::{JobRequest, Outcome};
+use crate::submission::{read_options, script_hash};
 
 /// How many ended jobs a listing shows of those that were given an id, and how many of the others.
 const LISTED_JOBS: usize = 200;
-/// A shorter wait is not worth telling of.
+/// Users are not told why a job waits until it has waited this long.
 const NOTICEABLE_WAIT_MS: u64 = 900;
 
-/// Cheap to clone. While it is a standby, every request fails as [`ProblemKind::Unavailable`].
+/// A handle to a coordinator, which is cheap to clone. While the coordinator is a standby, every request fails as
+/// [`ProblemKind::Unavailable`].
 #[derive(Clone)]
 pub struct Coordinator {
     pub(crate) process: Arc<Process>,
@@ -39,7 +43,7 @@ pub struct Coordinator {
 enum Role {
     Standby,
     Active(Arc<Active>),
-    /// Its state was unusable from the start, which waiting would not mend.
+    /// `--state` was unusable from the start, in a way that waiting would not mend.
     Failed(String),
 }
 
@@ -51,9 +55,11 @@ enum Found {
 impl Coordinator {
     pub(crate) fn stand_by(process: Process) -> Self {
         let coordinator = Self { process: Arc::new(process), role: watch::Sender::new(Role::Standby) };
-        coordinator.spawn(coordinator.clone().take_turns());
+        coordinator.spawn(coordinator.clone().run_terms());
         let process = coordinator.process.clone();
-        coordinator.spawn(async move { process.catalog.watch().await });
+        coordinator.spawn(async move {
+            _ = tokio::join!(process.catalog.watch(&process.planners), process.planners.maintain())
+        });
         coordinator
     }
 
@@ -63,16 +69,16 @@ impl Coordinator {
     }
 
     /// Stands by, serves until the log is lost, and stands by again.
-    async fn take_turns(self) {
+    async fn run_terms(self) {
         let Process { state, address, .. } = &*self.process;
-        let slots = Arc::new(Slots::new(state.store.clone(), state.root.clone().join("log")));
+        let entries = Arc::new(NumberedFiles::new(state.store.clone(), state.root.clone().join("log")));
         let me = Holder::here(*address);
         let (mut has_served, mut was_fenced, started) = (false, false, Instant::now());
         loop {
             let term = async {
-                let mut log = Log::acquire(slots.clone(), me.clone(), was_fenced).await?;
+                let mut log = Log::acquire(entries.clone(), me.clone(), was_fenced).await?;
                 let active = Active::resume(self.process.clone(), &mut log).await?;
-                let _over = active.over.clone().drop_guard();
+                let _end_of_term = active.term_ended.clone().drop_guard();
                 let jobs = active.ledger.lock().jobs.clone();
                 jobs.into_iter().for_each(|(id, job)| driver::spawn(&active, id, job, None));
                 has_served = true;
@@ -82,7 +88,7 @@ impl Coordinator {
             let Err(error) = term.await;
             let is_denied = error.downcast_ref().is_some_and(|error: &reweave_storage::Error| !error.is_transient());
             // Once the log has a holder the flags were right, and a store that is full, say, may be mended.
-            let is_new = async || !slots.list().await.is_ok_and(|stored| !stored.is_empty());
+            let is_new = async || !entries.list().await.is_ok_and(|stored| !stored.is_empty());
             let is_misconfigured = is_denied && started.elapsed() < TAKEOVER_AFTER && is_new().await;
             if !has_served && (is_misconfigured || error.is::<Unreadable>()) {
                 let reason = format!("cannot use --state: {}", reweave_storage::describe(&*error));
@@ -96,7 +102,7 @@ impl Coordinator {
         }
     }
 
-    /// Returns when it is the active one.
+    /// Returns once this coordinator is the active one, or fails if it never can be.
     pub async fn become_active(&self) -> anyhow::Result<()> {
         match self.role.subscribe().wait_for(|role| !matches!(role, Role::Standby)).await?.clone() {
             Role::Failed(error) => Err(anyhow::Error::msg(error)),
@@ -104,11 +110,16 @@ impl Coordinator {
         }
     }
 
-    /// Gives ended jobs a moment to be put away. Call it once the workers are gone.
+    /// Gives ended jobs up to `limit` to be cleaned up and archived. Call it once the workers are gone.
     pub async fn finish(&self, limit: Duration) {
         self.process.closing.cancel();
         self.process.drivers.close();
         let _ = timeout(limit, self.process.drivers.wait()).await;
+    }
+
+    /// Ends the idle planner processes, and waits until they are gone.
+    pub async fn close_planners(&self) {
+        self.process.planners.close().await;
     }
 
     /// Stops as a crash would: a successor carries on from the log.
@@ -124,10 +135,6 @@ impl Coordinator {
             address.set_ip(if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
         }
         address.to_string()
-    }
-
-    pub async fn catalog(&self) -> Arc<Catalog> {
-        self.process.catalog.current().await.0
     }
 
     pub fn stores(&self) -> &Arc<Stores> {
@@ -149,26 +156,34 @@ impl Coordinator {
             submission.id = api::new_job_id();
         }
         api::check_job_id(&submission.id)?;
-        let (priority, _) = planning::read_options(&submission)?;
+        let (priority, _) = read_options(&submission)?;
         let (active, name) = (self.active()?, submission.id.clone());
         let (submitted_ms, needs_waiter) = (api::unix_ms(), submission.needs_waiter);
-        let script_hash = planning::script_hash(&submission);
-        let ticket =
-            Ticket { name: name.clone(), user: user.name.clone(), script_hash, priority, submitted_ms, needs_waiter };
+        let script_hash = script_hash(&submission);
+        let request = JobRequest {
+            name: name.clone(),
+            user: user.name.clone(),
+            script_hash,
+            priority,
+            submitted_ms,
+            needs_waiter,
+        };
         let opened = active.decide(|state| match find(&active, &name) {
             Ok(_) => Ok(None),
-            Err(_) => state.submit(&ticket, user).map(|id| Some((id, active.ledger.lock().open(id, &ticket).clone()))),
+            Err(_) => {
+                state.submit(&request, user).map(|id| Some((id, active.ledger.lock().open(id, &request).clone())))
+            }
         });
         let is_repeat = matches!(opened, Ok(None));
         if let Some((id, job)) = opened? {
             tracing::info!(job = name, user = user.name, "job submitted");
             driver::spawn(&active, id, job, Some(submission));
         }
-        // Otherwise the client would take another job's success for its own.
+        // The id may be another job's, and the client must not take that job's success for its own.
         let status = self.status(&name).await?;
-        let conflict = if status.user != ticket.user {
+        let conflict = if status.user != request.user {
             format!("job {name} belongs to {}", status.user)
-        } else if status.script_hash != ticket.script_hash {
+        } else if status.script_hash != request.script_hash {
             format!("job {name} was already submitted with another script or other --set values")
         } else {
             return Ok(JobStatus { is_repeat, ..status });
@@ -186,10 +201,7 @@ impl Coordinator {
         match find(&active, name)? {
             Found::Past => active.history.status(name).await.map_err(unavailable),
             Found::Live(_, job) => {
-                let mut status = job.borrow().full_status();
-                if status.state == JobState::Preparing && api::unix_ms() >= status.submitted_ms + NOTICEABLE_WAIT_MS {
-                    status.waiting_for = self.stores().awaited();
-                }
+                let status = job.borrow().full_status();
                 Ok(with_reason_to_wait(status, active.decide(|state| state.is_waiting_for_workers())))
             }
         }
@@ -201,8 +213,8 @@ impl Coordinator {
         if let Found::Live(_, job) = find(&active, name)? {
             let _waiter = job.borrow().waiters.as_ref().filter(|_| !limit.is_zero()).map(Waiters::join);
             let is_over = |state: JobState| state.has_ended() || state == JobState::Unknown;
-            let ended = wait_for(&job, |story| is_over(story.status.state).then_some(()));
-            let _ = active.over.run_until_cancelled(timeout(limit, ended)).await.ok_or_else(standby)?;
+            let ended = wait_for(&job, |progress| is_over(progress.status.state).then_some(()));
+            let _ = active.term_ended.run_until_cancelled(timeout(limit, ended)).await.ok_or_else(standby)?;
         }
         self.status(name).await
     }
@@ -250,9 +262,9 @@ impl Coordinator {
         let lacks_workers = active.decide(|state| state.is_waiting_for_workers());
         let summary = |job: &Job| with_reason_to_wait(job.borrow().status.clone(), lacks_workers);
         let mut jobs: Vec<_> = active.ledger.lock().jobs.values().map(summary).collect();
-        // Apart, or a few minutes of queries would push last night's job off the list.
-        jobs.extend(active.history.newest(LISTED_JOBS, api::is_made_up).await);
-        jobs.extend(active.history.newest(LISTED_JOBS, |id| !api::is_made_up(id)).await);
+        // The two kinds are counted apart, or a few minutes of queries would push last night's job off the list.
+        jobs.extend(active.history.newest(LISTED_JOBS, api::is_generated_id).await);
+        jobs.extend(active.history.newest(LISTED_JOBS, |id| !api::is_generated_id(id)).await);
         jobs.sort_by(|a, b| (b.submitted_ms, &b.id).cmp(&(a.submitted_ms, &a.id)));
         jobs.dedup_by(|a, b| a.id == b.id);
         Ok(jobs)
@@ -294,18 +306,23 @@ impl Coordinator {
 
     pub async fn explain(&self, submission: Submission) -> Result<Vec<StageOutline>, Problem> {
         let cluster = self.active()?.decide(|state| state.settings(Default::default()));
-        let _turn = self.process.previews.acquire().await;
-        planning::explain(submission, self.catalog().await, self.stores().clone(), cluster).await
+        self.preview(Question::Explain(submission, cluster)).await
     }
 
     /// What a script would take and give, without running it.
     pub async fn describe(&self, script: String) -> Result<Description, Problem> {
-        let (catalog, stores) = (self.catalog().await, self.stores().clone());
-        let _turn = self.process.previews.acquire().await;
-        planning::apart(planning::fingerprint(&script), async move || {
-            reweave_sql::describe(&script, &catalog, &stores).await.map_err(planning::rejected)
-        })
-        .await
+        self.preview(Question::Describe(script)).await
+    }
+
+    /// The catalog's tables and views, in order of name. Only finding their schemas touches the storage.
+    pub async fn tables(&self, with_schemas: bool) -> Result<Vec<Listing>, Problem> {
+        self.preview(Question::ListTables { with_schemas }).await
+    }
+
+    async fn preview<T: DeserializeOwned + Send>(&self, question: Question) -> Result<T, Problem> {
+        let Process { previews, catalog, planners, .. } = &*self.process;
+        let _turn = previews.acquire().await;
+        Ok(planners.ask(question, catalog.current(planners).await.0, None, drop).await?.0)
     }
 }
 

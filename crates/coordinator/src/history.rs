@@ -180,7 +180,8 @@ impl History {
         let old: Vec<String> = self.known.lock().iter().filter_map(if_old).collect();
         for name in old {
             self.state.delete("jobs", &name).await?;
-            // Its name is free only once its files are gone, or a new job's files could go with them.
+            // The job's name is freed only once its files are gone. Otherwise a new job's files could be deleted with
+            // them.
             let rest = tokio::try_join!(self.state.delete("events", &name), self.state.delete("results", &name));
             self.known.lock().remove(&name);
             self.recent_parts.lock().retain(|(job, _)| *job != name);
@@ -209,7 +210,9 @@ mod tests {
         let jobs = [(0, "a"), (1, "b"), (2, "c")];
         for (id, name) in jobs {
             let job = Job::default();
-            job.send_modify(|story| (story.status.id, story.rows) = (name.into(), vec![Rows::Inline(name.into())]));
+            job.send_modify(|progress| {
+                (progress.status.id, progress.rows) = (name.into(), vec![Rows::Inline(name.into())])
+            });
             history.add(id, &job).await.unwrap();
         }
         for _ in 0..2 {

@@ -17,7 +17,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Holder {
     pub host: String,
-    /// With commas between them.
+    /// The addresses at which it listens, separated by commas.
     pub addresses: String,
 }
 
@@ -37,8 +37,8 @@ impl Holder {
         if me.addresses().any(|mine| targets.contains(&mine)) {
             return Some(false);
         }
-        let knock = async |target| timeout(CONNECT_TIMEOUT, TcpStream::connect(target)).await.ok();
-        let answers: Vec<_> = join_all(targets.into_iter().map(knock)).await.into_iter().flatten().collect();
+        let connect = async |target| timeout(CONNECT_TIMEOUT, TcpStream::connect(target)).await.ok();
+        let answers: Vec<_> = join_all(targets.into_iter().map(connect)).await.into_iter().flatten().collect();
         let is_refusal =
             |answer: &std::io::Result<_>| matches!(answer, Err(e) if e.kind() == ErrorKind::ConnectionRefused);
         let is_open = answers.iter().any(Result::is_ok);

@@ -2,6 +2,9 @@
 //!
 //! Records are applied only once they are in the log, by the same code on a first run and on a replay. Clients, drivers
 //! and workers are told only what is here, so nobody hears anything that a successor could take back.
+//!
+//! This is also the last check before an answer is published. A record that breaks an assertion here marks its own job
+//! as damaged, which can then only fail, or be settled by what its table holds.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -12,79 +15,74 @@ use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use reweave_operators::{Report, Rows};
 use reweave_planner::{CostModel, Finished, Settings, Split};
-use reweave_protocol::api::{JobState, JobStatus, StageStatus};
+use reweave_protocol::api::{JobState, JobStatus, OperatorStatus, StageStatus};
 use reweave_scheduler::{self as scheduler, Ending, Evidence, Failure, JobId, StageId, WorkerId};
-use reweave_sql::Prepared;
 use tokio::sync::watch;
 
 use crate::event::{Event, EventKind};
-use crate::record::{Identity, Outcome, PlannedStage, Record, Script, Target, Ticket, workers_in};
+use crate::record::{CommitTarget, JobRequest, Outcome, PlannedStage, Record, Script, WorkerIdentity, workers_in};
 
 pub const DAMAGED: &str = "some of its records in the job log were damaged or missing; run it again with a new id";
 
 /// An outage of storage fails tasks on every worker, so only the first few are named.
-const MOST_TROUBLED_WORKERS: usize = 5;
+const MAX_WORKERS_WITH_ERRORS: usize = 5;
 
 #[derive(Default)]
 pub struct Ledger {
-    pub workers: HashMap<WorkerId, Arc<Identity>>,
+    pub workers: HashMap<WorkerId, Arc<WorkerIdentity>>,
     /// The jobs that are not yet archived.
     pub jobs: BTreeMap<JobId, Job>,
 }
 
-/// Those who wait on a job are woken by every record but the scheduler's decisions, which are many.
+/// A job's progress, which can be waited on. Every record wakes the waiters, except the scheduler's decisions, which
+/// are too many.
 ///
 /// Never borrow it twice in one statement: a writer that comes in between would deadlock with the second borrow.
-pub type Job = watch::Sender<Story>;
+pub type Job = watch::Sender<JobProgress>;
 
-pub async fn wait_for<T>(job: &Job, mut find: impl FnMut(&Story) -> Option<T>) -> T {
+pub async fn wait_for<T>(job: &Job, mut find: impl FnMut(&JobProgress) -> Option<T>) -> T {
     let mut found = None;
-    let is_found = |story: &Story| {
-        found = find(story);
+    let is_found = |progress: &JobProgress| {
+        found = find(progress);
         found.is_some()
     };
     drop(job.subscribe().wait_for(is_found).await);
-    found.expect("the story stays open while it is borrowed")
+    found.expect("the channel stays open while it is borrowed")
 }
 
-/// The job's script with its inputs pinned, if it got that far.
-pub fn prepared(job: &Job) -> Result<Option<Prepared>> {
-    let script = job.borrow().script.clone();
-    script.map(|script| serde_json::from_slice(&script.prepared).context("a damaged script")).transpose()
-}
-
-/// One job so far.
+/// All that the durable records say about one job.
 #[derive(Default)]
-pub struct Story {
-    /// Without its stages.
+pub struct JobProgress {
+    /// The status that clients see. Its list of stages is left empty, and `full_status` fills it in.
     pub status: JobStatus,
-    /// The slot that its records start in, once they are durable.
-    pub first_slot: Option<u64>,
-    /// If the job needs a waiter.
+    /// The log entry that its records start in, once they are durable.
+    pub first_entry: Option<u64>,
+    /// The clients that wait for the job, if it is to be cancelled once there are none.
     pub waiters: Option<Waiters>,
     pub script: Option<Arc<Script>>,
     pub settings: Option<Settings>,
-    pub stages: Vec<StageStory>,
-    /// From the planner. It is not logged, since a successor's planner gives it again.
+    pub stages: Vec<StageProgress>,
+    /// The planner's cost model, for the time left. It is not logged, since a successor's planner gives it again.
     pub costs: Option<Arc<CostModel>>,
     /// The stage that holds the result, and the result's schema.
     pub computed: Option<(StageId, Bytes)>,
     pub intent: Option<u64>,
     /// How many [`Record::Replan`]s it has had.
     pub replans: u32,
-    /// Set if some of its records are lost. Its stages and files are then unknown, and only its end still applies.
+    /// Whether some of its records are lost or made no sense. Its stages and files are then unknown, and only its end
+    /// still applies.
     pub is_damaged: bool,
-    /// The copy that came with an intent.
-    target: Option<Target>,
-    /// A finished query's rows.
+    /// The commit target that was logged with an intent. It outlasts damage to the job's first records.
+    target: Option<CommitTarget>,
+    /// The parts of a finished query's result. The first holds only the schema.
     pub rows: Vec<Rows>,
     pub events: Vec<Event>,
     /// Whether an attempt ended without a result or was cut short by the job's end. It may still be writing.
-    pub has_strays: bool,
+    pub may_have_orphans: bool,
     pub skipped_lines: reweave_tables::SkippedLines,
     /// The workers whose errors of storage or disk are among `status.notices`.
-    troubled: BTreeSet<WorkerId>,
-    /// The workers behind `status.lost_workers`.
+    workers_with_errors: BTreeSet<WorkerId>,
+    /// The workers that `status.lost_workers` names, by their ids.
     lost: BTreeMap<WorkerId, Arc<str>>,
 }
 
@@ -111,29 +109,30 @@ impl Waiters {
     }
 }
 
-pub struct StageStory {
+pub struct StageProgress {
     pub planned: Arc<PlannedStage>,
     pub status: StageStatus,
     /// What its finished tasks wrote to the shuffle, as it would be in memory.
     pub decoded_bytes_out: u64,
-    tasks: Vec<TaskStory>,
+    tasks: Vec<TaskReports>,
     /// Each task's first report, so that the planner plans the same again after a takeover. But rows that it copies
     /// into later stages must be the latest.
     pub finished: Option<Arc<Finished>>,
 }
 
 #[derive(Clone, Default)]
-struct TaskStory {
+struct TaskReports {
     first: Option<Arc<Report>>,
     latest: Option<Arc<Report>>,
 }
 
 impl Ledger {
-    /// Makes a job known, unless it is. This alone may come before its record, so that its client can wait on it.
-    pub fn open(&mut self, id: JobId, ticket: &Ticket) -> &Job {
+    /// Adds a job, unless it is known. This is the only change that may precede its record, so that the client can wait
+    /// on the job.
+    pub fn open(&mut self, id: JobId, request: &JobRequest) -> &Job {
         self.jobs.entry(id).or_insert_with(|| {
-            let Ticket { name, user, script_hash, priority, submitted_ms, needs_waiter } = ticket.clone();
-            watch::Sender::new(Story {
+            let JobRequest { name, user, script_hash, priority, submitted_ms, needs_waiter } = request.clone();
+            watch::Sender::new(JobProgress {
                 status: JobStatus { id: name, user, script_hash, priority, submitted_ms, ..Default::default() },
                 waiters: needs_waiter.then(Waiters::default),
                 ..Default::default()
@@ -141,128 +140,144 @@ impl Ledger {
         })
     }
 
-    /// Their scripts were never logged, so only their clients can bring them back.
+    /// Drops the jobs that were still preparing. Their scripts were never logged, so their clients must submit them
+    /// again.
     pub fn forget_unprepared(&mut self) {
-        let is_unprepared = |story: &Story| story.status.state == JobState::Preparing && story.target.is_none();
+        let is_unprepared =
+            |progress: &JobProgress| progress.status.state == JobState::Preparing && progress.target.is_none();
         self.jobs.retain(|_, job| !is_unprepared(&job.borrow()));
     }
 
-    pub fn oldest_needed_slot(&self) -> Option<u64> {
-        self.jobs.values().filter_map(|job| job.borrow().first_slot).min()
+    pub fn oldest_needed_entry(&self) -> Option<u64> {
+        self.jobs.values().filter_map(|job| job.borrow().first_entry).min()
     }
 
-    /// Whether the decision is about a job and workers that are known. A replay starts in the middle of some stories.
-    pub fn can_follow(&self, decision: &scheduler::Record) -> bool {
+    /// Whether the decision's job and workers are known. A replay may start after the first records of an archived job.
+    pub fn can_apply(&self, decision: &scheduler::Record) -> bool {
         decision.job().is_none_or(|job| self.jobs.contains_key(&job))
             && workers_in(decision).all(|worker| self.workers.contains_key(&worker))
     }
 
     /// Records may be missing here. Any job that has not ended may have had some.
     pub fn note_gap(&mut self) {
-        self.jobs.values().for_each(|job| job.send_modify(|story| story.is_damaged |= !story.status.state.has_ended()));
+        self.jobs
+            .values()
+            .for_each(|job| job.send_modify(|progress| progress.is_damaged |= !progress.status.state.has_ended()));
     }
 
     /// A record that makes no sense damages its own job, and no other.
-    pub fn apply(&mut self, slot: u64, time_ms: u64, record: Record) -> Result<()> {
+    pub fn apply(&mut self, entry: u64, time_ms: u64, record: Record) -> Result<()> {
         let job = record.job();
-        let applied = catch_unwind(AssertUnwindSafe(|| self.try_apply(slot, time_ms, record)));
+        let applied = catch_unwind(AssertUnwindSafe(|| self.try_apply(entry, time_ms, record)));
         let applied = applied.unwrap_or_else(|_| Err(anyhow!("a record does not fit its job")));
-        applied.inspect_err(|_| job.into_iter().for_each(|job| self.change(job, |story| story.is_damaged = true)))
+        applied.inspect_err(|_| job.into_iter().for_each(|job| self.change(job, |progress| progress.is_damaged = true)))
     }
 
-    fn try_apply(&mut self, slot: u64, time_ms: u64, record: Record) -> Result<()> {
+    fn try_apply(&mut self, entry: u64, time_ms: u64, record: Record) -> Result<()> {
         let is_damaged = record.job().and_then(|job| self.jobs.get(&job)).is_some_and(|job| job.borrow().is_damaged);
         match record {
-            Record::Target(job, ticket, target) => self.open(job, &ticket).send_modify(|story| {
-                story.is_damaged |= story.first_slot.is_none() || story.settings.is_none();
-                story.first_slot.get_or_insert(slot);
-                story.target = Some(target);
+            Record::Target(job, request, target) => self.open(job, &request).send_modify(|progress| {
+                progress.is_damaged |= progress.first_entry.is_none() || progress.settings.is_none();
+                progress.first_entry.get_or_insert(entry);
+                progress.target = Some(target);
             }),
-            Record::SetAside(job, ticket, target) => self.open(job, &ticket).send_modify(|story| {
-                (story.is_damaged, story.first_slot, story.target) = (true, Some(slot), target);
+            Record::SetAside(job, request, target) => self.open(job, &request).send_modify(|progress| {
+                (progress.is_damaged, progress.first_entry, progress.target) = (true, Some(entry), target);
             }),
             Record::Ended(job, Outcome::Succeeded(None)) if is_damaged => {
-                self.change(job, |story| story.end(time_ms, Outcome::failure(DAMAGED)))
+                self.change(job, |progress| progress.end(time_ms, Outcome::failure(DAMAGED)))
             }
-            Record::Ended(job, outcome) => self.change(job, |story| story.end(time_ms, outcome)),
+            Record::Ended(job, outcome) => self.change(job, |progress| progress.end(time_ms, outcome)),
             Record::Archived(job) => drop(self.jobs.remove(&job)),
             _ if is_damaged => {}
-            Record::Replan(job, stage) => self.change(job, |story| {
-                (story.replans, story.has_strays) = (story.replans + 1, true);
-                story.stages[stage as usize].finished = None;
+            Record::Replan(job, stage) => self.change(job, |progress| {
+                (progress.replans, progress.may_have_orphans) = (progress.replans + 1, true);
+                progress.stages[stage as usize].finished = None;
             }),
-            Record::Submitted(job, ticket) => self.open(job, &ticket).send_modify(|it| it.first_slot = Some(slot)),
-            Record::Prepared(job, script) => self.change(job, |story| {
-                story.status.state = JobState::Queued;
-                story.announce();
-                story.status.script = script.text.clone();
-                story.script = Some(script);
+            Record::Submitted(job, request) => self.open(job, &request).send_modify(|it| it.first_entry = Some(entry)),
+            Record::Prepared(job, script) => self.change(job, |progress| {
+                progress.status.state = JobState::Queued;
+                progress.add_first_event();
+                progress.status.script = script.text.clone();
+                progress.status.notices.extend(script.notices.iter().cloned());
+                progress.status.waiting_for = None;
+                progress.script = Some(script);
             }),
-            Record::Started(job, settings) => self.change(job, |story| {
-                story.status.state = JobState::Running;
-                story.status.started_ms = Some(time_ms);
-                story.settings = Some(settings);
+            Record::Started(job, settings) => self.change(job, |progress| {
+                progress.status.state = JobState::Running;
+                progress.status.started_ms = Some(time_ms);
+                progress.settings = Some(settings);
             }),
-            Record::Stage(job, stage, planned) => self.change(job, |story| story.add_stage(time_ms, stage, planned)),
-            Record::Decision(decision, report) if self.can_follow(&decision) => {
+            Record::Stage(job, stage, planned) => {
+                self.change(job, |progress| progress.add_stage(time_ms, stage, planned))
+            }
+            Record::Decision(decision, report) if self.can_apply(&decision) => {
                 let report = report.map(|bytes| Report::decode(&bytes)).transpose().context("a damaged report")?;
-                self.follow(time_ms, &decision, report.map(Arc::new))
+                self.apply_decision(time_ms, &decision, report)
             }
             Record::Decision(..) => {}
-            Record::StageFinished(job, stage) => self.change(job, |story| story.stages[stage as usize].finish(time_ms)),
-            Record::Computed(job, stage, schema) => self.change(job, |story| story.computed = Some((stage, schema))),
-            Record::Intent(job, version) => self.change(job, |story| {
-                story.status.state = JobState::Committing;
-                story.intent = Some(version);
+            Record::StageFinished(job, stage) => {
+                self.change(job, |progress| progress.stages[stage as usize].finish(time_ms))
+            }
+            Record::Computed(job, stage, schema) => self.change(job, |progress| {
+                let last = &progress.stages[stage as usize];
+                assert!(last.finished.is_some() && last.planned.durable, "a result is a finished, durable stage");
+                assert!(progress.computed.replace((stage, schema)).is_none(), "a job has only one result");
+            }),
+            Record::Intent(job, version) => self.change(job, |progress| {
+                assert!(progress.computed.is_some(), "a job intends to commit only once its result is fixed");
+                assert!(progress.intent < Some(version), "each intent is for a later version than the one before");
+                progress.status.state = JobState::Committing;
+                progress.intent = Some(version);
             }),
             Record::TimeLeft(job, remaining_ms) => {
-                self.change(job, |story| story.tell(time_ms, EventKind::TimeEstimated { remaining_ms }))
+                self.change(job, |progress| progress.add_event(time_ms, EventKind::TimeEstimated { remaining_ms }))
             }
-            Record::Priority(job, priority) => self.change(job, |story| story.status.priority = priority),
+            Record::Priority(job, priority) => self.change(job, |progress| progress.status.priority = priority),
             Record::Worker(worker, identity) => drop(self.workers.insert(worker, identity)),
-            Record::Resumed => self.for_live_jobs(|story| {
-                story.status.resumed += 1;
-                story.has_strays = true;
-                story.tell(time_ms, EventKind::JobResumed { job: story.status.id.clone() });
+            Record::Resumed => self.for_live_jobs(|progress| {
+                progress.status.resumed += 1;
+                progress.may_have_orphans = true;
+                progress.add_event(time_ms, EventKind::JobResumed { job: progress.status.id.clone() });
             }),
         }
         Ok(())
     }
 
-    fn change(&self, job: JobId, change: impl FnOnce(&mut Story)) {
+    fn change(&self, job: JobId, change: impl FnOnce(&mut JobProgress)) {
         if let Some(job) = self.jobs.get(&job) {
             job.send_modify(change);
         }
     }
 
-    fn for_live_jobs(&self, mut change: impl FnMut(&mut Story)) {
-        let is_live = |story: &Story| !story.events.is_empty() && !story.status.state.has_ended();
+    fn for_live_jobs(&self, mut change: impl FnMut(&mut JobProgress)) {
+        let is_live = |progress: &JobProgress| !progress.events.is_empty() && !progress.status.state.has_ended();
         let live = self.jobs.values().filter(|job| is_live(&job.borrow()));
-        live.for_each(|job| quietly(job, &mut change));
+        live.for_each(|job| update_without_waking(job, &mut change));
     }
 
-    fn follow(&self, time_ms: u64, decision: &scheduler::Record, report: Option<Arc<Report>>) {
+    fn apply_decision(&self, time_ms: u64, decision: &scheduler::Record, mut report: Option<Report>) {
         let name = |worker: WorkerId| self.workers[&worker].name.clone();
-        let event = EventKind::of(decision, report.as_deref(), name);
-        let change = |story: &mut Story| {
-            story.count(decision, &report, name);
-            story.events.extend(event.clone().map(|kind| Event { time_ms, kind }));
+        let event = EventKind::of(decision, report.as_ref(), name);
+        let change = |progress: &mut JobProgress| {
+            progress.count(decision, report.take(), name);
+            progress.events.extend(event.clone().map(|kind| Event { time_ms, kind }));
         };
         match decision.job() {
-            Some(job) => quietly(&self.jobs[&job], change),
+            Some(job) => update_without_waking(&self.jobs[&job], change),
             None => self.for_live_jobs(change),
         }
     }
 }
 
-pub fn quietly(job: &Job, change: impl FnOnce(&mut Story)) {
-    job.send_if_modified(|story| {
-        change(story);
+pub fn update_without_waking(job: &Job, change: impl FnOnce(&mut JobProgress)) {
+    job.send_if_modified(|progress| {
+        change(progress);
         false
     });
 }
 
-impl Story {
+impl JobProgress {
     pub fn full_status(&self) -> JobStatus {
         JobStatus { stages: self.stages.iter().map(|stage| stage.status.clone()).collect(), ..self.status.clone() }
     }
@@ -274,17 +289,16 @@ impl Story {
         if needs_workers { unfinished.max(1) } else { 0 }
     }
 
-    pub fn ticket(&self) -> Ticket {
+    pub fn request(&self) -> JobRequest {
         let JobStatus { id: name, user, script_hash, priority, submitted_ms, .. } = self.status.clone();
-        Ticket { name, user, script_hash, priority, submitted_ms, needs_waiter: false }
+        JobRequest { name, user, script_hash, priority, submitted_ms, needs_waiter: false }
     }
 
     /// Where its commit would be, if it writes a table and has started.
-    pub fn target(&self) -> Option<Target> {
+    pub fn target(&self) -> Option<CommitTarget> {
         self.target.clone().or_else(|| {
-            let prepared: Prepared = serde_json::from_slice(&self.script.as_ref()?.prepared).ok()?;
-            let table = prepared.destination()?.location.to_string();
-            Some(Target { table, job_tag: self.settings.as_ref()?.job_tag.clone() })
+            let table = self.script.as_ref()?.destination.as_ref()?.location.to_string();
+            Some(CommitTarget { table, job_tag: self.settings.as_ref()?.job_tag.clone() })
         })
     }
 
@@ -294,12 +308,15 @@ impl Story {
         tasks.map(|task| task.latest.as_ref().expect("every task of a finished stage has a report"))
     }
 
-    fn tell(&mut self, time_ms: u64, kind: EventKind) {
+    fn add_event(&mut self, time_ms: u64, kind: EventKind) {
         self.events.push(Event { time_ms, kind });
     }
 
     fn add_stage(&mut self, time_ms: u64, stage: StageId, planned: Arc<PlannedStage>) {
+        assert_eq!(stage as usize, self.stages.len(), "stages are numbered in the order in which they are logged");
         let inputs: BTreeSet<u32> = planned.outline.iter().flat_map(|task| &task.reads).map(|it| it.stage).collect();
+        assert!(inputs.iter().all(|&input| input < stage), "a stage reads only earlier stages");
+        let operator = |label: &String| OperatorStatus { label: label.clone(), ..Default::default() };
         let status = StageStatus {
             stage,
             title: planned.title.clone(),
@@ -309,38 +326,35 @@ impl Story {
             planned_ms: time_ms,
             splits: planned.splits.iter().map(ToString::to_string).collect(),
             largest_split_rows: planned.splits.first().map_or(0, |split| split.rows),
+            operators: planned.operators.labels.iter().map(operator).collect(),
             ..Default::default()
         };
         let (title, tasks) = (planned.title.as_str().into(), planned.outline.clone());
         let (durable, partition_bytes) = (planned.durable, planned.bucket_bytes.as_slice().into());
-        self.tell(time_ms, EventKind::StagePlanned { stage, title, durable, tasks, partition_bytes });
+        self.add_event(time_ms, EventKind::StagePlanned { stage, title, durable, tasks, partition_bytes });
         for split in &planned.splits {
             let Split { source, pieces, rows, share, key, .. } = split.clone();
-            self.tell(time_ms, EventKind::PartitionSplit { stage, source, pieces, rows, share, key });
+            self.add_event(time_ms, EventKind::PartitionSplit { stage, source, pieces, rows, share, key });
         }
-        let tasks = vec![TaskStory::default(); planned.tasks.len()];
-        self.stages.push(StageStory { planned, status, decoded_bytes_out: 0, tasks, finished: None });
+        let tasks = vec![TaskReports::default(); planned.tasks.len()];
+        self.stages.push(StageProgress { planned, status, decoded_bytes_out: 0, tasks, finished: None });
     }
 
-    fn count(
-        &mut self,
-        decision: &scheduler::Record,
-        report: &Option<Arc<Report>>,
-        name: impl Fn(WorkerId) -> Arc<str>,
-    ) {
+    fn count(&mut self, decision: &scheduler::Record, report: Option<Report>, name: impl Fn(WorkerId) -> Arc<str>) {
         use scheduler::Record::*;
         match (decision, report) {
             (TaskStarted { attempt, run: 2, .. }, _) => self.stages[attempt.task.stage as usize].status.rerun += 1,
             (TaskFinished { attempt, .. }, Some(report)) => {
-                self.stages[attempt.task.stage as usize].accept(attempt.task.index as usize, report);
+                assert!(self.computed.is_none(), "no report may change a result that is fixed");
                 self.status.skipped_lines += self.skipped_lines.merge(&report.skipped_lines);
                 self.status.skipped_examples = self.skipped_lines.examples().cloned().collect();
+                self.stages[attempt.task.stage as usize].accept(attempt.task.index as usize, report);
             }
             (AttemptEnded { worker, ending, .. }, _) => {
-                self.has_strays = true;
+                self.may_have_orphans = true;
                 if let Ending::Failed(Failure::Transient(error) | Failure::Access(error)) = ending
-                    && self.troubled.len() < MOST_TROUBLED_WORKERS
-                    && self.troubled.insert(*worker)
+                    && self.workers_with_errors.len() < MAX_WORKERS_WITH_ERRORS
+                    && self.workers_with_errors.insert(*worker)
                 {
                     self.status.notices.push(format!("a task failed on {error}"));
                 }
@@ -356,19 +370,23 @@ impl Story {
         }
     }
 
-    /// The first event. It waits until the job is logged and its files are pinned, so that it can be counted on.
-    fn announce(&mut self) {
+    /// Adds the job's first event. It is held back until the script is logged and its files are pinned, so that a
+    /// client who sees it knows that the job will survive a takeover.
+    fn add_first_event(&mut self) {
         if self.events.is_empty() {
             let submitted = EventKind::JobSubmitted { job: self.status.id.clone(), user: self.status.user.clone() };
-            self.tell(self.status.submitted_ms, submitted);
+            self.add_event(self.status.submitted_ms, submitted);
         }
     }
 
     fn end(&mut self, time_ms: u64, outcome: Outcome) {
-        self.announce();
+        self.add_first_event();
         let job = self.status.id.clone();
         let (state, error) = match outcome {
             Outcome::Succeeded(commit) => {
+                // The commit of a damaged job is one that was found in its table.
+                let is_due = self.computed.is_some() && self.intent == commit.as_ref().map(|commit| commit.version);
+                assert!(is_due || self.is_damaged, "a job succeeds only with its result, and the version it intended");
                 if let (None, Some((_, schema))) = (&commit, &self.computed) {
                     let parts = self.results().flat_map(|report| report.rows.iter().cloned());
                     self.rows = std::iter::once(Rows::Inline(schema.clone())).chain(parts).collect();
@@ -383,12 +401,12 @@ impl Story {
             }
             Outcome::Cancelled { by } => (JobState::Cancelled, Some(format!("cancelled by {by}"))),
         };
-        self.has_strays |= error.is_some();
+        self.may_have_orphans |= error.is_some();
         let event = match error.clone() {
             None => EventKind::JobCommitted { job, version: self.status.commit.as_ref().map(|commit| commit.version) },
             Some(error) => EventKind::JobFailed { job, error },
         };
-        self.tell(time_ms, event);
+        self.add_event(time_ms, event);
         self.status = JobStatus {
             state,
             error,
@@ -400,8 +418,10 @@ impl Story {
     }
 }
 
-impl StageStory {
-    fn accept(&mut self, index: usize, report: &Arc<Report>) {
+impl StageProgress {
+    fn accept(&mut self, index: usize, mut report: Report) {
+        // Reports are kept until the job ends, but only the sums of their profiles are needed.
+        let (profile, report) = (std::mem::take(&mut report.profile), Arc::new(report));
         let (task, status) = (&mut self.tasks[index], &mut self.status);
         status.cpu_ms += report.cpu_ms;
         if self.planned.durable {
@@ -415,16 +435,23 @@ impl StageStory {
             status.rows_out += report.rows_out;
             status.bytes_out += report.bytes_out;
             self.decoded_bytes_out += report.statistics.bytes;
+            let start = self.planned.operators.starts.get(profile.branch as usize).copied().unwrap_or_default();
+            for (sum, metrics) in status.operators[start..].iter_mut().zip(profile.operators) {
+                sum.rows += metrics.rows;
+                sum.time_us += metrics.time_us;
+                sum.spilled_bytes += metrics.spilled_bytes;
+            }
         }
     }
 
     fn finish(&mut self, time_ms: u64) {
         self.status.finished_ms.get_or_insert(time_ms);
         self.finished.get_or_insert_with(|| {
-            let report = |task: &TaskStory| if self.planned.feeds_planner { &task.latest } else { &task.first }.clone();
+            let report =
+                |task: &TaskReports| if self.planned.feeds_planner { &task.latest } else { &task.first }.clone();
             let reports = self.tasks.iter().map(report).collect::<Option<_>>();
             let reports = reports.expect("every task of a finished stage has a report");
-            Arc::new(Finished { stage: self.status.stage, reports })
+            Arc::new(Finished { stage: self.status.stage, reports, operators: self.status.operators.clone() })
         });
     }
 }
@@ -434,6 +461,28 @@ mod tests {
     use tokio::time::{Instant, sleep};
 
     use super::*;
+
+    #[test]
+    fn a_record_that_would_publish_an_unfinished_result_damages_only_its_own_job() {
+        let stage = || Arc::new(PlannedStage { durable: true, ..Default::default() });
+        let commit = reweave_protocol::api::Commit { version: 3, ..Default::default() };
+        for record in [
+            Record::Stage(1, 2, stage()),
+            Record::Computed(1, 0, Bytes::new()),
+            Record::Intent(1, 3),
+            Record::Ended(1, Outcome::Succeeded(None)),
+            Record::Ended(1, Outcome::Succeeded(Some(commit))),
+        ] {
+            let mut ledger = Ledger::default();
+            for job in [1, 2] {
+                ledger.apply(0, 0, Record::Submitted(job, JobRequest::default())).unwrap();
+                ledger.apply(0, 0, Record::Stage(job, 0, stage())).unwrap();
+            }
+            assert!(ledger.apply(1, 0, record).is_err());
+            let (own, other) = (ledger.jobs[&1].borrow(), ledger.jobs[&2].borrow());
+            assert!(own.is_damaged && !own.status.state.has_ended() && own.intent.is_none() && !other.is_damaged);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_client_between_two_polls_has_not_abandoned_its_job() {

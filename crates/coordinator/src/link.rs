@@ -84,24 +84,25 @@ async fn read(
     Ok(())
 }
 
-/// The way to the worker, and what it has carried.
+/// The sending half of the connection, which remembers the stages and peers that it has already sent.
 struct Outgoing<'a> {
     active: &'a Active,
     sink: SplitSink<CoordinatorEnd, ToWorker>,
     stages: HashSet<(JobId, StageId)>,
-    /// By worker id. A table of locations names a peer for every task, so this must be quick.
+    /// Whether each worker's address has been sent, by worker id. It is looked up for every task in a table of
+    /// locations, so it must be quick.
     peers: Vec<bool>,
 }
 
 impl Outgoing<'_> {
     async fn write(mut self, mut receiver: UnboundedReceiver<ToWorker>) -> Result<()> {
-        // Nothing may come before the welcome, not even a heartbeat.
+        // The first message is the welcome, and not even a heartbeat may precede it.
         self.sink.send(receiver.recv().await.context("closed")?).await?;
         loop {
             match timeout(Duration::from_millis(HEARTBEAT_MS), receiver.recv()).await {
                 Ok(message) => self.feed(message.context("closed")?).await?,
                 Err(_) if self.active.has_lease() => self.feed(ToWorker::Heartbeat).await?,
-                // Silence sends the worker looking for a successor.
+                // Without a lease no heartbeat is sent, so that the worker looks for a successor.
                 Err(_) => {}
             }
             if receiver.is_empty() {
@@ -115,8 +116,8 @@ impl Outgoing<'_> {
         match message {
             ToWorker::Order(Order::Launch { attempt, .. }) => {
                 let TaskId { job, stage, index } = attempt.task;
-                let Some(story) = self.active.ledger.lock().jobs.get(&job).cloned() else { return Ok(()) };
-                let planned = story.borrow().stages[stage as usize].planned.clone();
+                let Some(progress) = self.active.ledger.lock().jobs.get(&job).cloned() else { return Ok(()) };
+                let planned = progress.borrow().stages[stage as usize].planned.clone();
                 if self.stages.insert((job, stage)) {
                     self.sink.feed(ToWorker::Stage { job, stage, plan: planned.plan.clone() }).await?;
                 }
@@ -124,15 +125,15 @@ impl Outgoing<'_> {
             }
             ToWorker::Order(Order::Locations { job, stage, changes }) if changes.len() > LOCATIONS_PER_FRAME => {
                 for part in changes.chunks(LOCATIONS_PER_FRAME) {
-                    self.introduce(part).await?;
+                    self.send_unknown_peers(part).await?;
                     self.sink.feed(ToWorker::Order(Order::Locations { job, stage, changes: part.into() })).await?;
                     // Hundreds of connections do this at once, and heartbeats must be read meanwhile.
                     tokio::task::yield_now().await;
                 }
                 return Ok(());
             }
-            ToWorker::Order(Order::Locations { ref changes, .. }) => self.introduce(changes).await?,
-            ToWorker::Order(Order::Copy { task, from }) => self.introduce(&[(task.index, Some(from))]).await?,
+            ToWorker::Order(Order::Locations { ref changes, .. }) => self.send_unknown_peers(changes).await?,
+            ToWorker::Order(Order::Copy { task, from }) => self.send_unknown_peers(&[(task.index, Some(from))]).await?,
             ToWorker::Order(Order::ForgetJob(ended)) => self.stages.retain(|&(job, _)| job != ended),
             _ => {}
         }
@@ -140,18 +141,18 @@ impl Outgoing<'_> {
     }
 
     /// Gives the addresses of the holders that the worker has not heard of.
-    async fn introduce(&mut self, locations: &[(u32, Option<WorkerId>)]) -> std::io::Result<()> {
-        let is_stranger = |&worker: &WorkerId| {
+    async fn send_unknown_peers(&mut self, locations: &[(u32, Option<WorkerId>)]) -> std::io::Result<()> {
+        let is_unknown = |&worker: &WorkerId| {
             if self.peers.len() <= worker as usize {
                 self.peers.resize(worker as usize + 1, false);
             }
             !std::mem::replace(&mut self.peers[worker as usize], true)
         };
-        let strangers: Vec<WorkerId> = locations.iter().filter_map(|(_, holder)| *holder).filter(is_stranger).collect();
-        if strangers.is_empty() {
+        let unknown: Vec<WorkerId> = locations.iter().filter_map(|(_, holder)| *holder).filter(is_unknown).collect();
+        if unknown.is_empty() {
             return Ok(());
         }
-        let peers = self.active.decide(|state| strangers.into_iter().map(|id| state.peer(id)).collect());
+        let peers = self.active.decide(|state| unknown.into_iter().map(|id| state.peer(id)).collect());
         self.sink.feed(ToWorker::Peers(peers)).await
     }
 }

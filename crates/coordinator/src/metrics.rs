@@ -9,7 +9,7 @@ use reweave_scheduler::{Reason, Record::*};
 
 use crate::record::{Batch, Outcome, Record};
 
-/// Since the process started.
+/// Totals since the process started.
 #[derive(Default)]
 pub struct Counters {
     log_writes: u64,

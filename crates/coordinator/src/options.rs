@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use clap::builder::FalseyValueParser;
 use clap::{Args, FromArgMatches};
 use humantime::parse_duration;
@@ -45,8 +46,8 @@ pub struct Options {
     #[arg(long, env = "REWEAVE_EXPECTED_WORKERS", value_name = "N", default_value_t = 1)]
     pub expected_workers: u32,
     /// Take a snapshot of the job log whenever it has grown by this many files
-    #[arg(long, env = "REWEAVE_SNAPSHOT_SLOTS", default_value_t = 4096, hide = true)]
-    pub snapshot_slots: u64,
+    #[arg(long, env = "REWEAVE_SNAPSHOT_ENTRIES", default_value_t = 4096, hide = true)]
+    pub snapshot_entries: u64,
     /// Die at this step of a commit, to test recovery
     #[arg(long, env = "REWEAVE_CRASH_AT", hide = true)]
     pub crash_at: Option<CommitStep>,
@@ -56,10 +57,39 @@ pub struct Options {
     /// The coordinator ends with its one client, so the job log and the history stay in memory.
     #[arg(skip)]
     pub throwaway: bool,
+    #[command(flatten)]
+    pub planning: PlanningLimits,
     #[command(flatten, next_help_heading = "Storage")]
     pub storage: StorageOptions,
     #[command(flatten)]
     pub security: Security,
+}
+
+#[derive(Clone, Copy, Args)]
+pub struct PlanningLimits {
+    /// How much memory it may take to plan one script, apart from what grows with its files
+    #[arg(long, env = "REWEAVE_PLANNING_MEMORY", value_name = "SIZE", default_value = "512MiB")]
+    pub planning_memory: ByteSize,
+    /// How much CPU time it may take to parse one script, and as much again to optimize it
+    #[arg(long, env = "REWEAVE_PLANNING_TIME", value_name = "TIME", default_value = "60s", value_parser = parse_duration)]
+    pub planning_time: Duration,
+}
+
+/// What a coordinator passes on to its planner processes.
+#[derive(Clone, Args)]
+pub struct PlannerOptions {
+    #[command(flatten)]
+    pub limits: PlanningLimits,
+    #[command(flatten)]
+    pub storage: StorageOptions,
+}
+
+impl PlannerOptions {
+    pub(crate) fn to_args(&self) -> Vec<String> {
+        let memory = format!("--planning-memory={}", self.limits.planning_memory.as_u64());
+        let time = format!("--planning-time={}ms", self.limits.planning_time.as_millis());
+        [vec![memory, time], self.storage.to_args()].concat()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]

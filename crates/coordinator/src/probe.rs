@@ -13,8 +13,11 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until, timeout};
 
 const KEEPALIVE: Duration = Duration::from_secs(1);
-/// Long enough to forgive one lost keepalive.
-const SILENCE: Duration = Duration::from_millis(2500);
+/// The connection breaks at the first keepalive that is not answered within a second.
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// One packet may be lost by chance, so the host is called silent only if a new connection takes longer than this too.
+const SECOND_CHANCE: Duration = Duration::from_millis(250);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
@@ -28,14 +31,14 @@ pub async fn watch(address: &str, mut report: impl FnMut(Probe)) {
             report(probe);
         }
     };
-    let mut pause = SHORTEST_PAUSE;
+    let (mut pause, mut patience) = (SHORTEST_PAUSE, CONNECT_TIMEOUT);
     loop {
         let began = Instant::now();
-        match timeout(SILENCE, TcpStream::connect(address)).await {
+        match timeout(std::mem::replace(&mut patience, CONNECT_TIMEOUT), TcpStream::connect(address)).await {
             Ok(Ok(stream)) => {
                 tell(Probe::HostAnswers);
                 if !matches!(hold(stream).await.map_err(|e| e.kind()), Ok(()) | Err(ErrorKind::ConnectionReset)) {
-                    tell(Probe::Silent);
+                    patience = SECOND_CHANCE;
                 }
             }
             Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => return tell(Probe::Gone),
@@ -50,9 +53,9 @@ pub async fn watch(address: &str, mut report: impl FnMut(Probe)) {
 
 async fn hold(mut stream: TcpStream) -> io::Result<()> {
     let socket = SockRef::from(&stream);
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE).with_retries(2))?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE).with_retries(1))?;
     #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(SILENCE))?;
+    socket.set_tcp_user_timeout(Some(KEEPALIVE_TIMEOUT))?;
     while stream.read(&mut [0; 64]).await? > 0 {}
     Ok(())
 }

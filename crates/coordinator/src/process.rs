@@ -1,4 +1,4 @@
-//! What lasts from one term of office to the next.
+//! What a coordinator process keeps whether it is active or a standby.
 
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use reweave_protocol::Gate;
-use reweave_storage::{Access, Slots, Stores, parse_location};
+use reweave_storage::{Access, NumberedFiles, Stores, parse_location};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -18,8 +18,9 @@ use url::Url;
 use crate::catalog::CatalogFile;
 use crate::history::Folder;
 use crate::metrics::Counters;
-use crate::options::Options;
-use crate::state::SchedulerPanic;
+use crate::options::{Options, PlannerOptions};
+use crate::planning::Planners;
+use crate::state::BrokenInvariant;
 
 pub struct Process {
     pub options: Arc<Options>,
@@ -27,18 +28,21 @@ pub struct Process {
     pub gate: Gate,
     pub stores: Arc<Stores>,
     pub catalog: CatalogFile,
+    pub planners: Planners,
     /// What `--state` names.
     pub location: Url,
     pub state: Folder,
     pub rows: Folder,
-    pub snapshots: Arc<Slots>,
+    pub snapshots: Arc<NumberedFiles>,
     pub counters: Mutex<Counters>,
-    /// When the scheduler has panicked.
-    pub panics: Mutex<Vec<(Instant, SchedulerPanic)>>,
+    /// The recent times at which an invariant was broken, by which a repeat is recognized.
+    pub panics: Mutex<Vec<(Instant, BrokenInvariant)>>,
     pub drivers: TaskTracker,
-    /// Scripts that are only explained or described take a thread each, and the queue of jobs does not count them.
+    /// Limits the planner processes that explain, describe or list, since the queue of jobs does not count those.
     pub previews: Semaphore,
-    /// Cancelled when no worker is left to write anything, and ended jobs should be put away at once.
+    /// Limits the planner processes that prepare jobs, so that a burst of submissions does not start hundreds.
+    pub preparing: Semaphore,
+    /// This is cancelled when no worker is left to write anything, so that ended jobs are cleaned up without a wait.
     pub closing: CancellationToken,
     pub stopped: CancellationToken,
 }
@@ -72,19 +76,21 @@ impl Process {
         let state =
             if options.throwaway { Folder { store: Arc::new(InMemory::new()), ..rows.clone() } } else { rows.clone() };
         Ok(Self {
+            planners: Planners::new(PlannerOptions { limits: options.planning, storage: options.storage.clone() }),
             options: Arc::new(options),
             address,
             gate,
             stores,
             catalog,
             location,
-            snapshots: Arc::new(Slots::new(state.store.clone(), state.root.clone().join("snapshots"))),
+            snapshots: Arc::new(NumberedFiles::new(state.store.clone(), state.root.clone().join("snapshots"))),
             state,
             rows,
             counters: Mutex::default(),
             panics: Mutex::default(),
             drivers: TaskTracker::new(),
             previews: Semaphore::new(64),
+            preparing: Semaphore::new(64),
             closing: CancellationToken::new(),
             stopped: CancellationToken::new(),
         })

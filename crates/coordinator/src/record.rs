@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 use reweave_operators::Sink;
-use reweave_planner::{Settings, Split, Stage};
+use reweave_planner::{OperatorTrees, Settings, Split, Stage};
 use reweave_protocol::api::Commit;
 use reweave_scheduler::{self as scheduler, Dependency, JobId, StageId, StageShape, TaskShape, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -14,12 +14,12 @@ use crate::event::{PlannedRead, PlannedTask};
 
 #[derive(Serialize, Deserialize)]
 pub enum Record {
-    Submitted(JobId, Ticket),
+    Submitted(JobId, JobRequest),
     /// The script is sound, and its inputs are pinned. A successor forgets a job that got no further than `Submitted`.
     Prepared(JobId, Arc<Script>),
     Started(JobId, Settings),
     Stage(JobId, StageId, Arc<PlannedStage>),
-    /// With a `TaskFinished` comes the attempt's encoded report.
+    /// A decision of the scheduler. A `TaskFinished` comes with the attempt's encoded report.
     Decision(scheduler::Record, Option<Bytes>),
     StageFinished(JobId, StageId),
     /// The latest reports of this stage are the job's result, and can no longer change. The bytes are an Arrow IPC
@@ -30,19 +30,19 @@ pub enum Record {
     Ended(JobId, Outcome),
     /// The history has the job, so the log need not keep it.
     Archived(JobId),
-    /// Comes before the first decision about a worker, and again after each `Submitted`, so that the log can be read
-    /// from the start of any job.
-    Worker(WorkerId, Arc<Identity>),
+    /// This comes before the first decision about a worker, and again after each `Submitted`, so that the log can be
+    /// read from the start of any job.
+    Worker(WorkerId, Arc<WorkerIdentity>),
     /// A successor took over every live job.
     Resumed,
-    /// Replaces the ticket's priority, at any time before the job's end.
+    /// Replaces the request's priority, at any time before the job's end.
     Priority(JobId, i32),
     /// A differing rerun has voided the rows of this stage, which the planner may have used. The job is planned again.
     Replan(JobId, StageId),
-    /// Comes with each intent, so that the job can be settled even if its first records are damaged.
-    Target(JobId, Ticket, Target),
+    /// This comes with each intent, so that the job can be settled even if its first records are damaged.
+    Target(JobId, JobRequest, CommitTarget),
     /// Some of the job's records are lost or unusable, so it runs nothing more. Its earlier records are not needed.
-    SetAside(JobId, Ticket, Option<Target>),
+    SetAside(JobId, JobRequest, Option<CommitTarget>),
     /// The milliseconds that the job was said to have left. It is logged only so that estimates can be judged later.
     TimeLeft(JobId, u64),
 }
@@ -77,7 +77,7 @@ impl Record {
 
 /// Who asked for a job, and how.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Ticket {
+pub struct JobRequest {
     /// The id that users know it by.
     pub name: String,
     pub user: String,
@@ -89,16 +89,18 @@ pub struct Ticket {
 
 /// Where a job's commit would be found.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Target {
+pub struct CommitTarget {
     pub table: String,
     pub job_tag: String,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Script {
     pub text: String,
     pub options: reweave_planner::Options,
-    /// A `reweave_sql::Prepared` as JSON, since Arrow's schemas need a format that describes itself.
+    pub notices: Vec<String>,
+    pub destination: Option<reweave_tables::Destination>,
+    /// An encoded `reweave_sql::Prepared`, which only planner processes decode.
     pub prepared: Bytes,
 }
 
@@ -117,7 +119,7 @@ impl Outcome {
 
 /// One run of one worker process.
 #[derive(Serialize, Deserialize)]
-pub struct Identity {
+pub struct WorkerIdentity {
     pub name: Arc<str>,
     pub incarnation: u64,
     pub address: String,
@@ -130,6 +132,7 @@ pub struct Identity {
 pub struct PlannedStage {
     pub fingerprint: u128,
     pub title: String,
+    pub operators: OperatorTrees,
     pub durable: bool,
     pub buckets: u32,
     pub is_preliminary: bool,
@@ -163,6 +166,7 @@ impl PlannedStage {
             plan: stage.plan.encode(),
             tasks: stage.tasks.into_iter().map(|task| task.encode()).collect(),
             title: stage.title,
+            operators: stage.operators,
             splits: stage.splits,
             bucket_bytes: stage.bucket_bytes,
             last_operator: stage.last_operator,
@@ -205,6 +209,9 @@ pub fn workers_in(decision: &scheduler::Record) -> impl Iterator<Item = WorkerId
 
 /// Records that become durable together, each with its Unix time.
 pub type Batch = Vec<(u64, Record)>;
+
+/// The log entry that a batch starts in, and the batch's bytes. A gap in the log has no bytes.
+pub type StoredBatch = (u64, Option<Vec<u8>>);
 
 pub fn encode(batch: &Batch) -> Result<Bytes> {
     if batch.is_empty() { Ok(Bytes::new()) } else { compress(batch) }

@@ -27,11 +27,11 @@ const LARGEST_SCRIPT: usize = 16 << 20;
 const LARGEST_ROWS: usize = 256 << 20;
 const EVENTS_PER_CHUNK: usize = 1000;
 
-type Answer<T> = Result<T, Refusal>;
+type Answer<T> = Result<T, ErrorResponse>;
 type Here = State<Coordinator>;
 type Asker = Extension<User>;
 
-struct Refusal(Problem);
+struct ErrorResponse(Problem);
 
 pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
     let jobs = async |here: Here| json(here.jobs().await);
@@ -159,13 +159,13 @@ async fn store_rows(here: Here, Path((job, part)): Path<(JobId, String)>, rows: 
     Ok(active.history.store_rows(job, &part, rows).await.map_err(unavailable)?)
 }
 
-impl From<Problem> for Refusal {
+impl From<Problem> for ErrorResponse {
     fn from(problem: Problem) -> Self {
         Self(problem)
     }
 }
 
-impl IntoResponse for Refusal {
+impl IntoResponse for ErrorResponse {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.0.kind.http_status()).expect("every kind has a valid status");
         let schemes = [(WWW_AUTHENTICATE, "Bearer"), (WWW_AUTHENTICATE, r#"Basic realm="Reweave""#)];

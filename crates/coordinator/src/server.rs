@@ -26,7 +26,9 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 pub async fn start(options: Options, more_routes: impl FnOnce(&Coordinator) -> Router) -> Result<Coordinator> {
     let gate = options.security.load()?;
     let listener = Listener::bind(&options.listen, |address| gate.check_coordinator_listener(address)).await?;
-    let coordinator = Coordinator::stand_by(Process::new(options, gate, listener.address)?);
+    let process = Process::new(options, gate, listener.address)?;
+    process.planners.keep_one_ready().await;
+    let coordinator = Coordinator::stand_by(process);
     tracing::info!("listening on {}", coordinator.process.address);
     let router = routes::router(&coordinator, more_routes(&coordinator));
     coordinator.spawn(serve(listener, coordinator.clone(), router));
@@ -36,7 +38,8 @@ pub async fn start(options: Options, more_routes: impl FnOnce(&Coordinator) -> R
 async fn serve(listener: Listener, coordinator: Coordinator, router: Router) {
     loop {
         let tcp = listener.accept().await;
-        // Or a client whose machine vanished would keep its connection, and the query that it waits for.
+        // Without keepalives, a client whose machine vanished would keep its connection, and the query that it waits
+        // for.
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE).with_retries(5);
         let _ = SockRef::from(&tcp).set_tcp_keepalive(&keepalive);
         let (gate, service) = (coordinator.process.gate.clone(), TowerToHyperService::new(router.clone()));

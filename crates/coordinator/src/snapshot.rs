@@ -1,8 +1,8 @@
-//! Snapshots of the job log, so that one long job does not keep every slot since its start.
+//! Snapshots of the job log, so that one long job does not keep every entry since its start.
 //!
-//! A snapshot is the log up to some slot, without the records of archived jobs, in a few large *parts*. So it has no
+//! A snapshot is the log up to some entry, without the records of archived jobs, in a few large *parts*. So it has no
 //! format of its own, and a successor replays it as it does the log. It is made in the background from what is stored,
-//! and counts only once a slot of the log names it.
+//! and counts only once an entry of the log names it.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -10,22 +10,21 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use reweave_scheduler::JobId;
-use reweave_storage::Slots;
+use reweave_storage::NumberedFiles;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use crate::log::StoredBatch;
-use crate::record::{self, Batch, Record};
+use crate::record::{self, Batch, Record, StoredBatch};
 
 /// How much of the log is filtered into one part.
 const PART_BYTES: usize = 4 << 20;
 const PARALLEL_REQUESTS: usize = 8;
 /// A part is stored under its snapshot's end, times this, plus its own position.
-const MOST_PARTS: u64 = 1 << 20;
+const MAX_PARTS: u64 = 1 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
-    /// It stands for the slots before this one. Only the holder of the log could write that, so it is a unique name.
+    /// It stands for the entries before this one. Only the holder of the log could write that, so it is a unique name.
     pub end: u64,
     parts: u64,
 }
@@ -33,18 +32,18 @@ pub struct Snapshot {
 impl Snapshot {
     /// Keeps the records of the `live` jobs, and those about workers. It fails if the log has a gap.
     pub async fn write(
-        store: Arc<Slots>,
+        store: Arc<NumberedFiles>,
         end: u64,
         history: impl Stream<Item = Result<StoredBatch>>,
         live: HashSet<JobId>,
     ) -> Result<Self> {
         let (mut history, mut filter) = (std::pin::pin!(history.fuse()), Filter { live, workers: HashSet::new() });
-        for parts in 0..MOST_PARTS {
+        for parts in 0..MAX_PARTS {
             let (mut batches, mut bytes) = (Vec::new(), 0);
             while bytes < PART_BYTES
-                && let Some((slot, batch)) = history.try_next().await?
+                && let Some((entry, batch)) = history.try_next().await?
             {
-                let batch = batch.with_context(|| format!("slot {slot} is damaged or missing"))?;
+                let batch = batch.with_context(|| format!("entry {entry} is damaged or missing"))?;
                 bytes += batch.len();
                 batches.push(batch);
             }
@@ -53,26 +52,26 @@ impl Snapshot {
             }
             let part;
             (part, filter) = spawn_blocking(move || (filter.apply(&batches), filter)).await?;
-            ensure!(store.create(end * MOST_PARTS + parts, part?).await?, "a part of the snapshot exists already");
+            ensure!(store.create(end * MAX_PARTS + parts, part?).await?, "a part of the snapshot exists already");
         }
         anyhow::bail!("the job log is too large")
     }
 
-    /// Its parts, as if they had all been in the last slot that it stands for.
-    pub fn read(self, store: Arc<Slots>) -> impl Stream<Item = Result<StoredBatch>> {
+    /// Reads the snapshot's parts, as if they had all been in the last entry that it stands for.
+    pub fn read(self, store: Arc<NumberedFiles>) -> impl Stream<Item = Result<StoredBatch>> {
         let read = move |part| {
             let store = store.clone();
             async move {
-                let bytes = store.get(self.end * MOST_PARTS + part).await?;
+                let bytes = store.get(self.end * MAX_PARTS + part).await?;
                 Ok((self.end - 1, bytes.filter(|bytes| !bytes.is_empty()).map(Vec::from)))
             }
         };
         stream::iter(0..self.parts).map(read).buffered(PARALLEL_REQUESTS)
     }
 
-    /// Deletes the snapshots that end before `slot`, finished or not.
-    pub async fn delete_before(store: Arc<Slots>, slot: u64) -> Result<()> {
-        for number in store.list().await?.into_iter().filter(|number| number / MOST_PARTS < slot) {
+    /// Deletes the snapshots that end before `entry`, finished or not.
+    pub async fn delete_before(store: Arc<NumberedFiles>, entry: u64) -> Result<()> {
+        for number in store.list().await?.into_iter().filter(|number| number / MAX_PARTS < entry) {
             store.delete(number).await?;
         }
         Ok(())
@@ -81,7 +80,7 @@ impl Snapshot {
 
 struct Filter {
     live: HashSet<JobId>,
-    /// Those whose identity has been kept. The log repeats it for each job.
+    /// The workers whose identity has been kept. The log repeats it for each job.
     workers: HashSet<reweave_scheduler::WorkerId>,
 }
 

@@ -24,11 +24,13 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::ledger::Ledger;
 use crate::options::Options;
-use crate::planning;
-use crate::record::{Batch, Identity, Outcome, PlannedStage, Record, Script, Target, Ticket, workers_in};
+use crate::record::{
+    Batch, CommitTarget, JobRequest, Outcome, PlannedStage, Record, Script, WorkerIdentity, workers_in,
+};
+use crate::submission;
 
 /// How long jobs wait for the rest of the expected workers, once the first has joined.
-const GATHERING_MS: Millis = 10_000;
+const WAIT_FOR_WORKERS_MS: Millis = 10_000;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -45,21 +47,23 @@ pub struct CoordinatorState {
     term: Term,
     clock: Instant,
     pub outbox: Outbox,
-    /// Set if the scheduler broke an invariant. Then it decides nothing more, and a new one is restored from the log.
-    pub broken: Option<SchedulerPanic>,
+    /// This is set once an invariant is broken. Nothing more is then logged or sent, and a new state is restored from
+    /// the log.
+    pub broken: Option<BrokenInvariant>,
     jobs: BTreeMap<JobId, LiveJob>,
     next_job: JobId,
     workers: HashMap<WorkerId, Worker>,
     next_worker: WorkerId,
     /// The workers whose identity has been logged since the last job was submitted.
-    introduced: HashSet<WorkerId>,
-    /// Until when the first job waits for the expected workers: for ever, until one of them joins.
-    gathers_until: Millis,
+    logged_workers: HashSet<WorkerId>,
+    /// The time until which the first job waits for the expected workers. There is no deadline until one of them has
+    /// joined.
+    wait_for_workers_until: Millis,
 }
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error("the scheduler broke an invariant, and will be restored from the log")]
-pub struct SchedulerPanic {
+#[error("an invariant was broken, so the coordinator's state will be restored from the log")]
+pub struct BrokenInvariant {
     /// The job that the event was about, if it was about one.
     pub job: Option<JobId>,
 }
@@ -86,7 +90,7 @@ pub struct LastStage {
     pub stage: StageId,
     /// An Arrow IPC stream without rows.
     pub schema: Bytes,
-    /// Otherwise nothing is left to do after it.
+    /// Whether the result is files to commit. A query has succeeded as soon as this stage has finished.
     pub needs_commit: bool,
 }
 
@@ -103,7 +107,7 @@ enum Phase {
 }
 
 struct Worker {
-    identity: Arc<Identity>,
+    identity: Arc<WorkerIdentity>,
     link: Option<Link>,
     /// Dropping it ends the probe.
     probe: Option<DropGuard>,
@@ -119,24 +123,24 @@ impl CoordinatorState {
     pub fn restore(options: Arc<Options>, term: Term, ledger: &Ledger, decisions: &[scheduler::Record]) -> Self {
         let mut jobs = BTreeMap::new();
         for (&id, job) in &ledger.jobs {
-            let story = job.borrow();
-            let fingerprints = story.stages.iter().map(|stage| stage.planned.fingerprint);
-            let phase = match (story.status.state, &story.script) {
-                (state, _) if story.is_damaged && !state.has_ended() => Phase::SetAside,
+            let progress = job.borrow();
+            let fingerprints = progress.stages.iter().map(|stage| stage.planned.fingerprint);
+            let phase = match (progress.status.state, &progress.script) {
+                (state, _) if progress.is_damaged && !state.has_ended() => Phase::SetAside,
                 (JobState::Queued, Some(script)) => Phase::Queued(script.clone()),
-                (JobState::Running, _) if story.computed.is_some() => Phase::Computed,
+                (JobState::Running, _) if progress.computed.is_some() => Phase::Computed,
                 (JobState::Running, _) => Phase::Running { stages: fingerprints.zip(0..).collect() },
                 (JobState::Committing, _) => Phase::Committing,
                 _ => continue,
             };
-            let inputs = (0..).zip(&story.stages).filter(|(_, stage)| stage.planned.feeds_planner).map(|(id, _)| id);
-            let job = LiveJob::new(story.status.user.clone(), story.status.priority, phase);
-            jobs.insert(id, LiveJob { planner_inputs: inputs.collect(), replans: story.replans, ..job });
+            let inputs = (0..).zip(&progress.stages).filter(|(_, stage)| stage.planned.feeds_planner).map(|(id, _)| id);
+            let job = LiveJob::new(progress.status.user.clone(), progress.status.priority, phase);
+            jobs.insert(id, LiveJob { planner_inputs: inputs.collect(), replans: progress.replans, ..job });
         }
         let is_running = |job| jobs.get(&job).is_some_and(|job| matches!(job.phase, Phase::Running { .. }));
         let decisions = decisions.iter().filter(|it| it.job().is_none_or(is_running)).cloned();
         let scheduler = Scheduler::restore(options.scheduler_config(), 0, decisions);
-        let worker = |identity: &Arc<Identity>| Worker { identity: identity.clone(), link: None, probe: None };
+        let worker = |identity: &Arc<WorkerIdentity>| Worker { identity: identity.clone(), link: None, probe: None };
         Self {
             scheduler,
             options,
@@ -145,12 +149,13 @@ impl CoordinatorState {
             outbox: Outbox::default(),
             broken: None,
             jobs,
-            // The epoch is a slot number, and no slot holds a million submissions, so no id is ever reused.
+            // The epoch is the number of a log entry, and no entry holds a million submissions, so no id is ever
+            // reused.
             next_job: term.epoch << 20,
             workers: ledger.workers.iter().map(|(&id, identity)| (id, worker(identity))).collect(),
             next_worker: ledger.workers.keys().max().map_or(0, |last| last + 1),
-            introduced: HashSet::new(),
-            gathers_until: Millis::MAX,
+            logged_workers: HashSet::new(),
+            wait_for_workers_until: Millis::MAX,
         }
     }
 
@@ -186,7 +191,7 @@ impl CoordinatorState {
             assert!(!(is_planted && matches!(event, Event::News(..))), "panicking, as --panic-at-priority asks");
             self.scheduler.step(now, event)
         });
-        let Ok(commands) = catch_unwind(step) else { return self.broken = Some(SchedulerPanic { job }) };
+        let Ok(commands) = catch_unwind(step) else { return self.broken = Some(BrokenInvariant { job }) };
         let mut advanced = Vec::new();
         for command in commands {
             match command {
@@ -207,7 +212,7 @@ impl CoordinatorState {
 
     fn record_decision(&mut self, decision: scheduler::Record, report: Option<Bytes>) {
         for id in workers_in(&decision) {
-            if let Some(worker) = self.workers.get(&id).filter(|_| self.introduced.insert(id)) {
+            if let Some(worker) = self.workers.get(&id).filter(|_| self.logged_workers.insert(id)) {
                 self.record(Record::Worker(id, worker.identity.clone()));
             }
         }
@@ -237,11 +242,11 @@ impl CoordinatorState {
     }
 }
 
-/// Jobs.
+/// The methods that concern jobs.
 impl CoordinatorState {
-    pub fn submit(&mut self, ticket: &Ticket, user: &User) -> Result<JobId, Problem> {
-        user.check_priority(ticket.priority)?;
-        let (User { name, admin, .. }, priority) = (user, ticket.priority);
+    pub fn submit(&mut self, request: &JobRequest, user: &User) -> Result<JobId, Problem> {
+        user.check_priority(request.priority)?;
+        let (User { name, admin, .. }, priority) = (user, request.priority);
         if !admin && self.jobs.values().filter(|job| job.user == *name).count() >= self.options.max_per_user {
             let reason = format!("the queue of jobs is full for {name}: try again later");
             return Err(Problem::new(ProblemKind::Busy, reason));
@@ -254,13 +259,14 @@ impl CoordinatorState {
         let id = self.next_job;
         self.next_job += 1;
         self.jobs.insert(id, LiveJob::new(name.clone(), priority, Phase::Preparing));
-        self.record(Record::Submitted(id, ticket.clone()));
-        self.introduced.clear();
+        self.record(Record::Submitted(id, request.clone()));
+        self.logged_workers.clear();
         Ok(id)
     }
 
     pub fn enqueue(&mut self, id: JobId, script: Arc<Script>) {
         if let Some(job) = self.jobs.get_mut(&id) {
+            assert!(matches!(job.phase, Phase::Preparing), "a job is prepared only once");
             job.phase = Phase::Queued(script.clone());
             self.record(Record::Prepared(id, script));
             self.admit();
@@ -299,7 +305,7 @@ impl CoordinatorState {
             let Phase::Queued(script) = &next.phase else { unreachable!("only queued jobs were chosen from") };
             let (settings, user, priority) = (self.settings(script.options.clone()), next.user.clone(), next.priority);
             self.jobs.entry(id).and_modify(|job| job.phase = Phase::Running { stages: HashMap::new() });
-            self.gathers_until = 0;
+            self.wait_for_workers_until = 0;
             self.record(Record::Started(id, settings));
             self.step(Event::JobSubmitted { job: id, user, priority });
         }
@@ -308,9 +314,9 @@ impl CoordinatorState {
     pub fn is_waiting_for_workers(&self) -> bool {
         // A successor also expects the workers that it has inherited, or it would plan for the first one back.
         let expected = || self.scheduler.workers().len().max(self.options.expected_workers as usize);
-        let gathering = self.now() < self.gathers_until
+        let expects_more = self.now() < self.wait_for_workers_until
             && self.workers.values().filter(|worker| worker.link.is_some()).count() < expected();
-        gathering || self.scheduler.is_waiting_for_workers()
+        expects_more || self.scheduler.is_waiting_for_workers()
     }
 
     /// The slots that each running job would have if they were shared evenly.
@@ -327,16 +333,10 @@ impl CoordinatorState {
         let slots: Vec<u64> = slots.sorted().collect();
         // Up to a third of the slots may have less. They hand back the tasks that outgrow them, which costs less than
         // making every task small.
-        planning::settings(options, slots.len() as u32, slots.get(slots.len() / 3).copied())
+        submission::settings(options, slots.len() as u32, slots.get(slots.len() / 3).copied())
     }
 
-    /// The id of the job's stage with this fingerprint, if it has one.
-    pub fn known_stage(&self, job: JobId, fingerprint: u128) -> Option<StageId> {
-        let Phase::Running { stages } = &self.jobs.get(&job)?.phase else { return None };
-        stages.get(&fingerprint).copied()
-    }
-
-    /// Returns `None` if the job has ended.
+    /// Adds the stage, unless the job has one with its fingerprint. Returns its id, or `None` if the job has ended.
     pub fn add_stage(&mut self, job: JobId, planned: PlannedStage) -> Option<StageId> {
         let LiveJob { phase: Phase::Running { stages }, planner_inputs, .. } = self.jobs.get_mut(&job)? else {
             return None;
@@ -352,8 +352,8 @@ impl CoordinatorState {
         Some(stage)
     }
 
-    /// Said in advance, so that the last report, the result and the end of a query take one write of the log.
-    /// It is ignored if the plan was made before the latest of the job's `replans`.
+    /// Names the job's last stage before it has finished, so that the last report, the result and the end of a query
+    /// take one write of the log. It is ignored if the plan was made before the latest of the job's `replans`.
     pub fn expect_result(&mut self, id: JobId, replans: u32, last_stage: LastStage) {
         let Some(job) = self.jobs.get_mut(&id).filter(|job| job.replans == replans) else { return };
         job.last_stage = Some(last_stage);
@@ -364,6 +364,7 @@ impl CoordinatorState {
     fn take_result(&mut self, id: JobId) {
         let Some(job) = self.jobs.get_mut(&id).filter(|_| self.broken.is_none()) else { return };
         let Some(last) = job.last_stage.take_if(|last| self.scheduler.is_finished(id, last.stage)) else { return };
+        assert!(matches!(job.phase, Phase::Running { .. }), "a job's result is fixed only once");
         job.phase = Phase::Computed;
         self.record(Record::Computed(id, last.stage, last.schema));
         self.step(Event::JobEnded(id));
@@ -373,15 +374,17 @@ impl CoordinatorState {
     }
 
     /// Does nothing if the job has ended, since a record after its last would bring it back.
-    pub fn record_target(&mut self, id: JobId, ticket: Ticket, target: Target) {
+    pub fn record_target(&mut self, id: JobId, request: JobRequest, target: CommitTarget) {
         if self.jobs.contains_key(&id) {
-            self.record(Record::Target(id, ticket, target));
+            self.record(Record::Target(id, request, target));
         }
     }
 
     /// Does nothing if the job was cancelled first.
-    pub fn intend(&mut self, id: JobId, version: u64) {
+    pub fn record_intent(&mut self, id: JobId, version: u64) {
         if let Some(job) = self.jobs.get_mut(&id) {
+            let is_computed = matches!(job.phase, Phase::Computed | Phase::Committing);
+            assert!(is_computed, "a job intends to commit only once its result is fixed");
             job.phase = Phase::Committing;
             self.record(Record::Intent(id, version));
         }
@@ -413,9 +416,9 @@ impl CoordinatorState {
     }
 }
 
-/// Workers.
+/// The methods that concern workers.
 impl CoordinatorState {
-    /// Takes a worker in, or says why it must try again later.
+    /// Registers a worker's new connection, or says why the worker must try again later.
     pub fn connect(&mut self, hello: Hello, link: Link) -> Result<WorkerId, String> {
         let same_log = hello.term.filter(|term| term.log == self.term.log);
         if same_log.is_some_and(|term| term.epoch > self.term.epoch) {
@@ -440,9 +443,9 @@ impl CoordinatorState {
         self.next_worker = self.next_worker.max(id + 1);
         let Hello { name, incarnation, address, slots, slot_memory, inventory, .. } = hello;
         let identity =
-            Arc::new(Identity { name: name.into(), incarnation, address, slot_memory, joined_ms: unix_ms() });
+            Arc::new(WorkerIdentity { name: name.into(), incarnation, address, slot_memory, joined_ms: unix_ms() });
         self.workers.entry(id).or_insert(Worker { identity, link: None, probe: None }).link = Some(link);
-        self.gathers_until = self.gathers_until.min(self.now() + GATHERING_MS);
+        self.wait_for_workers_until = self.wait_for_workers_until.min(self.now() + WAIT_FOR_WORKERS_MS);
 
         let running = self.jobs.iter().filter(|(_, job)| matches!(job.phase, Phase::Running { .. }));
         self.send(id, ToWorker::Welcome { term: self.term, id, live_jobs: running.map(|(id, _)| *id).collect() });
@@ -475,9 +478,9 @@ impl CoordinatorState {
         if let News::Failed(_, Failure::Transient(error) | Failure::Access(error)) = &mut news {
             *error = format!("worker {}: {error}", self.workers[&worker].identity.name);
         }
-        let names_a_stranger =
+        let names_unknown_worker =
             matches!(news, News::SourceUnreachable { source, .. } if !self.workers.contains_key(&source));
-        if self.is_current(worker, sender) && !names_a_stranger {
+        if self.is_current(worker, sender) && !names_unknown_worker {
             let finished = if let News::Finished(attempt, _) = news { Some(attempt) } else { None };
             self.step_with_report(Event::News(worker, news), report);
             if let Some(attempt) = finished {
@@ -493,7 +496,7 @@ impl CoordinatorState {
         }
     }
 
-    /// Where to probe the worker, and until when, unless it is being probed.
+    /// Returns the address to probe and a token that ends the probing, unless the worker is being probed already.
     pub fn start_probe(&mut self, worker: WorkerId) -> Option<(String, CancellationToken)> {
         let worker = self.workers.get_mut(&worker).filter(|worker| worker.probe.is_none())?;
         let stop = CancellationToken::new();

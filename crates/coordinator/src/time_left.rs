@@ -1,4 +1,5 @@
-//! Estimates when a running job will end: the CPU time that it still needs, over the rate at which it has been getting it.
+//! Estimates when a running job will end: the CPU time that it still needs, over the rate at which it has been getting
+//! it.
 //!
 //! A stage with finished tasks is extrapolated from them, and the planner's cost model stands in for all the rest. The
 //! rate is measured, so it takes in the size of the cluster, other jobs, losses, and waits for storage and the network.
@@ -11,18 +12,18 @@ use reweave_scheduler::JobId;
 use tokio::time::{Instant, sleep};
 
 use crate::active::Active;
-use crate::ledger::{Job, Story, quietly};
+use crate::ledger::{Job, JobProgress, update_without_waking};
 use crate::record::Record;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// The rate is measured over this part of the job's time so far.
-const WINDOW_SHARE: f64 = 1.0 / 3.0;
+const WINDOW_FRACTION: f64 = 1.0 / 3.0;
 /// A scan may wait for slow storage, which says nothing of later stages. Those are taken to use this much of a slot.
-const LEAST_SLOT_USE: f64 = 0.4;
+const MIN_SLOT_USE: f64 = 0.4;
 /// The logged estimates are at least a second apart, and at least this part of the job's time so far.
-const LOG_SHARE: f64 = 0.05;
+const LOG_FRACTION: f64 = 0.05;
 
-/// Milliseconds of CPU.
+/// The CPU time that a job has used and still needs, in milliseconds.
 #[derive(Clone, Copy, Default)]
 struct Work {
     done: f64,
@@ -30,7 +31,7 @@ struct Work {
     left_elsewhere: f64,
 }
 
-/// Never returns.
+/// Keeps the job's time left up to date, and logs it now and then. It never returns.
 pub async fn keep_estimating(active: &Active, id: JobId, job: &Job) {
     // What a predecessor did is no part of the rate.
     let inherited: f64 = job.borrow().stages.iter().map(|stage| stage.status.cpu_ms as f64).sum();
@@ -44,9 +45,11 @@ pub async fn keep_estimating(active: &Active, id: JobId, job: &Job) {
         };
         let (slots, elapsed) = (active.decide(|state| state.slots_per_job()), began.elapsed());
         let remaining_ms = estimate(&mut history, elapsed, work, slots).filter(|_| has_a_rate(&job.borrow(), slots));
-        quietly(job, |story| story.status.remaining_ms = remaining_ms.filter(|_| !story.status.state.has_ended()));
+        update_without_waking(job, |progress| {
+            progress.status.remaining_ms = remaining_ms.filter(|_| !progress.status.state.has_ended())
+        });
 
-        let is_due = elapsed - logged.0 >= elapsed.mul_f64(LOG_SHARE).max(Duration::from_secs(1));
+        let is_due = elapsed - logged.0 >= elapsed.mul_f64(LOG_FRACTION).max(Duration::from_secs(1));
         if let Some(remaining_ms) = remaining_ms.filter(|_| is_due && work.done > logged.1) {
             logged = (elapsed, work.done);
             active.decide(|state| state.record(Record::TimeLeft(id, remaining_ms)));
@@ -55,9 +58,9 @@ pub async fn keep_estimating(active: &Active, id: JobId, job: &Job) {
 }
 
 /// Only finished tasks count, so the rate seems far too low until each slot has finished a few.
-fn has_a_rate(story: &Story, slots: f64) -> bool {
+fn has_a_rate(progress: &JobProgress, slots: f64) -> bool {
     let (finished, planned) =
-        story.stages.iter().fold((0, 0), |(a, b), it| (a + it.status.finished, b + it.status.tasks));
+        progress.stages.iter().fold((0, 0), |(a, b), it| (a + it.status.finished, b + it.status.tasks));
     f64::from(finished) >= (2.0 * slots).min(f64::from(planned) / 2.0)
 }
 
@@ -70,30 +73,32 @@ fn estimate(history: &mut History, now: Duration, work: Work, slots: f64) -> Opt
         history.push_back((now, work));
     }
     // One change from before the window is kept, so that tasks which are longer than the window have a rate too.
-    while history.get(1).is_some_and(|(time, _)| *time < now.mul_f64(1.0 - WINDOW_SHARE)) && history.len() > 2 {
+    while history.get(1).is_some_and(|(time, _)| *time < now.mul_f64(1.0 - WINDOW_FRACTION)) && history.len() > 2 {
         history.pop_front();
     }
     let &(since, then) = history.front().filter(|(_, then)| work.done > then.done)?;
     let recent_rate = (work.done - then.done) / (now - since).as_millis() as f64;
     // A stall is more likely to pass than to last.
     let rate = recent_rate.max(work.done / now.as_millis() as f64 / 2.0);
-    let later_rate = if then.left_in_scans > 0.0 { rate.max(slots * LEAST_SLOT_USE) } else { rate };
+    let later_rate = if then.left_in_scans > 0.0 { rate.max(slots * MIN_SLOT_USE) } else { rate };
     Some((work.left_in_scans / rate + work.left_elsewhere / later_rate) as u64)
 }
 
-fn work_of(story: &Story) -> Option<Work> {
-    let costs =
-        story.costs.as_ref().filter(|_| matches!(story.status.state, JobState::Running | JobState::Committing))?;
+fn work_of(progress: &JobProgress) -> Option<Work> {
+    let costs = progress
+        .costs
+        .as_ref()
+        .filter(|_| matches!(progress.status.state, JobState::Running | JobState::Committing))?;
     let (mut work, mut measured) = (Work::default(), HashMap::new());
-    for stage in story.stages.iter().filter(|stage| stage.status.finished_share() > 0.0) {
-        let (share, cpu_ms) = (stage.status.finished_share(), stage.status.cpu_ms as f64);
+    for stage in progress.stages.iter().filter(|stage| stage.status.finished_fraction() > 0.0) {
+        let (fraction, cpu_ms) = (stage.status.finished_fraction(), stage.status.cpu_ms as f64);
         work.done += cpu_ms;
         let left = if stage.status.inputs.is_empty() { &mut work.left_in_scans } else { &mut work.left_elsewhere };
-        *left += cpu_ms * (1.0 - share) / share;
-        measured.extend(stage.planned.last_operator.map(|it| (it, stage.decoded_bytes_out as f64 / share)));
+        *left += cpu_ms * (1.0 - fraction) / fraction;
+        measured.extend(stage.planned.last_operator.map(|it| (it, stage.decoded_bytes_out as f64 / fraction)));
     }
     // If the stages so far cost more than the model says, the cause may be slow machines, which later stages will
-    // share, or their own data, which they will not. The square root is halfway between the two.
+    // fraction, or their own data, which they will not. The square root is halfway between the two.
     let model = costs.estimate(&measured);
     let excess = (work.done + work.left_in_scans + work.left_elsewhere + 1.0) / (model.measured_ms + 1.0);
     work.left_elsewhere += model.later_ms * excess.sqrt().clamp(0.5, 3.0);

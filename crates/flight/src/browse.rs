@@ -12,7 +12,8 @@ use reweave_coordinator::Coordinator;
 use reweave_sql::{DEFAULT_CATALOG, DEFAULT_SCHEMA, Listing};
 
 use crate::messages::{Any, GetSqlInfo, GetTables};
-use crate::{Result, decode, info, internal, ipc, unsupported};
+use crate::replies::{Result, decode, internal, status, unsupported};
+use crate::{info, ipc};
 
 pub fn schema(command: &Any) -> Result<SchemaRef> {
     let text = |name: &str| Field::new(name, DataType::Utf8, false);
@@ -49,28 +50,26 @@ pub fn schema(command: &Any) -> Result<SchemaRef> {
 }
 
 pub async fn answer(command: &Any, coordinator: &Coordinator) -> Result<RecordBatch> {
-    let (schema, catalog) = (schema(command)?, coordinator.catalog().await);
-    let schemas = || -> BTreeSet<_> {
-        let declared = catalog.list().into_iter().map(|listing| (listing.name.catalog, listing.name.schema));
-        declared.chain([(DEFAULT_CATALOG.into(), DEFAULT_SCHEMA.into())]).collect()
+    let schema = schema(command)?;
+    let list = async |with_schemas| coordinator.tables(with_schemas).await.map_err(status);
+    let schemas = async || -> Result<BTreeSet<_>> {
+        let declared = list(false).await?.into_iter().map(|listing| (listing.name.catalog, listing.name.schema));
+        Ok(declared.chain([(DEFAULT_CATALOG.into(), DEFAULT_SCHEMA.into())]).collect())
     };
     let columns = match command.name() {
-        "CommandGetCatalogs" => vec![texts(schemas().into_iter().map(|(name, _)| name).collect::<BTreeSet<_>>())],
+        "CommandGetCatalogs" => {
+            vec![texts(schemas().await?.into_iter().map(|(name, _)| name).collect::<BTreeSet<_>>())]
+        }
         "CommandGetDbSchemas" => {
             let wanted: GetTables = decode(&command.value)?;
             let (catalogs, schemas): (Vec<_>, Vec<_>) =
-                schemas().into_iter().filter(|(catalog, schema)| wanted.has_schema(catalog, schema)).unzip();
+                schemas().await?.into_iter().filter(|(catalog, schema)| wanted.has_schema(catalog, schema)).unzip();
             vec![texts(catalogs), texts(schemas)]
         }
         "CommandGetTableTypes" => vec![texts(["TABLE", "VIEW"])],
         "CommandGetTables" => {
             let wanted: GetTables = decode(&command.value)?;
-            let all = if wanted.include_schema {
-                catalog.list_with_schemas(coordinator.stores()).await
-            } else {
-                catalog.list()
-            };
-            tables(&wanted, all)?
+            tables(&wanted, list(wanted.include_schema).await?)?
         }
         "CommandGetSqlInfo" => info::columns(&decode::<GetSqlInfo>(&command.value)?.codes).map_err(internal)?,
         // No table has keys.

@@ -20,11 +20,12 @@ const TEXTS: &[(u32, &str)] = &[
     (529, "schema"),  // our word for a schema
     (531, "catalog"), // and for a catalog
 ];
-/// SQL, cancelling, and the syntax of ordinary queries.
+/// The facts that are true: support for SQL, for cancelling, and for the syntax of ordinary queries.
 const TRUE: &[u32] = &[4, 9, 506, 515, 516, 518, 520, 521, 523, 524, 532, 539];
-/// Being read-only, Substrait, ingestion, lasting definitions, procedures, transactions, batches and named parameters.
+/// The facts that are false: being read-only, and support for Substrait, ingestion, lasting definitions, procedures,
+/// transactions, batches and named parameters.
 const FALSE: &[u32] = &[3, 5, 10, 500, 501, 502, 519, 527, 536, 537, 556, 563, 565, 566, 572, 573, 574, 575, 576];
-/// Limits, of which there are none, and the level of isolation, likewise.
+/// The facts that are 0: the limits, since there are none, and the level of isolation, since there are no transactions.
 const ZERO: &[u32] =
     &[541, 542, 543, 544, 545, 546, 547, 548, 549, 550, 551, 552, 553, 554, 555, 557, 558, 559, 560, 561, 562];
 const CHOICES: &[(u32, i32)] = &[

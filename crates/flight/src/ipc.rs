@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tonic::Streaming;
 
 use crate::messages::FlightData;
-use crate::{LARGEST_MESSAGE, Replies, Result, internal, invalid};
+use crate::replies::{LARGEST_MESSAGE, Replies, Result, internal, invalid};
 
 /// Many gRPC clients refuse a message of more than 4 MiB.
 const MESSAGE_BYTES: usize = 2 << 20;

@@ -11,8 +11,7 @@ mod info;
 mod ipc;
 mod messages;
 mod query;
-
-use std::collections::BTreeMap;
+mod replies;
 
 use axum::Router;
 use axum::extract::{Path, Request, State};
@@ -20,37 +19,25 @@ use axum::http::header::AUTHORIZATION;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use bytes::Bytes;
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use reweave_coordinator::Coordinator;
 use reweave_protocol::User;
-use reweave_protocol::api::{Problem, ProblemKind};
 use reweave_protocol::http::token;
+use tonic::Streaming;
 use tonic::server::Grpc;
-use tonic::{Code, Status, Streaming};
 use tonic_prost::ProstCodec;
 
 use crate::messages::*;
-use crate::query::Statement;
+use crate::query::Call;
+use crate::replies::{LARGEST_MESSAGE, Replies, Result, decode, one, status, unsupported};
 
 /// A header such as `reweave-option-on_malformed: skip` does what `run --option` does.
 const OPTION_HEADER: &str = "reweave-option-";
-const LARGEST_MESSAGE: usize = 16 << 20;
 
-type Result<T> = std::result::Result<T, Status>;
-type Replies<T> = BoxStream<'static, Result<T>>;
-
-/// For [`reweave_coordinator::start`], which lets only users through to them.
+/// The routes to give to [`reweave_coordinator::start`], which checks each request's token first.
 pub fn routes(coordinator: &Coordinator) -> Router {
     Router::new().route("/arrow.flight.protocol.FlightService/{method}", post(answer)).with_state(coordinator.clone())
-}
-
-/// One call, and who makes it.
-struct Call {
-    coordinator: Coordinator,
-    user: User,
-    options: BTreeMap<String, String>,
 }
 
 async fn answer(State(coordinator): State<Coordinator>, Path(method): Path<String>, request: Request) -> Response {
@@ -98,11 +85,8 @@ impl Call {
     async fn flight_info(&self, descriptor: Descriptor) -> Result<Replies<FlightInfo>> {
         let command: Any = decode(&descriptor.command)?;
         // A query's schema is left to its stream, so that its tables need not be listed twice.
-        let (ticket, schema) = match Statement::of(&command).await? {
-            Some(Statement::Run(script)) => {
-                (Any::pack("TicketStatementQuery", Text { text: self.submit(script).await? }), None)
-            }
-            Some(Statement::Explain(_)) => (descriptor.command.clone(), None),
+        let (ticket, schema) = match query::script_of(&command)? {
+            Some(script) => (Any::pack("TicketStatementQuery", Text { text: self.submit(script).await? }), None),
             None => (descriptor.command.clone(), Some(browse::schema(&command)?)),
         };
         Ok(one(FlightInfo {
@@ -117,8 +101,8 @@ impl Call {
 
     async fn schema(&self, descriptor: Descriptor) -> Result<Replies<Blob>> {
         let command: Any = decode(&descriptor.command)?;
-        let schema = match Statement::of(&command).await? {
-            Some(statement) => self.describe(statement).await?.rows,
+        let schema = match query::script_of(&command)? {
+            Some(script) => self.coordinator.describe(script).await.map_err(status)?.rows,
             None => browse::schema(&command)?,
         };
         Ok(one(Blob { bytes: ipc::schema_bytes(&schema)? }))
@@ -126,9 +110,8 @@ impl Call {
 
     async fn get(&self, ticket: Blob) -> Result<Replies<FlightData>> {
         let ticket: Any = decode(&ticket.bytes)?;
-        Ok(ipc::encode(match (ticket.name(), Statement::of(&ticket).await?) {
-            (_, Some(Statement::Explain(script))) => one(self.explain(script).await?),
-            ("TicketStatementQuery", _) => self.rows(&decode::<Text>(&ticket.value)?.text).await?,
+        Ok(ipc::encode(match ticket.name() {
+            "TicketStatementQuery" => self.rows(&decode::<Text>(&ticket.value)?.text).await?,
             _ => one(browse::answer(&ticket, &self.coordinator).await?),
         }))
     }
@@ -163,38 +146,4 @@ impl Call {
         };
         Ok(one(Blob { bytes: reply }))
     }
-}
-
-fn one<T: Send + 'static>(reply: T) -> Replies<T> {
-    stream::iter([Ok(reply)]).boxed()
-}
-
-fn decode<T: Message + Default>(bytes: &Bytes) -> Result<T> {
-    T::decode(bytes.clone()).map_err(invalid)
-}
-
-fn invalid(error: impl ToString) -> Status {
-    Status::invalid_argument(error.to_string())
-}
-
-fn internal(error: impl ToString) -> Status {
-    Status::internal(error.to_string())
-}
-
-fn unsupported(what: &str) -> Status {
-    Status::unimplemented(format!("Reweave does not support {what:.100}"))
-}
-
-fn status(Problem { kind, message }: Problem) -> Status {
-    let code = match kind {
-        ProblemKind::BadRequest => Code::InvalidArgument,
-        ProblemKind::Unauthenticated => Code::Unauthenticated,
-        ProblemKind::Forbidden => Code::PermissionDenied,
-        ProblemKind::NotFound => Code::NotFound,
-        ProblemKind::Failed => Code::Aborted,
-        ProblemKind::Busy => Code::ResourceExhausted,
-        ProblemKind::Unavailable => Code::Unavailable,
-    };
-    // The message travels in a header, and clients refuse more than 8 KiB of those. Escaping may triple it.
-    Status::new(code, &message[..message.floor_char_boundary(2000)])
 }

@@ -110,7 +110,7 @@ pub struct PreparedStatement {
 
 #[derive(Message)]
 pub struct GetSqlInfo {
-    /// All of them, if empty.
+    /// The numbers of the facts that are wanted. An empty list asks for all.
     #[prost(uint32, repeated, tag = 1)]
     pub codes: Vec<u32>,
 }

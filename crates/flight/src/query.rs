@@ -1,23 +1,25 @@
 //! Statements as jobs. A client that hangs up while it waits for one has cancelled it, as has one that never comes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use arrow::datatypes::{DataType, Field, Schema};
 use arrow::ipc::reader::StreamReader;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
+use reweave_coordinator::Coordinator;
+use reweave_protocol::User;
 use reweave_protocol::api::{JobState, JobStatus, Problem, ProblemKind, Submission};
-use reweave_protocol::outline;
-use reweave_sql::Description;
 use tokio::sync::oneshot;
 use tonic::Status;
 
+use crate::ipc;
 use crate::messages::{Any, Blob, FlightInfo, Number, PreparedStatement, Text};
-use crate::{Call, Replies, Result, decode, internal, invalid, ipc, one, status};
+use crate::replies::{Replies, Result, decode, internal, invalid, one, status};
 
 /// The protocol has no warnings, so a job's notices are in the metadata of its result's schema, under this key.
 const NOTICES_KEY: &str = "reweave.notices";
@@ -44,32 +46,13 @@ impl Handle {
     }
 }
 
-pub enum Statement {
-    Run(String),
-    /// The script, without its EXPLAIN.
-    Explain(String),
-}
-
-impl Statement {
-    /// Nothing, if the command asks for something else.
-    pub async fn of(command: &Any) -> Result<Option<Self>> {
-        let script = match command.name() {
-            "CommandStatementQuery" => decode::<Text>(&command.value)?.text,
-            "CommandPreparedStatementQuery" => Handle::of(command)?.into_script(),
-            _ => return Ok(None),
-        };
-        Self::read(script).await.map(Some)
-    }
-
-    async fn read(script: String) -> Result<Self> {
-        let read = move || reweave_sql::explained_by(&script).map_or(Self::Run(script), Self::Explain);
-        tokio::task::spawn_blocking(read).await.map_err(internal)
-    }
-}
-
-/// An EXPLAIN gives a row for each line.
-fn plan_schema() -> SchemaRef {
-    Arc::new(Schema::new(vec![Field::new("plan", DataType::Utf8, false)]))
+/// The SQL of a command, unless it asks for something else.
+pub fn script_of(command: &Any) -> Result<Option<String>> {
+    Ok(match command.name() {
+        "CommandStatementQuery" => Some(decode::<Text>(&command.value)?.text),
+        "CommandPreparedStatementQuery" => Some(Handle::of(command)?.into_script()),
+        _ => None,
+    })
 }
 
 pub async fn bind(command: &Any, values: Vec<ScalarValue>) -> Result<Handle> {
@@ -78,24 +61,16 @@ pub async fn bind(command: &Any, values: Vec<ScalarValue>) -> Result<Handle> {
     tokio::task::spawn_blocking(bind).await.map_err(internal)?
 }
 
+/// One call, and who makes it.
+pub struct Call {
+    pub coordinator: Coordinator,
+    pub user: User,
+    pub options: BTreeMap<String, String>,
+}
+
 impl Call {
-    pub async fn describe(&self, statement: Statement) -> Result<Description> {
-        match statement {
-            Statement::Run(script) => self.coordinator.describe(script).await,
-            Statement::Explain(script) => {
-                self.coordinator.describe(script).await.map(|it| Description { rows: plan_schema(), ..it })
-            }
-        }
-        .map_err(status)
-    }
-
-    pub async fn explain(&self, script: String) -> Result<RecordBatch> {
-        let stages = self.coordinator.explain(self.submission(script)).await.map_err(status)?;
-        RecordBatch::try_new(plan_schema(), vec![Arc::new(StringArray::from(outline::draw(&stages)))]).map_err(internal)
-    }
-
     pub async fn prepare(&self, script: String) -> Result<PreparedStatement> {
-        let description = self.describe(Statement::read(script.clone()).await?).await?;
+        let description = self.coordinator.describe(script.clone()).await.map_err(status)?;
         // JDBC converts each value to its parameter's type, and could give only NULL for an unknown one.
         let or_text = |field: &Arc<Field>| match field.data_type() {
             DataType::Null => Arc::new(Field::new(field.name(), DataType::Utf8, true)),
@@ -111,11 +86,8 @@ impl Call {
 
     /// Returns the job's id.
     pub async fn submit(&self, script: String) -> Result<String> {
-        Ok(self.coordinator.submit(self.submission(script), &self.user).await.map_err(status)?.id)
-    }
-
-    fn submission(&self, script: String) -> Submission {
-        Submission { script, options: self.options.clone(), needs_waiter: true, ..Default::default() }
+        let submission = Submission { script, options: self.options.clone(), needs_waiter: true, ..Default::default() };
+        Ok(self.coordinator.submit(submission, &self.user).await.map_err(status)?.id)
     }
 
     /// A SELECT's rows, or the number that a COPY wrote.
@@ -138,7 +110,7 @@ impl Call {
         Ok(batches.map_ok(annotate).boxed())
     }
 
-    /// In order, and a part ahead. The first batch is empty, and has the schema.
+    /// Streams the job's rows in order, and reads one part ahead. The first batch is empty, and has the schema.
     fn read_parts(&self, job: JobStatus) -> Replies<RecordBatch> {
         let (coordinator, user) = (self.coordinator.clone(), self.user.clone());
         let read = move |part| {

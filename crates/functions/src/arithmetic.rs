@@ -3,68 +3,65 @@
 //! Arrow's checked kernels decide every doubtful case, but they branch on each row. So the common widths first try a
 //! loop without branches that ignores NULLs and only notes whether anything overflowed. Its result stands if nothing
 //! did; otherwise Arrow computes the batch again, and finds either a real overflow or garbage under a NULL.
+//! Decimals take the same loop, where it is enough that the operands fit 64 bits.
 
+use std::ops::BitOrAssign;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Datum, Decimal128Array, PrimitiveArray};
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::compute::kernels::numeric;
-use datafusion::arrow::datatypes::{ArrowPrimitiveType, DataType, Field, FieldRef, Int32Type, Int64Type};
+use datafusion::arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int32Type, Int64Type};
+use datafusion::arrow::error::ArrowError;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, config::ConfigOptions};
+use datafusion::logical_expr::Operator::{Divide, Minus, Modulo, Multiply, Plus};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::type_coercion::binary::BinaryTypeCoercer;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ReturnFieldArgs, ScalarFunctionArgs,
-    ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
+    BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ScalarFunctionArgs, ScalarUDF,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::physical_expr_common::datum::apply;
 
 use crate::blame::blame;
-use crate::{bounded, numbers, precision, texts};
+use crate::simple::{Body, Naming, Simple, as_first};
+use crate::{numbers, precision};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-enum Operation {
-    Add,
-    Subtract,
-    Multiply,
-    Divide,
-    Remainder,
-    Negate,
-}
+pub const ALL: [Simple; 6] = [ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER, NEGATE];
 
-use Operation::*;
-
-impl Operation {
-    fn of(operator: Operator) -> Option<Self> {
-        [Add, Subtract, Multiply, Divide, Remainder].into_iter().find(|operation| operation.operator() == operator)
-    }
-
-    fn operator(self) -> Operator {
-        match self {
-            Add => Operator::Plus,
-            Subtract | Negate => Operator::Minus,
-            Multiply => Operator::Multiply,
-            Divide => Operator::Divide,
-            Remainder => Operator::Modulo,
+/// The function for a binary operator. This is a macro because a function pointer cannot capture the operator.
+macro_rules! checked {
+    ($name:literal, $sign:literal, $operator:expr, $kernel:expr) => {
+        Simple {
+            name: $name,
+            naming: Naming::Infix($sign),
+            result: |types| BinaryTypeCoercer::new(types.first()?, &$operator, types.get(1)?).get_result_type().ok(),
+            body: Body::Call(|call| compute($operator, $kernel, call)),
         }
-    }
-
-    fn function(self) -> ScalarUDF {
-        let arguments = if self == Negate { 1 } else { 2 };
-        // One more may say what an error is to blame.
-        let counts = vec![TypeSignature::Any(arguments), TypeSignature::Any(3)];
-        Checked { operation: self, signature: Signature::one_of(counts, Volatility::Immutable) }.into()
-    }
+    };
 }
 
-pub fn functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
-    [Add, Subtract, Multiply, Divide, Remainder, Negate].into_iter().map(|operation| Arc::new(operation.function()))
+const ADD: Simple = checked!("checked_add", "+", Plus, numeric::add);
+const SUBTRACT: Simple = checked!("checked_subtract", "-", Minus, numeric::sub);
+const MULTIPLY: Simple = checked!("checked_multiply", "*", Multiply, numeric::mul);
+const DIVIDE: Simple = checked!("checked_divide", "/", Divide, numeric::div);
+const REMAINDER: Simple = checked!("checked_remainder", "%", Modulo, numeric::rem);
+const NEGATE: Simple = Simple {
+    name: "checked_negate",
+    naming: Naming::Infix("-"),
+    result: as_first,
+    body: Body::Arrays(|values, _| Ok(numeric::neg(&values[0])?)),
+};
+
+fn checked_for(operator: Operator) -> Option<Simple> {
+    let functions = [(Plus, ADD), (Minus, SUBTRACT), (Multiply, MULTIPLY), (Divide, DIVIDE), (Modulo, REMAINDER)];
+    functions.into_iter().find(|(known, _)| *known == operator).map(|(_, function)| function)
 }
 
-/// Replaces integer operators by checked functions, and has the results of wide decimal ones checked, and bounds what
-/// can grow. It runs once types are known, and before constants are folded.
+/// Replaces integer operators by checked functions, and has the results of wide decimal ones checked. It runs once
+/// types are known, and before constants are folded.
 #[derive(Debug)]
 pub struct CheckArithmetic;
 
@@ -90,21 +87,25 @@ fn check(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let is_integer =
         |operand: &Expr| Ok::<_, datafusion::error::DataFusionError>(operand.get_type(schema)?.is_integer());
     Ok(match expr {
-        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match Operation::of(op) {
-            Some(operation) if is_integer(&left)? && is_integer(&right)? => {
-                Transformed::yes(operation.function().call(vec![*left, *right]))
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match checked_for(op) {
+            Some(function) if is_integer(&left)? && is_integer(&right)? => {
+                Transformed::yes(function.call([*left, *right]))
             }
-            Some(_) if precision::may_overflow(&left.get_type(schema)?, op, &right.get_type(schema)?)? => {
-                Transformed::yes(precision::CHECKED.call([Expr::BinaryExpr(BinaryExpr { left, op, right })]))
+            Some(function) => {
+                let types = [left.get_type(schema)?, right.get_type(schema)?];
+                let result = match (op, &types) {
+                    (Plus | Minus | Multiply, [DataType::Decimal128(..), DataType::Decimal128(..)]) => {
+                        function.call([*left, *right])
+                    }
+                    _ => Expr::BinaryExpr(BinaryExpr { left, op, right }),
+                };
+                let may_overflow = precision::may_overflow(&types[0], op, &types[1])?;
+                Transformed::yes(if may_overflow { precision::CHECKED.call([result]) } else { result })
             }
             None if let Some(function) = function_for(op) => Transformed::yes(function.call(vec![*left, *right])),
             _ => Transformed::no(Expr::BinaryExpr(BinaryExpr { left, op, right })),
         },
-        // Syntax such as `[a, b]` is planned with DataFusion's own function, not with the one that has its name here.
-        Expr::ScalarFunction(call) if let Some(function) = bounded::bound(&call.func) => {
-            Transformed::yes(function.call(call.args))
-        }
-        Expr::Negative(operand) if is_integer(&operand)? => Transformed::yes(Negate.function().call(vec![*operand])),
+        Expr::Negative(operand) if is_integer(&operand)? => Transformed::yes(NEGATE.call([*operand])),
         other => Transformed::no(other),
     })
 }
@@ -113,88 +114,44 @@ fn function_for(operator: Operator) -> Option<Arc<ScalarUDF>> {
     match operator {
         Operator::BitwiseShiftLeft => Some(numbers::SHIFT_LEFT.function()),
         Operator::BitwiseShiftRight => Some(numbers::SHIFT_RIGHT.function()),
-        Operator::StringConcat => bounded::bound(&texts::CONCATENATE.function()),
         _ => None,
     }
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct Checked {
-    operation: Operation,
-    signature: Signature,
-}
-
-impl ScalarUDFImpl for Checked {
-    fn name(&self) -> &str {
-        match self.operation {
-            Add => "checked_add",
-            Subtract => "checked_subtract",
-            Multiply => "checked_multiply",
-            Divide => "checked_divide",
-            Remainder => "checked_remainder",
-            Negate => "checked_negate",
+/// A third argument may name the columns to show in an error.
+fn compute(
+    operator: Operator,
+    kernel: fn(&dyn Datum, &dyn Datum) -> Result<ArrayRef, ArrowError>,
+    call: ScalarFunctionArgs,
+) -> Result<ColumnarValue> {
+    let (left, right) = (&call.args[0], &call.args[1]);
+    let quick = match (left.data_type(), right.data_type()) {
+        (DataType::Int64, DataType::Int64) => try_quickly::<Int64Type>(operator, left, right),
+        (DataType::Int32, DataType::Int32) => try_quickly::<Int32Type>(operator, left, right),
+        (DataType::Decimal128(_, left_scale), DataType::Decimal128(_, right_scale))
+            if ![Divide, Modulo].contains(&operator) =>
+        {
+            let result = try_small_decimals(operator, left, right, [left_scale, right_scale]);
+            result.map(|digits| Arc::new(digits.with_data_type(call.return_type().clone())) as _)
         }
-    }
-
-    /// The operator's own name, because a grouping set finds its columns by name and cannot hold an alias.
-    fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
-        let names: Vec<_> = arguments.iter().take(2).map(|argument| argument.schema_name().to_string()).collect();
-        Ok(match names.as_slice() {
-            [operand] => format!("(- {operand})"),
-            _ => names.join(&format!(" {} ", self.operation.operator())),
-        })
-    }
-
-    fn signature(&self) -> &Signature {
-        &self.signature
-    }
-
-    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
-        Ok(arguments[0].clone())
-    }
-
-    fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
-        let fields = arguments.arg_fields;
-        let nullable = fields.iter().any(|field| field.is_nullable());
-        Ok(Arc::new(Field::new(self.name(), fields[0].data_type().clone(), nullable)))
-    }
-
-    fn is_strict(&self) -> bool {
-        true
-    }
-
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let kernel = match self.operation {
-            Add => numeric::add,
-            Subtract => numeric::sub,
-            Multiply => numeric::mul,
-            Divide => numeric::div,
-            Remainder => numeric::rem,
-            Negate => return Ok(numeric::neg(&call.args[0].to_array(call.number_rows)?)?.into()),
-        };
-        let (left, right) = (&call.args[0], &call.args[1]);
-        let quick = match (left.data_type(), right.data_type()) {
-            (DataType::Int64, DataType::Int64) => try_quickly::<Int64Type>(self.operation, left, right),
-            (DataType::Int32, DataType::Int32) => try_quickly::<Int32Type>(self.operation, left, right),
-            _ => None,
-        };
-        let slowly = || apply(left, right, kernel).map_err(|error| blame(error, call.args.get(2)));
-        quick.map_or_else(slowly, |result| Ok(result.into()))
-    }
+        _ => None,
+    };
+    let slowly = || apply(left, right, kernel).map_err(|error| blame(error, call.args.get(2)));
+    quick.map_or_else(slowly, |result| Ok(result.into()))
 }
 
-/// A signed integer whose operations also give an alarm: a number that is negative if they overflowed. Alarms can be
-/// combined with `|`, which unlike the processor's flag works on vectors.
-trait Word: Copy + Default + Ord + Into<i64> + std::ops::BitOrAssign {
+/// A signed integer whose operations also give an overflow flag, which is a number that is negative if they overflowed.
+/// These flags can be combined with `|`, which unlike the processor's own flag works on vectors.
+trait FlaggedInteger: Copy + Default + Ord + Into<i64> + BitOrAssign {
     fn add(self, other: Self) -> (Self, Self);
     fn subtract(self, other: Self) -> (Self, Self);
     fn multiply(self, other: Self) -> (Self, Self);
-    fn without_alarm(value: i64) -> (Self, Self);
+    fn without_overflow(value: i64) -> (Self, Self);
 }
 
-macro_rules! word {
+macro_rules! flagged_integer {
     ($integer:ty) => {
-        impl Word for $integer {
+        impl FlaggedInteger for $integer {
             fn add(self, other: Self) -> (Self, Self) {
                 let sum = self.wrapping_add(other);
                 (sum, (self ^ sum) & (other ^ sum))
@@ -210,35 +167,53 @@ macro_rules! word {
                 (product, -Self::from(overflowed))
             }
 
-            fn without_alarm(value: i64) -> (Self, Self) {
+            fn without_overflow(value: i64) -> (Self, Self) {
                 (value as Self, 0)
             }
         }
     };
 }
 
-word!(i32);
-word!(i64);
+flagged_integer!(i32);
+flagged_integer!(i64);
 
-fn try_quickly<T>(operation: Operation, left: &ColumnarValue, right: &ColumnarValue) -> Option<ArrayRef>
+fn try_quickly<T>(operator: Operator, left: &ColumnarValue, right: &ColumnarValue) -> Option<ArrayRef>
 where
-    T: ArrowPrimitiveType<Native: Word>,
+    T: ArrowPrimitiveType<Native: FlaggedInteger>,
 {
     let divisor = || Divisor::new(constant::<T>(right)?.into());
-    match operation {
-        Add => combine::<T>(left, right, Word::add),
-        Subtract => combine::<T>(left, right, Word::subtract),
-        Multiply => combine::<T>(left, right, Word::multiply),
+    match operator {
+        Plus => combine::<T>(left, right, FlaggedInteger::add),
+        Minus => combine::<T>(left, right, FlaggedInteger::subtract),
+        Multiply => combine::<T>(left, right, FlaggedInteger::multiply),
         Divide => {
             let divisor = divisor()?;
-            combine::<T>(left, right, move |value, _| Word::without_alarm(divisor.quotient(value.into())))
+            combine::<T>(left, right, move |value, _| FlaggedInteger::without_overflow(divisor.quotient(value.into())))
         }
-        Remainder => {
+        Modulo => {
             let divisor = divisor()?;
-            combine::<T>(left, right, move |value, _| Word::without_alarm(divisor.remainder(value.into())))
+            combine::<T>(left, right, move |value, _| FlaggedInteger::without_overflow(divisor.remainder(value.into())))
         }
-        Negate => None,
+        _ => None,
     }
+}
+
+/// The result's digits, if those of the operands fit 64 bits, and so cannot overflow 128.
+fn try_small_decimals(
+    operator: Operator,
+    left: &ColumnarValue,
+    right: &ColumnarValue,
+    scales: [i8; 2],
+) -> Option<Decimal128Array> {
+    let flag = |a: i128, b: i128| -i128::from(a != i128::from(a as i64) || b != i128::from(b as i64));
+    let times = |a: i128, b: i64| i128::from(a as i64) * i128::from(b);
+    let [to_left, to_right] = scales.map(|scale| 10_i64.checked_pow(scales[0].max(scales[1]).abs_diff(scale).into()));
+    let (to_left, to_right) = (to_left?, if operator == Minus { -to_right? } else { to_right? });
+    let result = match operator {
+        Multiply => combine::<Decimal128Type>(left, right, |a, b| (times(a, b as i64), flag(a, b))),
+        _ => combine::<Decimal128Type>(left, right, |a, b| (times(a, to_left) + times(b, to_right), flag(a, b))),
+    };
+    Some(result?.as_primitive().clone())
 }
 
 fn constant<T: ArrowPrimitiveType>(value: &ColumnarValue) -> Option<T::Native> {
@@ -246,7 +221,7 @@ fn constant<T: ArrowPrimitiveType>(value: &ColumnarValue) -> Option<T::Native> {
     scalar.to_array().ok()?.as_primitive::<T>().iter().next()?
 }
 
-fn combine<T: ArrowPrimitiveType<Native: Word>>(
+fn combine<T: ArrowPrimitiveType<Native: Ord + BitOrAssign>>(
     left: &ColumnarValue,
     right: &ColumnarValue,
     operate: impl Fn(T::Native, T::Native) -> (T::Native, T::Native),
@@ -269,18 +244,18 @@ fn combine<T: ArrowPrimitiveType<Native: Word>>(
     }
 }
 
-fn collect<T: ArrowPrimitiveType<Native: Word>>(
+fn collect<T: ArrowPrimitiveType<Native: Ord + BitOrAssign>>(
     results: impl ExactSizeIterator<Item = (T::Native, T::Native)>,
     nulls: Option<NullBuffer>,
 ) -> Option<ArrayRef> {
     let zero = T::Native::default();
     let mut values = vec![zero; results.len()];
-    let mut alarms = zero;
-    for (slot, (value, alarm)) in values.iter_mut().zip(results) {
+    let mut overflows = zero;
+    for (slot, (value, overflow)) in values.iter_mut().zip(results) {
         *slot = value;
-        alarms |= alarm;
+        overflows |= overflow;
     }
-    (alarms >= zero).then(|| Arc::new(PrimitiveArray::<T>::new(values.into(), nulls)) as ArrayRef)
+    (overflows >= zero).then(|| Arc::new(PrimitiveArray::<T>::new(values.into(), nulls)) as ArrayRef)
 }
 
 /// Division by a constant of at least 2, as a multiplication and a shift (Granlund and Montgomery, 1994). Smaller

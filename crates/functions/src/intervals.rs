@@ -15,7 +15,7 @@ use datafusion::arrow::datatypes::{
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::Result;
 
-use crate::simple::{Naming, Simple, cast};
+use crate::simple::{Body::Arrays, Naming, Simple, cast};
 
 pub(crate) const ALL: [Simple; 3] = [INTERVAL_LENGTH, AS_INTERVAL, SCALE_INTERVAL];
 
@@ -31,14 +31,14 @@ pub(crate) fn compare(left: &IntervalMonthDayNano, right: &IntervalMonthDayNano)
     (length(*left), left).cmp(&(length(*right), right))
 }
 
-/// In nanoseconds.
+/// An interval's length in nanoseconds.
 pub const INTERVAL_LENGTH: Simple = Simple {
     name: "interval_length",
     naming: Naming::Argument,
     result: |_| Some(DataType::Decimal128(38, 0)),
-    body: |values, result| {
+    body: Arrays(|values, result| {
         Ok(Arc::new(intervals(&values[0])?.unary::<_, Decimal128Type>(length).with_data_type(result.clone())))
-    },
+    }),
 };
 
 /// The difference of two timestamps as days and a rest. Arrow has it as one count, whose hours go beyond 23.
@@ -46,7 +46,7 @@ pub const AS_INTERVAL: Simple = Simple {
     name: "as_interval",
     naming: Naming::Argument,
     result: |_| Some(INTERVAL),
-    body: |values, _| Ok(Arc::new(intervals(&values[0])?)),
+    body: Arrays(|values, _| Ok(Arc::new(intervals(&values[0])?))),
 };
 
 fn intervals(values: &ArrayRef) -> Result<IntervalMonthDayNanoArray> {
@@ -76,11 +76,11 @@ pub const SCALE_INTERVAL: Simple = Simple {
     name: "scale_interval",
     naming: Naming::Infix("*"),
     result: |arguments| (arguments.len() == 2).then_some(INTERVAL),
-    body: |values, _| {
+    body: Arrays(|values, _| {
         let factors = cast(&values[1], &DataType::Float64)?;
         let factors = factors.as_primitive::<Float64Type>();
         Ok(Arc::new(try_binary::<_, _, _, IntervalMonthDayNanoType>(&intervals(&values[0])?, factors, scale)?))
-    },
+    }),
 };
 
 fn scale(given: IntervalMonthDayNano, factor: f64) -> Result<IntervalMonthDayNano, ArrowError> {

@@ -4,15 +4,15 @@
 
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{ArrayRef, AsArray, StringBuilder};
+use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, StringBuilder};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, exec_err};
 use jiter::{Jiter, Peek};
 use regex::Regex;
 
-use crate::simple::{Naming, Simple, cast};
+use crate::simple::{Body::Arrays, Naming, Simple, cast};
 
-pub(crate) const ALL: [Simple; 2] = [AS_JSON, AS_TEXT];
+pub(crate) const ALL: [Simple; 3] = [AS_JSON, AS_TEXT, ARRAY_LENGTH];
 
 /// Gives JSON, in which a string keeps its quotes.
 const AS_JSON: Simple = Simple {
@@ -24,11 +24,33 @@ const AS_JSON: Simple = Simple {
         }
         _ => None,
     },
-    body: |values, _| extract(values, false),
+    body: Arrays(|values, _| extract(values, false)),
 };
 
 /// Gives a string without its quotes, and NULL for JSON's `null`.
-const AS_TEXT: Simple = Simple { name: "json_extract_string", body: |values, _| extract(values, true), ..AS_JSON };
+const AS_TEXT: Simple =
+    Simple { name: "json_extract_string", body: Arrays(|values, _| extract(values, true)), ..AS_JSON };
+
+/// NULL for anything but an array, as in Spark.
+const ARRAY_LENGTH: Simple = Simple {
+    name: "json_array_length",
+    naming: Naming::Call,
+    result: |arguments| matches!(arguments, [text] if text.is_string() || text.is_null()).then_some(DataType::Int64),
+    body: Arrays(|values, _| {
+        let texts = cast(&values[0], &DataType::Utf8)?;
+        Ok(Arc::new(texts.as_string::<i32>().iter().map(|text| array_length(text?)).collect::<Int64Array>()))
+    }),
+};
+
+fn array_length(text: &str) -> Option<i64> {
+    let (mut json, mut length) = (Jiter::new(text.as_bytes()), 0);
+    let mut item = json.next_array().ok()?;
+    while let Some(value) = item {
+        json.known_skip(value).ok()?;
+        (item, length) = (json.array_step().ok()?, length + 1);
+    }
+    Some(length)
+}
 
 enum Step<'a> {
     Key(&'a str),

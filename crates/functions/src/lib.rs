@@ -1,51 +1,19 @@
-//! DataFusion's SQL functions, with ours over those that would be wrong, fail to repeat, or exhaust memory.
+//! DataFusion's SQL functions, with ours over those that would be wrong or fail to repeat.
 //!
 //! Plans name their functions, and both the coordinator and the workers resolve those names in [`session_state`]. So
 //! a function that is replaced here is replaced everywhere.
 
-/// The methods in which a wrapper of one of DataFusion's functions is that function.
-macro_rules! forward_to_inner {
-    () => {
-        fn name(&self) -> &str {
-            self.inner.name()
-        }
-
-        fn aliases(&self) -> &[String] {
-            self.inner.aliases()
-        }
-
-        fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
-            self.inner.schema_name(arguments)
-        }
-
-        fn signature(&self) -> &Signature {
-            self.inner.signature()
-        }
-
-        fn return_type(&self, types: &[DataType]) -> Result<DataType> {
-            self.inner.return_type(types)
-        }
-
-        fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
-            self.inner.return_field_from_args(arguments)
-        }
-    };
-}
-
-mod alarm;
 mod arithmetic;
 pub mod blame;
-mod bounded;
-pub mod budget;
-mod fixes;
 pub mod intervals;
 mod json;
 mod markers;
-pub mod meter;
+mod min_max;
+mod moments;
 pub mod nested;
 pub mod numbers;
 mod patterns;
-mod precision;
+pub mod precision;
 mod random;
 mod ranks;
 mod rewritten_aggregates;
@@ -65,7 +33,6 @@ use datafusion::error::Result;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::prelude::SessionConfig;
 
-pub use fixes::check_time_format;
 pub use markers::{Marker, OF_ONE_ROW, has_unwritten_brackets};
 pub use random::seed_this_thread;
 pub use simple::Simple;
@@ -82,32 +49,27 @@ fn build() -> Result<SessionState> {
         .with_analyzer_rule(Arc::new(arithmetic::CheckArithmetic))
         .build();
     let simple = [
-        &numbers::ALL[..],
+        &arithmetic::ALL[..],
+        &numbers::ALL,
         &intervals::ALL,
         &texts::ALL,
         &patterns::ALL,
         &json::ALL,
         &times::ALL,
-        &[precision::CHECKED, OF_ONE_ROW, nested::WITHOUT_HIDDEN_VALUES, nested::SORT_KEY],
+        &[blame::CAST, precision::CHECKED, OF_ONE_ROW, nested::WITHOUT_HIDDEN_VALUES, nested::SORT_KEY],
     ]
     .concat();
     let markers = [Marker::Sealed, Marker::SpelledOut, Marker::Nullable].map(Marker::function);
-    let ours = simple.into_iter().map(Simple::function).chain(markers).chain([blame::function()]);
-    for function in ours.chain(arithmetic::functions()).chain(random::functions()) {
+    let ours = simple.into_iter().map(Simple::function).chain(markers);
+    for function in ours.chain(random::functions()) {
         state.register_udf(function)?;
-    }
-    for wrap in [fixes::fixed, bounded::bound] {
-        for function in state.scalar_functions().values().filter_map(wrap).collect::<Vec<_>>() {
-            state.register_udf(function)?;
-        }
     }
     for function in ranks::functions() {
         state.register_udwf(function)?;
     }
-    let aggregates = [sum::function(), fixes::imprecise_corr::function()];
-    for function in
-        fixes::min_max_of_floats::functions().into_iter().chain(aggregates).chain(rewritten_aggregates::functions())
-    {
+    let moments = state.aggregate_functions().values().filter_map(moments::for_groups);
+    let aggregates: Vec<_> = moments.chain([sum::function()]).collect();
+    for function in min_max::functions().into_iter().chain(aggregates).chain(rewritten_aggregates::functions()) {
         state.register_udaf(function)?;
     }
     Ok(state)

@@ -14,29 +14,29 @@ use datafusion::logical_expr::{
 };
 
 use crate::numbers::DECIMAL_AS_DOUBLE;
-use crate::simple::{Naming, Simple, as_first};
+use crate::simple::{Body::Arrays, Naming, Simple, as_first};
 
 /// A subquery's value, given with the number of rows that it had.
 pub const OF_ONE_ROW: Simple = Simple {
     name: "of_one_row",
     naming: Naming::Call,
     result: as_first,
-    body: |values, _| match values.last().and_then(|counts| max(counts.as_primitive_opt::<Int64Type>()?)) {
+    body: Arrays(|values, _| match values.last().and_then(|counts| max(counts.as_primitive_opt::<Int64Type>()?)) {
         Some(2..) => exec_err!("a subquery that is used as a value gave more than one row"),
         _ => Ok(values[0].clone()),
-    },
+    }),
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Marker {
     /// The simplifier works on its argument, but cannot combine it with anything outside.
     Opaque,
-    /// Like `Opaque`, but stays in the plan, so that pruning cannot see through it either. It never passes for a
-    /// constant.
+    /// This is like `Opaque`, but stays in the plan, so that pruning cannot see through it either. It never passes for
+    /// a constant.
     Sealed,
-    /// Is named by its argument in full, with casts and brackets. The simplifier removes it.
+    /// A call is named by its argument in full, with casts and brackets. The simplifier removes it.
     SpelledOut,
-    /// Says that its argument may be NULL.
+    /// The call's type says that it may be NULL, whatever its argument's says.
     Nullable,
 }
 

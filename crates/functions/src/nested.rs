@@ -7,14 +7,14 @@ use datafusion::arrow::compute::{SortOptions, is_null, nullif, take};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::arrow::row::{RowConverter, SortField};
 
-use crate::simple::{Naming, Simple, as_first};
+use crate::simple::{Body::Arrays, Naming, Simple, as_first};
 
 /// Returns the same values, laid out so that a NULL struct has NULL fields, and a NULL list or map has no items.
 pub const WITHOUT_HIDDEN_VALUES: Simple = Simple {
     name: "without_hidden_values",
     naming: Naming::Argument,
     result: as_first,
-    body: |arguments, _| {
+    body: Arrays(|arguments, _| {
         let values = &arguments[0];
         let Some(nulls) = values.nulls().filter(|nulls| nulls.null_count() > 0) else { return Ok(values.clone()) };
         let Some(structs) = values.as_struct_opt() else {
@@ -29,7 +29,7 @@ pub const WITHOUT_HIDDEN_VALUES: Simple = Simple {
             Some(nulls.clone()),
             values.len(),
         )?))
-    },
+    }),
 };
 
 /// Bytes that sort as the value does, with a NULL inside it larger than any value. A NULL itself stays NULL.
@@ -37,10 +37,10 @@ pub const SORT_KEY: Simple = Simple {
     name: "sort_key",
     naming: Naming::Argument,
     result: |_| Some(DataType::Binary),
-    body: |values, _| {
+    body: Arrays(|values, _| {
         let nulls_last = SortOptions { descending: false, nulls_first: false };
         let converter =
             RowConverter::new(vec![SortField::new_with_options(values[0].data_type().clone(), nulls_last)])?;
         Ok(nullif(&converter.convert_columns(&values[..1])?.try_into_binary()?, &is_null(&values[0])?)?)
-    },
+    }),
 };

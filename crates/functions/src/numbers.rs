@@ -3,16 +3,26 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray};
-use datafusion::arrow::compute::try_binary;
+use datafusion::arrow::compute::{binary, try_binary};
 use datafusion::arrow::datatypes::DataType::{self, Decimal128, Float32, Float64, Int64, Null};
-use datafusion::arrow::datatypes::{Decimal128Type, Float32Type, Float64Type};
+use datafusion::arrow::datatypes::{Decimal128Type, Float32Type, Float64Type, Int32Type};
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::Result;
 
-use crate::simple::{Naming, Simple, as_first, cast};
+use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 
-pub(crate) const ALL: [Simple; 9] =
-    [CANONICAL_FLOAT, NEAREST_WHOLE, CEIL, FLOOR, DECIMAL_AS_DOUBLE, UNSCALED, SHIFT_LEFT, SHIFT_RIGHT, XOR];
+pub(crate) const ALL: [Simple; 10] = [
+    CANONICAL_FLOAT,
+    NEAREST_WHOLE,
+    ROUND_FLOAT,
+    CEIL,
+    FLOOR,
+    DECIMAL_AS_DOUBLE,
+    UNSCALED,
+    SHIFT_LEFT,
+    SHIFT_RIGHT,
+    XOR,
+];
 
 /// One representation for each float that SQL regards as one value: 0.0 for -0.0, and a single NaN. Arrow compares,
 /// sorts and hashes floats by their bits, and `inf - inf` has other bits than `'NaN'::double`.
@@ -21,36 +31,61 @@ pub const CANONICAL_FLOAT: Simple = Simple {
     naming: Naming::Argument,
     result: as_first,
     // Adding zero changes nothing but -0.0.
-    body: |values, result| match result {
+    body: Arrays(|values, result| match result {
         Float32 => {
             let floats = values[0].as_primitive::<Float32Type>();
             Ok(Arc::new(floats.unary::<_, Float32Type>(|x| if x.is_nan() { f32::NAN } else { x + 0.0 })))
         }
         _ => map_floats(&values[0], result, |x| if x.is_nan() { f64::NAN } else { x + 0.0 }),
-    },
+    }),
 };
 
-/// For a cast to an integer. A float's half goes to the even number, and a decimal's away from zero.
+/// Rounds a number that is to be cast to an integer. A float's half goes to the even number, and a decimal's away from
+/// zero.
 pub const NEAREST_WHOLE: Simple = Simple {
     name: "nearest_whole",
     naming: Naming::Argument,
     result: whole_type,
-    body: |values, result| round(&values[0], result, f64::round_ties_even, |x, one| x / one + x % one / (one / 2)),
+    body: Arrays(|values, result| {
+        round(&values[0], result, f64::round_ties_even, |x, one| x / one + x % one / (one / 2))
+    }),
 };
 
-// DataFusion's keep a decimal's scale, which leaves no room for the 10 that 9.99 becomes.
+/// `round(float, digits)`. Where scaling by a power of ten overflows, the float has no such digits and stays as it is,
+/// or all its digits are rounded away.
+pub const ROUND_FLOAT: Simple = Simple {
+    name: "round_float",
+    naming: Naming::CallOf("round"),
+    result: as_first,
+    body: Arrays(|values, result| {
+        let (floats, digits) = (cast(&values[0], &Float64)?, cast(&values[1], &DataType::Int32)?);
+        let round = |value: f64, digits: i32| {
+            let rounded = match result {
+                Float32 => f64::from((value as f32 * 10_f32.powi(digits)).round() / 10_f32.powi(digits)),
+                _ => (value * 10_f64.powi(digits)).round() / 10_f64.powi(digits),
+            };
+            let fallback = if value.is_finite() && digits < 0 { 0.0 } else { value };
+            if rounded.is_finite() { rounded } else { fallback }
+        };
+        let rounded =
+            binary::<Float64Type, Int32Type, _, Float64Type>(floats.as_primitive(), digits.as_primitive(), round)?;
+        cast(&(Arc::new(rounded) as ArrayRef), result)
+    }),
+};
+
+// DataFusion's `ceil` and `floor` keep a decimal's scale, which leaves no room for the 10 that 9.99 becomes.
 const CEIL: Simple = Simple {
     name: "ceil",
     naming: Naming::Call,
     result: whole_type,
-    body: |values, result| round(&values[0], result, f64::ceil, |x, one| -(-x).div_euclid(one)),
+    body: Arrays(|values, result| round(&values[0], result, f64::ceil, |x, one| -(-x).div_euclid(one))),
 };
 
 const FLOOR: Simple = Simple {
     name: "floor",
     naming: Naming::Call,
     result: whole_type,
-    body: |values, result| round(&values[0], result, f64::floor, i128::div_euclid),
+    body: Arrays(|values, result| round(&values[0], result, f64::floor, i128::div_euclid)),
 };
 
 fn whole_type(arguments: &[DataType]) -> Option<DataType> {
@@ -89,7 +124,7 @@ pub const DECIMAL_AS_DOUBLE: Simple = Simple {
     name: "decimal_as_double",
     naming: Naming::Argument,
     result: |arguments| as_first(arguments).map(|given| if given.is_decimal() { Float64 } else { given }),
-    body: |values, result| cast(&values[0], result),
+    body: Arrays(|values, result| cast(&values[0], result)),
 };
 
 /// A decimal's digits as a double: 125.0 for 1.25. Unlike fractions, such numbers add up without rounding.
@@ -97,30 +132,37 @@ pub const UNSCALED: Simple = Simple {
     name: "unscaled",
     naming: Naming::Argument,
     result: |arguments| matches!(arguments, [Decimal128(..)]).then_some(Float64),
-    body: |values, _| Ok(Arc::new(values[0].as_primitive::<Decimal128Type>().unary::<_, Float64Type>(|x| x as f64))),
+    body: Arrays(|values, _| {
+        let digits = values[0].as_primitive::<Decimal128Type>();
+        // The processor converts a 64-bit integer by itself, ten times as fast as a library converts a wider one.
+        Ok(Arc::new(match digits.values().iter().all(|&digits| i64::try_from(digits).is_ok()) {
+            true => digits.unary::<_, Float64Type>(|digits| digits as i64 as f64),
+            false => digits.unary(|digits| digits as f64),
+        }))
+    }),
 };
 
-/// Fails if a bit would be lost, where Arrow's wraps.
+/// The operator `<<`. It fails if a bit would be lost, where Arrow's wraps.
 pub(crate) const SHIFT_LEFT: Simple = Simple {
     name: "checked_shift_left",
     naming: Naming::Infix("<<"),
     result: bits_type,
-    body: |values, result| {
+    body: Arrays(|values, result| {
         combine_bits(values, result, |value, by| match (value, by) {
             (0, 0..) => Some(0),
             (0.., 0..64) => Some(value << by),
             _ => None,
         })
-    },
+    }),
 };
 
 pub(crate) const SHIFT_RIGHT: Simple = Simple {
     name: "checked_shift_right",
     naming: Naming::Infix(">>"),
     result: bits_type,
-    body: |values, result| {
+    body: Arrays(|values, result| {
         combine_bits(values, result, |value, by| Some(if (0..64).contains(&by) { value >> by } else { 0 }))
-    },
+    }),
 };
 
 /// A function, because DataFusion folds the operator's `x ^ x` to 0 even where x is NULL.
@@ -128,7 +170,7 @@ const XOR: Simple = Simple {
     name: "xor",
     naming: Naming::Call,
     result: bits_type,
-    body: |values, result| combine_bits(values, result, |left, right| Some(left ^ right)),
+    body: Arrays(|values, result| combine_bits(values, result, |left, right| Some(left ^ right))),
 };
 
 fn bits_type(arguments: &[DataType]) -> Option<DataType> {

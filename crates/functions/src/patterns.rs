@@ -8,7 +8,7 @@ use datafusion::common::{exec_datafusion_err, exec_err};
 use itertools::izip;
 use regex::Regex;
 
-use crate::simple::{Naming, Simple, cast};
+use crate::simple::{Body::Arrays, Naming, Simple, cast};
 
 pub(crate) const ALL: [Simple; 2] = [REGEXP_EXTRACT, SPLIT];
 
@@ -27,7 +27,7 @@ const REGEXP_EXTRACT: Simple = Simple {
         }
         _ => None,
     },
-    body: |values, _| {
+    body: Arrays(|values, _| {
         let (texts, patterns) = (cast(&values[0], &DataType::Utf8)?, cast(&values[1], &DataType::Utf8)?);
         let groups = values.get(2).map(|groups| cast(groups, &DataType::Int64)).transpose()?;
         let groups = groups.iter().flat_map(|it| it.as_primitive::<Int64Type>()).chain(std::iter::repeat(Some(0)));
@@ -53,7 +53,7 @@ const REGEXP_EXTRACT: Simple = Simple {
             results.append_value(found.map_or("", |found| found.as_str()));
         }
         Ok(Arc::new(results.finish()))
-    },
+    }),
 };
 
 /// `split(text, separator)`. The separator is plain text, and an empty one splits between all letters. Unlike with
@@ -64,7 +64,7 @@ const SPLIT: Simple = Simple {
     result: |arguments| {
         (arguments.len() == 2 && arguments.iter().all(is_text)).then(|| DataType::new_list(DataType::Utf8, true))
     },
-    body: |values, _| {
+    body: Arrays(|values, _| {
         let (texts, separators) = (cast(&values[0], &DataType::Utf8)?, cast(&values[1], &DataType::Utf8)?);
         let mut lists = ListBuilder::new(StringBuilder::new());
         for (text, separator) in texts.as_string::<i32>().iter().zip(separators.as_string::<i32>()) {
@@ -76,5 +76,5 @@ const SPLIT: Simple = Simple {
             }
         }
         Ok(Arc::new(lists.finish()))
-    },
+    }),
 };

@@ -11,10 +11,10 @@ use datafusion::common::{Result, exec_err};
 use datafusion::logical_expr::Operator;
 use datafusion::logical_expr::type_coercion::binary::BinaryTypeCoercer;
 
-use crate::simple::{Naming, Simple, as_first};
+use crate::simple::{Body::Arrays, Naming, Simple, as_first};
 
 pub const CHECKED: Simple =
-    Simple { name: "checked_precision", naming: Naming::Argument, result: as_first, body: check };
+    Simple { name: "checked_precision", naming: Naming::Argument, result: as_first, body: Arrays(check) };
 
 /// Whether these are decimals, and some of their values give a result that is too long for its type.
 pub fn may_overflow(left: &DataType, operator: Operator, right: &DataType) -> Result<bool> {
@@ -27,6 +27,16 @@ pub fn may_overflow(left: &DataType, operator: Operator, right: &DataType) -> Re
         }
         _ => false,
     })
+}
+
+pub fn digits_and_scale(data_type: &DataType) -> Option<(u8, i8)> {
+    use DataType::{Decimal32, Decimal64, Decimal128, Decimal256};
+    match *data_type {
+        Decimal32(digits, scale) | Decimal64(digits, scale) | Decimal128(digits, scale) | Decimal256(digits, scale) => {
+            Some((digits, scale))
+        }
+        _ => None,
+    }
 }
 
 /// A decimal's precision, and the most that its width allows.
@@ -49,7 +59,7 @@ fn fits<T: DecimalType>(values: &dyn Array, digits: u8) -> bool {
         || values.iter().flatten().all(|value| range.contains(&value))
 }
 
-fn check(values: &[ArrayRef], result: &DataType) -> Result<ArrayRef> {
+pub fn check(values: &[ArrayRef], result: &DataType) -> Result<ArrayRef> {
     let all_fit = match *result {
         DataType::Decimal32(digits, _) => fits::<Decimal32Type>(&values[0], digits),
         DataType::Decimal64(digits, _) => fits::<Decimal64Type>(&values[0], digits),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::Result;
 use datafusion::functions_window::{ntile, rank, row_number};
 use datafusion::logical_expr::function::{PartitionEvaluatorArgs, WindowUDFFieldArgs};
 use datafusion::logical_expr::{PartitionEvaluator, Signature, WindowUDF, WindowUDFImpl};
@@ -37,31 +37,17 @@ impl WindowUDFImpl for Signed {
     }
 }
 
+/// Tasks compute ranks themselves. This serves the tests that run a plan on DataFusion.
 #[derive(Debug)]
 struct SignedEvaluator(Box<dyn PartitionEvaluator>);
 
 impl PartitionEvaluator for SignedEvaluator {
-    fn evaluate(&mut self, values: &[ArrayRef], range: &Range<usize>) -> Result<ScalarValue> {
-        Ok(match self.0.evaluate(values, range)? {
-            ScalarValue::UInt64(rank) => ScalarValue::Int64(rank.map(u64::cast_signed)),
-            other => other,
-        })
-    }
-
     fn evaluate_all(&mut self, values: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
         Ok(cast(&self.0.evaluate_all(values, rows)?, &DataType::Int64)?)
     }
 
     fn evaluate_all_with_rank(&self, rows: usize, peers: &[Range<usize>]) -> Result<ArrayRef> {
         Ok(cast(&self.0.evaluate_all_with_rank(rows, peers)?, &DataType::Int64)?)
-    }
-
-    fn is_causal(&self) -> bool {
-        self.0.is_causal()
-    }
-
-    fn supports_bounded_execution(&self) -> bool {
-        self.0.supports_bounded_execution()
     }
 
     fn include_rank(&self) -> bool {

@@ -17,10 +17,17 @@ use datafusion::logical_expr::{
 pub struct Simple {
     pub(crate) name: &'static str,
     pub(crate) naming: Naming,
-    /// `None` if it does not take these types.
+    /// Gives the result's type, or `None` if the function does not take arguments of these types.
     pub(crate) result: fn(&[DataType]) -> Option<DataType>,
-    /// Is given the result's type too.
-    pub(crate) body: fn(&[ArrayRef], &DataType) -> Result<ArrayRef>,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Body {
+    /// Computes the result, which must have the given type, from arguments whose constants are repeated for each row.
+    Arrays(fn(&[ArrayRef], &DataType) -> Result<ArrayRef>),
+    /// Takes the call as it is, for a function that is quicker if it knows its constants.
+    Call(fn(ScalarFunctionArgs) -> Result<ColumnarValue>),
 }
 
 /// What a call's column is named. A rewrite must not change that, because a grouping set finds its columns by name
@@ -28,10 +35,12 @@ pub struct Simple {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Naming {
     Call,
-    /// For a function that a rewrite puts around a value.
+    /// The column is named for the argument, as suits a function that a rewrite puts around a value.
     Argument,
-    /// For one that it puts in place of an operator.
+    /// The column is named as if for this operator, which a rewrite has replaced.
     Infix(&'static str),
+    /// The column is named as if for a call of this function, which a rewrite has replaced.
+    CallOf(&'static str),
 }
 
 impl Simple {
@@ -71,8 +80,10 @@ impl ScalarUDFImpl for Simple {
         let names: Vec<_> = arguments.iter().map(|argument| argument.schema_name().to_string()).collect();
         Ok(match self.naming {
             Naming::Call => format!("{}({})", self.name, names.join(",")),
-            Naming::Argument => names.concat(),
-            Naming::Infix(operator) => names.join(&format!(" {operator} ")),
+            Naming::CallOf(name) => format!("{name}({})", names.join(",")),
+            Naming::Argument => names[0].clone(),
+            Naming::Infix(operator) if let [operand] = &names[..] => format!("({operator} {operand})"),
+            Naming::Infix(operator) => format!("{} {operator} {}", names[0], names[1]),
         })
     }
 
@@ -98,7 +109,11 @@ impl ScalarUDFImpl for Simple {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let result = (self.body)(&ColumnarValue::values_to_arrays(&call.args)?, call.return_type())?;
+        let body = match self.body {
+            Body::Arrays(body) => body,
+            Body::Call(body) => return body(call),
+        };
+        let result = body(&ColumnarValue::values_to_arrays(&call.args)?, call.return_type())?;
         Ok(if are_constants(&call.args) { ScalarValue::try_from_array(&result, 0)?.into() } else { result.into() })
     }
 }
@@ -111,7 +126,7 @@ pub(crate) fn as_first(arguments: &[DataType]) -> Option<DataType> {
     arguments.first().cloned()
 }
 
-/// Fails where Arrow would otherwise put a NULL.
+/// A cast that fails for a value that does not fit, where Arrow's default would give NULL.
 pub(crate) fn cast(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     Ok(cast_with_options(values, to, &CastOptions { safe: false, ..CastOptions::default() })?)
 }

@@ -4,11 +4,11 @@
 //! has to fit the result's type: MAX + 1 - 1 is MAX in any order. Other inputs go to DataFusion's `sum`.
 
 use std::collections::BTreeMap;
-use std::fmt::Debug;
-use std::marker::PhantomData;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, ArrowNativeTypeOp, AsArray, BooleanArray, PrimitiveArray};
+use datafusion::arrow::array::{
+    Array, ArrayRef, ArrowNativeTypeOp, AsArray, BooleanArray, Decimal256Array, PrimitiveArray,
+};
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal32Type, Decimal64Type, Decimal128Type, Decimal256Type, DecimalType, Field,
@@ -23,6 +23,9 @@ use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, ReversedUDAF, Signature,
 };
 use datafusion::physical_expr::NullState;
+
+use crate::precision::{check, digits_and_scale};
+use crate::simple::cast;
 
 pub fn function() -> Arc<AggregateUDF> {
     Arc::new(ExactSum(Sum::new()).into())
@@ -45,26 +48,20 @@ impl AggregateUDFImpl for ExactSum {
     }
 
     fn state_fields(&self, arguments: StateFieldsArgs) -> Result<Vec<FieldRef>> {
-        match summing(arguments.return_type()) {
-            Some(sum) if !arguments.is_distinct => {
-                Ok(vec![Arc::new(Field::new(format_state_name(arguments.name, "sum"), sum.state_type(), true))])
+        match group_totals(arguments.return_type()) {
+            Some((partial, _)) if !arguments.is_distinct => {
+                Ok(vec![Arc::new(Field::new(format_state_name(arguments.name, "sum"), partial, true))])
             }
             _ => self.0.state_fields(arguments),
         }
     }
 
     fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        match summing(arguments.return_type()) {
-            Some(sum) => Ok(sum.accumulator(arguments.is_distinct)),
-            None => self.0.accumulator(arguments),
-        }
+        Total::for_call(&arguments).map_or_else(|| self.0.accumulator(arguments), Ok)
     }
 
     fn create_sliding_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        match summing(arguments.return_type()) {
-            Some(sum) => Ok(sum.accumulator(arguments.is_distinct)),
-            None => self.0.create_sliding_accumulator(arguments),
-        }
+        Total::for_call(&arguments).map_or_else(|| self.0.create_sliding_accumulator(arguments), Ok)
     }
 
     fn groups_accumulator_supported(&self, arguments: AccumulatorArgs) -> bool {
@@ -72,8 +69,8 @@ impl AggregateUDFImpl for ExactSum {
     }
 
     fn create_groups_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
-        match summing(arguments.return_type()) {
-            Some(sum) => Ok(sum.groups_accumulator()),
+        match group_totals(arguments.return_type()) {
+            Some((_, totals)) => Ok(totals),
             None => self.0.create_groups_accumulator(arguments),
         }
     }
@@ -87,230 +84,47 @@ impl AggregateUDFImpl for ExactSum {
     }
 }
 
-/// How to reach a total of type `result`, if it is one of ours.
-fn summing(result: &DataType) -> Option<Box<dyn Summing>> {
-    fn widths<T: ArrowPrimitiveType + Send, W: Wide<T>>(result: &DataType) -> Box<dyn Summing> {
-        Box::new(Widths::<T, W> { result: result.clone(), types: PhantomData })
-    }
+/// The type of the partial sums and an accumulator for many groups, if a total of type `result` is ours to compute.
+fn group_totals(result: &DataType) -> Option<(DataType, Box<dyn GroupsAccumulator>)> {
     Some(match result {
-        DataType::Int64 => widths::<Int64Type, Decimal128Type>(result),
-        DataType::UInt64 => widths::<UInt64Type, Decimal128Type>(result),
-        DataType::Decimal32(..) => widths::<Decimal32Type, Decimal128Type>(result),
-        DataType::Decimal64(..) => widths::<Decimal64Type, Decimal128Type>(result),
+        DataType::Int64 => GroupTotals::<Int64Type, Decimal128Type>::boxed(result, |total| total.try_into().ok()),
+        DataType::UInt64 => GroupTotals::<UInt64Type, Decimal128Type>::boxed(result, |total| total.try_into().ok()),
+        DataType::Decimal32(..) => GroupTotals::<Decimal32Type, Decimal128Type>::boxed(result, |it| it.try_into().ok()),
+        DataType::Decimal64(..) => GroupTotals::<Decimal64Type, Decimal128Type>::boxed(result, |it| it.try_into().ok()),
         // The result has ten digits more than the input, which leaves room for 10^18 rows.
-        DataType::Decimal128(..=30, _) => widths::<Decimal128Type, Decimal128Type>(result),
-        DataType::Decimal128(..) => widths::<Decimal128Type, Decimal256Type>(result),
-        DataType::Decimal256(..) => widths::<Decimal256Type, Decimal256Type>(result),
+        DataType::Decimal128(..=30, _) => GroupTotals::<Decimal128Type, Decimal128Type>::boxed(result, Some),
+        DataType::Decimal128(..) => GroupTotals::<Decimal128Type, Decimal256Type>::boxed(result, i256::to_i128),
+        DataType::Decimal256(..) => GroupTotals::<Decimal256Type, Decimal256Type>::boxed(result, Some),
         _ => return None,
     })
 }
 
-trait Summing {
-    fn state_type(&self) -> DataType;
-    fn accumulator(&self, distinct: bool) -> Box<dyn Accumulator>;
-    fn groups_accumulator(&self) -> Box<dyn GroupsAccumulator>;
+fn overflow(result: &DataType) -> DataFusionError {
+    exec_datafusion_err!("Arithmetic overflow: a sum does not fit in {result}")
 }
 
-/// A type that holds partial sums of `T`.
-trait Wide<T: ArrowPrimitiveType>: DecimalType + Debug + Send + Sync {
-    fn widen(value: T::Native) -> Self::Native;
-    fn narrow(total: Self::Native) -> Option<T::Native>;
+/// The widest decimal of type `W` that has the scale of `result`.
+fn widest<W: DecimalType>(result: &DataType) -> DataType {
+    W::TYPE_CONSTRUCTOR(W::MAX_PRECISION, digits_and_scale(result).map_or(0, |(_, scale)| scale))
 }
 
-impl<T: ArrowPrimitiveType<Native: Into<i128> + TryFrom<i128>>> Wide<T> for Decimal128Type {
-    fn widen(value: T::Native) -> i128 {
-        value.into()
-    }
-
-    fn narrow(total: i128) -> Option<T::Native> {
-        total.try_into().ok()
-    }
-}
-
-impl Wide<Decimal128Type> for Decimal256Type {
-    fn widen(value: i128) -> i256 {
-        i256::from_i128(value)
-    }
-
-    fn narrow(total: i256) -> Option<i128> {
-        total.to_i128()
-    }
-}
-
-impl Wide<Decimal256Type> for Decimal256Type {
-    fn widen(value: i256) -> i256 {
-        value
-    }
-
-    fn narrow(total: i256) -> Option<i256> {
-        Some(total)
-    }
-}
-
-/// Sums values of type `T` by way of `W`.
-struct Widths<T, W> {
+/// The sums of all groups of a hash aggregate. The values have type `T`, and the partial sums the wider type `W`.
+struct GroupTotals<T: ArrowPrimitiveType, W: DecimalType> {
     result: DataType,
-    types: PhantomData<fn() -> (T, W)>,
-}
-
-impl<T: ArrowPrimitiveType, W: Wide<T>> Widths<T, W> {
-    /// There is nothing wider than 256 bits, so such sums must check every step.
-    const CAN_WRAP: bool = size_of::<T::Native>() == 32;
-
-    fn copy(&self) -> Self {
-        Self { result: self.result.clone(), types: PhantomData }
-    }
-
-    fn overflow(&self) -> DataFusionError {
-        exec_datafusion_err!("Arithmetic overflow: a sum does not fit in {}", self.result)
-    }
-
-    /// Returns whether the total is still right.
-    fn add(total: &mut W::Native, value: W::Native) -> bool {
-        let fits = !Self::CAN_WRAP || total.add_checked(value).is_ok();
-        *total = total.add_wrapping(value);
-        fits
-    }
-
-    fn finish(&self, total: W::Native) -> Result<T::Native> {
-        let has_room = match self.result {
-            DataType::Decimal32(digits, _)
-            | DataType::Decimal64(digits, _)
-            | DataType::Decimal128(digits, _)
-            | DataType::Decimal256(digits, _) => W::is_valid_decimal_precision(total, digits),
-            _ => true,
-        };
-        W::narrow(total).filter(|_| has_room).ok_or_else(|| self.overflow())
-    }
-}
-
-impl<T: ArrowPrimitiveType + Send, W: Wide<T>> Summing for Widths<T, W> {
-    fn state_type(&self) -> DataType {
-        W::DATA_TYPE
-    }
-
-    fn accumulator(&self, distinct: bool) -> Box<dyn Accumulator> {
-        let seen = distinct.then(BTreeMap::new);
-        Box::new(Total { widths: self.copy(), total: W::Native::ZERO, values: 0, seen })
-    }
-
-    fn groups_accumulator(&self) -> Box<dyn GroupsAccumulator> {
-        Box::new(GroupTotals { widths: self.copy(), totals: Vec::new(), nulls: NullState::new() })
-    }
-}
-
-/// The sum of one group or window frame.
-struct Total<T: ArrowPrimitiveType, W: Wide<T>> {
-    widths: Widths<T, W>,
-    total: W::Native,
-    /// The sum of no values is NULL.
-    values: usize,
-    /// For DISTINCT, how often each value is present.
-    seen: Option<BTreeMap<Ordered<T::Native>, usize>>,
-}
-
-impl<T: ArrowPrimitiveType, W: Wide<T>> Total<T, W> {
-    fn add(&mut self, value: W::Native) -> Result<()> {
-        if Widths::<T, W>::add(&mut self.total, value) { Ok(()) } else { Err(self.widths.overflow()) }
-    }
-
-    /// Counts a value in or out of the frame, and tells whether that changes the sum.
-    fn counts(&mut self, value: T::Native, change: isize) -> bool {
-        self.values = self.values.wrapping_add_signed(change);
-        let Some(seen) = &mut self.seen else { return true };
-        let before = seen.remove(&Ordered(value)).unwrap_or(0);
-        let after = before.wrapping_add_signed(change);
-        if after > 0 {
-            seen.insert(Ordered(value), after);
-        }
-        before == 0 || after == 0
-    }
-}
-
-impl<T: ArrowPrimitiveType, W: Wide<T>> Accumulator for Total<T, W> {
-    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        for value in values[0].as_primitive::<T>().iter().flatten() {
-            if self.counts(value, 1) {
-                self.add(W::widen(value))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        for value in values[0].as_primitive::<T>().iter().flatten() {
-            if self.counts(value, -1) {
-                self.add(W::widen(value).neg_wrapping())?;
-            }
-        }
-        Ok(())
-    }
-
-    fn supports_retract_batch(&self) -> bool {
-        true
-    }
-
-    fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        Ok(vec![match &self.seen {
-            None => ScalarValue::new_primitive::<W>((self.values > 0).then_some(self.total), &W::DATA_TYPE)?,
-            Some(seen) => {
-                let values = PrimitiveArray::<T>::from_iter_values(seen.keys().map(|value| value.0));
-                SingleRowListArrayBuilder::new(Arc::new(values.with_data_type(self.widths.result.clone())))
-                    .build_list_scalar()
-            }
-        }])
-    }
-
-    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        if self.seen.is_some() {
-            return states[0].as_list::<i32>().iter().flatten().try_for_each(|values| self.update_batch(&[values]));
-        }
-        self.values += states[0].len() - states[0].null_count();
-        states[0].as_primitive::<W>().iter().flatten().try_for_each(|partial| self.add(partial))
-    }
-
-    fn evaluate(&mut self) -> Result<ScalarValue> {
-        let total = (self.values > 0).then(|| self.widths.finish(self.total)).transpose()?;
-        ScalarValue::new_primitive::<T>(total, &self.widths.result)
-    }
-
-    fn size(&self) -> usize {
-        size_of_val(self) + self.seen.as_ref().map_or(0, |seen| 2 * seen.len() * size_of::<(T::Native, usize)>())
-    }
-}
-
-impl<T: ArrowPrimitiveType, W: Wide<T>> Debug for Total<T, W> {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(formatter, "Total({:?})", self.total)
-    }
-}
-
-/// Arrow's native types promise only a partial order, for the sake of floats.
-#[derive(PartialEq)]
-struct Ordered<N>(N);
-
-impl<N: ArrowNativeTypeOp> Eq for Ordered<N> {}
-
-impl<N: ArrowNativeTypeOp> Ord for Ordered<N> {
-    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
-        self.0.compare(other.0)
-    }
-}
-
-impl<N: ArrowNativeTypeOp> PartialOrd for Ordered<N> {
-    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-/// The sums of all groups of a hash aggregate.
-struct GroupTotals<T: ArrowPrimitiveType, W: Wide<T>> {
-    widths: Widths<T, W>,
+    narrow: fn(W::Native) -> Option<T::Native>,
     totals: Vec<W::Native>,
     nulls: NullState,
 }
 
-impl<T: ArrowPrimitiveType, W: Wide<T>> GroupTotals<T, W> {
+impl<T: ArrowPrimitiveType + Send, W: DecimalType<Native: From<T::Native>> + Send> GroupTotals<T, W> {
+    /// There is nothing wider than 256 bits, so sums of such values must check every step.
+    const CAN_WRAP: bool = size_of::<T::Native>() == 32;
+
+    fn boxed(result: &DataType, narrow: fn(W::Native) -> Option<T::Native>) -> (DataType, Box<dyn GroupsAccumulator>) {
+        let totals = Self { result: result.clone(), narrow, totals: Vec::new(), nulls: NullState::new() };
+        (widest::<W>(result), Box::new(totals))
+    }
+
     fn add<V: ArrowPrimitiveType + Send>(
         &mut self,
         values: &PrimitiveArray<V>,
@@ -322,17 +136,21 @@ impl<T: ArrowPrimitiveType, W: Wide<T>> GroupTotals<T, W> {
         self.totals.resize(group_count, W::Native::ZERO);
         let (totals, mut fits) = (self.totals.as_mut_slice(), true);
         self.nulls.accumulate(groups, values, filter, group_count, |group, value| {
-            fits &= Widths::<T, W>::add(&mut totals[group], widen(value));
+            fits &= !Self::CAN_WRAP || totals[group].add_checked(widen(value)).is_ok();
+            totals[group] = totals[group].add_wrapping(widen(value));
         });
-        if fits { Ok(()) } else { Err(self.widths.overflow()) }
+        if fits { Ok(()) } else { Err(overflow(&self.result)) }
     }
 
     fn take(&mut self, emit: EmitTo) -> PrimitiveArray<W> {
-        PrimitiveArray::new(emit.take_needed(&mut self.totals).into(), self.nulls.build(emit))
+        let totals = PrimitiveArray::new(emit.take_needed(&mut self.totals).into(), self.nulls.build(emit));
+        totals.with_data_type(widest::<W>(&self.result))
     }
 }
 
-impl<T: ArrowPrimitiveType + Send, W: Wide<T>> GroupsAccumulator for GroupTotals<T, W> {
+impl<T: ArrowPrimitiveType + Send, W: DecimalType<Native: From<T::Native>> + Send> GroupsAccumulator
+    for GroupTotals<T, W>
+{
     fn update_batch(
         &mut self,
         values: &[ArrayRef],
@@ -340,7 +158,7 @@ impl<T: ArrowPrimitiveType + Send, W: Wide<T>> GroupsAccumulator for GroupTotals
         filter: Option<&BooleanArray>,
         group_count: usize,
     ) -> Result<()> {
-        self.add(values[0].as_primitive::<T>(), groups, filter, group_count, W::widen)
+        self.add(values[0].as_primitive::<T>(), groups, filter, group_count, W::Native::from)
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
@@ -352,20 +170,107 @@ impl<T: ArrowPrimitiveType + Send, W: Wide<T>> GroupsAccumulator for GroupTotals
     }
 
     fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
-        let (_, partials, mut nulls) = values[0].as_primitive::<T>().unary::<_, W>(W::widen).into_parts();
+        let (_, partials, mut nulls) = values[0].as_primitive::<T>().unary::<_, W>(W::Native::from).into_parts();
         if let Some(filter) = filter {
             let passed = NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls());
             nulls = NullBuffer::union(nulls.as_ref(), passed.as_ref());
         }
-        Ok(vec![Arc::new(PrimitiveArray::<W>::new(partials, nulls))])
+        Ok(vec![Arc::new(PrimitiveArray::<W>::new(partials, nulls).with_data_type(widest::<W>(&self.result)))])
     }
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
-        let totals = self.take(emit).try_unary::<_, T, _>(|total| self.widths.finish(total))?;
-        Ok(Arc::new(totals.with_data_type(self.widths.result.clone())))
+        let digits = digits_and_scale(&self.result).map_or(W::MAX_PRECISION, |(digits, _)| digits);
+        let narrow = self.narrow;
+        let finish = |total| narrow(total).filter(|_| W::is_valid_decimal_precision(total, digits));
+        let totals =
+            self.take(emit).try_unary::<_, T, _>(|total| finish(total).ok_or_else(|| overflow(&self.result)))?;
+        Ok(Arc::new(totals.with_data_type(self.result.clone())))
     }
 
     fn size(&self) -> usize {
         self.totals.capacity() * size_of::<W::Native>() + self.nulls.size()
+    }
+}
+
+/// The sum of one group or window frame. Tasks use it only for DISTINCT and for frames that cannot be split, so it
+/// simply computes everything in 256 bits.
+#[derive(Debug)]
+struct Total {
+    result: DataType,
+    partial: DataType,
+    total: i256,
+    /// How many values have been added. The sum of none is NULL.
+    values: isize,
+    /// For DISTINCT, how often each value is present.
+    seen: Option<BTreeMap<i256, isize>>,
+}
+
+impl Total {
+    fn for_call(call: &AccumulatorArgs) -> Option<Box<dyn Accumulator>> {
+        let (result, seen) = (call.return_type().clone(), call.is_distinct.then(BTreeMap::new));
+        Some(Box::new(Total { partial: group_totals(&result)?.0, result, total: i256::ZERO, values: 0, seen }))
+    }
+
+    /// Adds the values if `sign` is 1, and takes them out again if it is -1.
+    fn change(&mut self, values: &ArrayRef, sign: isize) -> Result<()> {
+        let values = cast(values, &widest::<Decimal256Type>(&self.result))?;
+        for value in values.as_primitive::<Decimal256Type>().iter().flatten() {
+            self.values += sign;
+            if let Some(seen) = &mut self.seen {
+                let before = seen.remove(&value).unwrap_or(0);
+                seen.extend((before + sign > 0).then_some((value, before + sign)));
+                if before > 0 && before + sign > 0 {
+                    continue;
+                }
+            }
+            let total = if sign > 0 { self.total.checked_add(value) } else { self.total.checked_sub(value) };
+            self.total = total.ok_or_else(|| overflow(&self.result))?;
+        }
+        Ok(())
+    }
+
+    fn narrow(&self, values: impl Iterator<Item = Option<i256>>, to: &DataType) -> Result<ArrayRef> {
+        let values = Decimal256Array::from_iter(values).with_data_type(widest::<Decimal256Type>(&self.result));
+        let values = cast(&(Arc::new(values) as ArrayRef), to).and_then(|values| check(&[values], to));
+        values.map_err(|_| overflow(&self.result))
+    }
+
+    fn total_as(&self, to: &DataType) -> Result<ScalarValue> {
+        ScalarValue::try_from_array(&self.narrow([(self.values > 0).then_some(self.total)].into_iter(), to)?, 0)
+    }
+}
+
+impl Accumulator for Total {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.change(&values[0], 1)
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.change(&values[0], -1)
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        true
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        let Some(seen) = &self.seen else { return Ok(vec![self.total_as(&self.partial)?]) };
+        let values = self.narrow(seen.keys().copied().map(Some), &self.result)?;
+        Ok(vec![SingleRowListArrayBuilder::new(values).build_list_scalar()])
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        match states[0].as_list_opt::<i32>() {
+            Some(lists) => lists.iter().flatten().try_for_each(|values| self.change(&values, 1)),
+            None => self.change(&states[0], 1),
+        }
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        self.total_as(&self.result)
+    }
+
+    fn size(&self) -> usize {
+        size_of_val(self) + self.seen.as_ref().map_or(0, |seen| 2 * seen.len() * size_of::<(i256, isize)>())
     }
 }

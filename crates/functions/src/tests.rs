@@ -23,17 +23,6 @@ async fn column(query: &str, x: impl Into<Int64Array>) -> Result<Vec<String>> {
     Ok(cells.collect::<Result<_, _>>()?)
 }
 
-/// Shows a bug on DataFusion as it is released, and that our function is without it. An outcome is the first value of
-/// the result, or else the word `error`.
-pub async fn assert_fixed(query: &str, by_datafusion: &str, by_reweave: &str) {
-    let outcome = async |context: SessionContext| {
-        let batches = async { context.sql(query).await?.collect().await }.await;
-        batches.map_or("error".into(), |batches| array_value_to_string(batches[0].column(0), 0).unwrap())
-    };
-    assert_eq!(outcome(SessionContext::new_with_state(session_state())).await, by_reweave, "our answer to {query}");
-    assert_eq!(outcome(SessionContext::new()).await, by_datafusion, "DataFusion may have mended this bug: {query}");
-}
-
 #[tokio::test]
 async fn overflow_is_an_error() {
     for value in [
@@ -113,6 +102,18 @@ async fn only_the_final_sum_has_to_fit() {
 }
 
 #[tokio::test]
+async fn sums_of_every_width_agree_with_and_without_groups() {
+    for width in
+        ["UInt64", "Decimal32(5, 1)", "Decimal64(9, 1)", "Decimal128(9, 1)", "Decimal128(38, 1)", "Decimal256(50, 1)"]
+    {
+        for (distinct, groups, total) in [("", "", 7.0), ("", "GROUP BY x > 0", 7.0), ("DISTINCT", "", 5.0)] {
+            let query = format!("SELECT sum({distinct} arrow_cast(x, '{width}'))::DOUBLE, count(*) FROM t {groups}");
+            assert_eq!(column(&query, vec![2, 2, 3]).await.unwrap(), [format!("{total:?}")], "{query}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn sums_slide() {
     let values = vec![Some(1), Some(1), Some(2), None, None];
     let query = |distinct| format!("SELECT sum({distinct} x) OVER (ORDER BY x ROWS 1 PRECEDING) FROM t");
@@ -157,16 +158,6 @@ async fn epoch_ms_goes_both_ways() {
     ] {
         assert_eq!(column(&format!("SELECT epoch_ms({value}) FROM t"), vec![1500]).await.unwrap(), [expected]);
     }
-}
-
-#[tokio::test]
-async fn results_count_against_the_budget_while_they_are_held() {
-    budget::limit_this_thread(5 << 20);
-    let query = |value: fn(&str) -> String| {
-        format!("SELECT {} FROM t", ["'a'", "'b'", "'c'"].map(|text| value(&format!("repeat({text}, x)"))).join(", "))
-    };
-    assert!(column(&query(|long| format!("length({long})")), vec![2 << 20]).await.is_ok());
-    assert!(column(&query(str::to_owned), vec![2 << 20]).await.unwrap_err().to_string().contains("MiB of memory"));
 }
 
 #[tokio::test]

@@ -8,11 +8,11 @@ use datafusion::arrow::array::timezone::Tz;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, TimestampMicrosecondArray};
 use datafusion::arrow::compute::kernels::numeric::{div, sub};
 use datafusion::arrow::datatypes::{DataType, Int64Type, TimeUnit, TimestampMicrosecondType};
-use datafusion::common::{Result, exec_datafusion_err, exec_err};
+use datafusion::common::{Result, exec_datafusion_err, exec_err, plan_err};
 
-use crate::simple::{Naming, Simple, cast};
+use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 
-pub(crate) const ALL: [Simple; 4] = [DATE_OR_TIME, EPOCH_MS, DATE_DIFF, TIMEZONE];
+pub(crate) const ALL: [Simple; 5] = [CHECKED_FORMAT, DATE_OR_TIME, EPOCH_MS, DATE_DIFF, TIMEZONE];
 
 /// SQL's TIMESTAMP. DataFusion's counts nanoseconds, and so ends in 2262, but files are fond of the year 9999.
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
@@ -21,6 +21,25 @@ const MILLISECONDS: DataType = DataType::Timestamp(TimeUnit::Millisecond, None);
 
 fn is_time(given: &DataType) -> bool {
     matches!(given, DataType::Timestamp(..) | DataType::Date32 | DataType::Date64 | DataType::Null)
+}
+
+/// Returns its argument, unless that is no format for `to_char`.
+pub const CHECKED_FORMAT: Simple = Simple {
+    name: "checked_format",
+    naming: Naming::Argument,
+    result: as_first,
+    body: Arrays(|values, _| {
+        cast(&values[0], &DataType::Utf8)?.as_string::<i32>().iter().flatten().try_for_each(check_format)?;
+        Ok(values[0].clone())
+    }),
+};
+
+/// Fails if the format has no field, and is not one of DataFusion's two words for formatting a duration.
+pub fn check_format(format: &str) -> Result<()> {
+    if format.contains('%') || ["pretty", "ISO8601"].contains(&format) {
+        return Ok(());
+    }
+    plan_err!("the format '{format}' has no %; write it as for strftime, such as '%Y-%m-%d %H:%M:%S'")
 }
 
 /// The first argument of `date_add`, which must not be a number. Text is read as a date.
@@ -32,7 +51,7 @@ const DATE_OR_TIME: Simple = Simple {
         [time] => is_time(time).then(|| time.clone()),
         _ => None,
     },
-    body: |values, result| cast(&values[0], result),
+    body: Arrays(|values, result| cast(&values[0], result)),
 };
 
 /// A timestamp or date as milliseconds since 1970, or such a count as a timestamp.
@@ -44,7 +63,7 @@ const EPOCH_MS: Simple = Simple {
         [time] => is_time(time).then_some(DataType::Int64),
         _ => None,
     },
-    body: |values, result| {
+    body: Arrays(|values, result| {
         let ticks = || Result::<_>::Ok(cast(&values[0], &DataType::Int64)?.as_primitive::<Int64Type>().clone());
         match values[0].data_type() {
             DataType::Timestamp(TimeUnit::Microsecond, _) => {
@@ -55,7 +74,7 @@ const EPOCH_MS: Simple = Simple {
             }
             _ => cast(&cast(&values[0], &MILLISECONDS)?, result),
         }
-    },
+    }),
 };
 
 /// `date_diff(part, from, to)`: how many boundaries of such periods lie between.
@@ -67,7 +86,7 @@ const DATE_DIFF: Simple = Simple {
         let are_times = times.len() == 2 && times.iter().all(|time| is_time(time) || time.is_string());
         (part.is_string() && are_times).then_some(DataType::Int64)
     },
-    body: |values, _| {
+    body: Arrays(|values, _| {
         let periods = |times| by_row::<Int64Array>(&values[0], times, periods_until);
         let difference = sub(&periods(&values[2])?, &periods(&values[1])?)?;
         // Weeks begin on different days in different countries. So, as in DuckDB, they count whole spans of 7 days.
@@ -78,7 +97,7 @@ const DATE_DIFF: Simple = Simple {
         let lengths: Int64Array =
             parts.as_string::<i32>().iter().map(|part| if is_week(part) { 7 } else { 1 }).collect();
         Ok(div(&difference, &lengths)?)
-    },
+    }),
 };
 
 fn periods_until(part: &str, time: NaiveDateTime) -> Result<i64> {
@@ -112,7 +131,7 @@ const TIMEZONE: Simple = Simple {
         }
         _ => None,
     },
-    body: |values, result| {
+    body: Arrays(|values, result| {
         let shifted: TimestampMicrosecondArray = by_row(&values[0], &values[1], |zone, time| {
             let zone: Tz = zone.parse()?;
             let shifted =
@@ -120,7 +139,7 @@ const TIMEZONE: Simple = Simple {
             Ok(shifted.and_utc().timestamp_micros())
         })?;
         Ok(Arc::new(shifted.with_data_type(result.clone())))
-    },
+    }),
 };
 
 /// A time that the clocks show twice is the later instant. One that they skip is read as if they had not.

@@ -1,28 +1,27 @@
 //! Keeps batches small in bytes as well as in rows.
 //!
-//! A row can be a megabyte, and an operator can repeat it or widen it. So what each operator gives is
-//! [sliced](at_most), and an operator that may give much more than it takes is fed at a [`Pace`]. One that repeats
-//! values names them, and [`picks`](crate::picks) makes the copies a batch at a time.
+//! A row can be a megabyte, and an operator can repeat it or widen it. So each operator's output is [divided](at_most)
+//! into small batches. An operator that may give much more than it takes is fed few rows at a time, by a [`Pace`]. One
+//! that repeats values gives only their indices, and [`indexed`](crate::indexed) copies them a batch at a time.
 //!
-//! Invariant: where a batch ends depends on the rows alone.
+//! Invariant: where a batch ends depends on the rows alone, and never on free memory or on time.
 
 use std::iter;
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, OffsetSizeTrait, RecordBatch, new_empty_array};
-use arrow::compute::{concat, concat_batches};
-use arrow::datatypes::DataType;
-use datafusion::common::{DataFusionError, Result};
-use datafusion::physical_expr::{PhysicalExprRef, expressions::Literal};
+use arrow::compute::{BatchCoalescer, concat, concat_batches};
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::common::Result;
+
+use crate::encoded::{expand, has_encodings};
 
 pub(crate) const BATCH_ROWS: usize = 8192;
 pub(crate) const BATCH_BYTES: usize = 4 << 20;
 /// How large a batch may be if every row in it happens to be the widest.
 pub(crate) const WORST_BATCH_BYTES: usize = 16 << 20;
 
-/// Smaller constants may be thousands, in a list after IN, and are not copied there.
-const WIDE_CONSTANT_BYTES: usize = 1 << 10;
-
+/// A [`Pace`] begins with this many rows, and each step may be `STEP_GROWTH` times as long as the last.
 const FIRST_STEP_ROWS: usize = 64;
 const STEP_GROWTH: usize = 16;
 
@@ -38,7 +37,7 @@ pub(crate) fn joined(parts: &[ArrayRef], data_type: &DataType) -> Result<ArrayRe
     Ok(if parts.is_empty() { new_empty_array(data_type) } else { concat(&parts)? })
 }
 
-/// What the rows take, without the rest of any buffers that they are a slice of.
+/// The bytes that the rows take. If they are a slice of larger buffers, the rest of those is not counted.
 pub(crate) fn bytes_of(batch: &RecordBatch) -> usize {
     batch.columns().iter().map(|column| bytes_in(column, 0..column.len())).sum()
 }
@@ -68,21 +67,7 @@ pub(crate) fn bytes_in(array: &dyn Array, rows: Range<usize>) -> usize {
     count * size_of::<i32>() + contents
 }
 
-/// The items of these lists or maps, without the rest of any that they are a slice of.
-pub(crate) fn items_of(array: &dyn Array) -> Option<ArrayRef> {
-    fn between<Offset: OffsetSizeTrait>(items: &dyn Array, offsets: &[Offset]) -> ArrayRef {
-        items.slice(offsets[0].as_usize(), (offsets[offsets.len() - 1] - offsets[0]).as_usize())
-    }
-    Some(match array.data_type() {
-        DataType::List(_) => between(array.as_list::<i32>().values(), array.as_list::<i32>().offsets()),
-        DataType::LargeList(_) => between(array.as_list::<i64>().values(), array.as_list::<i64>().offsets()),
-        DataType::Map(..) => between(array.as_map().entries(), array.as_map().offsets()),
-        DataType::FixedSizeList(..) => array.as_fixed_size_list().values().clone(),
-        _ => return None,
-    })
-}
-
-/// The same rows in slices that keep to `most_rows` and to a batch's bytes, or that have one row.
+/// Divides batches until each has at most `most_rows` and [`BATCH_BYTES`], or has only one row.
 pub(crate) fn at_most(most_rows: usize, mut input: Batches) -> Batches {
     let mut waiting: Vec<RecordBatch> = Vec::new();
     Box::new(iter::from_fn(move || {
@@ -100,7 +85,37 @@ pub(crate) fn at_most(most_rows: usize, mut input: Batches) -> Batches {
     }))
 }
 
-/// The same rows in another order: small batches wait until they add up to a larger one, and others pass them.
+/// Puts small batches together, and keeps the order of the rows.
+pub(crate) fn coalesced(input: Batches, schema: SchemaRef) -> Batches {
+    let mut input = input.fuse();
+    let mut kept =
+        BatchCoalescer::new(schema.clone(), BATCH_ROWS / 2).with_biggest_coalesce_batch_size(Some(BATCH_ROWS / 8));
+    let mut next = move || {
+        let mut bytes = 0;
+        while !kept.has_completed_batch() {
+            let Some(batch) = (bytes < BATCH_BYTES / 2).then(|| input.next()).flatten().transpose()? else {
+                kept.finish_buffered_batch()?;
+                break;
+            };
+            if batch.num_columns() == 0 {
+                return Ok(Some(batch));
+            }
+            bytes += bytes_of(&batch);
+            // A long batch passes as it is, once those before it have gone. Only plain columns can be put together.
+            if batch.num_rows() > BATCH_ROWS / 8 && has_encodings(&batch, &schema) {
+                kept.finish_buffered_batch()?;
+                kept.push_batch(batch)?;
+            } else {
+                kept.push_batch(expand(batch, &schema)?)?;
+            }
+        }
+        Ok(kept.next_completed_batch())
+    };
+    Box::new(iter::from_fn(move || next().transpose()))
+}
+
+/// Puts small batches together without copying the large ones. Large batches overtake the small ones that wait, so the
+/// order changes.
 pub(crate) fn without_small_batches(input: Batches) -> Batches {
     let mut input = input.fuse();
     let (mut waiting, mut rows, mut bytes) = (Vec::new(), 0, 0);
@@ -122,7 +137,7 @@ pub(crate) fn without_small_batches(input: Batches) -> Batches {
     Box::new(iter::from_fn(move || next().transpose()))
 }
 
-/// How many rows a batch may have, if they are drawn from these in any way and with any repeats.
+/// How many rows a batch may have, if they are drawn from these columns in any order and with any repeats.
 pub(crate) fn rows_that_fit(columns: &[ArrayRef]) -> usize {
     let bytes: usize = columns.iter().map(|column| bytes_in(column, 0..column.len())).sum();
     let rows = columns.first().map_or(0, |column| column.len());
@@ -130,20 +145,8 @@ pub(crate) fn rows_that_fit(columns: &[ArrayRef]) -> usize {
     (WORST_BATCH_BYTES / widest_row(columns).max(1)).min(by_average).clamp(1, BATCH_ROWS)
 }
 
-/// How many rows these may be given at once. Most functions begin by copying a constant for each.
-pub(crate) fn rows_for_constants<'a>(expressions: impl IntoIterator<Item = &'a PhysicalExprRef>) -> usize {
-    fn constant_bytes(expression: &PhysicalExprRef) -> usize {
-        match expression.downcast_ref::<Literal>() {
-            Some(literal) => Some(literal.value().size()).filter(|&bytes| bytes >= WIDE_CONSTANT_BYTES).unwrap_or(0),
-            None => expression.children().into_iter().map(constant_bytes).sum(),
-        }
-    }
-    let bytes: usize = expressions.into_iter().map(constant_bytes).sum();
-    (WORST_BATCH_BYTES / bytes.max(1)).clamp(1, BATCH_ROWS)
-}
-
-/// The widest values of the columns whose width varies, added up.
-pub(crate) fn widest_row(columns: &[ArrayRef]) -> usize {
+/// An upper bound on the width of a row: the sum of the widest value of each column whose width varies.
+fn widest_row(columns: &[ArrayRef]) -> usize {
     let widest_value = |column: &ArrayRef| match column.data_type() {
         DataType::Utf8 => column.as_string::<i32>().offsets().lengths().max(),
         fixed if fixed.is_primitive() || *fixed == DataType::Boolean => None,
@@ -152,14 +155,15 @@ pub(crate) fn widest_row(columns: &[ArrayRef]) -> usize {
     columns.iter().filter_map(widest_value).sum()
 }
 
-/// Hands out an input in steps, each as long as the last one suggests will make a batch's worth of bytes.
+/// Feeds an operator its input in steps. Each step has as many rows as should make one batch of output, going by the
+/// last step.
 pub(crate) struct Pace {
     input: Batches,
     rest: Option<RecordBatch>,
     step_rows: usize,
-    /// For rows far wider than the last, which will probably grow as those did.
+    /// The most bytes of input in the next step. It guards against rows that are far wider than the last, and grow as
+    /// much.
     step_bytes: usize,
-    /// Falls to half of any step that is refused.
     most_rows: usize,
 }
 
@@ -168,39 +172,23 @@ impl Pace {
         Self { input, rest: None, step_rows: FIRST_STEP_ROWS, step_bytes: BATCH_BYTES / STEP_GROWTH, most_rows }
     }
 
-    /// Does `work` on the next rows, of which there is at least one. It returns its result and how many bytes it
-    /// made. If it refuses for want of memory, it is given fewer.
-    pub fn step<T>(&mut self, mut work: impl FnMut(&RecordBatch) -> Result<(T, usize)>) -> Result<Option<T>> {
-        loop {
-            let Some(batch) = self.rest.take().map(Ok).or_else(|| self.input.next()).transpose()? else {
-                return Ok(None);
-            };
-            if batch.num_rows() == 0 {
-                continue;
-            }
-            let allowed = self.step_rows.clamp(1, self.most_rows);
-            let bytes_of_first = |rows| batch.columns().iter().map(|column| bytes_in(column, 0..rows)).sum::<usize>();
-            let mut rows = allowed.min(batch.num_rows());
-            while rows > 1 && bytes_of_first(rows) > self.step_bytes {
-                rows /= 2;
-            }
-            let taken = bytes_of_first(rows);
-            reweave_functions::budget::forget_results();
-            match work(&batch.slice(0, rows)) {
-                Err(error) if is_overrun(&error) && rows > 1 => (self.rest, self.most_rows) = (Some(batch), rows / 2),
-                Err(error) => return Err(error),
-                Ok((result, bytes)) => {
-                    self.rest = (rows < batch.num_rows()).then(|| batch.slice(rows, batch.num_rows() - rows));
-                    self.step_rows = (BATCH_BYTES * rows / bytes.max(1)).min(allowed * STEP_GROWTH);
-                    self.step_bytes = WORST_BATCH_BYTES * taken / bytes.max(1);
-                    return Ok(Some(result));
-                }
-            }
+    /// Does `work` on the next rows, of which there is at least one. `work` returns its result, and how many bytes it
+    /// made.
+    pub fn step<T>(&mut self, work: impl FnOnce(&RecordBatch) -> Result<(T, usize)>) -> Result<Option<T>> {
+        let has_rows = |batch: &Result<RecordBatch>| !batch.as_ref().is_ok_and(|batch| batch.num_rows() == 0);
+        let Some(batch) = self.rest.take().map(Ok).or_else(|| self.input.find(has_rows)).transpose()? else {
+            return Ok(None);
+        };
+        let allowed = self.step_rows.clamp(1, self.most_rows);
+        let bytes_of_first = |rows| batch.columns().iter().map(|column| bytes_in(column, 0..rows)).sum::<usize>();
+        let mut rows = allowed.min(batch.num_rows());
+        while rows > 1 && bytes_of_first(rows) > self.step_bytes {
+            rows /= 2;
         }
+        let (result, bytes) = work(&batch.slice(0, rows))?;
+        self.rest = (rows < batch.num_rows()).then(|| batch.slice(rows, batch.num_rows() - rows));
+        self.step_rows = (BATCH_BYTES * rows / bytes.max(1)).min(allowed * STEP_GROWTH);
+        self.step_bytes = WORST_BATCH_BYTES * bytes_of_first(rows) / bytes.max(1);
+        Ok(Some(result))
     }
-}
-
-/// Whether the same work may succeed on fewer rows.
-pub(crate) fn is_overrun(error: &DataFusionError) -> bool {
-    matches!(error.find_root(), DataFusionError::ResourcesExhausted(_))
 }

@@ -1,23 +1,25 @@
 //! A Bloom filter of the keys of one side of a join, with which the other side drops rows early.
 //!
-//! It travels as rows of (position, word), so tasks can each make a part and a reader simply ORs them together.
+//! It travels as rows of (position, word), so several tasks can each make a part, and a reader simply ORs them
+//! together.
 //!
-//! Invariant: the verdict is a function of the key, and is true for every key that went in.
+//! Invariant: whether a row passes depends only on its key, and every key that was added passes.
 
 use std::iter::once_with;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array, UInt64Array};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, UInt32Array, UInt64Array};
 use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::{DataType, UInt32Type, UInt64Type};
+use arrow::datatypes::{DataType, Int64Type, SchemaRef, UInt32Type, UInt64Type};
 use datafusion::common::Result;
 use reweave_shuffle::{Routing, Spread};
 use serde::{Deserialize, Serialize};
 
 use crate::batches::Batches;
+use crate::encoded::{batch_of, expanded};
 use crate::selection::Selection;
 
-/// Words with four scattered bits each. Looking one up is cheaper than making it.
+/// Words with four random bits set in each. Looking one up is cheaper than setting four bits from the hash.
 static PATTERNS: [u64; 256] = {
     let (mut patterns, mut index, mut draw) = ([0u64; 256], 0, 1u64);
     while index < patterns.len() {
@@ -32,19 +34,30 @@ static PATTERNS: [u64; 256] = {
 pub struct BloomFilter {
     pub keys: Vec<usize>,
     pub words: u32,
+    /// Whether the one key is a signed integer that serves as the number of its bit. That needs no hash, and if the keys
+    /// span no more than the bits, no key passes by mistake. `words` is then a power of two, and a NULL never passes.
+    pub is_bitmap: bool,
 }
 
 impl BloomFilter {
     pub const TYPES: [DataType; 2] = [DataType::UInt32, DataType::UInt64];
 
-    fn hashes(&self, rows: &RecordBatch) -> Result<Vec<u32>> {
-        let routing = Routing::new(self.keys.clone(), Vec::new(), Spread::Even(self.words));
-        Ok(routing.hashes(rows)?.collect())
+    fn hashes(&self, keys: Vec<ArrayRef>) -> Result<Vec<u32>> {
+        if self.is_bitmap {
+            let keys = arrow::compute::cast(&keys[0], &DataType::Int64)?;
+            return Ok(keys.as_primitive::<Int64Type>().values().iter().map(|&key| key as u32).collect());
+        }
+        let rows = keys[0].len();
+        let routing = Routing::new((0..keys.len()).collect(), Vec::new(), Spread::Even(self.words));
+        Ok(routing.hashes(&batch_of(keys, rows)?)?.collect())
     }
 
-    /// A key's word, and its bits there. Words are in the order of the shuffle's buckets, so tasks that read
-    /// different buckets make different words.
+    /// The position of a key's word, and the key's bits in that word. Words are in the order of the shuffle's buckets,
+    /// so tasks that read different buckets fill different words.
     fn place(&self, hash: u32) -> (usize, u64) {
+        if self.is_bitmap {
+            return (((hash / u64::BITS) & (self.words - 1)) as usize, 1 << (hash % u64::BITS));
+        }
         let position = (u64::from(hash) * u64::from(self.words)) >> 32;
         (position as usize, PATTERNS[usize::from(hash as u8)].rotate_left(hash >> 8))
     }
@@ -53,7 +66,7 @@ impl BloomFilter {
         Box::new(once_with(move || {
             let mut words = vec![0; self.words as usize];
             for batch in rows {
-                for hash in self.hashes(&batch?)? {
+                for hash in self.hashes(batch?.project(&self.keys)?.columns().to_vec())? {
                     let (position, bits) = self.place(hash);
                     words[position] |= bits;
                 }
@@ -64,7 +77,8 @@ impl BloomFilter {
         }))
     }
 
-    pub(crate) fn test(self, rows: Batches, parts: Batches, output: Selection) -> Result<Batches> {
+    pub(crate) fn test(self, rows: Batches, schema: &SchemaRef, parts: Batches, output: Selection) -> Result<Batches> {
+        let schema = schema.clone();
         let mut words = vec![0; self.words as usize];
         for part in parts {
             let part = part?;
@@ -75,11 +89,15 @@ impl BloomFilter {
         }
         Ok(Box::new(rows.map(move |batch| {
             let batch = batch?;
-            let hashes = self.hashes(&batch)?;
-            let passed = BooleanBuffer::collect_bool(hashes.len(), |row| {
+            let hashes =
+                self.hashes(self.keys.iter().map(|&key| expanded(&batch, &schema, key)).collect::<Result<_>>()?)?;
+            let mut passed = BooleanBuffer::collect_bool(hashes.len(), |row| {
                 let (position, bits) = self.place(hashes[row]);
                 bits & !words[position] == 0
             });
+            if let Some(nulls) = batch.column(self.keys[0]).nulls().filter(|_| self.is_bitmap) {
+                passed = &passed & nulls.inner();
+            }
             let passed: ArrayRef = Arc::new(BooleanArray::new(passed, None));
             output.build(batch.num_rows(), |index| Ok(batch.columns().get(index).unwrap_or(&passed).clone()))
         })))

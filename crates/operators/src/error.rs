@@ -1,4 +1,4 @@
-//! Why an attempt ended, named for what the scheduler does next.
+//! Why an attempt failed. The errors are sorted by what the scheduler should do next.
 
 use std::{io, iter};
 
@@ -10,6 +10,7 @@ pub enum Error {
     /// The same SQL would fail the same way anywhere.
     #[error("{0}")]
     Query(String),
+    /// A disk or a store failed, and another attempt may succeed.
     #[error("{0}")]
     Transient(String),
     /// Storage refuses this worker, or lacks a file for it.
@@ -19,20 +20,18 @@ pub enum Error {
     DiskFull,
     #[error("the task needs a worker with {0} bytes for it")]
     NeedsMemory(u64),
-    #[error("cancelled")]
-    Cancelled,
+    /// The task may succeed in shorter batches.
+    #[error("made a column of over 2 GiB")]
+    ColumnTooLarge,
 }
 
-/// Looks through every wrapper, since an operator may have wrapped what storage said.
-pub(crate) fn by_remedy(error: &DataFusionError) -> Error {
+/// Sorts an error by its root cause, since an operator may have wrapped what storage said.
+pub(crate) fn classify(error: &DataFusionError) -> Error {
     let root = error.find_root();
-    if let DataFusionError::External(cause) = root {
-        match (cause.downcast_ref(), cause.downcast_ref()) {
-            (Some(&Error::NeedsMemory(bytes)), _) | (_, Some(&reweave_tables::Error::NeedsMemory(bytes))) => {
-                return Error::NeedsMemory(bytes);
-            }
-            _ => {}
-        }
+    if let DataFusionError::External(cause) = root
+        && let Some(&Error::NeedsMemory(bytes)) = cause.downcast_ref()
+    {
+        return Error::NeedsMemory(bytes);
     }
     let local_io = match root {
         DataFusionError::IoError(io) => Some(io),
@@ -56,8 +55,15 @@ pub(crate) fn by_remedy(error: &DataFusionError) -> Error {
         Some(_) => Error::Transient(message),
         None if reweave_tables::is_transient(error) => Error::Transient(message),
         None if reweave_tables::is_inaccessible(error) => Error::Access(message),
-        None => Error::Query(reweave_functions::reword(&message)),
+        None => of_query(reweave_functions::reword(&message)),
     }
+}
+
+/// Arrow's offsets have 32 bits. Its kernels tell of their overflow only in words, and some of them by a panic.
+pub(crate) fn of_query(message: String) -> Error {
+    let is_too_large =
+        ["offset overflow", "Offset overflow", "size overflow"].iter().any(|words| message.contains(words));
+    if is_too_large { Error::ColumnTooLarge } else { Error::Query(message) }
 }
 
 /// An error may quote a value of any size, and the coordinator copies it into its log, its events and its replies.

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch, new_empty_array};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
-use datafusion::common::{Result, ScalarValue, internal_datafusion_err, plan_err};
+use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::execution::{FunctionRegistry, TaskContext};
 use datafusion::logical_expr::{GroupsAccumulator, WindowFunctionDefinition};
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
@@ -15,15 +15,12 @@ use itertools::Itertools;
 use reweave_shuffle::SortKey;
 use serde::{Deserialize, Serialize};
 
-use crate::sealed::{seal, unseal};
-
-/// A sketch asks for room for all of them at once, and a request that cannot be met ends the process.
-const MOST_CENTROIDS: u64 = 1_000_000;
+use crate::codec;
 
 pub(crate) static DATAFUSION: LazyLock<Arc<TaskContext>> =
     LazyLock::new(|| reweave_functions::session_state().task_ctx());
 
-/// Every column may hold NULLs, and is named for its position.
+/// A schema for these types. Every column may hold NULLs, and is named for its position.
 pub fn schema_of<'a>(types: impl IntoIterator<Item = &'a DataType>) -> SchemaRef {
     let field = |(index, data_type): (usize, &DataType)| Field::new(format!("c{index}"), data_type.clone(), true);
     Arc::new(Schema::new(types.into_iter().enumerate().map(field).collect::<Vec<_>>()))
@@ -50,16 +47,15 @@ pub struct Expression(Bytes);
 
 impl Expression {
     pub fn new(expression: &Arc<dyn PhysicalExpr>) -> Result<Self> {
-        Ok(Self(seal(expression)?.into()))
+        Ok(Self(codec::encode(expression)?.into()))
     }
 
     pub fn constant(value: ScalarValue) -> Result<Self> {
         Self::new(&(Arc::new(Literal::new(value)) as _))
     }
 
-    /// As it was written, for DataFusion to reason about.
     pub(crate) fn decode(&self, input: &Schema) -> Result<Arc<dyn PhysicalExpr>> {
-        unseal(&self.0, input, &DATAFUSION)
+        codec::decode(&self.0, input, &DATAFUSION)
     }
 
     pub(crate) fn value(&self) -> Result<ScalarValue> {
@@ -79,7 +75,7 @@ pub struct Argument {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Function {
     pub name: String,
-    /// Its own arguments, then the columns of `order`.
+    /// The function's own arguments, followed by the columns that `order` refers to.
     pub arguments: Vec<Argument>,
     pub order: Vec<SortKey>,
     pub distinct: bool,
@@ -95,7 +91,7 @@ impl Function {
         Ok(self.aggregate()?.state_fields()?.iter().map(|field| field.data_type().clone()).collect())
     }
 
-    /// Returns a maker of accumulators.
+    /// Returns a function that makes new accumulators.
     pub(crate) fn accumulators(&self) -> Result<impl Fn() -> Result<Box<dyn GroupsAccumulator>> + use<>> {
         let aggregate = Arc::new(self.aggregate()?);
         Ok(move || {
@@ -107,8 +103,9 @@ impl Function {
         })
     }
 
-    /// Accumulators for groups that are counted before they have a row. Until they have seen a filter, DataFusion's
-    /// assume that every group has a value, and so give zero in place of NULL.
+    /// Like [`Self::accumulators`], for groups that may have no rows. Until they have seen a filter, DataFusion's
+    /// accumulators assume that every group has a value, and give zero in place of NULL. So they are first shown an
+    /// empty filter.
     pub(crate) fn sparse_accumulators(&self) -> Result<impl Fn() -> Result<Box<dyn GroupsAccumulator>> + use<>> {
         let make = self.accumulators()?;
         let no_rows: Vec<_> = self.arguments.iter().map(|argument| new_empty_array(&argument.data_type)).collect();
@@ -133,23 +130,10 @@ impl Function {
     }
 
     pub(crate) fn aggregate(&self) -> Result<AggregateFunctionExpr> {
-        let arguments = self.expressions()?;
-        let is_too_many = |argument: &Arc<dyn PhysicalExpr>| {
-            let count = argument.downcast_ref::<Literal>().map(|it| it.value().cast_to(&DataType::UInt64));
-            matches!(count, Some(Ok(ScalarValue::UInt64(Some(count)))) if count > MOST_CENTROIDS)
-        };
-        let centroids = match self.name.as_str() {
-            "approx_percentile_cont" => arguments.get(2),
-            "approx_percentile_cont_with_weight" => arguments.get(3),
-            _ => None,
-        };
-        if centroids.is_some_and(is_too_many) {
-            return plan_err!("{} keeps at most {MOST_CENTROIDS} centroids", self.name);
-        }
         // With DISTINCT the order is by the value itself, and DataFusion wants to see the same column there.
         let sorted_by = |key: &SortKey| column(if self.distinct { 0 } else { key.column });
         let order = self.order.iter().map(|key| PhysicalSortExpr::new(sorted_by(key), key.options()));
-        AggregateExprBuilder::new(DATAFUSION.udaf(&self.name)?, arguments)
+        AggregateExprBuilder::new(DATAFUSION.udaf(&self.name)?, self.expressions()?)
             .schema(schema_of(self.arguments.iter().map(|argument| &argument.data_type)))
             .alias(&self.name)
             .order_by(order.collect())

@@ -10,20 +10,19 @@ use futures::StreamExt;
 use itertools::Itertools;
 use reweave_storage::Stores;
 use reweave_tables::{FilePart, Reading, Scan, SkippedLines};
-use tokio::runtime::Runtime;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::memory::Memory;
-use crate::{Node, Operator};
+use crate::background::BACKGROUND;
+use crate::memory::{Limits, Memory};
+use crate::{Node, Operator, StagePlan, Task};
 
-/// What a task without a head start downloads ahead, out of its own memory.
-pub(crate) const LEAST_AHEAD_BYTES: u32 = 8 << 20;
+/// What a task downloads ahead, out of its own memory, if it has no head start or its files are on a disk.
+const LEAST_AHEAD_BYTES: u32 = 8 << 20;
 
 pub(crate) struct Files {
     reading: Reading,
     pub skipped_lines: Arc<Mutex<SkippedLines>>,
-    _room: Option<OwnedSemaphorePermit>,
 }
 
 impl Files {
@@ -32,13 +31,16 @@ impl Files {
         node: &Node,
         parts: &[FilePart],
         memory: Memory,
-        ahead_bytes: u32,
+        ahead_bytes: Option<u32>,
         stores: &Arc<Stores>,
     ) -> Result<Option<Self>> {
         let Operator::Scan { layout, predicate, skip_malformed } = &node.operator else {
             let below = node.inputs.iter().map(|input| Self::open(input, parts, memory, ahead_bytes, stores));
             return below.flatten_ok().next().transpose();
         };
+        // A disk answers at once. Reading far ahead of it would only touch more memory, and the first touch of a page
+        // costs several times as much as reading into it.
+        let ahead_bytes = ahead_bytes.filter(|_| parts.iter().any(|part| part.file.url.has_host()));
         let scan = Scan {
             layout: layout.clone(),
             projection: node.columns.iter().copied().sorted().dedup().collect(),
@@ -46,11 +48,15 @@ impl Files {
             skip_malformed: *skip_malformed,
             planned_memory: memory.planned as usize,
             memory: memory.actual as usize,
-            ahead_bytes,
+            batch_rows: memory.batch_rows(),
+            // Rows that are far wider than their neighbours defeat that remedy, so the last attempt goes without it.
+            expects_huge_pages: memory.shrinks == 1,
+            ahead_bytes: ahead_bytes.unwrap_or(LEAST_AHEAD_BYTES),
+            keeps_encodings: true,
         };
         let skipped_lines = Arc::<Mutex<_>>::default();
         let reading = reweave_tables::read(scan, parts.to_vec(), stores.clone(), skipped_lines.clone());
-        Ok(Some(Self { reading, skipped_lines, _room: None }))
+        Ok(Some(Self { reading, skipped_lines }))
     }
 }
 
@@ -70,20 +76,22 @@ pub struct HeadStart {
 }
 
 impl HeadStart {
-    /// `room` is what the download may take, which it gives back when the files are closed.
-    pub(crate) fn new(
-        runtime: &Runtime,
-        room: OwnedSemaphorePermit,
-        open: impl FnOnce(u32) -> Option<Files> + Send + 'static,
+    /// Begins to download the task's files. `decode` is called on a thread whose stack is large enough for any plan.
+    pub fn new(
+        decode: impl FnOnce() -> Option<(Arc<StagePlan>, Task)> + Send + 'static,
+        limits: Limits,
+        stores: Arc<Stores>,
     ) -> Self {
         let (hand_over, wanted) = oneshot::channel();
-        let files = runtime.spawn(async move {
-            let mut files = open(room.num_permits() as u32)?;
+        let files = BACKGROUND.spawn(async move {
+            let (plan, task) = decode()?;
+            let (node, memory) = (&plan.branches.get(task.branch as usize)?.node, Memory::new(plan.memory, limits));
+            let mut files = Files::open(node, &task.files, memory, limits.ahead_bytes, &stores).ok()??;
             tokio::select! {
                 _ = wanted => {}
                 () = files.reading.get_ahead() => {}
             }
-            Some(Files { _room: Some(room), ..files })
+            Some(files)
         });
         Self { hand_over, files: AbortOnDropHandle::new(files) }
     }

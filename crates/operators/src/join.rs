@@ -1,15 +1,13 @@
-//! Joins two inputs with DataFusion's hash join, or its nested loop if there are no keys, unless our
-//! own [hash join](crate::packed_join) or [range join](crate::range_join) can.
+//! Joins two inputs within one task.
 //!
-//! Any row may be repeated to fill a batch, so a batch has only as many rows as the widest allows. DataFusion takes that
-//! number once for each partition of the side that it streams. So that side is read in *gears*, which are partitions
-//! run one after another: a row too wide for one gear ends it, and begins the next, with shorter batches.
+//! Our own [hash join](crate::packed_join) and [range join](crate::range_join) take the cases that they can. The rest
+//! go to DataFusion's hash join, or to its nested loop if there are no keys. Any row may be repeated to fill a batch,
+//! so a batch has only as many rows as the widest row that has been seen allows.
 
-use std::iter;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use datafusion::common::{JoinSide, JoinType, NullEquality, Result};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter};
@@ -18,22 +16,16 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::Expression;
-use crate::appetite::fixed_bytes;
-use crate::batches::{
-    BATCH_ROWS, Batches, WORST_BATCH_BYTES, at_most, bytes_of, later, rows_for_constants, rows_that_fit, widest_row,
-};
+use crate::batches::{Batches, at_most, bytes_of, rows_that_fit};
 use crate::expression::{column, narrow, schema_of};
 use crate::memory::{Memory, collect};
 use crate::packed_join::PackedJoin;
-use crate::packed_keys::packed_table;
+use crate::packed_keys::PackedTable;
 use crate::range_join::RangeJoin;
 use crate::selection::Selection;
 use crate::streams::{as_plan, execute};
 
 const HELD: &str = "the smaller side of a join";
-const GEAR_RATIO: usize = 8;
-/// Enough that the last has batches of one row, from 8,192.
-const GEARS: usize = BATCH_ROWS.ilog(GEAR_RATIO) as usize + 2;
 
 /// Semi, anti and mark joins always give the rows of the left side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,8 +45,9 @@ impl JoinKind {
         !matches!(self, Self::Semi | Self::Anti | Self::Mark)
     }
 
-    /// Whether what it gives for a row of this side (0 or 1) depends on *all* the rows of the other.
-    pub fn judges(self, side: usize) -> bool {
+    /// Whether the join must know of each row of this side (0 or 1) if it matched anything. That depends on *all* the
+    /// rows of the other side, so this side cannot be broadcast.
+    pub fn tracks_matches(self, side: usize) -> bool {
         match self {
             Self::Inner => false,
             Self::Full => true,
@@ -67,7 +60,7 @@ impl JoinKind {
 /// What a pair must satisfy besides equal keys.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Condition {
-    /// Over the columns listed for one side, then those for the other.
+    /// The predicate's input is the `columns` of one side, followed by those of the other.
     pub predicate: Expression,
     pub columns: [Vec<usize>; 2],
     /// The side whose columns the predicate has first.
@@ -124,29 +117,27 @@ impl Join {
             |side: usize| schema_of(self.keys[side].iter().map(|&key| schemas[side].field(key).data_type()));
         if PackedJoin::supports(self)
             && key_types(build) == key_types(probe)
-            && let Some(table) = packed_table(&key_types(build))
+            && let Some(table) = PackedTable::new(&key_types(build))
         {
             let held = collect(&mut inputs[build], &schemas[build], memory, HELD)?;
             return Ok(PackedJoin::new(self, table, held, output)?.stream(inputs.swap_remove(probe)));
         }
         if let Some(condition @ Condition { intervals: Some(ends), .. }) = &self.condition {
             let held = collect(&mut inputs[build], &schemas[build], memory, HELD)?;
-            return Ok(RangeJoin::new(self, condition, *ends, held, schemas, output)?.stream(inputs.swap_remove(probe)));
+            return Ok(RangeJoin::new(self, condition, *ends, held, schemas, output)?
+                .stream(inputs.swap_remove(probe), memory.batch_rows()));
         }
 
         // DataFusion builds on its left.
         let filter = self.condition.as_ref().map(|condition| self.filter(condition, schemas)).transpose()?;
-        let most_rows = rows_for_constants(filter.iter().map(JoinFilter::expression));
-        // The NULLs that pad a row are in neither input, and take the whole width of their types.
-        let padding = schemas.iter().map(|schema| fixed_bytes(&DataType::Struct(schema.fields().clone()))).max();
-        let most_rows = (WORST_BATCH_BYTES / padding.unwrap_or(0).max(1)).clamp(1, most_rows);
         let held: Vec<RecordBatch> = within(memory, &mut inputs[build]).try_collect()?;
         let first = inputs[probe].next().transpose()?;
         let batch_rows =
-            held.iter().chain(&first).map(|batch| rows_that_fit(batch.columns())).fold(most_rows, usize::min);
-        let streamed = Arc::new(Mutex::new(Streamed { next: first, rest: inputs.swap_remove(probe), batch_rows }));
-        let left = as_plan(schemas[build].clone(), vec![Box::new(held.into_iter().map(Ok))])?;
-        let right = as_plan(schemas[probe].clone(), (0..GEARS).map(|_| Streamed::gear(streamed.clone())).collect())?;
+            held.iter().chain(&first).map(|batch| rows_that_fit(batch.columns())).fold(memory.batch_rows(), usize::min);
+        // A nested loop pairs a row with a whole batch at once, whatever it is told.
+        let streamed = at_most(batch_rows, Box::new(first.map(Ok).into_iter().chain(inputs.swap_remove(probe))));
+        let left = as_plan(schemas[build].clone(), Box::new(held.into_iter().map(Ok)))?;
+        let right = as_plan(schemas[probe].clone(), streamed)?;
 
         let swapped = build == 1;
         let kind = if swapped { self.join_type().swap() } else { self.join_type() };
@@ -168,12 +159,7 @@ impl Join {
             let mode = PartitionMode::CollectLeft;
             Arc::new(HashJoinExec::try_new(left, right, on, filter, &kind, projection, mode, nulls, false)?)
         };
-        // Every gear runs, since it is the last that gives the held rows which found no match.
-        let gears = (0..GEARS).flat_map(move |gear| {
-            let (join, batch_rows) = (join.clone(), streamed.lock().expect(NO_PANIC).batch_rows);
-            later(move || execute(&*join, gear, batch_rows))
-        });
-        Ok(output.among(&wanted).of_each(Box::new(gears)))
+        Ok(output.among(&wanted).of_each(execute(&*join, batch_rows)?))
     }
 
     fn join_type(&self) -> JoinType {
@@ -199,40 +185,7 @@ impl Join {
             index,
             side: if side == self.build { JoinSide::Left } else { JoinSide::Right },
         });
-        Ok(JoinFilter::new(condition.predicate.bind(&schema)?, indices.collect(), schema))
-    }
-}
-
-const NO_PANIC: &str = "a panic ends the task";
-
-/// The side that is not held.
-struct Streamed {
-    next: Option<RecordBatch>,
-    rest: Batches,
-    batch_rows: usize,
-}
-
-impl Streamed {
-    fn gear(shared: Arc<Mutex<Self>>) -> Batches {
-        later(move || {
-            let batch_rows = shared.lock().expect(NO_PANIC).batch_rows;
-            let batches = iter::from_fn(move || shared.lock().expect(NO_PANIC).next_in_gear().transpose());
-            // A nested loop pairs a row with a whole batch at once, whatever it is told.
-            Ok(at_most(batch_rows, Box::new(batches.fuse())))
-        })
-    }
-
-    fn next_in_gear(&mut self) -> Result<Option<RecordBatch>> {
-        let Some(batch) = self.next.take().map(Ok).or_else(|| self.rest.next()).transpose()? else {
-            self.rest = Box::new(iter::empty());
-            return Ok(None);
-        };
-        if self.batch_rows == 1 || self.batch_rows * widest_row(batch.columns()) <= WORST_BATCH_BYTES {
-            return Ok(Some(batch));
-        }
-        self.batch_rows = rows_that_fit(batch.columns()).min(self.batch_rows / GEAR_RATIO).max(1);
-        self.next = Some(batch);
-        Ok(None)
+        Ok(JoinFilter::new(condition.predicate.decode(&schema)?, indices.collect(), schema))
     }
 }
 

@@ -1,8 +1,8 @@
-//! A hash join for the commonest case: keys that [pack](crate::packed_keys), no other condition, and no held row that
-//! must come out without a match.
+//! A hash join for the commonest case: keys that can be [packed](crate::packed_keys), no other condition, and no
+//! unmatched rows to give from the build side. The build side is *held* in memory, and the probe side is *streamed*.
 //!
-//! Most streamed rows have one match, as a foreign key has. So a batch is first given with each row's first match, which
-//! leaves its own columns as they are unless rows drop out. Any further matches follow in batches of their own.
+//! Most streamed rows have one match, as with a foreign key. So each batch is first joined to each row's first match,
+//! which needs no copy of its own columns unless rows drop out. Any further matches follow in batches of their own.
 
 use std::iter;
 use std::sync::Arc;
@@ -10,17 +10,18 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use datafusion::common::Result;
+use datafusion::physical_plan::aggregates::group_values::GroupValues;
 
 use crate::batches::{BATCH_ROWS, Batches, without_small_batches};
+use crate::indexed::{Indexed, materialize};
 use crate::packed_keys::{NONE, PackedTable};
-use crate::picks::{Picks, side_by_side};
 use crate::selection::Selection;
 use crate::{Join, JoinKind};
 
 pub(crate) struct PackedJoin {
     join: Join,
     held: RecordBatch,
-    table: Box<dyn PackedTable>,
+    table: PackedTable,
     /// The first held row of each group of the table, and for each held row the next with its key, or `NONE`.
     first: Vec<u32>,
     next: Vec<u32>,
@@ -29,18 +30,20 @@ pub(crate) struct PackedJoin {
 
 impl PackedJoin {
     pub fn supports(join: &Join) -> bool {
-        join.condition.is_none() && join.kind.gives_pairs() && !join.kind.judges(join.build)
+        join.condition.is_none() && join.kind.gives_pairs() && !join.kind.tracks_matches(join.build)
     }
 
-    pub fn new(join: &Join, mut table: Box<dyn PackedTable>, held: RecordBatch, output: Selection) -> Result<Self> {
+    pub fn new(join: &Join, mut table: PackedTable, held: RecordBatch, output: Selection) -> Result<Self> {
         let (mut next, mut groups) = (Vec::with_capacity(held.num_rows()), Vec::new());
         let keys = keys_of(&held, &join.keys[join.build]);
+        table.widen_for(&keys)?;
         for start in (0..held.num_rows()).step_by(BATCH_ROWS) {
             let rows = BATCH_ROWS.min(held.num_rows() - start);
             table.intern(&keys.iter().map(|key| key.slice(start, rows)).collect::<Vec<_>>(), &mut groups)?;
             next.extend(groups.iter().map(|&group| group as u32));
         }
-        // Each row's group gives way to its link. Going backwards leaves the chains in the order of the rows.
+        // Each row's group is replaced by the next row with its key. Going backwards leaves these lists in the order of
+        // the rows.
         let nulls = keys.iter().fold(None, |nulls, key| NullBuffer::union(nulls.as_ref(), key.nulls()));
         let mut first = vec![NONE; table.len()];
         for (row, link) in next.iter_mut().enumerate().rev() {
@@ -101,12 +104,121 @@ impl PackedJoin {
         let (mut sides, count) = ([(&self.held, Some(matches.clone())), (batch, rows)], matches.len());
         sides.rotate_left(self.join.build);
         let columns = sides.iter().flat_map(|(side, places)| {
-            side.columns().iter().map(|values| Picks { values: values.clone(), places: places.clone() }.whole())
+            side.columns().iter().map(|values| Indexed { values: values.clone(), places: places.clone() }.whole())
         });
-        side_by_side(columns.collect(), count, self.output.clone())
+        materialize(columns.collect(), count, self.output.clone())
     }
 }
 
 fn keys_of(batch: &RecordBatch, columns: &[usize]) -> Vec<ArrayRef> {
     columns.iter().map(|&column| batch.column(column).clone()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{AsArray, Int64Array};
+    use arrow::compute::cast;
+    use arrow::datatypes::DataType::{self, Date32, Int8, Int32, Int64, UInt32};
+    use arrow::datatypes::Int64Type;
+    use itertools::{Itertools, iproduct};
+
+    use super::*;
+    use crate::expression::schema_of;
+    use crate::tests::PLENTY;
+
+    type Key = Vec<Option<i64>>;
+    /// The numbers of a left row and a right row.
+    type Pair = [Option<i64>; 2];
+
+    /// Each row's number, and then its key.
+    fn side(keys: &[Key], types: &[DataType]) -> RecordBatch {
+        let column = |(index, data_type): (usize, &DataType)| {
+            // What lies under a NULL is a value that other rows have.
+            let values = keys.iter().map(|key| key[index].unwrap_or(1)).collect();
+            let valid = keys.iter().map(|key| key[index].is_some()).collect();
+            cast(&Int64Array::new(values, Some(valid)), data_type).unwrap()
+        };
+        let numbers: ArrayRef = Arc::new(Int64Array::from_iter_values(0..keys.len() as i64));
+        let columns = iter::once(numbers).chain(types.iter().enumerate().map(column)).collect_vec();
+        RecordBatch::try_new(schema_of(columns.iter().map(|column| column.data_type())), columns).unwrap()
+    }
+
+    fn joined(join: &Join, sides: [&[Key]; 2], types: &[DataType]) -> Vec<Pair> {
+        let sides = sides.map(|keys| side(keys, types));
+        assert!(PackedJoin::supports(join) && PackedTable::new(&schema_of(types)).is_some());
+        let batches = |side: &RecordBatch| {
+            let (side, rows) = (side.clone(), side.num_rows());
+            Box::new((0..rows).step_by(333).map(move |start| Ok(side.slice(start, 333.min(rows - start))))) as Batches
+        };
+        let output = Selection { columns: vec![0, 1 + types.len()], schema: schema_of([&Int64, &Int64]) };
+        let schemas = sides.each_ref().map(RecordBatch::schema);
+        let pairs = join.open(sides.iter().map(batches).collect(), &schemas, output, PLENTY).unwrap().map(|batch| {
+            let batch = batch.unwrap();
+            let [left, right] = [0, 1].map(|column| batch.column(column).as_primitive::<Int64Type>());
+            left.iter().zip(right).map(<Pair>::from).collect_vec()
+        });
+        pairs.concat()
+    }
+
+    fn by_nested_loops(join: &Join, sides: [&[Key]; 2]) -> Vec<Pair> {
+        let mut pairs = Vec::new();
+        for (key, streamed) in sides[1 - join.build].iter().zip(0..) {
+            let is_match = |other: &Key| other == key && (join.null_equals_null || !key.contains(&None));
+            let mut matches = sides[join.build].iter().positions(is_match).map(|held| Some(held as i64)).collect_vec();
+            matches.extend((matches.is_empty() && join.kind != JoinKind::Inner).then_some(None));
+            pairs.extend(matches.into_iter().map(|held| match join.build {
+                0 => [held, Some(streamed)],
+                _ => [Some(streamed), held],
+            }));
+        }
+        pairs
+    }
+
+    /// Tries every kind of join that is packed, with `held` on the side that is held.
+    fn check(held: &[Key], streamed: &[Key], types: &[DataType]) {
+        let kinds = [(JoinKind::Inner, 0), (JoinKind::Inner, 1), (JoinKind::Left, 1), (JoinKind::Right, 0)];
+        for ((kind, build), null_equals_null) in iproduct!(kinds, [false, true]) {
+            let keys = [(); 2].map(|()| (1..=types.len()).collect());
+            let join = Join { kind, keys, null_equals_null, condition: None, build };
+            let sides = if build == 0 { [held, streamed] } else { [streamed, held] };
+            let pairs = joined(&join, sides, types);
+            // Each table has another random seed.
+            assert!(pairs == joined(&join, sides, types), "{join:?} gave its rows in another order");
+            let expected = by_nested_loops(&join, sides);
+            assert!(pairs.iter().sorted().eq(expected.iter().sorted()), "{join:?} of {types:?} is wrong");
+        }
+    }
+
+    /// Keys whose columns each take `values` values, one of them NULL.
+    fn keys(rows: u64, columns: u64, values: u64) -> Vec<Key> {
+        let value = |seed: u64| (twox_hash::XxHash3_64::oneshot(&seed.to_le_bytes()) % values).checked_sub(1);
+        (0..rows)
+            .map(|row| (0..columns).map(|column| value(row * 7 + column + rows).map(|it| it as i64)).collect())
+            .collect()
+    }
+
+    #[test]
+    fn it_gives_the_pairs_of_a_nested_loop() {
+        for types in [&[Int64][..], &[UInt32], &[Int8, Date32], &[Int64, Int32, Int64]] {
+            let (columns, values) = (types.len() as u64, [300, 16, 6][types.len() - 1]);
+            check(&keys(400, columns, values), &keys(1000, columns, values + 2), types);
+            check(&[], &keys(10, columns, values), types);
+            check(&keys(10, columns, values), &[], types);
+        }
+    }
+
+    #[test]
+    fn a_key_outside_the_range_of_the_held_keys_matches_nothing() {
+        // Each has the low bits of a held key, and some would spill into the bits of the other column.
+        let far = (0..64).flat_map(|bit| [0, 1, 2].map(|near: i64| near.wrapping_add(1 << bit))).chain([i64::MAX]);
+        let streamed = far.flat_map(|far| [vec![Some(far), Some(1)], vec![None, Some(far)]]).collect_vec();
+        check(&keys(30, 2, 4), &streamed, &[Int64, Int64]);
+        check(&streamed, &keys(30, 2, 4), &[Int64, Int64]);
+    }
+
+    #[test]
+    fn a_row_can_have_more_matches_than_a_batch_has_rows() {
+        let held = vec![vec![Some(5)]; 2 * BATCH_ROWS + 1];
+        check(&held, &[vec![Some(5)], vec![Some(6)], vec![Some(5)]], &[Int32]);
+    }
 }

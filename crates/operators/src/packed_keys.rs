@@ -1,40 +1,155 @@
 //! A hash table for keys that are integers, dates or times.
 //!
 //! DataFusion hashes and compares such keys a column at a time, through lists of the rows that are still in doubt.
-//! Packed into a few machine words, a key takes one hash and one comparison.
+//! Packed into a few machine words, a key takes one hash and one comparison. Each column gets only the bits that the
+//! range of its values needs, so most keys fit one word. A value outside that range has the keys packed anew.
 //!
 //! Invariant: groups are numbered in order of appearance, so the hash's random seed never shows in the output.
 
 use std::hash::{BuildHasher, RandomState};
 
-use arrow::array::{Array, ArrayData, ArrayRef, make_array};
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
-use arrow::datatypes::{ArrowNativeType, DataType, Schema, SchemaRef};
+use arrow::array::{Array, ArrayData, ArrayRef, PrimitiveArray, make_array};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Int8Type, Int16Type, Int32Type, Int64Type, Schema, SchemaRef};
 use datafusion::common::Result;
 use datafusion::logical_expr::EmitTo;
 use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
+use reweave_shuffle::{prefetch, with_wide_vectors};
 
-/// Stands for no group.
+use crate::sort::range_of;
+
+/// This number stands for no group.
 pub(crate) const NONE: u32 = u32::MAX;
 const FIRST_SLOTS: usize = 64;
 const CACHED_SLOTS: usize = 1 << 17;
+const ROWS_AHEAD: usize = 24;
+const MAX_WORDS: usize = 6;
+/// A column has room for at least four times its range, so a key that keeps growing is seldom packed anew.
+const MIN_SPARE_BITS: u32 = 2;
 
-pub(crate) trait PackedTable: GroupValues + Sync {
-    /// The group of each row, or `NONE` if its key is not in the table.
-    fn groups_of(&self, arrays: &[ArrayRef]) -> Vec<u32>;
+/// Calls a generic function with an array as the signed integers of its width.
+macro_rules! as_integers {
+    ($array:expr, |$integers:ident| $body:expr) => {
+        match $array.data_type().primitive_width() {
+            Some(1) => as_integers!(Int8Type, $array, $integers, $body),
+            Some(2) => as_integers!(Int16Type, $array, $integers, $body),
+            Some(4) => as_integers!(Int32Type, $array, $integers, $body),
+            _ => as_integers!(Int64Type, $array, $integers, $body),
+        }
+    };
+    ($type:ty, $array:expr, $integers:ident, $body:expr) => {{
+        let data = $array.to_data();
+        let values = ScalarBuffer::new(data.buffers()[0].clone(), data.offset(), data.len());
+        let $integers = &PrimitiveArray::<$type>::new(values, data.nulls().cloned());
+        $body
+    }};
 }
 
 /// The best table for an aggregate's keys. DataFusion has a good one for a single column.
 pub(crate) fn group_table(keys: SchemaRef) -> Result<Box<dyn GroupValues>> {
-    match packed_table(&keys).filter(|_| keys.fields().len() > 1) {
-        Some(table) => Ok(table),
+    match PackedTable::new(&keys).filter(|_| keys.fields().len() > 1) {
+        Some(table) => Ok(Box::new(table)),
         None => new_group_values(keys, &GroupOrdering::None),
     }
 }
 
-/// An empty table, if keys of these types can be packed.
-pub(crate) fn packed_table(keys: &Schema) -> Option<Box<dyn PackedTable>> {
+pub(crate) struct PackedTable {
+    columns: Vec<PackedColumn>,
+    groups: Box<dyn Groups>,
+}
+
+impl PackedTable {
+    /// An empty table, if keys of these types can be packed whatever their values.
+    pub fn new(keys: &Schema) -> Option<Self> {
+        let column = |data_type: &DataType| {
+            // Floats are left out because equal ones can differ in their bits.
+            let is_packable =
+                data_type.is_integer() || data_type.is_temporal() && !matches!(data_type, DataType::Interval(_));
+            let (data_type, place) = (data_type.clone(), Place { word: 0, shift: 0 });
+            is_packable.then_some(PackedColumn {
+                data_type,
+                range: None,
+                base: 0,
+                bits: 0,
+                value: place,
+                is_valid: place,
+            })
+        };
+        let mut columns = keys.fields().iter().map(|field| column(field.data_type())).collect::<Option<Vec<_>>>()?;
+        columns.iter_mut().for_each(|column| column.bits = column.most_bits());
+        (1..=MAX_WORDS).contains(&lay_out(&mut columns)).then(|| Self::for_ranges(columns))
+    }
+
+    /// An empty table with room for the range of each column, and as much more as its words allow.
+    fn for_ranges(mut columns: Vec<PackedColumn>) -> Self {
+        let mut words_with = |spare_bits: u32| {
+            columns.iter_mut().for_each(|column| column.make_room(spare_bits));
+            lay_out(&mut columns)
+        };
+        let words = words_with(MIN_SPARE_BITS).min(words_with(u64::BITS));
+        // The search leaves the columns as it last tried them.
+        (MIN_SPARE_BITS..=u64::BITS).rev().find(|&spare_bits| words_with(spare_bits) <= words);
+        let groups: Box<dyn Groups> = match words {
+            1 => Box::new(PackedKeys::<1>::new()),
+            2 => Box::new(PackedKeys::<2>::new()),
+            3 => Box::new(PackedKeys::<3>::new()),
+            4 => Box::new(PackedKeys::<4>::new()),
+            _ => Box::new(PackedKeys::<MAX_WORDS>::new()),
+        };
+        Self { columns, groups }
+    }
+
+    /// Packs the keys anew, so that these fit as well.
+    pub fn widen_for(&mut self, arrays: &[ArrayRef]) -> Result<()> {
+        let held = self.groups.take(&self.columns, EmitTo::All)?;
+        for ((column, held), more) in self.columns.iter_mut().zip(&held).zip(arrays) {
+            column.include(held);
+            column.include(more);
+        }
+        *self = Self::for_ranges(std::mem::take(&mut self.columns));
+        assert!(self.groups.intern(&self.columns, &held, &mut Vec::new()), "the ranges hold the earlier keys");
+        Ok(())
+    }
+
+    /// The group of each row, or `NONE` if its key is not in the table.
+    pub fn groups_of(&self, arrays: &[ArrayRef]) -> Vec<u32> {
+        self.groups.find_all(&self.columns, arrays)
+    }
+}
+
+impl GroupValues for PackedTable {
+    fn intern(&mut self, arrays: &[ArrayRef], groups: &mut Vec<usize>) -> Result<()> {
+        if !self.groups.intern(&self.columns, arrays, groups) {
+            self.widen_for(arrays)?;
+            assert!(self.groups.intern(&self.columns, arrays, groups), "the ranges hold the new keys");
+        }
+        Ok(())
+    }
+
+    fn size(&self) -> usize {
+        self.groups.bytes()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    fn len(&self) -> usize {
+        self.groups.len()
+    }
+
+    fn emit(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
+        self.groups.take(&self.columns, emit_to)
+    }
+
+    fn clear_shrink(&mut self, _rows: usize) {
+        *self = Self::for_ranges(std::mem::take(&mut self.columns));
+    }
+}
+
+/// Gives each column its places, and returns how many words they take.
+fn lay_out(columns: &mut [PackedColumn]) -> usize {
     // The number of bits taken in each word.
     let mut words: Vec<u32> = Vec::new();
     let mut place = |bits: u32| {
@@ -43,23 +158,9 @@ pub(crate) fn packed_table(keys: &Schema) -> Option<Box<dyn PackedTable>> {
         words[word] += bits;
         Place { word, shift: words[word] - bits }
     };
-    let column = |data_type: &DataType| {
-        // Floats are left out because equal ones can differ in their bits.
-        let is_packable =
-            data_type.is_integer() || data_type.is_temporal() && !matches!(data_type, DataType::Interval(_));
-        let bytes = data_type.primitive_width().filter(|_| is_packable)?;
-        Some((data_type.clone(), place(8 * bytes as u32)))
-    };
-    let values = keys.fields().iter().map(|field| field.data_type()).map(column).collect::<Option<Vec<_>>>()?;
-    let with_flag = |(data_type, value)| PackedColumn { data_type, value, is_valid: place(1) };
-    let columns: Vec<_> = values.into_iter().map(with_flag).collect();
-    Some(match words.len() {
-        1 => Box::new(PackedKeys::<1>::new(columns)),
-        2 => Box::new(PackedKeys::<2>::new(columns)),
-        3 => Box::new(PackedKeys::<3>::new(columns)),
-        4 => Box::new(PackedKeys::<4>::new(columns)),
-        _ => return None,
-    })
+    columns.iter_mut().for_each(|column| column.value = place(column.bits));
+    columns.iter_mut().for_each(|column| column.is_valid = place(1));
+    words.len()
 }
 
 #[derive(Clone, Copy)]
@@ -68,30 +169,79 @@ struct Place {
     shift: u32,
 }
 
+/// A value is stored as its excess over `base`, with a flag. A NULL is zero without the flag, and a value that does not
+/// fit is one without the flag, which no key in the table has.
 struct PackedColumn {
     data_type: DataType,
-    /// A NULL's value is zero.
+    /// The least and the greatest value that it has to hold.
+    range: Option<(i64, i64)>,
+    base: i64,
+    bits: u32,
     value: Place,
     is_valid: Place,
 }
 
 impl PackedColumn {
-    fn pack<T: ArrowNativeType + Into<u64>, const WORDS: usize>(&self, data: &ArrayData, keys: &mut [[u64; WORDS]]) {
-        let (value, is_valid) = (self.value, self.is_valid);
+    fn most_bits(&self) -> u32 {
+        8 * self.data_type.primitive_width().expect("it is an integer") as u32
+    }
+
+    fn include(&mut self, array: &ArrayRef) {
+        let ranges = as_integers!(array, |integers| range_of(integers)).into_iter().chain(self.range);
+        self.range = ranges.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+    }
+
+    /// Chooses `bits` and `base`, with the range in the middle of what they can hold.
+    fn make_room(&mut self, spare_bits: u32) {
+        let (min, max) = self.range.unwrap_or_default();
+        self.bits = (u64::BITS - max.abs_diff(min).leading_zeros() + spare_bits).min(self.most_bits());
+        let middle = if self.bits == self.most_bits() { 0 } else { min.midpoint(max) };
+        self.base = middle.wrapping_sub(1 << (self.bits - 1));
+    }
+
+    fn mask(&self) -> u64 {
+        u64::MAX >> (u64::BITS - self.bits)
+    }
+
+    /// Adds the column to the keys, and returns whether all its values fit.
+    fn pack<T, const WORDS: usize>(&self, array: &PrimitiveArray<T>, keys: &mut [[u64; WORDS]]) -> bool
+    where
+        T: ArrowPrimitiveType<Native: Into<i64>>,
+    {
+        let (value, is_valid, base, mask) = (self.value, self.is_valid, self.base, self.mask());
         assert!(value.word < WORDS && is_valid.word < WORDS);
-        let put = |key: &mut [u64; WORDS], number: T, valid: bool| {
-            key[value.word] |= (number.into() * u64::from(valid)) << value.shift;
-            key[is_valid.word] |= u64::from(valid) << is_valid.shift;
+        let put = move |key: &mut [u64; WORDS], number: T::Native, valid: u64| {
+            let excess = number.into().wrapping_sub(base) as u64 & valid.wrapping_neg();
+            let fits = excess & !mask == 0;
+            key[value.word] |= (if fits { excess } else { 1 }) << value.shift;
+            key[is_valid.word] |= (if fits { valid } else { 0 }) << is_valid.shift;
+            excess
         };
-        let rows = keys.iter_mut().zip(data.buffer::<T>(0));
-        match data.nulls() {
-            None => rows.for_each(|(key, &number)| put(key, number, true)),
-            Some(nulls) => rows.zip(nulls).for_each(|((key, &number), valid)| put(key, number, valid)),
-        }
+        let all_excess = with_wide_vectors(
+            #[inline(always)]
+            || {
+                let (mut all_excess, valid_bits) = (0, array.nulls().map(|nulls| nulls.inner().bit_chunks()));
+                let mut valid_bits = valid_bits.iter().flat_map(|chunks| chunks.iter_padded());
+                for (keys, numbers) in keys.chunks_mut(64).zip(array.values().chunks(64)) {
+                    let rows = keys.iter_mut().zip(numbers);
+                    match valid_bits.next().unwrap_or(u64::MAX) {
+                        0 => {}
+                        u64::MAX => rows.for_each(|(key, &number)| all_excess |= put(key, number, 1)),
+                        bits => rows
+                            .enumerate()
+                            .for_each(|(row, (key, &number))| all_excess |= put(key, number, bits >> row & 1)),
+                    }
+                }
+                all_excess
+            },
+        );
+        all_excess & !mask == 0
     }
 
     fn unpack<const WORDS: usize>(&self, keys: &[[u64; WORDS]]) -> Result<ArrayRef> {
-        let numbers = keys.iter().map(|key| key[self.value.word] >> self.value.shift);
+        let numbers = keys
+            .iter()
+            .map(|key| self.base.wrapping_add((key[self.value.word] >> self.value.shift & self.mask()) as i64));
         let values = match self.data_type.primitive_width() {
             Some(1) => Buffer::from_vec(numbers.map(|number| number as u8).collect()),
             Some(2) => Buffer::from_vec(numbers.map(|number| number as u16).collect()),
@@ -105,8 +255,17 @@ impl PackedColumn {
     }
 }
 
+/// A table of keys of any number of words.
+trait Groups: Send + Sync {
+    /// Finds or adds the group of each row. If some key does not fit the columns, it does nothing and returns false.
+    fn intern(&mut self, columns: &[PackedColumn], arrays: &[ArrayRef], groups: &mut Vec<usize>) -> bool;
+    fn find_all(&self, columns: &[PackedColumn], arrays: &[ArrayRef]) -> Vec<u32>;
+    fn take(&mut self, columns: &[PackedColumn], emit_to: EmitTo) -> Result<Vec<ArrayRef>>;
+    fn len(&self) -> usize;
+    fn bytes(&self) -> usize;
+}
+
 struct PackedKeys<const WORDS: usize> {
-    columns: Vec<PackedColumn>,
     /// The key of each group.
     keys: Vec<[u64; WORDS]>,
     /// Groups by hash, with linear probing. The length is a power of two, and at most half are taken. The bits that a
@@ -116,22 +275,17 @@ struct PackedKeys<const WORDS: usize> {
 }
 
 impl<const WORDS: usize> PackedKeys<WORDS> {
-    fn new(columns: Vec<PackedColumn>) -> Self {
-        Self { columns, keys: Vec::new(), slots: vec![NONE; FIRST_SLOTS], seed: RandomState::new().hash_one(()) }
+    fn new() -> Self {
+        Self { keys: Vec::new(), slots: vec![NONE; FIRST_SLOTS], seed: RandomState::new().hash_one(()) }
     }
 
-    fn pack(&self, arrays: &[ArrayRef]) -> Vec<[u64; WORDS]> {
-        let mut keys = vec![[0; WORDS]; arrays[0].len()];
-        for (column, array) in self.columns.iter().zip(arrays) {
-            let pack = match column.data_type.primitive_width() {
-                Some(1) => PackedColumn::pack::<u8, WORDS>,
-                Some(2) => PackedColumn::pack::<u16, WORDS>,
-                Some(4) => PackedColumn::pack::<u32, WORDS>,
-                _ => PackedColumn::pack::<u64, WORDS>,
-            };
-            pack(column, &array.to_data(), &mut keys);
+    /// The keys of these rows, and whether all of them fit.
+    fn pack(columns: &[PackedColumn], arrays: &[ArrayRef]) -> (Vec<[u64; WORDS]>, bool) {
+        let (mut keys, mut all_fit) = (vec![[0; WORDS]; arrays[0].len()], true);
+        for (column, array) in columns.iter().zip(arrays) {
+            all_fit &= as_integers!(array, |integers| column.pack(integers, &mut keys));
         }
-        keys
+        (keys, all_fit)
     }
 
     /// The low bits choose the slot, and the others are kept in it.
@@ -147,13 +301,16 @@ impl<const WORDS: usize> PackedKeys<WORDS> {
         (self.slots.len() - 1) as u32
     }
 
-    /// Also brings each key's first slot into the cache. Having no branches, that loop waits for many slots at once.
     fn hashes(&self, keys: &[[u64; WORDS]]) -> Vec<u32> {
-        let hashes: Vec<u32> = keys.iter().map(|key| self.hash(key)).collect();
-        if self.slots.len() > CACHED_SLOTS {
-            std::hint::black_box(hashes.iter().fold(0, |all, hash| all ^ self.slots[(hash & self.mask()) as usize]));
+        keys.iter().map(|key| self.hash(key)).collect()
+    }
+
+    /// Starts to bring into the cache the slot that will be needed some rows after this one.
+    #[inline(always)]
+    fn look_ahead(&self, hashes: &[u32], row: usize) {
+        if let Some(later) = hashes.get(row + ROWS_AHEAD) {
+            prefetch(&self.slots[(later & self.mask()) as usize]);
         }
-        hashes
     }
 
     /// The key's group, or else the empty slot where it belongs.
@@ -171,6 +328,7 @@ impl<const WORDS: usize> PackedKeys<WORDS> {
         Err(slot as usize)
     }
 
+    #[inline(never)]
     fn insert(&mut self, key: &[u64; WORDS], hash: u32, slot: usize) -> u32 {
         let group = self.keys.len() as u32;
         self.slots[slot] = hash & !self.mask() | group;
@@ -195,45 +353,40 @@ impl<const WORDS: usize> PackedKeys<WORDS> {
     }
 }
 
-impl<const WORDS: usize> PackedTable for PackedKeys<WORDS> {
-    fn groups_of(&self, arrays: &[ArrayRef]) -> Vec<u32> {
-        let keys = self.pack(arrays);
-        let mut groups = self.hashes(&keys);
-        groups.iter_mut().zip(&keys).for_each(|(hash, key)| *hash = self.find(key, *hash).unwrap_or(NONE));
-        groups
-    }
-}
-
-impl<const WORDS: usize> GroupValues for PackedKeys<WORDS> {
-    fn intern(&mut self, arrays: &[ArrayRef], groups: &mut Vec<usize>) -> Result<()> {
-        let keys = self.pack(arrays);
+impl<const WORDS: usize> Groups for PackedKeys<WORDS> {
+    fn intern(&mut self, columns: &[PackedColumn], arrays: &[ArrayRef], groups: &mut Vec<usize>) -> bool {
+        let (keys, true) = Self::pack(columns, arrays) else { return false };
         groups.resize(keys.len(), 0);
-        for ((key, hash), group) in keys.iter().zip(self.hashes(&keys)).zip(groups) {
+        let hashes = self.hashes(&keys);
+        for (row, ((key, &hash), group)) in keys.iter().zip(&hashes).zip(groups).enumerate() {
+            self.look_ahead(&hashes, row);
             *group = self.find(key, hash).unwrap_or_else(|slot| self.insert(key, hash, slot)) as usize;
         }
-        Ok(())
+        true
     }
 
-    fn size(&self) -> usize {
-        self.keys.capacity() * size_of::<[u64; WORDS]>() + size_of_val(&self.slots[..])
+    fn find_all(&self, columns: &[PackedColumn], arrays: &[ArrayRef]) -> Vec<u32> {
+        let (keys, _) = Self::pack(columns, arrays);
+        let mut groups = self.hashes(&keys);
+        for (row, key) in keys.iter().enumerate() {
+            self.look_ahead(&groups, row);
+            groups[row] = self.find(key, groups[row]).unwrap_or(NONE);
+        }
+        groups
     }
 
-    fn is_empty(&self) -> bool {
-        self.keys.is_empty()
+    fn take(&mut self, columns: &[PackedColumn], emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
+        let keys = emit_to.take_needed(&mut self.keys);
+        self.rebuild((2 * self.keys.len()).next_power_of_two().max(FIRST_SLOTS));
+        columns.iter().map(|column| column.unpack(&keys)).collect()
     }
 
     fn len(&self) -> usize {
         self.keys.len()
     }
 
-    fn emit(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
-        let keys = emit_to.take_needed(&mut self.keys);
-        self.rebuild((2 * self.keys.len()).next_power_of_two().max(FIRST_SLOTS));
-        self.columns.iter().map(|column| column.unpack(&keys)).collect()
-    }
-
-    fn clear_shrink(&mut self, _rows: usize) {
-        *self = Self::new(std::mem::take(&mut self.columns));
+    fn bytes(&self) -> usize {
+        self.keys.capacity() * size_of::<[u64; WORDS]>() + size_of_val(&self.slots[..])
     }
 }
 
@@ -268,6 +421,32 @@ mod tests {
             for (keys, array) in table.emit(EmitTo::All).unwrap().iter().zip(&arrays) {
                 assert_eq!(&take(keys, &groups, None).unwrap(), array);
             }
+        }
+    }
+
+    #[test]
+    fn groups_keep_their_numbers_as_the_ranges_of_their_keys_grow() {
+        let (mut table, mut groups) = (group_table(schema_of(&[Int64, Int64, Int32])).unwrap(), Vec::new());
+        let mut seen: Vec<[Option<i64>; 3]> = Vec::new();
+        for bit in 0..64 {
+            let (far, small) = (1i64 << bit, Some(-(1i64 << (bit / 2))));
+            let rows = [[Some(far), None, small], [Some(!far), Some(far), None], [Some(1), None, Some(-1)]];
+            let column = |(index, data_type): (usize, _)| {
+                cast(&rows.iter().map(|row| row[index]).collect::<Int64Array>(), data_type).unwrap()
+            };
+            table
+                .intern(&Vec::from_iter([&Int64, &Int64, &Int32].into_iter().enumerate().map(column)), &mut groups)
+                .unwrap();
+            for (row, &group) in rows.iter().zip(&groups) {
+                seen.extend((!seen.contains(row)).then_some(row));
+                assert_eq!(&seen[group], row);
+            }
+        }
+        for (index, keys) in table.emit(EmitTo::All).unwrap().iter().enumerate() {
+            assert_eq!(
+                &*cast(keys, &Int64).unwrap(),
+                &seen.iter().map(|row| row[index]).collect::<Int64Array>() as &dyn Array
+            );
         }
     }
 }

@@ -4,21 +4,30 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
-use arrow::compute::{BatchCoalescer, filter_record_batch};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::filter_record_batch;
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::physical_expr::expressions::BinaryExpr;
+use datafusion::physical_expr::split_conjunction;
 use itertools::Itertools;
 use reweave_shuffle::{Read, Reader, Routing, SortKey, Spread, Staged};
-use tokio_util::sync::CancellationToken;
 
-use crate::batches::{BATCH_BYTES, BATCH_ROWS, Batches, Pace, at_most, bytes_of, rows_for_constants};
-use crate::expression::{DATAFUSION, evaluate, schema_of};
+use crate::aggregate::true_rows;
+use crate::batches::{BATCH_ROWS, Batches, Pace, at_most, bytes_of, coalesced};
+use crate::encoded::{evaluate_on_values, expand};
+use crate::expression::{DATAFUSION, schema_of};
 use crate::files::Files;
-use crate::memory::{Divisible, Memory};
+use crate::memory::Memory;
+use crate::profile::Profiler;
 use crate::selection::Selection;
+use crate::spill::Spillable;
 use crate::streams::execute;
-use crate::{Emit, Expression, Node, Operator, fuse, sort};
+use crate::{Aggregate, Emit, Expression, Node, Operator, sort};
+
+/// Once a filter's conditions have left one row in this many, the next is tested on those rows alone.
+const FEW_ROWS_ONE_IN: usize = 5;
 
 /// What the leaves of a task's tree draw on.
 pub(crate) struct Sources {
@@ -26,20 +35,30 @@ pub(crate) struct Sources {
     pub reads: std::vec::IntoIter<(Read, Staged)>,
     pub memory: Memory,
     pub scratch: PathBuf,
-    pub cancel: CancellationToken,
     pub rows_in: Arc<AtomicU64>,
+    pub profiler: Profiler,
 }
 
 pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
-    let mut inputs: Vec<Batches> = node.inputs.iter().map(|input| open(input, sources)).try_collect()?;
-    if let Operator::Sort { .. } | Operator::Aggregate(_) | Operator::Window(_) | Operator::Leaders { .. } =
-        node.operator
-    {
-        inputs = inputs.into_iter().map(fuse::before_encoding).collect();
-    }
+    let schema = schema_of(&node.types);
+    Ok(Box::new(open_with_encodings(node, sources)?.map(move |batch| expand(batch?, &schema))))
+}
+
+fn open_with_encodings(node: &Node, sources: &mut Sources) -> Result<Batches> {
+    sources.profiler.clone().measure(|| open_operator(node, sources))
+}
+
+fn open_operator(node: &Node, sources: &mut Sources) -> Result<Batches> {
+    let open_input = match &node.operator {
+        Operator::Filter(_) | Operator::Project(_) | Operator::TestBloomFilter(_) => open_with_encodings,
+        Operator::Aggregate(Aggregate { emit: Emit::Partial { .. }, .. }) => open_with_encodings,
+        _ => open,
+    };
+    let mut inputs: Vec<Batches> = node.inputs.iter().map(|input| open_input(input, sources)).try_collect()?;
     let input_schemas: Vec<SchemaRef> = node.inputs.iter().map(|input| schema_of(&input.types)).collect();
     let output = Selection { columns: node.columns.clone(), schema: schema_of(&node.types) };
     let memory = sources.memory;
+    let paced = |input| Pace::new(input, memory.batch_rows());
 
     let batches: Batches = match node.operator.clone() {
         Operator::Scan { .. } => {
@@ -52,19 +71,21 @@ pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
         }
         Operator::Values(encoded) => {
             let plan = datafusion_proto::bytes::physical_plan_from_bytes(&encoded, &DATAFUSION)?;
-            output.of_each(execute(&*plan, 0, BATCH_ROWS)?)
+            output.of_each(execute(&*plan, BATCH_ROWS)?)
         }
         Operator::Unnest(unnest) => unnest.open(inputs.remove(0), output),
-        Operator::Project(lists) => project(inputs.remove(0), &lists, &input_schemas[0], output)?,
+        Operator::Project(lists) => project(paced(inputs.remove(0)), &lists, &input_schemas[0], output)?,
         Operator::Filter(predicate) => {
             // A column that is wanted twice is copied once.
             let wanted = node.columns.iter().copied().unique().collect_vec();
             let once = Selection { schema: input_schemas[0].project(&wanted)?.into(), columns: wanted.clone() };
-            output.among(&wanted).of_each(filter(inputs.remove(0), &predicate, &input_schemas[0], once)?)
+            output.among(&wanted).of_each(filter(paced(inputs.remove(0)), &predicate, &input_schemas[0], once)?)
         }
         Operator::Number => number(inputs.remove(0), output),
         Operator::BuildBloomFilter(bloom) => bloom.build(inputs.remove(0), output),
-        Operator::TestBloomFilter(bloom) => bloom.test(inputs.remove(0), inputs.remove(0), output)?,
+        Operator::TestBloomFilter(bloom) => {
+            bloom.test(inputs.remove(0), &input_schemas[0], inputs.remove(0), output)?
+        }
         Operator::Limit { skip, fetch } => output.of_each(limit(inputs.remove(0), skip, fetch)),
         Operator::Sort { keys, fetch: Some(fetch) } => {
             let candidates = sort::candidates(inputs.remove(0), &input_schemas[0], &keys, fetch as usize, memory);
@@ -73,24 +94,19 @@ pub(crate) fn open(node: &Node, sources: &mut Sources) -> Result<Batches> {
         Operator::Aggregate(aggregate) if matches!(aggregate.emit, Emit::Partial { .. }) => {
             aggregate.open(inputs.remove(0), &input_schemas[0], output, memory)?
         }
-        Operator::Leaders { window, most, chunk_bytes } => {
-            output.of_each(window.leaders(inputs.remove(0), input_schemas[0].clone(), most, chunk_bytes, memory))
+        Operator::RankLimit { window, most, chunk_bytes } => {
+            output.of_each(window.rank_limit(inputs.remove(0), input_schemas[0].clone(), most, chunk_bytes, memory))
         }
         _ => open_holder(&node.operator, inputs, input_schemas, output, sources),
     };
 
-    let (cancel, rows_in) = (sources.cancel.clone(), node.inputs.is_empty().then(|| sources.rows_in.clone()));
+    // An operator that holds its input would spend more on tiny batches than on their rows.
+    let batches = if memory.shrinks > 0 { coalesced(batches, schema_of(&node.types)) } else { batches };
+    let rows_in = node.inputs.is_empty().then(|| sources.rows_in.clone());
     Ok(Box::new(at_most(BATCH_ROWS, batches).map(move |batch| {
-        if cancel.is_cancelled() {
-            return Err(internal_datafusion_err!("cancelled"));
-        }
         let batch = batch?;
         if let Some(rows_in) = &rows_in {
             rows_in.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
-        }
-        if batch.num_rows() == 1 {
-            // Longer batches are bounded, but one row can have any size.
-            fuse::check_room_for(batch.columns().iter().map(|column| fuse::working_bytes(column)).sum())?;
         }
         Ok(batch)
     })))
@@ -130,53 +146,50 @@ fn open_holder(
     match division.filter(|(_, routings)| !routings[0].keys.is_empty() || !routings[0].order.is_empty()) {
         Some((held, routings)) => {
             let (divisions, scratch) = (schemas.into_iter().zip(routings).collect(), sources.scratch.clone());
-            let open = Box::new(open);
-            Arc::new(Divisible { open, held, inputs: divisions, working_bytes_per_row, memory, scratch }).run(inputs)
+            let (open, profiler) = (Box::new(open), sources.profiler.clone());
+            Arc::new(Spillable { open, held, inputs: divisions, working_bytes_per_row, memory, scratch, profiler })
+                .run(inputs)
         }
         None => memory.indivisible(move |memory| open(inputs, memory, false), "a task's input".to_owned()),
     }
 }
 
-fn project(input: Batches, lists: &[Vec<Expression>], schema: &SchemaRef, output: Selection) -> Result<Batches> {
+/// A pace gives no empty batches, so a constant that would fail is not evaluated unless a row reaches it.
+fn project(mut input: Pace, lists: &[Vec<Expression>], schema: &SchemaRef, output: Selection) -> Result<Batches> {
     let bind =
-        |list: &Vec<Expression>| list.iter().map(|expression| expression.bind(schema)).collect::<Result<Vec<_>>>();
+        |list: &Vec<Expression>| list.iter().map(|expression| expression.decode(schema)).collect::<Result<Vec<_>>>();
     let lists = lists.iter().map(bind).collect::<Result<Vec<_>>>()?;
-    // A pace gives no empty batches, so a constant that would fail is not evaluated unless a row reaches it.
-    let mut pace = Pace::new(input, rows_for_constants(lists.iter().flatten()));
+    let schema = schema.clone();
     let projections = move |rows: &RecordBatch| {
-        let of = |list: &Vec<_>| output.build(rows.num_rows(), |index| evaluate(&list[index], rows));
+        let of = |list: &Vec<_>| output.build(rows.num_rows(), |index| evaluate_on_values(&list[index], rows, &schema));
         let batches = lists.iter().map(of).collect::<Result<Vec<_>>>()?;
         let bytes = batches.iter().map(bytes_of).sum();
         Ok((batches, bytes))
     };
-    Ok(Box::new(std::iter::from_fn(move || pace.step(&projections).transpose()).flatten_ok()))
+    Ok(Box::new(std::iter::from_fn(move || input.step(&projections).transpose()).flatten_ok()))
 }
 
-fn filter(input: Batches, predicate: &Expression, schema: &SchemaRef, output: Selection) -> Result<Batches> {
-    let predicate = predicate.bind(schema)?;
-    let mut pace = Pace::new(input, rows_for_constants([&predicate]));
-    let mut kept = BatchCoalescer::new(output.schema.clone(), BATCH_ROWS / 2)
-        .with_biggest_coalesce_batch_size(Some(BATCH_ROWS / 8));
+fn filter(mut input: Pace, predicate: &Expression, schema: &SchemaRef, output: Selection) -> Result<Batches> {
+    let conditions = split_conjunction(&predicate.decode(schema)?).into_iter().cloned().collect_vec();
+    let (schema, kept) = (schema.clone(), output.schema.clone());
     let passing = move |rows: &RecordBatch| {
-        let mask = arrow::compute::cast(&evaluate(&predicate, rows)?, &DataType::Boolean)?;
-        Ok((filter_record_batch(&output.of(rows)?, mask.as_boolean())?, 0))
-    };
-    let mut next = move || {
-        let mut bytes = 0;
-        while !kept.has_completed_batch() {
-            let Some(batch) = (bytes < BATCH_BYTES / 2).then(|| pace.step(&passing)).transpose()?.flatten() else {
-                kept.finish_buffered_batch()?;
+        let (mut rows, mut passed) = (rows.clone(), BooleanBuffer::new_set(rows.num_rows()));
+        for condition in &conditions {
+            // Comparing columns and constants costs less than copying the rows that are left.
+            let is_cheap = condition.downcast_ref::<BinaryExpr>().is_some_and(|it| it.op().negate().is_some())
+                && condition.children().iter().all(|operand| operand.children().is_empty());
+            let count = passed.count_set_bits();
+            if count == 0 {
                 break;
-            };
-            if batch.num_columns() == 0 {
-                return Ok(Some(batch));
+            } else if !is_cheap && count * FEW_ROWS_ONE_IN <= rows.num_rows() {
+                (rows, passed) = (filter_record_batch(&rows, &passed.into())?, BooleanBuffer::new_set(count));
             }
-            bytes += bytes_of(&batch);
-            kept.push_batch(batch)?;
+            let holds = arrow::compute::cast(&evaluate_on_values(condition, &rows, &schema)?, &DataType::Boolean)?;
+            passed = &passed & true_rows(&holds).values();
         }
-        Ok(kept.next_completed_batch())
+        Ok((filter_record_batch(&output.of(&rows)?, &passed.into())?, 0))
     };
-    Ok(Box::new(std::iter::from_fn(move || next().transpose())))
+    Ok(coalesced(Box::new(std::iter::from_fn(move || input.step(&passing).transpose())), kept))
 }
 
 fn number(input: Batches, output: Selection) -> Batches {

@@ -1,7 +1,7 @@
 //! What the planner asks of a task, and what the task answers. Columns have positions and types, but no names, so
 //! that two uses of one subquery make equal plans.
 
-use std::fmt;
+use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
@@ -10,15 +10,17 @@ use reweave_shuffle::{OutputStatistics, Read, Routing, SortKey};
 use reweave_tables::{Destination, FilePart, Layout, SkippedLines, WrittenFile};
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, BloomFilter, Expression, Join, Unnest, Window, WindowCall};
+use crate::{Aggregate, BloomFilter, Expression, Join, Profile, Unnest, Window, WindowCall};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StagePlan {
-    /// Each task runs one. There are several for a union, or where split keys need other handling than whole ones.
+    /// Each task runs one of these. There are several for a union, or where the pieces of a hot key need other
+    /// operators than whole keys do.
     pub branches: Vec<Branch>,
     /// Seeds `random()` and sampling, together with the task's index.
     pub seed: u64,
-    /// What each task may use. It decides where a task spills, and so the order of its rows.
+    /// The memory that each task may use. It decides where a task spills, and so the order of its rows, which is why it
+    /// is part of the plan.
     pub memory: u64,
 }
 
@@ -36,6 +38,9 @@ pub struct Node {
     pub columns: Vec<usize>,
     /// The types of those columns.
     pub types: Vec<DataType>,
+    /// What people know it by. Only the planner has it.
+    #[serde(skip)]
+    pub label: Option<Arc<str>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,14 +51,14 @@ pub enum Operator {
         predicate: Option<Expression>,
         skip_malformed: bool,
     },
-    /// Takes the task's next read. Reads are listed in the order that a depth-first walk meets these.
+    /// Reads shuffled rows. A task's reads are listed in the order in which a depth-first walk meets these operators.
     Read {
         stored: Vec<DataType>,
     },
     /// An encoded DataFusion plan that needs no input.
     Values(Bytes),
     Unnest(Unnest),
-    /// Projects each batch once for each list.
+    /// Evaluates each list of expressions on each batch, so several lists multiply the rows.
     Project(Vec<Vec<Expression>>),
     Filter(Expression),
     /// Appends each row's position.
@@ -74,10 +79,12 @@ pub enum Operator {
     Aggregate(Aggregate),
     /// Appends a column for each call. For a piece of a key, more inputs give the summaries before and after it.
     Window(Window),
-    /// What other pieces of a key need to know of this one. It takes the same inputs, and so can condense summaries.
+    /// Reduces a piece of a hot key to the summary that its other pieces need. It takes the same inputs as `Window`,
+    /// and so can also merge summaries.
     Summarize(Window),
-    /// Drops rows whose rank, by the window's one call, is sure to be above `most`. It holds a chunk at a time.
-    Leaders {
+    /// Drops the rows whose rank, by the window's one call, is sure to be above `most`. It holds `chunk_bytes` of rows
+    /// at a time.
+    RankLimit {
         window: Window,
         most: i64,
         chunk_bytes: u64,
@@ -96,9 +103,11 @@ pub enum Sink {
         routing: Routing,
         sample_bytes: u64,
     },
+    /// Only counts the rows, for `EXPLAIN ANALYZE`.
+    Discard,
     /// Rows for the planner, which always travel in the report.
     Value {
-        most_bytes: u64,
+        max_bytes: u64,
     },
     /// Rows for the client.
     Rows {
@@ -118,7 +127,7 @@ pub struct Task {
     pub branch: u32,
     pub files: Vec<FilePart>,
     pub reads: Vec<Read>,
-    /// About how much it reads, uncompressed.
+    /// An estimate of the bytes that the task reads, once they are decoded.
     pub bytes: u64,
 }
 
@@ -133,6 +142,7 @@ pub struct Report {
     pub statistics: OutputStatistics,
     pub files: Vec<WrittenFile>,
     pub rows: Vec<Rows>,
+    pub profile: Profile,
 }
 
 /// A whole Arrow IPC stream, or the name under which the coordinator keeps one.
@@ -143,7 +153,8 @@ pub enum Rows {
 }
 
 impl Operator {
-    /// About what it needs for each row that it holds, besides the row. An aggregate counts its own.
+    /// An estimate of the working memory that the operator needs for each row that it holds. An aggregate measures its
+    /// own.
     pub fn working_bytes_per_row(&self) -> usize {
         let sorting = |columns: usize| crate::sort::WORKING_BYTES_PER_ROW + 8 * columns;
         match self {
@@ -168,7 +179,7 @@ impl StagePlan {
         self.branches.iter().map(buckets).all_equal_value().ok()?
     }
 
-    /// It is compressed, since it may hold 65,535 cuts, and every worker is idle until it has its copy.
+    /// The plan is compressed, since it may hold 65,535 cuts, and every worker is idle until it has its copy.
     pub fn encode(&self) -> Bytes {
         let plain = postcard::to_stdvec(self).expect("plain data always encodes");
         zstd::bulk::compress(&plain, zstd::DEFAULT_COMPRESSION_LEVEL).expect("any bytes can be compressed").into()
@@ -178,6 +189,7 @@ impl StagePlan {
         postcard::from_bytes(&zstd::decode_all(bytes)?).map_err(std::io::Error::other)
     }
 
+    /// Whether the tasks' results outlive their workers, because they go to shared storage or to the coordinator.
     pub fn is_durable(&self) -> bool {
         !self.branches.iter().any(|branch| matches!(branch.sink, Sink::Shuffle { .. }))
     }
@@ -197,31 +209,3 @@ macro_rules! travels_as_bytes {
     )*};
 }
 travels_as_bytes!(Task, Report);
-
-/// The operators in the order that rows pass them, leaving out those that only reshape.
-impl fmt::Display for Node {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let name = match &self.operator {
-            Operator::Scan { .. } => "scan",
-            Operator::Read { .. } => "read",
-            Operator::Values(_) => "values",
-            Operator::Unnest(_) => "unnest",
-            Operator::Project(_) | Operator::Number => return self.inputs[0].fmt(f),
-            Operator::Filter(_) => "filter",
-            Operator::Limit { .. } => "limit",
-            Operator::Sort { .. } => "sort",
-            Operator::Join(_) => "join",
-            Operator::BuildBloomFilter(_) => "Bloom filter",
-            Operator::TestBloomFilter(_) => "runtime filter",
-            Operator::Aggregate(_) => "aggregate",
-            Operator::Window(_) => "window",
-            Operator::Summarize(_) => "summarize",
-            Operator::Leaders { .. } => "top rows",
-        };
-        match &self.inputs[..] {
-            [] => f.write_str(name),
-            [input] => write!(f, "{input} > {name}"),
-            inputs => write!(f, "({}) > {name}", inputs.iter().format(", ")),
-        }
-    }
-}

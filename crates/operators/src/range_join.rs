@@ -1,7 +1,8 @@
 //! Joins rows whose intervals overlap, as in `time BETWEEN start AND finish`, without trying every pair.
 //!
-//! The held rows are sorted by their low ends, so two binary searches find a streamed row's candidates. The ends are
-//! compared as floats, which keeps their order but may make unequal ones equal. The whole condition then decides.
+//! The rows of the build side are sorted by their low ends, so two searches find the candidates for each row of the
+//! probe side. The ends are compared as floats, which keeps their order but may make unequal ones equal. So there may
+//! be too many candidates, but never too few, and the join's whole condition decides.
 
 use std::iter;
 use std::sync::Arc;
@@ -13,11 +14,11 @@ use datafusion::common::Result;
 use datafusion::physical_expr::PhysicalExprRef;
 use itertools::{Itertools, izip};
 
-use crate::batches::{Batches, at_most, rows_for_constants, without_small_batches};
+use crate::batches::{Batches, without_small_batches};
 use crate::expression::{evaluate, schema_of};
-use crate::picks::{Picks, side_by_side};
+use crate::indexed::{Indexed, materialize};
 use crate::selection::Selection;
-use crate::{Condition, Join, JoinKind, fuse};
+use crate::{Condition, Join, JoinKind};
 
 struct Interval {
     low: f64,
@@ -25,10 +26,10 @@ struct Interval {
     row: u32,
 }
 
-/// All the held rows, or one batch of the streamed ones.
+/// All the rows of the build side, or one batch of the probe side.
 struct Side {
     rows: RecordBatch,
-    /// A row with a NULL end has none.
+    /// A row with a NULL at either end has no interval, and matches nothing.
     intervals: Vec<Interval>,
     is_matched: Vec<bool>,
 }
@@ -38,9 +39,9 @@ pub(crate) struct RangeJoin {
     build: usize,
     ends: [[usize; 2]; 2],
     sides: [Side; 2],
-    /// For each held interval, the greatest high end up to it.
+    /// For each interval of the build side, the greatest high end of it and all those before it.
     reach: Vec<f64>,
-    /// The streamed interval that is being joined, and the first held one that it has not met.
+    /// The probe side's interval that is being joined, and the first of the build side's that it has not yet met.
     cursor: (usize, usize),
     predicate: PhysicalExprRef,
     /// The predicate's columns among those of a pair.
@@ -73,31 +74,31 @@ impl RangeJoin {
         let in_pair = |side: usize| condition.columns[side].iter().map(move |it| it + side * schemas[0].fields().len());
         let columns = in_pair(condition.first).chain(in_pair(1 - condition.first)).collect_vec();
         let schema = schema_of(columns.iter().map(|&column| fields[column].data_type()));
-        let (predicate, tested) = (condition.predicate.bind(&schema)?, Selection { columns, schema });
+        let (predicate, tested) = (condition.predicate.decode(&schema)?, Selection { columns, schema });
         Ok(Self { kind: join.kind, build, ends, sides, reach, cursor: (0, 0), predicate, tested, output })
     }
 
-    pub fn stream(mut self, streamed: Batches) -> Batches {
+    /// It tests at most `batch_rows` pairs at a time.
+    pub fn stream(mut self, streamed: Batches, batch_rows: usize) -> Batches {
         let (probe, mut streamed) = (1 - self.build, Some(streamed));
         let mut step = move || -> Result<Option<Batches>> {
-            fuse::check()?;
             if self.cursor.0 < self.sides[probe].intervals.len() {
-                return self.next_matches().map(Some);
+                return self.next_matches(batch_rows).map(Some);
             }
             let Some(batches) = &mut streamed else { return Ok(None) };
-            let verdicts = self.verdicts(probe);
+            let finished_rows = self.finished_rows(probe);
             let Some(batch) = batches.next().transpose()? else {
                 streamed = None;
-                return Ok(Some(Box::new(verdicts.chain(self.verdicts(self.build)))));
+                return Ok(Some(Box::new(finished_rows.chain(self.finished_rows(self.build)))));
             };
             (self.sides[probe], self.cursor) = (Side::new(batch, self.ends[probe])?, (0, 0));
-            Ok(Some(verdicts))
+            Ok(Some(finished_rows))
         };
         let steps = iter::from_fn(move || step().transpose());
         without_small_batches(Box::new(steps.flatten_ok().map(Result::flatten)))
     }
 
-    /// At most `most` further pairs whose intervals overlap, as the rows of each side.
+    /// Returns up to `most` further pairs whose intervals overlap, as a list of rows for each side.
     fn next_candidates(&mut self, most: usize) -> [Vec<u32>; 2] {
         let (held, streamed) = (&self.sides[self.build], &self.sides[1 - self.build]);
         let needs_one_match = !self.kind.gives_pairs() && self.build == 1;
@@ -122,11 +123,10 @@ impl RangeJoin {
     }
 
     /// Tests some candidates, notes which rows they match, and gives the pairs if the join wants those.
-    fn next_matches(&mut self) -> Result<Batches> {
-        let most = rows_for_constants([&self.predicate]);
+    fn next_matches(&mut self, most: usize) -> Result<Batches> {
         let candidates = self.next_candidates(most).map(UInt32Array::from);
         let (mut matches, mut tested) = ([Vec::new(), Vec::new()], 0);
-        for batch in at_most(most, self.pairs(candidates.clone(), None, self.tested.clone())) {
+        for batch in self.pairs(candidates.clone(), None, self.tested.clone()) {
             let passed = cast(&evaluate(&self.predicate, &batch?)?, &DataType::Boolean)?;
             for pair in passed.as_boolean().iter().positions(|passed| passed == Some(true)) {
                 for (side, rows, matches) in izip!(&mut self.sides, &candidates, &mut matches) {
@@ -142,9 +142,10 @@ impl RangeJoin {
         })
     }
 
-    /// What the join gives for the rows of a side, once they have met all those of the other.
-    fn verdicts(&self, side: usize) -> Batches {
-        if !self.kind.judges(side) {
+    /// Once the rows of a side have met all those of the other, gives those that an outer, semi, anti or mark join
+    /// wants.
+    fn finished_rows(&self, side: usize) -> Batches {
+        if !self.kind.tracks_matches(side) {
             return Box::new(iter::empty());
         }
         let is_matched = &self.sides[side].is_matched;
@@ -155,12 +156,13 @@ impl RangeJoin {
         self.pairs(if side == 0 { [given, padding] } else { [padding, given] }, marks, self.output.clone())
     }
 
-    /// These rows of the two sides beside each other. `marks` take the place of the right side.
+    /// Puts these rows of the two sides next to each other. For a mark join, `marks` take the place of the right side.
     fn pairs(&self, rows: [UInt32Array; 2], marks: Option<ArrayRef>, output: Selection) -> Batches {
         let sides = self.sides.iter().zip(&rows).take(if marks.is_some() { 1 } else { 2 });
-        let columns = sides
-            .flat_map(|(side, rows)| side.rows.columns().iter().map(|values| Picks::new(values.clone(), rows.clone())));
-        side_by_side(columns.chain(marks.map(Picks::all)).map(Picks::whole).collect(), rows[0].len(), output)
+        let columns = sides.flat_map(|(side, rows)| {
+            side.rows.columns().iter().map(|values| Indexed::new(values.clone(), rows.clone()))
+        });
+        materialize(columns.chain(marks.map(Indexed::all)).map(Indexed::whole).collect(), rows[0].len(), output)
     }
 }
 

@@ -1,11 +1,11 @@
 //! Gives an operator's columns the order, names and types that the plan expects.
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
+use reweave_tables::encoded::{batch_with_encodings, is_encoded};
 
 use crate::batches::Batches;
-use crate::fuse;
 
 /// The columns that a node passes on.
 #[derive(Clone)]
@@ -25,17 +25,16 @@ impl Selection {
         Self { columns: columns.collect(), schema: self.schema }
     }
 
-    /// Casts where types differ, as when a function names the fields of a list in its own way.
+    /// Casts where types differ, as when a function names the fields of a list in its own way. An encoded
+    /// column is left as it is.
     pub fn build(&self, rows: usize, mut column: impl FnMut(usize) -> Result<ArrayRef>) -> Result<RecordBatch> {
         let strict = arrow::compute::CastOptions { safe: false, ..Default::default() };
         let columns = self.columns.iter().zip(self.schema.fields()).map(|(&index, field)| {
-            fuse::check()?;
             let array = column(index)?;
-            let same = array.data_type() == field.data_type();
+            let same = array.data_type() == field.data_type() || is_encoded(&array, field.data_type());
             Ok(if same { array } else { arrow::compute::cast_with_options(&array, field.data_type(), &strict)? })
         });
-        let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        Ok(RecordBatch::try_new_with_options(self.schema.clone(), columns.collect::<Result<_>>()?, &options)?)
+        Ok(batch_with_encodings(&self.schema, columns.collect::<Result<_>>()?, rows)?)
     }
 
     pub fn of(&self, batch: &RecordBatch) -> Result<RecordBatch> {

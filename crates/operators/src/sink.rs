@@ -1,4 +1,7 @@
-//! Where a task's rows end up.
+//! Writes a task's rows to where its [`Sink`] says: a shuffle file, the files of a table, or the task's report.
+//!
+//! Nothing that is written here counts until the coordinator accepts the attempt. So every file and every stored part
+//! has a name that is unique to the attempt.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -16,27 +19,12 @@ use crate::expression::schema_of;
 use crate::memory::Memory;
 use crate::selection::Selection;
 use crate::streams::as_stream;
-use crate::{Context, Report, Rows, Sink, fuse};
+use crate::{Context, Report, Rows, Sink};
 
 const PART_BYTES: usize = 4 << 20;
 const SAMPLING_RUN_BYTES: u64 = 4 << 20;
-const ENCODER_BYTES: usize = 8 << 10;
-const DICTIONARY_BYTES: usize = 32 << 10;
 
 impl Sink {
-    /// The same rows, unless taking them would fill the worker. The fuse is not armed while a sink runs.
-    pub(crate) fn weighed(&self, batches: Batches) -> Batches {
-        match self {
-            Sink::Shuffle { .. } | Sink::Sample { .. } => fuse::before_encoding(batches),
-            Sink::Table { schema, .. } => {
-                let dictionaries = schema.fields().iter().filter(|field| field.data_type().is_string()).count();
-                let bytes = encoder_bytes(&DataType::Struct(schema.fields().clone())) + dictionaries * DICTIONARY_BYTES;
-                Box::new(batches.map(move |batch| fuse::check_room_for(bytes).and(batch)))
-            }
-            Sink::Value { .. } | Sink::Rows { .. } => batches,
-        }
-    }
-
     pub(crate) fn consume(
         &self,
         batches: Batches,
@@ -62,8 +50,12 @@ impl Sink {
                 )?;
                 Ok(Report { bytes_out: 0, ..report })
             }
-            Sink::Value { most_bytes } => {
-                let most = ByteSize(*most_bytes);
+            Sink::Discard => {
+                let rows_out = batches.map(|batch| Ok(batch?.num_rows() as u64)).sum::<Result<u64>>()?;
+                Ok(Report { rows_out, ..Report::default() })
+            }
+            Sink::Value { max_bytes } => {
+                let most = ByteSize(*max_bytes);
                 let small = move |batch: RecordBatch| match bytes_of(&batch) as u64 > most.as_u64() {
                     true => exec_err!("the value of a scalar subquery is over {most}; join to the subquery instead"),
                     false => Ok(batch),
@@ -73,7 +65,7 @@ impl Sink {
             Sink::Rows { schema, inline_bytes } => rows(batches, schema, *inline_bytes as usize, context),
             Sink::Table { schema, destination, job_tag } => {
                 let rows = as_stream(schema.clone(), Selection::all(schema.clone()).of_each(batches));
-                let (tag, memory) = (&context.attempt_tag, context.memory as usize / 4);
+                let (tag, memory) = (&context.attempt_tag, memory.actual as usize / 4);
                 let files = reweave_storage::wait_for(reweave_tables::write(
                     destination,
                     job_tag,
@@ -87,15 +79,6 @@ impl Sink {
                 Ok(Report { rows_out, bytes_out, files, ..Report::default() })
             }
         }
-    }
-}
-
-/// What Parquet's writer takes for a column, however few its values.
-fn encoder_bytes(data_type: &DataType) -> usize {
-    match data_type {
-        DataType::List(item) | DataType::LargeList(item) | DataType::Map(item, _) => encoder_bytes(item.data_type()),
-        DataType::Struct(fields) => fields.iter().map(|field| encoder_bytes(field.data_type())).sum(),
-        _ => ENCODER_BYTES,
     }
 }
 

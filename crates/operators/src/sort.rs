@@ -5,20 +5,21 @@
 //! word take several passes, least significant first.
 
 use std::iter;
-use std::ops::{BitOr, Range, Shl};
+use std::ops::{BitXorAssign, Range, RangeInclusive, Shl};
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, RecordBatch, Scalar, UInt32Array, UInt64Array,
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, Int64Array, PrimitiveArray, RecordBatch, Scalar,
+    UInt32Array,
 };
 use arrow::compute::kernels::cmp;
 use arrow::compute::{SortOptions, cast, filter_record_batch, take};
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type, SchemaRef, UInt64Type};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type, SchemaRef};
 use datafusion::common::Result;
 use datafusion::physical_plan::aggregates::group_values::new_group_values;
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use itertools::Itertools;
-use reweave_shuffle::{SortKey, encode_order};
+use reweave_shuffle::{SortKey, encode_order, prefetch, with_wide_vectors};
 
 use crate::batches::{BATCH_ROWS, Batches, bytes_of};
 use crate::expression::schema_of;
@@ -30,13 +31,18 @@ const RADIX_BITS: u32 = 11;
 const RADIX: usize = 1 << RADIX_BITS;
 const WORTH_RADIX_SORT: usize = 512;
 /// This many words, and room for as many again, fit the next cache.
-const CACHED_WORDS: usize = 1 << 16;
-/// Memory can be written to in about this many places at once, as a power of two.
-const DIVIDING_BITS: u32 = 7;
-/// Two words and two positions. Each key adds a digit.
+const CACHED_WORDS: usize = 1 << 15;
+/// Words that do not fit the cache are divided by this many bits at a time. With more, they would be written to too many
+/// places at once.
+const DIVIDING_BITS: RangeInclusive<u32> = 7..=9;
+/// Two cache lines.
+const WORDS_AHEAD: usize = 16;
+/// Words are built this many at a time, so that they stay in the cache while each digit is added.
+const TILE_ROWS: usize = 2048;
+/// The sort's working memory for each row: two words and two positions. Each key column adds a digit.
 pub(crate) const WORKING_BYTES_PER_ROW: usize = 26;
 
-/// The first `fetch` rows.
+/// Sorts the input, and returns its first `fetch` rows.
 pub(crate) fn sort(
     input: impl Iterator<Item = Result<RecordBatch>>,
     schema: &SchemaRef,
@@ -113,51 +119,56 @@ pub(crate) struct Order {
 }
 
 pub(crate) fn sorted_order(columns: &[(ArrayRef, SortOptions)], rows: usize) -> Result<Order> {
-    let mut order = Order { rows: (0..rows as u32).collect(), shared_columns: vec![columns.len() as u16; rows] };
-    if rows < 2 {
-        return Ok(order);
-    }
-    let position_bits = bits_for(rows as u64 - 1);
+    let position_bits = bits_for(rows.saturating_sub(1) as u64);
     let mut passes = vec![Vec::<Digit>::new()];
-    let bits_in = |pass: &[Digit]| position_bits + pass.iter().map(|digit| digit.bits).sum::<u32>();
-    for (column, (array, options)) in columns.iter().enumerate().rev() {
-        let digit = Digit { column: column as u16, ..Digit::new(array, *options)? };
+    let bits_in = |pass: &[Digit]| position_bits + pass.iter().map(Digit::bits).sum::<u32>();
+    for digit in Digit::of_each(columns)?.into_iter().rev() {
         match passes.last_mut() {
-            _ if digit.bits == 0 => {}
-            Some(pass) if bits_in(pass) + digit.bits <= u128::BITS => pass.push(digit),
+            Some(pass) if bits_in(pass) + digit.bits() <= u128::BITS => pass.push(digit),
             _ => passes.push(vec![digit]),
         }
     }
-    for (number, pass) in passes.iter().filter(|pass| !pass.is_empty()).enumerate() {
-        match bits_in(pass) {
-            ..=u64::BITS => sort_by::<u64>(pass, position_bits, number == 0, &mut order),
-            _ => sort_by::<u128>(pass, position_bits, number == 0, &mut order),
-        }
+    let sort = |pass: &[Digit]| match bits_in(pass) {
+        ..=u64::BITS => sort_by::<u64>(pass, rows, position_bits, columns.len() as u16),
+        _ => sort_by::<u128>(pass, rows, position_bits, columns.len() as u16),
+    };
+    let mut order = sort(&passes[0]);
+    for pass in &passes[1..] {
+        let earlier = UInt32Array::from(order.rows);
+        order = sort(&pass.iter().map(|digit| digit.of_rows(&earlier)).collect::<Result<Vec<_>>>()?);
+        order.rows.iter_mut().for_each(|row| *row = earlier.value(*row as usize));
     }
     // The last pass told rows apart by its own columns alone.
     for digit in passes.iter().rev().skip(1).flatten() {
         for (pair, shared) in order.rows.windows(2).zip(&mut order.shared_columns[1..]) {
-            if *shared > digit.column && digit.values[pair[0] as usize] != digit.values[pair[1] as usize] {
+            if *shared > digit.column && digit.value(pair[0]) != digit.value(pair[1]) {
                 *shared = digit.column;
             }
         }
     }
-    for shared in &mut order.shared_columns {
-        *shared = (*shared).min(columns.len() as u16);
-    }
     Ok(order)
 }
 
-/// For each row, whether it is among the first peers of all, and whether among the last. This needs no sort.
-pub(crate) fn extremes(columns: &[(ArrayRef, SortOptions)], rows: usize) -> Result<[Vec<bool>; 2]> {
-    let [mut first, mut last] = [vec![true; rows], vec![true; rows]];
-    for (array, options) in columns {
-        let values = Digit::new(array, *options)?.values;
-        let least =
-            values.iter().zip(&first).fold(u64::MAX, |least, (&x, &is)| least.min(if is { x } else { u64::MAX }));
-        let most = values.iter().zip(&last).fold(0, |most, (&x, &is)| most.max(if is { x } else { 0 }));
-        first.iter_mut().zip(&values).for_each(|(is, &value)| *is &= value == least);
-        last.iter_mut().zip(&values).for_each(|(is, &value)| *is &= value == most);
+/// The rows that are the first peers of all, and those that are the last. This needs no sort.
+pub(crate) fn extremes(columns: &[(ArrayRef, SortOptions)], rows: usize) -> Result<[Vec<u32>; 2]> {
+    let digits = Digit::of_each(columns)?;
+    let Some((leading, others)) = digits.split_first() else { return Ok([(); 2].map(|()| (0..rows as u32).collect())) };
+    let [mut first, mut last] = [Vec::new(), Vec::new()];
+    for start in (0..rows).step_by(TILE_ROWS) {
+        let mut values = [0u64; TILE_ROWS];
+        let values = &mut values[..TILE_ROWS.min(rows - start)];
+        leading.add_to(values, start, 0);
+        for (&value, row) in values.iter().zip(start as u32..) {
+            if value == 0 {
+                first.push(row);
+            } else if value == leading.largest {
+                last.push(row);
+            }
+        }
+    }
+    for digit in others {
+        first = first.into_iter().min_set_by_key(|&row| digit.value(row));
+        last = last.into_iter().max_set_by_key(|&row| digit.value(row));
     }
     Ok([first, last])
 }
@@ -166,51 +177,56 @@ fn bits_for(largest: u64) -> u32 {
     u64::BITS - largest.leading_zeros()
 }
 
-/// One pass. `digits` has the least significant first.
-fn sort_by<Word>(digits: &[Digit], position_bits: u32, is_first: bool, order: &mut Order)
-where
-    Word: Copy + Ord + From<u64> + Into<u128> + Shl<u32, Output = Word> + BitOr<Output = Word>,
-{
-    let (mut words, mut shift) = (Vec::<Word>::new(), position_bits);
-    // By the number of bits up to the highest one in which two words differ.
-    let mut column_of_difference = [u16::MAX; u128::BITS as usize + 1];
-    for digit in digits {
-        let shifted = order.rows.iter().map(|&row| Word::from(digit.values[row as usize]) << shift);
-        match words.is_empty() {
-            true => words.extend(shifted.enumerate().map(|(position, bits)| bits | Word::from(position as u64))),
-            false => words.iter_mut().zip(shifted).for_each(|(word, bits)| *word = *word | bits),
-        }
-        column_of_difference[shift as usize + 1..].fill(digit.column);
-        shift += digit.bits;
+/// An integer that holds a row's digits and its position.
+trait Word: Copy + Ord + From<u64> + Into<u128> + Shl<u32, Output = Self> + BitXorAssign {}
+
+impl Word for u64 {}
+impl Word for u128 {}
+
+/// Makes one pass of the sort. `digits` has the least significant first, and rows that agree in all of them are equal
+/// in all `columns`.
+fn sort_by<W: Word>(digits: &[Digit], rows: usize, position_bits: u32, columns: u16) -> Order {
+    let ends = digits.iter().scan(position_bits, |end, digit| Some(*end + digit.bits()).inspect(|next| *end = *next));
+    let shifts = iter::once(position_bits).chain(ends).collect_vec();
+    let mut words = Vec::<W>::with_capacity(rows);
+    for start in (0..rows).step_by(TILE_ROWS) {
+        words.extend((start..rows.min(start + TILE_ROWS)).map(|position| W::from(position as u64)));
+        digits.iter().zip(&shifts).for_each(|(digit, &shift)| digit.add_to(&mut words[start..], start, shift));
     }
-    if words.len() >= WORTH_RADIX_SORT && shift <= u64::BITS {
-        let mut spare = vec![Word::from(0); words.len()];
-        radix_sort(&mut words, &mut spare, position_bits..shift, false);
+    let bits = position_bits..shifts[digits.len()];
+    if rows >= WORTH_RADIX_SORT && !bits.is_empty() && bits.end <= u64::BITS {
+        radix_sort(&mut words, &mut vec![W::from(0); rows], bits, false);
     } else {
         words.sort_unstable();
     }
-    for (pair, shared) in words.windows(2).zip(&mut order.shared_columns[1..]) {
-        *shared = column_of_difference[(u128::BITS - (pair[0].into() ^ pair[1].into()).leading_zeros()) as usize];
+
+    // This table gives the first column in which two words differ, from the position of their highest differing bit.
+    let mut column_of_difference = [columns; u128::BITS as usize + 1];
+    digits.iter().zip(shifts).for_each(|(digit, shift)| column_of_difference[shift as usize + 1..].fill(digit.column));
+    let shared = |pair: &[W]| {
+        // The lowest bit is a position's. With it set, the count needs no branch for zero.
+        column_of_difference[(u128::BITS - (pair[0].into() ^ pair[1].into() | 1).leading_zeros()) as usize]
+    };
+    let position = |&word: &W| (word.into() as u64 & ((1 << position_bits) - 1)) as u32;
+    let mut order = Order { rows: Vec::with_capacity(rows), shared_columns: Vec::with_capacity(rows) };
+    order.shared_columns.extend((rows > 0).then_some(columns));
+    for start in (0..rows).step_by(TILE_ROWS) {
+        order.rows.extend(words[start..rows.min(start + TILE_ROWS)].iter().map(position));
+        order.shared_columns.extend(words[start..rows.min(start + TILE_ROWS + 1)].windows(2).map(shared));
     }
-    let position = |word: &Word| (*word).into() as usize & ((1 << position_bits) - 1);
-    match is_first {
-        true => order.rows.iter_mut().zip(&words).for_each(|(row, word)| *row = position(word) as u32),
-        false => order.rows = words.iter().map(|word| order.rows[position(word)]).collect(),
-    }
+    order
 }
 
 /// A stable sort by some of the low 64 bits, which leaves the result in `spare` if `into_spare`.
 ///
 /// Words that do not fit the cache are first divided by their highest bits. Then each part is sorted least significant
 /// bits first.
-fn radix_sort<'a, Word>(mut words: &'a mut [Word], mut spare: &'a mut [Word], bits: Range<u32>, mut into_spare: bool)
-where
-    Word: Copy + Ord + Into<u128>,
-{
+fn radix_sort<'a, W: Word>(mut words: &'a mut [W], mut spare: &'a mut [W], bits: Range<u32>, mut into_spare: bool) {
     if words.len() > CACHED_WORDS && bits.len() as u32 > RADIX_BITS {
-        let rest = bits.start..bits.end - DIVIDING_BITS;
-        let ends = counting_sort(words, spare, rest.end..bits.end);
-        for (start, &end) in iter::once(0).chain(ends).zip(&ends[..1 << DIVIDING_BITS]) {
+        let width = (words.len() / (2 * WORTH_RADIX_SORT)).ilog2().clamp(*DIVIDING_BITS.start(), *DIVIDING_BITS.end());
+        let rest = bits.start..bits.end - width;
+        let ends = counting_sort::<W, true>(words, spare, rest.end..bits.end);
+        for (start, &end) in iter::once(0).chain(ends).zip(&ends[..1 << width]) {
             let part = start as usize..end as usize;
             radix_sort(&mut spare[part.clone()], &mut words[part], rest.clone(), !into_spare);
         }
@@ -221,7 +237,7 @@ where
     } else {
         let width = (bits.len() as u32).div_ceil((bits.len() as u32).div_ceil(RADIX_BITS));
         for shift in bits.clone().step_by(width as usize) {
-            counting_sort(words, spare, shift..bits.end.min(shift + width));
+            counting_sort::<W, false>(words, spare, shift..bits.end.min(shift + width));
             (words, spare, into_spare) = (spare, words, !into_spare);
         }
     }
@@ -231,99 +247,141 @@ where
 }
 
 /// Sorts by at most `RADIX_BITS` bits, and returns where the words with each value of them end.
-fn counting_sort<Word: Copy + Into<u128>>(words: &[Word], sorted: &mut [Word], bits: Range<u32>) -> [u32; RADIX] {
+fn counting_sort<W: Word, const PREFETCHES: bool>(words: &[W], sorted: &mut [W], bits: Range<u32>) -> [u32; RADIX] {
     // The second mask changes nothing, but spares a check of the bounds.
-    let slot = |word: Word| (word.into() as u64 >> bits.start) as usize & ((1 << bits.len()) - 1) & (RADIX - 1);
+    let slot = |word: W| (word.into() as u64 >> bits.start) as usize & ((1 << bits.len()) - 1) & (RADIX - 1);
     let mut next = [0u32; RADIX];
     words.iter().for_each(|&word| next[slot(word)] += 1);
     next[..1 << bits.len()].iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
     for &word in words {
         let place = &mut next[slot(word)];
         sorted[*place as usize] = word;
+        if PREFETCHES && let Some(later) = sorted.get(*place as usize + WORDS_AHEAD) {
+            prefetch(later);
+        }
         *place += 1;
     }
     next
 }
 
+/// One column's values as integers from zero up, in the order of the sort. They are computed as they are needed.
+#[derive(Clone)]
 struct Digit {
     column: u16,
-    /// It is empty if all rows are equal.
-    values: Vec<u64>,
-    bits: u32,
+    /// Integers in the ascending order of the column's values.
+    ordinals: Int64Array,
+    /// An ordinal's bits are flipped by this, to reverse the order, and then `base` is taken away.
+    inversion: u64,
+    base: u64,
+    null: u64,
+    largest: u64,
 }
 
 impl Digit {
-    fn new(array: &ArrayRef, options: SortOptions) -> Result<Self> {
+    /// The digit of each column, except those in which all rows are equal.
+    fn of_each(columns: &[(ArrayRef, SortOptions)]) -> Result<Vec<Self>> {
+        let digits = columns.iter().zip(0..).map(|((array, options), column)| Self::new(column, array, *options));
+        digits.flatten_ok().collect()
+    }
+
+    fn new(column: u16, array: &ArrayRef, options: SortOptions) -> Result<Option<Self>> {
         use DataType::*;
-        let signed = |value: i64| (value as u64) ^ 1 << 63;
-        let digit = match array.data_type() {
-            Boolean | Int8 | Int16 | Int32 | UInt8 | UInt16 | Date32 | Time32(_) => {
-                Self::of::<Int32Type>(&cast(array, &Int32)?, options, |value| signed(value.into()))
-            }
-            Int64 | UInt32 | Date64 | Time64(_) | Timestamp(..) | Duration(_) => {
-                Self::of::<Int64Type>(&cast(array, &Int64)?, options, signed)
-            }
-            Float64 => Self::of::<Float64Type>(array, options, |value| {
-                // The IEEE total order, which is also that of Arrow's row encoding and so of the cuts.
-                let bits = value.to_bits();
-                if value.is_sign_negative() { !bits } else { bits | 1 << 63 }
-            }),
-            Decimal128(..)
-                if array.as_primitive::<Decimal128Type>().iter().flatten().all(|x| i64::try_from(x).is_ok()) =>
-            {
-                Self::of::<Decimal128Type>(array, options, |value| signed(value as i64))
+        let has_nulls = array.logical_null_count() > 0;
+        let mut ordinals = match array.data_type() {
+            Boolean | Int8 | Int16 | Int32 | UInt8 | UInt16 | Date32 | Time32(_) => Some(cast(array, &Int32)?),
+            Int64 | UInt32 | Date64 | Time64(_) | Timestamp(..) | Duration(_) => Some(cast(array, &Int64)?),
+            // The IEEE total order, which is also that of Arrow's row encoding and so of the cuts.
+            Float64 => Some(Arc::new(array.as_primitive::<Float64Type>().unary::<_, Int64Type>(|value| {
+                value.to_bits() as i64 ^ if value.is_sign_negative() { i64::MAX } else { 0 }
+            })) as _),
+            Decimal128(..) => {
+                let narrowed = array.as_primitive::<Decimal128Type>().try_unary::<_, Int64Type, _>(i64::try_from);
+                narrowed.ok().map(|ordinals| Arc::new(ordinals) as _)
             }
             _ => None,
         };
-        if let Some(digit) = digit {
-            return Ok(digit);
+        let (ordinals, min, max, largest) = loop {
+            let ranks =
+                || Result::<ArrayRef>::Ok(Arc::new(Int64Array::new(dense_ranks(array)?.into(), array.logical_nulls())));
+            let ordinals = ordinals.take().map_or_else(ranks, Ok)?;
+            let range = ordinals.as_primitive_opt::<Int32Type>().map(range_of);
+            let Some((min, max)) = range.unwrap_or_else(|| range_of(ordinals.as_primitive::<Int64Type>())) else {
+                return Ok(None);
+            };
+            // Values that span all 64 bits leave no number for NULL, but their ranks do.
+            if let Some(largest) = max.abs_diff(min).checked_add(has_nulls.into()) {
+                break (ordinals, min, max, largest);
+            }
+        };
+        if largest == 0 {
+            return Ok(None);
         }
-        let ranks: ArrayRef = Arc::new(UInt64Array::new(dense_ranks(array)?.into(), array.logical_nulls()));
-        Ok(Self::of::<UInt64Type>(&ranks, options, |rank| rank).expect("there are fewer ranks than 2^64"))
+        let (inversion, least) = if options.descending { (u64::MAX, !max) } else { (0, min) };
+        let base = (least as u64).wrapping_sub((has_nulls && options.nulls_first).into());
+        let (ordinals, null) =
+            (cast(&ordinals, &Int64)?.as_primitive().clone(), if options.nulls_first { 0 } else { largest });
+        Ok(Some(Self { column, ordinals, inversion, base, null, largest }))
     }
 
-    /// `ordinal` must keep the order of the values. Fails if they span all 64 bits, which leaves no number for NULL.
-    fn of<T: ArrowPrimitiveType>(
-        array: &ArrayRef,
-        options: SortOptions,
-        ordinal: impl Fn(T::Native) -> u64,
-    ) -> Option<Self> {
-        let array = array.as_primitive::<T>();
-        let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
-        let widen = |range: (u64, u64), values: &[T::Native]| {
-            values.iter().map(|&value| ordinal(value)).fold(range, |(min, max), value| (min.min(value), max.max(value)))
-        };
-        // What lies under a NULL must not widen the range.
-        let (min, max) = match nulls {
-            None => widen((u64::MAX, 0), array.values()),
-            Some(nulls) => nulls
-                .valid_slices()
-                .fold((u64::MAX, 0), |range, (start, end)| widen(range, &array.values()[start..end])),
-        };
-        let largest = if min > max { 0 } else { (max - min).checked_add(nulls.is_some().into())? };
-        if largest == 0 {
-            return Some(Self { column: 0, values: Vec::new(), bits: 0 });
+    fn bits(&self) -> u32 {
+        bits_for(self.largest)
+    }
+
+    fn of_rows(&self, rows: &UInt32Array) -> Result<Self> {
+        Ok(Self { ordinals: take(&self.ordinals, rows, None)?.as_primitive().clone(), ..self.clone() })
+    }
+
+    fn of_ordinal(&self, ordinal: i64) -> u64 {
+        (ordinal as u64 ^ self.inversion).wrapping_sub(self.base)
+    }
+
+    fn value(&self, row: u32) -> u64 {
+        if self.ordinals.is_valid(row as usize) {
+            self.of_ordinal(self.ordinals.value(row as usize))
+        } else {
+            self.null
         }
-        // Inverting the bits of an ordinal reverses the order. It wraps only for what lies under a NULL.
-        let (inversion, least) = if options.descending { (u64::MAX, !max) } else { (0, min) };
-        let base = least.wrapping_sub((nulls.is_some() && options.nulls_first).into());
-        let mut values: Vec<u64> =
-            array.values().iter().map(|&value| (ordinal(value) ^ inversion).wrapping_sub(base)).collect();
-        if let Some(nulls) = nulls {
-            let null = if options.nulls_first { 0 } else { largest };
-            (!nulls.inner()).set_indices().for_each(|row| values[row] = null);
+    }
+
+    /// Puts the values of the rows from `start` on into their words, whose bits at `shift` are still zero.
+    fn add_to<W: Word>(&self, words: &mut [W], start: usize, shift: u32) {
+        let ordinals = &self.ordinals.values()[start..];
+        words.iter_mut().zip(ordinals).for_each(|(word, &ordinal)| *word ^= W::from(self.of_ordinal(ordinal)) << shift);
+        if let Some(nulls) = self.ordinals.nulls() {
+            // What lay under a NULL may have spoiled any bit. Adding it again takes it away.
+            for row in (!&nulls.inner().slice(start, words.len())).set_indices() {
+                words[row] ^= W::from(self.of_ordinal(ordinals[row]) ^ self.null) << shift;
+            }
         }
-        Some(Self { column: 0, values, bits: bits_for(largest) })
     }
 }
 
-/// For any type: sorts the distinct values once, and gives each row its value's place among them.
-fn dense_ranks(array: &ArrayRef) -> Result<Vec<u64>> {
+/// The least and the greatest value, unless all are NULL.
+pub(crate) fn range_of<T: ArrowPrimitiveType<Native: Ord + Into<i64>>>(
+    array: &PrimitiveArray<T>,
+) -> Option<(i64, i64)> {
+    let of_stretch = |(start, end): (usize, usize)| {
+        let values = &array.values()[start..end];
+        let first = *values.first()?;
+        let (min, max) = with_wide_vectors(
+            #[inline(always)]
+            || values.iter().fold((first, first), |(min, max), &value| (min.min(value), max.max(value))),
+        );
+        Some((min.into(), max.into()))
+    };
+    match array.nulls() {
+        None => of_stretch((0, array.len())),
+        Some(nulls) => nulls.valid_slices().filter_map(of_stretch).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))),
+    }
+}
+
+/// Makes integers of a column of any type. It sorts the distinct values once, and gives each row the rank of its value.
+fn dense_ranks(array: &ArrayRef) -> Result<Vec<i64>> {
     let mut distinct = new_group_values(schema_of([array.data_type()]), &GroupOrdering::None)?;
     let (mut ranks, mut groups) = (Vec::with_capacity(array.len()), Vec::new());
     for start in (0..array.len()).step_by(BATCH_ROWS) {
         distinct.intern(&[array.slice(start, BATCH_ROWS.min(array.len() - start))], &mut groups)?;
-        ranks.extend(groups.iter().map(|&group| group as u64));
+        ranks.extend(groups.iter().map(|&group| group as i64));
     }
     let distinct = distinct.emit(datafusion::logical_expr::EmitTo::All)?;
     let rows = encode_order([(&distinct[0], SortOptions::default())])?;
@@ -333,4 +391,44 @@ fn dense_ranks(array: &ArrayRef) -> Result<Vec<u64>> {
     sorted.iter().zip(0..).for_each(|(&(_, group), rank)| rank_of_group[group] = rank);
     ranks.iter_mut().for_each(|rank| *rank = rank_of_group[*rank as usize]);
     Ok(ranks)
+}
+
+#[cfg(test)]
+mod tests {
+    use twox_hash::XxHash3_64;
+
+    use super::*;
+
+    /// Integers of this many bits, most of them far smaller. One in nine is NULL, with an extreme value under it.
+    fn column(rows: usize, bits: u32) -> ArrayRef {
+        let random = |row: usize| XxHash3_64::oneshot_with_seed(bits.into(), &row.to_le_bytes()) as i64;
+        let value = |row| if row % 9 == 4 { i64::MIN } else { random(row) >> (64 - bits) >> (row % 4 * 7) };
+        Arc::new(Int64Array::new((0..rows).map(value).collect(), Some((0..rows).map(|row| row % 9 != 4).collect())))
+    }
+
+    #[test]
+    fn the_order_is_that_of_the_row_encoding() {
+        // The widths take no pass, one of 64 bits, one of 128, and several.
+        let widths = [&[][..], &[3], &[4, 30], &[63, 20], &[2, 64, 64, 5, 60]];
+        for (rows, widths) in [0, 1, 700, 150_000].into_iter().cartesian_product(widths) {
+            let options = |index: usize| SortOptions {
+                descending: index % 2 == 1,
+                nulls_first: (index + rows).is_multiple_of(3),
+            };
+            let columns = Vec::from_iter(widths.iter().zip(0..).map(|(&bits, at)| (column(rows, bits), options(at))));
+            let encoded =
+                columns.iter().map(|(array, options)| encode_order([(array, *options)]).unwrap()).collect_vec();
+            let keys = (0..rows).map(|row| encoded.iter().map(|column| column.row(row)).collect_vec()).collect_vec();
+            let key = |row: &u32| &keys[*row as usize];
+
+            let (order, expected) =
+                (sorted_order(&columns, rows).unwrap(), (0..rows as u32).sorted_by_key(key).collect_vec());
+            assert!(order.rows == expected, "{rows} rows of {widths:?} bits");
+            let shared =
+                |pair: &[u32]| key(&pair[0]).iter().zip(key(&pair[1])).take_while(|(a, b)| a == b).count() as u16;
+            assert!(expected.windows(2).map(shared).eq(order.shared_columns.into_iter().skip(1)));
+            let ends = [(0..rows as u32).min_set_by_key(key), (0..rows as u32).max_set_by_key(key)];
+            assert!(extremes(&columns, rows).unwrap() == ends);
+        }
+    }
 }

@@ -1,4 +1,6 @@
-//! Between our iterators and DataFusion's streams. Blocking inside a poll is fine: the thread has no other work.
+//! Converts between our iterators of batches and DataFusion's streams, so that its operators can run inside a task.
+//!
+//! The streams block while they are polled. That is safe, because the task's thread has nothing else to do.
 
 use std::sync::{Arc, Mutex};
 
@@ -21,7 +23,7 @@ pub(crate) fn as_stream(schema: SchemaRef, batches: Batches) -> SendableRecordBa
     Box::pin(RecordBatchStreamAdapter::new(schema, futures::stream::iter(batches)))
 }
 
-pub(crate) fn execute(plan: &dyn ExecutionPlan, partition: usize, batch_rows: usize) -> Result<Batches> {
+pub(crate) fn execute(plan: &dyn ExecutionPlan, batch_rows: usize) -> Result<Batches> {
     let context = match batch_rows {
         BATCH_ROWS => DATAFUSION.clone(),
         _ => {
@@ -29,12 +31,11 @@ pub(crate) fn execute(plan: &dyn ExecutionPlan, partition: usize, batch_rows: us
             Arc::new(TaskContext::default().with_session_config(config))
         }
     };
-    Ok(from_stream(plan.execute(partition, context)?))
+    Ok(from_stream(plan.execute(0, context)?))
 }
 
-pub(crate) fn as_plan(schema: SchemaRef, partitions: Vec<Batches>) -> Result<Arc<dyn ExecutionPlan>> {
-    let once = |batches| Arc::new(Once(schema.clone(), Mutex::new(Some(batches)))) as _;
-    let partitions = partitions.into_iter().map(once).collect();
+pub(crate) fn as_plan(schema: SchemaRef, batches: Batches) -> Result<Arc<dyn ExecutionPlan>> {
+    let partitions = vec![Arc::new(Once(schema.clone(), Mutex::new(Some(batches)))) as _];
     Ok(Arc::new(StreamingTableExec::try_new(schema, partitions, None, [], false, None)?))
 }
 

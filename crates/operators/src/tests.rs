@@ -5,21 +5,15 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, ListArray, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Int64Type};
-use datafusion::common::{Result, ScalarValue, resources_err};
-use datafusion::logical_expr::Operator::{Eq, RegexMatch};
-use datafusion::physical_expr::PhysicalExprRef;
-use datafusion::physical_expr::expressions::{BinaryExpr, lit};
+use datafusion::common::{Result, ScalarValue};
 use itertools::Itertools;
 
-use crate::batches::{
-    BATCH_BYTES, BATCH_ROWS, Batches, Pace, WORST_BATCH_BYTES, at_most, bytes_of, rows_for_constants,
-};
-use crate::expression::column;
+use crate::batches::{BATCH_BYTES, BATCH_ROWS, Batches, Pace, WORST_BATCH_BYTES, at_most, bytes_of};
 use crate::memory::Memory;
 use crate::selection::Selection;
 use crate::*;
 
-const PLENTY: Memory = Memory { planned: u64::MAX, actual: u64::MAX };
+pub(crate) const PLENTY: Memory = Memory { planned: u64::MAX, actual: u64::MAX, shrinks: 0 };
 const WIDE: usize = BATCH_BYTES / 100;
 
 fn batch(columns: Vec<ArrayRef>) -> RecordBatch {
@@ -42,17 +36,14 @@ fn a_slice_of_lists_counts_only_its_own_values() {
 }
 
 #[test]
-fn a_pace_slows_down_for_work_that_widens_or_refuses() {
+fn a_pace_slows_down_for_work_that_widens() {
     let steps = |row_bytes: usize, most_rows: usize| {
-        let mut pace = Pace::new(once(&batch(vec![ones(100)])), BATCH_ROWS);
-        let work = |rows: &RecordBatch| match rows.num_rows() {
-            rows if rows > most_rows => resources_err!("too many"),
-            rows => Ok((rows, rows * row_bytes)),
-        };
+        let mut pace = Pace::new(once(&batch(vec![ones(100)])), most_rows);
+        let work = |rows: &RecordBatch| Ok((rows.num_rows(), rows.num_rows() * row_bytes));
         iter::from_fn(|| pace.step(work).unwrap()).collect_vec()
     };
-    assert_eq!(steps(BATCH_BYTES / 20, usize::MAX), [64, 20, 16]);
-    assert_eq!(steps(1, 40), [32, 32, 32, 4]);
+    assert_eq!(steps(BATCH_BYTES / 20, BATCH_ROWS), [64, 20, 16]);
+    assert_eq!(steps(1, 32), [32, 32, 32, 4]);
 }
 
 #[test]
@@ -87,7 +78,7 @@ fn count_within(most_bytes: usize, batches: Result<Batches>) -> (usize, usize) {
 }
 
 #[test]
-fn a_join_slows_down_each_time_that_a_wider_row_comes() {
+fn a_join_that_has_shrunk_repeats_a_late_wide_row_in_short_batches() {
     let widths = [1, 3000, 20_000, 200_000, 1];
     let streamed = widths.map(|width| batch(vec![ones(1), texts([width])]));
     let held = batch(vec![Arc::new(Int64Array::from_iter_values((0..1003).map(|row| i64::from(row >= 3))))]);
@@ -95,7 +86,8 @@ fn a_join_slows_down_each_time_that_a_wider_row_comes() {
         let (copies, keys) = (rows / 5, [keys.clone(), keys]);
         let join = Join { kind: JoinKind::Full, keys, null_equals_null: false, condition: None, build: 1 };
         let inputs = vec![Box::new(streamed.clone().into_iter().map(Ok)) as _, once(&held)];
-        let joined = join.open(inputs, &[streamed[0].schema(), held.schema()], text_at(1), PLENTY);
+        let joined =
+            join.open(inputs, &[streamed[0].schema(), held.schema()], text_at(1), Memory { shrinks: 1, ..PLENTY });
         assert_eq!(count_within(2 * WORST_BATCH_BYTES, joined), (rows, copies * widths.iter().sum::<usize>()));
     }
 }
@@ -137,16 +129,4 @@ fn a_pace_slows_down_before_rows_that_are_wider_than_the_last() {
     let mut pace = Pace::new(once(&batch(vec![texts([1; 2000].into_iter().chain([WIDE; 50]))])), BATCH_ROWS);
     let hundredfold = |rows: &RecordBatch| Ok((100 * bytes_of(rows), 100 * bytes_of(rows)));
     assert!(iter::from_fn(|| pace.step(hundredfold).unwrap()).all(|bytes| bytes <= WORST_BATCH_BYTES));
-}
-
-#[test]
-fn wide_constants_and_many_patterns_call_for_fewer_rows() {
-    let compared = |operator, with| Arc::new(BinaryExpr::new(column(0), operator, with)) as PhysicalExprRef;
-    assert_eq!(rows_for_constants([&compared(Eq, lit("x"))]), BATCH_ROWS);
-    assert_eq!(rows_for_constants([&compared(Eq, lit("x".repeat(WORST_BATCH_BYTES / 100)))]), 99);
-
-    let patterns = batch(vec![Arc::new(StringArray::from_iter_values((0..50).map(|n| format!(r"\w{{50}}{n}"))))]);
-    let matches = fused::fused(compared(RegexMatch, column(0)), &patterns.schema()).unwrap();
-    assert!(crate::batches::is_overrun(&matches.evaluate(&patterns).unwrap_err()));
-    matches.evaluate(&patterns.slice(0, 2)).unwrap();
 }

@@ -1,8 +1,9 @@
 //! Gives a row for each item of a list, and a column for each field of a struct.
 //!
-//! DataFusion's operator makes all the copies of a row at once, however wide it is and however long its list. This one
-//! follows the same rules on [`Picks`]: lists go side by side, the shorter padded with NULLs, and the deepest are
-//! opened first, so that all reach their items in the same round.
+//! DataFusion's operator makes all the copies of a row at once, however wide the row is and however long its list. This
+//! one works on indices, and copies a batch at a time. It follows DataFusion's rules: several lists are opened side by
+//! side, with the shorter ones padded with NULLs, and the most deeply nested are opened first, so that all reach their
+//! items in the same round.
 
 use std::iter;
 
@@ -14,7 +15,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::batches::{BATCH_ROWS, Batches, later};
-use crate::picks::{Picks, side_by_side};
+use crate::indexed::{Indexed, materialize};
 use crate::selection::Selection;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,13 +23,13 @@ pub struct Unnest {
     /// A column, and how many levels of it to open. It gives a column for each time that it is named.
     pub lists: Vec<(usize, usize)>,
     pub structs: Vec<usize>,
-    /// Whether such a list gives a NULL, in place of no row.
+    /// Whether a NULL list, or an empty one, gives a row with a NULL. Otherwise it gives no row.
     pub keeps_null: bool,
     pub keeps_empty: bool,
 }
 
 /// An output column, and how many levels of it are still to be opened.
-type Column = (Picks, usize);
+type Column = (Indexed, usize);
 
 impl Unnest {
     pub(crate) fn open(self, input: Batches, output: Selection) -> Batches {
@@ -46,13 +47,13 @@ impl Unnest {
         for (index, column) in batch.columns().iter().enumerate() {
             let mut depths = self.lists.iter().filter(|(list, _)| *list == index).map(|&(_, depth)| depth).peekable();
             if depths.peek().is_some() {
-                columns.extend(depths.map(|depth| (Picks::all(column.clone()), depth)));
+                columns.extend(depths.map(|depth| (Indexed::all(column.clone()), depth)));
             } else if self.structs.contains(&index) {
                 for field in column.as_struct().columns() {
-                    columns.push((Picks::all(nullif(field, &is_null(column)?)?), 0));
+                    columns.push((Indexed::all(nullif(field, &is_null(column)?)?), 0));
                 }
             } else {
-                columns.push((Picks::all(column.clone()), 0));
+                columns.push((Indexed::all(column.clone()), 0));
             }
         }
         Ok(columns)
@@ -61,7 +62,7 @@ impl Unnest {
     /// Opens one level of the deepest lists, a batch's worth of items at a time, and then the rest within those.
     fn deepen(&self, columns: Vec<Column>, rows: usize, output: Selection) -> Result<Batches> {
         let Some(deepest) = columns.iter().map(|&(_, depth)| depth).max().filter(|&depth| depth > 0) else {
-            return Ok(side_by_side(columns.into_iter().map(|(picks, _)| picks.whole()).collect(), rows, output));
+            return Ok(materialize(columns.into_iter().map(|(picks, _)| picks.whole()).collect(), rows, output));
         };
         let opened = |(picks, depth): &Column| (*depth == deepest).then(|| as_lists(&picks.values)).transpose();
         let lists: Vec<Option<ListArray>> = columns.iter().map(opened).try_collect()?;
@@ -82,7 +83,7 @@ impl Unnest {
             let inner = |((picks, depth), lists): (&Column, &Option<ListArray>)| {
                 let Some(lists) = lists else { return Ok((picks.at(&parents)?, *depth)) };
                 let places = pairs.iter().map(|&(row, item)| items(picks, lists, row as usize)?.nth(item));
-                Ok((Picks::new(lists.values().clone(), places.collect()), depth - 1))
+                Ok((Indexed::new(lists.values().clone(), places.collect()), depth - 1))
             };
             let inner: Result<Vec<Column>> = columns.iter().zip(&lists).map(inner).collect();
             let batches = inner.and_then(|inner| unnest.deepen(inner, pairs.len(), output.clone()));
@@ -91,8 +92,8 @@ impl Unnest {
     }
 }
 
-/// The places of a row's items among the values of `lists`, unless its list is NULL.
-fn items(picks: &Picks, lists: &ListArray, row: usize) -> Option<std::ops::Range<u32>> {
+/// The indices of a row's items among the values of `lists`, or `None` if its list is NULL.
+fn items(picks: &Indexed, lists: &ListArray, row: usize) -> Option<std::ops::Range<u32>> {
     let place = picks.place(row).filter(|&place| lists.is_valid(place))?;
     Some(lists.offsets()[place] as u32..lists.offsets()[place + 1] as u32)
 }

@@ -1,8 +1,12 @@
-//! Aggregates.
+//! Plans aggregates, so that no key is too large for the task that finishes it.
 //!
-//! Each task first reduces its own rows to states, so a hot key reaches the shuffle as a row or so from each task.
-//! DISTINCT becomes a grouping of its own, by the keys *and* the value, which spreads a hot key's values evenly.
-//! Grouping sets, and several DISTINCTs, copy each row once for each set and blank what that set must not see.
+//! Each task first reduces its own rows to partial states, so a hot key reaches the shuffle as about one row from each
+//! task. `DISTINCT` becomes a grouping of its own, by the keys *and* the value, which spreads a hot key's values
+//! evenly. Grouping sets, and several different `DISTINCT`s, copy each row once for each set, with NULL in the columns
+//! that the set must not see.
+//!
+//! Functions whose state grows with their rows, such as `array_agg`, are not split: each key is shuffled whole to one
+//! task.
 
 use std::ops::Range;
 
@@ -18,13 +22,14 @@ use reweave_shuffle::SortKey;
 
 use crate::Planner;
 use crate::columns::{Columns, column, literal, name_of, null};
+use crate::cuts::Distribution;
 use crate::exchange::by_hash;
-use crate::fragment::{Fragment, Strand, first_bucket, whole};
+use crate::fragment::{Fragment, TaskGroup, first_bucket, unshrunk};
 use crate::nodes::{aggregate_node, extend, project, reader};
-use crate::pieces::{Division, Pieces};
+use crate::partition::KeyGroups;
 use crate::runtime_filter::RuntimeFilter;
 
-/// A guess at how much a partial aggregate shrinks its input.
+/// A partial aggregate is assumed to make its input this many times smaller.
 pub const SHRINKAGE: u64 = 8;
 
 /// Whether a group's state stays small, and can be put together from parts in any order.
@@ -32,7 +37,7 @@ pub fn is_algebraic(function: &AggregateUDF) -> bool {
     !matches!(function.name(), "array_agg" | "string_agg" | "median" | "percentile_cont" | "nth_value")
 }
 
-/// A call whose columns have been computed.
+/// An aggregate call whose arguments and filter are columns of its input.
 struct Term {
     function: Function,
     columns: Vec<usize>,
@@ -51,7 +56,7 @@ impl Term {
         self.columns.iter().copied().chain(self.filter).collect()
     }
 
-    /// Reads its columns and its filter from `first` onwards instead.
+    /// Renumbers the call for an input that has its arguments and its filter side by side, from the column `first` on.
     fn move_to(&mut self, first: usize) {
         self.columns.iter_mut().chain(&mut self.filter).zip(first..).for_each(|(column, moved)| *column = moved);
     }
@@ -69,7 +74,8 @@ impl Planner<'_> {
         let sets = grouping_sets(&plan.group_expr, &key_expressions);
         let mut names = key_expressions.iter().map(|key| name_of(key)).collect_vec();
 
-        // A blanked row must count for no call, so then every call gets a filter.
+        // A copy of a row must not count for the calls that it was not made for. So if rows are copied, every call gets
+        // a filter.
         let distincts =
             calls.iter().filter(|call| call.params.distinct).map(|call| (&call.params.args, &call.params.filter));
         let blanks_rows = sets.is_some() || distincts.unique().count() > 1;
@@ -77,17 +83,28 @@ impl Planner<'_> {
         let mut keys = columns.add_all(key_expressions.iter().copied())?;
         let terms: Vec<Term> = calls.iter().map(|call| term(call, &mut columns, blanks_rows)).try_collect()?;
         let mut rows = Fragment { ordered: false, ..rows.project(columns.expressions)? };
+        let mut plain_calls = terms.iter().map(Term::call).collect_vec();
         if let Some(sets) = sets {
+            let nulls: Vec<_> = rows.types().iter().map(null).try_collect()?;
+            let mut blank = self.one_row().await?.project(nulls)?;
+            if calls.iter().all(|call| is_algebraic(&call.func) && !call.params.distinct) {
+                // Each task first groups by all the keys, so that it copies its groups for each set and not its rows.
+                let emit = Emit::Partial { flush_bytes: self.settings.flush_bytes() };
+                let finest = Aggregate { keys, calls: plain_calls, emit };
+                let reduced = |rows: Fragment| rows.try_map(|rows| aggregate_node(rows, &finest));
+                (rows, blank) = (reduced(rows)?, reduced(blank)?);
+                Aggregate { keys, calls: plain_calls, .. } = merging(&finest, emit)?;
+            }
             let (id_type, first) = (plan.schema.field(keys.len()).data_type(), rows.types().len());
-            rows = self.expand_sets(rows, &keys, &sets, id_type).await?;
+            rows = expand_sets(rows, blank, &keys, &sets, id_type)?;
             keys = (first..rows.types().len()).collect();
             names.push("grouping".to_owned());
         }
 
         if let Some(call) = calls.iter().find(|call| !is_algebraic(&call.func)) {
             let whole_keys_for = Some(call.func.name().to_owned());
-            let division = Division { keys, key_names: names, order: Vec::new(), whole_keys_for };
-            return self.aggregate_whole_keys(rows, &division, &calls, &terms).await;
+            let distribution = Distribution { keys, key_names: names, order: Vec::new(), whole_keys_for };
+            return self.aggregate_whole_keys(rows, &distribution, &calls, &terms).await;
         }
         let calls = match terms.iter().any(|term| term.function.distinct) {
             true => {
@@ -96,40 +113,9 @@ impl Planner<'_> {
                 keys = (0..keys.len()).collect();
                 calls
             }
-            false => terms.iter().map(Term::call).collect(),
+            false => plain_calls,
         };
         self.reduce(rows, Aggregate { keys, calls, emit: Emit::Values }, &names).await
-    }
-
-    /// Appends, for each set, the keys with NULL for those that are not in it, and the set's id.
-    async fn expand_sets(
-        &self,
-        rows: Fragment,
-        keys: &[usize],
-        sets: &[Vec<bool>],
-        id_type: &DataType,
-    ) -> Result<Fragment> {
-        let types = rows.types().to_vec();
-        let (mut lists, mut seeds) = (Vec::new(), Vec::new());
-        for (index, set) in sets.iter().enumerate() {
-            // DataFusion's numbering, which `grouping()` decodes: a bit for each absent key, below the set's repeat.
-            let repeat = sets[..index].iter().filter(|earlier| *earlier == set).count() as u64;
-            let id = set.iter().fold(repeat, |id, &present| id << 1 | u64::from(!present));
-            let id = literal(ScalarValue::from(id).cast_to(id_type)?);
-            let shown =
-                keys.iter().zip(set).map(|(&key, &present)| if present { Ok(column(key)) } else { null(&types[key]) });
-            let added: Vec<_> = shown.chain([Ok(id)]).try_collect()?;
-            if !set.contains(&true) {
-                // The grand total has a row even if the input has none.
-                seeds.push(types.iter().map(null).chain(added.iter().cloned().map(Ok)).try_collect()?);
-            }
-            lists.push((0..types.len()).map(column).chain(added).collect());
-        }
-        let expanded = rows.try_map(|rows| project(rows, &lists))?;
-        if seeds.is_empty() {
-            return Ok(expanded);
-        }
-        expanded.union(self.one_row().await?.try_map(|row| project(row, &seeds))?)
     }
 
     /// Groups by the keys and the DISTINCT values. Returns those groups, and the calls that finish the job on them.
@@ -142,7 +128,8 @@ impl Planner<'_> {
     ) -> Result<(Fragment, Vec<Call>)> {
         let types = rows.types().to_vec();
         let value_sets = terms.iter().filter(|term| term.function.distinct).map(Term::inputs).unique().collect_vec();
-        // The new layout: the keys, each set of values, and each plain call's inputs. Each belongs to one copy.
+        // The new columns are the keys, then each set of DISTINCT values, and then each plain call's inputs. Each but
+        // the keys belongs to one copy of the row, and is NULL in the others.
         let mut layout: Vec<(usize, Option<usize>)> = keys.iter().map(|&key| (key, None)).collect();
         let mut starts = Vec::new();
         for (copy, values) in value_sets.iter().enumerate() {
@@ -188,24 +175,27 @@ impl Planner<'_> {
         let bytes = if aggregate.keys.is_empty() { 0 } else { rows.bytes / SHRINKAGE };
         let states = Fragment { bytes, ..rows.try_map(|rows| aggregate_node(rows, &partial))?.step("aggregate") };
         let finish = merging(&aggregate, aggregate.emit)?;
-        let pieces = self.shuffle_states(states, &finish, names, None).await?;
+        let key_groups = self.shuffle_states(states, &finish, names, None).await?;
 
-        // A recut may have cut inside a key that was then merged back, and half a key is not a true subset.
-        let slim = if pieces.was_recut() { whole } else { first_bucket };
-        let node = |aggregate: &Aggregate| aggregate_node(reader(&pieces.exchange.types), aggregate);
-        let (finished, hot) = (Strand::new(node(&finish)?, pieces.whole_tasks(), slim), pieces.hot_tasks());
+        // After a repartition, a bucket may hold only a part of a key. A sampling task that read it alone would give
+        // false rows.
+        let shrink = if key_groups.was_repartitioned() { unshrunk } else { first_bucket };
+        let node = |aggregate: &Aggregate| aggregate_node(reader(&key_groups.exchange.types), aggregate);
+        let (finished, hot) =
+            (TaskGroup::new(node(&finish)?, key_groups.whole_tasks(), shrink), key_groups.hot_tasks());
         if hot.is_empty() {
-            return Ok(pieces.fragment(vec![finished]).step("merge"));
+            return Ok(key_groups.fragment(vec![finished]).step("merge"));
         }
 
-        // Even one row from each task can be too much, if the tasks are many or the states large.
-        let hot = Strand::new(node(&merging(&aggregate, Emit::States)?)?, hot, slim);
-        let merged = pieces.fragment(vec![hot]).step("merge");
+        // Even one row from each task can be too much, if the tasks are many or the states large. So each piece of such
+        // a key is merged by itself, and the results are shuffled once more.
+        let hot = TaskGroup::new(node(&merging(&aggregate, Emit::States)?)?, hot, shrink);
+        let merged = key_groups.fragment(vec![hot]).step("merge");
         let last = self.shuffle_states(merged, &finish, names, Some("an aggregate".to_owned())).await?;
         let mut rows =
             Fragment { splits: Vec::new(), ..last.read().try_map(|states| aggregate_node(states, &finish))? };
-        rows.strands.extend(Some(finished).filter(|strand| !strand.tasks.is_empty()));
-        Ok(Fragment { bytes: pieces.exchange.bytes, ..rows.step("merge") })
+        rows.groups.extend(Some(finished).filter(|group| !group.tasks.is_empty()));
+        Ok(Fragment { bytes: key_groups.exchange.bytes, ..rows.step("merge") })
     }
 
     async fn shuffle_states(
@@ -214,17 +204,17 @@ impl Planner<'_> {
         finish: &Aggregate,
         names: &[String],
         whole_keys_for: Option<String>,
-    ) -> Result<Pieces> {
+    ) -> Result<KeyGroups> {
         let (total, keys) = (states.bytes, finish.keys.clone());
         let routing = by_hash(keys.clone(), self.settings.buckets(total, states.peak_bytes));
-        let division = Division { keys, key_names: names.to_vec(), order: Vec::new(), whole_keys_for };
-        self.pieces(self.exchange(states, routing, total).await?, &division).await
+        let distribution = Distribution { keys, key_names: names.to_vec(), order: Vec::new(), whole_keys_for };
+        self.partition_exchange(self.exchange(states, routing, total).await?, &distribution).await
     }
 
     async fn aggregate_whole_keys(
         &self,
         rows: Fragment,
-        division: &Division,
+        distribution: &Distribution,
         calls: &[&AggregateFunction],
         terms: &[Term],
     ) -> Result<Fragment> {
@@ -236,7 +226,7 @@ impl Planner<'_> {
             term.function.order.iter().map(|key| SortKey { column: term.columns[key.column], ..*key }).collect_vec()
         };
         let orders = presorted.map(|(_, term)| order_of(term)).filter(|order| !order.is_empty()).dedup().collect_vec();
-        let mut rows = self.divide(rows, division).await?.read();
+        let mut rows = self.partition(rows, distribution).await?.read();
         match &orders[..] {
             [] => {}
             [keys] => rows = rows.map(|rows| extend(rows, Operator::Sort { keys: keys.clone(), fetch: None }, &[])),
@@ -247,7 +237,7 @@ impl Planner<'_> {
             }
         }
         let aggregate = Aggregate {
-            keys: division.keys.clone(),
+            keys: distribution.keys.clone(),
             calls: terms.iter().map(Term::call).collect(),
             emit: Emit::Values,
         };
@@ -255,7 +245,36 @@ impl Planner<'_> {
     }
 }
 
-fn aggregate_in(expression: &Expr) -> Result<&AggregateFunction> {
+/// Appends, for each set, the keys with NULL for those that are not in it, and the set's id. `blank` is one row that
+/// counts for no call.
+fn expand_sets(
+    rows: Fragment,
+    blank: Fragment,
+    keys: &[usize],
+    sets: &[Vec<bool>],
+    id_type: &DataType,
+) -> Result<Fragment> {
+    let types = rows.types().to_vec();
+    let (mut lists, mut totals) = (Vec::new(), Vec::new());
+    for (index, set) in sets.iter().enumerate() {
+        // This is DataFusion's numbering, which `grouping()` decodes. It has a bit for each absent key, and above
+        // those, how often the same set has come before.
+        let repeat = sets[..index].iter().filter(|earlier| *earlier == set).count() as u64;
+        let id = set.iter().fold(repeat, |id, &present| id << 1 | u64::from(!present));
+        let id = literal(ScalarValue::from(id).cast_to(id_type)?);
+        let shown =
+            keys.iter().zip(set).map(|(&key, &present)| if present { Ok(column(key)) } else { null(&types[key]) });
+        let list: Vec<_> =
+            (0..types.len()).map(|index| Ok(column(index))).chain(shown).chain([Ok(id)]).try_collect()?;
+        // The grand total has a row even if the input has none.
+        totals.extend((!set.contains(&true)).then(|| list.clone()));
+        lists.push(list);
+    }
+    let expanded = rows.try_map(|rows| project(rows, &lists))?;
+    if totals.is_empty() { Ok(expanded) } else { expanded.union(blank.try_map(|row| project(row, &totals))?) }
+}
+
+pub fn aggregate_in(expression: &Expr) -> Result<&AggregateFunction> {
     match expression {
         Expr::Alias(alias) => aggregate_in(&alias.expr),
         Expr::AggregateFunction(call) => Ok(call),
@@ -297,7 +316,7 @@ fn grouping_sets(group_by: &[Expr], keys: &[&Expr]) -> Option<Vec<Vec<bool>>> {
     Some(sets.iter().map(|set| keys.iter().map(|key| set.contains(key)).collect()).collect())
 }
 
-/// The aggregate that takes the states which `aggregate` gives.
+/// The aggregate that merges the partial states which `aggregate` gives.
 fn merging(aggregate: &Aggregate, emit: Emit) -> Result<Aggregate> {
     let mut states: Range<usize> = 0..aggregate.keys.len();
     let keys = states.clone().collect();

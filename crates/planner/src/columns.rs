@@ -51,7 +51,7 @@ fn renumbered(expression: &PhysicalExprRef, position: impl Fn(usize) -> usize) -
     Ok(rewritten?.data)
 }
 
-/// How a column or an expression is called in messages.
+/// What a column or an expression is called in messages.
 pub fn name_of(expression: &Expr) -> String {
     match expression {
         Expr::Column(column) => column.name.clone(),
@@ -68,7 +68,7 @@ impl Planner<'_> {
     }
 }
 
-/// A projection in the making. Each distinct expression is computed once.
+/// Collects the expressions that an operator needs as columns of its input. Each distinct expression is computed once.
 pub struct Columns<'a> {
     planner: &'a Planner<'a>,
     schema: &'a DFSchema,
@@ -86,6 +86,7 @@ impl<'a> Columns<'a> {
         Self { expressions: (0..types.len()).map(column).collect(), ..Self::none(planner, schema, types) }
     }
 
+    /// Returns the position that the expression will have. A volatile one is computed anew for each use.
     pub fn add(&mut self, expression: &Expr) -> Result<usize> {
         let compiled = self.planner.compile(expression, self.schema)?;
         let known = self.expressions.iter().position(|other| other == &compiled).filter(|_| !is_volatile(&compiled));

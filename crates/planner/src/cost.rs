@@ -1,7 +1,10 @@
-//! Estimates the CPU time of the operators that are in no stage yet, for the time that a job has left.
+//! Estimates the CPU time of the operators that are in no stage yet, so that a job can say how much time it has left.
 //!
-//! Most of a job's stages are planned late, but its operators are known from the start. Each has a usual cost for a row
-//! and for a byte. The rows come from the stages that have run, and from guesses above those. No plan depends on this.
+//! Most of a job's stages are planned late, but its operators are known from the start. Each has a typical cost for a
+//! row and for a byte. The numbers of rows are measured for the stages that have run, and estimated from those for the
+//! rest.
+//!
+//! This is not a cost-based optimizer: no plan depends on it.
 
 use std::collections::{HashMap, HashSet};
 
@@ -10,9 +13,10 @@ use datafusion::common::{JoinType, Result};
 use datafusion::logical_expr::{FetchType, LogicalPlan};
 use reweave_shuffle::typical_width;
 use reweave_sql::{scanned_table, scans_text};
+use serde::{Deserialize, Serialize};
 
 use crate::aggregate::SHRINKAGE;
-use crate::guess::FILTER_SHARE;
+use crate::estimate::FILTER_SELECTIVITY;
 use crate::window::sharing_a_sort;
 
 /// Nanoseconds of CPU for a row and for each of its bytes. The journal's `time-left.md` says how they were measured.
@@ -38,29 +42,30 @@ impl Cost {
 }
 
 /// A job's logical operators, each after its inputs.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct CostModel {
     operators: Vec<Operator>,
-    /// By the address of a part of the logical plan.
+    /// The position of each operator, by the address of its node in the logical plan.
+    #[serde(skip)]
     positions: HashMap<usize, usize>,
     broadcast_limit: f64,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Operator {
     kind: Kind,
     inputs: Vec<usize>,
-    /// Of the rows that it gives.
+    /// The bytes of a typical row that it gives.
     width: f64,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 enum Kind {
     Scan {
         rows: f64,
         cpu_ms: f64,
     },
-    /// It works a row at a time, and keeps this share of the rows.
+    /// An operator that works a row at a time, and keeps this fraction of the rows.
     Map {
         kept: f64,
     },
@@ -70,7 +75,7 @@ enum Kind {
     Aggregate {
         has_keys: bool,
     },
-    /// A window too.
+    /// A sort, or a window, whose main cost is its sort.
     Sort,
     Limit {
         rows: f64,
@@ -78,11 +83,12 @@ enum Kind {
     Result,
 }
 
-/// Milliseconds of CPU on a usual machine.
+/// Milliseconds of CPU on a typical machine.
 #[derive(Clone, Copy, Default)]
 pub struct CpuEstimate {
-    /// For the operators that are in the measured stages, or before them.
+    /// The cost of the operators that are in the measured stages, or before them.
     pub measured_ms: f64,
+    /// The cost of all other operators.
     pub later_ms: f64,
 }
 
@@ -130,7 +136,7 @@ impl CostModel {
         self.operators.len() - 1
     }
 
-    /// `measured` has the bytes that some stages write, each by its [`Stage::last_operator`](crate::Stage).
+    /// `measured` has the bytes that the stages so far write, each under its [`Stage::last_operator`](crate::Stage).
     pub fn estimate(&self, measured: &HashMap<usize, f64>) -> CpuEstimate {
         let mut is_measured: Vec<bool> = (0..self.operators.len()).map(|it| measured.contains_key(&it)).collect();
         for (position, operator) in self.operators.iter().enumerate().rev() {
@@ -148,7 +154,7 @@ impl CostModel {
             for &input in inputs {
                 let (mut rows, width) = (rows[input], self.operators[input].width);
                 if let Kind::Aggregate { has_keys } = kind {
-                    // The input's stage aggregates in part, so its measured output has shrunk already.
+                    // The input's stage runs the partial aggregate, so its measured output has shrunk already.
                     charge(input, PARTIAL_AGGREGATE.of(rows, width));
                     if !measured.contains_key(&input) {
                         rows = if has_keys { rows / SHRINKAGE as f64 } else { 1.0 };
@@ -169,7 +175,7 @@ impl CostModel {
                 taken.push(rows);
             }
             let all: f64 = taken.iter().sum();
-            let guessed = match kind {
+            let estimated = match kind {
                 Kind::Scan { rows, cpu_ms } => {
                     charge(position, cpu_ms);
                     rows
@@ -182,7 +188,7 @@ impl CostModel {
                 Kind::Limit { rows } => all.min(rows),
                 Kind::Sort | Kind::Result => all,
             };
-            rows.push(measured.get(&position).map_or(guessed, |bytes| bytes / width.max(1.0)));
+            rows.push(measured.get(&position).map_or(estimated, |bytes| bytes / width.max(1.0)));
         }
         estimate
     }
@@ -200,7 +206,7 @@ fn kind_of(plan: &LogicalPlan) -> Kind {
             };
             Kind::Scan { rows: table.rows(&files), cpu_ms }
         }
-        LogicalPlan::Filter(_) => Kind::Map { kept: FILTER_SHARE },
+        LogicalPlan::Filter(_) => Kind::Map { kept: FILTER_SELECTIVITY },
         LogicalPlan::Join(join) => {
             let keeps_left_only =
                 matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark);

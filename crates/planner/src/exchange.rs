@@ -1,60 +1,66 @@
-//! The output of a stage that has run, as its output statistics describe it, and the ways to make one.
+//! The output of a shuffle stage that has run, and the reads that can be made of it.
 //!
-//! Rows that were written to the wrong buckets are moved by a *relay*: tasks that read even slices of those buckets,
-//! and only route them anew. It is the second hop of a shuffle whose shares would be tiny, it mends a join that was
-//! given too few buckets, and over a window's oversized buckets alone it is the [recut](crate::pieces).
+//! The planner never learns the exact size of a bucket, which would take producers times buckets numbers. It has each
+//! producer's exact total, and a sample of rows weighted by their bytes. Everything here that has a size is estimated
+//! from those.
+//!
+//! A task reads a range of buckets. A bucket that is too large for one task can be divided into *slices* by producer,
+//! as Spark's adaptive execution divides a skewed partition. Slices move no rows, but they ignore keys and order. An
+//! operator that needs those uses [`partition`](crate::partition).
+//!
+//! Invariant: the slices of a bucket hold each of its rows exactly once, however wrong the estimates are.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::Result;
 use itertools::Itertools;
-use reweave_operators::{Node, Sink, Task};
+use reweave_operators::Task;
 use reweave_shuffle::{Read, Routing, Sample, Spread};
 
-use crate::fragment::{Fragment, Strand, whole};
+use crate::fragment::{Fragment, TaskGroup, unshrunk};
 use crate::nodes::reader;
-use crate::settings::BUCKETS_PER_TASK;
-use crate::{Finished, Planner, Split};
+use crate::{Finished, Split};
 
-/// The most tasks whose small outputs one task puts together.
+/// One task combines the outputs of at most this many producers. More are combined in several rounds.
 const FAN_IN: usize = 64;
 
 pub struct Exchange {
     pub finished: Arc<Finished>,
-    /// For each bucket, the producers that may have written to it. Both ends rise with the bucket.
+    /// For each bucket, the producers that may have written to it. That is all of them, except after a repartition.
+    /// Neither end of the range falls from one bucket to the next.
     writers: Vec<Range<u32>>,
     pub types: Vec<DataType>,
     pub routing: Routing,
     pub bytes: u64,
     pub rows: u64,
+    /// The size of the largest shuffle that led to this one, or of this one if that is larger.
     pub peak_bytes: u64,
     /// For each bucket, its samples as (producer, position in that producer's statistics), in producer order.
     samples: Vec<Vec<(u32, u32)>>,
-    /// What each bucket's samples stand for.
+    /// The size of each bucket, as estimated from its samples.
     sizes: Vec<Size>,
-    /// The keys that some producer named, by hash.
+    /// The printed form of the commonest keys, by hash, for messages. It is built when it is first needed.
     key_names: OnceLock<HashMap<u32, String>>,
-    /// Makes the buckets' sampled sizes add up to the exact total.
+    /// The factor that makes the buckets' estimated sizes add up to the exact total.
     correction: f64,
 }
 
-/// Some rows to read, and about how large they are.
+/// A read of shuffled rows, with an estimate of their size.
 #[derive(Clone)]
-pub struct Portion {
+pub struct SizedRead {
     pub read: Read,
     pub bytes: u64,
 }
 
-pub fn task_of<'a>(portions: impl IntoIterator<Item = &'a Portion>) -> Task {
-    let (reads, bytes): (Vec<Read>, Vec<u64>) =
-        portions.into_iter().map(|part| (part.read.clone(), part.bytes)).unzip();
+/// A task that makes these reads.
+pub fn task_of<'a>(reads: impl IntoIterator<Item = &'a SizedRead>) -> Task {
+    let (reads, bytes): (Vec<Read>, Vec<u64>) = reads.into_iter().map(|part| (part.read.clone(), part.bytes)).unzip();
     Task { reads, bytes: bytes.iter().sum(), ..Task::default() }
 }
 
-/// What some samples stand for.
+/// The bytes and rows that some samples stand for.
 #[derive(Clone, Copy, Default)]
 pub struct Size {
     pub samples: u32,
@@ -74,16 +80,19 @@ impl Size {
 }
 
 impl Exchange {
+    /// `writers` has, for each bucket of `routing`, the tasks of the finished stage that may have written to it.
     pub fn new(
         finished: Arc<Finished>,
-        producers: Range<u32>,
+        writers: Vec<Range<u32>>,
         types: Vec<DataType>,
         routing: Routing,
         peak: u64,
     ) -> Self {
-        let mut samples = vec![Vec::new(); routing.buckets() as usize];
+        assert_eq!(writers.len(), routing.buckets() as usize);
+        assert!(writers.is_sorted_by(|a, b| a.start <= b.start && a.end <= b.end), "a read would miss a producer");
+        let mut samples = vec![Vec::new(); writers.len()];
         let (mut bytes, mut rows, mut sizes) = (0, 0, vec![Size::default(); samples.len()]);
-        for producer in producers.clone() {
+        for producer in writers[0].start..writers[writers.len() - 1].end {
             let statistics = &finished.reports[producer as usize].statistics;
             bytes += statistics.bytes;
             rows += statistics.rows;
@@ -94,7 +103,6 @@ impl Exchange {
             }
         }
         let correction = bytes as f64 / sizes.iter().map(|size| size.bytes).sum::<f64>().max(1.0);
-        let writers = vec![producers; samples.len()];
         let (peak_bytes, key_names) = (peak.max(bytes), OnceLock::new());
         Self { finished, writers, types, routing, bytes, rows, peak_bytes, samples, sizes, key_names, correction }
     }
@@ -120,27 +128,29 @@ impl Exchange {
         self.sizes[buckets.start as usize..buckets.end as usize].iter().fold(Size::default(), add)
     }
 
-    pub fn portion(&self, buckets: Range<u32>) -> Portion {
+    /// A read of all the rows in these buckets.
+    pub fn read(&self, buckets: Range<u32>) -> SizedRead {
         let bytes = match buckets == self.buckets() {
             true => self.bytes,
             false => (self.size(buckets.clone()).bytes * self.correction).ceil() as u64,
         };
         let producers = self.writers[buckets.start as usize].start..self.writers[buckets.end as usize - 1].end;
-        Portion { read: Read::new(self.finished.stage, producers, buckets), bytes }
+        SizedRead { read: Read::new(self.finished.stage, producers, buckets), bytes }
     }
 
-    pub fn everything(&self) -> Portion {
-        self.portion(self.buckets())
+    pub fn read_all(&self) -> SizedRead {
+        self.read(self.buckets())
     }
 
-    /// All that these producers wrote.
-    pub fn written_by(&self, producers: Range<u32>) -> Portion {
+    /// A read of all that these producers wrote. Its size is exact.
+    pub fn written_by(&self, producers: Range<u32>) -> SizedRead {
         let bytes = producers.clone().map(|producer| self.finished.reports[producer as usize].statistics.bytes).sum();
-        Portion { read: Read::new(self.finished.stage, producers, self.buckets()), bytes }
+        SizedRead { read: Read::new(self.finished.stage, producers, self.buckets()), bytes }
     }
 
-    /// Groups neighbouring producers, so that each group wrote at most `bytes`, or has only two.
-    pub fn groups(&self, producers: Range<u32>, bytes: u64) -> Vec<Range<u32>> {
+    /// Groups neighbouring producers so that each group wrote at most `bytes`. A group takes two producers even if they
+    /// wrote more, so that grouping again and again ends with one.
+    pub fn producer_groups(&self, producers: Range<u32>, bytes: u64) -> Vec<Range<u32>> {
         let has_room = |group: &Range<u32>| {
             group.len() < 2 || group.len() < FAN_IN && self.written_by(group.start..group.end + 1).bytes <= bytes
         };
@@ -151,27 +161,27 @@ impl Exchange {
     }
 
     pub fn bucket_bytes(&self) -> Vec<u64> {
-        self.buckets().map(|bucket| self.portion(bucket..bucket + 1).bytes).collect()
+        self.buckets().map(|bucket| self.read(bucket..bucket + 1).bytes).collect()
     }
 
-    /// Divides a bucket into about `count` even slices, in order, without rewriting it: by producer, and by row where
-    /// one producer's share is too large.
-    pub fn slices(&self, bucket: u32, count: u64) -> Vec<Portion> {
-        let all = self.portion(bucket..bucket + 1);
+    /// Divides a bucket into about `count` slices of equal size, in the order of its rows. A slice is a range of
+    /// producers, or a range of rows where one producer alone wrote too much.
+    pub fn slices(&self, bucket: u32, count: u64) -> Vec<SizedRead> {
+        let all = self.read(bucket..bucket + 1);
         if count <= 1 {
             return vec![all];
         }
         let even = all.bytes as f64 / count as f64;
         let mut groups = vec![(all.read.producers.start, Size::default())];
         for (producer, places) in &self.samples[bucket as usize].iter().chunk_by(|(producer, _)| *producer) {
-            let share = Size::of(places.map(|place| self.sample(place)));
+            let written = Size::of(places.map(|place| self.sample(place)));
             let filled = groups.last().map_or(0.0, |(_, size)| size.bytes);
-            if filled > 0.0 && filled + share.bytes / 2.0 > even {
+            if filled > 0.0 && filled + written.bytes / 2.0 > even {
                 groups.push((producer, Size::default()));
             }
             let (_, size) = groups.last_mut().expect("there is always a group");
-            size.bytes += share.bytes;
-            size.rows += share.rows;
+            size.bytes += written.bytes;
+            size.rows += written.rows;
         }
 
         let ends = groups.iter().skip(1).map(|(start, _)| *start).chain([all.read.producers.end]);
@@ -181,15 +191,23 @@ impl Exchange {
             let row = |part: u64| {
                 if part == parts { u64::MAX } else { (size.rows * part as f64 / parts as f64).round() as u64 }
             };
-            slices.extend((0..parts).map(|part| Portion {
+            slices.extend((0..parts).map(|part| SizedRead {
                 read: Read { producers: *start..end, rows: row(part)..row(part + 1), ..all.read.clone() },
                 bytes: size.bytes as u64 / parts,
             }));
         }
+        let follows = |(a, b): (&Read, &Read)| match a.rows.end {
+            u64::MAX => b.producers.start == a.producers.end && b.rows.start == 0,
+            end => b.producers == a.producers && b.rows.start == end,
+        };
+        assert!(
+            slices.iter().map(|it| &it.read).tuple_windows().all(follows),
+            "slices must neither skip nor repeat rows"
+        );
         slices
     }
 
-    /// By hash.
+    /// The estimated size of each key that was sampled in these buckets, by the key's hash.
     pub fn key_sizes(&self, buckets: Range<u32>) -> BTreeMap<u32, Size> {
         let by_hash = self.samples(buckets).into_grouping_map_by(|sample| sample.point.hash);
         by_hash.fold(Size::default(), |size, _, sample| size.with(sample)).into_iter().collect()
@@ -200,7 +218,7 @@ impl Exchange {
         self.key_sizes(buckets).into_iter().max_by(|a, b| a.1.bytes.total_cmp(&b.1.bytes)).unwrap_or_default()
     }
 
-    /// Such as `hub_id = 1`, if some producer named that key.
+    /// The key with this hash as a user would write it, such as `hub_id = 1`, if some producer reported its value.
     pub fn key_name(&self, hash: u32, names: &[String]) -> Option<String> {
         let named = || self.finished.reports.iter().flat_map(|report| &report.statistics.key_names).cloned().collect();
         let value = self.key_names.get_or_init(named).get(&hash)?;
@@ -210,7 +228,8 @@ impl Exchange {
         }
     }
 
-    /// Describes the division of these buckets. They go by the name of their largest key if it is a third of them.
+    /// Describes, for the user, how these buckets were split. If one key is a third of them or more, the split is said
+    /// to be of that key.
     pub fn split(&self, buckets: Range<u32>, pieces: usize, names: &[String]) -> Split {
         let all = self.size(buckets.clone());
         let (hash, largest) = self.largest_key(buckets);
@@ -221,104 +240,47 @@ impl Exchange {
 
     pub fn split_of(&self, key: Option<String>, rows: f64, pieces: usize) -> Split {
         let (source, share) = (self.finished.stage, (rows / self.rows.max(1) as f64).min(1.0));
-        // A float with all its digits may come back from JSON with the last one changed.
+        // The fraction is rounded, because a float with all its digits may come back from JSON with the last one
+        // changed.
         let share = (share * 1e6).round() / 1e6;
         Split { source, pieces: pieces as u32, rows: rows.round() as u64, share, key, ..Split::default() }
     }
 
-    /// Goes on from here with these tasks.
-    pub fn fragment(&self, strands: Vec<Strand>) -> Fragment {
-        Fragment {
-            peak_bytes: self.peak_bytes,
-            bucket_bytes: self.bucket_bytes(),
-            ..Fragment::new(strands, self.bytes)
-        }
+    /// Starts the next stage's fragment with these tasks, which read this exchange.
+    pub fn fragment(&self, groups: Vec<TaskGroup>) -> Fragment {
+        Fragment { peak_bytes: self.peak_bytes, bucket_bytes: self.bucket_bytes(), ..Fragment::new(groups, self.bytes) }
     }
 
-    /// A task for each portion, which only reads it.
-    pub fn strand(&self, portions: &[Portion]) -> Strand {
-        Strand::new(reader(&self.types), portions.iter().map(|portion| task_of([portion])).collect(), whole)
+    /// A task for each read, which passes its rows on unchanged.
+    pub fn task_group(&self, reads: &[SizedRead]) -> TaskGroup {
+        TaskGroup::new(reader(&self.types), reads.iter().map(|read| task_of([read])).collect(), unshrunk)
     }
 
-    pub fn read_by(&self, portions: &[Portion]) -> Fragment {
-        self.fragment(vec![self.strand(portions)])
+    pub fn read_by(&self, reads: &[SizedRead]) -> Fragment {
+        self.fragment(vec![self.task_group(reads)])
     }
 }
 
+/// Hash partitioning by these keys. With no keys, all rows go to one bucket.
 pub fn by_hash(keys: Vec<usize>, buckets: u32) -> Routing {
     let buckets = if keys.is_empty() { 1 } else { buckets };
     Routing::new(keys, Vec::new(), Spread::Even(buckets))
 }
 
-impl Planner<'_> {
-    /// Runs the fragment, and routes its rows. `total` is what their readers are expected to read in all, which sets
-    /// how many samples are taken.
-    pub(crate) async fn exchange(&self, fragment: Fragment, routing: Routing, total: u64) -> Result<Exchange> {
-        let (buckets, sample_bytes) = (routing.buckets(), self.settings.sample_bytes(total));
-        let forced = self.settings.forced_buckets(total, fragment.peak_bytes);
-        let readers = forced.unwrap_or(buckets / BUCKETS_PER_TASK as u32).min(buckets);
-        if !self.settings.shares_are_tiny(fragment.bytes, fragment.task_count(), readers) {
-            return self.hop(fragment, routing, sample_bytes).await;
-        }
-
-        // Go to a few coarse buckets, and relay each of those to its own part of the wanted ones. That moves every row
-        // twice, but a task then writes to only the square root of the buckets, and a reader has few producers.
-        let (coarse, overlaps) = routing.coarser(buckets.isqrt());
-        let (relay, tasks) = self.relay(&self.hop(fragment, coarse, sample_bytes).await?);
-        let writers = |coarse: &Range<u32>| tasks[coarse.start as usize].start..tasks[coarse.end as usize - 1].end;
-        let fine = self.hop(relay, routing, sample_bytes).await?;
-        Ok(Exchange { writers: overlaps.iter().map(writers).collect(), ..fine })
-    }
-
-    /// Runs the fragment and keeps its rows as they are, in one bucket.
-    pub(crate) async fn store(&self, fragment: Fragment) -> Result<Exchange> {
-        let total = fragment.bytes;
-        self.exchange(fragment, by_hash(Vec::new(), 1), total).await
-    }
-
-    /// Runs and stores a stage whose output tells tasks about each other: summaries, or a join's matches.
-    pub(crate) async fn note(&self, step: &'static str, work: Vec<(Node, Vec<Task>)>) -> Result<Exchange> {
-        let strands = work.into_iter().map(|(node, tasks)| Strand::new(node, tasks, whole)).collect();
-        let fragment = Fragment { is_preliminary: true, ..Fragment::new(strands, 0) };
-        // Their readers go by the exact totals, so next to no samples are needed.
-        self.hop(fragment.step(step), by_hash(Vec::new(), 1), self.settings.slot_memory).await
-    }
-
-    async fn hop(&self, fragment: Fragment, routing: Routing, sample_bytes: u64) -> Result<Exchange> {
-        let (types, peak, producers) = (fragment.types().to_vec(), fragment.peak_bytes, fragment.task_count() as u32);
-        let finished = self.run(fragment, "shuffle", |_| self.shuffle_sink(&routing, sample_bytes)).await?;
-        Ok(Exchange::new(finished, 0..producers, types, routing, peak))
-    }
-
-    pub(crate) fn shuffle_sink(&self, routing: &Routing, sample_bytes: u64) -> Sink {
-        Sink::Shuffle { routing: routing.clone(), run_bytes: self.settings.run_bytes(routing.buckets()), sample_bytes }
-    }
-
-    /// The tasks that relay a whole exchange, and which of them read each bucket.
-    pub(crate) fn relay(&self, from: &Exchange) -> (Fragment, Vec<Range<u32>>) {
-        let slices = from.buckets().map(|bucket| self.even_slices(from, bucket)).collect_vec();
-        (from.read_by(&slices.concat()).step("relay"), end_to_end(slices.iter().map(Vec::len)))
-    }
-
-    /// A bucket in slices of a task each, and in order.
-    pub(crate) fn even_slices(&self, from: &Exchange, bucket: u32) -> Vec<Portion> {
-        from.slices(bucket, from.portion(bucket..bucket + 1).bytes.div_ceil(self.settings.task_bytes(from.bytes)))
-    }
-}
-
-/// Ranges of these lengths, end to end: where each list of tasks is in a stage that runs them all.
+/// Lays ranges of these lengths end to end, from 0. It tells where each list of tasks is in a stage that runs them all.
 pub fn end_to_end(lengths: impl IntoIterator<Item = usize>) -> Vec<Range<u32>> {
     let ends = lengths.into_iter().scan(0, |end, length| Some(std::mem::replace(end, *end + length as u32)..*end));
     ends.collect()
 }
 
-/// Merges neighbours into even groups of at most about `target`, and returns the groups' positions.
-pub fn merge(sizes: &[u64], target: u64) -> Vec<Range<usize>> {
+/// Coalesces neighbouring buckets of these sizes into even groups of at most about `target`. Every bucket is in exactly
+/// one of the ranges that are returned.
+pub fn coalesce(sizes: &[u64], target: u64) -> Vec<Range<usize>> {
     let total: u64 = sizes.iter().sum();
     let even = total.div_ceil(total.div_ceil(target).max(1));
     let (mut groups, mut start, mut filled, mut surplus) = (Vec::new(), 0, 0, 0);
     for (index, &size) in sizes.iter().enumerate() {
-        // Each group makes up for the last one's error, so that no sliver is left at the end.
+        // Each group makes up for the error of the one before it, so that the last group is not tiny.
         let full = (filled + size / 2) as i64 + surplus > even as i64 || filled + size > target + target / 4;
         if full && filled > 0 && size > 0 {
             groups.push(start..index);

@@ -1,78 +1,95 @@
-//! The stages that a job would have if its data were even and as large as estimated. The real planner makes them,
-//! from a runner that runs nothing.
+//! `EXPLAIN` and `EXPLAIN ANALYZE`. Both are jobs whose last stage returns the description, so every client has them.
+//!
+//! `EXPLAIN` gives the stages that a job would have if its data were even and as large as estimated. The real planner
+//! makes them, from a runner that runs nothing. `EXPLAIN ANALYZE` runs the stages, and discards the query's rows.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
-use datafusion::common::Result;
-use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
+use datafusion::arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray};
+use datafusion::datasource::memory::MemorySourceConfig;
+use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 use reweave_operators::{Report, Sink};
+use reweave_protocol::api::{OperatorStatus, StageOutline};
+use reweave_protocol::outline;
 use reweave_shuffle::{OutputStatistics, Point, Sample};
-use reweave_sql::{Prepared, predicate_of, scanned_table};
-use serde::{Deserialize, Serialize};
+use reweave_sql::{Explain, Prepared};
 
 use crate::fragment::Fragment;
-use crate::{Error, Finished, Planner, Runner, Settings, Stage, drive};
+use crate::lower::single_task;
+use crate::{Error, Finished, Planner, Runner, Settings, Stage, drive_as};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ExplainedStage {
-    pub stage: u32,
-    pub title: String,
-    pub tasks: u32,
-    pub inputs: Vec<u32>,
-    pub operators: String,
-}
-
-pub async fn explain(prepared: &Prepared, settings: &Settings) -> Result<Vec<ExplainedStage>, Error> {
-    let runner = Imagined::default();
-    drive(prepared, settings, &runner).await?;
+pub async fn explain(prepared: &Prepared, settings: &Settings) -> Result<Vec<StageOutline>, Error> {
+    let runner = DryRun::default();
+    drive_as(None, prepared, settings, &runner).await?;
     Ok(runner.0.into_inner().expect("no one panicked").into_iter().map(|(_, stage)| stage).collect())
 }
 
 impl Planner<'_> {
-    /// Adds a line about the top operator of `plan`, which gave these rows.
-    pub(crate) fn describe(&self, plan: &LogicalPlan, mut rows: Fragment) -> Result<Fragment> {
-        if !self.runner.wants_details() {
-            return Ok(rows);
-        }
-        rows.details.push(match plan {
-            LogicalPlan::TableScan(scan) => self.describe_scan(scan)?,
-            LogicalPlan::Filter(filter) => format!("filter {}", filter.predicate),
-            LogicalPlan::Join(join) => {
-                let keys = join.on.iter().map(|(left, right)| format!("{left} = {right}"));
-                let conditions = keys.chain(join.filter.iter().map(Expr::to_string)).pad_using(1, |_| "true".into());
-                format!("{} join on {}", join.join_type.to_string().to_lowercase(), { conditions }.join(" AND "))
+    /// The rows that describe `plan`.
+    pub(crate) async fn explain(
+        &self,
+        how: Explain,
+        plan: &LogicalPlan,
+        prepared: &Prepared,
+    ) -> Result<Fragment, Error> {
+        let columns = match how {
+            Explain::Plan => {
+                let lines = outline::draw(&Box::pin(explain(prepared, self.settings)).await?);
+                vec![Arc::new(StringArray::from(lines)) as ArrayRef]
             }
-            LogicalPlan::Aggregate(it) => {
-                format!("aggregate [{}] by [{}]", it.aggr_expr.iter().format(", "), it.group_expr.iter().format(", "))
-            }
-            LogicalPlan::Sort(sort) => format!("sort by {}", sort.expr.iter().format(", ")),
-            _ => return Ok(rows),
-        });
-        Ok(rows)
+            Explain::Analyze => self.analyze(plan).await?,
+        };
+        let rows = RecordBatch::try_new(how.schema(), columns).expect("the columns are those of the schema");
+        Ok(single_task(MemorySourceConfig::try_new_exec(&[vec![rows]], how.schema(), None)?)?)
     }
 
-    fn describe_scan(&self, scan: &TableScan) -> Result<String> {
-        let columns = scan.projected_schema.fields().iter().map(|field| field.name()).join(", ");
-        let line = format!("scan {} [{columns}]", scan.table_name);
-        let Some(table) = scanned_table(scan) else { return Ok(line) };
-        let files = table.files_matching(predicate_of(table, &scan.filters, self.state)?.as_ref());
-        let (read, all) = (files.len(), table.files.len() + table.skipped_files);
-        let size = bytesize::ByteSize(files.iter().map(|file| file.size).sum());
-        Ok(format!("{line}: reads {read} of {all} files ({size}), skips {}", all - read))
+    /// Runs `plan`, and gives a row for each operator of each stage.
+    async fn analyze(&self, plan: &LogicalPlan) -> Result<Vec<ArrayRef>, Error> {
+        let recorder = Recorder { runner: self.runner, stages: Mutex::default() };
+        let planner = Planner { runner: &recorder, ..self.clone() };
+        let rows = Fragment { last_operator: Some(self.costs.result()), ..planner.lower_query(plan).await? };
+        planner.run(rows, "return", |_| Sink::Discard).await?;
+
+        let stages = recorder.stages.into_inner().expect("no one panicked");
+        let rows = stages.values().flat_map(|stage| stage.operators.iter().map(move |it| (stage, it))).collect_vec();
+        let numbers = |number: fn(&Finished, &OperatorStatus) -> u64| {
+            Arc::new(Int64Array::from_iter_values(rows.iter().map(|(stage, it)| number(stage, it) as i64))) as ArrayRef
+        };
+        Ok(vec![
+            numbers(|stage, _| stage.stage.into()),
+            numbers(|stage, _| stage.reports.len() as u64),
+            Arc::new(StringArray::from_iter_values(rows.iter().map(|(_, it)| &it.label))),
+            numbers(|_, it| it.rows),
+            Arc::new(Float64Array::from_iter_values(rows.iter().map(|(_, it)| (it.time_us / 100) as f64 / 10.0))),
+            numbers(|_, it| it.spilled_bytes),
+        ])
     }
 }
 
-#[derive(Default)]
-struct Imagined(Mutex<Vec<(u128, ExplainedStage)>>);
+/// Remembers the stages that another runner has run. One that is asked for twice counts once.
+struct Recorder<'a> {
+    runner: &'a dyn Runner,
+    stages: Mutex<BTreeMap<u32, Arc<Finished>>>,
+}
 
 #[async_trait]
-impl Runner for Imagined {
-    fn wants_details(&self) -> bool {
-        true
+impl Runner for Recorder<'_> {
+    async fn run(&self, stage: Stage) -> Arc<Finished> {
+        let finished = self.runner.run(stage).await;
+        self.stages.lock().expect("no one panicked").insert(finished.stage, finished.clone());
+        finished
     }
+}
 
+/// Runs nothing, and makes up the statistics of even data. It keeps each stage's fingerprint and outline.
+#[derive(Default)]
+struct DryRun(Mutex<Vec<(u128, StageOutline)>>);
+
+#[async_trait]
+impl Runner for DryRun {
     fn gives_values(&self) -> bool {
         false
     }
@@ -83,15 +100,14 @@ impl Runner for Imagined {
         let id = stages.iter().position(|(known, _)| *known == fingerprint).unwrap_or(stages.len());
         if id == stages.len() {
             let reads = stage.tasks.iter().flat_map(|task| &task.reads);
-            let operators = stage.plan.branches.iter().map(|branch| branch.node.to_string()).unique().join(" | ");
-            let explained = ExplainedStage {
+            let outline = StageOutline {
                 stage: id as u32,
                 title: stage.title.clone(),
-                tasks: stage.tasks.len() as u32,
+                tasks: stage.tasks.len() as u64,
                 inputs: reads.map(|read| read.stage).unique().sorted().collect(),
-                operators: [&operators].into_iter().chain(&stage.details).join("\n  "),
+                operators: stage.operators.labels.join("\n"),
             };
-            stages.push((fingerprint, explained));
+            stages.push((fingerprint, outline));
         }
 
         let bytes = stage.expected_bytes / stage.tasks.len() as u64;
@@ -119,6 +135,6 @@ impl Runner for Imagined {
                 ..Report::default()
             })
         });
-        Arc::new(Finished { stage: id as u32, reports: reports.collect() })
+        Arc::new(Finished { stage: id as u32, reports: reports.collect(), operators: Vec::new() })
     }
 }

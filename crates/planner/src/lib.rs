@@ -1,45 +1,56 @@
-//! Cuts a plan into stages, and stages into even tasks, from measured sizes.
+//! Cuts a plan into stages, and stages into even tasks, from measured sizes. This is adaptive query execution.
 //!
 //! The planner is an ordinary recursive function that happens to wait. It walks the logical plan from the leaves,
-//! growing a [`Fragment`](fragment::Fragment): tasks that have not run yet. Where an operator needs rows moved, it
-//! runs the fragment as a stage, waits for its output statistics, and decides the next tasks from that.
+//! growing a [`Fragment`](fragment::Fragment): tasks that have not run yet. Where an operator needs rows moved, it runs
+//! the fragment as a stage, waits for the statistics of its output, and decides the next tasks from those.
 //!
 //! | Module | Decides |
 //! |---|---|
 //! | `lower` | Which of the modules below handles each logical operator |
-//! | `exchange` | How a stage's output is *sliced* by producer, and *relayed* to other buckets |
-//! | `pieces` | How it is cut by key and order: sample, recut, merge |
-//! | `carry` | How each piece of a window's key learns of the others |
-//! | `guess`, `runtime_filter` | How large a side of a join may be, and how its keys thin the other |
-//! | `cost` | Nothing: it estimates the work that is in no stage yet |
-//! | `join`, `aggregate`, `window`, `limit` | What each operator does with a key that is too large for one task |
+//! | `join`, `aggregate`, `window`, `limit` | Each operator's stages, and what it does with a key that is too large for one task |
+//! | `shuffle`, `exchange` | How a stage's output is shuffled, and how it can then be read |
+//! | `partition`, `cuts`, `repartition` | How rows are divided evenly by key and order, even inside a hot key |
+//! | `summaries` | How each piece of a window's hot key learns what it needs of the others |
+//! | `estimate`, `runtime_filter` | How large a side of a join may be, and how a Bloom filter of its keys thins the other |
+//! | `subquery`, `scan_limit` | Which small stages run first, for a value that the rest of the plan needs |
+//! | `settings` | How large tasks, buckets and samples are |
+//! | `cost`, `explain`, `labels` | Nothing: they describe the job to its user |
 //!
-//! Two invariants carry recovery:
+//! Recovery rests on two invariants:
 //! - **Estimates affect balance, never answers.** Every plan is right for any data, including a rerun's. The one
-//!   exception is the rows of a `Sink::Value`, and the runner must plan the job again if a rerun voids those.
-//! - **The same reports give the same stages**, and stages are named by their content. So resuming a job is running
-//!   the planner again, and a subplan that is used twice runs once.
+//!   exception is a value that the planner itself has read, from a `Sink::Value`. If a rerun changes that, the runner
+//!   must plan the job again.
+//! - **The same reports give the same stages**, and a stage is identified by a hash of its content. So resuming a job
+//!   is running the planner again, and a subplan that is used twice runs once.
+//!
+//! The planner knows nothing of workers or faults. A stage that it asks for simply finishes, however often its tasks
+//! ran.
 
 mod aggregate;
-mod carry;
 mod columns;
 mod cost;
+mod cuts;
+mod estimate;
 mod exchange;
 mod explain;
 mod fragment;
-mod guess;
 mod join;
+mod labels;
 mod limit;
 mod lower;
 mod nodes;
-mod pieces;
+mod partition;
+mod repartition;
 mod runtime_filter;
 mod scan_limit;
 mod settings;
+mod shuffle;
 mod stage;
 mod subquery;
+mod summaries;
 #[cfg(test)]
 mod tests;
+mod trace;
 mod window;
 
 use std::collections::HashSet;
@@ -50,9 +61,10 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::DataFusionError;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
-pub use explain::{ExplainedStage, explain};
+pub use explain::explain;
+pub use labels::OperatorTrees;
 use reweave_operators::Sink;
-use reweave_sql::Prepared;
+use reweave_sql::{Explain, Prepared};
 pub use settings::{Options, Settings};
 pub use stage::{Finished, Runner, Split, Stage};
 
@@ -70,7 +82,7 @@ pub enum Error {
     Plan(DataFusionError),
 }
 
-/// Not as a source, which would say the same again to whoever prints the chain.
+/// The error is not marked as the source, because whoever prints the chain of causes would then say it twice.
 impl From<DataFusionError> for Error {
     fn from(error: DataFusionError) -> Self {
         Self::Plan(error)
@@ -81,19 +93,33 @@ impl From<DataFusionError> for Error {
 struct Planner<'a> {
     state: &'a SessionState,
     settings: &'a Settings,
-    /// What tasks really have. While rows that need much working space are divided, `settings` says less.
+    /// The memory that each task really has. `settings` may understate it, to get smaller tasks for an operator that
+    /// needs much working space.
     slot_memory: u64,
     runner: &'a dyn Runner,
+    /// The subplans that occur more than once, and are worth materializing.
     repeated: &'a HashSet<LogicalPlan>,
     costs: &'a CostModel,
-    /// The most that a scalar subquery may give.
+    /// The most bytes that the value of one scalar subquery may take.
     value_bytes: u64,
-    /// Inside a recursive query: its name, and the rows of the last round.
+    /// For each recursive query that is being planned, its name and the rows that its last round added.
     work_tables: Vec<(String, fragment::Fragment)>,
+    /// The logical operator that is being lowered, after which new nodes are labelled.
+    operator: Option<&'a LogicalPlan>,
 }
 
 /// Runs a job's stages through `runner`, and returns once the last has finished.
 pub async fn drive(prepared: &Prepared, settings: &Settings, runner: &dyn Runner) -> Result<Outcome, Error> {
+    drive_as(prepared.explain(), prepared, settings, runner).await
+}
+
+/// Runs the query, or what an `EXPLAIN` of it asks for.
+async fn drive_as(
+    explain: Option<Explain>,
+    prepared: &Prepared,
+    settings: &Settings,
+    runner: &dyn Runner,
+) -> Result<Outcome, Error> {
     let (state, plan) = prepared.plan().await?;
     let plan = join::order::reorder_joins(plan, &state)?;
     let repeated = subquery::repeated_subplans(&plan)?;
@@ -101,14 +127,26 @@ pub async fn drive(prepared: &Prepared, settings: &Settings, runner: &dyn Runner
     let costs = &CostModel::new(&plan, &repeated, settings.broadcast_limit())?;
     runner.announce(costs);
     let (slot_memory, work_tables) = (settings.slot_memory, Vec::new());
-    let planner =
-        Planner { state: &state, settings, slot_memory, runner, repeated: &repeated, costs, value_bytes, work_tables };
-    let mut rows = planner.lower(&plan).await?;
+    let planner = Planner {
+        state: &state,
+        settings,
+        slot_memory,
+        runner,
+        repeated: &repeated,
+        costs,
+        value_bytes,
+        work_tables,
+        operator: None,
+    };
+    let (mut rows, fields, destination) = match explain {
+        None => (planner.lower_query(&plan).await?, plan.schema().fields().clone(), prepared.copy_target()),
+        Some(how) => (planner.explain(how, &plan, prepared).await?, how.schema().fields().clone(), None),
+    };
 
     // DataFusion sometimes promises that a column has no NULLs when it can.
-    let nullable = plan.schema().fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
+    let nullable = fields.iter().map(|field| field.as_ref().clone().with_nullable(true));
     let schema = Arc::new(datafusion::arrow::datatypes::Schema::new(nullable.collect::<Vec<_>>()));
-    let (verb, sink) = match prepared.destination() {
+    let (verb, sink) = match destination {
         None => {
             ("return", Sink::Rows { schema: schema.clone(), inline_bytes: settings::inline_bytes(rows.task_count()) })
         }

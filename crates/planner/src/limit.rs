@@ -1,4 +1,7 @@
-//! Sorts and limits. A sorted result is tasks in order, each with its rows in order.
+//! Plans sorts and limits.
+//!
+//! A global sort is a range [partitioning](crate::partition) with no key, and then a sort in each task. The result is
+//! in order when it is taken task after task, so there is no final merge. A limit keeps that order.
 
 use std::sync::Arc;
 
@@ -10,13 +13,14 @@ use reweave_operators::{Bound, Frame, Node, Operator, Units, Window, WindowCall,
 
 use crate::Planner;
 use crate::columns::{Columns, column, literal};
-use crate::fragment::{Fragment, Strand, whole};
+use crate::cuts::Distribution;
+use crate::fragment::{Fragment, TaskGroup, unshrunk};
 use crate::nodes::{extend, width_of};
-use crate::pieces::{Division, Pieces};
+use crate::partition::KeyGroups;
 use crate::window::evaluating;
 
 impl Planner<'_> {
-    /// Leaves out the first `skip` of the rows that the sort fetches.
+    /// Plans a sort, and leaves out the first `skip` of the rows that it fetches.
     pub(crate) async fn lower_sort(&self, plan: &logical_expr::Sort, skip: u64) -> Result<Fragment> {
         let bounded = self.bound_top_rows(plan).await?;
         let rows = self.lower(bounded.as_ref().unwrap_or(&plan.input)).await?;
@@ -32,15 +36,17 @@ impl Planner<'_> {
             let bytes = rows.bytes.min(first_bytes.saturating_mul(rows.task_count()));
             rows = Fragment { bytes, ..rows.map(sort).step("top rows") };
         }
-        if let [strand] = &mut rows.strands[..]
-            && strand.tasks.len() == 1
+        if let [group] = &mut rows.groups[..]
+            && group.tasks.len() == 1
             && rows.bytes <= self.settings.task_bytes(0)
-            && !may_multiply(&strand.node)
+            && !may_multiply(&group.node)
         {
-            // The rows are together already, and few.
-            *strand = Strand::new(strand.node.clone(), strand.tasks.clone(), whole);
+            // The rows are few and in one task already, so they need no shuffle. A sampling task must then sort them
+            // all too.
+            *group = TaskGroup::new(group.node.clone(), group.tasks.clone(), unshrunk);
         } else {
-            rows = self.divide(rows, &Division { order: order.clone(), ..Division::default() }).await?.read();
+            rows =
+                self.partition(rows, &Distribution { order: order.clone(), ..Distribution::default() }).await?.read();
         }
         let sorted = rows.map(sort).step("sort").truncate(width);
         self.limit(Fragment { ordered: true, ..sorted }, skip, fetch.map(|end| end - skip)).await
@@ -51,13 +57,15 @@ impl Planner<'_> {
         else {
             return not_impl_err!("LIMIT and OFFSET must be constants");
         };
-        // The sort below has been told where the limit ends, and need not count its rows a second time.
+        // The sort below knows where the limit ends. It applies the limit itself, so that the rows are not counted
+        // twice.
         if let LogicalPlan::Sort(sort) = &*plan.input
             && sort.fetch == fetch.map(|fetch| fetch.saturating_add(skip))
             && !self.repeated.contains(&plan.input)
             && let LogicalPlan::Sort(sort) = self.with_subquery_values(&plan.input).await?
         {
-            return self.describe(&plan.input, self.lower_sort(&sort, skip as u64).await?);
+            let planner = self.lowering(&plan.input);
+            return Ok(planner.label(planner.lower_sort(&sort, skip as u64).await?));
         }
         let mut rows = self.lower(&plan.input).await?;
         if let Some(fetch) = fetch {
@@ -66,15 +74,15 @@ impl Planner<'_> {
         self.limit(rows, skip as u64, fetch.map(|fetch| fetch as u64)).await
     }
 
-    /// Counts rows task after task, so it keeps any order that they have.
+    /// Applies `OFFSET skip LIMIT fetch`. It counts rows task after task, so it keeps any order that they have.
     pub(crate) async fn limit(&self, mut rows: Fragment, skip: u64, fetch: Option<u64>) -> Result<Fragment> {
         let limited = |rows: Fragment, skip, fetch| rows.map(|rows| extend(rows, Operator::Limit { skip, fetch }, &[]));
         let end = fetch.map(|fetch| fetch.saturating_add(skip));
         if skip == 0 && fetch.is_none() {
             return Ok(rows);
         }
-        let most_bytes = end.map_or(u64::MAX, |end| end.saturating_mul(width_of(rows.types())));
-        rows.bytes = rows.bytes.min(most_bytes.saturating_mul(rows.task_count()));
+        let max_bytes = end.map_or(u64::MAX, |end| end.saturating_mul(width_of(rows.types())));
+        rows.bytes = rows.bytes.min(max_bytes.saturating_mul(rows.task_count()));
         if rows.task_count() == 1 {
             return Ok(limited(rows, skip, fetch));
         }
@@ -85,7 +93,8 @@ impl Planner<'_> {
             return Ok(Fragment { ordered, ..limited(stored.read_by(&slices), skip, fetch).step("limit") });
         }
 
-        // Too many for one task, so number them as a window would.
+        // The rows are too many for one task. So they are treated as one hot key, numbered by `row_number()`, and
+        // filtered.
         let frame = Frame { units: Units::Rows, start: Bound::Unbounded, end: Bound::Current };
         let call = WindowCall {
             function: WindowFunction::RowNumber,
@@ -96,9 +105,10 @@ impl Planner<'_> {
         };
         let window = Window { keys: Vec::new(), order: Vec::new(), calls: vec![call] };
         let (width, splits) = (stored.types.len(), vec![stored.split(0..1, slices.len(), &[])]);
-        let pieces = Pieces { exchange: Arc::new(stored), chains: vec![slices], splits };
-        let carries = self.carries(&pieces, &window).await?.expect("counts are never too large to carry");
-        let mut rows = evaluating(&window, &pieces, &carries, &[DataType::Int64])?.step("limit");
+        let key_groups = KeyGroups { exchange: Arc::new(stored), groups: vec![slices], splits };
+        let neighbours =
+            self.summarize_neighbours(&key_groups, &window).await?.expect("a summary of counts is never too large");
+        let mut rows = evaluating(&window, &key_groups, &neighbours, &[DataType::Int64])?.step("limit");
         for (comparison, bound) in [(Comparison::Gt, skip), (Comparison::LtEq, end.unwrap_or(u64::MAX))] {
             let bound = literal(i64::try_from(bound).unwrap_or(i64::MAX));
             rows = rows.filter(&(Arc::new(BinaryExpr::new(column(width), comparison, bound)) as _))?;
@@ -107,7 +117,7 @@ impl Planner<'_> {
     }
 }
 
-/// Whether it can give many more rows than its size was guessed from.
+/// Whether the operators can give many more rows than were estimated.
 fn may_multiply(node: &Node) -> bool {
     matches!(node.operator, Operator::Join(_) | Operator::Values(_) | Operator::Unnest(_))
         || node.inputs.iter().any(may_multiply)

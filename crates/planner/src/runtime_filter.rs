@@ -1,18 +1,19 @@
-//! Carries what the filters on one side of a join have found over to the other, before that side has run.
+//! Runtime filters: the keys of one side of a join filter the other side, before that side has run.
 //!
-//! The filtered side runs first, and its keys make a *runtime filter*. That sinks through the other side's plan as a
-//! filter would, often to a scan, and the joins that it passes count it as a filter in turn. So one selective table thins
-//! all that are joined to it. A Bloom filter drops rows, and at a scan the keys' values skip partitions and row groups.
+//! The side that has filters of its own runs first. A Bloom filter of its keys is pushed down through the other side's
+//! plan, often as far as a scan. The joins that it passes count it as a filter in turn, so one selective table thins
+//! all that are joined to it. At a scan the keys' values also skip partitions and row groups, which Spark calls dynamic
+//! partition pruning.
 //!
-//! Invariant: a runtime filter is a fixed test of a key, and passes every key that can match. Guesses only choose which
-//! side goes first.
+//! Invariant: a runtime filter is a fixed test of a key, and passes every key that can match. Estimates only choose
+//! which side goes first, and whether a filter is worth making.
 
 use std::cmp::Ordering;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, JoinType, Result, ScalarValue};
-use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, TableScan, lit};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, TableScan, lit};
 use futures::future::try_join_all;
 use itertools::Itertools;
 use reweave_operators::{BloomFilter, Node, Operator};
@@ -21,26 +22,35 @@ use reweave_sql::{scanned_table, scans_text};
 
 use crate::Planner;
 use crate::columns::column;
-use crate::exchange::{Exchange, merge, task_of};
-use crate::fragment::{Fragment, Strand, whole};
-use crate::guess::Guess;
+use crate::estimate::{Domain, Estimate};
+use crate::exchange::{Exchange, coalesce, task_of};
+use crate::fragment::{Fragment, TaskGroup, unshrunk};
 use crate::nodes::{distinct, extend, node, reader, select};
+use crate::trace::columns_below;
 
-/// A side that kept more than this of its table is likely to match too much of the other.
-pub const MOST_SHARE: f64 = 0.6;
-/// Every task reads the whole Bloom filter, so each slot must have this much to test for each key.
-const LEAST_BYTES_PER_KEY: u64 = 8;
-/// Each task builds the Bloom filter of this many bytes of rows by itself, sooner than wait for a stage to do it.
-const MOST_BYTES_BUILT_IN_PLACE: u64 = 256 << 10;
-/// A Bloom filter lets 3% through by mistake. One that fits the processor's cache anyway can afford to be finer.
+/// A side that has kept more than this fraction of its table is likely to match too much of the other to be worth a
+/// filter.
+pub const MAX_SELECTIVITY: f64 = 0.6;
+/// Every task reads the whole Bloom filter. That pays only if each slot has this many bytes of rows to test for each
+/// key in it.
+const MIN_BYTES_PER_KEY: u64 = 8;
+/// For a side of up to this size, each task builds the Bloom filter itself, which is quicker than a stage that builds
+/// it once. Each shuffle block that it must read counts as `BYTES_PER_BLOCK` more.
+const MAX_BYTES_BUILT_IN_PLACE: u64 = 1 << 20;
+const BYTES_PER_BLOCK: u64 = 256;
+/// If each slot has this much to scan, a stage that lists the keys costs little in comparison, and is run even if it
+/// may skip nothing.
+const LONG_SCAN_BYTES: u64 = 512 << 20;
+/// With this many keys in each word, a Bloom filter has 3% false positives. One that fits `CACHED_WORDS`, and so the
+/// processor's cache, has fewer keys in each.
 const KEYS_PER_WORD: u64 = 8;
 const CACHED_WORDS: u64 = 32 << 10;
-/// Of more values than this, a scan is told only the least and the greatest.
-const MOST_LISTED_VALUES: usize = 2048;
+/// If a key has more values than this, a scan is told only the least and the greatest.
+const MAX_LISTED_VALUES: usize = 2048;
 /// DataFusion does not compare a longer list with the statistics of row groups.
-const MOST_VALUES_FOR_ROW_GROUPS: usize = 20;
+const MAX_VALUES_FOR_ROW_GROUPS: usize = 20;
 /// Values go into the job log and into plans, so texts are taken only from a side of at most this size.
-const MOST_TEXT_BYTES: u64 = 1 << 20;
+const MAX_TEXT_BYTES: u64 = 1 << 20;
 /// A scan waits for one task to find the values, so each slot must have this many times that task's bytes to scan.
 const SCAN_BYTES_PER_SOURCE_BYTE: u64 = 64;
 
@@ -52,57 +62,74 @@ pub struct RuntimeFilter {
 }
 
 struct Source {
-    /// It is routed by its keys.
+    /// The side that has run. It was shuffled by the join's keys.
     side: Arc<Exchange>,
     null_equals_null: bool,
-    /// What the side kept of its table, and so a guess at what the filter will pass.
-    share: f64,
+    /// An estimate of the fraction of rows that the filter will pass.
+    selectivity: f64,
     bloom: Option<Bloom>,
 }
 
-/// How a task gets a Bloom filter.
+/// The operators and the read by which a task gets a Bloom filter.
 struct Bloom {
     node: Node,
     read: Read,
-    words: u32,
+    shape: BloomFilter,
 }
 
 impl Planner<'_> {
-    /// The filter for the other side of the join, now that `side` has been shuffled as `first`.
+    /// The filter for the other side of the join, now that `side` has been shuffled as `first`. The other side
+    /// has at most `other_keys` different keys.
     pub(crate) async fn runtime_filter(
         &self,
         first: &Arc<Exchange>,
         join: &reweave_operators::Join,
         side: usize,
-        guesses: [Guess; 2],
+        estimates: [Estimate; 2],
+        domains: [Domain; 2],
     ) -> Result<RuntimeFilter> {
-        let share = first.rows as f64 / guesses[side].unfiltered_rows.max(1.0);
-        let for_each_slot = guesses[1 - side].unfiltered_bytes() / u64::from(self.settings.slots.max(1));
-        let is_small = first.rows * LEAST_BYTES_PER_KEY <= for_each_slot.min(self.settings.broadcast_limit());
-        let bloom = if share <= MOST_SHARE && is_small { Some(self.build_bloom_filter(first).await?) } else { None };
-        let share = if bloom.is_some() { share } else { 1.0 };
-        let source = Source { side: first.clone(), null_equals_null: join.null_equals_null, share, bloom };
+        let selectivity = first.rows as f64 / estimates[side].unfiltered_rows.max(1.0);
+        let for_each_slot = estimates[1 - side].unfiltered_bytes() / u64::from(self.settings.slots.max(1));
+        let is_small = first.rows * MIN_BYTES_PER_KEY <= for_each_slot.min(self.settings.broadcast_limit());
+        let is_integer = matches!(first.routing.keys[..], [key] if first.types[key].is_signed_integer());
+        let range =
+            if is_integer && !join.null_equals_null { domains[0].range.max(domains[1].range) } else { f64::INFINITY };
+        let bloom = if selectivity <= MAX_SELECTIVITY && is_small {
+            Some(self.build_bloom_filter(first, range).await?)
+        } else {
+            None
+        };
+        // A small fraction of one table may still be most of the other's keys: a year is little of a calendar, but many
+        // of the days in a table of sales. The estimate is capped, because the side's rows may repeat their keys.
+        let matched = (first.rows as f64 / domains[1 - side].distinct).min(MAX_SELECTIVITY);
+        let selectivity = if bloom.is_some() { selectivity.max(matched) } else { 1.0 };
+        let source = Source { side: first.clone(), null_equals_null: join.null_equals_null, selectivity, bloom };
         Ok(RuntimeFilter { keys: join.keys[1 - side].clone(), source: Arc::new(source) })
     }
 
-    async fn build_bloom_filter(&self, side: &Exchange) -> Result<Bloom> {
+    /// `range` is about how many integers the keys of both sides span.
+    async fn build_bloom_filter(&self, side: &Exchange, range: f64) -> Result<Bloom> {
         let words = (side.rows / KEYS_PER_WORD).max(side.rows.clamp(1, CACHED_WORDS)) as u32;
+        let is_bitmap = range <= f64::from(words.max(CACHED_WORDS as u32)) * f64::from(2 * u64::BITS);
+        let words = if is_bitmap { (range as u32).div_ceil(u64::BITS).next_power_of_two() } else { words };
+        let shape = BloomFilter { keys: (0..side.routing.keys.len()).collect(), words, is_bitmap };
         let build = |rows| {
             let rows = select(rows, &side.routing.keys);
-            let bloom = BloomFilter { keys: (0..rows.types.len()).collect(), words };
-            node(Operator::BuildBloomFilter(bloom), vec![rows], BloomFilter::TYPES.to_vec())
+            node(Operator::BuildBloomFilter(shape.clone()), vec![rows], BloomFilter::TYPES.to_vec())
         };
-        if side.bytes <= MOST_BYTES_BUILT_IN_PLACE.min(self.settings.task_bytes(0)) {
-            return Ok(Bloom { node: build(reader(&side.types)), read: side.everything().read, words });
+        let blocks = side.rows.min(side.finished.reports.len() as u64 * u64::from(side.routing.buckets()));
+        if side.bytes
+            <= MAX_BYTES_BUILT_IN_PLACE.saturating_sub(blocks * BYTES_PER_BLOCK).min(self.settings.task_bytes(0))
+        {
+            return Ok(Bloom { node: build(reader(&side.types)), read: side.read_all().read, shape });
         }
-        let groups = merge(&side.bucket_bytes(), self.settings.task_bytes(side.bytes)).into_iter();
-        let portions = groups.map(|buckets| side.portion(buckets.start as u32..buckets.end as u32)).collect_vec();
-        let parts =
-            Fragment { bytes: u64::from(words) * 12, ..side.read_by(&portions).map(build).step("Bloom filter") };
-        Ok(Bloom { node: reader(&BloomFilter::TYPES), read: self.store(parts).await?.everything().read, words })
+        let groups = coalesce(&side.bucket_bytes(), self.settings.task_bytes(side.bytes)).into_iter();
+        let reads = groups.map(|buckets| side.read(buckets.start as u32..buckets.end as u32)).collect_vec();
+        let parts = Fragment { bytes: u64::from(words) * 12, ..side.read_by(&reads).map(build).step("Bloom filter") };
+        Ok(Bloom { node: reader(&BloomFilter::TYPES), read: self.store(parts).await?.read_all().read, shape })
     }
 
-    /// Whether a runtime filter on these columns would sink to a scan that is partitioned by one of them.
+    /// Whether a runtime filter on these columns would be pushed down to a scan that is partitioned by one of them.
     pub(crate) fn reaches_partitions(&self, plan: &LogicalPlan, keys: &[usize]) -> bool {
         let reaches = match plan {
             LogicalPlan::TableScan(scan) => keys.iter().any(|&key| is_partition_column(scan, key)),
@@ -113,7 +140,8 @@ impl Planner<'_> {
         reaches && !self.repeated.contains(plan)
     }
 
-    /// The scan with a condition on each key whose values are worth a stage to find.
+    /// Returns the scan with a condition on the values of each filtered key, where that is likely to skip enough to pay
+    /// for the stage that lists them.
     pub(crate) async fn with_key_conditions(&self, scan: &TableScan, filters: &[RuntimeFilter]) -> Result<LogicalPlan> {
         let Some(table) = scanned_table(scan).filter(|_| !filters.is_empty()) else {
             return Ok(LogicalPlan::TableScan(scan.clone()));
@@ -130,33 +158,42 @@ impl Planner<'_> {
             for (&key, &own_key) in keys.iter().zip(&side.routing.keys) {
                 let is_comparable = match &side.types[own_key] {
                     DataType::Date32 | DataType::Timestamp(..) => true,
-                    other => other.is_integer() || other.is_string() && side.bytes <= MOST_TEXT_BYTES,
+                    other => other.is_integer() || other.is_string() && side.bytes <= MAX_TEXT_BYTES,
                 };
-                let is_useful = is_partition_column(scan, key) || may_skip_row_groups && is_cheap;
+                let range = table.value_ranges.get(scan.projected_schema.field(key).name());
+                let may_pay = range.is_none_or(|range| range.is_clustered) || for_each_slot > LONG_SCAN_BYTES;
+                let is_useful = is_partition_column(scan, key) || may_skip_row_groups && is_cheap && may_pay;
                 if is_comparable && is_useful && side.bytes <= self.settings.task_bytes(side.bytes) {
                     conditions.push(self.key_condition(scan, key, source, own_key));
                 }
             }
         }
-        let filters = [scan.filters.clone(), try_join_all(conditions).await?].concat();
+        let filters =
+            scan.filters.iter().cloned().chain(try_join_all(conditions).await?.into_iter().flatten()).collect();
         Ok(LogicalPlan::TableScan(TableScan { filters, ..scan.clone() }))
     }
 
     /// A condition that holds wherever the scan's column `key` is among the values of the source's column `own_key`.
-    async fn key_condition(&self, scan: &TableScan, key: usize, source: &Source, own_key: usize) -> Result<Expr> {
+    async fn key_condition(
+        &self,
+        scan: &TableScan,
+        key: usize,
+        source: &Source,
+        own_key: usize,
+    ) -> Result<Option<Expr>> {
         let keys = select(reader(&source.side.types), &[own_key]);
-        let list = Operator::Limit { skip: 0, fetch: Some(MOST_LISTED_VALUES as u64 + 1) };
+        let list = Operator::Limit { skip: 0, fetch: Some(MAX_LISTED_VALUES as u64 + 1) };
         let first = |descending| {
             let order = vec![SortKey { column: 0, descending, nulls_first: false }];
             extend(keys.clone(), Operator::Sort { keys: order, fetch: Some(1) }, &[])
         };
         let nodes = [extend(distinct(keys.clone(), None), list, &[]), first(false), first(true)];
-        let strands = nodes.map(|node| Strand::new(node, vec![task_of([&source.side.everything()])], whole));
-        let rows = Fragment { is_preliminary: true, ..Fragment::new(strands.into(), 0) };
+        let groups = nodes.map(|node| TaskGroup::new(node, vec![task_of([&source.side.read_all()])], unshrunk));
+        let rows = Fragment { is_preliminary: true, ..Fragment::new(groups.into(), 0) };
         let mut values = self.values_of(rows, "list the keys", u64::MAX).await?;
         values.sort_by(|a, b| a.partial_cmp(b).unwrap_or(Ordering::Equal));
         values.dedup();
-        let most = if is_partition_column(scan, key) { MOST_LISTED_VALUES } else { MOST_VALUES_FOR_ROW_GROUPS };
+        let most = if is_partition_column(scan, key) { MAX_LISTED_VALUES } else { MAX_VALUES_FOR_ROW_GROUPS };
         let is_listed = values.len() <= most;
         values.retain(|value: &ScalarValue| !value.is_null());
 
@@ -164,12 +201,20 @@ impl Planner<'_> {
         let column = column.cast_to(&keys.types[0], &scan.projected_schema)?;
         let condition = match (values.first(), values.last()) {
             (Some(least), Some(greatest)) if !is_listed => {
+                let range =
+                    scanned_table(scan).and_then(|it| it.value_ranges.get(scan.projected_schema.field(key).name()));
+                let spanned =
+                    greatest.distance(least).zip(range).map(|(span, range)| span as f64 / range.values as f64);
+                if spanned.is_some_and(|spanned| (0.95..=1.0).contains(&spanned)) && self.runner.gives_values() {
+                    // It would skip next to nothing, and yet be tested.
+                    return Ok(None);
+                }
                 column.clone().gt_eq(lit(least.clone())).and(column.clone().lt_eq(lit(greatest.clone())))
             }
             (Some(_), _) => column.clone().in_list(values.into_iter().map(lit).collect(), false),
             (None, _) => lit(!self.runner.gives_values()),
         };
-        Ok(if source.null_equals_null { condition.or(column.is_null()) } else { condition })
+        Ok(Some(if source.null_equals_null { condition.or(column.is_null()) } else { condition }))
     }
 }
 
@@ -183,11 +228,11 @@ impl RuntimeFilter {
         Self { keys, source: self.source.clone() }
     }
 
-    pub fn share(&self) -> f64 {
-        self.source.share
+    pub fn selectivity(&self) -> f64 {
+        self.source.selectivity
     }
 
-    pub fn sinks(&self, plan: &LogicalPlan) -> bool {
+    pub fn can_push_into(&self, plan: &LogicalPlan) -> bool {
         (0..plan.inputs().len()).any(|input| self.below(plan, input).is_some())
     }
 
@@ -197,56 +242,18 @@ impl RuntimeFilter {
     }
 }
 
-fn columns_below(plan: &LogicalPlan, input: usize, columns: &[usize]) -> Option<Vec<usize>> {
-    let source = |&column: &usize| match plan {
-        LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => Some(column),
-        LogicalPlan::Projection(projection) => position(&projection.expr[column], projection.input.schema()),
-        LogicalPlan::Aggregate(aggregate) if !matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)]) => {
-            position(aggregate.group_expr.get(column)?, aggregate.input.schema())
-        }
-        LogicalPlan::Join(join) => source_in_join(join, input, column),
-        _ => None,
-    };
-    columns.iter().map(source).collect()
-}
-
-/// The column of `input` that equals this column of the join in every row that the two have a part in.
-fn source_in_join(join: &Join, input: usize, column: usize) -> Option<usize> {
-    use JoinType::*;
-    let schemas = [join.left.schema(), join.right.schema()];
-    let [left, right] = schemas.map(|schema| schema.fields().len());
-    // Not a side that is padded with NULLs, which a row that was dropped would turn into.
-    let (owner, own) = match join.join_type {
-        Inner | Left | LeftSemi | LeftAnti | LeftMark if column < left => (0, column),
-        Inner | Right => (1, column.checked_sub(left)?),
-        RightSemi | RightAnti | RightMark if column < right => (1, column),
-        _ => return None,
-    };
-    if owner == input {
-        return Some(own);
-    }
-    let mut keys = join.on.iter().map(|(left, right)| [position(left, schemas[0]), position(right, schemas[1])]);
-    keys.find(|key| key[owner] == Some(own))?[input]
-}
-
-/// Where the column is, if the expression is only a column.
-fn position(expression: &Expr, schema: &DFSchema) -> Option<usize> {
-    match expression {
-        Expr::Alias(alias) => position(&alias.expr, schema),
-        Expr::Column(column) => schema.maybe_index_of_column(column),
-        _ => None,
-    }
-}
-
 impl Fragment {
-    /// The most selective goes first. The guess at the size stays as it was, since one key may be most of the rows.
+    /// Applies the Bloom filters, the most selective first. The estimated size stays as it was, since one key that
+    /// passes may be most of the rows.
     pub fn with_runtime_filters<'a>(mut self, filters: impl IntoIterator<Item = &'a RuntimeFilter>) -> Result<Self> {
         let (width, bytes) = (self.types().len(), self.bytes);
-        for RuntimeFilter { keys, source } in filters.into_iter().sorted_by(|a, b| a.share().total_cmp(&b.share())) {
+        for RuntimeFilter { keys, source } in
+            filters.into_iter().sorted_by(|a, b| a.selectivity().total_cmp(&b.selectivity()))
+        {
             let Some(bloom) = &source.bloom else { continue };
-            self.strands.iter_mut().flat_map(Strand::all_tasks).for_each(|task| task.reads.push(bloom.read.clone()));
-            self.held_bytes += u64::from(bloom.words) * 8;
-            let test = Operator::TestBloomFilter(BloomFilter { keys: keys.clone(), words: bloom.words });
+            self.groups.iter_mut().flat_map(TaskGroup::all_tasks).for_each(|task| task.reads.push(bloom.read.clone()));
+            self.held_bytes += u64::from(bloom.shape.words) * 8;
+            let test = Operator::TestBloomFilter(BloomFilter { keys: keys.clone(), ..bloom.shape });
             let types = [self.types(), &[DataType::Boolean]].concat();
             self = self.map(|rows| node(test.clone(), vec![rows, bloom.node.clone()], types.clone()));
             self = self.filter(&column(width))?.truncate(width).step("runtime filter");

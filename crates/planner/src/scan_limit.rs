@@ -1,7 +1,7 @@
-//! Reads less of a table when a query wants only its first few rows.
+//! Reads less of a table when a query wants only its first few rows, with or without `ORDER BY`.
 //!
-//! Both ways run a small stage first. What that finds decides the answer, so it comes as a subquery's value does, and
-//! never from output statistics.
+//! Both cases run a small stage first. What that stage finds decides the answer. So it reaches the planner as a
+//! subquery's value does, and never through output statistics, which describe only a task's first run.
 
 use std::sync::Arc;
 
@@ -17,32 +17,34 @@ use reweave_operators::Operator;
 use reweave_sql::{predicate_of, scanned_table, scans_text};
 
 use crate::Planner;
-use crate::fragment::{Fragment, Strand, whole};
+use crate::fragment::{Fragment, TaskGroup, unshrunk};
 use crate::nodes::extend;
 
-/// A trial reads at most one part in this many of what it may spare.
+/// A trial is a scan of only the first tasks. It is made only if the whole scan has at least this many times its tasks.
 const TRIAL_ONE_IN: usize = 4;
 /// Each trial of a `LIMIT` has this many times the tasks of the last.
 const TRIAL_GROWTH: usize = 8;
 /// More rows than this are likely to be in most row groups, so a bound on their keys would skip little.
-const MOST_TOP_ROWS: usize = 1000;
+const MAX_TOP_ROWS: usize = 1000;
 
 impl Planner<'_> {
-    /// Some of the rows, and at least `wanted` if there are so many. It tries the first tasks of a scan, and then more.
+    /// Returns a subset of the rows that has at least `wanted`, or else all of them. It tries the first few tasks of a
+    /// scan, and then more.
     pub(crate) async fn enough_rows(&self, rows: Fragment, wanted: u64) -> Result<Fragment> {
-        let [Strand { node, tasks, .. }] = &rows.strands[..] else { return Ok(rows) };
+        let [TaskGroup { node, tasks, .. }] = &rows.groups[..] else { return Ok(rows) };
         if wanted == 0 || tasks.iter().any(|task| !task.reads.is_empty()) {
             return Ok(rows);
         }
         let leaf = std::iter::successors(Some(node), |node| node.inputs.first()).last().unwrap_or(node);
-        // A filter may pass few rows, and a task for every slot takes no longer than one task.
+        // A filter may pass few rows, so the first trial then has a task for every slot, which takes no longer than one
+        // task.
         let is_filtered = !matches!(leaf.operator, Operator::Scan { predicate: None, .. });
         let mut count = if is_filtered { self.settings.slots.max(1) as usize } else { 1 };
         while count * TRIAL_ONE_IN <= tasks.len() {
             let limited = extend(node.clone(), Operator::Limit { skip: 0, fetch: Some(wanted) }, &[]);
             let bytes = rows.bytes / tasks.len() as u64 * count as u64;
-            let trial = Fragment::new(vec![Strand::new(limited, tasks[..count].to_vec(), whole)], bytes);
-            let (first, found) = self.share(trial.step("scan the first files")).await?;
+            let trial = Fragment::new(vec![TaskGroup::new(limited, tasks[..count].to_vec(), unshrunk)], bytes);
+            let (first, found) = self.materialize(trial.step("scan the first files")).await?;
             if found >= wanted && !self.is_empty(&self.limit(first.clone(), wanted - 1, Some(1)).await?).await? {
                 return Ok(first);
             }
@@ -51,10 +53,10 @@ impl Planner<'_> {
         Ok(rows)
     }
 
-    /// The input of a sort that fetches a few wide rows of Parquet, with the scan told which keys can be among them. The
-    /// last of those is found by the same sort, of the key alone.
+    /// For a sort that fetches a few wide rows of Parquet, returns its input with a bound on the sort key, by which the
+    /// scan can skip row groups. The bound is found by running the same sort on the key column alone.
     pub(crate) async fn bound_top_rows(&self, sort: &Sort) -> Result<Option<LogicalPlan>> {
-        let Some((fetch @ 1..=MOST_TOP_ROWS, order)) = sort.fetch.zip(sort.expr.first()) else { return Ok(None) };
+        let Some((fetch @ 1..=MAX_TOP_ROWS, order)) = sort.fetch.zip(sort.expr.first()) else { return Ok(None) };
         let Some((key, filter, scan)) = self.trace_key(&order.expr, &sort.input) else { return Ok(None) };
         let Some(table) = scanned_table(scan).filter(|_| !scans_text(scan)) else { return Ok(None) };
         let needed = filter.iter().flat_map(|filter| filter.predicate.column_refs()).chain([&key]);
@@ -66,7 +68,7 @@ impl Planner<'_> {
         let (narrow_bytes, wide_bytes) = (table.decoded_bytes(&files, &needed), table.decoded_bytes(&files, &all));
         let index = table.schema.index_of(&key.name)?;
         let is_comparable = match table.schema.field(index).data_type() {
-            // Folders' values are compared by their bits.
+            // The values of a partition column are compared by their bits, which is not SQL's order for floats.
             float if float.is_floating() => !table.layout.partition_columns.contains(&index),
             DataType::Interval(_) => false,
             other => other.is_primitive(),
@@ -103,7 +105,8 @@ impl Planner<'_> {
         Ok(Some((*sort.input).clone().transform_up(replace)?.data))
     }
 
-    /// The scanned column that a sort key is, if only projections and one filter lie between, and give the same every time.
+    /// Traces a sort key to a column of a scan. Only projections and one filter may lie between, and the filter must
+    /// not be volatile.
     fn trace_key<'a>(&self, key: &Expr, plan: &'a LogicalPlan) -> Option<(Column, Option<&'a Filter>, &'a TableScan)> {
         let column = match key {
             Expr::Alias(alias) => return self.trace_key(&alias.expr, plan),

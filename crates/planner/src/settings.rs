@@ -1,4 +1,7 @@
-//! What a job may be told, and the sizes that follow from it.
+//! A job's options, and every size that the planner derives from them and from the cluster.
+//!
+//! Invariant: the settings are fixed when the job starts. They do not follow workers that join or leave later, because
+//! a coordinator that resumes the job must plan the same stages.
 
 use bytesize::ByteSize;
 use reweave_shuffle::MAX_BUCKETS;
@@ -8,30 +11,37 @@ const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
 /// Below this, starting a task costs more than spreading the work saves.
-const LEAST_TASK_BYTES: u64 = 4 * MIB;
-/// A task asks every worker for its share, so on a large cluster it must get at least this from each.
-const LEAST_BYTES_PER_SOURCE: u64 = 48 * KIB;
-/// Small tasks stay in the processor's caches, lose little to a fault, and keep other users waiting least.
+const MIN_TASK_BYTES: u64 = 4 * MIB;
+/// While slots would otherwise be idle, a task is worth starting for much less.
+const MIN_TASK_BYTES_IN_ONE_WAVE: u64 = 512 * KIB;
+/// A scan of Parquet that decodes this much for each slot is one wave of tasks. Four times as much makes two waves.
+const DECODED_BYTES_IN_ONE_WAVE: u64 = 8 * MIB;
+/// A task sends a request to every worker, so on a large cluster it must be large enough to get this much from each.
+const MIN_BYTES_PER_SOURCE: u64 = 48 * KIB;
+/// Small tasks stay in the processor's caches, lose little work to a fault, and free their slot soon for other users.
 const USUAL_TASK_BYTES: u64 = 16 * MIB;
-/// But what one task hands to another shrinks with the square of their number, so tasks grow to keep it at this.
-const SHARE_BYTES: u64 = 128 * KIB;
-/// Writing, finding and reading a share costs about as much as moving this many bytes once more.
-const TINY_SHARE_BYTES: u64 = 2 * KIB;
-/// Fewer shares than this cost less than a stage does, however small they are.
-const MANY_SHARES: u64 = 100_000;
-const MOST_SCAN_TASK_BYTES: u64 = 1024 * MIB;
-const MOST_FLUSH_BYTES: u64 = 64 * MIB;
-/// Enough for the last round of a stage to be a small part of it.
+/// A shuffle block is what one task writes for one reader. Blocks shrink with the square of the number of tasks, so the
+/// tasks of a large shuffle grow to keep blocks at this size.
+const BLOCK_BYTES: u64 = 128 * KIB;
+/// Writing, finding and reading a block costs about as much as moving this many bytes once more.
+const TINY_BLOCK_BYTES: u64 = 2 * KIB;
+/// Fewer blocks than this cost less than an extra stage does, however small they are.
+const MANY_BLOCKS: u64 = 100_000;
+const MAX_SCAN_TASK_BYTES: u64 = 1024 * MIB;
+const MAX_FLUSH_BYTES: u64 = 64 * MIB;
+/// With this many waves of tasks, the slots that idle during a stage's last wave cost little.
 const TASKS_PER_SLOT: u64 = 4;
-/// A scan passes on a part of what it reads, so it reads this much more.
+/// A scan passes on only a part of what it reads, so its tasks may read this many times what other tasks do.
 const SCAN_BYTES_PER_TASK_BYTE: u64 = 8;
-/// What a task that writes a table should hold of rows, and what is so little that it is worth a stage to gather more.
+/// A task that writes to a table should get this many bytes of rows, so that its files are large.
 const FILE_BYTES: u64 = 64 * MIB;
+/// If such tasks would get less than this, it is worth an extra stage to gather their rows.
 const SMALL_FILE_BYTES: u64 = 8 * MIB;
-/// Sampling errs twice, in the cuts and in the sizes. Even so, hardly one bucket in a million is this many standard
-/// deviations of one of those errors too large.
+/// Sampling causes an error in the cuts, and another in the estimated sizes. Even with both, hardly one bucket in a
+/// million seems too large by this many standard deviations of one such error.
 const CHANCE_DEVIATIONS: u64 = 8;
-/// Reports are logged, and the coordinator holds them until the job ends.
+/// How much of a query's result may travel in its tasks' reports, in all and for each task. It is limited because the
+/// coordinator logs reports, and holds them until the job ends.
 const INLINE_RESULT_BYTES: u64 = 8 * MIB;
 const INLINE_PART_BYTES: u64 = 64 * KIB;
 const BROADCAST_LIMIT: u64 = 32 * MIB;
@@ -50,7 +60,7 @@ pub struct Options {
 }
 
 impl Options {
-    /// The share of a table's lines that may be skipped.
+    /// The fraction of a table's lines that may be skipped as malformed.
     pub fn max_malformed(&self) -> f64 {
         self.max_malformed.unwrap_or(0.01)
     }
@@ -76,8 +86,8 @@ impl Options {
             ("on_malformed", "error" | "skip") => self.skip_malformed = value == "skip",
             ("on_malformed", _) => return Err(expected("'error' or 'skip'")),
             ("max_malformed", _) => {
-                let share = value.parse().ok().filter(|share| (0.0..=1.0).contains(share));
-                self.max_malformed = Some(share.ok_or_else(|| expected("a share of the lines, from 0 to 1"))?);
+                let fraction = value.parse().ok().filter(|fraction| (0.0..=1.0).contains(fraction));
+                self.max_malformed = Some(fraction.ok_or_else(|| expected("a share of the lines, from 0 to 1"))?);
             }
             _ => {
                 let known =
@@ -89,33 +99,33 @@ impl Options {
     }
 }
 
-/// Fixed when the job starts, and logged, so that a successor plans the same stages.
+/// What a job is planned for. It is logged, so that a coordinator that takes over plans the same stages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settings {
     pub options: Options,
     pub slots: u32,
-    /// What at least two thirds of the slots have.
+    /// The memory of one slot. At least two thirds of the cluster's slots have this much.
     pub slot_memory: u64,
-    /// Unique to the job, and safe in file names.
+    /// A name that is unique to the job, and safe to use in file names.
     pub job_tag: String,
     pub seed: u64,
 }
 
 impl Settings {
-    /// The most that an operator can hold, beside its working space.
-    pub(crate) fn most_held_bytes(&self) -> u64 {
+    /// The most bytes of rows that an operator can hold. The rest of the slot's memory is its working space.
+    pub(crate) fn max_held_bytes(&self) -> u64 {
         self.slot_memory / 3
     }
 
     /// The most that a task is planned to read. It leaves room for uneven buckets and for errors of sampling.
-    pub(crate) fn most_task_bytes(&self) -> u64 {
+    pub(crate) fn max_task_bytes(&self) -> u64 {
         self.slot_memory / 8
     }
 
     /// The settings by which to divide rows of this width for an operator that needs `working` bytes more for each.
     pub(crate) fn for_rows(&self, width: u64, working: u64) -> Self {
-        // A piece may be half as large again as `most_task_bytes`, and working space counts half against what is held.
-        let rows = self.most_held_bytes() * 2 / 3 / (width + working / 2);
+        // A task may turn out half as large again as planned. Half of the working space counts as rows that are held.
+        let rows = self.max_held_bytes() * 2 / 3 / (width + working / 2);
         Self { slot_memory: self.slot_memory.min(rows * width * 8), ..self.clone() }
     }
 
@@ -125,17 +135,30 @@ impl Settings {
         Self { options: Options { task_bytes, ..self.options.clone() }, ..self.clone() }
     }
 
-    /// Small tasks that the user has asked for are left as they are.
+    /// Whether so many tasks would write files that are too small. Tasks that the user's options made small are left as
+    /// they are.
     pub(crate) fn makes_small_files(&self, total: u64, tasks: u64) -> bool {
         let is_forced = self.options.task_bytes.is_some() || self.options.partitions.is_some();
         !is_forced && tasks > 1 && total < FILE_BYTES.max(tasks * SMALL_FILE_BYTES)
     }
 
-    /// What each task should read of `total` shuffled bytes.
+    /// How many bytes each task should read, in a stage that reads `total` bytes of shuffled rows.
     pub(crate) fn task_bytes(&self, total: u64) -> u64 {
-        let least = LEAST_TASK_BYTES.max(LEAST_BYTES_PER_SOURCE * u64::from(self.slots));
-        let chosen = || self.even_share(total, good_task_bytes(total)).max(least);
-        self.options.task_bytes.unwrap_or_else(chosen).min(self.most_task_bytes()).max(1)
+        let least = MIN_TASK_BYTES.max(MIN_BYTES_PER_SOURCE * u64::from(self.slots));
+        let chosen = || self.whole_waves(total, good_task_bytes(total), TASKS_PER_SLOT).max(least);
+        self.options.task_bytes.unwrap_or_else(chosen).min(self.max_task_bytes()).max(1)
+    }
+
+    /// The size to which neighbouring buckets are coalesced. It is the usual size of a task, except that a small stage
+    /// is divided into whole waves, and so uses every slot. Only a key above the usual size is worth splitting.
+    pub(crate) fn coalesced_bytes(&self, total: u64) -> u64 {
+        let (usual, slots) = (self.task_bytes(total), u64::from(self.slots.max(1)));
+        if self.options.task_bytes.is_some() {
+            return usual;
+        }
+        // Sampled sizes are rounded up, and without some slack their sum would leave one task for a wave of its own.
+        let even = self.whole_waves(total + total / 128, usual + usual / 64, 1);
+        even.max(MIN_TASK_BYTES_IN_ONE_WAVE.max(MIN_BYTES_PER_SOURCE * slots).min(usual))
     }
 
     /// How large a task may be before dividing it is worth the trouble: `percent` of the usual size. But a stage that
@@ -146,82 +169,91 @@ impl Settings {
         if self.options.task_bytes.is_some() && total <= tolerated { target } else { tolerated }
     }
 
-    /// The size up to which a bucket of an even shuffle may seem large by chance, as far as a task can hold that. It
-    /// matters only for a huge shuffle, whose tasks have one bucket each, and few samples.
+    /// A bucket of an even shuffle may seem this large only through errors of sampling, so up to this size it is not
+    /// treated as skewed. It matters only for a huge shuffle, whose tasks have one bucket each, and few samples.
     pub(crate) fn chance_bytes(&self, total: u64) -> u64 {
         let usual = self.task_bytes(total).max(total / u64::from(MAX_BUCKETS));
         let chance = usual + CHANCE_DEVIATIONS * usual.saturating_mul(self.sample_bytes(total)).isqrt();
-        if total > chance { chance.min(self.most_held_bytes()) } else { 0 }
+        if total > chance { chance.min(self.max_held_bytes()) } else { 0 }
     }
 
-    /// Sampling is a stage for certain. A recut is one only if there is skew, and of a few rows it costs no more.
+    /// Whether to run a sampling stage first. That always costs a stage, whereas a repartition is needed only if there
+    /// is skew, and for a small input it is just as cheap.
     pub(crate) fn is_worth_sampling(&self, total: u64) -> bool {
-        total > self.options.task_bytes.unwrap_or(USUAL_TASK_BYTES).min(self.most_task_bytes())
+        total > self.options.task_bytes.unwrap_or(USUAL_TASK_BYTES).min(self.max_task_bytes())
     }
 
-    /// What each task should read of `total` bytes of files. A scan holds nothing, so memory is no limit. Tasks
-    /// that share a `grain` of a file may each have to decode all of it, so only a large one is divided.
-    pub(crate) fn scan_task_bytes(&self, total: u64, grain: u64) -> u64 {
+    /// How many bytes each task should read, in a scan of `total` bytes of files. A scan holds no rows, so memory is no
+    /// limit. Tasks that divide a row group may each have to decode all of it, so only a large one is divided.
+    /// `decoded` is how much of `total` is in the wanted columns, if the others cost nothing.
+    pub(crate) fn scan_task_bytes(&self, total: u64, decoded: Option<u64>, row_group_bytes: u64) -> u64 {
         let most = good_task_bytes(total / SCAN_BYTES_PER_TASK_BYTE) * SCAN_BYTES_PER_TASK_BYTE;
-        let most = most.min(MOST_SCAN_TASK_BYTES);
-        self.options
-            .task_bytes
-            .unwrap_or_else(|| self.even_share(total, most).max(LEAST_TASK_BYTES).max(grain.min(most / 2)))
+        let larger = most.saturating_mul(total / decoded.unwrap_or(total).max(1)).max(most).min(MAX_SCAN_TASK_BYTES);
+        // Each task reads footers and builds the broadcast tables anew, which must be weighed against an uneven end.
+        let waves = |bytes: u64| (bytes / u64::from(self.slots.max(1)) / DECODED_BYTES_IN_ONE_WAVE).isqrt();
+        let even = self.whole_waves(total, larger, decoded.map_or(TASKS_PER_SLOT, waves).clamp(1, TASKS_PER_SLOT));
+        self.options.task_bytes.unwrap_or(even.max(MIN_TASK_BYTES).max(row_group_bytes.min(most.min(larger) / 2)))
     }
 
-    /// Divides `total` into whole rounds of tasks, none above `most`.
-    fn even_share(&self, total: u64, most: u64) -> u64 {
+    /// A task size of at most `most` at which `total` bytes make a whole number of waves, so that all slots finish
+    /// together.
+    fn whole_waves(&self, total: u64, most: u64, min_waves: u64) -> u64 {
         let slots = u64::from(self.slots.max(1));
-        total.div_ceil(slots * total.div_ceil(slots * most).max(TASKS_PER_SLOT))
+        total.div_ceil(slots * total.div_ceil(slots * most).max(min_waves))
     }
 
-    /// The `partitions` option, if it applies to a shuffle of `bytes` in a job that has moved `peak` at once, and
-    /// asks for more tasks than there would be anyway.
+    /// The `partitions` option, if it applies to a shuffle of `bytes`. It applies only if the shuffle is large beside
+    /// the job's largest so far, which is `peak`, and only if it asks for more tasks than there would be anyway.
     pub(crate) fn forced_buckets(&self, bytes: u64, peak: u64) -> Option<u32> {
         let is_more = |count: &u32| u64::from(*count) > bytes / self.task_bytes(bytes);
         self.options.partitions.filter(|count| bytes >= MIB && bytes >= peak / 4 && is_more(count))
     }
 
-    /// How many buckets to write for such a shuffle.
+    /// How many buckets a shuffle of `bytes` should have. `peak` is as for [`Self::forced_buckets`].
     pub(crate) fn buckets(&self, bytes: u64, peak: u64) -> u32 {
-        let wanted = bytes.saturating_mul(BUCKETS_PER_TASK).div_ceil(self.task_bytes(bytes));
+        let wanted =
+            bytes.saturating_mul(BUCKETS_PER_TASK).div_ceil(self.coalesced_bytes(bytes).min(self.task_bytes(bytes)));
         // More buckets make smaller blocks, so past half of the limit they are added only to give each task one.
         let wanted = wanted.min(u64::from(MAX_BUCKETS / 2)).max(wanted / BUCKETS_PER_TASK);
         self.forced_buckets(bytes, peak).unwrap_or(wanted.clamp(1, MAX_BUCKETS.into()) as u32)
     }
 
-    /// Whether a shuffle's cost would be in its number of shares, and not in its bytes.
-    /// A writer that fills its buffer several times leaves each reader a share each time.
-    pub(crate) fn shares_are_tiny(&self, bytes: u64, writers: u64, readers: u32) -> bool {
+    /// Whether a shuffle would have so many tiny blocks that two hops are cheaper. A writer that fills its buffer
+    /// several times leaves a block for each reader each time.
+    pub(crate) fn blocks_are_tiny(&self, bytes: u64, writers: u64, readers: u32) -> bool {
         let writers = writers.max(bytes / self.run_bytes(readers));
-        let shares = writers.saturating_mul(readers.into());
+        let blocks = writers.saturating_mul(readers.into());
         let in_two_hops = (writers + 2 * u64::from(readers)) * u64::from(readers.isqrt());
-        shares >= MANY_SHARES.max(2 * in_two_hops) && bytes / shares < TINY_SHARE_BYTES
+        blocks >= MANY_BLOCKS.max(2 * in_two_hops) && bytes / blocks < TINY_BLOCK_BYTES
     }
 
-    /// The bytes between two samples: 256 samples a task size it within 6%. A huge shuffle makes do with fewer.
+    /// A writer samples one row in this many bytes. 256 samples give the size of a reading task within 6%. A huge
+    /// shuffle gets fewer, since the coordinator must hold them all.
     pub(crate) fn sample_bytes(&self, total: u64) -> u64 {
         let task = self.task_bytes(total);
         (total / 1_000_000).clamp(task / 256, task / 32).max(1)
     }
 
-    /// The same for a sampling stage. All workers wait while its samples are logged and sorted, and buckets are merged
-    /// by their real sizes afterwards, so a large shuffle makes do with 64 for each task.
+    /// The same for a sampling stage. All workers wait while its samples are logged and sorted, and buckets are
+    /// coalesced by their real sizes afterwards, so a large shuffle takes only 64 samples for each task.
     pub(crate) fn sample_bytes_for_cuts(&self, total: u64) -> u64 {
         (total / 100_000).min(self.task_bytes(total) / 64).max(self.sample_bytes(total))
     }
 
-    /// How much a writer buffers: little enough to stay in the processor's cache, unless that makes blocks tiny.
+    /// How many bytes a shuffle writer buffers: few enough to stay in the processor's cache, unless that makes blocks
+    /// tiny.
     pub(crate) fn run_bytes(&self, buckets: u32) -> u64 {
         (u64::from(buckets) * 32 * KIB).max(8 * MIB).min(self.slot_memory / 16).min(512 * MIB)
     }
 
+    /// An operator that only thins rows before a shuffle, such as a partial aggregate, passes on what it holds at this
+    /// size.
     pub(crate) fn flush_bytes(&self) -> u64 {
-        (self.slot_memory / 16).min(MOST_FLUSH_BYTES)
+        (self.slot_memory / 16).min(MAX_FLUSH_BYTES)
     }
 
     pub(crate) fn broadcast_limit(&self) -> u64 {
-        self.options.broadcast_limit.unwrap_or(BROADCAST_LIMIT).min(self.most_task_bytes())
+        self.options.broadcast_limit.unwrap_or(BROADCAST_LIMIT).min(self.max_task_bytes())
     }
 }
 
@@ -230,6 +262,7 @@ pub(crate) fn inline_bytes(tasks: u64) -> u64 {
     (INLINE_RESULT_BYTES / tasks).min(INLINE_PART_BYTES)
 }
 
+/// The task size at which a shuffle of `total` bytes has blocks of `BLOCK_BYTES`, or the usual size if that is larger.
 fn good_task_bytes(total: u64) -> u64 {
-    (total.isqrt() * SHARE_BYTES.isqrt()).max(USUAL_TASK_BYTES)
+    (total.isqrt() * BLOCK_BYTES.isqrt()).max(USUAL_TASK_BYTES)
 }

@@ -1,4 +1,7 @@
-//! What the planner hands to the coordinator, and gets back.
+//! The planner's interface to the coordinator: it hands a [`Stage`] to a [`Runner`], and gets back the tasks' reports.
+//!
+//! Invariant: a stage's fingerprint covers all that decides its output, and nothing that is only for display. So a
+//! runner may answer from an earlier stage with the same fingerprint, which is how a job resumes.
 
 use std::fmt;
 use std::sync::Arc;
@@ -7,43 +10,38 @@ use async_trait::async_trait;
 use bytesize::ByteSize;
 use datafusion::common::{Result, internal_datafusion_err};
 use reweave_operators::{Branch, Report, Sink, StagePlan, Task};
+use reweave_protocol::api::OperatorStatus;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use crate::fragment::Fragment;
-use crate::{CostModel, Planner};
+use crate::{CostModel, OperatorTrees, Planner};
 
 #[async_trait]
 pub trait Runner: Send + Sync {
     /// Runs the stage, unless one with its fingerprint has run. If the job fails, the planner is simply dropped.
     async fn run(&self, stage: Stage) -> Arc<Finished>;
 
-    /// Whether stages really run. If not, a subquery's value and a join's keys are unknown, and must skip no files.
+    /// Whether stages really run. If not, as for `EXPLAIN`, the values of subqueries and the keys of joins are unknown,
+    /// and the planner must not skip files by them.
     fn gives_values(&self) -> bool {
         true
     }
 
-    /// Tells of the job's operators, before its first stage.
+    /// Is told the job's operators and their likely costs, once, before the first stage.
     fn announce(&self, _costs: &CostModel) {}
-
-    /// Whether stages should come with their [`Stage::details`].
-    fn wants_details(&self) -> bool {
-        false
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stage {
     pub title: String,
-    /// For EXPLAIN, a line for each logical operator that it completes, with the script's own names.
-    #[serde(skip)]
-    pub details: Vec<String>,
+    pub operators: OperatorTrees,
     pub plan: StagePlan,
     pub tasks: Vec<Task>,
     pub splits: Vec<Split>,
-    /// The sizes of the partitions that it reads, before splitting, for display.
+    /// The sizes of the partitions that the stage reads, before any were split. They are only for display.
     pub bucket_bytes: Vec<u64>,
-    /// A guess at the size of its output.
+    /// An estimate of the size of the stage's output.
     pub expected_bytes: u64,
     /// The position in the [`CostModel`] of the last logical operator that it completes, if it completes any.
     pub last_operator: Option<usize>,
@@ -57,27 +55,31 @@ impl Stage {
     }
 }
 
+#[derive(Default, Serialize, Deserialize)]
 pub struct Finished {
     pub stage: u32,
     /// The first accepted report of each task.
     pub reports: Vec<Arc<Report>>,
+    /// The sums of those reports' profiles.
+    pub operators: Vec<OperatorStatus>,
 }
 
 /// A partition that was too large for one task.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Split {
-    /// The stage that wrote it.
+    /// The stage that wrote the partition.
     pub source: u32,
     pub pieces: u32,
     pub rows: u64,
-    /// Of that stage's output.
+    /// The partition's fraction of that stage's rows.
     pub share: f64,
+    /// The hot key as a user would write it, if it is known.
     pub key: Option<String>,
     /// For a join, roughly how many rows the key will give, where that is many more than it reads.
     pub joined_rows: Option<f64>,
-    /// For a window, the most that a piece reads of the others, where a sliding frame makes that more than a task.
+    /// For a window with a wide sliding frame, the most bytes that one piece reads of the others.
     pub frame_bytes: Option<u64>,
-    /// If it stayed in one piece, what needed it so.
+    /// If the partition could not be split, the name of what needed it whole.
     pub unsplit_for: Option<String>,
 }
 
@@ -103,21 +105,23 @@ impl fmt::Display for Split {
 }
 
 impl Planner<'_> {
-    /// Runs a fragment as a stage. Its tasks keep their order, and each branch has the sink that is given for it.
+    /// Runs a fragment as a stage, with its tasks in their order. `sink` says where the rows of each task group go, and
+    /// `verb` ends the title.
     pub(crate) async fn run(
         &self,
         fragment: Fragment,
         verb: &str,
         sink: impl Fn(usize) -> Sink,
     ) -> Result<Arc<Finished>> {
+        let fragment = self.label(fragment);
         let title = match fragment.steps.is_empty() {
             true => verb.to_owned(),
             false => format!("{}, {verb}", fragment.steps.join(", ")),
         };
         let (mut branches, mut tasks) = (Vec::new(), Vec::new());
-        for (index, strand) in fragment.strands.into_iter().enumerate() {
-            tasks.extend(strand.tasks.into_iter().map(|task| Task { branch: index as u32, ..task }));
-            branches.push(Branch { node: strand.node, sink: sink(index) });
+        for (index, group) in fragment.groups.into_iter().enumerate() {
+            tasks.extend(group.tasks.into_iter().map(|task| Task { branch: index as u32, ..task }));
+            branches.push(Branch { node: group.node, sink: sink(index) });
         }
         if tasks.is_empty() {
             return Err(internal_datafusion_err!("planned a stage with no tasks: {title}"));
@@ -127,7 +131,7 @@ impl Planner<'_> {
         splits.sort_by_key(|split| std::cmp::Reverse(split.rows));
         let mut stage = Stage {
             title,
-            details: fragment.details,
+            operators: OperatorTrees::new(&plan.branches, &tasks, verb),
             plan,
             tasks,
             splits,

@@ -1,9 +1,16 @@
 //! Plans inside plans: scalar subqueries, subplans that are used twice, and recursive queries.
+//!
+//! A scalar subquery runs first, and its value becomes a constant in the rest of the plan. A subplan that is used twice
+//! is *materialized*: its rows are stored as a shuffle of one bucket, which each use reads. Correlated subqueries never
+//! come here, since `reweave_sql` has turned them into joins.
+//!
+//! Invariant: whatever decides an answer reaches the planner through a [`Sink::Value`], and never through statistics.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use datafusion::arrow::array::{NullArray, RecordBatch};
+use datafusion::arrow::datatypes::FieldRef;
 use datafusion::arrow::ipc::reader::StreamReader;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, internal_err, not_impl_err};
@@ -14,15 +21,18 @@ use itertools::Itertools;
 use reweave_operators::{Aggregate, Emit, Join, JoinKind, Rows, Sink};
 
 use crate::Planner;
+use crate::aggregate::aggregate_in;
+use crate::estimate::{Domain, estimate};
 use crate::fragment::Fragment;
-use crate::guess::guess;
-use crate::runtime_filter::{MOST_SHARE, RuntimeFilter};
+use crate::runtime_filter::{MAX_SELECTIVITY, RuntimeFilter};
 
-/// The coordinator holds the values of a job's scalar subqueries, and copies them into its log and its plans.
+/// The limit on the values of all a job's scalar subqueries, which are copied into its log and its plans.
 const BYTES_OF_ALL_VALUES: u64 = 32 << 20;
+/// A repeated aggregate is computed for one use alone if a runtime filter leaves at most this much of it.
+const MAX_SELECTIVITY_TO_REGROUP: f64 = 0.1;
 
-/// What the value of each scalar subquery may take. It is fixed beforehand, since they all run at once.
-/// Numbers and times are too small to count.
+/// How many bytes the value of each scalar subquery may take. The limit is divided beforehand, since they all run at
+/// once. Numbers and times are too small to count.
 pub fn bytes_for_each_value(plan: &LogicalPlan) -> Result<u64> {
     let mut subqueries = 0;
     plan.apply_with_subqueries(|part| {
@@ -33,14 +43,14 @@ pub fn bytes_for_each_value(plan: &LogicalPlan) -> Result<u64> {
     Ok(BYTES_OF_ALL_VALUES / subqueries.max(1))
 }
 
-/// The largest subplans that occur more than once and are dearer to compute than to store.
+/// The largest subplans that occur more than once, and that cost more to compute than to store.
 pub fn repeated_subplans(plan: &LogicalPlan) -> Result<HashSet<LogicalPlan>> {
     let (mut seen, mut repeated) = (HashSet::new(), HashSet::new());
     plan.apply_with_subqueries(|part| {
         if seen.insert(part.clone()) {
             return Ok(TreeNodeRecursion::Continue);
         }
-        if part.exists(|step| Ok(is_dear(step)))? {
+        if part.exists(|step| Ok(is_expensive(step)))? {
             repeated.insert(part.clone());
         }
         Ok(TreeNodeRecursion::Jump)
@@ -48,42 +58,62 @@ pub fn repeated_subplans(plan: &LogicalPlan) -> Result<HashSet<LogicalPlan>> {
     Ok(repeated)
 }
 
-fn is_dear(step: &LogicalPlan) -> bool {
+fn is_expensive(step: &LogicalPlan) -> bool {
     match step {
         LogicalPlan::TableScan(scan) => reweave_sql::scans_text(scan),
         LogicalPlan::Aggregate(_) | LogicalPlan::Join(_) | LogicalPlan::Window(_) | LogicalPlan::Sort(_) => true,
-        other => other.expressions().iter().any(Expr::is_volatile),
+        other => reweave_sql::is_materialized(other) || other.expressions().iter().any(Expr::is_volatile),
     }
 }
 
-/// Whether it uses no column, and computes only numbers and times. A text may be huge, which only a task can measure.
+/// Whether it is a join or an aggregate that gives the same rows however its input is divided. A sum of floats does not.
+fn is_repeatable(step: &LogicalPlan) -> bool {
+    let is_exact = |(call, field): (&Expr, &FieldRef)| {
+        let name = aggregate_in(call).map_or("", |call| call.func.name());
+        matches!(name, "count" | "min" | "max" | "sum") && !field.data_type().is_floating()
+    };
+    let is_exact = match step {
+        LogicalPlan::Aggregate(it) => it.aggr_expr.iter().rev().zip(it.schema.fields().iter().rev()).all(is_exact),
+        other => matches!(other, LogicalPlan::Join(_)),
+    };
+    is_exact && !step.expressions().iter().any(Expr::is_volatile)
+}
+
+/// Whether the expression uses no column, and computes only numbers and times. A text may be huge, so it is left to a
+/// task.
 fn is_small_constant(expression: &Expr) -> Result<bool> {
     let is_small = |part: &Expr| part.get_type(&DFSchema::empty()).is_ok_and(|it| it.is_primitive());
     Ok(!expression.exists(|part| Ok(!matches!(part, Expr::Literal(..)) && !is_small(part)))?)
 }
 
 impl Planner<'_> {
-    /// Whether this use of the plan reads rows that are stored for all its uses. If only joins make it dear, and it
-    /// has no filter of its own, a use that brings a selective runtime filter does better to join its own few rows.
-    pub(crate) fn is_shared(&self, plan: &LogicalPlan, filters: &[RuntimeFilter]) -> Result<bool> {
+    /// Whether this use of the plan reads rows that are stored for all its uses. A use that brings a selective runtime
+    /// filter does better to compute its own few rows, provided that they are sure to be the same.
+    pub(crate) fn is_materialized(&self, plan: &LogicalPlan, filters: &[RuntimeFilter]) -> Result<bool> {
         if !self.repeated.contains(plan) {
             return Ok(false);
         }
-        let is_filtered = filters.iter().any(|filter| filter.share() <= MOST_SHARE && filter.sinks(plan));
-        if !is_filtered || guess(plan, self.state)?.share < 1.0 {
-            return Ok(true);
-        }
-        let is_plain_join = |step: &LogicalPlan| {
-            matches!(step, LogicalPlan::Join(_)) && !step.expressions().iter().any(Expr::is_volatile)
+        // What is stored is small if it is filtered or grouped, and then reading the tables again must spare more.
+        let is_grouped = plan.exists(|step| Ok(matches!(step, LogicalPlan::Aggregate(_))))?;
+        let has_own_filter = estimate(plan, self.state)?.selectivity < 1.0;
+        let pays = |filter: &RuntimeFilter| match (has_own_filter, is_grouped) {
+            (true, _) => false,
+            (false, true) => {
+                filter.selectivity() <= MAX_SELECTIVITY_TO_REGROUP
+                    && Domain::of(plan, &filter.keys).distinct.is_finite()
+            }
+            (false, false) => filter.selectivity() <= MAX_SELECTIVITY && filter.can_push_into(plan),
         };
-        plan.exists(|step| Ok(is_dear(step) && !is_plain_join(step)))
+        Ok(!filters.iter().any(pays) || plan.exists(|step| Ok(is_expensive(step) && !is_repeatable(step)))?)
     }
 
-    /// Stores the rows, so that every use of them reads the same stage.
-    pub(crate) async fn share(&self, rows: Fragment) -> Result<(Fragment, u64)> {
+    /// Stores the rows, so that every use of them reads the same stage. Returns tasks that read them, and how many
+    /// there are.
+    pub(crate) async fn materialize(&self, rows: Fragment) -> Result<(Fragment, u64)> {
         let ordered = rows.ordered;
         let stored = self.store(rows).await?;
-        Ok((Fragment { ordered, ..stored.read_by(&self.even_slices(&stored, 0)) }, stored.rows))
+        let slices = stored.slices(0, stored.bytes.div_ceil(self.settings.coalesced_bytes(stored.bytes)));
+        Ok((Fragment { ordered, ..stored.read_by(&slices) }, stored.rows))
     }
 
     /// Runs the scalar subqueries of this one operator, and puts their values in their places.
@@ -133,7 +163,8 @@ impl Planner<'_> {
         plan
     }
 
-    /// Statistics can be compared only with a literal, and not with `DATE '2027-01-04' - 7`.
+    /// Evaluates the constant parts of a condition, because statistics can be compared with a literal but not with
+    /// `DATE '2027-01-04' - 7`.
     fn fold_constants(&self, condition: &Expr) -> Result<Expr> {
         let row = RecordBatch::try_from_iter([("none", Arc::new(NullArray::new(1)) as _)])?;
         let folded = condition.clone().transform_down(|part| match part {
@@ -155,8 +186,8 @@ impl Planner<'_> {
     }
 
     /// Runs the fragment, and brings its first column to the planner.
-    pub(crate) async fn values_of(&self, rows: Fragment, verb: &str, most_bytes: u64) -> Result<Vec<ScalarValue>> {
-        let finished = self.run(rows, verb, |_| Sink::Value { most_bytes }).await?;
+    pub(crate) async fn values_of(&self, rows: Fragment, verb: &str, max_bytes: u64) -> Result<Vec<ScalarValue>> {
+        let finished = self.run(rows, verb, |_| Sink::Value { max_bytes }).await?;
         let mut values = Vec::new();
         for part in finished.reports.iter().flat_map(|report| &report.rows) {
             let Rows::Inline(bytes) = part else { return internal_err!("a subquery's value is not in its report") };
@@ -168,21 +199,22 @@ impl Planner<'_> {
         values.into_iter().collect()
     }
 
-    /// Output statistics describe only a task's first run, so they must not decide an answer. The rows of a
-    /// [`Sink::Value`] may: if a differing rerun voids them, the job is planned again.
+    /// Runs a stage to find out whether there are no rows. Statistics could tell, but they describe only a task's first
+    /// run. If a rerun changes a [`Sink::Value`], the job is planned again.
     pub(crate) async fn is_empty(&self, rows: &Fragment) -> Result<bool> {
         let first = self.limit(rows.clone().truncate(0), 0, Some(1)).await?;
-        let finished = self.run(first, "check the end", |_| Sink::Value { most_bytes: self.value_bytes }).await?;
+        let finished = self.run(first, "check the end", |_| Sink::Value { max_bytes: self.value_bytes }).await?;
         Ok(finished.reports.iter().all(|report| report.rows_out == 0))
     }
 
-    /// Each round is a stage or more, over the rows that the last round added.
+    /// Plans `WITH RECURSIVE`. Each round runs a stage or more over the rows that the last round added, until one adds
+    /// none.
     pub(crate) async fn lower_recursion(&self, plan: &RecursiveQuery) -> Result<Fragment> {
         let mut added = self.lower(&plan.static_term).await?;
         let columns = (0..added.types().len()).collect_vec();
         let mut all: Option<Fragment> = None;
-        let most_rounds = self.settings.options.max_recursion();
-        for _ in 0..=most_rounds {
+        let max_rounds = self.settings.options.max_recursion();
+        for _ in 0..=max_rounds {
             if plan.is_distinct {
                 added = self
                     .reduce(added, Aggregate { keys: columns.clone(), calls: Vec::new(), emit: Emit::Values }, &[])
@@ -190,10 +222,10 @@ impl Planner<'_> {
                 if let Some(all) = &all {
                     let keys = [columns.clone(), columns.clone()];
                     let join = Join { kind: JoinKind::Anti, keys, null_equals_null: true, condition: None, build: 1 };
-                    added = self.join([added, all.clone()], &join, &[]).await?;
+                    added = self.join([added, all.clone()], [u64::MAX; 2], &join, &[]).await?;
                 }
             }
-            let (round, count) = self.share(added).await?;
+            let (round, count) = self.materialize(added).await?;
             let so_far = all.map_or(Ok(round.clone()), |all| all.union(round.clone()))?;
             if count == 0 && self.is_empty(&round).await? {
                 return Ok(so_far);
@@ -204,7 +236,7 @@ impl Planner<'_> {
             added = inner.lower(&plan.recursive_term).await?;
         }
         exec_err!(
-            "the recursive query {} has not ended after {most_rounds} rounds; the option max_recursion allows more",
+            "the recursive query {} has not ended after {max_rounds} rounds; the option max_recursion allows more",
             plan.name
         )
     }

@@ -1,5 +1,12 @@
-//! Windows. A hot key's pieces are read twice: once to summarize them, and once to evaluate each between the
-//! summaries of the others. `reweave_operators::Window` explains why that is enough.
+//! Plans window functions, also where one key is too large for a task.
+//!
+//! The rows are [partitioned](crate::partition) by the window's key and order, so a hot key becomes pieces that follow
+//! each other in that order. Its pieces are read twice. One stage [summarizes](crate::summaries) each. The next
+//! evaluates each piece between the summaries of the others, and evaluates the small keys as usual. The `window` module
+//! of `reweave_operators` explains why summaries are enough.
+//!
+//! A key is kept whole if a call cannot work from summaries, such as `nth_value`, or if a sliding frame is wider than a
+//! task. The job then fails early, with the key's name, unless one task can hold that key.
 
 use std::iter::once;
 
@@ -16,23 +23,26 @@ use reweave_operators::{Bound, Expression, Frame, Function, Operator, Units, Win
 
 use crate::Planner;
 use crate::aggregate::is_algebraic;
-use crate::carry::Carry;
 use crate::columns::{Columns, name_of};
+use crate::cuts::Distribution;
 use crate::exchange::task_of;
-use crate::fragment::{Fragment, Strand, whole};
+use crate::fragment::{Fragment, TaskGroup, unshrunk};
 use crate::nodes::{extend, reader, types_of, width_of};
-use crate::pieces::{Division, Pieces};
+use crate::partition::KeyGroups;
+use crate::summaries::Neighbours;
 
 impl Planner<'_> {
-    /// `filter` is one that the result will have to pass. It is not applied here, but may spare work.
+    /// `filter` is a condition that the result must pass later. It is not applied here, but one such as `rank <= 10`
+    /// lets most rows be dropped before the shuffle.
     pub(crate) async fn lower_window(&self, plan: &logical_expr::Window, filter: Option<&Expr>) -> Result<Fragment> {
         let (input, calls) = sharing_a_sort(plan)?;
         let rows = self.lower(input).await?;
         let width = rows.types().len();
-        let leader = &calls.iter().max_by_key(|call| call.params.order_by.len()).expect("a window has a call").params;
+        let sorting_call =
+            &calls.iter().max_by_key(|call| call.params.order_by.len()).expect("a window has a call").params;
 
         let mut columns = Columns::all(self, input.schema(), rows.types());
-        let (keys, order) = (columns.add_all(&leader.partition_by)?, columns.add_order(&leader.order_by)?);
+        let (keys, order) = (columns.add_all(&sorting_call.partition_by)?, columns.add_order(&sorting_call.order_by)?);
         let window =
             Window { keys, order, calls: calls.iter().map(|call| lower_call(call, &mut columns)).try_collect()? };
         let results = types_of(&plan.schema.fields()[width..]);
@@ -40,57 +50,62 @@ impl Planner<'_> {
         let computed = rows.types().len();
         if let Some((call, most)) = filter.and_then(|filter| top_rows(filter, &window, &plan.schema)) {
             let window = Window { calls: vec![window.calls[call].clone()], ..window.clone() };
-            let leaders = Operator::Leaders { window, most, chunk_bytes: self.settings.flush_bytes() };
-            rows = rows.map(|rows| extend(rows, leaders.clone(), &[]));
+            let rank_limit = Operator::RankLimit { window, most, chunk_bytes: self.settings.flush_bytes() };
+            rows = rows.map(|rows| extend(rows, rank_limit.clone(), &[]));
         }
 
         let whole_keys_for = window.calls.iter().find_map(|call| match &call.function {
             WindowFunction::WholeKey(function) => Some(format!("this use of {} as a window function", function.name)),
             _ => None,
         });
-        let key_names = leader.partition_by.iter().map(name_of).collect();
+        let key_names = sorting_call.partition_by.iter().map(name_of).collect();
         let working = Operator::Window(window.clone()).working_bytes_per_row();
         let settings = self.settings.for_rows(width_of(rows.types()), working as u64);
-        let divider = Planner { settings: &settings, ..self.clone() };
-        let mut division =
-            Division { keys: window.keys.clone(), key_names, order: window.order.clone(), whole_keys_for };
-        let (mut pieces, carries) = loop {
-            let pieces = divider.divide(rows.clone(), &division).await?;
-            if let Some(carries) = self.carries(&pieces, &window).await? {
-                break (pieces, carries);
+        let partitioner = Planner { settings: &settings, ..self.clone() };
+        let mut distribution =
+            Distribution { keys: window.keys.clone(), key_names, order: window.order.clone(), whole_keys_for };
+        let (mut key_groups, neighbours) = loop {
+            let key_groups = partitioner.partition(rows.clone(), &distribution).await?;
+            if let Some(neighbours) = self.summarize_neighbours(&key_groups, &window).await? {
+                break (key_groups, neighbours);
             }
             let reason = "a sliding frame, lag or lead that is wider than a task";
-            divider.check_hot_keys_fit(&pieces, reason)?;
-            division.whole_keys_for = Some(reason.to_owned());
+            partitioner.check_hot_keys_fit(&key_groups, reason)?;
+            distribution.whole_keys_for = Some(reason.to_owned());
             rows.splits.clear();
         };
-        let (task_bytes, mut sizes) = (settings.task_bytes(pieces.exchange.bytes), carries.iter().map(task_of));
-        for split in pieces.splits.iter_mut().filter(|_| window.slides()) {
-            let widest = sizes.by_ref().take(split.pieces as usize).map(|carry| carry.bytes).max();
+        let (task_bytes, mut sizes) = (settings.task_bytes(key_groups.exchange.bytes), neighbours.iter().map(task_of));
+        for split in key_groups.splits.iter_mut().filter(|_| window.slides()) {
+            let widest = sizes.by_ref().take(split.pieces as usize).map(|around| around.bytes).max();
             split.frame_bytes = widest.filter(|&bytes| bytes > task_bytes);
         }
-        let mut rows = evaluating(&window, &pieces, &carries, &results)?.step("window");
-        if self.runner.wants_details() {
-            rows.details.extend(plan.schema.fields()[width..].iter().map(|call| format!("window {}", call.name())));
-        }
-        rows.bytes += pieces.exchange.rows * width_of(&results);
+        let mut rows = evaluating(&window, &key_groups, &neighbours, &results)?.step("window");
+        rows.bytes += key_groups.exchange.rows * width_of(&results);
         Ok(rows.select(&(0..width).chain(computed..computed + results.len()).collect_vec()))
     }
 }
 
-/// The tasks for whole keys, if there are any, and then those for pieces.
-pub fn evaluating(window: &Window, pieces: &Pieces, carries: &[Carry], results: &[DataType]) -> Result<Fragment> {
-    let types = &pieces.exchange.types;
+/// The tasks that evaluate the window: first those for whole keys, and then one for each piece of a hot key.
+pub fn evaluating(
+    window: &Window,
+    key_groups: &KeyGroups,
+    neighbours: &[Neighbours],
+    results: &[DataType],
+) -> Result<Fragment> {
+    let types = &key_groups.exchange.types;
     let alone = extend(reader(types), Operator::Window(window.clone()), results);
     let mut between = alone.clone();
     between.inputs.extend(vec![reader(&window.summary_types(types)?); 4]);
-    let hot = pieces.hot_keys().flatten().zip(carries).map(|(piece, carry)| task_of(once(piece).chain(carry)));
-    let strands = vec![Strand::new(alone, pieces.whole_tasks(), whole), Strand::new(between, hot.collect(), whole)];
-    Ok(pieces.fragment(strands))
+    let hot = key_groups.hot_keys().flatten().zip(neighbours).map(|(piece, around)| task_of(once(piece).chain(around)));
+    let groups = vec![
+        TaskGroup::new(alone, key_groups.whole_tasks(), unshrunk),
+        TaskGroup::new(between, hot.collect(), unshrunk),
+    ];
+    Ok(key_groups.fragment(groups))
 }
 
-/// If the filter keeps only the first rows of each key, and no call looks at later ones: which call counts those
-/// rows, and how far. The calls' results are the last columns of `schema`.
+/// If the filter keeps only the first rows of each key, and no call looks at later rows, returns the call that ranks
+/// them and the highest rank that is kept. The calls' results are the last columns of `schema`.
 fn top_rows(filter: &Expr, window: &Window, schema: &DFSchema) -> Option<(usize, i64)> {
     use WindowFunction::{DenseRank, Rank, RowNumber};
     if !window.calls.iter().all(|call| call.ordered && matches!(call.function, RowNumber | Rank | DenseRank)) {
@@ -106,7 +121,8 @@ fn top_rows(filter: &Expr, window: &Window, schema: &DFSchema) -> Option<(usize,
     })
 }
 
-/// The window's calls, after those of the windows directly below it that the same sort can serve.
+/// Merges the window with those directly below it that need the same sort. Returns their common input, and all their
+/// calls.
 pub fn sharing_a_sort(plan: &logical_expr::Window) -> Result<(&LogicalPlan, Vec<&LogicalCall>)> {
     let mut calls: Vec<&LogicalCall> = plan.window_expr.iter().map(call_in).try_collect()?;
     let mut input = &*plan.input;
@@ -149,7 +165,7 @@ fn lower_call(call: &LogicalCall, columns: &mut Columns) -> Result<WindowCall> {
         WindowFunctionDefinition::WindowUDF(function) => own_function(function.name(), &params.args, ignore_nulls)?,
         WindowFunctionDefinition::AggregateUDF(_) => None,
     };
-    // Months are uneven, so a summary could not tell how far a frame reaches.
+    // Months differ in length, so a summary could not tell how far such a frame reaches, and the key must stay whole.
     let (function, arguments) = match own.filter(|_| !steps_by_months) {
         Some(function) => {
             let takes_values = matches!(function, WindowFunction::Shift { .. } | WindowFunction::Edge { .. });
@@ -181,7 +197,8 @@ fn lower_call(call: &LogicalCall, columns: &mut Columns) -> Result<WindowCall> {
     })
 }
 
-/// `None` leaves it to DataFusion, which also words the errors for bad arguments.
+/// Our own implementation of the function, if there is one. `None` leaves the call to DataFusion, which also reports
+/// bad arguments.
 fn own_function(name: &str, arguments: &[Expr], ignore_nulls: bool) -> Result<Option<WindowFunction>> {
     let constant = |position: usize, default: ScalarValue| match arguments.get(position) {
         None => Some(default),

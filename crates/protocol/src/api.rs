@@ -31,7 +31,8 @@ pub struct Submission {
     pub options: BTreeMap<String, String>,
     /// What relative paths in the script are relative to.
     pub folder: Option<PathBuf>,
-    /// Cancel the job if no request waits for it for some seconds. It is for clients that will not come back with the id.
+    /// Cancel the job if no request waits for it for some seconds. It is for clients that will not come back with the
+    /// id.
     pub needs_waiter: bool,
 }
 
@@ -41,7 +42,7 @@ pub fn new_job_id() -> String {
 }
 
 /// Whether the id looks like one of [`new_job_id`]'s, rather than one that a user chose.
-pub fn is_made_up(id: &str) -> bool {
+pub fn is_generated_id(id: &str) -> bool {
     id.len() == 12 && id.starts_with(char::is_alphabetic) && id.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
 
@@ -64,7 +65,7 @@ pub enum JobState {
     Preparing,
     Queued,
     Running,
-    /// Past the point of no return: it can no longer fail or be cancelled.
+    /// It has logged its intent to commit, so it cannot be cancelled.
     Committing,
     /// The job log is damaged where this job may have decided to commit. It runs nothing more, and ends once its table
     /// shows that it has committed or that it never can.
@@ -181,13 +182,26 @@ pub struct StageStatus {
     pub rows_in: u64,
     pub rows_out: u64,
     pub bytes_out: u64,
-    /// Of every attempt that finished.
+    /// The CPU time of all attempts that finished, reruns included.
     pub cpu_ms: u64,
     pub planned_ms: u64,
     pub finished_ms: Option<u64>,
     /// Each hot partition that was split, in words, the largest first.
     pub splits: Vec<String>,
     pub largest_split_rows: u64,
+    pub operators: Vec<OperatorStatus>,
+}
+
+/// What one operator of a stage has done, summed over the first attempt of each task to finish.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct OperatorStatus {
+    /// It is indented, so that a stage's labels draw a tree when they are printed one below the other.
+    pub label: String,
+    /// The rows that came out of it.
+    pub rows: u64,
+    /// Elapsed time, without that of its inputs.
+    pub time_us: u64,
+    pub spilled_bytes: u64,
 }
 
 impl JobStatus {
@@ -203,7 +217,7 @@ impl JobStatus {
 }
 
 impl StageStatus {
-    pub fn finished_share(&self) -> f64 {
+    pub fn finished_fraction(&self) -> f64 {
         match self.input_bytes {
             0 => f64::from(self.finished) / f64::from(self.tasks),
             all => self.finished_input_bytes as f64 / all as f64,
@@ -212,7 +226,7 @@ impl StageStatus {
 
     /// How much longer it will take at its pace so far, once it has one.
     pub fn remaining_ms(&self, now_ms: u64) -> Option<u64> {
-        let done = self.finished_share();
+        let done = self.finished_fraction();
         let elapsed_ms = now_ms.saturating_sub(self.planned_ms) as f64;
         (self.finished_ms.is_none() && done > 0.0).then(|| (elapsed_ms * (1.0 - done) / done) as u64)
     }
@@ -222,8 +236,7 @@ impl StageStatus {
 pub struct WorkerStatus {
     pub name: String,
     pub address: String,
-    /// `ready`, `draining`, `disk_full`, `resting`, `disconnected`, `stalled`, `silent`, `partitioned`, `slow`, `stuck`,
-    /// or `aborting` while all its slots are taken by attempts that have been told to stop.
+    /// `ready`, `draining`, `disk_full`, `resting`, `disconnected`, `stalled`, `silent`, `partitioned`, `slow` or `stuck`.
     pub state: String,
     /// The evidence against a worker that is `partitioned`, `slow` or `stuck`, in words.
     #[serde(default)]
@@ -260,15 +273,15 @@ impl Problem {
     }
 }
 
-/// Sorted by what the client does next.
+/// The kinds of error, which differ in what the client should do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ProblemKind {
-    /// Mend the script or the request.
+    /// The script or the request is wrong, and would fail again.
     BadRequest,
-    /// Bring credentials.
+    /// The request has no valid token.
     Unauthenticated,
-    /// Bring somebody else's credentials.
+    /// The user is known, but may not do this.
     Forbidden,
     NotFound,
     /// Give up: the request was sound, but cannot be met.

@@ -21,9 +21,9 @@ use crate::{Gate, http};
 /// A coordinator that sends nothing for this long, beyond what it was asked to wait, is taken for stalled.
 const SILENCE: Duration = Duration::from_secs(6);
 const CONNECT_TIME: Duration = Duration::from_secs(3);
-/// Explaining lists every input file first.
+/// How long to wait for `explain`, which must first list every input file.
 const EXPLAIN_TIME: Duration = Duration::from_secs(600);
-/// A shorter wait is not worth telling of.
+/// The user is not told of a wait for a coordinator that is shorter than this.
 const NOTICEABLE_WAIT: Duration = Duration::from_secs(2);
 
 pub struct Client {
@@ -35,11 +35,11 @@ pub struct Client {
     patience: Duration,
     has_connected: AtomicBool,
     was_answered: AtomicBool,
-    tell: fn(&str),
+    notify: fn(&str),
 }
 
 /// Why an address gave no answer.
-struct Obstacle {
+struct NoAnswer {
     reason: String,
     is_mismatch: bool,
 }
@@ -56,16 +56,16 @@ impl Client {
             patience,
             has_connected,
             was_answered,
-            tell: |_| {},
+            notify: |_| {},
         }
     }
 
-    /// `tell` hears once of each request that has to wait for a coordinator.
-    pub fn telling(self, tell: fn(&str)) -> Self {
-        Self { tell, ..self }
+    /// `notify` is called once for each request that has to wait for a coordinator.
+    pub fn notifying(self, notify: fn(&str)) -> Self {
+        Self { notify, ..self }
     }
 
-    /// Until it has, no request can have reached anybody.
+    /// Whether any connection has been made. If not, no request can have reached a coordinator.
     pub fn has_connected(&self) -> bool {
         self.has_connected.load(Relaxed)
     }
@@ -97,7 +97,7 @@ impl Client {
         parse(self.get("workers").await?)
     }
 
-    /// One JSON object a line.
+    /// Returns the job's events, as one JSON object a line.
     pub async fn events(&self, job: &str) -> Result<Vec<u8>, Problem> {
         self.get(&format!("jobs/{job}/events")).await
     }
@@ -117,9 +117,9 @@ impl Client {
 
     async fn request(&self, method: Method, path: &str, wait: Duration, body: Bytes) -> Result<Vec<u8>, Problem> {
         let began = Instant::now();
-        let mut has_told = false;
+        let mut has_notified = false;
         loop {
-            let mut complaints = Vec::new();
+            let mut reasons = Vec::new();
             // Once a job may be running, its outcome is unknown rather than the usage wrong.
             let mut is_hopeless = !self.was_answered.load(Relaxed);
             for index in (self.active.load(Relaxed)..).take(self.addresses.len()).map(|i| i % self.addresses.len()) {
@@ -131,9 +131,9 @@ impl Client {
                 let request = request.header(CONTENT_TYPE, "application/json").body(Full::new(body.clone()));
                 let request = request.map_err(|error| Problem::new(ProblemKind::BadRequest, error))?;
                 match self.exchange(address, request, wait).await {
-                    Err(Obstacle { reason, is_mismatch }) => {
+                    Err(NoAnswer { reason, is_mismatch }) => {
                         is_hopeless &= is_mismatch;
-                        complaints.push(format!("{address}: {reason}"))
+                        reasons.push(format!("{address}: {reason}"))
                     }
                     Ok(answer) => {
                         self.was_answered.store(true, Relaxed);
@@ -142,20 +142,20 @@ impl Client {
                     }
                 }
             }
-            let complaints = complaints.join("; ");
+            let reasons = reasons.join("; ");
             if is_hopeless {
-                return Err(Problem::new(ProblemKind::BadRequest, format!("cannot talk to {complaints}")));
+                return Err(Problem::new(ProblemKind::BadRequest, format!("cannot talk to {reasons}")));
             }
             if began.elapsed() >= self.patience {
                 let advice =
                     if self.has_connected() { "" } else { "; check --coordinator, or start one with `reweave up`" };
                 return Err(Problem::new(
                     ProblemKind::Unavailable,
-                    format!("no coordinator answers ({complaints}){advice}"),
+                    format!("no coordinator answers ({reasons}){advice}"),
                 ));
             }
-            if began.elapsed() >= NOTICEABLE_WAIT && !std::mem::replace(&mut has_told, true) {
-                (self.tell)(&format!("waiting for a coordinator ({complaints})"));
+            if began.elapsed() >= NOTICEABLE_WAIT && !std::mem::replace(&mut has_notified, true) {
+                (self.notify)(&format!("waiting for a coordinator ({reasons})"));
             }
             let pause = (began.elapsed() / 4).clamp(Duration::from_millis(5), Duration::from_millis(300));
             sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
@@ -167,7 +167,7 @@ impl Client {
         address: &str,
         request: Request<Full<Bytes>>,
         wait: Duration,
-    ) -> Result<Result<Vec<u8>, Problem>, Obstacle> {
+    ) -> Result<Result<Vec<u8>, Problem>, NoAnswer> {
         let stream = TokioIo::new(within(CONNECT_TIME, self.gate.connect(address)).await?);
         self.has_connected.store(true, Relaxed);
         let (mut sender, connection) = within(SILENCE, hyper::client::conn::http1::handshake(stream)).await?;
@@ -187,7 +187,7 @@ impl Client {
             Problem::new(kind, format!("{address} answered {status}"))
         });
         match problem.kind {
-            ProblemKind::Unavailable => Err(Obstacle { reason: problem.message, is_mismatch: false }),
+            ProblemKind::Unavailable => Err(NoAnswer { reason: problem.message, is_mismatch: false }),
             _ => Ok(Err(problem)),
         }
     }
@@ -196,12 +196,12 @@ impl Client {
 async fn within<T>(
     limit: Duration,
     step: impl Future<Output = Result<T, impl Into<http::Error>>>,
-) -> Result<T, Obstacle> {
+) -> Result<T, NoAnswer> {
     let outcome =
-        timeout(limit, step).await.map_err(|_| Obstacle { reason: "timed out".into(), is_mismatch: false })?;
+        timeout(limit, step).await.map_err(|_| NoAnswer { reason: "timed out".into(), is_mismatch: false })?;
     outcome
         .map_err(Into::into)
-        .map_err(|error| Obstacle { reason: error.to_string(), is_mismatch: error.is_mismatch() })
+        .map_err(|error| NoAnswer { reason: error.to_string(), is_mismatch: error.is_mismatch() })
 }
 
 fn json(submission: &Submission) -> Result<Bytes, Problem> {

@@ -4,6 +4,9 @@ use bytes::Bytes;
 use reweave_scheduler::{AttemptId, Inventory, JobId, News, Order, StageId, WorkerId};
 use serde::{Deserialize, Serialize};
 
+/// Names one run of a worker's process. It is random, and unlike a [`WorkerId`] it does not depend on a coordinator.
+pub type Incarnation = u64;
+
 /// A worker asks for this path on the coordinator's port, and upgrades the connection to frames.
 pub const PATH: &str = "/worker";
 /// `PUT {ROWS_PATH}/{job}/{name}` stores a part of a query's result.
@@ -11,11 +14,10 @@ pub const ROWS_PATH: &str = "/worker/rows";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
-    /// First, so that it can be read whatever else a version changes.
+    /// This field is first, so that it can be read whatever else a version changes.
     pub version: String,
     pub name: String,
-    /// Random, and new each time the process starts.
-    pub incarnation: u64,
+    pub incarnation: Incarnation,
     /// Where peers fetch from it.
     pub address: String,
     pub slots: u32,
@@ -28,7 +30,7 @@ pub struct Hello {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Term {
-    /// Random, and chosen when the job log was created. Job ids mean nothing in another log.
+    /// A random number that was chosen when the job log was created. Job ids mean nothing in another log.
     pub log: u64,
     pub epoch: u64,
 }
@@ -37,7 +39,7 @@ pub struct Term {
 pub enum FromWorker {
     Hello(Hello),
     News(News),
-    /// Comes just before the attempt's `News::Finished`. It is an encoded `reweave_operators::Report`.
+    /// This comes just before the attempt's `News::Finished`. It is an encoded `reweave_operators::Report`.
     ///
     /// The worker keeps both until they are `Logged`, and repeats them after each `Welcome`. Until then the attempt
     /// counts as running in its inventory.
@@ -78,6 +80,6 @@ pub enum ToWorker {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Peer {
     pub id: WorkerId,
-    pub incarnation: u64,
+    pub incarnation: Incarnation,
     pub address: String,
 }

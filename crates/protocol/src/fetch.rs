@@ -1,9 +1,9 @@
 //! The conversation between a worker that reads shuffle data and one that holds it.
 //!
-//! A reader sends one [`Request`] for all that it wants from a source, and gets the *segments* back in the order that it
-//! asked for them. A segment is what one producer wrote for one read. Shares travel in chunks of bounded size: a frame
-//! that lists the chunk's [`Piece`]s, then the pieces' bytes, bare. So a thousand tiny segments cost one write, and a
-//! huge one needs no huge buffer. After the last segment the connection may carry another request.
+//! A reader sends one [`Request`] for all that it wants from a source, and gets the *segments* back in the order that
+//! it asked for them. A segment is what one producer wrote for one read. Shares travel in chunks of bounded size: a
+//! frame that lists the chunk's [`Section`]s, then the sections' bytes, bare. So a thousand tiny segments cost one write,
+//! and a huge one needs no huge buffer. After the last segment the connection may carry another request.
 
 use std::io;
 use std::ops::Range;
@@ -52,7 +52,7 @@ pub struct Want {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Part {
-    /// Each piece is whole blocks.
+    /// Each section is whole blocks.
     Buckets(Arc<[Range<u32>]>),
     /// The whole file, index and all, cut anywhere.
     File,
@@ -60,15 +60,15 @@ pub enum Part {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    /// With no pieces, it says only that the source is still at work.
-    Chunk(Vec<Piece>),
+    /// With no sections, it says only that the source is still at work.
+    Chunk(Vec<Section>),
     /// The source is well, but serves all the readers that it can. Ask again soon.
     Busy,
     Refused(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Piece {
+pub struct Section {
     pub length: u32,
     /// `None` if the segment goes on in the next chunk.
     pub end: Option<End>,
@@ -78,7 +78,7 @@ pub struct Piece {
 pub enum End {
     /// The segment is complete, and came from this version of the output.
     Whole(#[serde(with = "postcard::fixint::le")] Digest),
-    /// The source does not have the output, or cannot read it. The segment's earlier pieces are void.
+    /// The source does not have the output, or cannot read it. The segment's earlier sections are void.
     Bad,
 }
 
@@ -121,8 +121,8 @@ impl<S: AsyncRead + Unpin> Connection<S> {
     }
 
     /// The bytes that follow a chunk's frame.
-    pub async fn receive_bare(&mut self, pieces: &[Piece]) -> io::Result<Vec<u8>> {
-        let length: usize = pieces.iter().map(|piece| piece.length as usize).sum();
+    pub async fn receive_bare(&mut self, sections: &[Section]) -> io::Result<Vec<u8>> {
+        let length: usize = sections.iter().map(|section| section.length as usize).sum();
         // A chunk is longer only for an outsized block. Such a length is believed as the bytes arrive.
         let mut data = Vec::with_capacity(length.min(CHUNK_BYTES));
         data.extend_from_slice(&self.buffer.split_to(length.min(self.buffer.len())));

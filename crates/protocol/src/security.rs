@@ -93,9 +93,10 @@ impl fmt::Debug for Security {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct User {
     pub name: String,
-    /// May fetch the rows of other users' jobs, cancel them and change their priority, and has no limits of their own.
+    /// An admin may fetch the rows of other users' jobs, cancel them and change their priority, and has no limits of
+    /// their own.
     pub admin: bool,
-    /// The most that their jobs may ask for.
+    /// The highest priority that this user's jobs may ask for.
     pub highest_priority: i32,
 }
 
@@ -121,7 +122,7 @@ impl User {
     }
 }
 
-/// Loaded [`Security`] settings. Cheap to clone. The default lets everyone in, in the clear.
+/// The loaded [`Security`] settings, which are cheap to clone. The default lets everyone in, in the clear.
 #[derive(Clone, Default)]
 pub struct Gate {
     settings: Arc<Security>,

@@ -12,7 +12,7 @@ use tokio::net::TcpListener;
 use tokio_util::codec::{Decoder, Encoder};
 
 use crate::control::{FromWorker, Hello, Peer, Term, ToWorker};
-use crate::fetch::{self, Answer, End, Part, Piece, Request, Want};
+use crate::fetch::{self, Answer, End, Part, Request, Section, Want};
 use crate::frames::Codec;
 use crate::{Gate, Security, User};
 
@@ -91,8 +91,8 @@ fn fetch_messages_survive_fuzzing() {
         producers: vec![0, 70_000],
     });
     fuzz(vec![Request { token: Some("sesame".into()), log: 1, incarnation: 2, job: 3, wants: wants.into() }]);
-    let pieces = [Some(End::Whole(7)), Some(End::Bad), None].map(|end| Piece { length: 300, end });
-    fuzz(vec![Answer::Chunk(pieces.into()), Answer::Busy, Answer::Refused("no".into())]);
+    let sections = [Some(End::Whole(7)), Some(End::Bad), None].map(|end| Section { length: 300, end });
+    fuzz(vec![Answer::Chunk(sections.into()), Answer::Busy, Answer::Refused("no".into())]);
 }
 
 #[test]
@@ -123,9 +123,9 @@ async fn a_slow_peer_is_waited_for_and_a_silent_one_is_not() {
             theirs.write_u8(7).await.unwrap();
         }
     };
-    let pieces = [Piece { length: 10, end: None }];
-    assert_eq!(tokio::join!(connection.receive_bare(&pieces), trickle).0.unwrap(), [7; 10]);
-    assert_eq!(connection.receive_bare(&pieces).await.unwrap_err().kind(), std::io::ErrorKind::TimedOut);
+    let sections = [Section { length: 10, end: None }];
+    assert_eq!(tokio::join!(connection.receive_bare(&sections), trickle).0.unwrap(), [7; 10]);
+    assert_eq!(connection.receive_bare(&sections).await.unwrap_err().kind(), std::io::ErrorKind::TimedOut);
     assert_eq!(connection.send(&Answer::Busy, &[]).await.unwrap_err().kind(), std::io::ErrorKind::TimedOut);
 }
 

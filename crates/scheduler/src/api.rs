@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::*;
+use crate::vocabulary::*;
 
 #[derive(Clone, Debug)]
 pub enum Event {
@@ -36,7 +36,7 @@ pub enum Event {
     News(WorkerId, News),
     /// The first finding of a worker's probe, and every change. Repeats do no harm.
     Probe(WorkerId, Probe),
-    /// Due every [`TICK_MS`]. A long gap between events tells the scheduler that it was paused itself.
+    /// Due every [`TICK_MS`](crate::TICK_MS). A long gap between events tells the scheduler that it was paused itself.
     Tick,
 }
 
@@ -102,7 +102,7 @@ pub enum Record {
         worker: WorkerId,
         ending: Ending,
     },
-    /// The task's result is void, because it stems from a version of an output that was replaced.
+    /// The task's result is invalid, because it stems from a version of an output that was replaced.
     InputChanged {
         task: TaskId,
     },

@@ -1,6 +1,6 @@
 //! What others set or must know. Every other limit stands beside its rule.
 
-use crate::Millis;
+use crate::vocabulary::Millis;
 
 /// How often the scheduler expects [`Event::Tick`](crate::Event::Tick). Only timeouts wait for it.
 pub const TICK_MS: Millis = 100;
@@ -8,7 +8,8 @@ pub const TICK_MS: Millis = 100;
 pub const HEARTBEAT_MS: Millis = 1_000;
 /// Keeps a heartbeat small, however large the cluster is.
 pub const MOST_OVERDUE_SOURCES: usize = 8;
-/// A task fails its job when this many worker processes have died under it. A death in company counts half.
+/// A task fails its job when this many worker processes have died under it. A death counts half if the
+/// worker was running other tasks too.
 pub const MAX_DEATHS: u32 = 5;
 /// A prefetch waits until a source has about this much for it, so that a request costs little beside its bytes.
 pub const REQUEST_BYTES: u64 = 1 << 20;

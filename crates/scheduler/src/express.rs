@@ -1,131 +1,195 @@
-//! Keeps small jobs quick beside large ones.
+//! Keeps small jobs quick beside large ones, by reserving slots for them. Those slots are the *express lane*.
 //!
-//! While jobs share the cluster, one worker in eight is an *express lane*. No large job queues ahead there, so a slot
-//! is soon free. Small jobs go first, whatever the priorities, and queue behind each other: their tasks take hardly
-//! longer than an order does to pass the job log, so a slot given them one task at a time would mostly idle.
+//! A large job queues its next task ahead on every worker, so no slot is ever free, and a small job would wait for a
+//! long task or two at each of its stages. So while a small job has to wait, the slot that will be free soonest is
+//! reserved. A slot stays reserved until it has been idle for a moment, which carries a query from stage to stage.
 //!
-//! The lane takes no more than an eighth from an urgent job. A cluster of fewer than eight workers still has a lane of
-//! one, but its slots go by the shares.
+//! Up to an eighth of all slots are *guaranteed* to small jobs in this way, whatever the shares. If that gives them
+//! none that they can use, they get one more, which they keep only while it is their turn by the shares.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use crate::graph::Ticket;
-use crate::*;
+use crate::attempts;
+use crate::config::TICK_MS;
+use crate::estimates::time_to_free_slot_ms;
+use crate::graph::{Failures, Job};
+use crate::queue::QueuedTask;
+use crate::state::State;
+use crate::vocabulary::*;
+use crate::worker::Worker;
 
-const LANE_ONE_IN: usize = 8;
-/// How many small tasks a slot in the lane is given at once.
-const LANE_DEPTH: u32 = 4;
-/// Queries come in bursts, so the lane stays open for this long after the last.
-const LINGER_MS: Millis = 10_000;
-/// A job keeps its place in line until it has computed this much. Otherwise a query would queue anew for each stage.
+const GUARANTEED_ONE_IN: u64 = 8;
+/// A job is small until it has computed for this long, unless it has more tasks queued than the cluster has slots.
 const SMALL_JOB_MS: Millis = 1_000;
-/// A task that has computed for this long may go on for any time, so nothing in the lane waits behind it.
-const BRIEF_MS: Millis = 250;
-/// How long a slot is kept for a small job while its next stage is planned.
-const RESERVATION_MS: Millis = 100;
-/// No slot is kept once small jobs hold more than one in this many.
-const ABUNDANT_ONE_IN: usize = 12;
+/// How many small tasks a reserved slot is given at once. They take hardly longer than an order does to pass the job
+/// log, so a slot that was given one at a time would mostly idle.
+const DEPTH: u32 = 4;
+/// The longest that anything waits in the lane: an idle slot for its next task, or a task for the one before it.
+const PATIENCE_MS: Millis = 200;
 
 #[derive(Default)]
 pub(crate) struct Lane {
-    pub workers: BTreeSet<WorkerId>,
-    overrules_shares: bool,
-    open_until: Millis,
-    /// The slots of all the workers in rotation, at the last survey.
-    cluster_slots: usize,
-    /// The small job for which a free slot is kept, and until when.
-    pub reserved: Option<(JobId, Millis)>,
+    /// No worker has more than one reserved slot.
+    reservations: BTreeMap<WorkerId, Reservation>,
+    /// When the next slot may be reserved.
+    next_growth: Millis,
+    /// As last counted: the slots of all schedulable workers, and for how long each job's running attempts have run.
+    cluster_slots: u64,
+    running_ms: BTreeMap<JobId, Millis>,
 }
 
-/// Where in the lane a small task may go.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Room {
-    FreeSlots,
-    /// Also behind other small tasks.
-    Queues,
+#[derive(Clone, Copy)]
+struct Reservation {
+    made_at: Millis,
+    last_busy: Millis,
+    is_guaranteed: bool,
 }
 
-impl Scheduler {
-    /// Whether small jobs go first on this worker, whatever the shares.
-    pub(crate) fn is_in_lane(&self, worker: WorkerId) -> bool {
-        self.lane.overrules_shares && self.lane.workers.contains(&worker)
+/// Whether all the worker's slots have tasks that have run for so long that they may go on for any time.
+fn is_held_up(state: &State, worker: &Worker) -> bool {
+    !worker.has_idle_slot() && state.now >= worker.slots.last_start + PATIENCE_MS
+}
+
+impl Lane {
+    pub fn has(&self, worker: WorkerId) -> bool {
+        self.reservations.contains_key(&worker)
     }
 
-    pub(crate) fn is_small(&self, job: JobId) -> bool {
-        self.jobs[&job].compute_ms <= SMALL_JOB_MS && self.jobs[&job].queue.len() <= self.lane.cluster_slots
+    /// Whether all the slots that are guaranteed to small jobs are reserved.
+    fn is_full(&self) -> bool {
+        self.reservations.values().filter(|it| it.is_guaranteed).count() as u64
+            >= self.cluster_slots / GUARANTEED_ONE_IN
     }
 
-    /// Whether it is a small job on a shared cluster.
-    pub(crate) fn is_query(&self, job: JobId) -> bool {
-        self.now < self.lane.open_until && self.is_small(job)
+    /// Whether the job gets a slot outside the lane only if a more urgent job cannot use it. An eighth is already more
+    /// than the share of a lower priority.
+    pub fn gives_way(&self, state: &State, id: JobId) -> bool {
+        let is_more_urgent = |other: &Job| other.priority > state.jobs[&id].priority && other.queue.first().is_some();
+        !self.reservations.is_empty()
+            && self.is_small(state, id)
+            && self.is_full()
+            && state.jobs.values().any(is_more_urgent)
     }
 
-    /// Counts the slots and lays out the lane.
-    pub(crate) fn survey(&mut self) {
-        let was_open = self.now < self.lane.open_until;
-        if self.jobs.len() > 1 {
-            self.lane.open_until = self.now + LINGER_MS;
+    /// A job that has the cluster to itself is never small.
+    pub fn is_small(&self, state: &State, id: JobId) -> bool {
+        let (job, running_ms) = (&state.jobs[&id], self.running_ms.get(&id).unwrap_or(&0));
+        let is_brief = job.compute_ms + running_ms <= SMALL_JOB_MS;
+        state.jobs.len() > 1 && is_brief && job.queue.len() as u64 <= self.cluster_slots
+    }
+
+    /// Whether the task may run in the lane. A retry or a rerun may not, since it must mind which worker it goes to.
+    pub fn admits(&self, state: &State, id: TaskId) -> bool {
+        let task = state.task(id);
+        let is_first = task.runs == 0 && task.attempt_workers.is_empty() && task.failures == Failures::default();
+        is_first && self.is_small(state, id.job) && state.missing_input(id).is_none()
+    }
+
+    /// Queries are served in the order in which they came, which gives the shortest worst wait. But a user's second
+    /// query goes after everybody's first.
+    pub fn next_task(&self, state: &State) -> Option<QueuedTask> {
+        let mut counts = BTreeMap::<&str, u32>::new();
+        let small_jobs = state.jobs.iter().filter(|(id, _)| self.is_small(state, **id));
+        let heads = small_jobs.filter_map(|(_, job)| {
+            let place = *counts.entry(&job.user).and_modify(|count| *count += 1).or_default();
+            Some((place, job.queue.first().filter(|head| self.admits(state, head.task))?))
+        });
+        heads.min_by_key(|(place, _)| *place).map(|(_, head)| head)
+    }
+
+    /// How much of the worker's load is from small jobs.
+    fn small_load(&self, state: &State, worker: &Worker) -> u32 {
+        let is_small = |task: TaskId| self.is_small(state, task.job) && !state.task(task).is_suspect();
+        worker.attempts.values().filter(|it| !it.is_blocked && is_small(it.id.task)).count() as u32
+    }
+
+    /// Whether another attempt would be in no small job's way on this worker. One that is queued behind a small task
+    /// would be, since it takes the slot if it has its input first.
+    pub fn leaves_room_on(&self, state: &State, id: WorkerId) -> bool {
+        let worker = &state.workers[&id];
+        match self.small_load(state, worker) {
+            small_load if self.has(id) => worker.load() - small_load + 1 < worker.slots.count,
+            small_load => small_load == 0 || worker.load() < worker.slots.count,
         }
-        let rotation: Vec<WorkerId> = self.rotation().collect();
-        self.lane.cluster_slots = rotation.iter().map(|worker| self.workers[worker].slots as usize).sum();
-        let (is_open, eighth) = (self.now < self.lane.open_until, rotation.len() / LANE_ONE_IN);
-        self.lane.overrules_shares = is_open && eighth > 0;
-        let width = if is_open { eighth.max(1) } else { 0 };
-        let lane = rotation.into_iter().step_by(LANE_ONE_IN).take(width).collect();
-        self.stale_workers.extend(&self.lane.workers ^ &lane);
-        for &worker in &lane {
-            if self.market.crowded.contains(&worker) && (!was_open || self.is_held_up(worker)) {
-                self.withdraw_unstarted(worker);
+    }
+
+    pub fn recount(&mut self, state: &State) {
+        self.cluster_slots = state.schedulable_slots();
+        self.running_ms.clear();
+        for attempt in state.workers.values().flat_map(|worker| worker.attempts.values()) {
+            *self.running_ms.entry(attempt.id.task.job).or_default() += attempt.running_ms(state.now);
+        }
+    }
+
+    pub fn handle_tick(&mut self, state: &mut State) {
+        self.recount(state);
+        for (id, reservation) in self.reservations.clone() {
+            match state.workers.get(&id).filter(|worker| worker.is_schedulable()) {
+                Some(worker) if worker.load() >= worker.slots.count => {
+                    if is_held_up(state, worker) {
+                        attempts::withdraw_unstarted(state, id);
+                    }
+                    self.renew(state, id);
+                }
+                Some(_) if state.now < reservation.last_busy + PATIENCE_MS => {}
+                _ => self.release(state, id),
             }
         }
-        self.lane.workers = lane;
     }
 
-    fn is_held_up(&self, worker: WorkerId) -> bool {
-        let worker = &self.workers[&worker];
-        worker.computing() >= worker.slots && self.now >= worker.last_start + BRIEF_MS
+    /// Called when the worker's reserved slot is given a task, or is seen to be busy.
+    pub fn renew(&mut self, state: &State, worker: WorkerId) {
+        self.reservations.entry(worker).and_modify(|it| it.last_busy = state.now);
     }
 
-    pub(crate) fn fill_lane(&mut self, room: Room) {
-        self.settle();
-        while self.lane.overrules_shares
-            && let Some((ticket, worker)) = self.next_in_lane(room)
-        {
-            self.launch(ticket, worker);
-            self.settle();
-        }
+    fn release(&mut self, state: &mut State, worker: WorkerId) {
+        self.reservations.remove(&worker);
+        state.stale_workers.insert(worker);
     }
 
-    /// Reruns must mind where they go, so only first attempts come here.
-    fn next_in_lane(&self, room: Room) -> Option<(Ticket, WorkerId)> {
-        let is_plain = |task: TaskId| self.is_small(task.job) && !self.is_suspect(task);
-        let is_first = |task: TaskId| self.task(task).runs == 0 && self.task(task).runners.is_empty();
-        let ticket =
-            self.next_ticket(|it| is_plain(it.task) && is_first(it.task) && self.blocker(it.task).is_none())?;
-        let may_queue = |id: WorkerId| {
-            let Some(worker) = self.workers.get(&id).filter(|worker| worker.is_in_rotation()) else { return false };
-            let is_brief = || !self.is_held_up(id) && worker.attempts.keys().all(|&task| is_plain(task));
-            worker.load() < LANE_DEPTH * worker.slots && is_brief()
+    /// Called when it is a large job's turn. Gives up an idle slot that is not guaranteed, and returns whether it did.
+    pub fn yield_a_slot(&mut self, state: &mut State) -> bool {
+        let is_idle = |id: &WorkerId| state.workers.get(id).is_some_and(|worker| worker.load() < worker.slots.count);
+        let found = self.reservations.iter().find(|(id, it)| !it.is_guaranteed && is_idle(id)).map(|(&id, _)| id);
+        found.map(|id| self.release(state, id)).is_some()
+    }
+
+    /// Returns the worker whose reserved slot has the shortest queue, and whether that slot is guaranteed.
+    pub fn place(&self, state: &State, is_their_turn: bool) -> Option<(WorkerId, bool)> {
+        let with_room = self.reservations.iter().filter_map(|(&id, &Reservation { is_guaranteed, .. })| {
+            let worker = state.workers.get(&id).filter(|it| it.is_schedulable() && !is_held_up(state, it))?;
+            let queue = self.small_load(state, worker);
+            let has_room = queue < DEPTH && worker.load() - queue < worker.slots.count;
+            (has_room && (is_guaranteed || is_their_turn)).then_some((queue, id, is_guaranteed))
+        });
+        with_room.min().map(|(_, id, is_guaranteed)| (id, is_guaranteed))
+    }
+
+    /// Called while a small job waits. Reserves one more slot at each tick, because the guess at which will be free
+    /// soonest is often wrong. Returns whether it did.
+    pub fn grow(&mut self, state: &mut State) -> bool {
+        let is_guaranteed = !self.is_full();
+        // A job that looks small may have a task that runs for minutes.
+        let is_taken = |(id, it): (&WorkerId, &Reservation)| {
+            state
+                .workers
+                .get(id)
+                .is_none_or(|worker| worker.slots.last_start >= it.made_at && is_held_up(state, worker))
         };
-        let has_room = |&id: &WorkerId| self.market.offers.has(id) || (room == Room::Queues && may_queue(id));
-        Some((ticket, self.lane.workers.iter().copied().filter(has_room).min_by_key(|id| self.workers[id].load())?))
-    }
-
-    /// Called when a stage has finished. Long tasks would take the slot in the moment before the next is planned.
-    pub(crate) fn reserve_slot(&mut self, job: JobId) {
-        if self.is_query(job) {
-            self.lane.reserved = Some((job, self.now + RESERVATION_MS));
+        if state.now < self.next_growth || !(is_guaranteed || self.reservations.iter().all(is_taken)) {
+            return false;
         }
-    }
-
-    pub(crate) fn is_reserved(&self) -> bool {
-        self.lane.reserved.is_some_and(|(job, until)| self.now < until && self.jobs.contains_key(&job))
-    }
-
-    /// Not when small jobs abound, since one of their own slots is then soon free. And a crowd always has a
-    /// reservation, so keeping to it would give every free slot to the crowd, whatever the shares.
-    pub(crate) fn keeps_a_slot_from(&self, job: JobId) -> bool {
-        let small = self.jobs.iter().filter(|(id, _)| self.is_small(**id)).map(|(_, job)| job.active as usize);
-        self.is_reserved() && !self.is_small(job) && small.sum::<usize>() <= self.lane.cluster_slots / ABUNDANT_ONE_IN
+        // An idle slot that the job was not offered belongs to an attempt that is fetching, which must not start over.
+        let others = state.schedulable_workers().filter(|(id, worker)| !self.has(*id) && !worker.has_idle_slot());
+        let Some((id, _)) = others.min_by_key(|(_, worker)| time_to_free_slot_ms(state, worker)) else { return false };
+        self.reservations.insert(id, Reservation { made_at: state.now, last_busy: state.now, is_guaranteed });
+        self.next_growth = state.now + TICK_MS;
+        for attempt in state.attempts_on(id).into_iter().filter(|it| !it.has_started() && !it.is_blocked) {
+            attempts::withdraw(state, attempt);
+            // The worker may have prefetched its input, and will soon be free for it again.
+            state.set_home(attempt.id.task, Some(id));
+        }
+        state.stale_workers.insert(id);
+        true
     }
 }

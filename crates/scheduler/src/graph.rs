@@ -1,16 +1,20 @@
-//! Jobs, stages, tasks and attempts. An attempt is kept with its worker, and its task knows which that is.
+//! Jobs, stages and tasks.
 //!
-//! Each has *facts*, which only `ledger` changes and a successor therefore shares, and *conclusions*, which `need`
-//! draws from the facts and from the workers' health.
+//! Each has *facts*, which only `ledger` changes and a successor therefore learns from the job log, and *conclusions*,
+//! which are drawn anew from the facts and from the workers' health. In each struct the facts come first.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use crate::homes::{Homes, SharedInputs};
-use crate::locations::Table;
+use crate::api::Reason;
+use crate::home_map::{CommonInputs, HomeMap};
+use crate::locations::LocationTable;
+use crate::queue::{Queue, Urgency};
 use crate::sums::{Demand, Sums};
-use crate::*;
+use crate::vocabulary::*;
+
+/// After this many workers have died under it, a task is suspected of killing them.
+const SUSPECT_DEATHS: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Job {
@@ -19,144 +23,104 @@ pub(crate) struct Job {
     pub stages: Vec<Stage>,
     pub compute_ms: Millis,
     pub shuffle_bytes: u64,
-    /// Those that may hold anything of this job.
+    /// The workers that may hold anything of this job, and so must be told when it ends.
     pub workers: BTreeSet<WorkerId>,
 
-    /// The tasks that should be launched, most urgent first.
-    pub queue: BTreeSet<Ticket>,
-    /// Those of them that are of ordinary urgency, by their home. No list is empty.
-    pub by_home: BTreeMap<Option<WorkerId>, BTreeSet<Ticket>>,
-    /// What this scheduler has ordered copied. A successor begins the budget anew.
-    pub copied_bytes: u64,
-    /// The attempts that are not blocked.
-    pub active: u32,
-    /// How far it is ahead of its due, in attempts: see `shares`.
-    pub lead: f64,
-    /// Of jobs with equal shares, the one with the lowest goes first.
-    pub turn: u64,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Ticket {
-    pub urgency: Urgency,
-    /// Large tasks start first, but only by powers of two. Tasks of like size start in order, and so read
-    /// neighbouring parts of their producers' files.
-    pub size: Reverse<Option<u32>>,
-    pub task: TaskId,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Urgency {
-    /// Readers wait for it.
-    Blocking,
-    Ordinary,
-    /// A slow or silent worker may yet supply it, so it gets only a slot that the job has no other use for.
-    Spare,
+    pub queue: Queue,
+    /// How many of its attempts are not blocked.
+    pub active_attempts: u32,
 }
 
 pub(crate) struct Stage {
     pub shape: Arc<StageShape>,
     pub tasks: Vec<Task>,
-    /// The tasks that have a result, whether or not their output still exists.
+    /// How many tasks have a result, whether or not their output still exists.
     finished: usize,
+    /// Whether a stage that reads this one has been planned.
     pub has_readers: bool,
-    /// Each finished task's [`input_term`].
+    /// The [`input_term`] of each finished task.
     pub terms: Sums,
-    pub pace: Pace,
+    pub totals: Totals,
     /// How long a chain of reruns, one in each earlier stage, takes to restore this stage's input.
     pub lineage_ms: Millis,
 
     pub demand: Demand,
     /// The outputs that cannot be read now.
     pub missing: BTreeSet<u32>,
-    /// For some of those, the readers to look at again when it can.
+    /// For some of the missing outputs, the readers to review when the output can be read again.
     pub waiters: BTreeMap<u32, BTreeSet<TaskId>>,
-    pub table: Table,
-    pub homes: Homes,
-    pub shared_inputs: SharedInputs,
+    pub locations: LocationTable,
+    pub homes: HomeMap,
+    pub common_inputs: CommonInputs,
 }
 
-/// Totals over a stage's attempts.
+/// Totals over a stage's finished attempts, from which the time of its other tasks is estimated.
 #[derive(Default)]
-pub(crate) struct Pace {
+pub(crate) struct Totals {
     pub attempts: u64,
     pub input_bytes: u64,
     pub output_bytes: u64,
     pub compute_ms: Millis,
-    /// Over the attempts whose wait for their input is known.
+    /// How many attempts had a free slot while they fetched, and how long those took to fetch.
     pub fetches: u64,
     pub fetch_ms: Millis,
 }
 
 #[derive(Default)]
 pub(crate) struct Task {
-    /// The current version. It outlives its copies, so that a rerun can be compared with it.
+    /// The current version of its result. It outlives the output's copies, so that a rerun can be compared with it.
     pub product: Option<Product>,
+    /// The workers that have a copy of its output.
     pub holders: Vec<WorkerId>,
-    /// The workers that have an attempt at it.
-    pub runners: Vec<WorkerId>,
+    /// The workers that have an attempt at it. The attempts themselves are kept with those workers.
+    pub attempt_workers: Vec<WorkerId>,
+    /// How many of its attempts were launched, and how many of them started.
     pub launches: u32,
     pub runs: u32,
-    /// Why it would start again, once it has started.
-    pub cause: Option<Reason>,
-    pub setbacks: Setbacks,
+    /// The reason that will be given if it starts again.
+    pub rerun_reason: Option<Reason>,
+    pub failures: Failures,
 
-    /// Whether it counts in the demand on its inputs.
-    pub hungry: bool,
+    /// Whether it must run and has not started computing, so that it counts in its producers' `demand`.
+    pub needs_input: bool,
+    /// Whether `backoff` keeps it out of the queue for now.
+    pub is_backing_off: bool,
     pub queued: Option<Urgency>,
-    /// The worker that it is kept for until its first launch, because that is prefetching its input.
+    /// The worker that it is kept for until its first launch, because that worker is prefetching its input.
     pub home: Option<WorkerId>,
     /// Whether it is queued for the sake of an idle worker. If it went to a busy one, it would be taken back for ever.
     pub was_taken_back: bool,
-    /// The holder that readers are sent to.
-    pub location: Option<WorkerId>,
 }
 
-/// What has gone wrong since a task last finished.
-#[derive(Default)]
-pub(crate) struct Setbacks {
-    pub failures: u32,
+/// What has gone wrong with a task since it last finished.
+#[derive(Default, PartialEq)]
+pub(crate) struct Failures {
+    /// How many of its attempts met an error of storage or disk.
+    pub errors: u32,
+    /// How many workers died while it ran, and how many of those were running another task too.
     pub deaths: u32,
-    /// Those of the deaths that another task may have caused.
     pub shared_deaths: u32,
-    /// Full disks and stale inputs. They are not the task's fault, but must not go on for ever.
+    /// How many attempts met a full disk or an outdated input. That is not the task's fault, but must have a limit.
     pub excused: u32,
     pub failed_copies: u32,
     /// The memory that it asked for when it outgrew a worker.
     pub needed_memory: u64,
+    /// How many of its attempts ended with [`Failure::Overrun`].
+    pub overruns: u8,
     /// The workers on which it met [`Failure::Access`].
     pub denied_on: Vec<WorkerId>,
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct Attempt {
-    pub id: AttemptId,
-    pub worker: WorkerId,
-    /// `None` while it fetches or waits for a slot.
-    pub run: Option<u32>,
-
-    /// When it was launched, if a slot was free for it, so that it has only its input to wait for.
-    pub fetching_since: Option<Millis>,
-    pub started_at: Millis,
-    /// The longest stall of its worker's disk or slots while it has computed, which is not held against it.
-    pub stalled_ms: Millis,
-    /// It waits for an output that cannot be read now, so it does not count against its worker or its job.
-    pub blocked: bool,
-    /// Its worker has said that it has all its input, so it is not blocked whatever is lost.
-    pub is_ready: bool,
-    /// Whether its task deserves a speculative attempt.
-    pub slow: bool,
-}
-
-impl Attempt {
-    pub fn has_started(&self) -> bool {
-        self.run.is_some()
-    }
-}
-
 impl Job {
+    /// All its tasks with their ids, stage by stage.
+    pub fn tasks(&self, job: JobId) -> impl Iterator<Item = (TaskId, &Task)> {
+        (0..).zip(&self.stages).flat_map(move |(stage, Stage { tasks, .. })| {
+            (0..).zip(tasks).map(move |(index, task)| (TaskId { job, stage, index }, task))
+        })
+    }
+
     /// Whether a stage of this shape reads only outputs that the job has.
-    pub fn admits(&self, shape: &StageShape) -> bool {
+    pub fn has_inputs_of(&self, shape: &StageShape) -> bool {
         shape.tasks.iter().flat_map(|task| &task.dependencies).all(|Dependency { stage, producers, buckets }| {
             self.stages.get(*stage as usize).is_some_and(|stage| {
                 !stage.shape.durable
@@ -172,19 +136,19 @@ impl Stage {
     pub fn new(shape: Arc<StageShape>, lineage_ms: Millis) -> Self {
         let len = shape.tasks.len();
         Stage {
-            homes: Homes::default(),
-            shared_inputs: SharedInputs::of(&shape),
+            common_inputs: CommonInputs::of(&shape),
             shape,
             tasks: (0..len).map(|_| Task::default()).collect(),
             finished: 0,
             has_readers: false,
             terms: Sums::new(len),
-            pace: Pace::default(),
+            totals: Totals::default(),
             lineage_ms,
             demand: Demand::new(len),
             missing: BTreeSet::new(),
             waiters: BTreeMap::new(),
-            table: Table::default(),
+            locations: LocationTable::new(len),
+            homes: HomeMap::default(),
         }
     }
 
@@ -192,9 +156,14 @@ impl Stage {
         self.finished == self.tasks.len()
     }
 
-    /// The one rule. Until a stage has readers, the planner may want any of it.
+    /// Whether a reader of this output has yet to start. Until a stage has readers, the planner may want any of it.
     pub fn needs(&self, index: u32) -> bool {
         !self.has_readers || self.demand.covers(index)
+    }
+
+    /// What a task reads that no other task of this stage does.
+    pub fn own_inputs(&self, index: u32) -> impl Iterator<Item = &Dependency> {
+        self.shape.tasks[index as usize].dependencies.iter().filter(|input| !self.common_inputs.contains(input))
     }
 
     pub fn set_product(&mut self, id: TaskId, product: Option<Product>) {
@@ -209,62 +178,40 @@ impl Stage {
     }
 }
 
-impl Pace {
+/// After this many steps, a task's batches have one row.
+const MOST_SHRINKS: u8 = 2;
+
+impl Task {
+    /// Each overrun makes the next attempt's parts smaller. A rerun should give the same bytes as before, and may only
+    /// have had greedier neighbours this time, so it gets a second try with the same parts.
+    pub fn allowance(&self) -> Allowance {
+        let Failures { overruns, needed_memory: memory, .. } = self.failures;
+        let shrinks = self.product.map_or(overruns, |product| product.shrinks + overruns.saturating_sub(1));
+        Allowance { memory, shrinks: shrinks.min(MOST_SHRINKS) }
+    }
+
+    pub fn has_overrun_too_often(&self) -> bool {
+        self.failures.overruns > MOST_SHRINKS + u8::from(self.product.is_some())
+    }
+
+    /// A suspect runs alone on its worker, so that no innocent task shares the blame for the next death.
+    pub fn is_suspect(&self) -> bool {
+        self.failures.deaths >= SUSPECT_DEATHS
+    }
+}
+
+impl Totals {
     pub fn mean_ms(&self) -> Millis {
         self.compute_ms / self.attempts.max(1)
     }
 
-    /// Never below the mean, since a small task has fixed costs too.
-    pub fn expected_ms(&self, input_bytes: u64) -> Millis {
-        self.mean_ms().max(self.ms_for(input_bytes))
-    }
-
+    /// How long a task of this size takes, if time is in proportion to size.
     pub fn ms_for(&self, input_bytes: u64) -> Millis {
         (self.compute_ms as f64 * input_bytes as f64 / self.input_bytes.max(1) as f64) as Millis
     }
-}
 
-/// Look-ups for ids that are known to be live. Those from outside go through [`Scheduler::find_task`] first.
-impl Scheduler {
-    pub(crate) fn find_task(&self, id: TaskId) -> Option<&Task> {
-        self.jobs.get(&id.job)?.stages.get(id.stage as usize)?.tasks.get(id.index as usize)
-    }
-
-    pub(crate) fn job_mut(&mut self, id: JobId) -> &mut Job {
-        self.jobs.get_mut(&id).expect("the job is live")
-    }
-
-    pub(crate) fn stage(&self, id: TaskId) -> &Stage {
-        &self.jobs[&id.job].stages[id.stage as usize]
-    }
-
-    pub(crate) fn stage_mut(&mut self, id: TaskId) -> &mut Stage {
-        &mut self.job_mut(id.job).stages[id.stage as usize]
-    }
-
-    pub(crate) fn shape(&self, id: TaskId) -> &TaskShape {
-        &self.stage(id).shape.tasks[id.index as usize]
-    }
-
-    pub(crate) fn task(&self, id: TaskId) -> &Task {
-        &self.stage(id).tasks[id.index as usize]
-    }
-
-    pub(crate) fn task_mut(&mut self, id: TaskId) -> &mut Task {
-        &mut self.stage_mut(id).tasks[id.index as usize]
-    }
-
-    /// A missing output that the task reads. It takes the last, because reruns tend to finish in order.
-    pub(crate) fn blocker(&self, id: TaskId) -> Option<TaskId> {
-        self.shape(id).dependencies.iter().find_map(|&Dependency { stage, ref producers, .. }| {
-            let missing = &self.stage(TaskId { stage, ..id }).missing;
-            missing.range(producers.clone()).next_back().map(|&index| TaskId { stage, index, ..id })
-        })
-    }
-
-    /// What [`Product::input_digest`] is for an attempt that read the current version of everything.
-    pub(crate) fn input_digest(&self, id: TaskId) -> Digest {
-        let sum = |input: &Dependency| self.stage(TaskId { stage: input.stage, ..id }).terms.over(&input.producers);
-        self.shape(id).dependencies.iter().map(sum).fold(0, u64::wrapping_add)
+    /// How long a task of this size may be expected to take. A small task has fixed costs too, so it gets the mean.
+    pub fn expected_ms(&self, input_bytes: u64) -> Millis {
+        self.mean_ms().max(self.ms_for(input_bytes))
     }
 }

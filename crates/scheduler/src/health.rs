@@ -1,338 +1,165 @@
 //! Decides whether each worker is there. Whether one that is there is of any use is for `stragglers` to decide.
 //!
-//! | Evidence                          | Its outputs and attempts are                         | Lost            |
-//! |-----------------------------------|------------------------------------------------------|-----------------|
-//! | It talks                          | readable                                             |                 |
-//! | It is quiet, but its host answers | expected: the job waits, until it is found stuck     | after the grace |
-//! | It is quiet, and so is its host   | expected while waiting costs nothing, then doubtful: | after the grace |
-//! |                                   | redone if they hold the job up                       |                 |
-//! | Its host refuses connections      | gone                                                 | at once         |
+//! | Evidence                          | Its outputs and attempts are                           | It is lost      |
+//! |-----------------------------------|--------------------------------------------------------|-----------------|
+//! | It talks                          | reachable                                              |                 |
+//! | It is quiet, but its host answers | awaited, until `stragglers` finds it stuck             | after the grace |
+//! | It is quiet, and so is its host   | awaited while waiting costs nothing, then unreachable, | after the grace |
+//! |                                   | and so redone if they hold the job up                  |                 |
+//! | Its host refuses connections      | gone                                                   | at once         |
 //!
 //! Suspicion changes no fact, so all that a worker has counts again the moment it returns.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use crate::graph::{Attempt, Job};
-use crate::homes::Speed;
-use crate::stragglers::Exclusion;
-use crate::*;
+use crate::api::{Evidence, Record};
+use crate::config::HEARTBEAT_MS;
+use crate::estimates::redo_worker_ms;
+use crate::graph::Job;
+use crate::ledger;
+use crate::state::State;
+use crate::vocabulary::*;
+use crate::worker::{Drain, Reachability, Worker};
 
 /// A worker that has said nothing for this long is suspected.
 pub(crate) const QUIET_MS: Millis = 3_000;
-/// When most workers fall quiet together, how long the scheduler suspects its own network instead.
-const SELF_DOUBT_MS: Millis = 10_000;
+/// If its host does not answer either, it is suspected sooner, since all that a loss must redo waits for this verdict.
+const SILENT_MS: Millis = 1_500;
+/// When most workers fall quiet together, nothing of theirs is redone for this long.
+const MASS_SILENCE_MS: Millis = 10_000;
 /// A silent worker's work is redone once the others' backlog is less than this many times what the redoing takes. The
 /// reruns wait for slots, their outputs must be fetched, and then their readers must run.
 const BACKLOG_FACTOR: u64 = 2;
 /// It is also redone once one of this many workers has nothing that it can compute.
 const STARVED_ONE_IN: usize = 20;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Reach {
-    Readable,
-    #[default]
-    Expected,
-    Doubtful,
-}
-
+/// When most workers fall quiet together, the likelier fault is in the coordinator's own network.
 #[derive(Default)]
-pub(crate) struct Worker {
-    /// No worker has two attempts at one task.
-    pub attempts: BTreeMap<TaskId, Attempt>,
-    pub outputs: BTreeSet<TaskId>,
-    /// Whether it died under several attempts.
-    pub died_in_company: bool,
-    /// What the log last said of it.
-    pub announced: Option<Evidence>,
-
-    pub slots: u32,
-    /// The slots that aborted attempts have not yet given back.
-    pub abandoned_slots: u32,
-    pub memory: u64,
-    pub liveness: Liveness,
-    pub reach: Reach,
-
-    pub draining: bool,
-    pub told_to_leave: bool,
-    pub full_since: Option<Millis>,
-    /// How many of its attempts have failed since one last succeeded.
-    pub failures: u32,
-    pub rests_until: Option<Millis>,
-    pub exclusion: Option<Exclusion>,
-
-    pub speed: Speed,
-    pub last_launch: u64,
-    pub last_start: Millis,
-}
-
-/// The evidence that a worker is there.
-#[derive(Default)]
-pub(crate) struct Liveness {
-    pub connected: bool,
-    pub last_heard: Millis,
-    /// When it last connected or came back from suspicion.
-    pub steady_since: Millis,
-    /// Whether its kernel answers the probe. Until a probe has said so, only a worker that has connected is believed.
-    host_answers: bool,
-    pub suspicion: Option<Evidence>,
-}
-
-impl Worker {
-    pub fn awaited(now: Millis) -> Self {
-        let liveness = Liveness { last_heard: now, suspicion: Some(Evidence::Disconnected), ..Liveness::default() };
-        Worker { liveness, ..Worker::default() }
-    }
-
-    /// The gravest evidence against it.
-    fn evidence(&self) -> Option<Evidence> {
-        let exclusion = self.exclusion.as_ref().filter(|_| self.liveness.suspicion != Some(Evidence::Silent));
-        exclusion.map(Exclusion::evidence).or(self.liveness.suspicion)
-    }
-
-    /// Why it gets no work, in the word that users see.
-    pub fn hindrance(&self) -> Option<&'static str> {
-        Some(match self.evidence() {
-            Some(Evidence::Silent) => "silent",
-            Some(Evidence::Partitioned) => "partitioned",
-            Some(Evidence::Slow) => "slow",
-            Some(Evidence::Stuck) => "stuck",
-            Some(Evidence::Stalled) => "stalled",
-            Some(_) => "disconnected",
-            None if self.draining => "draining",
-            None if self.full_since.is_some() => "disk_full",
-            None if self.abandoned_slots >= self.slots => "aborting",
-            None if self.rests_until.is_some() => "resting",
-            None => return None,
-        })
-    }
-
-    pub fn is_in_rotation(&self) -> bool {
-        self.hindrance().is_none()
-    }
-
-    /// The attempts that are not blocked, and the aborted ones that still take a slot.
-    pub fn load(&self) -> u32 {
-        self.attempts.values().filter(|attempt| !attempt.blocked).count() as u32 + self.abandoned_slots
-    }
-
-    pub fn computing(&self) -> u32 {
-        self.attempts.values().filter(|attempt| attempt.has_started()).count() as u32 + self.abandoned_slots
-    }
-
-    /// An attempt that lacks none of its inputs, and has not started.
-    pub fn next_to_start(&self) -> Option<Attempt> {
-        self.attempts.values().copied().find(|attempt| !attempt.has_started() && !attempt.blocked)
-    }
-}
-
-/// When most workers fall quiet together, the likelier fault is the coordinator's own network.
-#[derive(Default)]
-pub(crate) struct SelfDoubt {
-    until: Millis,
+pub(crate) struct Health {
+    /// Whether most workers were quiet at the last tick.
     most_were_quiet: bool,
+    /// Until when silence is not held against any worker.
+    excuses_silence_until: Millis,
 }
 
-impl Scheduler {
-    /// Any change may alter what the worker can take.
-    pub(crate) fn worker_mut(&mut self, id: WorkerId) -> &mut Worker {
-        self.stale_workers.insert(id);
-        self.workers.get_mut(&id).expect("the worker is known")
+impl Health {
+    pub fn handle_connection(&self, state: &mut State, id: WorkerId, slots: u32, memory: u64) {
+        let (now, is_new) = (state.now, !state.workers.contains_key(&id));
+        state.workers.entry(id).or_insert_with(|| Worker::awaited(now)).liveness.host_answers |= is_new;
+        let worker = state.worker_mut(id);
+        (worker.slots.count, worker.memory) = (slots.max(1), memory);
+        // If it was told to leave, it may have missed that.
+        worker.drain = worker.drain.and(Some(Drain::HandingOver));
+        (worker.liveness.is_connected, worker.liveness.last_heard, worker.liveness.steady_since) = (true, now, now);
+        self.update(state, id);
     }
 
-    pub(crate) fn reach(&self, worker: WorkerId) -> Reach {
-        self.workers[&worker].reach
+    pub fn handle_disconnection(&self, state: &mut State, id: WorkerId) {
+        state.worker_mut(id).liveness.is_connected = false;
+        self.update(state, id);
     }
 
-    pub(crate) fn workers_that(&self, holds: impl Fn(&Worker) -> bool) -> Vec<WorkerId> {
-        self.workers.iter().filter(|(_, worker)| holds(worker)).map(|(&id, _)| id).collect()
+    pub fn handle_probe(&self, state: &mut State, id: WorkerId, host_answers: bool) {
+        state.worker_mut(id).liveness.host_answers = host_answers;
+        self.update(state, id);
     }
 
-    pub(crate) fn rotation(&self) -> impl Iterator<Item = WorkerId> {
-        self.workers.iter().filter(|(_, worker)| worker.is_in_rotation()).map(|(&id, _)| id)
-    }
-
-    pub(crate) fn handle_connection(&mut self, id: WorkerId, slots: u32, memory: u64, inventory: Inventory) {
-        let now = self.now;
-        let is_new = !self.workers.contains_key(&id);
-        self.workers.entry(id).or_insert_with(|| Worker::awaited(now)).liveness.host_answers |= is_new;
-        self.forget_connection(id);
-        let worker = self.worker_mut(id);
-        (worker.liveness.connected, worker.slots, worker.memory, worker.told_to_leave) =
-            (true, slots.max(1), memory, false);
-        (worker.liveness.last_heard, worker.liveness.steady_since) = (now, now);
-        self.update_health(id);
-
-        for attempt in self.attempts_on(id) {
-            if !inventory.running.contains(&attempt.id) {
-                self.end(attempt, Ending::Interrupted);
-            }
-        }
-        for attempt in inventory.running {
-            if self.find_attempt(id, attempt).is_some() {
-                self.subscribe(id, attempt.task);
-            } else {
-                self.order(id, Order::Abort(attempt));
-            }
-        }
-        self.reconcile_outputs(id, &inventory.outputs);
-        if inventory.draining {
-            self.begin_drain(id);
-        }
-    }
-
-    pub(crate) fn handle_disconnection(&mut self, id: WorkerId) {
-        if self.workers[&id].told_to_leave {
-            return self.lose(id, Evidence::Drained);
-        }
-        self.worker_mut(id).liveness.connected = false;
-        self.forget_connection(id);
-        self.update_health(id);
-    }
-
-    /// Forgets what was said on the worker's last connection, and will be said again if it still holds.
-    fn forget_connection(&mut self, id: WorkerId) {
-        self.unsubscribe(id);
-        self.stragglers.forget_reports(id);
-        self.release_home(id);
-        self.copies.retain(|_, copy| copy.to != id);
-    }
-
-    pub(crate) fn handle_probe(&mut self, id: WorkerId, probe: Probe) {
-        match probe {
-            Probe::Gone if self.workers[&id].draining => self.lose(id, Evidence::Drained),
-            Probe::Gone => self.lose(id, Evidence::Gone),
-            Probe::HostAnswers | Probe::Silent => {
-                self.worker_mut(id).liveness.host_answers = probe == Probe::HostAnswers;
-                self.update_health(id);
-            }
-        }
-    }
-
-    pub(crate) fn handle_sign_of_life(&mut self, id: WorkerId) {
-        let worker = self.workers.get_mut(&id).expect("the worker is known");
-        let quiet_ms = self.now - std::mem::replace(&mut worker.liveness.last_heard, self.now);
+    pub fn handle_sign_of_life(&self, state: &mut State, id: WorkerId) {
+        let worker = state.workers.get_mut(&id).expect("the worker is known");
+        let quiet_ms = state.now - std::mem::replace(&mut worker.liveness.last_heard, state.now);
         if quiet_ms > HEARTBEAT_MS {
             // The time for which it was stalled does not make its attempts slow.
-            worker.attempts.values_mut().for_each(|it| it.started_at = self.now.min(it.started_at + quiet_ms));
+            worker.attempts.values_mut().for_each(|it| it.started_at = state.now.min(it.started_at + quiet_ms));
         }
         if worker.liveness.suspicion.is_some() {
-            self.update_health(id);
+            self.update(state, id);
         }
     }
 
-    pub(crate) fn handle_heartbeat(&mut self, id: WorkerId, heartbeat: Heartbeat) {
-        let Heartbeat { disk_full, abandoned_slots, .. } = heartbeat;
-        self.stragglers.handle_heartbeat(self.now, id, heartbeat);
-        self.note_disk(id, disk_full);
-        if self.workers[&id].abandoned_slots != abandoned_slots {
-            self.worker_mut(id).abandoned_slots = abandoned_slots;
-            if abandoned_slots >= self.workers[&id].slots {
-                self.withdraw_unstarted(id);
+    /// Returns the workers whose grace has ended, with the evidence against each.
+    pub fn handle_tick(&mut self, state: &mut State) -> Vec<(WorkerId, Evidence)> {
+        self.detect_mass_silence(state);
+        let (now, mut lost) = (state.now, Vec::new());
+        for id in state.workers_where(|it| now - it.liveness.last_heard >= SILENT_MS) {
+            match suspicion(state, id).filter(|_| state.quiet_ms(id) >= state.config.grace_ms) {
+                Some(evidence) => lost.push((id, evidence)),
+                None => self.update(state, id),
             }
         }
-        self.look_for_slow_attempts(id);
+        lost
     }
 
-    pub(crate) fn check_health(&mut self) {
-        let now = self.now;
-        // Half the limit, so that the last of a crowd is counted before the first is judged.
-        let quiet = self.workers.values().filter(|worker| now - worker.liveness.last_heard > QUIET_MS / 2).count();
-        let most_are_quiet = quiet * 2 > self.workers.len();
-        let doubt = &mut self.self_doubt;
-        if most_are_quiet && !doubt.most_were_quiet {
-            doubt.until = now + SELF_DOUBT_MS;
-        } else if most_are_quiet && quiet == self.workers.len() {
+    fn detect_mass_silence(&mut self, state: &State) {
+        // Workers count from half the limit, so that the last of a crowd is counted before the first is suspected.
+        let quiet = state.workers.values().filter(|it| state.now - it.liveness.last_heard > SILENT_MS / 2).count();
+        let (most_are_quiet, until) = (quiet * 2 > state.workers.len(), &mut self.excuses_silence_until);
+        if most_are_quiet && !self.most_were_quiet {
+            *until = state.now + MASS_SILENCE_MS;
+        } else if most_are_quiet && quiet == state.workers.len() {
             // Waiting costs nothing now, and the first to return must not be set to redo the others' work.
-            doubt.until = doubt.until.max(now + QUIET_MS);
+            *until = (*until).max(state.now + QUIET_MS);
         } else if !most_are_quiet {
-            doubt.until = doubt.until.min(now + QUIET_MS);
+            *until = (*until).min(state.now + QUIET_MS);
         }
-        doubt.most_were_quiet = most_are_quiet;
-
-        for id in
-            self.workers_that(|worker| now - worker.liveness.last_heard >= QUIET_MS || worker.rests_until.is_some())
-        {
-            self.worker_mut(id).rests_until.take_if(|until| *until <= now);
-            self.update_health(id);
-        }
+        self.most_were_quiet = most_are_quiet;
     }
 
-    pub(crate) fn update_health(&mut self, id: WorkerId) {
-        let worker = &self.workers[&id];
-        let quiet_ms = self.now - worker.liveness.last_heard;
-        let suspicion = if quiet_ms < QUIET_MS {
-            (!worker.liveness.connected).then_some(Evidence::Disconnected)
-        } else if !worker.liveness.host_answers {
-            Some(Evidence::Silent)
-        } else {
-            Some(if worker.liveness.connected { Evidence::Stalled } else { Evidence::Disconnected })
-        };
-        if let Some(evidence) = suspicion.filter(|_| quiet_ms >= self.config.grace_ms) {
-            return self.lose(id, evidence);
-        }
+    /// Works out the worker's suspicion and reachability anew, and logs any change of the evidence against it.
+    pub fn update(&self, state: &mut State, id: WorkerId) {
+        let (worker, suspicion, now) = (&state.workers[&id], suspicion(state, id), state.now);
+        let old_reachability = worker.liveness.reachability;
         let is_worth_waiting_for = || {
-            let has_time = || self.now < self.self_doubt.until || self.can_wait_for(id);
-            self.config.wait_out_silence || (worker.reach != Reach::Doubtful && has_time())
+            let has_time = || now < self.excuses_silence_until || waiting_is_free(state, id);
+            state.config.wait_out_silence || (old_reachability != Reachability::Unreachable && has_time())
         };
-        let reach = match suspicion {
-            _ if worker.exclusion.as_ref().is_some_and(|exclusion| exclusion.is_bypassed) => Reach::Doubtful,
-            Some(Evidence::Silent) if !is_worth_waiting_for() => Reach::Doubtful,
-            Some(_) => Reach::Expected,
-            None => Reach::Readable,
+        let reachability = match suspicion {
+            _ if worker.exclusion.as_ref().is_some_and(|exclusion| exclusion.is_bypassed) => Reachability::Unreachable,
+            Some(Evidence::Silent) if !is_worth_waiting_for() => Reachability::Unreachable,
+            Some(_) => Reachability::Awaited,
+            None => Reachability::Reachable,
         };
+        // That a worker has not yet found a new coordinator is not worth logging, until it has been quiet for too long.
+        let is_reconnecting =
+            worker.slots.count == 0 && state.quiet_ms(id) < QUIET_MS && reachability == Reachability::Awaited;
 
-        let now = self.now;
-        let worker = self.worker_mut(id);
+        let worker = state.worker_mut(id);
         if std::mem::replace(&mut worker.liveness.suspicion, suspicion).is_some() && suspicion.is_none() {
             worker.liveness.steady_since = now;
         }
-        let (evidence, old_reach) = (worker.evidence(), std::mem::replace(&mut worker.reach, reach));
-        // That a worker has not yet found a new coordinator is no news, until it has been quiet for too long.
-        let is_awaited = worker.slots == 0 && quiet_ms < QUIET_MS;
-        if evidence != worker.announced && !is_awaited {
-            let detail = worker.exclusion.as_ref().map(|exclusion| exclusion.detail.clone());
-            self.record(match evidence {
-                Some(evidence) => Record::WorkerSuspected { worker: id, evidence, detail },
+        worker.liveness.reachability = reachability;
+        if worker.evidence() != worker.liveness.logged_evidence && !is_reconnecting {
+            let record = match worker.evidence() {
+                Some(evidence) => Record::WorkerSuspected { worker: id, evidence, detail: worker.status(id).detail },
                 None => Record::WorkerReturned { worker: id },
-            });
+            };
+            ledger::record(state, record);
         }
-        if reach != old_reach {
-            self.copies.retain(|_, copy| copy.to != id);
-            self.review_all_on(id);
+        if reachability != old_reachability {
+            state.mark_tasks_on(id);
         }
     }
+}
 
-    /// A silent machine may only be frozen. Redoing its work can be put off while the others have plenty to do without
-    /// it, in every job that it has a part in.
-    fn can_wait_for(&self, id: WorkerId) -> bool {
-        let (worker, redo_ms) = (&self.workers[&id], self.time_to_redo_ms(id));
-        let others = || self.workers.values().filter(|other| other.is_in_rotation());
-        let slots = others().map(|other| u64::from(other.slots)).sum::<u64>();
-        let has_backlog = |job: &Job| {
-            let task_ms = job.queue.first().map_or(0, |next| self.stage(next.task).pace.mean_ms());
-            job.queue.len() as u64 * task_ms > BACKLOG_FACTOR * (redo_ms + task_ms) * slots
-        };
-        let is_starved = |other: &&Worker| !other.attempts.values().any(|it| it.has_started() || it.is_ready);
-        self.now - worker.liveness.last_heard < self.config.stall_ms()
-            && self.jobs.values().filter(|job| job.workers.contains(&id)).all(has_backlog)
-            && others().filter(is_starved).count() * STARVED_ONE_IN < others().count()
+fn suspicion(state: &State, id: WorkerId) -> Option<Evidence> {
+    let liveness = &state.workers[&id].liveness;
+    if state.quiet_ms(id) >= SILENT_MS && !liveness.host_answers {
+        Some(Evidence::Silent)
+    } else if state.quiet_ms(id) < QUIET_MS {
+        (!liveness.is_connected).then_some(Evidence::Disconnected)
+    } else {
+        Some(if liveness.is_connected { Evidence::Stalled } else { Evidence::Disconnected })
     }
+}
 
-    pub(crate) fn review_all_on(&mut self, id: WorkerId) {
-        let worker = &self.workers[&id];
-        self.stale_tasks.extend(worker.outputs.iter().chain(worker.attempts.keys()));
-    }
-
-    fn lose(&mut self, id: WorkerId, evidence: Evidence) {
-        if self.workers[&id].exclusion.is_some() {
-            self.stragglers.begin_probation(id);
-        }
-        for attempt in self.attempts_on(id) {
-            let may_be_the_cause = evidence == Evidence::Gone && attempt.has_started();
-            self.end(attempt, if may_be_the_cause { Ending::Died } else { Ending::Interrupted });
-        }
-        self.forget_connection(id);
-        self.stale_workers.insert(id);
-        self.record(Record::WorkerLost { worker: id, evidence });
-    }
+/// A silent machine may only be frozen. Redoing its work can be put off while the others have plenty to do without it,
+/// in every job that it has a part in.
+fn waiting_is_free(state: &State, id: WorkerId) -> bool {
+    let (redo_ms, slots) = (redo_worker_ms(state, id), state.schedulable_slots());
+    let has_backlog = |job: &Job| {
+        let task_ms = job.queue.first().map_or(0, |next| state.stage(next.task).totals.mean_ms());
+        job.queue.len() as u64 * task_ms > BACKLOG_FACTOR * (redo_ms + task_ms) * slots
+    };
+    let others = || state.schedulable_workers().map(|(_, other)| other);
+    let is_starved = |other: &&Worker| !other.attempts.values().any(|it| it.has_started() || it.is_ready);
+    state.quiet_ms(id) < state.config.stall_ms()
+        && state.jobs.values().filter(|job| job.workers.contains(&id)).all(has_backlog)
+        && others().filter(is_starved).count() * STARVED_ONE_IN < others().count()
 }

@@ -3,11 +3,24 @@
 //! The scheduler is a state machine: [`Event`]s go in and [`Command`]s come out. It reads no clock and opens no
 //! socket, so the same code runs in the coordinator and in the simulator.
 //!
-//! Read `need` first: it holds the one rule of recovery. `graph` and `ledger` keep the facts that the rule works on,
-//! `health` and `stragglers` say which workers count, and `dispatch` hands out what the rule queued: by the jobs'
-//! `shares`, but for an `express` lane, and to the `homes` that have prefetched the input. `attempts`, `outputs` and
-//! `locations` deal with what comes of it. The tests are in `reweave-simulator`, whose `scenarios` show all of this at
-//! work.
+//! This file only routes each event to the part that it concerns. Each part uses only those below it.
+//!
+//! | Part                   | What it decides                                              | Its own state        |
+//! |------------------------|--------------------------------------------------------------|----------------------|
+//! | `dispatch`             | Which queued task goes to which worker                       | Room on each worker  |
+//! | `express`              | Which slots are reserved for small jobs                      | Those slots          |
+//! | `shares`               | Which job goes next                                          | Each job's slot time |
+//! | `results`              | Whether a result counts, and what a failure leads to         |                      |
+//! | `backoff`              | How long a task or a worker waits after an error             | The waits            |
+//! | `stragglers`           | Which workers hold the others up, and are excluded           | Each worker's delay  |
+//! | `health`               | Which workers are suspected or lost                          | Mass silence         |
+//! | `copies`               | Which outputs are copied or deleted                          | Copies under way     |
+//! | `homes`                | Which worker prefetches which part of a shuffle              |                      |
+//! | `need`                 | Which tasks must run, first or again. **Read this first**    |                      |
+//! | `attempts`, `ledger`   | Nothing: they change the facts, and log each change          |                      |
+//! | `state`                | Nothing: it holds the jobs (`graph`) and the `worker`s       | What all parts share |
+//!
+//! The tests are in `reweave-simulator`, whose `scenarios` show all of this at work.
 //!
 //! # What the coordinator around it must do
 //!
@@ -24,63 +37,56 @@
 
 mod api;
 mod attempts;
+mod backoff;
 mod config;
+mod copies;
 mod dispatch;
+mod estimates;
 mod express;
 mod graph;
 mod health;
+mod home_map;
 mod homes;
+mod invariants;
 mod ledger;
 mod locations;
 mod need;
-mod outputs;
+mod offers;
+mod queue;
+mod results;
 mod shares;
+mod speed;
+mod state;
 mod stragglers;
 mod sums;
 mod vocabulary;
+mod worker;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use api::*;
 pub use config::*;
 pub use vocabulary::*;
 
-/// The most that passes between two events on the scheduler's own clock.
+/// The scheduler's own clock advances by no more than this between two events. A longer gap means that the coordinator
+/// was paused, and no worker should be blamed for that time.
 const LONGEST_GAP_MS: Millis = 5 * TICK_MS;
 
 #[derive(Default)]
 pub struct Scheduler {
-    config: Config,
-    /// The scheduler's own clock. It stops while the coordinator is paused, so nobody is blamed for that time.
-    now: Millis,
+    /// The caller's time at the last event.
     last_event: Millis,
-
-    jobs: BTreeMap<JobId, graph::Job>,
-    workers: BTreeMap<WorkerId, health::Worker>,
-    market: dispatch::Market,
-    lane: express::Lane,
-    launches: u64,
-    /// The tasks that failed lately, and when each may run again.
-    retries: BTreeMap<TaskId, Millis>,
-    copies: BTreeMap<TaskId, outputs::Transfer>,
-    last_receiver: WorkerId,
+    state: state::State,
+    health: health::Health,
     stragglers: stragglers::Stragglers,
-    self_doubt: health::SelfDoubt,
-
-    // What the current step has still to do, and has done.
-    stale_tasks: BTreeSet<TaskId>,
-    stale_workers: BTreeSet<WorkerId>,
-    output_went_missing: bool,
-    last_pass: Option<Millis>,
-    reviews: u64,
-    doomed: BTreeMap<JobId, String>,
-    commands: Vec<Command>,
+    copier: copies::Copier,
+    backoff: backoff::Backoff,
+    dispatcher: dispatch::Dispatcher,
 }
 
 impl Scheduler {
     pub fn new(config: Config, now: Millis) -> Self {
-        Scheduler { config, last_event: now, ..Scheduler::default() }
+        Scheduler { state: state::State::new(config), last_event: now, ..Scheduler::default() }
     }
 
     /// Carries on from a predecessor's records, in their order. An ended job's may be left out, if they all are,
@@ -88,139 +94,183 @@ impl Scheduler {
     /// had just disconnected. `StageFinished` is not repeated: ask [`Scheduler::is_finished`].
     pub fn restore(config: Config, now: Millis, records: impl IntoIterator<Item = Record>) -> Self {
         let mut scheduler = Self::new(config, now);
-        records.into_iter().for_each(|record| scheduler.apply(&record));
-        scheduler.workers.retain(|_, worker| !(worker.attempts.is_empty() && worker.outputs.is_empty()));
-        scheduler.settle();
+        records.into_iter().for_each(|record| ledger::apply(&mut scheduler.state, &record));
+        scheduler.state.workers.retain(|_, worker| worker.has_work());
+        need::review_stale_tasks(&mut scheduler.state);
+        scheduler.state.jobs.keys().for_each(|&job| scheduler.dispatcher.handle_job_submitted(&scheduler.state, job));
         scheduler
     }
 
     /// Applies one event. Events about unknown jobs, attempts and workers are ignored.
     pub fn step(&mut self, now: Millis, event: Event) -> Vec<Command> {
-        self.now += now.saturating_sub(self.last_event).min(LONGEST_GAP_MS);
+        let state = &mut self.state;
+        state.now += now.saturating_sub(self.last_event).min(LONGEST_GAP_MS);
         self.last_event = self.last_event.max(now);
         match event {
             Event::JobSubmitted { job, user, priority }
-                if self.jobs.get(&job).is_none_or(|it| it.priority != priority) =>
+                if state.jobs.get(&job).is_none_or(|it| it.priority != priority) =>
             {
-                self.record(Record::JobSubmitted { job, user, priority });
-                self.survey();
+                ledger::record(state, Record::JobSubmitted { job, user, priority });
+                self.dispatcher.handle_job_submitted(state, job);
             }
-            Event::StagePlanned { job, stage, shape } => self.plan(job, stage, shape),
+            Event::StagePlanned { job, stage, shape } => self.handle_stage(job, stage, shape),
             Event::JobEnded(job) => self.end_job(job),
             Event::Connected { worker, slots, memory, inventory } => {
                 self.handle_connection(worker, slots, memory, inventory)
             }
-            Event::Disconnected(worker) if self.is_connected(worker) => self.handle_disconnection(worker),
-            Event::News(worker, news) if self.is_connected(worker) => self.handle_news(worker, news),
-            Event::Probe(worker, probe) if self.workers.contains_key(&worker) => self.handle_probe(worker, probe),
-            Event::Tick => self.tick(),
+            Event::Disconnected(worker) if state.is_connected(worker) => self.handle_disconnection(worker),
+            Event::News(worker, news) if state.is_connected(worker) => self.handle_news(worker, news),
+            Event::Probe(worker, probe) if state.workers.contains_key(&worker) => self.handle_probe(worker, probe),
+            Event::Tick => self.handle_tick(),
             Event::JobSubmitted { .. } | Event::Disconnected(_) | Event::News(..) | Event::Probe(..) => {}
         }
-        while let Some((job, error)) = self.doomed.pop_first() {
+        while let Some((job, error)) = self.state.failed_jobs.pop_first() {
             self.end_job(job);
-            self.commands.push(Command::JobFailed { job, error });
+            self.state.commands.push(Command::JobFailed { job, error });
         }
         // Recovery needs no path of its own: a lost output is a missing output.
-        self.dispatch();
-        std::mem::take(&mut self.commands)
+        self.dispatcher.dispatch(&mut self.state);
+        std::mem::take(&mut self.state.commands)
     }
 
     fn handle_news(&mut self, worker: WorkerId, news: News) {
-        self.handle_sign_of_life(worker);
+        let Scheduler { state, health, stragglers, copier, .. } = self;
+        health.handle_sign_of_life(state, worker);
         match news {
-            News::Heartbeat(heartbeat) => self.handle_heartbeat(worker, heartbeat),
-            News::Ready(attempt) => self.handle_ready(worker, attempt),
-            News::Computing(attempt) => _ = self.start(worker, attempt),
-            News::Finished(attempt, product) => {
-                self.finish(worker, attempt, product);
-                self.drain(worker);
+            News::Heartbeat(heartbeat) => {
+                copies::handle_disk_state(state, worker, heartbeat.disk_full);
+                stragglers.handle_heartbeat(state, health, worker, heartbeat);
             }
-            News::Failed(attempt, failure) => self.fail(worker, attempt, failure),
-            News::SourceUnreachable { source, retries } => self.handle_cut(worker, source, retries),
-            News::SourceReachable { source } => self.handle_healed_cut(worker, source),
-            News::OutputBad { task, holder } => self.drop_copy(task, holder),
-            News::Copied { task, digest } => self.copy_ended(worker, task, Some(digest)),
-            News::CopyFailed { task } => self.copy_ended(worker, task, None),
-            News::Draining => self.begin_drain(worker),
+            News::Ready(attempt) => attempts::handle_ready(state, worker, attempt),
+            News::Computing(attempt) => _ = attempts::handle_start(state, worker, attempt),
+            News::Finished(attempt, product) => self.handle_result(worker, attempt, product),
+            News::Failed(attempt, failure) => {
+                results::handle_failure(state, &mut self.backoff, worker, attempt, failure)
+            }
+            News::SourceUnreachable { source, retries } => stragglers.handle_cut(state, worker, source, retries),
+            News::SourceReachable { source } => stragglers.handle_healed_cut(state, health, worker, source),
+            News::OutputBad { task, holder } => copies::drop_copy(state, task, holder),
+            News::Copied { task, digest } => copier.handle_copy_ended(state, worker, task, Some(digest)),
+            News::CopyFailed { task } => copier.handle_copy_ended(state, worker, task, None),
+            News::Draining => copier.handle_drain_notice(state, worker),
         }
     }
 
-    fn tick(&mut self) {
-        self.check_health();
-        self.check_progress();
-        self.check_disks();
-        self.stale_tasks.extend(self.retries.extract_if(.., |_, due| *due <= self.now).map(|(task, _)| task));
-        for worker in self.workers_that(|worker| worker.draining) {
-            self.drain(worker);
+    fn handle_result(&mut self, worker: WorkerId, attempt: AttemptId, product: Product) {
+        let (Scheduler { state, health, stragglers, copier, backoff, dispatcher, .. }, task) = (self, attempt.task);
+        let was_finished = state.is_finished(task.job, task.stage);
+        if results::handle_result(state, copier, backoff, worker, attempt, product) {
+            if !was_finished && state.is_finished(task.job, task.stage) {
+                state.commands.push(Command::StageFinished { job: task.job, stage: task.stage });
+                homes::handle_stage_finished(state, task.job, task.stage);
+            }
+            stragglers.handle_task_finished(state, health, worker, task, product.compute_ms);
+            dispatcher.shares.handle_attempt_ended(state, worker, attempt, product.compute_ms);
+            homes::handle_task_finished(state, worker, task);
+            copier.handle_task_finished(state, worker, task, product);
         }
-        self.settle();
-        self.survey();
-        self.update_leads();
-        self.publish_all();
+        copier.continue_drain(state, worker);
     }
 
-    fn plan(&mut self, job: JobId, stage: StageId, shape: Arc<StageShape>) {
-        let Some(known) = self.jobs.get(&job).filter(|known| known.stages.len() <= stage as usize) else { return };
-        if known.stages.len() < stage as usize || !known.admits(&shape) {
-            return self.doom(job, format!("stage {stage} is out of order, or reads outputs that were never planned"));
+    fn handle_tick(&mut self) {
+        for (worker, evidence) in self.health.handle_tick(&mut self.state) {
+            self.lose(worker, evidence);
         }
-        let is_empty = shape.tasks.is_empty();
-        self.record(Record::StagePlanned { job, stage, shape });
-        self.send_tasks_home(job, stage);
-        if is_empty {
-            self.commands.push(Command::StageFinished { job, stage });
-        }
+        let Scheduler { state, health, stragglers, copier, dispatcher, .. } = self;
+        stragglers.handle_tick(state, health);
+        self.backoff.handle_tick(state);
+        copier.handle_tick(state);
+        dispatcher.handle_tick(state);
+        state.publish_due_locations();
     }
 
-    /// Fails the job at the end of this step, so that it does not vanish under the code that is working on it.
-    fn doom(&mut self, job: JobId, error: String) {
-        self.doomed.entry(job).or_insert(error);
+    fn handle_stage(&mut self, job: JobId, stage: StageId, shape: Arc<StageShape>) {
+        let state = &mut self.state;
+        let Some(known) = state.jobs.get(&job).filter(|known| known.stages.len() <= stage as usize) else { return };
+        if known.stages.len() < stage as usize || !known.has_inputs_of(&shape) {
+            let error = format!("stage {stage} is out of order, or reads outputs that were never planned");
+            return state.fail_job(job, error);
+        }
+        ledger::record(state, Record::StagePlanned { job, stage, shape });
+        homes::handle_stage_planned(state, job, stage);
+        if state.is_finished(job, stage) {
+            state.commands.push(Command::StageFinished { job, stage });
+        }
     }
 
     fn end_job(&mut self, job: JobId) {
-        let Some(workers) = self.jobs.get(&job).map(|job| job.workers.clone()) else { return };
-        self.record(Record::JobEnded { job });
-        for worker in workers {
-            self.order(worker, Order::ForgetJob(job));
+        let Some(workers) = self.state.jobs.get(&job).map(|job| job.workers.clone()) else { return };
+        ledger::record(&mut self.state, Record::JobEnded { job });
+        self.copier.handle_job_ended(job);
+        self.dispatcher.shares.handle_job_ended(job);
+        workers.into_iter().for_each(|worker| self.state.order(worker, Order::ForgetJob(job)));
+    }
+
+    fn handle_connection(&mut self, worker: WorkerId, slots: u32, memory: u64, inventory: Inventory) {
+        self.forget_connection(worker);
+        let Scheduler { state, health, copier, .. } = self;
+        health.handle_connection(state, worker, slots, memory);
+        attempts::handle_inventory(state, worker, &inventory.running);
+        copier.handle_inventory(state, worker, &inventory.outputs);
+        if inventory.draining {
+            copier.handle_drain_notice(state, worker);
         }
     }
 
-    fn is_connected(&self, worker: WorkerId) -> bool {
-        self.workers.get(&worker).is_some_and(|worker| worker.liveness.connected)
+    fn handle_disconnection(&mut self, worker: WorkerId) {
+        if self.state.workers[&worker].drain == Some(worker::Drain::ToldToLeave) {
+            return self.lose(worker, Evidence::Drained);
+        }
+        self.health.handle_disconnection(&mut self.state, worker);
+        self.forget_connection(worker);
     }
 
-    /// A worker that is not connected misses the order, and is set right from its next inventory.
-    fn order(&mut self, worker: WorkerId, order: Order) {
-        if self.is_connected(worker) {
-            self.commands.push(Command::Order(worker, order));
+    fn handle_probe(&mut self, worker: WorkerId, probe: Probe) {
+        match probe {
+            Probe::Gone if self.state.workers[&worker].drain.is_some() => self.lose(worker, Evidence::Drained),
+            Probe::Gone => self.lose(worker, Evidence::Gone),
+            _ => self.health.handle_probe(&mut self.state, worker, probe == Probe::HostAnswers),
         }
+    }
+
+    /// Forgets what was said on the worker's last connection. Whatever still holds will be said again on the next.
+    fn forget_connection(&mut self, worker: WorkerId) {
+        self.state.unsubscribe(worker);
+        self.stragglers.forget_reports(worker);
+        homes::release_worker(&mut self.state, worker);
+        self.copier.cancel_copies_to(worker);
+    }
+
+    fn lose(&mut self, worker: WorkerId, evidence: Evidence) {
+        self.stragglers.handle_loss(worker);
+        self.backoff.forget_failures(worker);
+        attempts::handle_loss(&mut self.state, worker, evidence);
+        self.forget_connection(worker);
+        ledger::record(&mut self.state, Record::WorkerLost { worker, evidence });
     }
 
     /// Whether every task of the stage has a result that stems from the current version of its inputs.
     pub fn is_finished(&self, job: JobId, stage: StageId) -> bool {
-        self.jobs.get(&job).and_then(|job| job.stages.get(stage as usize)).is_some_and(graph::Stage::is_finished)
+        self.state.is_finished(job, stage)
     }
 
     /// Every worker that is not lost, by id.
     pub fn workers(&self) -> Vec<WorkerStatus> {
-        let status = |(&id, worker): (&WorkerId, &health::Worker)| WorkerStatus {
-            id,
-            hindrance: worker.hindrance(),
-            detail: worker.exclusion.as_ref().map(|exclusion| exclusion.detail.clone()),
-            slots: worker.slots,
-            attempts: worker.attempts.len() as u32,
-            outputs: worker.outputs.len() as u32,
-        };
-        self.workers.iter().map(status).collect()
+        self.state.workers.iter().map(|(&id, worker)| worker.status(id)).collect()
     }
 
     /// How often it has looked at a task. That is most of its work, and tests hold it in proportion to the tasks.
     pub fn reviews(&self) -> u64 {
-        self.reviews
+        self.state.reviews
     }
 
     /// Whether no worker can take work.
     pub fn is_waiting_for_workers(&self) -> bool {
-        self.rotation().next().is_none()
+        self.state.schedulable_workers().next().is_none()
+    }
+
+    /// Panics if its tables disagree with each other. This looks at every task, so only tests call it.
+    pub fn check_invariants(&self) {
+        invariants::check_state(&self.state);
     }
 }

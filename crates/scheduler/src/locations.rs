@@ -1,97 +1,84 @@
-//! Tells readers where outputs are.
+//! Keeps track of where a stage's outputs are, and of what each reading worker has been told about that.
 //!
-//! A worker gets a stage's whole table before its first reader of that stage, and after that only changes. Changes
-//! gather until the next tick, unless they are what readers wait for. Each list is built once and shared.
+//! A worker gets the whole table before its first reader of that stage, and after that only changes. Changes gather
+//! until the next tick, unless they are what readers wait for. Each list is built once and shared by all its messages.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use crate::*;
+use crate::vocabulary::WorkerId;
 
-type Entry = (u32, Option<WorkerId>);
+/// Each entry is a producer and the worker from which to fetch its output.
+type Entries = Arc<[(u32, Option<WorkerId>)]>;
 
-/// A whole table is sent with corrections, until they reach one entry in this many.
+/// A snapshot is sent along with corrections, until they reach one entry in this many. Then it is built anew.
 const ENTRIES_PER_CORRECTION: usize = 32;
 /// While only prefetches follow a table, its changes gather until there is one for this many subscribers. Otherwise
-/// the messages would be tasks times workers.
+/// the number of messages would be tasks times workers.
 const SUBSCRIBERS_PER_CHANGE: usize = 4;
 
 #[derive(Default)]
-pub(crate) struct Table {
-    pub subscribers: BTreeSet<WorkerId>,
-    changed: BTreeSet<u32>,
-    whole: Option<Arc<[Entry]>>,
-    /// Where `whole` is out of date. After a takeover each returning worker changes the table and then needs it, so
-    /// building it anew for each would cost tasks x workers.
-    outdated: BTreeSet<u32>,
+pub(crate) struct LocationTable {
+    locations: Vec<Option<WorkerId>>,
+    subscribers: BTreeSet<WorkerId>,
+    /// The producers whose location has changed since the subscribers were last told.
+    unpublished: BTreeSet<u32>,
+    /// The whole table as it was when some worker subscribed.
+    snapshot: Option<Entries>,
+    /// The producers for which the snapshot is out of date. After a takeover each returning worker changes the table
+    /// and then needs it, so a new snapshot for each would cost tasks times workers.
+    corrections: BTreeSet<u32>,
 }
 
-impl Scheduler {
-    pub(crate) fn set_location(&mut self, id: TaskId, location: Option<WorkerId>) {
-        if std::mem::replace(&mut self.task_mut(id).location, location) != location {
-            let table = &mut self.stage_mut(id).table;
-            if let Some(whole) = &table.whole {
-                table.outdated.insert(id.index);
-                if table.outdated.len() * ENTRIES_PER_CORRECTION > whole.len() {
-                    (table.whole, table.outdated) = (None, BTreeSet::new());
-                }
-            }
-            if !table.subscribers.is_empty() {
-                table.changed.insert(id.index);
-            }
-        }
+impl LocationTable {
+    pub fn new(producers: usize) -> Self {
+        LocationTable { locations: vec![None; producers], ..Self::default() }
     }
 
-    /// Brings the worker's tables up to date for every stage that `reader` reads.
-    pub(crate) fn subscribe(&mut self, worker: WorkerId, reader: TaskId) {
-        let shape = self.stage(reader).shape.clone();
-        for input in &shape.tasks[reader.index as usize].dependencies {
-            self.subscribe_to_stage(worker, reader.job, input.stage);
-        }
+    pub fn get(&self, producer: u32) -> Option<WorkerId> {
+        self.locations[producer as usize]
     }
 
-    pub(crate) fn subscribe_to_stage(&mut self, worker: WorkerId, job: JobId, stage: StageId) {
-        self.publish(job, stage);
-        let input = &mut self.job_mut(job).stages[stage as usize];
-        if input.table.subscribers.insert(worker) {
-            let list = || (0..).zip(input.tasks.iter().map(|task| task.location)).collect();
-            let whole = input.table.whole.get_or_insert_with(list).clone();
-            let current = |&index: &u32| (index, input.tasks[index as usize].location);
-            let corrections: Arc<[Entry]> = input.table.outdated.iter().map(current).collect();
-            self.order(worker, Order::Locations { job, stage, changes: whole });
-            if !corrections.is_empty() {
-                self.order(worker, Order::Locations { job, stage, changes: corrections });
-            }
-        }
-    }
-
-    pub(crate) fn unsubscribe(&mut self, worker: WorkerId) {
-        for stage in self.jobs.values_mut().flat_map(|job| &mut job.stages) {
-            stage.table.subscribers.remove(&worker);
-        }
-    }
-
-    pub(crate) fn publish(&mut self, job: JobId, stage: StageId) {
-        let source = &mut self.job_mut(job).stages[stage as usize];
-        if source.table.changed.is_empty() {
+    pub fn set(&mut self, producer: u32, location: Option<WorkerId>) {
+        if std::mem::replace(&mut self.locations[producer as usize], location) == location {
             return;
         }
-        let changed = std::mem::take(&mut source.table.changed);
-        let changes: Arc<[_]> =
-            changed.into_iter().map(|index| (index, source.tasks[index as usize].location)).collect();
-        for worker in source.table.subscribers.clone() {
-            self.order(worker, Order::Locations { job, stage, changes: changes.clone() });
+        if self.snapshot.is_some() {
+            self.corrections.insert(producer);
+            if self.corrections.len() * ENTRIES_PER_CORRECTION > self.locations.len() {
+                (self.snapshot, self.corrections) = (None, BTreeSet::new());
+            }
+        }
+        if !self.subscribers.is_empty() {
+            self.unpublished.insert(producer);
         }
     }
 
-    pub(crate) fn publish_all(&mut self) {
-        let is_due = |stage: &graph::Stage| {
-            stage.has_readers || stage.table.changed.len() * SUBSCRIBERS_PER_CHANGE >= stage.table.subscribers.len()
-        };
-        let mut due = Vec::new();
-        for (&id, job) in &self.jobs {
-            due.extend((0..).zip(&job.stages).filter(|(_, stage)| is_due(stage)).map(|(stage, _)| (id, stage)));
+    /// Returns the lists that the worker must be sent, which are none if it has subscribed before.
+    pub fn subscribe(&mut self, worker: WorkerId) -> Vec<Entries> {
+        if !self.subscribers.insert(worker) {
+            return Vec::new();
         }
-        due.into_iter().for_each(|(job, stage)| self.publish(job, stage));
+        let snapshot = self.snapshot.get_or_insert_with(|| (0..).zip(self.locations.iter().copied()).collect()).clone();
+        [Some(snapshot), self.entries(&self.corrections)].into_iter().flatten().collect()
+    }
+
+    pub fn unsubscribe(&mut self, worker: WorkerId) {
+        self.subscribers.remove(&worker);
+    }
+
+    pub fn has_full_batch(&self) -> bool {
+        self.unpublished.len() * SUBSCRIBERS_PER_CHANGE >= self.subscribers.len()
+    }
+
+    /// Returns each subscriber with the changes that it has not yet been sent.
+    pub fn poll_changes(&mut self) -> Vec<(WorkerId, Entries)> {
+        let Some(changes) = self.entries(&self.unpublished) else { return Vec::new() };
+        self.unpublished.clear();
+        self.subscribers.iter().map(|&worker| (worker, changes.clone())).collect()
+    }
+
+    fn entries(&self, producers: &BTreeSet<u32>) -> Option<Entries> {
+        (!producers.is_empty()).then(|| producers.iter().map(|&producer| (producer, self.get(producer))).collect())
     }
 }

@@ -1,168 +1,141 @@
 //! The one rule of recovery.
 //!
-//! An output is *needed* while a task that must run has still to fetch it. A task must run when its output is needed
-//! and no copy is within reach. First runs and reruns are the same thing: nothing here knows that a worker was lost,
-//! only that an output has no holder.
+//! An output is *needed* until its readers are planned, and after that while one of them must run and has not started
+//! computing. A task must run when its output is needed and no copy is within reach. First runs and reruns are the same
+//! thing: nothing here knows that a worker was lost, only that an output has no holder.
 //!
-//! Whatever changes a fact marks the task as stale, and [`Scheduler::settle`] reviews stale tasks until none is left.
-//! A review may make others stale: need flows up the graph, and readiness down.
+//! Whatever changes a fact marks the task as stale, and [`review_stale_tasks`] applies the rule until none is left.
+//! A review may make other tasks stale: need flows from readers to producers, and readiness from producers to readers.
 
-use std::cmp::Reverse;
-
-use crate::graph::{Attempt, Job, Ticket, Urgency};
-use crate::health::Reach;
-use crate::*;
+use crate::attempts;
+use crate::queue::Urgency;
+use crate::state::State;
+use crate::vocabulary::*;
+use crate::worker::{Attempt, Reachability};
 
 /// How many attempts may wait on a worker for an output that cannot be read.
 const BLOCKED_PER_SLOT: u32 = 3;
 
-impl Scheduler {
-    pub(crate) fn settle(&mut self) {
-        loop {
-            // Later stages go first, so that a producer is judged after its readers have made up their minds.
-            while let Some(task) = self.stale_tasks.pop_last() {
-                self.review(task);
-            }
-            // Queued tasks find out about a missing input when their turn comes, but those on workers must be told.
-            // A burst of bad outputs costs one such pass, and another on a later event.
-            if !self.output_went_missing || self.last_pass == Some(self.now) {
-                break;
-            }
-            (self.output_went_missing, self.last_pass) = (false, Some(self.now));
-            self.stale_tasks.extend(self.workers.values().flat_map(|worker| worker.attempts.keys()));
+pub(crate) fn review_stale_tasks(state: &mut State) {
+    loop {
+        // Later stages go first, so that by a producer's turn it is known whether its readers must run.
+        while let Some(task) = state.stale_tasks.pop_last() {
+            review(state, task);
         }
-        while let Some(worker) = self.stale_workers.pop_first() {
-            self.update_offer(worker);
-        }
-    }
-
-    fn review(&mut self, id: TaskId) {
-        self.reviews += 1;
-        let durable = self.stage(id).shape.durable;
-        let is_missing =
-            if durable { self.task(id).product.is_none() } else { self.review_output(id) == Reach::Doubtful };
-        let must_run = is_missing && (durable || self.stage(id).needs(id.index));
-        let attempts = self.attempts_at(id);
-        let counts = |attempt: &&Attempt| self.reach(attempt.worker) != Reach::Doubtful;
-        let hopeful: Vec<Attempt> = attempts.iter().filter(counts).copied().collect();
-        let computing = hopeful.iter().any(Attempt::has_started);
-        self.set_hungry(id, must_run && !computing);
-
-        let blocker = if must_run { self.blocker(id) } else { None };
-        // A speculative attempt is a luxury, for which no input is recomputed.
-        let is_speculative = blocker.is_none() && hopeful.iter().any(|attempt| attempt.slow);
-        let wants_another = must_run && (!computing || is_speculative);
-        for &attempt in &attempts {
-            // One that has started may finish although its last reader has: the next stage often reads the same input.
-            if is_missing && attempt.has_started() {
-                continue;
-            }
-            let is_blocked = blocker.is_some() && !attempt.is_ready;
-            if wants_another && (!is_blocked || self.has_room_to_block(attempt)) {
-                self.set_blocked(attempt.worker, id, is_blocked);
-            } else {
-                self.withdraw(attempt);
-            }
-        }
-
-        if let Some(blocker) = blocker {
-            self.wait_for(id, blocker);
-        }
-        let urgency = if !must_run || self.retries.get(&id).is_some_and(|&due| self.now < due) {
-            None
-        } else if !hopeful.is_empty() {
-            (is_speculative && attempts.len() == 1).then_some(Urgency::Spare)
-        } else if self.stage(id).has_readers {
-            Some(Urgency::Blocking)
-        } else if attempts.is_empty() && self.task(id).holders.is_empty() {
-            Some(Urgency::Ordinary)
-        } else {
-            Some(Urgency::Spare)
-        };
-        self.set_queued(id, urgency);
-    }
-
-    /// Takes the task out of the queue until this input can be read.
-    pub(crate) fn wait_for(&mut self, id: TaskId, blocker: TaskId) {
-        self.stage_mut(blocker).waiters.entry(blocker.index).or_default().insert(id);
-        self.set_queued(id, None);
-    }
-
-    /// Works out where readers should fetch the output, and returns how well it can be reached there.
-    fn review_output(&mut self, id: TaskId) -> Reach {
-        let task = self.task(id);
-        let merit = |&holder: &WorkerId| (self.reach(holder), self.workers[&holder].draining);
-        let location =
-            task.holders.iter().copied().min_by_key(|holder| (merit(holder), Some(*holder) != task.location));
-        let reach = location.map_or(Reach::Doubtful, |holder| self.reach(holder));
-        self.set_location(id, location);
-
-        let stage = self.stage_mut(id);
-        if reach != Reach::Readable {
-            self.output_went_missing |= stage.missing.insert(id.index) && stage.has_readers;
-        } else if stage.missing.remove(&id.index) {
-            let waiters = stage.waiters.remove(&id.index).unwrap_or_default();
-            let is_whole = stage.missing.is_empty();
-            self.stale_tasks.extend(waiters);
-            if is_whole {
-                self.publish(id.job, id.stage);
-            }
-        }
-        reach
-    }
-
-    fn set_hungry(&mut self, id: TaskId, hungry: bool) {
-        if std::mem::replace(&mut self.task_mut(id).hungry, hungry) == hungry {
+        // A queued task finds out about a missing input when its turn comes, but all attempts on workers must be
+        // reviewed. That is done at most once a millisecond, so that a burst of bad outputs does not repeat it.
+        if !state.has_stale_attempts || state.attempts_reviewed_at == Some(state.now) {
             return;
         }
-        let shape = self.stage(id).shape.clone();
-        let job = self.jobs.get_mut(&id.job).expect("the job is live");
-        for Dependency { stage, producers, .. } in &shape.tasks[id.index as usize].dependencies {
-            let input = &mut job.stages[*stage as usize];
-            let affected = input.demand.change(producers, hungry, &input.missing);
-            self.stale_tasks.extend(affected.into_iter().map(|index| TaskId { job: id.job, stage: *stage, index }));
+        (state.has_stale_attempts, state.attempts_reviewed_at) = (false, Some(state.now));
+        state.stale_tasks.extend(state.workers.values().flat_map(|worker| worker.attempts.keys()));
+    }
+}
+
+/// Decides whether the task must run, which of its attempts stay, and whether it is queued.
+fn review(state: &mut State, id: TaskId) {
+    state.reviews += 1;
+    // A durable stage leaves its results in shared storage or the job log, where no loss of a worker touches them.
+    let is_durable = state.stage(id).shape.durable;
+    let is_missing = match is_durable {
+        true => state.task(id).product.is_none(),
+        false => locate_output(state, id) == Reachability::Unreachable,
+    };
+    let must_run = is_missing && (is_durable || state.stage(id).needs(id.index));
+    let attempts = state.attempts_of(id);
+    let can_deliver = |attempt: &Attempt| state.reachability(attempt.worker) != Reachability::Unreachable;
+    let viable: Vec<Attempt> = attempts.iter().copied().filter(can_deliver).collect();
+    let is_computing = viable.iter().any(Attempt::has_started);
+    set_needs_input(state, id, must_run && !is_computing);
+
+    let missing_input = if must_run { state.missing_input(id) } else { None };
+    // A speculative attempt is not worth recomputing an input for.
+    let is_speculative = missing_input.is_none() && viable.iter().any(|attempt| attempt.is_slow);
+    let wants_another = must_run && (!is_computing || is_speculative);
+    for &attempt in &attempts {
+        // A running attempt may finish even if nobody needs its output now, since the next stage often will.
+        if is_missing && attempt.has_started() {
+            continue;
+        }
+        let is_blocked = missing_input.is_some() && !attempt.is_ready;
+        if wants_another && (!is_blocked || has_room_to_block(state, attempt)) {
+            state.set_blocked(attempt.worker, id, is_blocked);
+        } else {
+            attempts::withdraw(state, attempt);
         }
     }
 
-    /// A task whose input is being redone fetches the rest meanwhile, before more of it can be lost. Every attempt on
-    /// the worker counts here. A limit looser than `has_room_to_block` would launch and withdraw a task for ever.
-    pub(crate) fn may_launch_blocked(&self, task: TaskId, worker: WorkerId) -> bool {
-        let worker = &self.workers[&worker];
-        let has_room = (worker.attempts.len() as u32) < BLOCKED_PER_SLOT * worker.slots;
-        has_room && !self.is_suspect(task)
+    if let Some(input) = missing_input {
+        wait_for(state, id, input);
     }
+    let urgency = if !must_run || state.task(id).is_backing_off {
+        None
+    } else if !viable.is_empty() {
+        (is_speculative && attempts.len() == 1).then_some(Urgency::Backup)
+    } else if state.stage(id).has_readers {
+        Some(Urgency::Blocking)
+    } else if attempts.is_empty() && state.task(id).holders.is_empty() {
+        Some(Urgency::Ordinary)
+    } else {
+        Some(Urgency::Backup)
+    };
+    state.set_queued(id, urgency);
+}
 
-    /// A blocked attempt makes room for another, which the next loss may block too, and each keeps its staged input.
-    fn has_room_to_block(&self, attempt: Attempt) -> bool {
-        let worker = &self.workers[&attempt.worker];
-        let blocked = || worker.attempts.values().filter(|it| it.blocked).count() as u32;
-        attempt.blocked || !worker.liveness.connected || blocked() < BLOCKED_PER_SLOT * worker.slots
-    }
+/// Takes the task out of the queue until this input can be read.
+pub(crate) fn wait_for(state: &mut State, id: TaskId, input: TaskId) {
+    state.stage_mut(input).waiters.entry(input.index).or_default().insert(id);
+    state.set_queued(id, None);
+}
 
-    pub(crate) fn set_blocked(&mut self, worker: WorkerId, task: TaskId, blocked: bool) {
-        if self.workers[&worker].attempts[&task].blocked != blocked {
-            self.attempt_mut(worker, task).blocked = blocked;
-            let job = self.job_mut(task.job);
-            job.active = if blocked { job.active - 1 } else { job.active + 1 };
+/// Chooses the holder from which readers should fetch the output, and returns how well that can be reached.
+fn locate_output(state: &mut State, id: TaskId) -> Reachability {
+    let current = state.stage(id).locations.get(id.index);
+    let rank = |&it: &WorkerId| (state.reachability(it), state.workers[&it].drain.is_some(), Some(it) != current);
+    let location = state.task(id).holders.iter().copied().min_by_key(rank);
+    let reachability = location.map_or(Reachability::Unreachable, |holder| state.reachability(holder));
+
+    let stage = state.stage_mut(id);
+    stage.locations.set(id.index, location);
+    if reachability != Reachability::Reachable {
+        state.has_stale_attempts |= stage.missing.insert(id.index) && stage.has_readers;
+    } else if stage.missing.remove(&id.index) {
+        let waiters = stage.waiters.remove(&id.index).unwrap_or_default();
+        let is_whole = stage.missing.is_empty();
+        state.stale_tasks.extend(waiters);
+        if is_whole {
+            state.publish_locations(id.job, id.stage);
         }
     }
+    reachability
+}
 
-    pub(crate) fn set_queued(&mut self, task: TaskId, urgency: Option<Urgency>) {
-        let old = std::mem::replace(&mut self.task_mut(task).queued, urgency);
-        let size = Reverse(self.shape(task).input_bytes.checked_ilog2());
-        let home = self.task(task).home;
-        let Job { queue, by_home, .. } = self.job_mut(task.job);
-        if let Some(ticket) = old.map(|urgency| Ticket { urgency, size, task }) {
-            queue.remove(&ticket);
-            if by_home.get_mut(&home).is_some_and(|tickets| tickets.remove(&ticket) && tickets.is_empty()) {
-                by_home.remove(&home);
-            }
-        }
-        if let Some(ticket) = urgency.map(|urgency| Ticket { urgency, size, task }) {
-            queue.insert(ticket);
-            if ticket.urgency == Urgency::Ordinary {
-                by_home.entry(home).or_default().insert(ticket);
-            }
-        }
+/// Adds the task to the demand on its producers or takes it out, and marks the producers whose need that changes.
+fn set_needs_input(state: &mut State, id: TaskId, needs_input: bool) {
+    if std::mem::replace(&mut state.task_mut(id).needs_input, needs_input) == needs_input {
+        return;
     }
+    let shape = state.stage(id).shape.clone();
+    let job = state.jobs.get_mut(&id.job).expect("the job is live");
+    for Dependency { stage, producers, .. } in &shape.tasks[id.index as usize].dependencies {
+        let input = &mut job.stages[*stage as usize];
+        let affected = input.demand.change(producers, needs_input, &input.missing);
+        state.stale_tasks.extend(affected.into_iter().map(|index| TaskId { job: id.job, stage: *stage, index }));
+    }
+}
+
+/// Whether a task may be launched while one of its inputs is being redone. It then fetches the rest, before more of it
+/// can be lost. The limit must be no looser than [`has_room_to_block`], or a task would be launched and withdrawn for
+/// ever, so every attempt on the worker counts here.
+pub(crate) fn may_launch_blocked(state: &State, task: TaskId, worker: WorkerId) -> bool {
+    let worker = &state.workers[&worker];
+    (worker.attempts.len() as u32) < BLOCKED_PER_SLOT * worker.slots.count && !state.task(task).is_suspect()
+}
+
+/// Whether the attempt may stay on its worker although it is blocked. There must be a limit, because each blocked
+/// attempt keeps its fetched input and makes room for another attempt, which the next loss may block too.
+fn has_room_to_block(state: &State, attempt: Attempt) -> bool {
+    let worker = &state.workers[&attempt.worker];
+    let blocked = || worker.attempts.values().filter(|it| it.is_blocked).count() as u32;
+    attempt.is_blocked || !worker.liveness.is_connected || blocked() < BLOCKED_PER_SLOT * worker.slots.count
 }

@@ -6,24 +6,31 @@
 //!
 //! - After a few seconds of delay the worker is *excluded*. It gets no new work, its queued attempts move, and those
 //!   that it computes too slowly get speculative attempts. Nothing that it has finished is redone.
-//! - Once the further delay exceeds the time that redoing its outputs would take, they count as out of reach. Waiting
-//!   that long costs at most twice the better choice, however the worker would have gone on.
+//! - Once the further delay exceeds the time that redoing its outputs would take, it is *bypassed*: they count as
+//!   unreachable. Waiting that long costs at most twice the better choice, however the worker would have gone on.
 //!
 //! A worker that makes no progress at all may be stalled, and about to go on at full speed. So a stall is charged only
-//! for its first moments, until it outlasts [`Config::stall_ms`]. Nobody is charged while most workers are behind.
+//! for its first moments, until it outlasts `Config::stall_ms`. Nobody is charged while most workers are behind.
 //!
 //! An excluded worker is *readmitted* after a while, on probation: until it has done some work, little delay excludes
 //! it again. Each offence doubles the exclusion. Offences fade, and so does delay. The last worker is never excluded.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::health::{QUIET_MS, Reach};
-use crate::*;
+use crate::api::{Evidence, Record};
+use crate::config::HEARTBEAT_MS;
+use crate::health::{Health, QUIET_MS};
+use crate::speed::Rates;
+use crate::state::State;
+use crate::vocabulary::*;
+use crate::worker::{Attempt, Exclusion, Reachability};
+use crate::{attempts, estimates, homes, ledger};
 
 /// How often the workers are compared.
 const CHECK_MS: Millis = 200;
-/// A worker is behind when its peers make this many times its progress.
-const SLOW_FACTOR: f64 = 3.0;
+/// A worker is behind when its peers make this many times its progress, and an attempt is slow when it takes this many
+/// times what its input size leads one to expect.
+const SLOW_FACTOR: u64 = 3;
 /// The delay at which a worker is excluded.
 const PATIENCE_MS: Millis = 4_000;
 const PATIENCE_ON_PROBATION_MS: Millis = 500;
@@ -41,8 +48,8 @@ const OFFENCE_MS: Millis = 300_000;
 
 #[derive(Default)]
 pub(crate) struct Stragglers {
-    /// A worker's standing outlives its loss while it has offences, since it may connect again.
-    standings: BTreeMap<WorkerId, Standing>,
+    /// A worker's history outlives its loss while it has offences, since it may connect again.
+    histories: BTreeMap<WorkerId, History>,
     /// Each (reader, source) whose fetches have failed since the source last answered that reader.
     cuts: BTreeSet<(WorkerId, WorkerId)>,
     /// The median of the workers' rates, at the last check.
@@ -52,42 +59,20 @@ pub(crate) struct Stragglers {
     last_common_trouble: Option<Millis>,
 }
 
+/// How one worker has done lately.
 #[derive(Default)]
-struct Standing {
+struct History {
     heartbeat: Heartbeat,
-    /// What it has shown that it can do.
-    rates: Rates,
     /// The peers that it has waited for or has kept waiting, and when that last was.
     troubled_peers: BTreeMap<WorkerId, Millis>,
     delay_ms: Millis,
+    /// While it is excluded: why, and until when.
+    exclusion: Option<(Symptom, Millis)>,
     offences: u32,
     /// How much more it must compute, since it was readmitted, to be trusted like the others.
     probation_ms: Millis,
     /// When it was last excluded, or last had an offence forgotten.
     clean_since: Millis,
-}
-
-#[derive(Clone, Copy)]
-struct Rates {
-    transfer_bytes_per_ms: f64,
-    /// The share of a core that a slot gets while it has work, or 0 until that has been measured.
-    cpu_share: f64,
-}
-
-/// A worker that has had little to move has shown nothing, so it is taken to have a modest link.
-impl Default for Rates {
-    fn default() -> Self {
-        Rates { transfer_bytes_per_ms: 10_000.0, cpu_share: 0.0 }
-    }
-}
-
-pub(crate) struct Exclusion {
-    until: Millis,
-    symptom: Symptom,
-    /// The evidence, in words for users.
-    pub detail: String,
-    /// Whether its outputs and its running attempts count as out of reach.
-    pub is_bypassed: bool,
 }
 
 /// How a worker holds up work.
@@ -99,237 +84,255 @@ enum Symptom {
     Stuck,
     /// Readers with an idle slot wait for it. A cut means that their fetches fail, and are not just slow.
     Serving { is_cut: bool },
-    /// It has an idle slot, and waits for this source, which others get on with.
+    /// It has an idle slot, and waits for this source, which serves others well.
     Fetching { is_cut: bool, source: WorkerId },
     /// Its slots get little of their cores, or its attempts are overtaken.
     Computing,
     /// It talks, but what the coordinator sends does not reach it.
-    Deaf,
+    OrdersDelayed,
 }
 
 impl Symptom {
     fn is_cut(self) -> bool {
         matches!(self, Symptom::Serving { is_cut: true } | Symptom::Fetching { is_cut: true, .. })
     }
-}
 
-impl Exclusion {
-    pub fn evidence(&self) -> Evidence {
-        match self.symptom {
+    fn evidence(self) -> Evidence {
+        match self {
             Symptom::Stuck => Evidence::Stuck,
-            symptom if symptom.is_cut() => Evidence::Partitioned,
+            _ if self.is_cut() => Evidence::Partitioned,
             _ => Evidence::Slow,
-        }
-    }
-}
-
-impl Rates {
-    fn of(heartbeat: &Heartbeat) -> Self {
-        Rates {
-            transfer_bytes_per_ms: heartbeat.transferred_bytes as f64 / heartbeat.elapsed_ms.max(1) as f64,
-            cpu_share: heartbeat.cpu_ms as f64 / heartbeat.computing_ms.max(1) as f64,
         }
     }
 }
 
 /// The part of the time that is lost at this rate: 1 with no progress, and below 0 while it catches up.
 fn lag(rate: f64, peers_rate: f64) -> f64 {
-    if rate == 0.0 { 1.0 } else { 1.0 - rate * SLOW_FACTOR / peers_rate }
+    if rate == 0.0 { 1.0 } else { 1.0 - rate * SLOW_FACTOR as f64 / peers_rate }
 }
 
-/// Of those that have been measured. Of two, it is the better.
-fn median(values: impl Iterator<Item = f64>) -> f64 {
-    let mut values: Vec<f64> = values.filter(|&value| value > 0.0).collect();
-    let middle = values.len() / 2;
-    if values.is_empty() { 0.0 } else { *values.select_nth_unstable_by(middle, f64::total_cmp).1 }
+fn is_quiet(state: &State, id: WorkerId) -> bool {
+    state.quiet_ms(id) > HEARTBEAT_MS
 }
 
-impl Standing {
-    /// Trouble with one peer may as well be that peer's fault.
+/// Whether no other worker can be given work.
+fn is_last(state: &State, id: WorkerId) -> bool {
+    state.schedulable_workers().all(|(other, _)| other == id)
+}
+
+/// Asks for a speculative attempt to race this one, if it has started.
+fn speculate(state: &mut State, attempt: Attempt) {
+    if attempt.has_started() {
+        state.attempt_mut(attempt.worker, attempt.id.task).is_slow = true;
+        state.stale_tasks.insert(attempt.id.task);
+    }
+}
+
+impl History {
+    /// Trouble with only one peer may as well be that peer's fault.
     fn has_trouble_with_several(&self) -> bool {
         self.troubled_peers.len() > 1
     }
 
-    /// Called while transfers wait for this worker, so that what it moves is all that it can.
-    fn learn_limit(&mut self) {
-        if self.has_trouble_with_several() {
-            let rate = &mut self.rates.transfer_bytes_per_ms;
-            *rate = rate.midpoint(Rates::of(&self.heartbeat).transfer_bytes_per_ms);
+    fn is_on_probation(&self) -> bool {
+        self.offences > 0 && self.probation_ms > 0
+    }
+
+    fn symptom(&self) -> Option<Symptom> {
+        self.exclusion.map(|(symptom, _)| symptom)
+    }
+
+    fn end_exclusion(&mut self) {
+        if self.exclusion.take().is_some() {
+            (self.delay_ms, self.probation_ms) = (0, PROBATION_MS);
         }
     }
 }
 
+/// The evidence that comes in as it happens.
 impl Stragglers {
-    fn standing_mut(&mut self, id: WorkerId) -> &mut Standing {
-        self.standings.entry(id).or_default()
+    fn history_mut(&mut self, id: WorkerId) -> &mut History {
+        self.histories.entry(id).or_default()
     }
 
-    pub fn handle_heartbeat(&mut self, now: Millis, id: WorkerId, heartbeat: Heartbeat) {
+    pub fn handle_heartbeat(&mut self, state: &mut State, health: &Health, id: WorkerId, heartbeat: Heartbeat) {
         for &source in heartbeat.overdue_sources.iter().filter(|&&source| source != id) {
-            self.standing_mut(id).troubled_peers.insert(source, now);
-            self.standing_mut(source).troubled_peers.insert(id, now);
+            self.history_mut(id).troubled_peers.insert(source, state.now);
+            self.history_mut(source).troubled_peers.insert(id, state.now);
         }
-        let (standing, latest) = (self.standing_mut(id), Rates::of(&heartbeat));
-        // Unless somebody waits for it, what it moved says only what it can do at the least.
-        let rates = &mut standing.rates;
-        rates.transfer_bytes_per_ms = rates.transfer_bytes_per_ms.max(latest.transfer_bytes_per_ms);
-        if heartbeat.computing_ms * 10 > heartbeat.elapsed_ms {
-            rates.cpu_share = latest.cpu_share;
+        state.worker_mut(id).speed.handle_heartbeat(&heartbeat);
+        let history = self.history_mut(id);
+        history.probation_ms = history.probation_ms.saturating_sub(heartbeat.cpu_ms);
+        history.heartbeat = heartbeat;
+        self.look_for_slow_attempts(state, health, id);
+    }
+
+    pub fn handle_task_finished(&mut self, state: &mut State, health: &Health, id: WorkerId, task: TaskId, ms: Millis) {
+        let usual_ms = estimates::usual_ms(state, task);
+        state.worker_mut(id).speed.handle_task_finished(usual_ms, ms);
+        // The same task ran much faster here, so a slow attempt at it was its worker's fault and not its data's.
+        for other in state.attempts_of(task) {
+            if other.is_slow && state.now - other.started_at > ms * SLOW_FACTOR {
+                self.charge_for_slow_attempt(state, health, other.worker);
+            }
         }
-        standing.probation_ms = standing.probation_ms.saturating_sub(heartbeat.cpu_ms);
-        standing.heartbeat = heartbeat;
+    }
+
+    pub fn handle_cut(&mut self, state: &mut State, reader: WorkerId, source: WorkerId, retries: u32) {
+        // The cut is kept even if the source is lost, since that may come back, and the reader will not say it again.
+        if self.cuts.insert((reader, source)) && state.workers.contains_key(&source) {
+            ledger::record(state, Record::SourceReported { worker: reader, source, retries });
+        }
+    }
+
+    pub fn handle_healed_cut(&mut self, state: &mut State, health: &Health, reader: WorkerId, source: WorkerId) {
+        if self.cuts.remove(&(reader, source)) {
+            for end in [reader, source] {
+                let history = self.history_mut(end);
+                if history.symptom().is_some_and(Symptom::is_cut) && history.offences == 1 {
+                    self.readmit(state, health, end);
+                }
+            }
+        }
+    }
+
+    /// A worker that was excluded when it was lost is on probation if it connects again.
+    pub fn handle_loss(&mut self, id: WorkerId) {
+        self.history_mut(id).end_exclusion();
     }
 
     /// Forgets what the worker said on its last connection, and will say again if it still holds.
     pub fn forget_reports(&mut self, id: WorkerId) {
         self.cuts.retain(|&(reader, _)| reader != id);
-        self.standing_mut(id).heartbeat = Heartbeat::default();
+        self.history_mut(id).heartbeat = Heartbeat::default();
     }
 
-    /// Called when an exclusion ends, also if that is because the worker is lost.
-    pub fn begin_probation(&mut self, id: WorkerId) {
-        let standing = self.standing_mut(id);
-        (standing.delay_ms, standing.probation_ms) = (0, PROBATION_MS);
-    }
-
-    /// Whether it has lately spent nearly all its time waiting, for a core, a disk or a store.
-    pub fn mostly_waits(&self, id: WorkerId) -> bool {
-        self.standings.get(&id).is_some_and(|it| it.heartbeat.cpu_ms * 10 < it.heartbeat.elapsed_ms)
-    }
-}
-
-/// Evidence that comes as it happens.
-impl Scheduler {
-    pub(crate) fn handle_cut(&mut self, reader: WorkerId, source: WorkerId, retries: u32) {
-        // A source that is lost may come back, and the reader will not report it again.
-        if self.stragglers.cuts.insert((reader, source)) && self.workers.contains_key(&source) {
-            self.record(Record::SourceReported { worker: reader, source, retries });
-        }
-    }
-
-    pub(crate) fn handle_healed_cut(&mut self, reader: WorkerId, source: WorkerId) {
-        let cuts = &mut self.stragglers.cuts;
-        if !cuts.remove(&(reader, source)) {
-            return;
-        }
-        for end in [reader, source] {
-            let is_cut =
-                self.workers.get(&end).and_then(|it| it.exclusion.as_ref()).is_some_and(|it| it.symptom.is_cut());
-            if is_cut && self.stragglers.standing_mut(end).offences == 1 {
-                self.readmit(end);
+    /// Called on a heartbeat and not on a tick, so that time which a worker spends stalled is never held against it.
+    fn look_for_slow_attempts(&mut self, state: &mut State, health: &Health, id: WorkerId) {
+        let (steady_since, stall_ms) = (state.workers[&id].liveness.steady_since, self.stall_ms(state, id));
+        let history = &self.histories[&id];
+        for attempt in state.attempts_on(id).into_iter().filter(|attempt| attempt.has_started() && !attempt.is_slow) {
+            let (task, stage) = (attempt.id.task, state.stage(attempt.id.task));
+            let limit_ms = if stage.totals.attempts * 4 >= stage.tasks.len() as u64 {
+                stage.totals.expected_ms(state.shape(task).input_bytes).saturating_mul(SLOW_FACTOR)
+            } else if history.heartbeat.cpu_ms * 10 < history.heartbeat.elapsed_ms {
+                // Too few tasks have finished to compare it with, but its worker is hardly using its cores.
+                state.config.stall_ms()
+            } else {
+                Millis::MAX
+            };
+            let elapsed_ms = (state.now - attempt.started_at.max(steady_since)).saturating_sub(attempt.stalled_ms);
+            if stall_ms > 0 {
+                // The stall may go on until just before the next heartbeat.
+                state.attempt_mut(id, task).stalled_ms = attempt.stalled_ms.max(stall_ms + HEARTBEAT_MS);
+            } else if elapsed_ms > limit_ms.max(state.config.speculation_floor_ms) {
+                speculate(state, attempt);
+            } else if elapsed_ms > limit_ms.max(HEARTBEAT_MS) && history.is_on_probation() {
+                return self.charge_for_slow_attempt(state, health, id);
             }
         }
     }
 
-    /// For an attempt that was far too slow, where the worker's counts need not show why: its cores may be slow, or its
-    /// way to a store. It takes two to exclude a worker, since a store may be slow for one request.
-    pub(crate) fn handle_slow_attempt(&mut self, id: WorkerId) {
-        if !self.is_quiet(id) {
-            self.stragglers.standing_mut(id).delay_ms += PATIENCE_MS * 3 / 4;
-            self.apply_verdict(id, Symptom::Computing);
+    /// The worker's counters need not show why an attempt was far too slow: its cores may be slow, or its way to a
+    /// store. It takes two such attempts to exclude a worker, since a store may be slow for one request.
+    fn charge_for_slow_attempt(&mut self, state: &mut State, health: &Health, id: WorkerId) {
+        if !is_quiet(state, id) {
+            self.history_mut(id).delay_ms += PATIENCE_MS * 3 / 4;
+            self.apply_verdict(state, health, id, Symptom::Computing);
         }
     }
 }
 
 /// The comparison of all workers.
-impl Scheduler {
-    pub(crate) fn check_progress(&mut self) {
-        let (now, elapsed_ms) = (self.now, self.now - self.stragglers.last_check);
+impl Stragglers {
+    pub fn handle_tick(&mut self, state: &mut State, health: &Health) {
+        let (now, elapsed_ms) = (state.now, state.now - self.last_check);
         if elapsed_ms < CHECK_MS {
             return;
         }
-        self.stragglers.last_check = now;
-        self.update_standings(elapsed_ms);
-        self.check_exclusions();
+        self.last_check = now;
+        self.age_histories(state, elapsed_ms);
+        self.readmit_those_due(state, health);
 
-        let waits = self.attribute_waits();
-        let a_slot_is_idle = self.workers.values().any(|it| it.is_in_rotation() && it.computing() < it.slots);
-        let diagnose = |&id: &WorkerId| Some((id, self.diagnose(id, waits.get(&id).copied(), a_slot_is_idle)?));
-        let findings: BTreeMap<WorkerId, (Symptom, f64)> = self.workers.keys().filter_map(diagnose).collect();
-        let is_behind = |id: &&WorkerId| self.is_quiet(**id) || findings.get(id).is_some_and(|&(_, lag)| lag > 0.0);
-        if self.workers.keys().filter(is_behind).count() * 2 > self.workers.len() {
-            self.stragglers.last_common_trouble = Some(now);
+        let waits = self.attribute_waits(state);
+        let a_slot_is_idle = state.schedulable_workers().any(|(_, worker)| worker.has_idle_slot());
+        let diagnose = |&id: &WorkerId| Some((id, self.diagnose(state, id, waits.get(&id).copied(), a_slot_is_idle)?));
+        let findings: BTreeMap<WorkerId, (Symptom, f64)> = state.workers.keys().filter_map(diagnose).collect();
+        let is_behind = |id: &&WorkerId| is_quiet(state, **id) || findings.get(id).is_some_and(|&(_, lag)| lag > 0.0);
+        if state.workers.keys().filter(is_behind).count() * 2 > state.workers.len() {
+            self.last_common_trouble = Some(now);
         }
         // Workers do not all recover from a common trouble at the same moment.
-        let is_common = self.stragglers.last_common_trouble.is_some_and(|last| now < last + QUIET_MS);
-        waits.into_keys().for_each(|id| self.stragglers.standing_mut(id).learn_limit());
+        let is_common = self.last_common_trouble.is_some_and(|last| now < last + QUIET_MS);
+        for id in waits.into_keys().filter(|id| self.histories[id].has_trouble_with_several()) {
+            state.worker_mut(id).speed.handle_saturation(&self.histories[&id].heartbeat);
+        }
         // A cut must be gone round however many others there are, or the job would never end.
         for (id, (symptom, lag)) in findings.into_iter().filter(|(_, (symptom, _))| !is_common || symptom.is_cut()) {
-            let charge_ms = match self.stall_ms(id) {
+            let charge_ms = match self.stall_ms(state, id) {
                 ..=CHARGED_STALL_MS => elapsed_ms as f64 * lag,
-                stall_ms if stall_ms < self.config.stall_ms() => 0.0,
-                stall_ms => stall_ms.saturating_sub(self.stragglers.standings[&id].delay_ms).max(1) as f64,
+                stall_ms if stall_ms < state.config.stall_ms() => 0.0,
+                stall_ms => stall_ms.saturating_sub(self.histories[&id].delay_ms).max(1) as f64,
             };
-            let standing = self.stragglers.standing_mut(id);
-            standing.delay_ms = standing.delay_ms.saturating_add_signed(charge_ms as i64);
+            let history = self.history_mut(id);
+            history.delay_ms = history.delay_ms.saturating_add_signed(charge_ms as i64);
             if charge_ms > 0.0 {
-                self.apply_verdict(id, symptom);
+                self.apply_verdict(state, health, id, symptom);
             }
         }
     }
 
-    fn update_standings(&mut self, elapsed_ms: Millis) {
-        let Stragglers { standings, peers, .. } = &mut self.stragglers;
-        for &id in self.workers.keys() {
-            standings.entry(id).or_default();
-        }
-        standings.retain(|id, standing| {
-            let worker = self.workers.get(id);
+    /// Lets delay, trouble and offences fade, and works out the peers' rates anew.
+    fn age_histories(&mut self, state: &State, elapsed_ms: Millis) {
+        state.workers.keys().for_each(|&id| _ = self.history_mut(id));
+        self.histories.retain(|id, history| {
             // Trouble with a peer that is absent says nothing about this worker.
-            let is_present = |peer: &WorkerId| self.workers.get(peer).is_some_and(|it| it.liveness.suspicion.is_none());
-            standing.troubled_peers.retain(|peer, last| self.now < *last + MEMORY_MS && is_present(peer));
-            standing.delay_ms = standing.delay_ms.saturating_sub(elapsed_ms / FADING_ONE_IN);
-            if worker.is_some_and(|worker| worker.exclusion.is_some()) {
-                standing.clean_since = self.now;
-            } else if self.now >= standing.clean_since + OFFENCE_MS {
-                (standing.offences, standing.clean_since) = (standing.offences.saturating_sub(1), self.now);
+            let is_present = |id: &WorkerId| state.workers.get(id).is_some_and(|it| it.liveness.suspicion.is_none());
+            history.troubled_peers.retain(|peer, last| state.now < *last + MEMORY_MS && is_present(peer));
+            history.delay_ms = history.delay_ms.saturating_sub(elapsed_ms / FADING_ONE_IN);
+            if history.exclusion.is_some() {
+                history.clean_since = state.now;
+            } else if state.now >= history.clean_since + OFFENCE_MS {
+                (history.offences, history.clean_since) = (history.offences.saturating_sub(1), state.now);
             }
-            worker.is_some() || standing.offences > 0
+            state.workers.contains_key(id) || history.offences > 0
         });
-        peers.transfer_bytes_per_ms = median(standings.values().map(|it| it.rates.transfer_bytes_per_ms));
-        peers.cpu_share = median(standings.values().map(|it| it.rates.cpu_share));
+        self.peers = Rates::median(&state.workers.values().map(|it| it.speed.rates()).collect::<Vec<_>>());
     }
 
     /// For how long the worker has said nothing, or else has said that it makes no progress.
-    pub(crate) fn stall_ms(&self, id: WorkerId) -> Millis {
-        let worker = &self.workers[&id];
-        let reported_ms = self.stragglers.standings.get(&id).map_or(0, |it| it.heartbeat.stalled_ms);
-        if self.is_quiet(id) {
-            self.now - worker.liveness.last_heard
-        } else {
-            reported_ms.min(self.now - worker.liveness.steady_since)
+    fn stall_ms(&self, state: &State, id: WorkerId) -> Millis {
+        if is_quiet(state, id) {
+            return state.quiet_ms(id);
         }
-    }
-
-    fn is_quiet(&self, id: WorkerId) -> bool {
-        self.now - self.workers[&id].liveness.last_heard > HEARTBEAT_MS
+        self.histories[&id].heartbeat.stalled_ms.min(state.now - state.workers[&id].liveness.steady_since)
     }
 
     /// Blames one end of each wait that keeps a slot idle: the end that has lately had trouble with more of its peers.
     /// One reader's word is not enough against a source, so then it is the reader, whose tasks can move without
     /// anything being redone. If the next reader waits too, the source has had trouble with two.
-    fn attribute_waits(&self) -> BTreeMap<WorkerId, Symptom> {
-        let standings = &self.stragglers.standings;
-        let weight = |id: WorkerId| {
-            let is_stalled = self.is_quiet(id) || self.stall_ms(id) > CHARGED_STALL_MS;
-            let standing @ Standing { troubled_peers, offences, delay_ms, .. } = &standings[&id];
-            let history = standing.has_trouble_with_several().then_some((troubled_peers.len(), offences, delay_ms));
-            (is_stalled, !self.is_last(id), history)
+    fn attribute_waits(&self, state: &State) -> BTreeMap<WorkerId, Symptom> {
+        let blame = |id: WorkerId| {
+            let is_stalled = is_quiet(state, id) || self.stall_ms(state, id) > CHARGED_STALL_MS;
+            let history @ History { troubled_peers, offences, delay_ms, .. } = &self.histories[&id];
+            let trouble = history.has_trouble_with_several().then_some((troubled_peers.len(), offences, delay_ms));
+            (is_stalled, !is_last(state, id), trouble)
         };
         // After an absence, fetches that are backing off need time to find out that it is over.
-        let is_steady = |id: WorkerId| self.now >= self.workers[&id].liveness.steady_since + QUIET_MS;
-        let is_in_use = |id: &WorkerId| self.workers.get(id).is_some_and(|it| it.reach != Reach::Doubtful);
+        let is_steady = |id: WorkerId| state.now >= state.workers[&id].liveness.steady_since + QUIET_MS;
+        let is_in_use =
+            |id: &WorkerId| state.workers.contains_key(id) && state.reachability(*id) != Reachability::Unreachable;
         let mut waits = BTreeMap::new();
-        for (&reader, worker) in &self.workers {
-            let Some(source) = standings[&reader].heartbeat.overdue_sources.iter().copied().find(is_in_use) else {
+        for (&reader, worker) in &state.workers {
+            let Some(source) = self.histories[&reader].heartbeat.overdue_sources.iter().copied().find(is_in_use) else {
                 continue;
             };
-            let is_starved = worker.computing() < worker.slots && worker.next_to_start().is_some();
+            let is_starved = worker.has_idle_slot() && worker.next_to_start().is_some();
             if !(is_starved && is_steady(reader) && is_steady(source)) {
                 continue;
             }
-            let is_cut = self.stragglers.cuts.contains(&(reader, source));
-            let (end, symptom) = match source == reader || weight(source) > weight(reader) {
+            let is_cut = self.cuts.contains(&(reader, source));
+            let (end, symptom) = match source == reader || blame(source) > blame(reader) {
                 true => (source, Symptom::Serving { is_cut }),
                 false => (reader, Symptom::Fetching { is_cut, source }),
             };
@@ -340,141 +343,133 @@ impl Scheduler {
         waits
     }
 
-    /// Says how the worker holds up work, if it does, and its [`lag`].
-    fn diagnose(&self, id: WorkerId, wait: Option<Symptom>, a_slot_is_idle: bool) -> Option<(Symptom, f64)> {
-        let (worker, standing, peers) = (&self.workers[&id], &self.stragglers.standings[&id], self.stragglers.peers);
-        let is_stuck = self.stall_ms(id) >= self.config.stall_ms();
-        if self.is_quiet(id) {
+    /// Returns how the worker holds up work, if it does, and its [`lag`].
+    fn diagnose(&self, state: &State, id: WorkerId, wait: Option<Symptom>, any_idle: bool) -> Option<(Symptom, f64)> {
+        let (worker, history) = (&state.workers[&id], &self.histories[&id]);
+        let (heartbeat, latest) = (&history.heartbeat, Rates::of(&history.heartbeat));
+        let is_stuck = self.stall_ms(state, id) >= state.config.stall_ms();
+        if is_quiet(state, id) {
             let symptom = if is_stuck { Symptom::Stuck } else { Symptom::Quiet };
-            let has_work = !(worker.attempts.is_empty() && worker.outputs.is_empty());
-            return (has_work && !self.config.wait_out_silence).then_some((symptom, 1.0));
+            return (worker.has_work() && !state.config.wait_out_silence).then_some((symptom, 1.0));
         }
-        if standing.heartbeat.silence_ms > HEARTBEAT_MS * 3 / 2 {
-            return Some((Symptom::Deaf, 1.0));
+        if heartbeat.silence_ms > HEARTBEAT_MS * 3 / 2 {
+            return Some((Symptom::OrdersDelayed, 1.0));
         }
-        if is_stuck && (wait.is_some() || worker.computing() > 0) {
+        if is_stuck && (wait.is_some() || worker.busy_slots() > 0) {
             return Some((Symptom::Stuck, 1.0));
         }
-        let (heartbeat, latest) = (&standing.heartbeat, Rates::of(&standing.heartbeat));
         let transfer = wait.map(|symptom| match symptom.is_cut() {
             // Cuts often heal, and a reader learns of that only at its next retry, so they get twice as long.
             true => (symptom, 0.5),
-            false => (symptom, lag(latest.transfer_bytes_per_ms, peers.transfer_bytes_per_ms)),
+            false => (symptom, lag(latest.transfer_bytes_per_ms, self.peers.transfer_bytes_per_ms)),
         });
-        let was_computing = worker.computing() > 0 && heartbeat.computing_ms * 2 > heartbeat.elapsed_ms;
-        let compute = Some((Symptom::Computing, lag(latest.cpu_share, peers.cpu_share)))
-            .filter(|&(_, lag)| lag > 0.0 && was_computing && (a_slot_is_idle || self.is_on_probation(id)));
+        // While every slot is busy, a slow worker holds nobody up, and what it does is a gain.
+        let was_computing = worker.busy_slots() > 0 && heartbeat.computing_ms * 2 > heartbeat.elapsed_ms;
+        let compute = Some((Symptom::Computing, lag(latest.cpu_fraction, self.peers.cpu_fraction)))
+            .filter(|&(_, lag)| lag > 0.0 && was_computing && (any_idle || history.is_on_probation()));
         transfer.filter(|&(_, lag)| lag > 0.0).or(compute).or(transfer)
     }
 }
 
-/// Verdicts.
-impl Scheduler {
-    pub(crate) fn is_on_probation(&self, id: WorkerId) -> bool {
-        self.stragglers.standings.get(&id).is_some_and(|it| it.offences > 0 && it.probation_ms > 0)
-    }
-
-    fn is_last(&self, id: WorkerId) -> bool {
-        self.rotation().all(|worker| worker == id)
-    }
-
-    fn apply_verdict(&mut self, id: WorkerId, symptom: Symptom) {
-        let &mut Standing { delay_ms, offences, .. } = self.stragglers.standing_mut(id);
-        let exclusion = self.workers[&id].exclusion.as_ref();
-        let is_on_probation = self.is_on_probation(id);
-        let patience_ms = if is_on_probation { PATIENCE_ON_PROBATION_MS } else { PATIENCE_MS };
-        if delay_ms < patience_ms || exclusion.is_some_and(|it| it.is_bypassed) || self.is_last(id) {
+/// The verdicts.
+impl Stragglers {
+    /// Excludes or bypasses the worker, if it has caused enough delay for that.
+    fn apply_verdict(&mut self, state: &mut State, health: &Health, id: WorkerId, symptom: Symptom) {
+        let history = self.history_mut(id);
+        let patience_ms = if history.is_on_probation() { PATIENCE_ON_PROBATION_MS } else { PATIENCE_MS };
+        let was_bypassed = state.workers[&id].exclusion.as_ref().is_some_and(|it| it.is_bypassed);
+        if history.delay_ms < patience_ms || was_bypassed || is_last(state, id) {
             return;
         }
         let is_bypassed = match symptom {
             Symptom::Stuck => true,
-            Symptom::Quiet | Symptom::Serving { .. } if is_on_probation => true,
+            Symptom::Quiet | Symptom::Serving { .. } if history.is_on_probation() => true,
             // A link that holds up orders also holds up heartbeats, so this is no mere stall.
-            Symptom::Quiet => exclusion.is_some_and(|it| it.symptom == Symptom::Deaf),
-            Symptom::Serving { .. } => delay_ms >= self.config.stall_ms().min(patience_ms + self.time_to_redo_ms(id)),
+            Symptom::Quiet => history.symptom() == Some(Symptom::OrdersDelayed),
+            Symptom::Serving { .. } => {
+                history.delay_ms >= state.config.stall_ms().min(patience_ms + estimates::redo_worker_ms(state, id))
+            }
             _ => false,
         };
-        if exclusion.is_none() {
-            self.stragglers.standing_mut(id).offences = MOST_OFFENCES.min(offences + 1);
+        if history.exclusion.is_none() {
+            history.offences = MOST_OFFENCES.min(history.offences + 1);
         } else if !is_bypassed {
             return;
         }
-        self.exclude(id, symptom, is_bypassed);
+        self.exclude(state, health, id, symptom, is_bypassed);
     }
 
-    fn exclude(&mut self, id: WorkerId, symptom: Symptom, is_bypassed: bool) {
-        let offences = self.stragglers.standings[&id].offences;
-        assert!(offences > 0 && !self.is_last(id), "an exclusion is for an offence, and leaves a worker to go on");
+    fn exclude(&mut self, state: &mut State, health: &Health, id: WorkerId, symptom: Symptom, is_bypassed: bool) {
         let consequence = if is_bypassed { "what it holds is redone where needed" } else { "it gets no new work" };
-        let detail = format!("{}, so {consequence}", self.describe(id, symptom));
+        let detail = format!("{}, so {consequence}", self.describe(state, id, symptom));
+        let history = self.history_mut(id);
+        assert!(history.offences > 0 && !is_last(state, id), "an exclusion is for an offence, and leaves a worker");
+        history.exclusion = Some((symptom, state.now + (FIRST_EXCLUSION_MS << (history.offences - 1))));
         if !is_bypassed {
             // Only what it is charged from now on is weighed against redoing its outputs.
-            self.stragglers.standing_mut(id).delay_ms = PATIENCE_MS;
+            history.delay_ms = PATIENCE_MS;
         }
-        let until = self.now + (FIRST_EXCLUSION_MS << (offences - 1));
-        self.worker_mut(id).exclusion = Some(Exclusion { until, symptom, detail, is_bypassed });
-        // The verdict may have hardened on the same evidence, which is news too.
-        self.worker_mut(id).announced.take_if(|evidence| *evidence != Evidence::Silent);
-        self.update_health(id);
-        self.release_home(id);
-        self.withdraw_unstarted(id);
+        let worker = state.worker_mut(id);
+        worker.exclusion = Some(Exclusion { evidence: symptom.evidence(), detail, is_bypassed });
+        // The verdict may have hardened on the same evidence, which must be logged too.
+        worker.liveness.logged_evidence.take_if(|evidence| *evidence != Evidence::Silent);
+        health.update(state, id);
+        homes::release_worker(state, id);
+        attempts::withdraw_unstarted(state, id);
         if symptom == Symptom::Computing {
-            self.attempts_on(id).into_iter().for_each(|attempt| self.speculate(attempt));
+            state.attempts_on(id).into_iter().for_each(|attempt| speculate(state, attempt));
         }
         if is_bypassed {
-            let blamed_for_it = |it: &Exclusion| matches!(it.symptom, Symptom::Fetching { source, .. } if source == id);
-            for reader in self.workers_that(|it| it.exclusion.as_ref().is_some_and(blamed_for_it)) {
-                self.stragglers.standing_mut(reader).offences -= 1;
-                self.readmit(reader);
+            // The readers that were excluded for waiting on this source were not at fault after all.
+            let waited = |it: &History| matches!(it.symptom(), Some(Symptom::Fetching { source, .. }) if source == id);
+            for reader in self.workers_where(waited) {
+                self.history_mut(reader).offences -= 1;
+                self.readmit(state, health, reader);
             }
         }
     }
 
-    /// About how long the others would take to make the worker's needed outputs again.
-    pub(crate) fn time_to_redo_ms(&self, id: WorkerId) -> Millis {
-        let slots: u32 = self.rotation().map(|worker| self.workers[&worker].slots).sum();
-        let needed = self.workers[&id].outputs.iter().filter(|&&task| self.stage(task).needs(task.index));
-        let (longest, total) =
-            needed.map(|&task| self.redo_ms(task)).fold((0, 0), |(max, sum), ms| (ms.max(max), sum + ms));
-        longest.max(total / Millis::from(slots.max(1)))
+    fn workers_where(&self, holds: impl Fn(&History) -> bool) -> Vec<WorkerId> {
+        self.histories.iter().filter(|(_, history)| holds(history)).map(|(&id, _)| id).collect()
     }
 
-    fn check_exclusions(&mut self) {
-        let nobody_is_left = self.is_waiting_for_workers();
-        for id in self.workers_that(|worker| worker.exclusion.is_some()) {
-            let Exclusion { until, symptom, .. } = *self.workers[&id].exclusion.as_ref().expect("it was chosen so");
-            let was_one_stall = symptom == Symptom::Stuck && self.stragglers.standings[&id].offences == 1;
-            if nobody_is_left || ((self.now >= until || was_one_stall) && self.stall_ms(id) == 0) {
-                self.readmit(id);
+    fn readmit_those_due(&mut self, state: &mut State, health: &Health) {
+        let nobody_is_left = state.schedulable_workers().next().is_none();
+        for id in self.workers_where(|history| history.exclusion.is_some()) {
+            let History { exclusion, offences, .. } = self.histories[&id];
+            // A first stall is forgiven as soon as it ends.
+            let is_due = |(symptom, until)| state.now >= until || (symptom == Symptom::Stuck && offences == 1);
+            if nobody_is_left || (exclusion.is_some_and(is_due) && self.stall_ms(state, id) == 0) {
+                self.readmit(state, health, id);
             }
         }
     }
 
-    fn readmit(&mut self, id: WorkerId) {
-        self.worker_mut(id).exclusion.take().expect("only an excluded worker is readmitted");
-        self.stragglers.begin_probation(id);
-        self.update_health(id);
+    fn readmit(&mut self, state: &mut State, health: &Health, id: WorkerId) {
+        state.worker_mut(id).exclusion.take().expect("only an excluded worker is readmitted");
+        self.history_mut(id).end_exclusion();
+        health.update(state, id);
     }
 
-    fn describe(&self, id: WorkerId, symptom: Symptom) -> String {
-        let (standing, peers) = (&self.stragglers.standings[&id], self.stragglers.peers);
-        let (latest, seconds) = (Rates::of(&standing.heartbeat), |ms: Millis| format!("{:.1} s", ms as f64 / 1e3));
-        let (delay, stall) = (seconds(standing.delay_ms), seconds(self.stall_ms(id)));
+    fn describe(&self, state: &State, id: WorkerId, symptom: Symptom) -> String {
+        let (history, peers) = (&self.histories[&id], self.peers);
+        let (latest, seconds) = (Rates::of(&history.heartbeat), |ms: Millis| format!("{:.1} s", ms as f64 / 1e3));
+        let (delay, stall) = (seconds(history.delay_ms), seconds(self.stall_ms(state, id)));
         let [own, usual] = [latest, peers].map(|rates| rates.transfer_bytes_per_ms / 1e3);
-        let pace = format!("moving {own:.1} MB/s where its peers move {usual:.1}");
+        let moving = format!("moving {own:.1} MB/s where its peers move {usual:.1}");
         match symptom {
             Symptom::Quiet => format!("it has paused, after causing {delay} of delay"),
-            Symptom::Stuck if self.is_quiet(id) => format!("it has said nothing for {stall}"),
+            Symptom::Stuck if is_quiet(state, id) => format!("it has said nothing for {stall}"),
             Symptom::Stuck => format!("its disk or one of its slots has made no progress for {stall}"),
             Symptom::Serving { is_cut: true } => "fetches from it keep failing".into(),
             Symptom::Fetching { is_cut: true, .. } => "its fetches keep failing".into(),
-            Symptom::Serving { .. } => format!("it kept its readers waiting for {delay}, {pace}"),
-            Symptom::Fetching { .. } => format!("it waited {delay} for its input, {pace}"),
+            Symptom::Serving { .. } => format!("it kept its readers waiting for {delay}, {moving}"),
+            Symptom::Fetching { .. } => format!("it waited {delay} for its input, {moving}"),
             Symptom::Computing => {
-                let [own, usual] = [standing.rates, peers].map(|rates| rates.cpu_share * 100.0);
+                let [own, usual] = [state.workers[&id].speed.rates(), peers].map(|rates| rates.cpu_fraction * 100.0);
                 format!("its tasks fell {delay} behind, with {own:.0}% of a core where its peers have {usual:.0}%")
             }
-            Symptom::Deaf => format!("its orders were held up on their way for {delay}"),
+            Symptom::OrdersDelayed => format!("its orders were held up on their way for {delay}"),
         }
     }
 }

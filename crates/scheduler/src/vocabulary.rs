@@ -65,9 +65,20 @@ pub struct Product {
     /// Its size on the worker's disk.
     pub bytes: u64,
     pub compute_ms: Millis,
+    /// The [`Allowance::shrinks`] with which it was made.
+    pub shrinks: u8,
 }
 
-/// One producer's share of [`Product::input_digest`]. The sum proves that a reader had the right version of every
+/// How an attempt differs from a first one, after earlier attempts at its task ran out of memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowance {
+    /// What the task has asked for by [`Failure::NeedsMemory`], or 0. No worker will have more for it than this one.
+    pub memory: u64,
+    /// How many steps smaller its batches and parts are, after [`Failure::Overrun`]. Its output depends on this.
+    pub shrinks: u8,
+}
+
+/// One producer's part of [`Product::input_digest`]. The sum proves that a reader had the right version of every
 /// producer, exactly once.
 pub fn input_term(stage: StageId, producer: u32, digest: Digest) -> Digest {
     let mixed = (digest ^ (u64::from(stage) << 32 | u64::from(producer))).wrapping_mul(0x9E37_79B9_7F4A_7C15);
@@ -87,10 +98,12 @@ pub enum Failure {
     Query(String),
     /// Storage or a local disk erred. It spends a retry.
     Transient(String),
-    /// Not the task's fault. The worker leaves the rotation until it has room again.
+    /// Not the task's fault. The worker gets no work until it has room again.
     DiskFull,
     /// The task outgrew a worker that has less memory for it than this, which it was planned for.
     NeedsMemory(u64),
+    /// The task's process ran out of memory or crashed, as this says. The task is tried again in smaller parts.
+    Overrun(String),
     /// Storage refused this worker, or lacked a file for it. Its keys or its mounts may be at fault, so others try.
     Access(String),
 }
@@ -110,8 +123,6 @@ pub enum Probe {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub disk_full: bool,
-    /// The slots that are still taken by aborted attempts, which cannot stop in the middle of a call.
-    pub abandoned_slots: u32,
     /// The time since its last heartbeat, which the next three fields cover.
     pub elapsed_ms: Millis,
     /// For how long its slots had work and did not wait for a store, all together.
@@ -180,8 +191,7 @@ pub enum Order {
     Launch {
         attempt: AttemptId,
         rank: u64,
-        /// What the task has asked for by [`Failure::NeedsMemory`], or 0. No worker will have more for it than this one.
-        memory: u64,
+        allowance: Allowance,
     },
     Abort(AttemptId),
     /// Changes to the worker's table of where a stage's outputs are: (producer, holder). `None` is "wait".

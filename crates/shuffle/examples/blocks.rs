@@ -14,6 +14,8 @@ use reweave_shuffle::{Reader, Routing, Spread, Writer};
 
 const BATCH_ROWS: usize = 8192;
 const BATCHES: usize = 660;
+/// A task reads every fortieth file of the table, when the files are dealt to forty stores.
+const FILE_ROWS: usize = 60 * BATCH_ROWS;
 const EVENTS: [&str; 5] = ["RECEIVED", "SORTED", "LOADED", "DEPARTED", "ARRIVED"];
 
 fn scans(first: usize, is_wide: bool, random: &mut StdRng) -> RecordBatch {
@@ -23,7 +25,7 @@ fn scans(first: usize, is_wide: bool, random: &mut StdRng) -> RecordBatch {
     let mut below = |end: i64| random.random_range(0..end);
     let mut columns = vec![
         column::<Int64Array, _>(|_| (below(1000) > 0).then(|| below(160_000_000))),
-        column::<Int64Array, _>(|row| Some(10_000_000_000 + first as i64 + row)),
+        column::<Int64Array, _>(|row| Some(10_000_000_000 + (first + first / FILE_ROWS * 40 * FILE_ROWS) as i64 + row)),
         column::<Int32Array, _>(|_| (below(1000) > 0).then_some(7)),
         column::<Int32Array, _>(|_| Some(1 + below(6) as i32)),
         column::<TimestampNanosecondArray, _>(|_| Some((1_798_761_600_000 + below(600_000_000)) * 1_000_000)),

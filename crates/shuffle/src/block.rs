@@ -1,17 +1,19 @@
-//! A block's frame: `length: u32, checksum: u32`, then its bucket, the number of rows and the columns.
+//! A block: some rows of one bucket, with a checksum.
+//!
+//! It is `length: u32, checksum: u32`, and then its bucket, its number of rows, and each column. So a worker can verify
+//! blocks, and sort them by bucket, without knowing their schema.
 
 use std::ops::Range;
 
 use arrow::error::ArrowError;
 use twox_hash::XxHash3_64;
 
-use crate::column::{Column, Scratch};
+use crate::buffer::RunBuffer;
+use crate::column::{self, Scratch};
 use crate::integers::{Cursor, put};
 
 const HEADER_BYTES: usize = 8;
 pub const MAX_ROWS: usize = 8192;
-/// What the rows of a block may take in memory, unless it has only one.
-pub const MAX_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a shuffle block is corrupt")]
@@ -23,12 +25,12 @@ impl From<Corrupt> for ArrowError {
     }
 }
 
-/// Appends the given rows as one block, and returns its hash.
-pub fn encode(bucket: u32, columns: &[Column], rows: Range<usize>, scratch: &mut Scratch, out: &mut Vec<u8>) -> u64 {
+/// Appends some rows of the buffer as one block, and returns its hash.
+pub fn encode(bucket: u16, buffer: &RunBuffer, rows: &[u8], scratch: &mut Scratch, out: &mut Vec<u8>) -> u64 {
     let start = out.len();
     out.extend([0; HEADER_BYTES]);
-    put(out, (bucket, rows.len()));
-    columns.iter().for_each(|column| column.encode(rows.clone(), scratch, out));
+    put(out, (bucket, rows.len() / buffer.row_bytes));
+    buffer.fields.iter().for_each(|field| column::encode(buffer, field, rows, scratch, out));
     let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
     let hash = XxHash3_64::oneshot(body);
     header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
@@ -53,19 +55,19 @@ pub fn verify(mut blocks: &[u8]) -> Result<(), Corrupt> {
     Ok(())
 }
 
-/// Checks the blocks as [`verify`] does, and returns each stretch of them that is of one bucket, with that bucket.
+/// Checks the blocks as [`verify`] does, and returns each range of them that is of one bucket, with that bucket.
 pub fn split_by_bucket(blocks: &[u8]) -> Result<Vec<(u32, Range<usize>)>, Corrupt> {
-    let (mut stretches, mut rest) = (Vec::<(u32, Range<usize>)>::new(), blocks);
+    let (mut ranges, mut rest) = (Vec::<(u32, Range<usize>)>::new(), blocks);
     while !rest.is_empty() {
         let start = blocks.len() - rest.len();
         let bucket = Cursor(split_verified(&mut rest)?).take()?;
         let end = blocks.len() - rest.len();
-        match stretches.last_mut() {
-            Some((last, stretch)) if *last == bucket => stretch.end = end,
-            _ => stretches.push((bucket, start..end)),
+        match ranges.last_mut() {
+            Some((last, range)) if *last == bucket => range.end = end,
+            _ => ranges.push((bucket, start..end)),
         }
     }
-    Ok(stretches)
+    Ok(ranges)
 }
 
 fn split_verified<'a>(blocks: &mut &'a [u8]) -> Result<&'a [u8], Corrupt> {

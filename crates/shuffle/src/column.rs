@@ -1,170 +1,113 @@
-//! One column of a block. Every Arrow type is stored as integers or as strings.
+//! Encodes and decodes one column of a block.
 //!
-//! A column says where its stretches of valid rows are, and then has the valid values alone. What lies under a NULL is
+//! A column says where its ranges of valid rows are, and then has the valid values alone. What lies under a NULL is
 //! never written, since it is arbitrary and would spoil the digest.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, BinaryArray, BooleanBufferBuilder, Decimal128Array, make_array,
-};
-use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
+use arrow::array::{ArrayData, ArrayRef, BinaryArray, BooleanBufferBuilder, Decimal128Array, make_array};
+use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 use arrow::compute::cast;
-use arrow::datatypes::{ArrowNativeType, DataType, IntervalUnit};
+use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
-use arrow::row::{RowConverter, SortField};
-use arrow::util::bit_iterator::BitSliceIterator;
 
+use crate::buffer::{Field, RunBuffer};
 use crate::integers::{Cursor, pack, put};
 use crate::scales::Scaling;
+use crate::stored::{row_converter, stored_type};
+use crate::strings::Text;
 use crate::{Corrupt, strings};
-
-/// The type that a column is cast to for storage. `None` is for types that go as Arrow's row encoding.
-fn stored_type(data_type: &DataType) -> Option<DataType> {
-    use DataType::*;
-    match data_type {
-        Boolean | Null => Some(Int8),
-        Utf8 | Utf8View | LargeUtf8 => Some(Utf8),
-        Binary | BinaryView | LargeBinary => Some(Binary),
-        Dictionary(_, values) => stored_type(values),
-        Decimal256(..) | Interval(IntervalUnit::DayTime | IntervalUnit::MonthDayNano) => None,
-        _ => data_type.is_primitive().then(|| data_type.clone()),
-    }
-}
-
-/// A guess at the bytes that one value takes in memory.
-pub fn typical_width(data_type: &DataType) -> u64 {
-    stored_type(data_type).and_then(|stored| stored.primitive_width()).unwrap_or(24) as u64
-}
-
-pub enum Values {
-    Int8(ScalarBuffer<i8>),
-    Int16(ScalarBuffer<i16>),
-    Int32(ScalarBuffer<i32>),
-    Int64(ScalarBuffer<i64>),
-    Int128(ScalarBuffer<i128>),
-    Strings(BinaryArray),
-}
-
-/// An Arrow array, seen as it is stored.
-pub struct Column {
-    pub values: Values,
-    pub nulls: Option<NullBuffer>,
-    scaling: Option<Scaling>,
-}
-
-impl Column {
-    pub fn new(array: &ArrayRef) -> Result<Self, ArrowError> {
-        let stored: ArrayRef = match stored_type(array.data_type()) {
-            Some(DataType::Utf8) => cast(&cast(array, &DataType::Utf8)?, &DataType::Binary)?,
-            Some(stored) => cast(array, &stored)?,
-            None => {
-                let rows = row_converter(array.data_type())?.convert_columns(std::slice::from_ref(array))?;
-                Arc::new(rows.try_into_binary()?)
-            }
-        };
-        fn reinterpret<T: ArrowNativeType>(data: ArrayData) -> ScalarBuffer<T> {
-            ScalarBuffer::new(data.buffers()[0].clone(), data.offset(), data.len())
-        }
-        let values = match stored.data_type().primitive_width() {
-            Some(1) => Values::Int8(reinterpret(stored.to_data())),
-            Some(2) => Values::Int16(reinterpret(stored.to_data())),
-            Some(4) => Values::Int32(reinterpret(stored.to_data())),
-            Some(8) => Values::Int64(reinterpret(stored.to_data())),
-            Some(_) => Values::Int128(reinterpret(stored.to_data())),
-            None => Values::Strings(stored.as_binary().clone()),
-        };
-        let nulls = stored.nulls().filter(|nulls| nulls.null_count() > 0).cloned();
-        Ok(Self { values, nulls, scaling: Scaling::of(stored.data_type()) })
-    }
-
-    /// Appends the given rows to a block.
-    pub fn encode(&self, rows: Range<usize>, scratch: &mut Scratch, out: &mut Vec<u8>) {
-        let Scratch { integers, stretches, for_strings } = scratch;
-        stretches.clear();
-        match &self.nulls {
-            None => stretches.push(rows.clone()),
-            Some(nulls) => {
-                let valid = BitSliceIterator::new(nulls.validity(), nulls.offset() + rows.start, rows.len());
-                stretches.extend(valid.map(|(start, end)| rows.start + start..rows.start + end));
-            }
-        }
-        // The lengths of the stretches, NULL and valid in turn. Rows that are all valid need none.
-        integers.clear();
-        if stretches.first() != Some(&rows) {
-            let mut end = rows.start;
-            for valid in stretches.iter() {
-                integers.extend([valid.start - std::mem::replace(&mut end, valid.end), valid.len()].map(|n| n as i64));
-            }
-            integers.push((rows.end - end) as i64);
-        }
-        put(out, integers.len());
-        if !integers.is_empty() {
-            pack(out, integers);
-        }
-
-        match &self.values {
-            Values::Int8(values) => pack(out, widen(integers, stretches, values, i64::from)),
-            Values::Int16(values) => pack(out, widen(integers, stretches, values, i64::from)),
-            Values::Int32(values) => pack(out, widen(integers, stretches, values, i64::from)),
-            Values::Int64(values) => match (self.scaling, &stretches[..]) {
-                (None, [valid]) => pack(out, &values[valid.clone()]),
-                (scaling, _) => {
-                    let values = widen(integers, stretches, values, i64::from);
-                    scaling.inspect(|scaling| out.push(scaling.shrink(values)));
-                    pack(out, values);
-                }
-            },
-            Values::Int128(values) => {
-                // The low half is signed, so that the high half is zero for small values of either sign.
-                pack(out, widen(integers, stretches, values, |value| value as i64));
-                let high = |value: i128| (value.wrapping_sub(i128::from(value as i64)) >> 64) as i64;
-                pack(out, widen(integers, stretches, values, high));
-            }
-            Values::Strings(values) => {
-                let mut valid = Vec::with_capacity(rows.len());
-                stretches.iter().for_each(|rows| valid.extend(rows.clone().map(|row| values.value(row))));
-                strings::encode(&valid, for_strings, out);
-            }
-        }
-    }
-}
 
 /// Buffers that are reused from block to block.
 #[derive(Default)]
 pub struct Scratch {
     integers: Vec<i64>,
-    /// Of valid rows.
-    stretches: Vec<Range<usize>>,
+    texts: Vec<Text>,
+    /// The ranges of rows that are not NULL.
+    ranges: Vec<Range<usize>>,
     for_strings: strings::Scratch,
 }
 
-fn widen<'a, T: Copy>(
-    into: &'a mut Vec<i64>,
-    rows: &[Range<usize>],
-    values: &[T],
-    wide: impl Fn(T) -> i64,
-) -> &'a mut [i64] {
-    into.clear();
-    rows.iter().for_each(|rows| into.extend(values[rows.clone()].iter().map(|&value| wide(value))));
-    into
+/// Appends one field of some rows of the buffer to a block.
+pub fn encode(buffer: &RunBuffer, field: &Field, rows: &[u8], scratch: &mut Scratch, out: &mut Vec<u8>) {
+    let Scratch { integers, texts, ranges, for_strings } = scratch;
+    let (row_bytes, count) = (buffer.row_bytes, rows.len() / buffer.row_bytes);
+    ranges.clear();
+    let mut start = 0;
+    if let Some((byte, bit)) = field.null_flag {
+        for (row, _) in rows.chunks_exact(row_bytes).enumerate().filter(|(_, row)| row[byte] & bit != 0) {
+            ranges.extend((start < row).then_some(start..row));
+            start = row + 1;
+        }
+    }
+    ranges.extend((start < count).then_some(start..count));
+    // NULLs are stored as the lengths of alternating ranges of NULL and valid rows. If all rows are valid, the list is
+    // empty.
+    integers.clear();
+    if start > 0 {
+        let mut end = 0;
+        for valid in ranges.iter() {
+            integers.extend([valid.start - std::mem::replace(&mut end, valid.end), valid.len()].map(|n| n as i64));
+        }
+        integers.push((count - end) as i64);
+    }
+    put(out, integers.len());
+    if !integers.is_empty() {
+        pack(out, integers);
+    }
+
+    let valid = ValidRows { rows, row_bytes, ranges, field };
+    match field.width {
+        Some(1) => pack(out, valid.read(integers, |bytes| i8::from_le_bytes(bytes).into())),
+        Some(2) => pack(out, valid.read(integers, |bytes| i16::from_le_bytes(bytes).into())),
+        Some(4) => pack(out, valid.read(integers, |bytes| i32::from_le_bytes(bytes).into())),
+        Some(8) => {
+            let values = valid.read(integers, i64::from_le_bytes);
+            field.scaling.inspect(|scaling| out.push(scaling.shrink(values)));
+            pack(out, values);
+        }
+        Some(_) => {
+            // The low half is signed, so that the high half is zero for small values of either sign.
+            pack(out, valid.read(integers, i64::from_le_bytes));
+            let high = |value: i128| (value.wrapping_sub(i128::from(value as i64)) >> 64) as i64;
+            pack(out, valid.read(integers, |bytes| high(i128::from_le_bytes(bytes))));
+        }
+        None => strings::encode(valid.read(texts, Text), &buffer.long_strings, for_strings, out),
+    }
 }
 
-fn row_converter(data_type: &DataType) -> Result<RowConverter, ArrowError> {
-    RowConverter::new(vec![SortField::new(data_type.clone())])
+/// The rows of a block in which one field is not NULL.
+struct ValidRows<'a> {
+    rows: &'a [u8],
+    row_bytes: usize,
+    ranges: &'a [Range<usize>],
+    field: &'a Field,
+}
+
+impl ValidRows<'_> {
+    fn read<'a, T, const BYTES: usize>(&self, into: &'a mut Vec<T>, value: impl Fn([u8; BYTES]) -> T) -> &'a mut [T] {
+        into.clear();
+        // With the bounds checked once here, the compiler need not check them for each row.
+        assert!(self.field.offset < self.row_bytes && BYTES <= self.row_bytes - self.field.offset);
+        for range in self.ranges {
+            let rows = &self.rows[range.start * self.row_bytes..range.end * self.row_bytes];
+            into.extend(rows.chunks_exact(self.row_bytes).map(|row| value(self.field.read(row))));
+        }
+        into
+    }
 }
 
 /// Gathers one column from many blocks into one array.
 pub struct ColumnDecoder {
     data_type: DataType,
     stored: DataType,
-    /// An unwanted column is stepped over.
+    /// Whether the column is decoded. If not, its bytes are skipped.
     wanted: bool,
     rows: usize,
-    /// The stretches of NULLs among those rows, in order.
+    /// The ranges of those rows that are NULL, in order.
     gaps: Vec<Range<usize>>,
-    /// For the valid rows: their values, low halves or lengths.
+    /// One number for each valid row: its value, the low half of a 128-bit value, or the length of a string.
     integers: Vec<i64>,
     high_halves: Vec<i64>,
     text: Vec<u8>,
@@ -208,12 +151,12 @@ impl ColumnDecoder {
 
     /// Notes where the block's NULLs are, and returns how many of its rows are valid.
     fn decode_gaps(&mut self, rows: usize, block: &mut Cursor) -> Result<usize, Corrupt> {
-        let (stretches, start) = (block.take::<usize>()?, self.integers.len());
-        if stretches > rows + 2 {
+        let (ranges, start) = (block.take::<usize>()?, self.integers.len());
+        if ranges > rows + 2 {
             return Err(Corrupt);
         }
-        if stretches > 0 {
-            block.unpack(stretches, Some(&mut self.integers))?;
+        if ranges > 0 {
+            block.unpack(ranges, Some(&mut self.integers))?;
         }
         let (mut passed, mut valid) = (0, rows);
         for (index, length) in self.integers.drain(start..).enumerate() {
@@ -290,13 +233,4 @@ fn leave_gaps(values: &mut Vec<i64>, gaps: &[Range<usize>], rows: usize) {
         (unmoved, end) = (unmoved - after, gap.start);
     }
     assert_eq!(unmoved, end, "each row is a value or in a gap");
-}
-
-/// A NULL of such a type is stored in a byte but decoded to its whole width, so a block's size tells nothing.
-pub fn has_fixed_size(data_type: &DataType) -> bool {
-    match data_type {
-        DataType::List(item) | DataType::LargeList(item) | DataType::Map(item, _) => has_fixed_size(item.data_type()),
-        DataType::Struct(fields) => fields.iter().any(|field| has_fixed_size(field.data_type())),
-        other => matches!(other, DataType::FixedSizeList(..) | DataType::FixedSizeBinary(_)),
-    }
 }

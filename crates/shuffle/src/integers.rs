@@ -1,17 +1,27 @@
 //! Packs a list of integers as its minimum and the few bits by which each exceeds it.
 //!
+//! Rows keep their order in a bucket, so ids and times often rise by steps that are far smaller than their range. Such a
+//! list is stored as its steps. The few large or backward ones, as where one input file follows another, are *jumps*,
+//! which are stored apart so that they do not widen the rest (PFOR-delta: Zukowski and others, 2006).
+//!
 //! Everything in a block but the bytes of strings is such a list. Unlike a general compressor, this needs no
 //! warm-up, so it does as well on ten values as on ten thousand, at about a nanosecond each.
 
 use serde::{Deserialize, Serialize};
 
-use crate::Corrupt;
+use crate::{Corrupt, with_wide_vectors};
 
 /// Wider values are stored whole, so that any value can be had from one unaligned 8-byte load.
 const WIDEST_PACKED: u32 = 56;
-/// This many values end on a byte, whatever their width.
+/// Where a list's width would be, this value says that the list is stored as steps.
+const STEPS: u8 = u8::MAX;
+/// Steps are tried if at most two of this many first ones go backwards.
+const SAMPLED_STEPS: usize = 16;
+/// About what a jump's position takes.
+const POSITION_BITS: u32 = 10;
+/// Values are packed in groups of this many, so that a group is whole bytes whatever their width.
 const GROUP: usize = 8;
-/// What the loads and stores of one group can touch.
+/// The most bytes that the loads and stores of one group can touch.
 const GROUP_ROOM: usize = GROUP * 8;
 
 /// A copy of a function that is compiled for this width. With constant shifts it is about twice as fast.
@@ -34,12 +44,62 @@ pub fn put(out: &mut Vec<u8>, value: impl Serialize) {
 }
 
 pub fn pack(out: &mut Vec<u8>, values: &[i64]) {
-    let first = values.first().copied().unwrap_or(0);
-    let (min, max) = values.iter().fold((first, first), |(min, max), &value| (min.min(value), max.max(value)));
-    let needed = u64::BITS - (max.wrapping_sub(min) as u64).leading_zeros();
-    let bits = if needed > WIDEST_PACKED { u64::BITS } else { needed };
-    put(out, (min, bits as u8));
+    let (min, bits) = range_of(values);
+    let Some((mut steps, step_bits)) = narrower_steps(values, bits) else {
+        return pack_in_range(out, values, min, bits);
+    };
+    let (mut positions, mut jumps) = (Vec::new(), Vec::new());
+    for (step, position) in steps.iter_mut().zip(0..).filter(|(step, _)| **step as u64 >> step_bits != 0) {
+        positions.push(position);
+        jumps.push(std::mem::take(step));
+    }
+    put(out, (values[0], STEPS, jumps.len()));
+    for list in [steps, positions, jumps].iter().filter(|list| !list.is_empty()) {
+        let (min, bits) = range_of(list);
+        pack_in_range(out, list, min, bits);
+    }
+}
 
+/// The steps from each value to the next, and the width beyond which one is a jump, if that beats `bits` a value.
+fn narrower_steps(values: &[i64], bits: u32) -> Option<(Vec<i64>, u32)> {
+    let steps = values.windows(2).map(|pair| pair[1].wrapping_sub(pair[0]));
+    let backward_steps = steps.clone().take(SAMPLED_STEPS).filter(|&step| step < 0).count();
+    if bits < 2 || values.len() <= SAMPLED_STEPS || backward_steps > 2 {
+        return None;
+    }
+    let steps: Vec<i64> = steps.collect();
+    let size = |step_bits: u32| {
+        let jumps = with_wide_vectors(
+            #[inline(always)]
+            || steps.iter().filter(|&&step| step as u64 >> step_bits != 0).count(),
+        );
+        steps.len() * step_bits as usize + jumps * (POSITION_BITS + bits) as usize
+    };
+    // The search starts from a typical step, and goes on while one more bit pays.
+    let mut sample: [i64; SAMPLED_STEPS] = *steps.first_chunk()?;
+    let typical = *sample.select_nth_unstable(SAMPLED_STEPS * 3 / 4).1;
+    let mut sizes = (i64::BITS - typical.leading_zeros()..bits).map(|step_bits| (size(step_bits), step_bits));
+    let first = sizes.next()?;
+    let (Ok((size, step_bits)) | Err((size, step_bits))) =
+        sizes.try_fold(first, |best, next| if next < best { Ok(next) } else { Err(best) });
+    // Steps take longer to pack and to unpack, so they must save a bit a value.
+    (size < values.len() * (bits as usize - 1)).then_some((steps, step_bits))
+}
+
+/// The least value, and the bits that the others need beyond it.
+fn range_of(values: &[i64]) -> (i64, u32) {
+    let first = values.first().copied().unwrap_or(0);
+    let widen = |(min, max): (i64, i64), &value: &i64| (min.min(value), max.max(value));
+    let (min, max) = with_wide_vectors(
+        #[inline(always)]
+        || values.iter().fold((first, first), widen),
+    );
+    let needed = u64::BITS - (max.wrapping_sub(min) as u64).leading_zeros();
+    (min, if needed > WIDEST_PACKED { u64::BITS } else { needed })
+}
+
+fn pack_in_range(out: &mut Vec<u8>, values: &[i64], min: i64, bits: u32) {
+    put(out, (min, bits as u8));
     let start = out.len();
     out.resize(start + packed_bytes(values.len(), bits) + GROUP_ROOM, 0);
     for_width!(pack_groups, bits)(values, min, &mut out[start..]);
@@ -94,8 +154,35 @@ impl<'a> Cursor<'a> {
     }
 
     /// Steps over a list of `count` integers, and appends them to `out` if there is one.
-    pub fn unpack(&mut self, count: usize, out: Option<&mut Vec<i64>>) -> Result<(), Corrupt> {
-        let (min, bits) = (self.take()?, u32::from(self.take::<u8>()?));
+    pub fn unpack(&mut self, count: usize, mut out: Option<&mut Vec<i64>>) -> Result<(), Corrupt> {
+        let (first, bits) = self.take()?;
+        if bits != STEPS {
+            return self.unpack_in_range(count, (first, bits), out);
+        }
+        let jump_count = Some(self.take::<usize>()?).filter(|&jumps| jumps < count).ok_or(Corrupt)?;
+        let mut next_list =
+            |count, out: Option<&mut Vec<i64>>| self.take().and_then(|range| self.unpack_in_range(count, range, out));
+        out.iter_mut().for_each(|out| out.push(first));
+        next_list(count - 1, out.as_deref_mut())?;
+        let (mut positions, mut jumps) = (Vec::new(), Vec::new());
+        if jump_count > 0 {
+            next_list(jump_count, Some(&mut positions))?;
+            next_list(jump_count, Some(&mut jumps))?;
+        }
+        let Some(out) = out else { return Ok(()) };
+        let (start, mut last) = (out.len() - (count - 1), first);
+        for (position, jump) in positions.into_iter().zip(jumps) {
+            *out[start..].get_mut(position as usize).ok_or(Corrupt)? = jump;
+        }
+        for value in &mut out[start..] {
+            last = last.wrapping_add(*value);
+            *value = last;
+        }
+        Ok(())
+    }
+
+    fn unpack_in_range(&mut self, count: usize, range: (i64, u8), out: Option<&mut Vec<i64>>) -> Result<(), Corrupt> {
+        let (min, bits) = (range.0, u32::from(range.1));
         if bits > WIDEST_PACKED && bits != u64::BITS {
             return Err(Corrupt);
         }

@@ -1,4 +1,7 @@
-//! A finished output file, and the index that ends it: `index, its length: u64, its hash: u64`.
+//! A finished output file, and the index at its end, which says where each bucket's blocks are.
+//!
+//! The file ends with `index, its length: u64, its hash: u64`. The index includes a hash of all the blocks, so its own
+//! hash is the *digest* of the whole output.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -15,19 +18,20 @@ use crate::Corrupt;
 
 const TRAILER_BYTES: u64 = 16;
 
-/// Where one run's buckets are. A worker looks into thousands of outputs for each reader, so all of them are out of the
-/// processor's cache, and a binary search would miss it at every step. The tables are bytes so that loading is a copy.
+/// Where each bucket is in one run. It is a bitmap with counts and not a sorted list, because a worker looks into
+/// thousands of outputs for each reader, and a binary search would miss the processor's cache at every step. The tables
+/// are plain bytes, so that loading one is only a copy.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Run {
     start: u64,
-    /// For each 64 buckets: which of them are in the run (`u64`), and how many earlier ones are (`u32`).
+    /// For every 64 buckets, a `u64` with a bit for each that is in the run, and a `u32` that counts the earlier ones.
     groups: Bytes,
     /// For each bucket that is in the run, where it ends (`u32`), counted from `start`.
     ends: Bytes,
 }
 
 impl Run {
-    /// `ends` has the buckets that are not empty, in order.
+    /// `ends` has each bucket that is not empty, in order, with the offset at which it ends.
     pub fn new(start: u64, ends: &[(usize, u32)]) -> Self {
         let mut groups: Vec<(u64, u32)> = Vec::new();
         for (&(bucket, _), earlier) in ends.iter().zip(0..) {
@@ -38,7 +42,7 @@ impl Run {
         Self { start, groups: groups.collect(), ends: ends.iter().flat_map(|(_, end)| end.to_le_bytes()).collect() }
     }
 
-    /// Where a bucket starts, or would.
+    /// The offset in the file at which a bucket starts, or would start if it had any rows.
     fn offset(&self, bucket: u32) -> u64 {
         let ends = self.ends.as_chunks().0;
         let earlier = self.groups.as_chunks::<12>().0.get(bucket as usize / 64).map_or(ends.len(), |group| {
@@ -52,7 +56,7 @@ impl Run {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Index {
     pub runs: Vec<Run>,
-    /// Folds in every block's hash, so that the hash of the index stands for the whole file.
+    /// A hash of every block's hash, so that the hash of the index stands for the whole file.
     pub blocks_hash: u64,
 }
 
@@ -68,7 +72,7 @@ impl Index {
     }
 }
 
-/// The index of an output file. It holds no descriptor.
+/// The index of an output file. It does not keep the file open.
 #[derive(Debug)]
 pub struct Output {
     runs: Vec<Run>,
@@ -102,7 +106,7 @@ impl Output {
         self.runs.iter().map(|run| size_of::<Run>() + run.groups.len() + run.ends.len()).sum()
     }
 
-    /// The byte ranges that hold these buckets: whole blocks, at most one range a run, and none empty.
+    /// The byte ranges that hold these buckets. Each is whole blocks of one run, and none is empty.
     pub fn spans(&self, buckets: Range<u32>) -> impl Iterator<Item = Range<u64>> + '_ {
         self.runs
             .iter()

@@ -1,4 +1,8 @@
-//! Turns staged blocks back into batches. Batches end where the blocks say, however the bytes were chunked.
+//! Decodes fetched blocks back into batches.
+//!
+//! Invariant: where a batch ends depends only on the blocks, and not on the chunks in which the network delivered them.
+//! Otherwise a rerun could see other batches, and write other bytes. Checksums are not verified here, but when the
+//! blocks are fetched.
 
 use std::io;
 use std::ops::Range;
@@ -9,11 +13,12 @@ use arrow::datatypes::{DataType, SchemaRef};
 use arrow::error::ArrowError;
 use bytes::{Buf, Bytes};
 
-use crate::column::{ColumnDecoder, has_fixed_size};
+use crate::column::ColumnDecoder;
 use crate::integers::Cursor;
+use crate::stored::has_fixed_size;
 use crate::{Corrupt, block};
 
-/// One [`Read`](crate::Read)'s verified data, in its order. Each item is whole blocks.
+/// The verified blocks of one [`Read`](crate::Read), in its order. Each item is some whole blocks.
 pub type Staged = Box<dyn Iterator<Item = io::Result<Bytes>> + Send>;
 
 const BATCH_ROWS: usize = 6144;
@@ -30,7 +35,8 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// Reads `rows` of `columns`, which may repeat, from blocks that hold the `stored` types.
+    /// Reads these `rows` and `columns` from blocks whose columns have the `stored` types. A column may be asked for
+    /// twice.
     pub fn new(staged: Staged, stored: &[DataType], columns: &[usize], schema: SchemaRef, rows: Range<u64>) -> Self {
         let decoder = |(index, data_type)| ColumnDecoder::new(data_type, columns.contains(&index));
         let decoders = stored.iter().enumerate().map(decoder).collect();

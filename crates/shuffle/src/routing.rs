@@ -1,11 +1,15 @@
-//! Which bucket a row belongs in.
+//! The partitioner: it decides which bucket a row belongs in.
 //!
-//! Every row has a [`Point`]: the hash of its key, then its order columns. A bucket is a range of points. That one
-//! idea covers hash shuffles (no order), global sorts (no key), and windows, where a [`Cut`] can fall inside a key.
-//! A third coordinate, drawn from the row's position, lets a cut fall even among equal points.
+//! Every row has a [`Point`]: the hash of its key, and then its order columns. A bucket is a range of points. That one
+//! idea covers hash partitioning (no order), range partitioning for a sort (no key), and windows, where a [`Cut`] can
+//! fall inside a key. A cut can even fall among rows with equal points. A hash of each row's position then decides its
+//! side.
 //!
-//! The hash is our own and must never change within a version: see the golden test.
+//! Invariant: a row's bucket depends only on the routing, the row, and its position in its task's output. So a rerun
+//! routes every row as before. The hash is our own, and a test fixes its values, since all the workers of a job must
+//! agree on it.
 
+use std::borrow::Cow;
 use std::iter;
 use std::ops::Range;
 
@@ -18,10 +22,12 @@ use arrow::row::{RowConverter, Rows, SortField};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::column::{Column, Values};
+use crate::stored::{Column, Values};
 
 /// A bucket's number must fit 16 bits.
 pub const MAX_BUCKETS: u32 = 1 << 16;
+/// Enough that two hot keys seldom share an entry of a [`Router`]'s index.
+const INDEX_BITS: u32 = 12;
 const NULL_HASH: u64 = 0x6E75_6C6C_6E75_6C6C;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,22 +50,23 @@ impl SortKey {
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Point {
     pub hash: u32,
-    /// In Arrow's row encoding, which compares as bytes.
+    /// The order columns in Arrow's row encoding, which can be compared as bytes.
     pub order: Box<[u8]>,
 }
 
 impl Point {
-    /// The hash and then the start of the order. Points whose prefixes differ compare as those do.
+    /// The hash and the first bytes of the order, as one number. If two points' prefixes differ, the points compare as
+    /// those do.
     pub fn prefix(&self) -> u128 {
         prefix(self.hash, &self.order)
     }
 }
 
-/// The start of a bucket.
+/// A boundary between two buckets. It is the first point of the second.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cut {
     pub point: Point,
-    /// The share of the rows at exactly this point that go before the cut, out of 2^32.
+    /// The fraction of the rows at exactly this point that go before the cut, out of 2^32.
     pub tie: u32,
 }
 
@@ -73,11 +80,12 @@ impl Cut {
     }
 }
 
+/// Where the boundaries between the buckets are.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Spread {
     /// This many equal ranges of hashes.
     Even(u32),
-    /// One more bucket than cuts, which are in order.
+    /// The ranges between these cuts, which are in order. There is one more bucket than cuts.
     Cuts(Vec<Cut>),
 }
 
@@ -91,6 +99,7 @@ pub enum NullKeys {
     Dropped,
 }
 
+/// How rows are divided into buckets: by the hash of the `keys` columns, and within a key by `order`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Routing {
     pub keys: Vec<usize>,
@@ -111,23 +120,34 @@ impl Routing {
         }
     }
 
-    /// Joins about every `count` buckets into one. Also returns, for each of our buckets, which of those may hold
-    /// its rows. A tie stays whole, since a row's place in it is drawn anew each time that the row is routed.
-    pub fn coarser(&self, count: u32) -> (Self, Vec<Range<u32>>) {
-        let even = |bucket| Cut::before_key((u64::from(bucket) << 32).div_ceil(self.buckets().into()) as u32);
-        let fine = match &self.spread {
-            Spread::Even(buckets) => (1..*buckets).map(even).collect(),
-            Spread::Cuts(cuts) => cuts.clone(),
-        };
+    /// The cuts between the buckets, also where those are equal ranges of hashes.
+    fn cuts(&self) -> Cow<'_, [Cut]> {
+        let start = |bucket| Cut::before_key((u64::from(bucket) << 32).div_ceil(self.buckets().into()) as u32);
+        match &self.spread {
+            Spread::Even(buckets) => (1..*buckets).map(start).collect(),
+            Spread::Cuts(cuts) => cuts.into(),
+        }
+    }
+
+    /// A routing in which about every `count` of these buckets are one. It keeps each tie in one bucket.
+    pub fn coarser(&self, count: u32) -> Self {
+        let fine = self.cuts();
         let kept = fine.iter().skip(count as usize - 1).step_by(count as usize);
         let mut coarse: Vec<Cut> = kept.map(|cut| Cut { tie: 0, ..cut.clone() }).collect();
         coarse.dedup();
+        Self { spread: Spread::Cuts(coarse), ..self.clone() }
+    }
 
-        let firsts = fine.iter().map(|start| coarse.partition_point(|cut| cut <= start));
-        let lasts = fine.iter().map(|end| coarse.partition_point(|cut| cut < end));
-        let overlaps = iter::once(0).chain(firsts).zip(lasts.chain([coarse.len()]));
-        let overlaps = overlaps.map(|(first, last)| first as u32..first.max(last) as u32 + 1).collect();
-        (Self { spread: Spread::Cuts(coarse), ..self.clone() }, overlaps)
+    /// For each of our buckets, the buckets in which `old` may have put the same rows. A row's place in a tie is drawn
+    /// anew each time that it is routed, so a bucket with a part of a tie overlaps all those with a part of it.
+    pub fn overlaps_in(&self, old: &Self) -> Vec<Range<u32>> {
+        assert!((&self.keys, &self.order, self.null_keys) == (&old.keys, &old.order, old.null_keys));
+        let (new, old) = (self.cuts(), old.cuts());
+        let firsts = new.iter().map(|start| old.partition_point(|cut| (&cut.point, cut.tie) <= (&start.point, 0)));
+        let is_reached = |cut: &Cut, end: &Cut| cut.point < end.point || cut.point == end.point && end.tie > 0;
+        let lasts = new.iter().map(|end| old.partition_point(|cut| is_reached(cut, end)));
+        let overlaps = iter::once(0).chain(firsts).zip(lasts.chain([old.len()]));
+        overlaps.map(|(first, last)| first as u32..first.max(last) as u32 + 1).collect()
     }
 
     pub(crate) fn points(&self, batch: &RecordBatch) -> Result<Vec<Point>, ArrowError> {
@@ -141,14 +161,18 @@ impl Routing {
         for &key in &self.keys {
             let column = Column::new(&canonical(batch.column(key))?)?;
             match &column.values {
-                Values::Int8(values) => absorb(&mut hashes, &column, |row| values[row] as u64),
-                Values::Int16(values) => absorb(&mut hashes, &column, |row| values[row] as u64),
-                Values::Int32(values) => absorb(&mut hashes, &column, |row| values[row] as u64),
-                Values::Int64(values) => absorb(&mut hashes, &column, |row| values[row] as u64),
+                Values::Int8(values) => absorb(&mut hashes, &column, values.iter().map(|&value| value as u64)),
+                Values::Int16(values) => absorb(&mut hashes, &column, values.iter().map(|&value| value as u64)),
+                Values::Int32(values) => absorb(&mut hashes, &column, values.iter().map(|&value| value as u64)),
+                Values::Int64(values) => absorb(&mut hashes, &column, values.iter().map(|&value| value as u64)),
                 Values::Int128(values) => {
-                    absorb(&mut hashes, &column, |row| values[row] as u64 ^ mix((values[row] >> 64) as u64))
+                    absorb(&mut hashes, &column, values.iter().map(|&value| value as u64 ^ mix((value >> 64) as u64)))
                 }
-                Values::Strings(values) => absorb(&mut hashes, &column, |row| XxHash3_64::oneshot(values.value(row))),
+                Values::Strings(values) => absorb(
+                    &mut hashes,
+                    &column,
+                    (0..batch.num_rows()).map(|row| XxHash3_64::oneshot(values.value(row))),
+                ),
             }
         }
         if let Some(nulls) = self.key_nulls(batch, NullKeys::Inverted) {
@@ -201,76 +225,115 @@ pub fn encode_order<'a>(columns: impl IntoIterator<Item = (&'a ArrayRef, SortOpt
 
 pub(crate) struct Router<'a> {
     pub routing: &'a Routing,
-    /// Of the cuts.
+    /// The [prefix](Point::prefix) of each cut, and then `u128::MAX` up to a power of two that is over twice their number.
     prefixes: Vec<u128>,
-    /// The same as a full binary tree, with the children of node `n` at `2n` and `2n + 1`.
-    tree: Vec<u128>,
+    /// For each value of a hash's highest [`INDEX_BITS`], how many cuts have a lower one. Then the number of all.
+    index: Vec<u32>,
 }
 
 impl<'a> Router<'a> {
     pub fn new(routing: &'a Routing) -> Self {
-        let prefixes: Vec<u128> = match &routing.spread {
-            Spread::Even(_) => Vec::new(),
-            Spread::Cuts(cuts) => cuts.iter().map(|cut| prefix(cut.point.hash, &cut.point.order)).collect(),
+        assert!((1..=MAX_BUCKETS).contains(&routing.buckets()), "rows would be misrouted");
+        let Spread::Cuts(cuts) = &routing.spread else {
+            return Self { routing, prefixes: Vec::new(), index: Vec::new() };
         };
-        let size = (prefixes.len() + 1).next_power_of_two();
-        let mut tree = vec![u128::MAX; size];
-        for (&prefix, place) in prefixes.iter().zip(size + 1..) {
-            tree[place >> (place.trailing_zeros() + 1)] = prefix;
-        }
-        Self { routing, prefixes, tree }
+        let mut prefixes: Vec<u128> = cuts.iter().map(|cut| cut.point.prefix()).collect();
+        assert!(prefixes.is_sorted(), "rows would be misrouted");
+        let mut index = vec![0; (1 << INDEX_BITS) + 1];
+        prefixes.iter().for_each(|prefix| index[(prefix >> (u128::BITS - INDEX_BITS)) as usize + 1] += 1);
+        (1..index.len()).for_each(|entry| index[entry] += index[entry - 1]);
+        prefixes.resize((2 * cuts.len() + 1).next_power_of_two(), u128::MAX);
+        Self { routing, prefixes, index }
     }
 
-    /// Appends each row's bucket. `first_row` is a number for the first row that no other row of the stage has.
-    pub fn route(&self, batch: &RecordBatch, first_row: u64, buckets: &mut Vec<u16>) -> Result<(), ArrowError> {
-        match (&self.routing.spread, self.routing.buckets()) {
-            (_, 1) => buckets.resize(buckets.len() + batch.num_rows(), 0),
-            (Spread::Even(_), count) => buckets
-                .extend(self.routing.hashes(batch)?.map(|hash| ((u64::from(hash) * u64::from(count)) >> 32) as u16)),
-            (Spread::Cuts(cuts), _) => {
-                let (hashes, orders) = (self.routing.hashes(batch)?, self.routing.orders(batch)?);
-                let own: Vec<u128> = match &orders {
-                    Some(orders) => hashes.zip(orders).map(|(hash, order)| prefix(hash, order.data())).collect(),
-                    None => hashes.map(|hash| prefix(hash, &[])).collect(),
-                };
-                let before = self.cuts_before(&own);
-                buckets.extend(own.iter().zip(before).enumerate().map(|(row, (own, before))| {
-                    if self.prefixes.get(usize::from(before)) != Some(own) {
-                        return before;
-                    }
-                    let order = orders.as_ref().map_or(&[][..], |orders| orders.row(row).data());
-                    let (hash, tie) = ((own >> 96) as u32, (mix(first_row.wrapping_add(row as u64)) >> 32) as u32);
-                    let is_passed = |cut: &Cut| {
-                        // Not as slices: `memcmp` of empty ones, at no real address, takes some processors 100 ns.
-                        let by_order = || cut.point.order.iter().cmp(order);
-                        cut.point.hash.cmp(&hash).then_with(by_order).then(cut.tie.cmp(&tie)).is_le()
-                    };
-                    before + gallop(&cuts[usize::from(before)..], is_passed) as u16
-                }));
+    /// Returns each row's bucket. `first_row` is a number for the first row that no other row of the stage has.
+    pub fn route(&self, batch: &RecordBatch, first_row: u64) -> Result<Vec<u16>, ArrowError> {
+        let count = u64::from(self.routing.buckets());
+        if count == 1 {
+            return Ok(vec![0; batch.num_rows()]);
+        }
+        let hashes = self.routing.hashes(batch)?;
+        let Spread::Cuts(cuts) = &self.routing.spread else {
+            return Ok(hashes.map(|hash| ((u64::from(hash) * count) >> 32) as u16).collect());
+        };
+        let mut own: Vec<u128> = hashes.map(|hash| prefix(hash, &[])).collect();
+        let orders = self.add_orders(batch, &mut own)?;
+        let mut buckets = self.cuts_before(&own);
+        for (row, (own, bucket)) in own.iter().zip(&mut buckets).enumerate() {
+            if self.prefixes.get(usize::from(*bucket)) != Some(own) {
+                continue;
             }
+            let own_bytes = own.to_be_bytes();
+            let order = match &orders {
+                Orders::Whole(orders) => orders.row(row).data(),
+                Orders::InPrefixes { bytes } => &own_bytes[size_of::<u32>()..][..*bytes],
+            };
+            let (hash, tie) = ((own >> 96) as u32, (mix(first_row.wrapping_add(row as u64)) >> 32) as u32);
+            let is_passed = |cut: &Cut| {
+                // The bytes are compared one by one, because `memcmp` of two empty slices takes some processors 100 ns.
+                let by_order = || cut.point.order.iter().cmp(order);
+                cut.point.hash.cmp(&hash).then_with(by_order).then(cut.tie.cmp(&tie)).is_le()
+            };
+            *bucket += gallop(&cuts[usize::from(*bucket)..], is_passed) as u16;
         }
-        Ok(())
+        Ok(buckets)
     }
 
-    /// Walks down the tree for several rows at once, so that none waits for its last comparison. It may give a few
-    /// results too many.
+    /// Completes each row's prefix. The commonest order, one integer or time, is encoded here just as Arrow would
+    /// encode it, in a fifth of the time.
+    fn add_orders(&self, batch: &RecordBatch, prefixes: &mut [u128]) -> Result<Orders, ArrowError> {
+        if let [key] = self.routing.order[..]
+            && let array = batch.column(key.column)
+            && (array.data_type().is_signed_integer() || array.data_type().is_temporal())
+            && let column = Column::new(array)?
+            && let Values::Int64(values) = &column.values
+        {
+            let inversion = if key.descending { u64::MAX >> 1 } else { 1 << 63 };
+            let encoded = values.iter().map(|&value| 1 << 88 | u128::from(value as u64 ^ inversion) << 24);
+            prefixes.iter_mut().zip(encoded).for_each(|(prefix, order)| *prefix |= order);
+            let null = if key.nulls_first { 0 } else { 0xFF << 88 };
+            for row in column.null_rows() {
+                prefixes[row] = prefixes[row] >> 96 << 96 | null;
+            }
+            return Ok(Orders::InPrefixes { bytes: 1 + size_of::<i64>() });
+        }
+        let Some(orders) = self.routing.orders(batch)? else { return Ok(Orders::InPrefixes { bytes: 0 }) };
+        prefixes.iter_mut().zip(&orders).for_each(|(own, order)| *own |= prefix(0, order.data()));
+        Ok(Orders::Whole(orders))
+    }
+
+    /// A binary search among the cuts near each row's hash, which for most keys are none. It takes several rows at
+    /// once, so that none waits for its last comparison.
     fn cuts_before(&self, own: &[u128]) -> Vec<u16> {
-        const LANES: usize = 4;
-        let (levels, last) = (self.tree.len().ilog2(), self.tree.len() - 1);
-        let search = |rows: &[u128; LANES]| {
-            let mut nodes = [1; LANES];
-            for _ in 0..levels {
-                // The mask changes nothing, but spares a check of the bounds.
-                nodes = std::array::from_fn(|lane| {
-                    2 * nodes[lane] + usize::from(self.tree[nodes[lane] & last] < rows[lane])
-                });
-            }
-            nodes.map(|leaf| (leaf & last) as u16)
-        };
-        let (groups, rest) = own.as_chunks();
+        const LANES: usize = 8;
+        let last = self.prefixes.len() - 1;
+        let (prefixes, index) = (&self.prefixes[..=last], &self.index[..=1 << INDEX_BITS]);
+        let (groups, rest) = own.as_chunks::<LANES>();
         let padded = std::array::from_fn(|lane| rest.get(lane).copied().unwrap_or(0));
-        groups.iter().chain([&padded]).map(search).collect::<Vec<_>>().into_flattened()
+        let mut found = vec![[0; LANES]; groups.len() + 1];
+        for (rows, found) in groups.iter().chain([&padded]).zip(&mut found) {
+            let entries = rows.map(|row| (row >> (u128::BITS - INDEX_BITS)) as usize);
+            let mut passed = entries.map(|entry| index[entry] as usize);
+            let most_cuts = entries.iter().fold(0, |most, &entry| most | (index[entry + 1] - index[entry]));
+            for level in (0..u32::BITS - most_cuts.leading_zeros()).rev() {
+                // Otherwise the compiler tries to keep the rows in registers too, and there are too few.
+                for (passed, row) in passed.iter_mut().zip(std::hint::black_box(rows)) {
+                    // The mask spares a check of the bounds. A choice in place of the shift would become a branch.
+                    *passed += usize::from(prefixes[(*passed + (1 << level) - 1) & last] < *row) << level;
+                }
+            }
+            *found = passed.map(|passed| passed as u16);
+        }
+        let mut found = found.into_flattened();
+        found.truncate(own.len());
+        found
     }
+}
+
+/// Where the encoded order of each row of a batch is.
+enum Orders {
+    Whole(Rows),
+    InPrefixes { bytes: usize },
 }
 
 /// `partition_point`, for a point that is likely to be near the start.
@@ -293,14 +356,12 @@ fn canonical(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     Ok(std::sync::Arc::new(floats.unary::<_, Float64Type>(|x| if x.is_nan() { f64::NAN } else { x + 0.0 })))
 }
 
-fn absorb(hashes: &mut [u64], column: &Column, value: impl Fn(usize) -> u64) {
-    let rows = hashes.iter_mut().enumerate();
-    match &column.nulls {
-        None => rows.for_each(|(row, hash)| *hash = mix(*hash ^ value(row))),
-        Some(nulls) => {
-            rows.for_each(|(row, hash)| *hash = mix(*hash ^ if nulls.is_valid(row) { value(row) } else { NULL_HASH }))
-        }
-    }
+fn absorb(hashes: &mut [u64], column: &Column, values: impl Iterator<Item = u64>) {
+    // NULLs are usually few, so they are mended afterwards and not looked for in each row.
+    let nulls = column.null_rows().into_iter();
+    let of_nulls: Vec<(usize, u64)> = nulls.map(|row| (row, mix(hashes[row] ^ NULL_HASH))).collect();
+    hashes.iter_mut().zip(values).for_each(|(hash, value)| *hash = mix(*hash ^ value));
+    of_nulls.into_iter().for_each(|(row, hash)| hashes[row] = hash);
 }
 
 /// SplitMix64's step.
@@ -332,14 +393,38 @@ mod tests {
 
     #[test]
     fn both_searches_agree_with_counting() {
-        for count in (0..70).chain([MAX_BUCKETS - 1]) {
-            let cuts = (0..count).map(|cut| Cut::before_key(cut / 2 * 2 + 1)).collect();
+        // The hashes are all in one entry of the index, or a few in each, or in the last.
+        let counts = (0..70).chain([MAX_BUCKETS - 1]);
+        for (count, (first, stride)) in
+            counts.flat_map(|count| [(0, 1), (0, 60_000), (u32::MAX - 70_000, 1)].map(|it| (count, it)))
+        {
+            let hash = |number: u32| first + number * stride;
+            let cuts = (0..count).map(|cut| Cut::before_key(hash(cut / 2 * 2 + 1))).collect();
             let routing = Routing::new(Vec::new(), Vec::new(), Spread::Cuts(cuts));
             let router = Router::new(&routing);
-            let own: Vec<u128> = (0..count + 3).map(|hash| prefix(hash, &[])).chain([u128::MAX]).collect();
+            let own: Vec<u128> = (0..count + 3).map(|number| prefix(hash(number), &[])).chain([u128::MAX]).collect();
             for (own, found) in own.iter().zip(router.cuts_before(&own)) {
                 assert_eq!(usize::from(found), router.prefixes.partition_point(|cut| cut < own));
                 assert_eq!(usize::from(found), gallop(&router.prefixes, |cut| cut < own));
+            }
+        }
+    }
+
+    #[test]
+    fn integers_get_the_prefixes_that_their_encoded_order_has() {
+        let values = vec![i64::MIN, -1, 0, 7, 1 << 40, i64::MAX];
+        let values =
+            arrow::array::Int64Array::new(values.into(), Some(vec![true, true, true, false, true, true].into()));
+        let time = DataType::Timestamp(arrow::datatypes::TimeUnit::Microsecond, None);
+        for (data_type, flags) in [DataType::Int64, time].iter().flat_map(|it| (0..4).map(move |flags| (it, flags))) {
+            let batch = RecordBatch::try_from_iter([("a", cast(&values, data_type).unwrap())]).unwrap();
+            let key = SortKey { column: 0, descending: flags & 1 == 1, nulls_first: flags & 2 == 2 };
+            let (routing, mut own) = (Routing::new(Vec::new(), vec![key], Spread::Even(1)), vec![0; values.len()]);
+            let Orders::InPrefixes { bytes } = Router::new(&routing).add_orders(&batch, &mut own).unwrap() else {
+                panic!("Arrow encoded them");
+            };
+            for (own, point) in own.into_iter().zip(routing.points(&batch).unwrap()) {
+                assert_eq!((own, bytes), (point.prefix(), point.order.len()));
             }
         }
     }

@@ -8,16 +8,16 @@ use arrow::datatypes::DataType;
 
 use crate::Corrupt;
 
-/// By scale, from 1.
+/// The factor of each scale of floats, from scale 1 on.
 const POWERS_OF_TEN: [f64; 10] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9];
 /// Adding this to a float below 2^51 leaves the nearest integer in its low bits.
 const ROUNDER: f64 = (3u64 << 51) as f64;
 
 #[derive(Clone, Copy)]
 pub enum Scaling {
-    /// Divides by 1000 to the power of the scale.
+    /// Timestamps are divided by 1000 to the power of the scale.
     Thousands,
-    /// Multiplies the floats whose bits the values are by a power of ten.
+    /// The values are the bits of floats, which are multiplied by a power of ten and rounded.
     Decimals,
 }
 
@@ -30,7 +30,7 @@ impl Scaling {
         }
     }
 
-    /// Returns the scale.
+    /// Scales the values in place, if that loses nothing, and returns the scale that restores them.
     pub fn shrink(self, values: &mut [i64]) -> u8 {
         match self {
             Self::Thousands => {
@@ -70,7 +70,8 @@ fn divide<const BY: i64>(values: &mut [i64]) -> bool {
     is_exact
 }
 
-/// It gives nonsense for a float that is too large or not a number, which then fails to come back the same.
+/// The result is meaningless for a float that is too large or not a number. That is safe, because `shrink` checks that
+/// every value comes back the same.
 fn to_decimal(bits: i64, power: f64) -> i64 {
     (f64::from_bits(bits as u64) * power + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits()) as i64
 }

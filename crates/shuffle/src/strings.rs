@@ -1,14 +1,17 @@
 //! Packs a list of strings. A block may have only a hundred, which is too few for a general compressor to learn from.
 //!
-//! A list with few distinct values is a dictionary and each row's number in it. The dictionary, or any other list, is
-//! the prefix that all its strings share, the lengths of the rest, and the rest as one text, in LZ4 if that pays.
+//! A list takes the first of these forms that suits it:
+//!
+//! - **A dictionary** of its few distinct values, in the plain form, and each row's number in it.
+//! - **Codes**: short strings such as `SC-400-0564` differ in a few places, by a few bits, which make one integer.
+//! - **Plain**: the prefix that all share, the lengths of the rest, and the rest as one text, in LZ4 if that pays.
 
 use std::ops::Range;
 
 use twox_hash::XxHash3_64;
 
 use crate::Corrupt;
-use crate::block::MAX_BYTES;
+use crate::MAX_BLOCK_BYTES;
 use crate::integers::{Cursor, pack, put};
 
 /// Below this, LZ4 finds too little to pay for its set-up.
@@ -16,13 +19,63 @@ const WORTH_COMPRESSING: usize = 256;
 /// LZ4 finds no repeat that is shorter.
 const SHORTEST_MATCH: usize = 4;
 /// LZ4 cannot expand by more, so a larger claim is corruption and must not be allocated.
-const MOST_EXPANSION: usize = 256;
+const MAX_EXPANSION: usize = 256;
 /// Longer shared prefixes are left to LZ4.
 const LONGEST_PREFIX: usize = 64;
-const SHORT_BYTES: usize = 16;
-const MOST_DISTINCT: usize = 127;
-/// Twice as many as there can be distinct values, so that a search soon meets an empty one.
+const TEXT_BYTES: usize = 16;
+const MAX_DISTINCT: u8 = 127;
+/// The size of the hash table that finds distinct values. It is twice their greatest number, so that a search soon
+/// ends.
 const SLOTS: usize = 256;
+/// A list starts with its form: the size of its dictionary, or one of these.
+const PLAIN: u8 = 0;
+const CODES: u8 = u8::MAX;
+/// Codes are used only if they are at most this long, which is about what LZ4 spends on a string that it has seen
+/// before.
+const MAX_CODE_BITS: u32 = 32;
+/// Codes are used only for at least this many strings, since they begin with a description of each byte's range.
+const MIN_CODES: usize = 16;
+
+/// A string in a buffered row. A short one is padded with zeros, and the last byte is its length. For a long one the
+/// last byte is `u8::MAX`, and the first twelve give its offset and its length among the buffer's long strings.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Text(pub [u8; TEXT_BYTES]);
+
+impl Text {
+    /// The string that is the first `length` of these bytes.
+    #[inline(always)]
+    pub fn new(bytes: &[u8], length: usize, long: &mut Vec<u8>) -> Self {
+        if length >= TEXT_BYTES {
+            let place = long.len() as u128 | (length as u128) << 64 | 0xFF << 120;
+            long.extend_from_slice(&bytes[..length]);
+            return Self(place.to_le_bytes());
+        }
+        #[cold]
+        fn padded(bytes: &[u8]) -> u128 {
+            bytes.iter().rfold(0, |all, &byte| all << 8 | u128::from(byte))
+        }
+        let with_excess = bytes.first_chunk().map_or_else(|| padded(bytes), |chunk| u128::from_le_bytes(*chunk));
+        Self((with_excess & ((1 << (8 * length)) - 1) | (length as u128) << 120).to_le_bytes())
+    }
+
+    fn is_short(&self) -> bool {
+        usize::from(self.0[TEXT_BYTES - 1]) < TEXT_BYTES
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        if self.is_short() { self.0[TEXT_BYTES - 1].into() } else { self.halves().1 as u32 as usize }
+    }
+
+    fn halves(&self) -> (u64, u64) {
+        let whole = u128::from_le_bytes(self.0);
+        (whole as u64, (whole >> 64) as u64)
+    }
+
+    fn bytes<'a>(&'a self, long: &'a [u8]) -> &'a [u8] {
+        &(if self.is_short() { &self.0[..] } else { &long[self.halves().0 as usize..] })[..self.len()]
+    }
+}
 
 /// Buffers that are reused from list to list.
 #[derive(Default)]
@@ -32,34 +85,92 @@ pub struct Scratch {
     text: Vec<u8>,
 }
 
-pub fn encode(strings: &[&[u8]], scratch: &mut Scratch, out: &mut Vec<u8>) {
-    let dictionary = distinct(strings, &mut scratch.numbers).unwrap_or_default();
-    put(out, dictionary.len());
-    if dictionary.is_empty() {
-        return encode_plain(strings, scratch, out);
+pub fn encode(texts: &[Text], long: &[u8], scratch: &mut Scratch, out: &mut Vec<u8>) {
+    let strings = |texts: &[Text], scratch: &mut Scratch, out: &mut Vec<u8>| {
+        encode_plain(&texts.iter().map(|text| text.bytes(long)).collect::<Vec<_>>(), scratch, out)
+    };
+    if let Some(dictionary) = distinct(texts, long, &mut scratch.numbers).filter(|it| !it.is_empty()) {
+        put(out, dictionary.len() as u8);
+        strings(&dictionary, scratch, out);
+        pack(out, &scratch.numbers);
+    } else if let Some(codes) = Codes::of(texts) {
+        put(out, (CODES, codes.least, codes.bits));
+        pack(out, codes.encode(texts, &mut scratch.numbers));
+    } else {
+        put(out, PLAIN);
+        strings(texts, scratch, out);
     }
-    encode_plain(&dictionary, scratch, out);
-    pack(out, &scratch.numbers);
 }
 
 /// The distinct strings in order of appearance, if they are few, with each row's number among them.
-fn distinct<'a>(strings: &[&'a [u8]], numbers: &mut Vec<i64>) -> Option<Vec<&'a [u8]>> {
+fn distinct(texts: &[Text], long: &[u8], numbers: &mut Vec<i64>) -> Option<Vec<Text>> {
     const EMPTY: u8 = u8::MAX;
     let (mut slots, mut dictionary) = ([EMPTY; SLOTS], Vec::new());
-    let most = MOST_DISTINCT.min(strings.len() / 4);
-    numbers.clear();
-    for &string in strings {
-        let mut slot = XxHash3_64::oneshot(string) as usize % SLOTS;
-        while dictionary.get(usize::from(slots[slot])).is_some_and(|&other| other != string) {
+    let most = usize::from(MAX_DISTINCT).min(texts.len() / 4);
+    numbers.resize(texts.len(), 0);
+    for (text, number) in texts.iter().zip(numbers) {
+        let (low, high) = text.halves();
+        let hash = if text.is_short() { low ^ high.rotate_left(29) } else { XxHash3_64::oneshot(text.bytes(long)) };
+        let mut slot = (hash.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 56) as usize;
+        let differs = |other: &Text| other != text && (text.is_short() || other.bytes(long) != text.bytes(long));
+        while dictionary.get(usize::from(slots[slot])).is_some_and(differs) {
             slot = (slot + 1) % SLOTS;
         }
         if slots[slot] == EMPTY {
             slots[slot] = (dictionary.len() < most).then_some(dictionary.len() as u8)?;
-            dictionary.push(string);
+            dictionary.push(*text);
         }
-        numbers.push(slots[slot].into());
+        *number = slots[slot].into();
     }
     Some(dictionary)
+}
+
+/// For each byte of a short [`Text`], its least value in a list, and the bits that the others need beyond that.
+struct Codes {
+    least: [u8; TEXT_BYTES],
+    bits: [u8; TEXT_BYTES],
+}
+
+impl Codes {
+    fn of(texts: &[Text]) -> Option<Self> {
+        let (mut least, mut most) = ([u8::MAX; TEXT_BYTES], [0; TEXT_BYTES]);
+        for Text(bytes) in texts {
+            least = std::array::from_fn(|at| least[at].min(bytes[at]));
+            most = std::array::from_fn(|at| most[at].max(bytes[at]));
+        }
+        let bits = std::array::from_fn(|at| (u8::BITS - most[at].wrapping_sub(least[at]).leading_zeros()) as u8);
+        let codes = Self { least, bits };
+        (texts.len() >= MIN_CODES && Text(most).is_short() && codes.fit()).then_some(codes)
+    }
+
+    fn fit(&self) -> bool {
+        self.bits.iter().map(|&bits| u32::from(bits)).sum::<u32>() <= MAX_CODE_BITS
+    }
+
+    /// Each byte that varies, and where its bits are in a code.
+    fn places(&self) -> impl Iterator<Item = (usize, Range<u8>)> {
+        let varying = self.bits.iter().enumerate().filter(|&(_, &bits)| bits > 0);
+        varying.scan(0, |end, (at, bits)| Some((at, std::mem::replace(end, *end + bits)..*end)))
+    }
+
+    fn encode<'a>(&self, texts: &[Text], codes: &'a mut Vec<i64>) -> &'a [i64] {
+        codes.clear();
+        codes.resize(texts.len(), 0);
+        for (at, bits) in self.places() {
+            let digits = texts.iter().map(|text| i64::from(text.0[at] - self.least[at]));
+            codes.iter_mut().zip(digits).for_each(|(code, digit)| *code |= digit << bits.start);
+        }
+        codes
+    }
+
+    fn decode(&self, codes: &[i64]) -> Vec<Text> {
+        let mut texts = vec![Text(self.least); codes.len()];
+        for (at, bits) in self.places() {
+            let digits = codes.iter().map(|code| (code >> bits.start & ((1 << bits.len()) - 1)) as u8);
+            texts.iter_mut().zip(digits).for_each(|(text, digit)| text.0[at] = self.least[at].wrapping_add(digit));
+        }
+        texts
+    }
 }
 
 fn encode_plain(strings: &[&[u8]], Scratch { lengths, text, .. }: &mut Scratch, out: &mut Vec<u8>) {
@@ -84,67 +195,83 @@ fn encode_plain(strings: &[&[u8]], Scratch { lengths, text, .. }: &mut Scratch, 
     out.extend_from_slice(stored);
 }
 
-/// Steps over a list of `count` strings. If there is an `out`, appends their lengths and their text to it.
-pub fn decode(
-    count: usize,
-    block: &mut Cursor,
-    scratch: &mut Scratch,
-    out: Option<(&mut Vec<i64>, &mut Vec<u8>)>,
-) -> Result<(), Corrupt> {
-    let distinct: usize = block.take()?;
-    if distinct > MOST_DISTINCT {
-        return Err(Corrupt);
-    }
-    let is_wanted = out.is_some();
+/// The lengths of some strings, and their bytes.
+type Decoded<'a> = (&'a mut Vec<i64>, &'a mut Vec<u8>);
+
+/// Steps over a list of `count` strings, and appends them to `out` if there is one.
+pub fn decode(count: usize, block: &mut Cursor, scratch: &mut Scratch, out: Option<Decoded>) -> Result<(), Corrupt> {
     let Scratch { numbers, lengths, text } = scratch;
     numbers.clear();
     lengths.clear();
     text.clear();
-    let prefix: &[u8] = block.take()?;
-    block.unpack(if distinct > 0 { distinct } else { count }, is_wanted.then_some(lengths))?;
-    let stored: &[u8] = block.take()?;
-    if distinct > 0 {
-        block.unpack(count, is_wanted.then_some(numbers))?;
+    match block.take()? {
+        PLAIN => decode_plain(count, block, out),
+        CODES => {
+            let codes = Some(Codes { least: block.take()?, bits: block.take()? }).filter(Codes::fit).ok_or(Corrupt)?;
+            block.unpack(count, out.is_some().then_some(numbers))?;
+            let Some((out_lengths, out_text)) = out else { return Ok(()) };
+            let texts = codes.decode(numbers);
+            let length = |text: &Text| usize::from(text.0[TEXT_BYTES - 1]) % TEXT_BYTES;
+            out_lengths.extend(texts.iter().map(|text| length(text) as i64));
+            texts.iter().for_each(|text| append_start(out_text, &text.0, length(text)));
+            Ok(())
+        }
+        distinct => {
+            decode_plain(distinct.into(), block, out.is_some().then_some((lengths, text)))?;
+            block.unpack(count, out.is_some().then_some(numbers))?;
+            let Some((out_lengths, out_text)) = out else { return Ok(()) };
+            text.extend([0; TEXT_BYTES]);
+            let dictionary: Vec<(&[u8], usize)> = starts(lengths, text).collect();
+            let entry = |&number: &i64| dictionary.get(number as usize).copied();
+            // A writer puts no more in a block of several rows, so a forged one cannot repeat a long string.
+            let total = numbers.iter().try_fold(0, |total, number| Some(total + entry(number)?.1));
+            total.filter(|&total| total <= MAX_BLOCK_BYTES).ok_or(Corrupt)?;
+            out_lengths.extend(numbers.iter().map(|&number| lengths[number as usize]));
+            numbers.iter().filter_map(entry).for_each(|(bytes, length)| append_start(out_text, bytes, length));
+            Ok(())
+        }
     }
-    let Some((out_lengths, out_text)) = out else { return Ok(()) };
-
-    let length = lengths.iter().fold(0usize, |sum, &length| sum.saturating_add(length as usize));
-    if distinct == 0 && prefix.is_empty() {
-        out_lengths.extend_from_slice(lengths);
-        return append_text(out_text, stored, length);
-    }
-    append_text(text, stored, length)?;
-    text.extend_from_slice(prefix);
-    text.extend([0; SHORT_BYTES]);
-    let spans = lengths.iter().scan(0, |end, &length| {
-        let start = *end;
-        *end += length as usize;
-        Some(start..*end)
-    });
-    // A writer puts no more than this in a block of several rows, so a forged one cannot repeat a long string.
-    let limit = out_text.len() + MAX_BYTES.max(prefix.len() + length);
-    let mut append = |rest: Range<usize>| {
-        out_lengths.push((prefix.len() + rest.len()) as i64);
-        append_part(out_text, text, length..length + prefix.len());
-        append_part(out_text, text, rest);
-        if out_text.len() <= limit { Ok(()) } else { Err(Corrupt) }
-    };
-    if distinct == 0 {
-        return spans.into_iter().try_for_each(append);
-    }
-    let dictionary: Vec<_> = spans.collect();
-    numbers.iter().try_for_each(|&number| append(dictionary.get(number as usize).ok_or(Corrupt)?.clone()))
 }
 
-/// A copy of a fixed size is one instruction, where one of any size is a call.
+fn decode_plain(count: usize, block: &mut Cursor, out: Option<Decoded>) -> Result<(), Corrupt> {
+    let (prefix, mut lengths) = (block.take::<&[u8]>()?, Vec::new());
+    block.unpack(count, out.is_some().then_some(&mut lengths))?;
+    let stored: &[u8] = block.take()?;
+    let Some((out_lengths, out_text)) = out else { return Ok(()) };
+    let length = lengths.iter().fold(0usize, |sum, &length| sum.saturating_add(length as usize));
+    out_lengths.extend(lengths.iter().map(|length| length.wrapping_add(prefix.len() as i64)));
+    if prefix.is_empty() {
+        return append_text(out_text, stored, length);
+    }
+    if prefix.len() > LONGEST_PREFIX {
+        return Err(Corrupt);
+    }
+    let (padded_prefix, mut text) = ([prefix, &[0; TEXT_BYTES]].concat(), Vec::new());
+    append_text(&mut text, stored, length)?;
+    text.extend([0; TEXT_BYTES]);
+    for (rest, length) in starts(&lengths, &text) {
+        append_start(out_text, &padded_prefix, prefix.len());
+        append_start(out_text, rest, length);
+    }
+    Ok(())
+}
+
+/// For each string of a text, the text from there on and the string's length.
+fn starts<'a>(lengths: &[i64], text: &'a [u8]) -> impl Iterator<Item = (&'a [u8], usize)> {
+    let lengths = lengths.iter().map(|&length| length as usize);
+    lengths.scan(text, |rest, length| Some((std::mem::replace(rest, &rest[length..]), length)))
+}
+
+/// Appends the first `length` bytes. A copy of a fixed size is one instruction, where one of any size is a call.
 #[inline]
-fn append_part(out: &mut Vec<u8>, text: &[u8], part: Range<usize>) {
-    match text[part.start..].first_chunk::<SHORT_BYTES>().filter(|_| part.len() <= SHORT_BYTES) {
+fn append_start(out: &mut Vec<u8>, bytes: &[u8], length: usize) {
+    match bytes.first_chunk::<TEXT_BYTES>().filter(|_| length <= TEXT_BYTES) {
         Some(with_excess) => {
+            let end = out.len() + length;
             out.extend_from_slice(with_excess);
-            out.truncate(out.len() - SHORT_BYTES + part.len());
+            out.truncate(end);
         }
-        None => out.extend_from_slice(&text[part]),
+        None => out.extend_from_slice(&bytes[..length]),
     }
 }
 
@@ -153,7 +280,7 @@ fn append_text(text: &mut Vec<u8>, stored: &[u8], length: usize) -> Result<(), C
         text.extend_from_slice(stored);
         return Ok(());
     }
-    if length > stored.len() * MOST_EXPANSION {
+    if length > stored.len() * MAX_EXPANSION {
         return Err(Corrupt);
     }
     let start = text.len();

@@ -102,7 +102,7 @@ fn decimal_floats_and_similar_strings_are_small_and_come_back_exactly() {
     let columns: [(ArrayRef, usize); 3] = [
         (Arc::new(Float64Array::from_iter_values(floats)), 10),
         (Arc::new(StringArray::from_iter_values(few)), 4),
-        (Arc::new(StringArray::from_iter_values(prefixed)), 18),
+        (Arc::new(StringArray::from_iter_values(prefixed)), 16),
     ];
     for (column, bits) in columns {
         let batch = batch_of(vec![column]);
@@ -193,8 +193,16 @@ fn a_coarser_routing_knows_where_the_rows_of_each_fine_bucket_are() {
     };
 
     for fine in [by(&[], &order, Spread::Cuts(cuts)), by(&[0], &[], Spread::Even(61))] {
+        // The old routing may itself cut inside ties.
+        let again = write(&batch.slice(1, 5999), &fine, 1 << 20);
+        let by_fine = write(&batch, &fine, 1 << 20);
+        for (bucket, overlap) in (0..fine.buckets()).zip(fine.overlaps_in(&fine)) {
+            let found = ids_in(&by_fine, overlap);
+            assert!(ids_in(&again, bucket..bucket + 1).iter().all(|id| found.contains(id)));
+        }
         for count in [1, 2, 7, 100] {
-            let (coarse, overlaps) = fine.coarser(count);
+            let coarse = fine.coarser(count);
+            let overlaps = fine.overlaps_in(&coarse);
             // In another order, each row draws another place in its tie.
             let shifted = concat_batches(&batch.schema(), [&batch.slice(1, 5999), &batch.slice(0, 1)]).unwrap();
             let (by_fine, by_coarse) = (write(&batch, &fine, 1 << 20), write(&shifted, &coarse, 1 << 20));
@@ -223,6 +231,39 @@ fn integers_of_every_width_and_count_come_back() {
 }
 
 #[test]
+fn rising_integers_take_the_bits_of_their_steps() {
+    let steps = |first: i64, step: i64| Vec::from_iter((0..1000).map(|n| first.wrapping_add(n * step + n % 3)));
+    let with_jumps = [steps(0, 1000), steps(i64::MIN, 5), steps(1 << 50, 900)].concat();
+    let stretches = (0..1000).map(|n| n / 100 * 77 % 400).collect();
+    for (values, most_bytes) in
+        [(steps(1 << 40, 5000), 300), (steps(i64::MAX - 5000, 100), 300), (with_jumps, 3900), (stretches, 40)]
+    {
+        let (mut packed, mut unpacked) = (Vec::new(), vec![5]);
+        integers::pack(&mut packed, &values);
+        assert!(packed.len() < most_bytes, "{} bytes", packed.len());
+        let (mut read, mut skipped) = (integers::Cursor(&packed), integers::Cursor(&packed));
+        read.unpack(values.len(), Some(&mut unpacked)).and(skipped.unpack(values.len(), None)).unwrap();
+        assert_eq!((&unpacked[1..], read.0, skipped.0), (&values[..], &[][..], &[][..]));
+    }
+}
+
+#[test]
+fn strings_of_every_length_and_form_come_back() {
+    let mut random = StdRng::seed_from_u64(4);
+    for (length, letters) in (0..40).flat_map(|length| [1, 2, 26].map(|letters| (length, letters))) {
+        // A zero byte at the end must not be taken for padding.
+        let mut text = |_| {
+            let length = length + random.random_range(0..2);
+            let text: Vec<u8> = (0..length).map(|_| random.random_range(0..letters)).collect();
+            random.random_bool(0.9).then_some(text)
+        };
+        let batch = batch_of(vec![Arc::new((0..700).map(&mut text).collect::<BinaryArray>())]);
+        let blocks = write(&batch, &by(&[], &[], Spread::Even(1)), u64::MAX).blocks(0..1);
+        assert_eq!(read(blocks, &batch, 0..u64::MAX).unwrap(), batch);
+    }
+}
+
+#[test]
 fn statistics_weigh_bytes_and_name_the_hot_key() {
     let keys: Int64Array = (0..10_000).map(|row| if row % 100 == 0 { 42 } else { row + 100 }).collect();
     let texts: StringArray =
@@ -238,7 +279,10 @@ fn statistics_weigh_bytes_and_name_the_hot_key() {
 
 #[test]
 fn damage_is_always_noticed_and_never_panics() {
-    let batch = every_type(1200).project(&[0, 2, 4, 5, 6, 12, 13]).unwrap();
+    let mut columns = every_type(1200).project(&[0, 2, 4, 5, 6, 12, 13]).unwrap().columns().to_vec();
+    columns.push(Arc::new(Int64Array::from_iter_values((0..1200).map(|row| row + (row / 150) * (1 << 30)))));
+    columns.push(Arc::new(StringArray::from_iter_values((0..1200).map(|row| format!("SC-{row:04}")))));
+    let batch = batch_of(columns);
     let blocks = write(&batch, &by(&[0], &[], Spread::Even(8)), 20_000).blocks(0..8);
     assert_eq!((verify(&blocks), whole_blocks(&blocks)), (Ok(()), blocks.len()));
     assert_eq!(verify(&blocks[..blocks.len() - 1]), Err(Corrupt));

@@ -1,35 +1,42 @@
 //! Writes a task's output, and gathers its statistics.
 //!
-//! Exact sizes would cost the coordinator maps x buckets. A sample costs it a fixed amount for each task that it
-//! goes on to plan, and says more: which keys, which producers, and where in the order the bytes are.
+//! The statistics are exact totals, and one sampled row for every so many bytes. They do not have the size of each
+//! bucket, as Spark's do, because the coordinator would then hold producers times buckets numbers. A sample costs it a
+//! fixed amount for each task that it goes on to plan, and says more: which keys are large, and where in their order
+//! the bytes are.
+//!
+//! Invariant: the file and the statistics depend only on the batches, the routing and the seed.
 
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::ops::Range;
 
-use arrow::array::{Array, RecordBatch, UInt32Array};
-use arrow::compute::take_record_batch;
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use serde::{Deserialize, Serialize};
 
-use crate::column::{Column, Scratch, Values, has_fixed_size, typical_width};
-use crate::grouping::{Group, RunBuffer};
+use crate::buffer::{RowSizes, RunBuffer};
+use crate::column::Scratch;
 use crate::output::{Index, Run};
 use crate::routing::{Router, mix};
-use crate::{Point, Routing, block};
+use crate::{Point, Reader, Routing, block};
 
 /// Encoded blocks go to the file while they are still in the processor's cache.
 const WRITE_BYTES: usize = 256 << 10;
-/// Or the samples of wide rows would be as large as they are. Rows that agree in this much are never cut apart.
+/// A sample keeps at most this much of its order, or it could be as large as its row. So rows that agree in this many
+/// bytes are never cut apart.
 pub const MAX_SAMPLED_ORDER_BYTES: usize = 16 << 10;
-/// The coordinator holds and logs up to two million samples of one shuffle.
+/// The most bytes of order that a task's samples may have on average, since the coordinator holds up to two million
+/// samples of one shuffle.
 const MEAN_ORDER_BYTES: usize = 256;
-/// Few names beside the samples, yet enough for each of fifty warm keys to be named by some producer.
+/// A task reports the value of one key for every so many samples. That is little, and yet each of the fifty largest
+/// keys is likely to be named by some producer.
 const SAMPLES_PER_NAME: usize = 8;
 const MAX_NAME_CHARS: usize = 60;
 
-/// One row, standing for `bytes` and `rows` of those around it.
+/// One sampled row, which stands for `bytes` and `rows` of those around it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sample {
     pub bucket: u16,
@@ -42,7 +49,7 @@ pub struct Sample {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OutputStatistics {
     pub rows: u64,
-    /// In memory, once decoded.
+    /// The size of the rows in memory, once they are decoded.
     pub bytes: u64,
     pub samples: Vec<Sample>,
     /// The commonest keys among the samples, by hash, for messages.
@@ -86,12 +93,12 @@ pub struct Writer<'a, W> {
     sample_bytes: u64,
     until_sample: u64,
     first_row: u64,
-    buffer: RunBuffer,
-    buffered_bytes: u64,
+    /// The buffer is made when the first batch comes, since it needs the columns' types.
+    buffer: Option<RunBuffer>,
     written: u64,
     index: Index,
     statistics: OutputStatistics,
-    /// By hash: how often each was sampled, and its name.
+    /// For the hash of each sampled key, how often it was sampled, and its value as text.
     sampled_keys: BTreeMap<u32, (u32, String)>,
 }
 
@@ -106,8 +113,7 @@ impl<'a, W: Write> Writer<'a, W> {
             sample_bytes,
             until_sample: mix(seed) % sample_bytes,
             first_row: mix(!seed),
-            buffer: RunBuffer::new(routing.buckets(), run_bytes),
-            buffered_bytes: 0,
+            buffer: None,
             written: 0,
             index: Index::default(),
             statistics: OutputStatistics::default(),
@@ -118,16 +124,12 @@ impl<'a, W: Write> Writer<'a, W> {
     pub fn write(&mut self, batch: RecordBatch) -> Result<(), ArrowError> {
         let batch = self.router.routing.kept_rows(batch)?;
         let first_row = self.first_row.wrapping_add(self.statistics.rows);
-        self.router.route(&batch, first_row, &mut self.buffer.buckets)?;
+        let buckets = self.router.route(&batch, first_row)?;
         self.statistics.rows += batch.num_rows() as u64;
-        // Grouping takes some memory for each row, even for a row with no columns.
-        let mut bytes = batch.num_rows() as u64 * 8;
-        for column in batch.columns() {
-            bytes += column.to_data().get_slice_memory_size()? as u64;
-        }
-        self.buffer.push(batch, bytes)?;
-        self.buffered_bytes += bytes;
-        if self.buffered_bytes >= self.run_bytes { self.write_run() } else { Ok(()) }
+        let new_buffer = || RunBuffer::new(batch.schema(), self.router.routing.buckets(), self.run_bytes);
+        let buffer = self.buffer.get_or_insert_with(new_buffer);
+        buffer.push(&batch, &buckets)?;
+        if buffer.is_full() { self.write_run() } else { Ok(()) }
     }
 
     /// Returns the statistics, the digest and the size of the file.
@@ -142,67 +144,79 @@ impl<'a, W: Write> Writer<'a, W> {
     }
 
     fn write_run(&mut self) -> Result<(), ArrowError> {
-        self.buffered_bytes = 0;
+        let Some(mut buffer) = self.buffer.take() else { return Ok(()) };
         let (run_start, mut bucket_ends) = (self.written, Vec::new());
         let (mut encoded, mut scratch) = (Vec::new(), Scratch::default());
-        for group in self.buffer.drain()? {
-            let group = group?;
-            let columns = group.rows.columns().iter().map(Column::new).collect::<Result<Vec<_>, _>>()?;
-            let (sizes, mut start) = (RowSizes::new(&group.rows, &columns), 0);
-            for (end, bucket) in group.ends.iter().map(|&end| end as usize).zip(group.first_bucket..) {
-                if start == end {
-                    continue;
+        let (first_sample, mut sampled_blocks) = (self.statistics.samples.len(), Vec::new());
+        let max_rows = (crate::MAX_BLOCK_BYTES / buffer.row_bytes).min(block::MAX_ROWS);
+        buffer.drain(max_rows, |buffer, bucket, rows| {
+            let (sizes, count, mut start) = (buffer.decoded_sizes(rows), rows.len() / buffer.row_bytes, 0);
+            while start < count {
+                let end = sizes.row_at(sizes.before(start) + crate::MAX_BLOCK_BYTES as u64).clamp(start + 1, count);
+                let row_at = |row: usize| row * buffer.row_bytes;
+                let hash = block::encode(bucket, buffer, &rows[row_at(start)..row_at(end)], &mut scratch, &mut encoded);
+                self.index.blocks_hash = mix(self.index.blocks_hash ^ hash);
+                let sampled = self.sample(bucket, &sizes, start..end).into_iter();
+                let sampled = sampled.map(|row| &rows[row_at(row)..row_at(row + 1)]).collect::<Vec<_>>().concat();
+                if !sampled.is_empty() {
+                    block::encode(bucket, buffer, &sampled, &mut scratch, &mut sampled_blocks);
                 }
-                while start < end {
-                    let block_end = sizes.block_end(start..end.min(start + block::MAX_ROWS));
-                    let hash = block::encode(bucket as u32, &columns, start..block_end, &mut scratch, &mut encoded);
-                    self.index.blocks_hash = mix(self.index.blocks_hash ^ hash);
-                    start = block_end;
-                    if encoded.len() >= WRITE_BYTES {
-                        self.append(&mut encoded)?;
-                    }
+                if encoded.len() >= WRITE_BYTES {
+                    self.append(&mut encoded)?;
                 }
-                let end = u32::try_from(self.written + encoded.len() as u64 - run_start);
-                let end = end.map_err(|_| ArrowError::MemoryError("a batch of rows is over 4 GiB".into()))?;
-                bucket_ends.push((bucket, end));
+                start = end;
             }
-            self.sample(&group, &sizes)?;
-        }
+            let end = u32::try_from(self.written + encoded.len() as u64 - run_start);
+            let end = end.map_err(|_| ArrowError::MemoryError("a batch of rows is over 4 GiB".into()))?;
+            bucket_ends.pop_if(|(last, _)| *last == usize::from(bucket));
+            bucket_ends.push((usize::from(bucket), end));
+            Ok::<_, ArrowError>(())
+        })?;
         self.append(&mut encoded)?;
         self.index.runs.extend((!bucket_ends.is_empty()).then(|| Run::new(run_start, &bucket_ends)));
-        Ok(())
+        let schema = self.buffer.insert(buffer).schema.clone();
+        self.locate_samples(first_sample, sampled_blocks, schema)
     }
 
-    /// Picks the rows that fall on the stride. They are in bucket order, so each bucket gets its due.
-    fn sample(&mut self, group: &Group, sizes: &RowSizes) -> Result<(), ArrowError> {
-        let batch = &group.rows;
-        let (total, mut sampled) = (sizes.before(batch.num_rows()), Vec::new());
-        while self.until_sample < total {
-            let row = sizes.row_at(self.until_sample);
-            let weight = (sizes.before(row + 1) - self.until_sample).next_multiple_of(self.sample_bytes);
-            sampled.push((row, weight as f32));
-            self.until_sample += weight;
+    /// Samples one row every `sample_bytes`. The rows come in the order of their buckets, so each bucket is sampled in
+    /// proportion to its size.
+    fn sample(&mut self, bucket: u16, sizes: &RowSizes, rows: Range<usize>) -> Vec<usize> {
+        let (start, end) = (sizes.before(rows.start), sizes.before(rows.end));
+        let (mut next, mut sampled) = (start + self.until_sample, Vec::new());
+        while next < end {
+            let row = sizes.row_at(next);
+            let weight = (sizes.before(row + 1) - next).next_multiple_of(self.sample_bytes);
+            let (bytes, row_bytes) = (weight as f32, (sizes.before(row + 1) - sizes.before(row)) as f32);
+            self.statistics.samples.push(Sample { bucket, point: Point::default(), bytes, rows: bytes / row_bytes });
+            sampled.push(row);
+            next += weight;
         }
-        self.until_sample -= total;
-        self.statistics.bytes += total;
+        self.until_sample = next - end;
+        self.statistics.bytes += end - start;
+        sampled
+    }
 
-        let routing = self.router.routing;
-        let picked = take_rows(batch, sampled.iter().map(|&(row, _)| row as u32).collect())?;
+    /// Gives the samples from `first` on their points, and counts their keys. `blocks` holds their rows.
+    fn locate_samples(&mut self, first: usize, blocks: Vec<u8>, schema: SchemaRef) -> Result<(), ArrowError> {
+        let (routing, mut samples) = (self.router.routing, self.statistics.samples[first..].iter_mut());
+        let types: Vec<_> = schema.fields().iter().map(|field| field.data_type().clone()).collect();
+        let (staged, columns) = (Box::new(std::iter::once(Ok(blocks.into()))), Vec::from_iter(0..types.len()));
         let options = FormatOptions::new().with_null("NULL");
-        let keys = routing.keys.iter().map(|&key| ArrayFormatter::try_new(picked.column(key), &options));
-        let keys = keys.collect::<Result<Vec<_>, _>>()?;
-        for (index, ((row, bytes), mut point)) in sampled.into_iter().zip(routing.points(&picked)?).enumerate() {
-            if point.order.len() > MAX_SAMPLED_ORDER_BYTES {
-                point.order = point.order[..MAX_SAMPLED_ORDER_BYTES].into();
+        for batch in Reader::new(staged, &types, &columns, schema, 0..u64::MAX) {
+            let batch = batch?;
+            let keys = routing.keys.iter().map(|&key| ArrayFormatter::try_new(batch.column(key), &options));
+            let keys = keys.collect::<Result<Vec<_>, _>>()?;
+            for (row, (mut point, sample)) in routing.points(&batch)?.into_iter().zip(&mut samples).enumerate() {
+                if point.order.len() > MAX_SAMPLED_ORDER_BYTES {
+                    point.order = point.order[..MAX_SAMPLED_ORDER_BYTES].into();
+                }
+                if !keys.is_empty() {
+                    let values = || keys.iter().map(|key| key.value(row).to_string()).collect::<Vec<_>>().join(", ");
+                    let name = || (0, values().chars().take(MAX_NAME_CHARS).collect());
+                    self.sampled_keys.entry(point.hash).or_insert_with(name).0 += 1;
+                }
+                sample.point = point;
             }
-            if !keys.is_empty() {
-                let values = || keys.iter().map(|key| key.value(index).to_string()).collect::<Vec<_>>().join(", ");
-                let name = || (0, values().chars().take(MAX_NAME_CHARS).collect());
-                self.sampled_keys.entry(point.hash).or_insert_with(name).0 += 1;
-            }
-            let bucket = (group.first_bucket + group.ends.partition_point(|&end| end as usize <= row)) as u16;
-            let rows = bytes / (sizes.before(row + 1) - sizes.before(row)) as f32;
-            self.statistics.samples.push(Sample { bucket, point, bytes, rows });
         }
         Ok(())
     }
@@ -212,57 +226,5 @@ impl<'a, W: Write> Writer<'a, W> {
         self.written += encoded.len() as u64;
         encoded.clear();
         Ok(())
-    }
-}
-
-fn take_rows(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch, ArrowError> {
-    match batch.num_columns() {
-        0 => Ok(batch.slice(0, rows.len())),
-        _ => take_record_batch(batch, &UInt32Array::from(rows)),
-    }
-}
-
-/// The bytes that rows take in memory.
-struct RowSizes {
-    fixed: u64,
-    /// The bytes before each row, and then the total. Empty if no column is of strings.
-    offsets: Vec<u64>,
-}
-
-impl RowSizes {
-    fn new(batch: &RecordBatch, columns: &[Column]) -> Self {
-        let (mut fixed, mut offsets) = (0, Vec::new());
-        for (array, column) in batch.columns().iter().zip(columns) {
-            let Values::Strings(strings) = &column.values else {
-                fixed += typical_width(array.data_type());
-                continue;
-            };
-            fixed += size_of::<i32>() as u64;
-            if has_fixed_size(array.data_type()) {
-                fixed += (array.to_data().get_slice_memory_size().unwrap_or(0) / array.len()) as u64;
-            }
-            offsets.resize(batch.num_rows() + 1, 0u64);
-            let own = strings.offsets();
-            offsets.iter_mut().zip(own.iter()).for_each(|(total, offset)| *total += (offset - own[0]) as u64);
-        }
-        offsets.iter_mut().zip(0..).for_each(|(total, row)| *total += row * fixed);
-        Self { fixed: fixed.max(1), offsets }
-    }
-
-    fn before(&self, row: usize) -> u64 {
-        self.offsets.get(row).copied().unwrap_or(row as u64 * self.fixed)
-    }
-
-    fn row_at(&self, byte: u64) -> usize {
-        match self.offsets.is_empty() {
-            true => (byte / self.fixed) as usize,
-            false => self.offsets.partition_point(|&offset| offset <= byte) - 1,
-        }
-    }
-
-    /// Where a block of some of `rows` must end to keep to its size. It has at least one.
-    fn block_end(&self, rows: Range<usize>) -> usize {
-        let limit = self.before(rows.start) + block::MAX_BYTES as u64;
-        if self.before(rows.end) <= limit { rows.end } else { self.row_at(limit).max(rows.start + 1) }
     }
 }

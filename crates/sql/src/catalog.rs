@@ -10,7 +10,8 @@ use reweave_storage::Stores;
 
 use crate::Result;
 use crate::information_schema::Listing;
-use crate::scope::{Pinned, Scope};
+use crate::scan::Pinned;
+use crate::scope::Scope;
 use crate::script::Script;
 use crate::source::Source;
 
@@ -30,15 +31,13 @@ impl Catalog {
         Ok(Catalog { script: Arc::new(script) })
     }
 
-    /// In order of name, without touching the storage.
-    pub fn list(&self) -> Vec<Listing> {
-        Scope::new(&self.script, &Script::default(), &session_state()).list(&Pinned::new())
-    }
-
-    /// In order of name.
-    pub async fn list_with_schemas(&self, stores: &Stores) -> Vec<Listing> {
+    /// The tables and views, in order of name. Without `stores`, tables have no schemas.
+    pub async fn list(&self, stores: Option<&Arc<Stores>>) -> Vec<Listing> {
         let (no_script, state) = (Script::default(), session_state());
         let scope = Scope::new(&self.script, &no_script, &state);
-        scope.list(&scope.pin_readable(None, stores).await)
+        match stores {
+            Some(stores) => scope.list(&scope.pin_readable(None, stores).await),
+            None => scope.list(&Pinned::new()),
+        }
     }
 }

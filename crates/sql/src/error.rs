@@ -37,7 +37,7 @@ impl From<reweave_storage::Error> for Error {
     }
 }
 
-/// The end of a message about an unknown `name`: the nearest known one.
+/// Returns the end of a message about an unknown `name`, which suggests the most similar known one.
 pub(crate) fn suggest<'a>(name: &str, known: impl IntoIterator<Item = &'a str>) -> String {
     let distance = |other: &&str| levenshtein(&name.to_lowercase(), &other.to_lowercase());
     match known.into_iter().min_by_key(distance) {

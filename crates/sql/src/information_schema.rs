@@ -1,20 +1,30 @@
 //! Questions about tables, answered while planning: each answer is a VALUES list, which runs like any other query.
 
-use datafusion::arrow::datatypes::Schema;
-use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::common::ResolvedTableReference;
-use datafusion::common::{Result, plan_err};
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{Schema, SchemaRef};
+use datafusion::common::{ResolvedTableReference, Result, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 /// A table or a view, for a client that browses.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Listing {
     /// Its catalog is `reweave` and its schema `public`, unless it was declared with others.
+    #[serde(with = "FullName")]
     pub name: ResolvedTableReference,
     pub is_view: bool,
-    /// Absent if it was not asked for, or if the table cannot be read just now.
+    /// This is `None` if it was not asked for, or if the table cannot be read just now.
     pub schema: Option<SchemaRef>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ResolvedTableReference")]
+struct FullName {
+    catalog: Arc<str>,
+    schema: Arc<str>,
+    table: Arc<str>,
 }
 
 /// Where a table is, if its name does not say.

@@ -8,11 +8,13 @@
 //! plan to whichever coordinator reads it, however the files have changed since.
 
 mod catalog;
+mod desugar;
+mod diagnostics;
 mod dialect;
 mod error;
-mod explain;
 mod fixes;
 mod information_schema;
+pub mod limits;
 mod macros;
 mod optimizer;
 mod path_table;
@@ -21,7 +23,6 @@ mod plans;
 mod scan;
 mod scope;
 mod script;
-mod size;
 mod source;
 mod splitting;
 mod statements;
@@ -37,8 +38,6 @@ use std::sync::Arc;
 use chrono::{DateTime, SubsecRound, Utc};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
-use reweave_functions::budget::folding_constants;
-use reweave_functions::meter::contained;
 use reweave_storage::{Stores, parse_location};
 use reweave_tables::Destination;
 use serde::{Deserialize, Serialize};
@@ -47,11 +46,14 @@ pub use catalog::Catalog;
 pub use error::{Error, Result};
 pub use information_schema::{CATALOG as DEFAULT_CATALOG, Listing, SCHEMA as DEFAULT_SCHEMA};
 pub use placeholders::{Description, bind, describe};
+pub use plans::is_materialized;
+use scan::Pinned;
 pub use scan::{predicate_of, scanned_table, scans_text};
-use scope::{Pinned, Scope};
+use scope::Scope;
+pub use script::Explain;
 use script::{Output, Script};
 use source::Source;
-pub use statements::{Declared, declared_by, explained_by, split};
+pub use statements::{Declared, declared_by, split};
 
 /// A script with everything that could change fixed: its parameters, its tables' files, and the time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,8 +63,9 @@ pub struct Prepared {
     tables: Pinned,
     now: DateTime<Utc>,
     destination: Option<Destination>,
+    explain: Option<Explain>,
     dialect_notices: Vec<String>,
-    /// Preparing has to plan, to find errors. Only a successor needs to plan again.
+    /// Preparing has to plan in order to find errors, and keeps the plan. A decoded copy has none, and plans again.
     #[serde(skip)]
     plan: Option<LogicalPlan>,
 }
@@ -88,14 +91,24 @@ pub async fn prepare(
         Some(output) => {
             let location = parse_location(&scope::locate(&output.location, folder))?;
             let (rows, Output { partition_by, options, .. }) = (plan.schema().as_arrow(), output);
-            let mut destination = Destination::prepare(&location, rows, partition_by, options, stores).await?;
+            let mut destination =
+                limits::lifted_for(Destination::prepare(&location, rows, partition_by, options, stores)).await?;
             scan::for_each_scan(&plan, |table, filters| destination.add_scan(table, filters));
             Some(destination)
         }
     };
-    let dialect_notices = dialect::spark::notices(&script.source.tokens()?, &plan).map_err(|it| scope.explain(&it))?;
-    let catalog = catalog.script.source.clone();
-    Ok(Prepared { catalog, script: script.source, tables, now, destination, dialect_notices, plan: Some(plan) })
+    let dialect_notices = dialect::spark::notices(&script.source.tokens()?, &plan).map_err(|it| scope.diagnose(&it))?;
+    let (catalog, explain) = (catalog.script.source.clone(), script.query()?.explain);
+    Ok(Prepared {
+        catalog,
+        script: script.source,
+        tables,
+        now,
+        destination,
+        explain,
+        dialect_notices,
+        plan: Some(plan),
+    })
 }
 
 /// The script's query as it was written, with no types coerced and no rule applied. Tests judge the optimizer by it.
@@ -117,9 +130,18 @@ impl Prepared {
         self.tables.values().flat_map(|table| table.notices.clone()).chain(self.dialect_notices.clone()).collect()
     }
 
-    /// Where a COPY writes. A SELECT has none.
+    /// The table that the job commits to. Neither a SELECT nor an EXPLAIN has one.
     pub fn destination(&self) -> Option<&Destination> {
+        self.copy_target().filter(|_| self.explain.is_none())
+    }
+
+    /// The table that the script's COPY names, even if it is only explained.
+    pub fn copy_target(&self) -> Option<&Destination> {
         self.destination.as_ref()
+    }
+
+    pub fn explain(&self) -> Option<Explain> {
+        self.explain
     }
 
     /// The optimized query, without its COPY. Does no I/O, and gives the same plan every time.
@@ -137,11 +159,8 @@ impl Prepared {
 }
 
 fn optimized_plan(scope: &Scope, tables: &Pinned) -> Result<LogicalPlan> {
-    contained(|| {
-        let plan = placeholders::refuse_unbound(scope.plan_query(tables)?);
-        plan.and_then(|plan| folding_constants(|| optimizer::optimize(plan, scope.state)))
-            .map_err(|error| scope.explain(&error))
-    })
+    let plan = placeholders::refuse_unbound(scope.plan_query(tables)?);
+    plan.and_then(|plan| optimizer::optimize(plan, scope.state)).map_err(|error| scope.diagnose(&error))
 }
 
 fn state_at(now: DateTime<Utc>) -> SessionState {

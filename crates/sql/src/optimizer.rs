@@ -6,10 +6,10 @@
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::{DFSchema, Result};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::ApplyOrder::{self, BottomUp, TopDown};
 use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
@@ -17,61 +17,74 @@ use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::{AnalyzerRule, Optimizer, OptimizerConfig, OptimizerRule};
 
+use crate::plans::edit_expressions;
 use crate::{dialect, fixes, splitting, subqueries};
 
 /// Rewrites one operator of a plan.
 type Rewrite = fn(LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
 
+/// A walk over the whole plan, from the leaves up.
+enum Pass {
+    Operators(Rewrite),
+    /// Edits each part of each expression, given the columns that it can see.
+    Expressions(fn(&mut Expr, &DFSchema) -> Result<()>),
+}
+
+use Pass::*;
+
 /// These see the query as it was written, without the casts that coercion adds.
-const BEFORE_COERCION: &[Rewrite] = &[
-    dialect::subquery_order::drop_unseen,
-    subqueries::unnest::apply_to_rows,
-    fixes::range_frames::check_keys,
-    fixes::doubles_as_decimals::widen_decimals,
-    fixes::lists_as_text::check_arguments,
-    fixes::type_of_round::narrow_digits,
-    dialect::float_constants::narrow_constants,
+const BEFORE_COERCION: &[Pass] = &[
+    Operators(dialect::subquery_order::drop_unseen),
+    Operators(subqueries::unnest::apply_to_rows),
+    Expressions(fixes::range_frames::check_keys),
+    Operators(fixes::doubles_as_decimals::widen_decimals),
+    Expressions(fixes::lists_as_text::check_arguments),
+    Operators(fixes::type_of_round::narrow_digits),
+    Operators(dialect::float_constants::narrow_constants),
 ];
 
 /// These need types, and what they add is coerced afterwards.
-const BETWEEN_COERCIONS: &[Rewrite] = &[
-    fixes::copied_random_calls::compute_once,
-    fixes::except_all::count_copies,
-    subqueries::to_joins,
-    fixes::empty_scalar_subqueries::make_nullable,
+const BETWEEN_COERCIONS: &[Pass] = &[
+    Operators(fixes::copied_random_calls::compute_once),
+    Operators(fixes::except_all::count_copies),
+    Operators(subqueries::to_joins),
+    Expressions(fixes::empty_scalar_subqueries::make_nullable),
 ];
 
 /// These must come before constants are folded.
-const BEFORE_OPTIMIZER: &[Rewrite] = &[
-    fixes::numbers_as_dates::refuse,
-    fixes::values_under_nulls::clear_in_arguments,
-    dialect::averages::add_whole_numbers,
-    dialect::casts::prepare_values,
-    fixes::nested_sort_keys::encode_keys,
-    fixes::type_of_round::keep_type,
-    fixes::eager_evaluation::guard_arguments,
-    fixes::match_all_pattern::keep_nulls,
-    fixes::unwrapped_casts::seal_lossy_casts,
-    fixes::unwrapped_casts::seal_coarse_timestamps,
-    fixes::interval_comparison::in_expressions,
-    fixes::nan_comparison::make_constants_canonical,
+const BEFORE_OPTIMIZER: &[Pass] = &[
+    Expressions(fixes::numbers_as_dates::refuse),
+    Expressions(fixes::values_under_nulls::clear_in_arguments),
+    Operators(dialect::averages::add_whole_numbers),
+    Expressions(dialect::casts::prepare_values),
+    Expressions(fixes::nested_sort_keys::encode_keys),
+    Expressions(fixes::type_of_round::keep_type),
+    Expressions(fixes::overflow_in_round::keep_finite),
+    Expressions(fixes::format_without_fields::check),
+    Expressions(fixes::eager_evaluation::guard_arguments),
+    Expressions(fixes::match_all_pattern::keep_nulls),
+    Expressions(fixes::unwrapped_casts::seal_lossy_casts),
+    Operators(fixes::unwrapped_casts::seal_coarse_timestamps),
+    Expressions(fixes::interval_comparison::in_expression),
+    Expressions(fixes::nan_comparison::make_constants_canonical),
 ];
 
 /// These want filters pushed down and constants folded.
-const AFTER_OPTIMIZER: &[Rewrite] = &[
-    splitting::whole_partitions::aggregate_and_join,
-    splitting::percentiles::by_position,
-    splitting::modes::by_counting,
-    fixes::eager_evaluation::guard_conditions,
-    fixes::constant_in_lists::seal_varying_items,
+const AFTER_OPTIMIZER: &[Pass] = &[
+    Expressions(fixes::window_arguments::refuse_variables),
+    Operators(splitting::whole_partitions::aggregate_and_join),
+    Operators(splitting::percentiles::by_position),
+    Operators(splitting::modes::by_counting),
+    Operators(fixes::eager_evaluation::guard_conditions),
+    Expressions(fixes::constant_in_lists::seal_varying_items),
 ];
 
 /// These wrap values in functions, which would hide equalities from any later rule.
-const LAST: &[Rewrite] = &[
-    fixes::empty_scalar_subqueries::unwrap,
-    fixes::interval_comparison::in_keys,
-    fixes::nan_comparison::make_canonical,
-    dialect::error_context::name_columns,
+const LAST: &[Pass] = &[
+    Expressions(fixes::empty_scalar_subqueries::unwrap),
+    Operators(fixes::interval_comparison::in_keys),
+    Operators(fixes::nan_comparison::make_canonical),
+    Operators(dialect::error_context::name_columns),
 ];
 
 enum Change {
@@ -105,7 +118,8 @@ const RULE_CHANGES: &[(&str, Change)] = &[
     ("optimize_projections", RunBefore(TopDown, fixes::unique_keys::forget_in_rule)),
 ];
 
-/// The first fix must see each filter as it arrives, so it cannot be a rule of its own.
+/// DataFusion's rule with its two fixes. Comparisons must be turned round each time that a filter moves, so that fix
+/// cannot be a rule of its own.
 fn push_down_filter(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     fixes::filters_below_totals::push_down_filter(fixes::reversed_comparisons::put_columns_first(node)?, config)
 }
@@ -122,7 +136,7 @@ pub fn analyze(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
 
 pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     // The copies of a WITH query are found by comparing them, so they must not differ in their unique keys.
-    let plan = apply(&[fixes::unique_keys::forget_in_rule], plan, state)?;
+    let plan = apply(&[Operators(fixes::unique_keys::forget_in_rule)], plan, state)?;
     if let Some(part) = fixes::copied_ctes::varying_and_used_twice(&plan)? {
         return fixes::copied_ctes::optimize_apart(&part, plan, state, optimize);
     }
@@ -135,7 +149,6 @@ fn optimize_analyzed(plan: LogicalPlan, state: &SessionState) -> Result<LogicalP
     }
     let plan = apply(BEFORE_OPTIMIZER, plan, state)?;
     let plan = with_changes(Optimizer::new().rules).optimize(plan, state, |_, _| {})?;
-    fixes::window_arguments::refuse_variables(&plan)?;
     finish(plan, state)
 }
 
@@ -147,11 +160,14 @@ fn finish(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     apply(LAST, tidy.optimize(apply(AFTER_OPTIMIZER, plan, state)?, state, |_, _| {})?, state)
 }
 
-/// Applies each rewrite to the whole plan, from the leaves up.
-fn apply(rewrites: &[Rewrite], plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
-    rewrites
-        .iter()
-        .try_fold(plan, |plan, rewrite| plan.transform_up_with_subqueries(|node| rewrite(node, state)).data())
+fn apply(passes: &[Pass], plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+    passes.iter().try_fold(plan, |plan, pass| {
+        let rewrite = |node| match *pass {
+            Operators(rewrite) => rewrite(node, state),
+            Expressions(edit) => edit_expressions(node, edit),
+        };
+        plan.transform_up_with_subqueries(rewrite).data()
+    })
 }
 
 fn with_changes(rules: Vec<Arc<dyn OptimizerRule + Send + Sync>>) -> Optimizer {

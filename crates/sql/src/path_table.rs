@@ -22,7 +22,8 @@ fn format_of(name: &str) -> Option<Format> {
     name.rsplit_once('.')?.1.parse().ok()
 }
 
-/// A Delta log decides. Otherwise the first data file does, with the `name=value` folders above it.
+/// Finds a folder's format and partition columns. It is Delta if it has a log. Otherwise its first data file and the
+/// `name=value` folders above that decide.
 async fn inspect_folder(location: &str, stores: &Stores) -> Result<(Format, Vec<String>)> {
     let first = expand_braces(location)?.into_iter().next().unwrap_or_default();
     let url = parse_location(&first)?;

@@ -8,19 +8,19 @@ use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::common::{Result as DataFusionResult, ScalarValue, plan_err};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::tokenizer::Token;
-use reweave_functions::meter::contained;
 use reweave_storage::Stores;
+use serde::{Deserialize, Serialize};
 
 use crate::scope::Scope;
-use crate::script::Script;
-use crate::source::{Place, Source, check_length};
+use crate::script::{Query, Script};
+use crate::source::{Source, SourceSpan, check_length};
 use crate::{Catalog, Result};
 
 /// What a statement takes and gives. A parameter whose type the statement does not imply has the type Null.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Description {
     pub parameters: SchemaRef,
-    /// A COPY gives no columns.
+    /// The columns of the result, of which a COPY has none.
     pub rows: SchemaRef,
 }
 
@@ -30,11 +30,11 @@ pub async fn describe(script: &str, catalog: &Catalog, stores: &Stores) -> Resul
     let state = reweave_functions::session_state();
     let scope = Scope::new(&catalog.script, &script, &state);
     let tables = scope.pin(None, stores).await?;
-    let description =
-        contained(|| describe_plan(scope.plan_query(&tables)?, &scope).map_err(|error| scope.explain(&error)))?;
-    Ok(match script.query()?.output {
-        Some(_) => Description { rows: Arc::new(Schema::empty()), ..description },
-        None => description,
+    let description = describe_plan(scope.plan_query(&tables)?, &scope).map_err(|error| scope.diagnose(&error))?;
+    Ok(match script.query()? {
+        Query { explain: Some(how), .. } => Description { rows: how.schema(), ..description },
+        Query { output: Some(_), .. } => Description { rows: Arc::new(Schema::empty()), ..description },
+        _ => description,
     })
 }
 
@@ -56,10 +56,10 @@ pub fn bind(script: &str, values: &[ScalarValue]) -> Result<String> {
     let tokens = source.tokens()?;
     let mut lines: Vec<Vec<char>> = script.split('\n').map(|line| line.chars().collect()).collect();
     let mut length = script.len();
-    // From the end, so that the places of the rest stay right.
+    // Placeholders are replaced from the end, so that the positions of the earlier ones stay right.
     for token in tokens.iter().rev() {
         let Token::Placeholder(name) = &token.token else { continue };
-        let place = Place::from(token.span);
+        let place = SourceSpan::from(token.span);
         let value = name[1..].parse::<usize>().ok().and_then(|number| values.get(number.checked_sub(1)?));
         let value = value.ok_or_else(|| source.error_at(place, format!("no value was given for {name}")))?;
         let literal = literal(value).map_err(|error| source.error_at(place, error.message()))?;

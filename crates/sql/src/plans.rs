@@ -10,6 +10,14 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::OptimizerConfig;
 
+/// The alias that marks the query in `WITH name AS MATERIALIZED (...)`.
+pub const MATERIALIZED: &str = "__materialized";
+
+/// Whether the script asks for the rows of this operator to be computed only once.
+pub fn is_materialized(step: &LogicalPlan) -> bool {
+    matches!(step, LogicalPlan::SubqueryAlias(alias) if alias.alias.table() == MATERIALIZED)
+}
+
 /// Rewrites every part of a node's expressions, leaves first, and keeps the names of its columns.
 pub fn rewrite_expressions(
     node: LogicalPlan,
@@ -21,6 +29,15 @@ pub fn rewrite_expressions(
         let name = names.save(&expr);
         Ok(expr.transform_up(|part| rewrite(part, &schema))?.update_data(|expr| name.restore(expr)))
     })
+}
+
+/// Lets `edit` change any part of a node's expressions in place. The node always counts as changed, so this is not for
+/// a rule of DataFusion's optimizer, which would then never settle.
+pub fn edit_expressions(
+    node: LogicalPlan,
+    mut edit: impl FnMut(&mut Expr, &DFSchema) -> Result<()>,
+) -> Result<Transformed<LogicalPlan>> {
+    rewrite_expressions(node, |mut part, schema| edit(&mut part, schema).map(|()| Transformed::yes(part)))
 }
 
 /// A column for a rewrite's own use, whose name no other has.
@@ -71,11 +88,11 @@ pub fn may_vary(plan: &LogicalPlan) -> Result<bool> {
         let cuts_off = matches!(step, LogicalPlan::Limit(_) | LogicalPlan::Distinct(Distinct::On(_)));
         step.expressions().iter().try_fold(cuts_off, |found, expression| Ok(found || expression.exists(varies)?))
     };
-    Ok(find_step(plan, step_varies)?.is_some())
+    Ok(find_node(plan, step_varies)?.is_some())
 }
 
 /// The first operator that passes `test`, in the plan or in its subqueries.
-pub fn find_step(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> Result<bool>) -> Result<Option<LogicalPlan>> {
+pub fn find_node(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> Result<bool>) -> Result<Option<LogicalPlan>> {
     let mut found = None;
     plan.apply_with_subqueries(|step| {
         if !test(step)? {
@@ -85,6 +102,22 @@ pub fn find_step(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> Result<bool>
         Ok(TreeNodeRecursion::Stop)
     })?;
     Ok(found)
+}
+
+/// Whether it depends on no column, of this query or of an outer one, and on no subquery.
+pub fn is_constant(value: &Expr) -> bool {
+    let varies =
+        |part: &Expr| Ok(matches!(part, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)));
+    !value.exists(varies).expect("the test cannot fail")
+}
+
+/// The divisor, if this is a division or a remainder.
+pub fn divisor(part: &Expr) -> Option<&Expr> {
+    match part {
+        Expr::BinaryExpr(BinaryExpr { op: Operator::Divide | Operator::Modulo, right, .. }) => Some(right),
+        Expr::ScalarFunction(call) if matches!(call.name(), "checked_divide" | "checked_remainder") => call.args.get(1),
+        _ => None,
+    }
 }
 
 pub fn compares(operator: Operator) -> bool {

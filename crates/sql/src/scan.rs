@@ -1,5 +1,7 @@
 //! A pinned table as DataFusion's logical plans see it. Only the stage planner can turn a scan of one into tasks.
 
+use std::collections::BTreeMap;
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::SchemaRef;
@@ -13,7 +15,10 @@ use datafusion::physical_expr::PhysicalExprRef;
 use reweave_storage::Stores;
 use reweave_tables::{Format, Table};
 
-use crate::scope::Pinned;
+use crate::limits::lifted_for;
+
+/// The tables that a query reaches, each by its location or by the position of its declaration.
+pub type Pinned = BTreeMap<String, Arc<Table>>;
 
 pub struct PinnedTable(pub Arc<Table>);
 
@@ -64,6 +69,7 @@ pub async fn narrow(
     state: &SessionState,
     stores: &Stores,
 ) -> crate::Result<LogicalPlan> {
+    let keys = key_names(&plan);
     for table in tables.values_mut().filter(|table| table.layout.format == Format::Delta) {
         let is_this = |scanned: &Table| std::ptr::eq(scanned, &**table);
         let mut predicates = Vec::new();
@@ -71,7 +77,7 @@ pub async fn narrow(
             // The planner will report a filter that cannot be planned.
             predicates.extend(is_this(scanned).then(|| predicate_of(table, filters, state).ok().flatten()))
         });
-        let narrowed = Arc::new(table.narrow(&predicates, stores).await?);
+        let narrowed = Arc::new(lifted_for(table.narrow(&predicates, |name| keys.contains(name), stores)).await?);
         let replaced = plan.transform_with_subqueries(|node| match node {
             LogicalPlan::TableScan(scan) if scanned_table(&scan).is_some_and(is_this) => {
                 let source = Arc::new(PinnedTable(narrowed.clone()));
@@ -83,6 +89,25 @@ pub async fn narrow(
         *table = narrowed;
     }
     Ok(plan)
+}
+
+/// The names of the columns that the planner may find a condition on while the job runs: the keys of joins and of a top
+/// few rows, and those that are compared with a scalar subquery. A name too many or too few costs only time.
+fn key_names(plan: &LogicalPlan) -> HashSet<String> {
+    let mut names = HashSet::new();
+    let visited = plan.apply_with_subqueries(|node| {
+        let keys: Vec<&Expr> = match node {
+            LogicalPlan::Join(join) => join.on.iter().flat_map(|(left, right)| [left, right]).collect(),
+            LogicalPlan::Sort(sort) if sort.fetch.is_some() => sort.expr.iter().take(1).map(|it| &it.expr).collect(),
+            LogicalPlan::Filter(filter) if filter.predicate.contains_scalar_subquery() => vec![&filter.predicate],
+            LogicalPlan::Projection(it) => it.expr.iter().filter(|it| names.contains(&it.qualified_name().1)).collect(),
+            _ => Vec::new(),
+        };
+        names.extend(keys.into_iter().flat_map(Expr::column_refs).map(|column| column.name.clone()));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    visited.expect("no visit fails");
+    names
 }
 
 /// Whether the scan parses text, which costs far more than reading its columns back from a shuffle.

@@ -25,36 +25,35 @@ use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::{ParserOptions, SqlToRel, object_name_to_table_reference};
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::ObjectName;
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{join_all, ready};
 use reweave_storage::{Stores, absolute_location};
 use reweave_tables::{Definition, Table};
 
+use crate::diagnostics::diagnose;
 use crate::dialect::typing::Typing;
 use crate::error::suggest;
-use crate::explain::explain;
-use crate::fixes::{ambiguous_call_names, unique_keys, unnamed_subqueries};
+use crate::fixes::{self, ambiguous_call_names, unique_keys, unnamed_subqueries};
 use crate::information_schema::Listing;
+use crate::limits::lifted_for;
 use crate::macros::{self, Macro};
-use crate::scan::PinnedTable;
-use crate::script::{Asks, Declaration, Script, column_name};
-use crate::source::Place;
-use crate::{Error, Result, information_schema, optimizer, path_table, size, syntax};
-
-/// The tables that a query reaches, by [`Meaning::key`].
-pub type Pinned = BTreeMap<String, Arc<Table>>;
+use crate::scan::{Pinned, PinnedTable};
+use crate::script::{Declaration, QueryKind, Script, column_name};
+use crate::source::SourceSpan;
+use crate::{Error, Result, desugar, information_schema, optimizer, path_table};
 
 pub struct Scope<'a> {
     pub state: &'a SessionState,
     catalog: &'a Script,
     script: &'a Script,
     declarations: Vec<&'a Declaration>,
-    labels: syntax::Labels,
-    /// For each declaration that is a view, once it has been asked for.
+    labels: desugar::Labels,
+    /// The column names of each view, by the position of its declaration. They are found when they are first needed.
     view_columns: Vec<OnceLock<Vec<String>>>,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-enum Meaning {
+enum Resolved {
     /// An index into the scope's declarations.
     Table(usize),
     View(usize),
@@ -63,11 +62,11 @@ enum Meaning {
     InformationSchema(String),
 }
 
-impl Meaning {
+impl Resolved {
     fn key(&self) -> String {
         match self {
-            Meaning::Table(index) | Meaning::View(index) => index.to_string(),
-            Meaning::Path(name) | Meaning::InformationSchema(name) => name.clone(),
+            Resolved::Table(index) | Resolved::View(index) => index.to_string(),
+            Resolved::Path(name) | Resolved::InformationSchema(name) => name.clone(),
         }
     }
 }
@@ -85,66 +84,74 @@ impl<'a> Scope<'a> {
 
     /// Pins what the script's query reaches.
     pub async fn pin(&self, folder: Option<&Path>, stores: &Stores) -> Result<Pinned> {
-        let (Asks::Rows(query) | Asks::Columns(query)) = &self.script.query()?.asks;
+        let (QueryKind::Rows(query) | QueryKind::Columns(query)) = &self.script.query()?.kind;
         let mut reached = BTreeSet::new();
         self.reach(query, self.declarations.len(), &mut reached);
-        let lists_columns = reached.contains(&Meaning::InformationSchema(information_schema::COLUMNS.into()));
+        let lists_columns = reached.contains(&Resolved::InformationSchema(information_schema::COLUMNS.into()));
         let mut pinned = if lists_columns { self.pin_readable(folder, stores).await } else { Pinned::new() };
-        let pins = join_all(reached.iter().map(|meaning| self.pin_one(meaning, folder, stores))).await;
-        for (meaning, table) in reached.iter().zip(pins) {
-            pinned.extend(table?.map(|table| (meaning.key(), table)));
+        for (key, table) in self.pin_all(reached, folder, stores).await {
+            pinned.insert(key, table?);
         }
         Ok(pinned)
     }
 
-    /// For listings, which one broken table must not spoil.
+    /// Pins every declared table that can be read. It is for listings, which one broken table must not spoil.
     pub async fn pin_readable(&self, folder: Option<&Path>, stores: &Stores) -> Pinned {
-        let pins = (0..self.declarations.len()).map(|index| async move {
-            let meaning = self.declared(index);
-            Some((meaning.key(), self.pin_one(&meaning, folder, stores).await.ok()??))
-        });
-        join_all(pins).await.into_iter().flatten().collect()
+        let declared = (0..self.declarations.len()).map(|index| self.declared(index)).collect();
+        let pins = self.pin_all(declared, folder, stores).await;
+        pins.into_iter().filter_map(|(key, table)| Some((key, table.ok()?))).collect()
     }
 
-    async fn pin_one(&self, meaning: &Meaning, folder: Option<&Path>, stores: &Stores) -> Result<Option<Arc<Table>>> {
-        let definition = match meaning {
-            Meaning::Table(index) => self.definition(*index, folder)?,
-            Meaning::Path(location) => path_table::define(locate(location, folder), stores).await?,
-            Meaning::View(_) | Meaning::InformationSchema(_) => return Ok(None),
-        };
-        Ok(Some(Arc::new(Table::pin(&definition, stores).await?)))
+    /// Pins the tables among `meanings`, all at once.
+    async fn pin_all(
+        &self,
+        meanings: BTreeSet<Resolved>,
+        folder: Option<&Path>,
+        stores: &Stores,
+    ) -> Vec<(String, Result<Arc<Table>>)> {
+        let pins = meanings.iter().filter_map(|meaning| {
+            // A declaration is planned here, before the limits are lifted.
+            let definition = match meaning {
+                Resolved::Table(index) => ready(self.definition(*index, folder)).left_future(),
+                Resolved::Path(location) => path_table::define(locate(location, folder), stores).right_future(),
+                Resolved::View(_) | Resolved::InformationSchema(_) => return None,
+            };
+            let table = async move { Ok(Arc::new(Table::pin(&definition.await?, stores).await?)) };
+            Some(table.map(|table| (meaning.key(), table)))
+        });
+        lifted_for(join_all(pins)).await
     }
 
     /// Adds what `statement` refers to, directly or through views. Unknown names are left for planning to report.
-    fn reach(&self, statement: &Statement, visible: usize, reached: &mut BTreeSet<Meaning>) {
+    fn reach(&self, statement: &Statement, visible: usize, reached: &mut BTreeSet<Resolved>) {
         let (names, _) = resolve_table_references(statement, true).unwrap_or_default();
-        for meaning in names.iter().filter_map(|name| self.meaning(name, visible)) {
+        for meaning in names.iter().filter_map(|name| self.resolve_name(name, visible)) {
             if reached.insert(meaning.clone())
-                && let Meaning::View(index) = meaning
+                && let Resolved::View(index) = meaning
             {
                 self.reach(&self.declarations[index].statement, index, reached);
             }
         }
     }
 
-    fn meaning(&self, name: &TableReference, visible: usize) -> Option<Meaning> {
+    fn resolve_name(&self, name: &TableReference, visible: usize) -> Option<Resolved> {
         let in_full =
             |name: &TableReference| name.clone().resolve(information_schema::CATALOG, information_schema::SCHEMA);
         let wanted = in_full(name);
         match self.declarations[..visible].iter().rposition(|declaration| in_full(&declaration.name) == wanted) {
             Some(index) => Some(self.declared(index)),
             None if name.schema() == Some("information_schema") => {
-                Some(Meaning::InformationSchema(name.table().into()))
+                Some(Resolved::InformationSchema(name.table().into()))
             }
-            None if name.table().contains(['/', '.']) => Some(Meaning::Path(name.table().into())),
+            None if name.table().contains(['/', '.']) => Some(Resolved::Path(name.table().into())),
             None => None,
         }
     }
 
-    fn declared(&self, index: usize) -> Meaning {
+    fn declared(&self, index: usize) -> Resolved {
         match self.declarations[index].statement {
-            Statement::CreateExternalTable(_) => Meaning::Table(index),
-            _ => Meaning::View(index),
+            Statement::CreateExternalTable(_) => Resolved::Table(index),
+            _ => Resolved::View(index),
         }
     }
 
@@ -154,16 +161,16 @@ impl<'a> Scope<'a> {
 
     /// Finds the mistakes in declarations of tables that need no I/O to find.
     pub fn check_tables(&self) -> Result<()> {
-        let mut tables = (0..self.declarations.len()).filter(|&index| self.declared(index) == Meaning::Table(index));
+        let mut tables = (0..self.declarations.len()).filter(|&index| self.declared(index) == Resolved::Table(index));
         tables.try_for_each(|index| self.definition(index, None).map(drop))
     }
 
     fn definition(&self, index: usize, folder: Option<&Path>) -> Result<Definition> {
         let Declaration { statement, place, .. } = self.declarations[index];
         let (script, folder) = if self.is_in_catalog(index) { (self.catalog, None) } else { (self.script, folder) };
-        let plan = self.view_from(index, &Pinned::new()).plan(statement);
+        let plan = self.for_statement(index, &Pinned::new()).plan(statement);
         let LogicalPlan::Ddl(DdlStatement::CreateExternalTable(table)) =
-            plan.map_err(|error| explain(&error, &script.source, *place))?
+            plan.map_err(|error| diagnose(&error, &script.source, *place))?
         else {
             unreachable!("only tables have definitions");
         };
@@ -178,17 +185,17 @@ impl<'a> Scope<'a> {
 
     /// The script's query, not yet optimized.
     pub fn plan_query(&self, tables: &Pinned) -> Result<LogicalPlan> {
-        let view = self.view_from(self.declarations.len(), tables);
-        let plan = match &self.script.query()?.asks {
-            Asks::Rows(query) => view.plan(query),
-            Asks::Columns(query) => {
+        let view = self.for_statement(self.declarations.len(), tables);
+        let plan = match &self.script.query()?.kind {
+            QueryKind::Rows(query) => view.plan(query),
+            QueryKind::Columns(query) => {
                 view.plan(query).and_then(|plan| information_schema::describe(&*self.schema_of(plan)?))
             }
         };
         // SELECT INTO and its like are queries to the parser.
         let only_reads = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
         plan.and_then(|plan| only_reads.verify_plan(&plan).and_then(|()| unnamed_subqueries::hide_added_names(plan)))
-            .map_err(|error| self.explain(&error))
+            .map_err(|error| self.diagnose(&error))
     }
 
     /// A plan's types are final only once they have been coerced.
@@ -196,13 +203,13 @@ impl<'a> Scope<'a> {
         Ok(optimizer::analyze(plan, self.state)?.schema().inner().clone())
     }
 
-    pub fn explain(&self, error: &DataFusionError) -> Error {
-        explain(error, &self.script.source, self.script.query.as_ref().map_or(Place::START, |query| query.place))
+    pub fn diagnose(&self, error: &DataFusionError) -> Error {
+        diagnose(error, &self.script.source, self.script.query.as_ref().map_or(SourceSpan::START, |query| query.place))
     }
 
     /// The tables and views that a query would see, by name.
     pub fn list(&self, tables: &Pinned) -> Vec<Listing> {
-        self.view_from(self.declarations.len(), tables).list()
+        self.for_statement(self.declarations.len(), tables).list()
     }
 
     /// The macros that were defined before the declaration at `index`, or before the query.
@@ -212,41 +219,40 @@ impl<'a> Scope<'a> {
         of_catalog.chain(of_script).collect()
     }
 
-    fn view_from(&'a self, visible: usize, tables: &'a Pinned) -> Viewpoint<'a> {
-        Viewpoint { scope: self, visible, tables }
+    fn for_statement(&'a self, visible: usize, tables: &'a Pinned) -> StatementScope<'a> {
+        StatementScope { scope: self, visible, tables }
     }
 }
 
 /// The scope as one statement sees it.
-struct Viewpoint<'a> {
+struct StatementScope<'a> {
     scope: &'a Scope<'a>,
     visible: usize,
     tables: &'a Pinned,
 }
 
-impl Viewpoint<'_> {
+impl StatementScope<'_> {
     fn plan(&self, statement: &Statement) -> DataFusionResult<LogicalPlan> {
         let mut statement = statement.clone();
         macros::expand(&mut statement, &self.scope.macros_before(self.visible))?;
-        syntax::rewrite(&mut statement, &|table| self.column_names(table), &self.scope.labels)?;
+        desugar::rewrite(&mut statement, &|table| self.column_names(table), &self.scope.labels)?;
         let options = ParserOptions::from(&self.options().sql_parser).with_collect_spans(true);
-        let plan = SqlToRel::new_with_options(self, options).statement_to_plan(statement)?;
-        size::check_types(&plan)?;
-        Ok(plan)
+        SqlToRel::new_with_options(self, options).statement_to_plan(statement)
     }
 
-    /// Planning a view for this would double the work at each level of views.
+    /// The names of a table's or a view's columns. A view is not planned for this, since that would double the work at
+    /// each level of views.
     fn column_names(&self, table: &ObjectName) -> Vec<String> {
         let Ok(name) = object_name_to_table_reference(table.clone(), true) else { return Vec::new() };
-        let Some(Meaning::View(index)) = self.scope.meaning(&name, self.visible) else {
+        let Some(Resolved::View(index)) = self.scope.resolve_name(&name, self.visible) else {
             let schema = self.get_table_source(name).map(|table| table.schema());
             return schema.iter().flat_map(|schema| schema.fields()).map(|field| field.name().clone()).collect();
         };
         let find = || {
-            let inside = self.scope.view_from(index, self.tables);
+            let inside = self.scope.for_statement(index, self.tables);
             let mut view = self.scope.declarations[index].statement.clone();
             macros::expand(&mut view, &self.scope.macros_before(index))
-                .and_then(|()| syntax::rewrite(&mut view, &|table| inside.column_names(table), &Default::default()))
+                .and_then(|()| desugar::rewrite(&mut view, &|table| inside.column_names(table), &Default::default()))
                 .unwrap_or_default()
         };
         self.scope.view_columns[index].get_or_init(find).clone()
@@ -254,10 +260,10 @@ impl Viewpoint<'_> {
 
     fn plan_view(&self, index: usize) -> DataFusionResult<LogicalPlan> {
         let Declaration { name, statement, .. } = self.scope.declarations[index];
-        match self.scope.view_from(index, self.tables).plan(statement) {
+        match self.scope.for_statement(index, self.tables).plan(statement) {
             Ok(LogicalPlan::Ddl(DdlStatement::CreateView(view))) => Ok(Arc::unwrap_or_clone(view.input)),
             Ok(_) => unreachable!("only views are planned as views"),
-            // Its places are in the catalog's file, which the script's author does not have.
+            // The error's positions are in the catalog's file, which the script's author does not have.
             Err(error) if self.scope.is_in_catalog(index) => {
                 plan_err!("the catalog's view {name} is broken: {}", error.find_root().message())
             }
@@ -269,7 +275,7 @@ impl Viewpoint<'_> {
         let mut listings = BTreeMap::new();
         for (index, declaration) in self.scope.declarations[..self.visible].iter().enumerate() {
             let meaning = self.scope.declared(index);
-            let is_view = meaning == Meaning::View(index);
+            let is_view = meaning == Resolved::View(index);
             let schema = match is_view {
                 true => self.plan_view(index).and_then(|plan| self.scope.schema_of(plan)).ok(),
                 false => self.tables.get(&meaning.key()).map(|table| table.schema.clone()),
@@ -281,12 +287,12 @@ impl Viewpoint<'_> {
     }
 }
 
-impl ContextProvider for Viewpoint<'_> {
+impl ContextProvider for StatementScope<'_> {
     fn get_table_source(&self, name: TableReference) -> DataFusionResult<Arc<dyn TableSource>> {
-        let meaning = self.scope.meaning(&name, self.visible);
+        let meaning = self.scope.resolve_name(&name, self.visible);
         let plan = match &meaning {
-            Some(Meaning::View(index)) => self.plan_view(*index)?,
-            Some(Meaning::InformationSchema(table)) => information_schema::table(table, &self.list())?,
+            Some(Resolved::View(index)) => self.plan_view(*index)?,
+            Some(Resolved::InformationSchema(table)) => information_schema::table(table, &self.list())?,
             _ => match meaning.and_then(|meaning| self.tables.get(&meaning.key())) {
                 Some(table) => return Ok(Arc::new(PinnedTable(table.clone()))),
                 None => {
@@ -344,7 +350,7 @@ impl ContextProvider for Viewpoint<'_> {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        self.scope.state.scalar_functions().get(name).cloned()
+        self.scope.state.scalar_functions().get(name).cloned().map(fixes::for_planning)
     }
 
     fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {

@@ -2,20 +2,21 @@
 //!
 //! This is the allow-list. A statement that is not named here, such as SET, INSERT or DROP, never reaches DataFusion.
 
+use datafusion::arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use datafusion::common::{DataFusionError, Result as DataFusionResult, TableReference, plan_err};
 use datafusion::sql::parser::{CopyToSource, CopyToStatement, CreateExternalTable, DFParserBuilder, Statement};
 use datafusion::sql::planner::{IdentNormalizer, object_name_to_table_reference};
 use datafusion::sql::sqlparser::ast::{ObjectName, Statement as Sql, Value};
 use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Word};
-use reweave_functions::meter::contained;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use reweave_tables::WriteOptions;
+use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::explain::explain;
+use crate::diagnostics::diagnose;
 use crate::macros::Macro;
-use crate::size::{Scale, check_nesting};
-use crate::source::{Place, SECRET, Source};
+use crate::plans::MATERIALIZED;
+use crate::source::{SECRET, Source, SourceSpan};
 
 #[derive(Debug, Default)]
 pub struct Script {
@@ -30,18 +31,44 @@ pub struct Script {
 pub struct Declaration {
     pub name: TableReference,
     pub statement: Statement,
-    pub place: Place,
+    pub place: SourceSpan,
 }
 
 #[derive(Debug)]
 pub struct Query {
-    pub asks: Asks,
+    pub kind: QueryKind,
     pub output: Option<Output>,
-    pub place: Place,
+    pub explain: Option<Explain>,
+    pub place: SourceSpan,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Explain {
+    Plan,
+    Analyze,
+}
+
+impl Explain {
+    /// The columns of its result.
+    pub fn schema(self) -> SchemaRef {
+        use DataType::{Float64, Int64, Utf8};
+        let columns = match self {
+            Self::Plan => vec![("plan", Utf8)],
+            Self::Analyze => vec![
+                ("stage", Int64),
+                ("tasks", Int64),
+                ("operator", Utf8),
+                ("rows", Int64),
+                ("time_ms", Float64),
+                ("spilled_bytes", Int64),
+            ],
+        };
+        Schema::new(Fields::from_iter(columns.into_iter().map(|(name, kind)| Field::new(name, kind, true)))).into()
+    }
 }
 
 #[derive(Debug)]
-pub enum Asks {
+pub enum QueryKind {
     Rows(Statement),
     /// DESCRIBE: the columns that this query would give.
     Columns(Statement),
@@ -59,16 +86,14 @@ impl Script {
         let tokens = source.tokens()?;
         source.refuse_unquoted_dates(&tokens)?;
         let mut script = Script { source, ..Script::default() };
-        let mut scale = Scale::default();
         for tokens in tokens.split_inclusive(|token| token.token == Token::SemiColon) {
             let mut words = tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_)));
             let Some(first) = words.next().filter(|first| first.token != Token::SemiColon) else { continue };
             let place = first.span.into();
             let last = words.next_back().unwrap_or(first).span.into();
             // The parser names no place when it runs out of tokens.
-            let statement = parse_one(tokens).map_err(|error| explain(&error, &script.source, last))?;
-            let added = scale.check(&statement).and_then(|()| script.add(statement, place));
-            added.map_err(|error| explain(&error, &script.source, place))?;
+            let statement = parse_one(tokens).map_err(|error| diagnose(&error, &script.source, last))?;
+            script.add(statement, place).map_err(|error| diagnose(&error, &script.source, place))?;
         }
         Ok(script)
     }
@@ -78,11 +103,11 @@ impl Script {
         self.query.as_ref().ok_or_else(missing)
     }
 
-    fn add(&mut self, statement: Statement, place: Place) -> DataFusionResult<()> {
+    fn add(&mut self, statement: Statement, place: SourceSpan) -> DataFusionResult<()> {
         if self.query.is_some() {
             return plan_err!("a script has one SELECT or COPY, and nothing may follow it");
         }
-        let (asks, output) = match &statement {
+        let (kind, output) = match &statement {
             // Even a table that the query does not use would be kept in the job log, and shown to other users.
             Statement::CreateExternalTable(table) if holds_credentials(table) => {
                 return plan_err!("a script must not hold credentials: the cluster takes them from its environment");
@@ -93,7 +118,7 @@ impl Script {
             Statement::CreateExternalTable(table) => {
                 return self.declare(table.name.clone(), table.or_replace, statement, place);
             }
-            Statement::CopyTo(copy) => (Asks::Rows(copied_rows(copy)?), Some(output_of(copy)?)),
+            Statement::CopyTo(copy) => (QueryKind::Rows(copied_rows(copy)?), Some(output_of(copy)?)),
             Statement::Statement(sql) => match &**sql {
                 Sql::CreateView(view) => return self.declare(view.name.clone(), view.or_replace, statement, place),
                 Sql::CreateFunction(function) => {
@@ -104,24 +129,35 @@ impl Script {
                     self.macros.push(new);
                     return Ok(());
                 }
-                Sql::Query(_) => (Asks::Rows(statement), None),
+                Sql::Query(_) => (QueryKind::Rows(statement), None),
                 Sql::ShowTables { show_options, .. } if show_options.to_string().is_empty() => {
-                    (Asks::Rows(select_all("information_schema.tables")?), None)
+                    (QueryKind::Rows(select_all("information_schema.tables")?), None)
                 }
-                Sql::ExplainTable { table_name, .. } => (Asks::Columns(select_all(table_name)?), None),
+                Sql::ExplainTable { table_name, .. } => (QueryKind::Columns(select_all(table_name)?), None),
                 Sql::Explain { describe_alias, statement, .. }
                     if describe_alias.to_string() != "EXPLAIN" && matches!(**statement, Sql::Query(_)) =>
                 {
-                    (Asks::Columns(Statement::Statement(statement.clone())), None)
+                    (QueryKind::Columns(Statement::Statement(statement.clone())), None)
                 }
                 _ => return refuse(),
             },
-            Statement::Explain(_) => {
-                return plan_err!("use `reweave explain`, or a plain EXPLAIN in `reweave sql` or over Flight SQL");
+            Statement::Explain(explained) => {
+                let how = if explained.options.analyze { Explain::Analyze } else { Explain::Plan };
+                self.add((*explained.statement).clone(), place)?;
+                return match (&mut self.query, how) {
+                    (Some(Query { output: Some(_), .. }), Explain::Analyze) => {
+                        plan_err!("EXPLAIN ANALYZE takes a SELECT; the page of a COPY's job shows the same figures")
+                    }
+                    (Some(Query { explain: explain @ None, .. }), _) => {
+                        *explain = Some(how);
+                        Ok(())
+                    }
+                    _ => plan_err!("EXPLAIN takes a SELECT or a COPY"),
+                };
             }
             Statement::Reset(_) => return refuse(),
         };
-        self.query = Some(Query { asks, output, place });
+        self.query = Some(Query { kind, output, explain: None, place });
         Ok(())
     }
 
@@ -135,7 +171,7 @@ impl Script {
         name: ObjectName,
         replaces: bool,
         statement: Statement,
-        place: Place,
+        place: SourceSpan,
     ) -> DataFusionResult<()> {
         if !replaces && self.declares(&name)? {
             return plan_err!("{name} already exists; say CREATE OR REPLACE to hide the earlier one");
@@ -157,44 +193,57 @@ fn refuse<T>() -> DataFusionResult<T> {
 }
 
 fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
-    check_nesting(tokens)?;
     let mut tokens = without_materialized(tokens);
-    // Or `sum(CASE value WHEN ...)` would be read as the pair of a key and a VALUE, which no function here takes.
-    for token in &mut tokens {
-        if let Token::Word(word @ Word { keyword: Keyword::VALUE, .. }) = &mut token.token {
+    // VALUE is no keyword here. Otherwise `sum(CASE value WHEN ...)` would be read as the pair of a key and a VALUE,
+    // which no function here takes. Likewise, a column that is declared as `key` or `index` is not one of MySQL's indexes.
+    let mut starts_item = false;
+    for token in tokens.iter_mut().map(|it| &mut it.token).filter(|it| !matches!(it, Token::Whitespace(_))) {
+        if let Token::Word(word) = token
+            && (word.keyword == Keyword::VALUE || starts_item && matches!(word.keyword, Keyword::KEY | Keyword::INDEX))
+        {
             word.keyword = Keyword::NoKeyword;
         }
+        starts_item = matches!(token, Token::LParen | Token::Comma);
     }
-    let mut statements = contained(|| DFParserBuilder::new(tokens).build()?.parse_statements())?;
+    let mut statements = DFParserBuilder::new(tokens).build()?.parse_statements()?;
     statements.pop_front().map_or_else(refuse, Ok)
 }
 
-/// Drops the hint of `WITH name AS [NOT] MATERIALIZED (...)`, which the parser does not know. It cannot change an
-/// answer, and the planner decides by itself what to compute only once.
+/// The parser does not know `WITH name AS [NOT] MATERIALIZED (...)`. So the hint is dropped, and a materialized query
+/// becomes a subquery with the alias [`MATERIALIZED`]. A recursive query must keep its form, and is stored in any case.
 fn without_materialized(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
-    let mut kept: Vec<TokenWithSpan> = Vec::new();
+    let keyword =
+        |token: &TokenWithSpan| if let Token::Word(word) = &token.token { word.keyword } else { Keyword::NoKeyword };
+    let is_recursive = tokens.iter().any(|token| keyword(token) == Keyword::RECURSIVE);
+    let (mut kept, mut open_brackets) = (Vec::<TokenWithSpan>::new(), Vec::new());
     for token in tokens {
         if token.token == Token::LParen {
             let before = kept.iter().enumerate().rev().filter(|(_, it)| !matches!(it.token, Token::Whitespace(_)));
-            let keywords = before.take(3).map(|(place, it)| match &it.token {
-                Token::Word(word) => (place, word.keyword),
-                _ => (place, Keyword::NoKeyword),
-            });
-            if let [(_, Keyword::MATERIALIZED), (start, Keyword::NOT), (_, Keyword::AS)]
-            | [(start, Keyword::MATERIALIZED), (_, Keyword::AS), _] = keywords.collect::<Vec<_>>()[..]
-            {
-                kept.truncate(start);
-            }
+            let (start, is_wrapped) = match before.take(3).map(|(at, it)| (at, keyword(it))).collect::<Vec<_>>()[..] {
+                [(_, Keyword::MATERIALIZED), (start, Keyword::NOT), (_, Keyword::AS)] => (start, false),
+                [(start, Keyword::MATERIALIZED), (_, Keyword::AS), _] => (start, !is_recursive),
+                _ => (kept.len(), false),
+            };
+            kept.truncate(start);
+            kept.extend(is_wrapped.then(|| tokens_of("(SELECT * FROM")).into_iter().flatten());
+            open_brackets.push(is_wrapped);
         }
         kept.push(token.clone());
+        if token.token == Token::RParen && open_brackets.pop() == Some(true) {
+            kept.extend(tokens_of(&format!("AS {MATERIALIZED})")));
+        }
     }
     kept
 }
 
-/// Without places, since it is not in the script.
+/// The tokens have no positions, since the text is not in the script.
+fn tokens_of(text: &str) -> Vec<TokenWithSpan> {
+    let tokens = Source::new(text.to_owned()).tokens().unwrap_or_default();
+    tokens.into_iter().map(|token| TokenWithSpan::wrap(token.token)).collect()
+}
+
 fn select_all(table: impl std::fmt::Display) -> DataFusionResult<Statement> {
-    let tokens = Source::new(format!("SELECT * FROM {table}")).tokens().unwrap_or_default();
-    parse_one(&tokens.into_iter().map(|token| TokenWithSpan::wrap(token.token)).collect::<Vec<_>>())
+    parse_one(&tokens_of(&format!("SELECT * FROM {table}")))
 }
 
 fn copied_rows(copy: &CopyToStatement) -> DataFusionResult<Statement> {

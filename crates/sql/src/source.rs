@@ -37,28 +37,28 @@ pub struct Source {
     added_lines: Vec<usize>,
 }
 
-/// Counted in characters of the filled text, from 1.
+/// A stretch of one line of the filled text. Lines and columns count from 1, in characters.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
-pub struct Place {
+pub struct SourceSpan {
     pub line: usize,
     pub column: usize,
     pub width: usize,
 }
 
-impl Place {
-    pub const START: Place = Place { line: 1, column: 1, width: 1 };
+impl SourceSpan {
+    pub const START: SourceSpan = SourceSpan { line: 1, column: 1, width: 1 };
 
     /// The `width` characters that follow `text`.
-    fn after(text: &str, width: usize) -> Place {
+    fn after(text: &str, width: usize) -> SourceSpan {
         let last_line = text.rsplit('\n').next().unwrap_or(text);
-        Place { line: text.matches('\n').count() + 1, column: last_line.chars().count() + 1, width }
+        SourceSpan { line: text.matches('\n').count() + 1, column: last_line.chars().count() + 1, width }
     }
 }
 
-impl From<Span> for Place {
-    fn from(Span { start, end }: Span) -> Place {
+impl From<Span> for SourceSpan {
+    fn from(Span { start, end }: Span) -> SourceSpan {
         let width = if start.line == end.line { end.column.saturating_sub(start.column) } else { 1 };
-        Place { line: start.line as usize, column: start.column as usize, width: width as usize }
+        SourceSpan { line: start.line as usize, column: start.column as usize, width: width as usize }
     }
 }
 
@@ -76,7 +76,7 @@ impl Source {
             check_length(source.text.len())?;
             if let Some((name, after)) = split_parameter(rest) {
                 let Some(value) = parameters.get(name) else {
-                    let place = Place::after(&source.text, name.len() + "${}".len());
+                    let place = SourceSpan::after(&source.text, name.len() + "${}".len());
                     let hint = suggest(
                         name,
                         parameters.keys().map(String::as_str).filter(|set| !script.contains(&format!("${{{set}}}"))),
@@ -107,7 +107,7 @@ impl Source {
     }
 
     fn push_value(&mut self, value: &str, quote: Option<char>) {
-        let line = Place::after(&self.text, 0).line;
+        let line = SourceSpan::after(&self.text, 0).line;
         self.added_lines.extend((1..=value.matches('\n').count()).map(|added| line + added));
         match quote {
             Some(quote) => self.text.push_str(&value.replace(quote, &format!("{quote}{quote}"))),
@@ -144,19 +144,19 @@ impl Source {
     }
 
     /// Where `word` first stands at or after `start`, or else anywhere.
-    pub fn find_word(&self, word: &str, start: Place) -> Option<Place> {
+    pub fn find_word(&self, word: &str, start: SourceSpan) -> Option<SourceSpan> {
         let is_word = |token: &Token| matches!(token, Token::Word(found) if found.value.eq_ignore_ascii_case(word));
         let tokens = self.tokens().ok()?;
-        let mut places = tokens.iter().filter(|token| is_word(&token.token)).map(|token| Place::from(token.span));
+        let mut places = tokens.iter().filter(|token| is_word(&token.token)).map(|token| SourceSpan::from(token.span));
         places.clone().find(|place| *place >= start).or_else(|| places.next())
     }
 
-    pub fn end(&self) -> Place {
-        Place::after(self.text.trim_end(), 1)
+    pub fn end(&self) -> SourceSpan {
+        SourceSpan::after(self.text.trim_end(), 1)
     }
 
-    /// The message, the line, and a caret.
-    pub fn error_at(&self, place: Place, message: impl Display) -> Error {
+    /// Makes an error that shows the message, the line of the script, and carets under the place.
+    pub fn error_at(&self, place: SourceSpan, message: impl Display) -> Error {
         let line = self.text.lines().nth(place.line.saturating_sub(1)).unwrap_or_default();
         let number = (place.line - self.added_lines.partition_point(|&added| added <= place.line)).to_string();
         let margin = " ".repeat(number.len());

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 
 use crate::Result;
 use crate::script::Script;
-use crate::source::{Source, check_length};
+use crate::source::Source;
 
 /// The statements that a semicolon has ended, and the unfinished one after them, which may be empty.
 pub fn split(text: &str) -> (Vec<&str>, &str) {
@@ -23,25 +22,6 @@ pub fn split(text: &str) -> (Vec<&str>, &str) {
     (statements, start.map_or("", |start| &text[start..]))
 }
 
-/// If the last statement is a plain EXPLAIN, the text with spaces in place of that word, so that errors keep their
-/// places.
-pub fn explained_by(text: &str) -> Option<String> {
-    check_length(text.len()).ok()?;
-    let mut tokens = Source::new(text.replace("${", "  ")).tokens().ok()?;
-    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
-    let last = tokens.rsplit(|token| token.token == Token::SemiColon).find(|statement| !statement.is_empty())?;
-    let keyword =
-        |token: &TokenWithSpan| if let Token::Word(word) = &token.token { word.keyword } else { Keyword::NoKeyword };
-    let [first, second, ..] = last else { return None };
-    if keyword(first) != Keyword::EXPLAIN
-        || [Keyword::ANALYZE, Keyword::VERBOSE, Keyword::FORMAT].contains(&keyword(second))
-    {
-        return None;
-    }
-    let (start, end) = (offset(text, first.span.start), offset(text, first.span.end));
-    Some([&text[..start], &" ".repeat(end - start), &text[end..]].concat())
-}
-
 fn offset(text: &str, at: Location) -> usize {
     let line: usize = text.split_inclusive('\n').take(at.line as usize - 1).map(str::len).sum();
     line + text[line..].chars().take(at.column as usize - 1).map(char::len_utf8).sum::<usize>()
@@ -51,7 +31,7 @@ fn offset(text: &str, at: Location) -> usize {
 pub struct Declared {
     /// A query that fails if what was declared cannot be used.
     pub check: String,
-    /// With its `${names}` filled.
+    /// The statement's text, with its `${names}` filled.
     pub text: String,
 }
 
@@ -69,13 +49,4 @@ fn only_a_semicolon_outside_quotes_and_comments_ends_a_statement() {
     assert_eq!(split(text), (vec!["SELECT 'é;' ;", "SELECT\n${n};"], "SELECT 3"));
     assert_eq!(split("SELECT 1; -- done"), (vec!["SELECT 1;"], ""));
     assert_eq!(split("SELECT ';"), (vec![], "SELECT ';"));
-}
-
-#[test]
-fn explain_is_found_only_as_the_first_word_of_the_last_statement() {
-    assert_eq!(explained_by("a; /* é */ explain(b); -- c").unwrap(), "a; /* é */        (b); -- c");
-    assert_eq!(
-        ["EXPLAIN a; b", "SELECT 'EXPLAIN'", "explained a", "EXPLAIN ANALYZE a"].map(explained_by),
-        [None, None, None, None]
-    );
 }

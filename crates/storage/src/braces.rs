@@ -2,14 +2,14 @@
 
 use crate::{Error, Result};
 
-/// More than anyone lists on purpose, and few enough that a typing error cannot exhaust the coordinator.
-const MOST_NAMES: usize = 100_000;
-const MOST_BRACES: usize = 256;
+/// This is more than anyone lists on purpose, and few enough that a typing error cannot exhaust the coordinator.
+const MAX_NAMES: usize = 100_000;
+const MAX_BRACES: usize = 256;
 
 /// Expands `{a,b}`, `{0..59}` and `{00..59}`. Other braces stand for themselves.
 pub fn expand_braces(pattern: &str) -> Result<Vec<String>> {
-    let too_many = || Error::Invalid(format!("these braces stand for more than {MOST_NAMES} names"));
-    if pattern.matches('{').count() > MOST_BRACES {
+    let too_many = || Error::Invalid(format!("these braces stand for more than {MAX_NAMES} names"));
+    if pattern.matches('{').count() > MAX_BRACES {
         return Err(too_many());
     }
     let (mut names, mut pending) = (Vec::new(), vec![pattern.to_owned()]);
@@ -22,7 +22,7 @@ pub fn expand_braces(pattern: &str) -> Result<Vec<String>> {
             names.push(text);
             continue;
         };
-        if names.len() + pending.len() + choices.len() > MOST_NAMES {
+        if names.len() + pending.len() + choices.len() > MAX_NAMES {
             return Err(too_many());
         }
         pending.extend(choices.iter().rev().map(|choice| [&text[..open], choice, &text[close + 1..]].concat()));
@@ -61,5 +61,5 @@ fn choices(inside: &str) -> Option<Vec<String>> {
     let width = [first, last].iter().filter(|end| end.starts_with('0')).map(|end| end.len()).max().unwrap_or(0);
     let (first, last): (u64, u64) = (first.parse().ok()?, last.parse().ok()?);
     let numbers = (0..=first.abs_diff(last)).map(|step| if first <= last { first + step } else { first - step });
-    Some(numbers.take(MOST_NAMES + 1).map(|number| format!("{number:0width$}", width = width.min(20))).collect())
+    Some(numbers.take(MAX_NAMES + 1).map(|number| format!("{number:0width$}", width = width.min(20))).collect())
 }

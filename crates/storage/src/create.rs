@@ -15,24 +15,25 @@ use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 use crate::{Result, is_transient};
 
 const TRIES: u32 = 6;
-/// Every job waits for the write in progress, so an answer that is lost must not cost a whole request timeout.
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
-/// Requests that began during an outage back off, in TCP too, and can outlast it by seconds. So new ones keep coming,
+/// A write that has no answer after this long is hedged: it is sent again while the first request goes on. Every job
+/// waits for the write in progress, so an answer that is lost must not cost a whole request timeout.
+const HEDGE_AFTER: Duration = Duration::from_secs(2);
+/// Requests that began during an outage back off, in TCP too, and can outlast it by seconds. So hedges keep coming,
 /// for as long as a coordinator waits for its log.
-const ASKS_AGAIN: u32 = 5;
-/// A larger write may just be slow, and more copies of it would make it slower.
-const SMALL_BYTES: usize = 1 << 20;
+const MAX_HEDGES: u32 = 5;
+/// A larger write is hedged only once. It may just be slow, and more copies of it would make it slower.
+const MAX_HEDGED_BYTES: usize = 1 << 20;
 
 /// Whether `path` now holds `bytes`. After an error the outcome is unknown, and the same call may be repeated.
 pub async fn create_if_absent(store: &dyn ObjectStore, path: &Path, bytes: Bytes) -> Result<bool> {
-    let ask_again = async |turn| {
-        tokio::time::sleep(ASK_AGAIN_AFTER * turn).await;
+    let hedge = async |turn| {
+        tokio::time::sleep(HEDGE_AFTER * turn).await;
         create_with_retries(store, path, &bytes).await
     };
-    let turns = 1..=if bytes.len() <= SMALL_BYTES { ASKS_AGAIN } else { 1 };
+    let turns = 1..=if bytes.len() <= MAX_HEDGED_BYTES { MAX_HEDGES } else { 1 };
     tokio::select! {
         outcome = create_with_retries(store, path, &bytes) => outcome,
-        Ok((is_ours, _)) = select_ok(turns.map(|turn| Box::pin(ask_again(turn)))) => Ok(is_ours),
+        Ok((is_ours, _)) = select_ok(turns.map(|turn| Box::pin(hedge(turn)))) => Ok(is_ours),
     }
 }
 
@@ -67,27 +68,27 @@ async fn get(store: &dyn ObjectStore, path: &Path) -> object_store::Result<Optio
 
 /// A numbered sequence of objects, each written once, by whoever comes first.
 #[derive(Clone, Debug)]
-pub struct Slots {
+pub struct NumberedFiles {
     store: Arc<dyn ObjectStore>,
     folder: Path,
 }
 
-impl Slots {
-    pub fn new(store: Arc<dyn ObjectStore>, folder: Path) -> Slots {
-        Slots { store, folder }
+impl NumberedFiles {
+    pub fn new(store: Arc<dyn ObjectStore>, folder: Path) -> NumberedFiles {
+        NumberedFiles { store, folder }
     }
 
-    /// Whether the slot is ours. See [`create_if_absent`].
+    /// Whether the file is ours. See [`create_if_absent`].
     pub async fn create(&self, number: u64, bytes: Bytes) -> Result<bool> {
         create_if_absent(&self.store, &self.path(number), bytes).await
     }
 
-    /// What the slot holds, unless it is free.
+    /// What the file holds, if it exists.
     pub async fn get(&self, number: u64) -> Result<Option<Bytes>> {
         Ok(get(&self.store, &self.path(number)).await?)
     }
 
-    /// The numbers of the taken slots, ascending.
+    /// The numbers of the files that exist, ascending.
     pub async fn list(&self) -> Result<Vec<u64>> {
         let files: Vec<_> = self.store.list(Some(&self.folder)).try_collect().await?;
         let number_of = |path: &Path| path.filename()?.parse().ok().filter(|&number| self.path(number) == *path);
@@ -96,7 +97,7 @@ impl Slots {
         Ok(numbers)
     }
 
-    /// Frees the slot, if it is taken.
+    /// Deletes the file, if it exists.
     pub async fn delete(&self, number: u64) -> Result<()> {
         match self.store.delete(&self.path(number)).await {
             Ok(()) | Err(Error::NotFound { .. }) => Ok(()),

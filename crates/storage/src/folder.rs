@@ -3,7 +3,7 @@
 //! A put is on disk, name and all, before it returns, and nobody sees a file before it is whole. And every
 //! path is checked against the allowed prefixes, since a link anywhere below a location can lead out of them.
 //!
-//! A put writes a *draft* and then names it, so a writer that is killed leaves the draft, for [`sweep`] to find.
+//! A put writes a temporary file and then links or renames it. [`sweep`] deletes those that killed writers leave.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -21,7 +21,7 @@ use object_store::{
 
 use crate::location::{Allowed, on_disk};
 
-/// Should the writer of so old a draft wake after all, it finds nothing to name, and its put fails without any effect.
+/// A temporary file of this age is deleted. If its writer was only paused, its put fails without any effect.
 const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
 type Listing = BoxStream<'static, Result<ObjectMeta>>;
@@ -110,40 +110,42 @@ impl ObjectStore for Folders {
     }
 }
 
-/// Returns false if the name was taken. The draft's name holds the target's, so that whoever cleans up after
-/// a killed writer can tell whose it is.
+/// Returns false if the name was taken. The temporary file's name holds the target's, so that whoever cleans up
+/// after a killed writer can tell whose it is.
 fn put_durably(target: &std::path::Path, payload: &PutPayload, overwrite: bool) -> io::Result<bool> {
     let (folder, name) = target.parent().zip(target.file_name()).ok_or(io::ErrorKind::IsADirectory)?;
     create_folder_durably(folder)?;
-    let draft = folder.join(format!(".{}.{:016x}.tmp", name.display(), rand::random::<u64>()));
-    let mut file = File::create_new(&draft)?;
+    let temporary = folder.join(format!(".{}.{:016x}.tmp", name.display(), rand::random::<u64>()));
+    let mut file = File::create_new(&temporary)?;
     let named = payload
         .iter()
         .try_for_each(|bytes| file.write_all(bytes))
         .and_then(|()| file.sync_all())
-        .and_then(|()| if overwrite { fs::rename(&draft, target) } else { fs::hard_link(&draft, target) });
-    let _ = fs::remove_file(&draft);
+        .and_then(|()| if overwrite { fs::rename(&temporary, target) } else { fs::hard_link(&temporary, target) });
+    let _ = fs::remove_file(&temporary);
     let is_ours = match named {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => false,
         named => named.map(|()| true)?,
     };
-    // Also when the name was taken: the caller acts on that, and the other writer may have died before this step.
+    // The folder is synced even if the name was taken. The caller acts on that, and the other writer may have died
+    // before it synced.
     File::open(folder)?.sync_all()?;
     Ok(is_ours)
 }
 
-fn is_draft(name: &str) -> bool {
+fn is_temporary(name: &str) -> bool {
     let number = name.strip_prefix('.').and_then(|name| name.strip_suffix(".tmp")?.rsplit_once('.'));
     number.is_some_and(|(_, number)| number.len() == 16 && u64::from_str_radix(number, 16).is_ok())
 }
 
-/// Deletes the abandoned drafts in and below a folder. It follows no links, and what it misses waits for the next time.
+/// Deletes the abandoned temporary files in and below a folder. It follows no links, and ignores errors.
 pub(crate) fn sweep(folder: &std::path::Path) {
     for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
         let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
         if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
             sweep(&entry.path());
-        } else if entry.file_name().to_str().is_some_and(is_draft) && age().is_some_and(|age| age > ABANDONED_AFTER) {
+        } else if entry.file_name().to_str().is_some_and(is_temporary) && age().is_some_and(|age| age > ABANDONED_AFTER)
+        {
             let _ = fs::remove_file(entry.path());
         }
     }

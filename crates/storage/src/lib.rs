@@ -1,19 +1,19 @@
-//! Durable storage: folders, S3, Google Cloud Storage and Azure, behind one door.
+//! Durable storage: folders, S3, Google Cloud Storage and Azure, through one interface.
 //!
 //! Every location that a script names is opened by [`Stores::open`], so that is where the operator's allowed
 //! prefixes are enforced. Whatever a store has confirmed as written survives a loss of power.
 
 mod braces;
+mod buckets;
 mod create;
 mod folder;
 mod list;
 mod location;
+mod messages;
 mod options;
-mod s3;
 #[cfg(test)]
 mod tests;
 mod waiting;
-mod wording;
 
 use std::sync::Arc;
 
@@ -23,16 +23,16 @@ use tokio::runtime::Handle;
 use url::Url;
 
 pub use braces::expand_braces;
-pub use create::{Slots, create_if_absent};
+pub use create::{NumberedFiles, create_if_absent};
 pub use list::list_folder;
 pub use location::{absolute_location, parse_location, show_location, url_of};
+pub use messages::describe;
 pub use options::StorageOptions;
 pub use waiting::{observe_waits, wait_for};
-pub use wording::describe;
 
+use buckets::Buckets;
 use folder::Folders;
 use location::Allowed;
-use s3::Buckets;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -56,7 +56,7 @@ impl Error {
 /// Whether the same request may succeed later: the store was unreachable, overloaded or failing.
 pub fn is_transient(error: &object_store::Error) -> bool {
     match error {
-        // The client keeps the status to itself, so its message is the only evidence.
+        // The client library does not expose the HTTP status, so it is read from the message.
         object_store::Error::Generic { store: "S3" | "GCS" | "MicrosoftAzure", source } => {
             let message = source.to_string();
             let has_status = |status: &str| message.contains(&format!("status code: {status}"));

@@ -15,12 +15,12 @@ use tokio_util::task::AbortOnDropHandle;
 use url::Url;
 
 const PAGE_KEYS: usize = 1000;
-const MOST_RANGES_AT_ONCE: usize = 32;
+const MAX_RANGES_AT_ONCE: usize = 32;
 
 /// Every file under `folder`, in the order of the names. `url` is any location in `store`.
 pub async fn list_folder(store: Arc<dyn ObjectStore>, url: &Url, folder: &Path) -> Result<Vec<ObjectMeta>> {
-    // A disk lists in no order, and Azure in one of its own if it has folders.
-    let room = Arc::new(Semaphore::new(if matches!(url.scheme(), "s3" | "gs") { MOST_RANGES_AT_ONCE } else { 0 }));
+    // Ranges need a store that lists keys in order. A disk does not, and neither does Azure if it has folders.
+    let room = Arc::new(Semaphore::new(if matches!(url.scheme(), "s3" | "gs") { MAX_RANGES_AT_ONCE } else { 0 }));
     let mut files = KeyRange { store, folder: folder.clone(), after: None, last: None, room }.list(None).await?;
     files.sort_by(|a, b| a.location.cmp(&b.location));
     files.dedup_by(|a, b| a.location == b.location);
@@ -31,8 +31,10 @@ pub async fn list_folder(store: Arc<dyn ObjectStore>, url: &Url, folder: &Path) 
 struct KeyRange {
     store: Arc<dyn ObjectStore>,
     folder: Path,
+    /// The range starts after this key, and ends with `last`.
     after: Option<Path>,
     last: Option<Path>,
+    /// It has a permit for each further range that may be listed at the same time.
     room: Arc<Semaphore>,
 }
 

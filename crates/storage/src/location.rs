@@ -55,12 +55,12 @@ fn container_of(authority: &str) -> Result<&str> {
     }
 }
 
-/// Such as `s3://bucket`. A folder on disk has none.
+/// The scheme and the bucket, such as `s3://bucket`. A folder on disk has none.
 pub(crate) fn bucket_of(url: &Url) -> Option<&str> {
     url.has_host().then(|| &url[..url::Position::AfterHost])
 }
 
-/// Puts `folder` before a relative path, and leaves braces for later.
+/// Puts `folder` before a relative path. Braces are not expanded.
 pub fn absolute_location(text: &str, folder: &std::path::Path) -> String {
     if text.is_empty() || text.contains("://") || text.starts_with("~/") {
         text.to_owned()

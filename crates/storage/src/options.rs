@@ -11,7 +11,7 @@ use crate::{Error, Result, expand_braces, parse_location};
 /// The key of the endpoint for buckets that have none of their own.
 pub(crate) const ANY_BUCKET: &str = "*";
 
-#[derive(clap::Args, Clone, Debug, Default)]
+#[derive(clap::Args, Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct StorageOptions {
     /// The S3 server of a bucket, or of all others if no bucket is named. Takes several, with commas between
     /// them, and braces: 'in{0..59}=http://host{0..59}:9000,out=http://host0:9000'

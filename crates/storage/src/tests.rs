@@ -86,20 +86,20 @@ async fn each_slot_has_one_winner() {
     let folder = tempfile::tempdir().unwrap();
     let url = parse_location(&folder.path().join("new/log").display().to_string()).unwrap();
     let (store, path) = Stores::new(&StorageOptions::default()).unwrap().open(&url, Access::Internal).unwrap();
-    let slots = Slots::new(store, path);
-    assert_eq!((slots.list().await.unwrap(), slots.get(0).await.unwrap()), (vec![], None));
+    let files = NumberedFiles::new(store, path);
+    assert_eq!((files.list().await.unwrap(), files.get(0).await.unwrap()), (vec![], None));
 
     for number in 0..12 {
-        let won = futures::future::try_join_all((0..8).map(|writer| slots.create(number, vec![writer].into())))
+        let won = futures::future::try_join_all((0..8).map(|writer| files.create(number, vec![writer].into())))
             .await
             .unwrap();
-        let held = slots.get(number).await.unwrap().unwrap();
+        let held = files.get(number).await.unwrap().unwrap();
         assert_eq!(won, (0..8).map(|writer| writer == held[0]).collect::<Vec<_>>());
-        assert!(slots.create(number, held).await.unwrap());
+        assert!(files.create(number, held).await.unwrap());
     }
-    slots.delete(0).await.unwrap();
-    slots.delete(0).await.unwrap();
-    assert_eq!(slots.list().await.unwrap(), (1..12).collect::<Vec<_>>());
+    files.delete(0).await.unwrap();
+    files.delete(0).await.unwrap();
+    assert_eq!(files.list().await.unwrap(), (1..12).collect::<Vec<_>>());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -13,7 +13,12 @@ pub fn observe_waits(observer: impl Fn(bool) + 'static) {
 
 /// Blocks this thread on a future that may wait for a store. The work that the future does itself is no wait.
 pub fn wait_for<T>(future: impl Future<Output = T>) -> T {
-    let tell = |is_waiting| OBSERVER.with(|cell| cell.get().map_or((), |observer| observer(is_waiting)));
+    let mut was_waiting = false;
+    let mut tell = |is_waiting| {
+        if std::mem::replace(&mut was_waiting, is_waiting) != is_waiting {
+            OBSERVER.with(|cell| cell.get().map_or((), |observer| observer(is_waiting)));
+        }
+    };
     let mut future = std::pin::pin!(future);
     pollster::block_on(std::future::poll_fn(|context| {
         tell(false);

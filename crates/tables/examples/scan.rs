@@ -54,7 +54,10 @@ async fn main() -> Result<()> {
             skip_malformed: false,
             planned_memory: usize::MAX,
             memory: usize::MAX,
+            batch_rows: 8192,
+            expects_huge_pages: false,
             ahead_bytes: 32 << 20,
+            keeps_encodings: false,
         };
         let batches = read(scan, table.divide(&files, u64::MAX).concat(), stores.clone(), Arc::default());
         lines = batches.try_fold(0, async |lines, batch| Ok(lines + batch.num_rows())).await?;

@@ -22,9 +22,6 @@ pub enum Error {
     /// The storage did not answer, or not well. It may later.
     #[error("{0}")]
     Transient(String),
-    /// The scan was planned for this much, and needs more than this worker has.
-    #[error("the scan needs a worker with {0} bytes for it")]
-    NeedsMemory(u64),
 }
 
 impl Error {

@@ -5,21 +5,23 @@
 //! resumes, and bytes of two versions of a file are never mixed.
 //!
 //! A store takes tens of milliseconds to answer, in which a core parses megabytes. So a task requests all that it will
-//! read, in order and from one file into the next, as far ahead as its [`Window`] allows.
+//! read, in order and from one file into the next, as far ahead as its [`ReadAhead`] allows.
 //!
 //! S3 limits requests and charges for each, so they are long. Their size does not depend on the window: an answer is
 //! taken from its connection a chunk at a time, as room is made, and meanwhile the server waits.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::SystemTime;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use futures::channel::{mpsc, oneshot};
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use itertools::Itertools;
 use object_store::path::Path;
-use object_store::{GetOptions, GetResult, ObjectStore};
+use object_store::{GetOptions, GetResult, GetResultPayload, ObjectStore};
 use reweave_storage::{Access, Stores, show_location};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -27,10 +29,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Error, File, Result};
 
-/// Bounds a task's connections, however small its files are.
+/// The most requests that a task has open. It bounds the connections, however small the files are.
 pub(crate) const REQUESTS_AHEAD: usize = 16;
+/// A gap between two ranges that is cheaper to fetch than a second request.
+pub(crate) const SMALL_GAP_BYTES: u64 = 128 << 10;
 const CHUNK_BYTES: u64 = 1 << 20;
-/// Shorter requests would pass S3's 5,500 a second on a cluster of 600 cores. Longer ones would leave a large file with
+/// The size of a request for text. Shorter ones would pass S3's 5,500 a second on a cluster of 600 cores. Longer ones would leave a large file with
 /// too few connections, each of which gives less than a core can parse.
 const REQUEST_BYTES: u64 = 16 << 20;
 /// Chunks that are fetched on demand start small, since one is often enough, and grow, since each costs a wait.
@@ -47,16 +51,46 @@ pub(crate) struct Source {
     pub store: Arc<dyn ObjectStore>,
     pub path: Path,
     pub runtime: Handle,
+    /// A local file as the first request opened it, and the time at which it had last changed.
+    pub opened: Arc<OnceLock<(std::fs::File, SystemTime)>>,
 }
 
 impl Source {
     pub fn open(file: &File, stores: &Stores) -> Result<Source> {
         let (store, path) = stores.open(&file.url, Access::Read)?;
-        Ok(Source { file: Arc::new(file.clone()), store, path, runtime: stores.runtime().clone() })
+        Ok(Source {
+            file: Arc::new(file.clone()),
+            store,
+            path,
+            runtime: stores.runtime().clone(),
+            opened: Arc::default(),
+        })
     }
 
     pub fn fetch(&self, range: Range<u64>) -> Fetch {
-        start(&self.runtime, self.clone().get(range))
+        match self.read_cached(&range) {
+            Some(bytes) => std::future::ready(Ok(bytes)).boxed(),
+            None => start(&self.runtime, self.clone().get(range)),
+        }
+    }
+
+    /// Copies a range of a local file at once, if the kernel has all of it in memory and the file has not changed. The
+    /// store would open the file again and pass the request between four threads, which costs more than the copy.
+    #[cfg(target_os = "linux")]
+    fn read_cached(&self, range: &Range<u64>) -> Option<Bytes> {
+        let (file, modified) = self.opened.get().filter(|_| range.start <= range.end && range.end <= self.file.size)?;
+        let mut bytes = vec![0; Some(range.end - range.start).filter(|&length| length <= REQUEST_BYTES)? as usize];
+        let flags = rustix::io::ReadWriteFlags::NOWAIT;
+        let read = rustix::io::preadv2(file, &mut [std::io::IoSliceMut::new(&mut bytes)], range.start, flags).ok()?;
+        let now = file.metadata().ok()?;
+        let is_deleted = std::os::unix::fs::MetadataExt::nlink(&now) == 0;
+        let is_same = !is_deleted && now.len() == self.file.size && now.modified().ok()? == *modified;
+        (read == bytes.len() && is_same).then(|| bytes.into())
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn read_cached(&self, _: &Range<u64>) -> Option<Bytes> {
+        None
     }
 
     async fn get(self, range: Range<u64>) -> Result<Bytes> {
@@ -73,6 +107,11 @@ impl Source {
         }
         let options = GetOptions::new().with_range(Some(range)).with_if_match(version.clone());
         let found = self.store.get_opts(&self.path, options).await.map_err(|error| self.explain(error))?;
+        if let GetResultPayload::File(file, _) = &found.payload
+            && let Ok(file) = file.try_clone()
+        {
+            self.opened.get_or_init(|| (file, found.meta.last_modified.into()));
+        }
         if found.meta.size == *size { Ok(found) } else { Err(Error::inaccessible(url, CHANGED)) }
     }
 
@@ -84,6 +123,15 @@ impl Source {
             error => Error::caused(url, &error),
         }
     }
+}
+
+/// The requests that fetch these ranges.
+pub(crate) fn without_small_gaps(ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    let join = |first: Range<u64>, next: Range<u64>| match next.start.saturating_sub(first.end) {
+        ..=SMALL_GAP_BYTES => Ok(first.start..first.end.max(next.end)),
+        _ => Err((first, next)),
+    };
+    ranges.into_iter().filter(|range| !range.is_empty()).sorted_by_key(|range| range.start).coalesce(join).collect()
 }
 
 /// One long request, whose answer is taken a chunk at a time.
@@ -99,7 +147,7 @@ struct Download {
 impl Download {
     async fn take(&mut self, length: u64) -> Result<Bytes> {
         if self.body.is_none() && self.range.start + length == self.range.end {
-            return self.source.clone().get(self.range.clone()).await;
+            return self.source.fetch(self.range.clone()).await;
         }
         let mut chunk = BytesMut::with_capacity(length as usize).limit(length as usize);
         while chunk.has_remaining_mut() {
@@ -134,16 +182,16 @@ fn start<T: Send + 'static>(runtime: &Handle, download: impl Future<Output = Res
 /// Room for what a task has requested and not yet begun to read. It is taken and given back in the order of reading, so
 /// the reader never waits for a request that has no room.
 #[derive(Clone)]
-pub(crate) struct Window {
+pub(crate) struct ReadAhead {
     bytes: u32,
     room: Arc<Semaphore>,
     runtime: Handle,
 }
 
-impl Window {
-    pub fn new(bytes: u32, stores: &Stores) -> Window {
+impl ReadAhead {
+    pub fn new(bytes: u32, stores: &Stores) -> ReadAhead {
         let bytes = bytes.max(1);
-        Window { bytes, room: Arc::new(Semaphore::new(bytes as usize)), runtime: stores.runtime().clone() }
+        ReadAhead { bytes, room: Arc::new(Semaphore::new(bytes as usize)), runtime: stores.runtime().clone() }
     }
 
     /// Waits for room, and starts `download`, which makes this many `requests`. One that is larger than the window
@@ -155,10 +203,10 @@ impl Window {
         download: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Fetch<T> {
         let least = u64::from(self.bytes.div_ceil(REQUESTS_AHEAD as u32)) * requests as u64;
-        let share = bytes.max(least).min(self.bytes.into());
-        let room = self.room.clone().acquire_many_owned(share as u32).await;
+        let permits = bytes.max(least).min(self.bytes.into());
+        let room = self.room.clone().acquire_many_owned(permits as u32).await;
         let runtime = self.runtime.clone();
-        let download = if bytes <= share {
+        let download = if bytes <= permits {
             start(&runtime, download)
         } else {
             async move { start(&runtime, download).await }.boxed()
@@ -180,8 +228,8 @@ impl Chunks {
         Chunks { source, requested: None, demanded: offset..offset }
     }
 
-    /// Returns the work of requesting the chunks up to `end`, without which [`Chunks::next`] would now wait for ever.
-    pub fn request_ahead(&mut self, end: u64, window: Window) -> impl Future<Output = ()> + use<> {
+    /// Returns a future that requests the chunks up to `end`. It must be polled, or [`Chunks::next`] waits for ever.
+    pub fn request_ahead(&mut self, end: u64, read_ahead: ReadAhead) -> impl Future<Output = ()> + use<> {
         let (source, (sender, requested)) = (self.source.clone(), mpsc::unbounded());
         let (start, end) = (self.demanded.end, end.min(source.file.size));
         (self.requested, self.demanded) = (Some(requested), end..end);
@@ -204,7 +252,7 @@ impl Chunks {
                         Ok(bytes)
                     };
                     let requests = usize::from(chunk.end == range.end);
-                    if sender.unbounded_send(window.request(length, requests, take).await).is_err() {
+                    if sender.unbounded_send(read_ahead.request(length, requests, take).await).is_err() {
                         return;
                     }
                 }
@@ -232,4 +280,19 @@ impl Chunks {
 fn divided(range: Range<u64>, most: u64) -> impl Iterator<Item = Range<u64>> {
     let starts = (range.start..range.end.max(range.start + 1)).step_by(most as usize);
     starts.map(move |start| start..range.end.min(start + most))
+}
+
+#[tokio::test]
+async fn a_local_file_that_changes_between_two_reads_is_refused() {
+    let (local, stores) = (tempfile::NamedTempFile::new().unwrap(), Stores::new(&Default::default()).unwrap());
+    std::fs::write(&local, "before").unwrap();
+    let mut file = File::new(url::Url::from_file_path(local.path()).unwrap(), 6, None);
+    file.version = Source::open(&file, &stores).unwrap().request(0..1).await.unwrap().meta.e_tag;
+
+    let source = Source::open(&file, &stores).unwrap();
+    assert_eq!(source.fetch(0..2).await.unwrap(), "be");
+    assert_eq!(source.fetch(2..6).await.unwrap(), "fore");
+    std::fs::write(&local, "after!").unwrap();
+    local.as_file().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    assert!(source.fetch(2..6).await.unwrap_err().to_string().contains(CHANGED));
 }

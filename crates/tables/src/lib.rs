@@ -7,29 +7,44 @@
 //! ```
 //!
 //! A table is pinned once, so reading the same parts gives the same batches on any worker at any time, or fails.
+//!
+//! | Modules, each using only those below it | Do |
+//! |---|---|
+//! | `pin`, `output`, `read` | The three things that the crate is asked for |
+//! | `table`, `listing` | A table's files, and their division into tasks |
+//! | `text`, `columnar` | Decode JSON lines and CSV, and Parquet |
+//! | `delta` | Replays a Delta table's log |
+//! | `fetch`, `pruning`, `partitions`, `sample` | Download ahead; skip by statistics and by folders; estimate sizes |
+//! | `scan`, `file`, `types` and the rest | The data that all of those share |
 
+mod column_mapping;
 mod columnar;
 mod delta;
+pub mod encoded;
 mod error;
 mod fetch;
-mod found;
+mod file;
 mod listing;
 mod output;
 mod partitions;
 mod pin;
+mod pruning;
 mod read;
-mod recent;
+mod sample;
 mod scan;
 mod skipped;
 mod table;
 #[cfg(test)]
 mod tests;
 mod text;
+mod text_options;
 mod types;
 
 pub use error::{Error, Result, is_inaccessible, is_transient};
-pub use output::{Commit, Destination, Draft, FoundCommit, WriteOptions, WrittenFile, find_commit, write};
+pub use file::{File, FilePart, Format};
+pub use output::{Commit, Destination, FoundCommit, PendingCommit, WriteOptions, WrittenFile, find_commit, write};
 pub use read::{Reading, read};
-pub use scan::Scan;
+pub use sample::ValueRange;
+pub use scan::{Layout, Scan};
 pub use skipped::SkippedLines;
-pub use table::{Definition, File, FilePart, Format, Layout, Table, spread_over_stores};
+pub use table::{Definition, Table, spread_over_stores};

@@ -15,15 +15,29 @@ use reweave_storage::{
 use url::Url;
 
 use crate::delta::LOG_FOLDER;
-use crate::{Error, File, Format, Result};
+use crate::{Error, File, Format, Result, partitions};
 
 const LISTINGS_AT_ONCE: usize = 64;
 
+#[derive(Clone, PartialEq)]
 pub(crate) struct Listed {
     pub file: File,
-    pub path: Path,
-    /// How many names of `path` belong to the location.
-    pub location_depth: usize,
+    /// The column and the value of each folder on its path that is named like `day=2027-01-04`.
+    pub labels: Vec<(String, Option<String>)>,
+    /// How many of the labels are in the table's location, and not below it.
+    pub labels_in_location: usize,
+}
+
+impl Listed {
+    fn new(file: File, path: &Path, location_depth: usize) -> Self {
+        let folders = path.as_ref().rsplit_once('/').map_or("", |(folders, _)| folders).split('/');
+        let labels_in_location = folders.clone().take(location_depth).filter_map(partitions::from_folder).count();
+        Self { file, labels: folders.filter_map(partitions::from_folder).collect(), labels_in_location }
+    }
+
+    pub fn label(&self, column: &str) -> Option<&Option<String>> {
+        self.labels.iter().rev().find(|(name, _)| name.eq_ignore_ascii_case(column)).map(|(_, value)| value)
+    }
 }
 
 pub(crate) fn expand(locations: &[String]) -> Result<Vec<Url>> {
@@ -36,12 +50,12 @@ pub(crate) fn expand(locations: &[String]) -> Result<Vec<Url>> {
     Ok(urls)
 }
 
-/// Each file once, in the order of the locations and then of the names.
+/// Lists each file once, in the order of the locations and then of the names.
 pub(crate) async fn list(locations: &[Url], format: Format, stores: &Stores) -> Result<Vec<Listed>> {
     let listings: Vec<_> = locations.iter().map(|location| list_one(location, format, stores)).collect();
     let listings: Vec<_> = stream::iter(listings).buffered(LISTINGS_AT_ONCE).try_collect().await?;
 
-    // S3 has no empty folders. When a table is spread over buckets, one with no share of it is not a mistake.
+    // S3 has no empty folders. When a table is spread over buckets, one that holds none of its files is no mistake.
     let found = || locations.iter().zip(&listings).map(|(location, files)| (location, files.is_some()));
     let in_a_bucket: HashSet<_> =
         found().filter(|(url, is)| *is && url.has_host()).map(|(url, _)| url.path()).collect();
@@ -52,7 +66,7 @@ pub(crate) async fn list(locations: &[Url], format: Format, stores: &Stores) -> 
     Ok(listings.into_iter().flatten().flatten().filter(|listed| seen.insert(listed.file.url.clone())).collect())
 }
 
-/// `None` if the location does not exist. A `*` in it stands for any part of one name.
+/// Returns `None` if the location does not exist. A `*` in it stands for any part of one name.
 async fn list_one(location: &Url, format: Format, stores: &Stores) -> Result<Option<Vec<Listed>>> {
     let (store, whole) = stores.open(location, Access::Read)?;
     let folder: Path = whole.parts().take_while(|name| !name.as_ref().contains('*')).collect();
@@ -88,13 +102,13 @@ async fn list_one(location: &Url, format: Format, stores: &Stores) -> Result<Opt
         // Some tools mark a folder on S3 with an empty object.
         let is_marker = size == 0 && path.extension().is_none();
         if !is_marker && !names.iter().any(|name| is_hidden(name)) {
-            files.push(Listed { file: File::new(url_of(location, &path), size, e_tag), path, location_depth });
+            files.push(Listed::new(File::new(url_of(location, &path), size, e_tag), &path, location_depth));
         }
     }
     Ok((patterns.is_empty() || !files.is_empty()).then_some(files))
 }
 
-/// A Delta table's folder also holds the rows of replaced versions and of unfinished jobs.
+/// The error for reading a Delta table as plain files. Its folder also holds the rows of replaced versions and of unfinished jobs.
 fn in_delta_table(location: &Url, table: &Url) -> Error {
     let table = show_location(table);
     let remedy = "read it whole, by that path or with STORED AS DELTA, and choose partitions with WHERE";

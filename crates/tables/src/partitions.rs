@@ -11,8 +11,8 @@ use datafusion::physical_expr::{PhysicalExpr, split_conjunction};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
-use crate::Table;
 use crate::types::strictly;
+use crate::{File, Layout};
 
 const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
@@ -35,7 +35,7 @@ pub(crate) fn to_folder(column: &str, value: Option<&str>) -> String {
     format!("{}={}", encode(column), encode(value.unwrap_or(NULL)))
 }
 
-/// Nothing after the `=` is empty text, and so a NULL of any other type.
+/// Parses values from folders' names. An empty one is empty text in a text column, and NULL in any other.
 pub(crate) fn parse<'a>(
     values: impl IntoIterator<Item = &'a Option<String>>,
     data_type: &DataType,
@@ -47,17 +47,18 @@ pub(crate) fn parse<'a>(
 
 /// For each file, whether it passes the conditions that are about partition columns alone. If one of them
 /// fails to evaluate, nothing is pruned: the query will meet that error itself, or have a guard against it.
-pub(crate) fn may_match(table: &Table, predicate: &Arc<dyn PhysicalExpr>) -> Option<Vec<bool>> {
-    let partition_columns = Some(&table.layout.partition_columns).filter(|columns| !columns.is_empty())?;
-    let unknown: ArrayRef = Arc::new(NullArray::new(table.files.len()));
-    let mut columns = vec![unknown; table.schema.fields().len()];
+pub(crate) fn may_match(layout: &Layout, files: &[File], predicate: &Arc<dyn PhysicalExpr>) -> Option<Vec<bool>> {
+    let partition_columns = Some(&layout.partition_columns).filter(|columns| !columns.is_empty())?;
+    let unknown: ArrayRef = Arc::new(NullArray::new(files.len()));
+    let mut columns = vec![unknown; layout.schema.fields().len()];
     for (position, &column) in partition_columns.iter().enumerate() {
-        let values = table.files.iter().map(|file| &file.partition_values[position]);
-        columns[column] = parse(values, table.schema.field(column).data_type()).ok()?;
+        let values = files.iter().map(|file| &file.partition_values[position]);
+        columns[column] = parse(values, layout.schema.field(column).data_type()).ok()?;
     }
-    let batch = RecordBatch::try_from_iter(table.schema.fields().iter().map(|field| field.name()).zip(columns)).ok()?;
+    let batch =
+        RecordBatch::try_from_iter(layout.schema.fields().iter().map(|field| field.name()).zip(columns)).ok()?;
 
-    let mut verdicts = vec![true; table.files.len()];
+    let mut verdicts = vec![true; files.len()];
     for condition in split_conjunction(predicate) {
         let is_known = collect_columns(condition).iter().all(|column| partition_columns.contains(&column.index()));
         if is_known && !is_volatile(condition) {

@@ -4,7 +4,7 @@ use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::error::DataFusionError;
 use futures::FutureExt;
@@ -13,7 +13,7 @@ use futures::future::{BoxFuture, Fuse};
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use reweave_storage::Stores;
 
-use crate::fetch::{REQUESTS_AHEAD, Source, Window};
+use crate::fetch::{REQUESTS_AHEAD, ReadAhead, Source};
 use crate::scan::Decoded;
 use crate::{Error, File, FilePart, Format, Result, Scan, SkippedLines, columnar, partitions, text};
 
@@ -43,27 +43,27 @@ impl Stream for Reading {
 pub fn read(scan: Scan, parts: Vec<FilePart>, stores: Arc<Stores>, skipped: Arc<Mutex<SkippedLines>>) -> Reading {
     let fields: Vec<_> = scan.projection.iter().map(|&column| scan.layout.schema.fields()[column].clone()).collect();
     let schema = Arc::new(Schema::new(fields));
-    let (window, scan) = (Window::new(scan.ahead_bytes, &stores), Arc::new(scan));
+    let (read_ahead, scan) = (ReadAhead::new(scan.ahead_bytes, &stores), Arc::new(scan));
     let prefilter = columnar::Prefilter::of(&scan);
     let open = move |part: FilePart| -> Result<_> {
         let source = Source::open(&part.file, &stores)?;
         let (file, scan, schema) = (source.file.clone(), scan.clone(), schema.clone());
-        let portions = match scan.layout.format {
-            Format::Json | Format::Csv => text::read(&scan, source, &part, skipped.clone(), window.clone())?,
+        let sections = match scan.layout.format {
+            Format::Json | Format::Csv => text::read(&scan, source, &part, skipped.clone(), read_ahead.clone())?,
             Format::Parquet | Format::Delta => {
-                columnar::read(scan.clone(), source, part, window.clone(), stores.clone(), prefilter.clone())
+                columnar::read(scan.clone(), source, part, read_ahead.clone(), stores.clone(), prefilter.clone())
             }
         };
         let batch_of = move |decoded: Result<Decoded>| {
             assemble(&scan, &schema, &file, decoded?).map_err(|error| Error::about(&file.url, error))
         };
-        Ok(portions.map_ok(move |portion| portion.map(batch_of.clone())))
+        Ok(sections.map_ok(move |section| section.map(batch_of.clone())))
     };
     // Opening a part requests what must be known first, such as its footer, so that small files do not each cost a wait.
     let opened = stream::iter(parts).map(move |part| std::future::ready(open(part))).buffered(REQUESTS_AHEAD);
-    let (sender, portions) = mpsc::unbounded();
+    let (sender, sections) = mpsc::unbounded();
     let requests = opened.try_flatten().map(Ok).forward(sender).map(drop);
-    Reading { requests: requests.boxed().fuse(), batches: portions.try_flatten().boxed() }
+    Reading { requests: requests.boxed().fuse(), batches: sections.try_flatten().boxed() }
 }
 
 fn assemble(scan: &Scan, schema: &SchemaRef, file: &File, decoded: Decoded) -> Result<RecordBatch, DataFusionError> {
@@ -75,6 +75,5 @@ fn assemble(scan: &Scan, schema: &SchemaRef, file: &File, decoded: Decoded) -> R
         }
     }
     let projected = scan.projection.iter().filter_map(|&column| columns[column].clone()).collect();
-    let options = RecordBatchOptions::new().with_row_count(Some(rows));
-    Ok(RecordBatch::try_new_with_options(schema.clone(), projected, &options)?)
+    Ok(crate::encoded::batch_with_encodings(schema, projected, rows)?)
 }

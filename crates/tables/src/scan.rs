@@ -3,38 +3,68 @@
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
+use arrow::datatypes::SchemaRef;
 use datafusion::physical_expr::PhysicalExpr;
 use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
 
-use crate::{Layout, Result};
+use crate::column_mapping::ColumnMapping;
+use crate::text_options::TextOptions;
+use crate::{Format, Result};
 
 pub(crate) const BATCH_ROWS: usize = 8192;
-/// Wide rows make shorter batches.
+/// A batch of wide rows ends at this size, and so has fewer rows.
 pub(crate) const BATCH_BYTES: usize = 8 << 20;
+
+/// All that a reader must know of a table, apart from its files.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The location as the script gives it, for messages about the whole table.
+    pub(crate) location: String,
+    pub format: Format,
+    pub schema: SchemaRef,
+    /// Indexes into `schema` of the columns that are not in the files.
+    pub partition_columns: Vec<usize>,
+    pub(crate) options: TextOptions,
+    pub(crate) column_mapping: Option<ColumnMapping>,
+}
+
+impl Layout {
+    /// The indexes of the columns that are in the files.
+    pub(crate) fn stored_columns(&self) -> impl Iterator<Item = usize> {
+        (0..self.schema.fields().len()).filter(|column| !self.partition_columns.contains(column))
+    }
+}
 
 #[derive(Clone, Debug)]
 pub struct Scan {
     pub layout: Layout,
     /// Indexes into the layout's schema, in the order wanted. With none, batches have only a number of rows.
     pub projection: Vec<usize>,
-    /// Over the layout's schema. It only prunes: rows that fail it may still come.
+    /// A condition over the layout's schema. It is only used to skip data, so rows that fail it may still come.
     pub predicate: Option<Arc<dyn PhysicalExpr>>,
     pub skip_malformed: bool,
-    /// What the task was planned to have, which is what the batches may depend on.
+    /// The memory that the task was planned to have. The batches may depend on this, and not on `memory`.
     pub planned_memory: usize,
-    /// What it has. With little, the stream may block, so it must not be polled on the thread that runs the stores.
+    /// The memory that the task has. With little, the stream may block, so it must not be polled on the thread that runs the stores.
     pub memory: usize,
+    /// The most rows in a batch of a Parquet file.
+    pub batch_rows: usize,
+    /// Whether to allow for pages that are as large as their whole column chunks.
+    pub expects_huge_pages: bool,
     /// How much may be downloaded ahead of the reader, besides. It never changes the batches.
     pub ahead_bytes: u32,
+    /// Whether columns may come [encoded](crate::encoded).
+    pub keeps_encodings: bool,
 }
 
 /// Some rows of a file.
 pub(crate) struct Decoded {
     pub rows: usize,
-    /// By index into the layout's schema. Those that are projected and stored are present.
+    /// There is an entry for each column of the layout. Those that are projected and stored are present.
     pub columns: Vec<Option<ArrayRef>>,
 }
 
 pub(crate) type DecodedStream = BoxStream<'static, Result<Decoded>>;
-/// A part's rows, a stretch at a time. Pulling on this is what requests their bytes, so it runs ahead of the reader.
-pub(crate) type Portions = BoxStream<'static, Result<DecodedStream>>;
+/// A part's rows, a section at a time. Pulling on this is what requests their bytes, so it runs ahead of the reader.
+pub(crate) type Sections = BoxStream<'static, Result<DecodedStream>>;

@@ -13,17 +13,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::FilePart;
 
-/// This many of a table's lines may be skipped whatever their share, as long as some line is good.
+/// This many of a table's lines may be skipped whatever their fraction, as long as some line is good.
 const ALWAYS_ALLOWED: u64 = 10;
-/// For each table.
-pub(crate) const MOST_EXAMPLES: usize = 3;
+/// How many examples of skipped lines are kept for each table.
+pub(crate) const MAX_EXAMPLES: usize = 3;
 
-/// By the tables' locations.
+/// The counts of each table, by its location.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct SkippedLines(BTreeMap<String, Tally>);
+pub struct SkippedLines(BTreeMap<String, TableLines>);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Tally {
+pub(crate) struct TableLines {
     pub skipped: LineCount,
     pub good: LineCount,
     examples: BTreeSet<String>,
@@ -37,7 +37,7 @@ pub(crate) struct LineCount {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Piece {
-    /// A hash of its URL, since reports are kept in the job log.
+    /// A hash of the file's URL. It is shorter than the URL, and reports are kept in the job log.
     file: u64,
     pieces: u64,
     piece: u64,
@@ -66,12 +66,12 @@ impl SkippedLines {
 
     /// Where a few skipped lines are, and what is wrong with them.
     pub fn examples(&self) -> impl Iterator<Item = &String> {
-        self.0.values().flat_map(|tally| &tally.examples)
+        self.0.values().flat_map(|lines| &lines.examples)
     }
 
     /// Fails if more than `max_share` of some table's lines were skipped.
     pub fn check(&self, max_share: f64) -> Result<(), String> {
-        for (location, Tally { skipped, good, examples }) in &self.0 {
+        for (location, TableLines { skipped, good, examples }) in &self.0 {
             let (skipped, lines) = (skipped.total, skipped.total + good.total);
             if skipped as f64 > max_share * lines as f64 && (skipped > ALWAYS_ALLOWED || skipped == lines) {
                 return Err(format!(
@@ -84,16 +84,16 @@ impl SkippedLines {
         Ok(())
     }
 
-    pub(crate) fn of_table(&mut self, location: &str) -> &mut Tally {
+    pub(crate) fn of_table(&mut self, location: &str) -> &mut TableLines {
         self.0.entry(location.to_owned()).or_default()
     }
 }
 
-impl Tally {
-    /// Keeps the least, so that the choice does not depend on the order in which tasks finish.
+impl TableLines {
+    /// Keeps the first in alphabetical order, so that the choice does not depend on the order in which tasks finish.
     pub fn add_examples(&mut self, examples: impl IntoIterator<Item = String>) {
         self.examples.extend(examples);
-        while self.examples.len() > MOST_EXAMPLES {
+        while self.examples.len() > MAX_EXAMPLES {
             self.examples.pop_last();
         }
     }
@@ -117,12 +117,12 @@ impl LineCount {
     }
 
     fn of_file(&self, file: u64) -> u64 {
-        let mut cuttings = BTreeMap::new();
+        let mut divisions = BTreeMap::new();
         let from_here = self.pieces.range(Piece { file, pieces: 0, piece: 0 }..);
         for (piece, lines) in from_here.take_while(|(piece, _)| piece.file == file) {
-            *cuttings.entry(piece.pieces).or_insert(0) += lines;
+            *divisions.entry(piece.pieces).or_insert(0) += lines;
         }
-        cuttings.into_values().max().unwrap_or(0)
+        divisions.into_values().max().unwrap_or(0)
     }
 }
 

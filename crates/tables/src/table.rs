@@ -1,47 +1,22 @@
-//! A pinned table, and its division into tasks.
+//! A pinned table: its columns and files, estimates of their sizes, and their division into tasks.
 //!
-//! Dividing needs no I/O: a part is "piece 3 of 8" of a file, and its reader works out which rows that means.
-//! The pieces of a file hold each of its rows exactly once. Sizes are estimates, which affect only balance.
+//! The estimates affect only the balance of tasks, never an answer.
 
 use std::collections::BTreeMap;
-use std::str::FromStr;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::physical_expr::PhysicalExpr;
 use itertools::Itertools;
-use reweave_storage::Stores;
 use serde::{Deserialize, Serialize};
-use url::Url;
 
-use crate::delta::{ColumnMapping, DeletionVector, FileStatistics, PinnedVersion};
-use crate::text::TextOptions;
-use crate::{Error, Result, partitions, pin};
+use crate::delta::{FileStatistics, PinnedVersion};
+use crate::pruning::{ColumnStatistics, Pruner};
+use crate::sample::{Inferred, ValueRange};
+use crate::{File, FilePart, Format, Layout, partitions};
 
-/// Opening a file costs a round trip however small it is.
-const MOST_FILES_IN_A_TASK: usize = 256;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Format {
-    Json,
-    Csv,
-    Parquet,
-    Delta,
-}
-
-impl FromStr for Format {
-    type Err = Error;
-
-    fn from_str(name: &str) -> Result<Format> {
-        match name.to_ascii_uppercase().as_str() {
-            "JSON" | "NDJSON" | "JSONL" => Ok(Format::Json),
-            "CSV" => Ok(Format::Csv),
-            "PARQUET" => Ok(Format::Parquet),
-            "DELTA" | "DELTATABLE" => Ok(Format::Delta),
-            _ => Err(Error::Script(format!("a table is stored as JSON, CSV, PARQUET or DELTA, not as {name}"))),
-        }
-    }
-}
+/// A task's files are limited, because opening one costs a round trip however small it is.
+const MAX_FILES_IN_A_TASK: usize = 256;
 
 /// What `CREATE EXTERNAL TABLE` says.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,11 +24,11 @@ pub struct Definition {
     /// Files or folders, with braces not yet expanded. See [`reweave_storage::absolute_location`].
     pub locations: Vec<String>,
     pub format: Format,
-    /// Inferred from the files if absent. It may or may not hold the partition columns.
+    /// The declared columns. Without them, they are inferred. They may or may not include the partition columns.
     pub schema: Option<SchemaRef>,
     /// Columns whose values are in folder names, as in `day=2027-01-04/`.
     pub partition_columns: Vec<String>,
-    /// DataFusion's, with or without the `format.` before their names.
+    /// They have DataFusion's names, with or without `format.` before them.
     pub options: BTreeMap<String, String>,
 }
 
@@ -63,117 +38,71 @@ pub struct Table {
     pub layout: Layout,
     pub files: Vec<File>,
     /// Estimated Arrow bytes of each column, for each byte scanned.
-    pub(crate) column_shares: Vec<f64>,
+    pub(crate) column_weights: Vec<f64>,
     /// The scanned bytes of the largest row group that was sampled. Text has none.
-    pub grain: u64,
+    pub row_group_bytes: u64,
+    /// By name, for the columns of which the sampled row groups have statistics of integers.
+    #[serde(default)]
+    pub value_ranges: BTreeMap<String, ValueRange>,
     pub(crate) delta_version: Option<PinnedVersion>,
-    /// They are dropped once [`Table::narrow`] has used them, so that the job log need not hold them.
+    /// The statistics in a Delta table's log. They are dropped once [`Table::narrow`] has used them, so that the job log need not hold them.
     #[serde(skip)]
     pub(crate) statistics: FileStatistics,
-    /// How many files [`Table::narrow`] left out. Only EXPLAIN needs it, so the job log does not hold it.
-    #[serde(skip)]
+    /// What [`Table::narrow`] kept of the statistics: by the name of a column, each file's least and greatest value as
+    /// text. They skip files by conditions that are known only once the job runs, such as a join's keys.
+    pub(crate) bounds: BTreeMap<String, [Vec<Option<String>>; 2]>,
+    /// How many files [`Table::narrow`] left out.
     pub skipped_files: usize,
-    /// Where the inferred columns are probably not what the user expects.
+    /// Notes for the user, where the inferred columns are probably not what they expect.
     pub notices: Vec<String>,
 }
 
-/// All that a reader must know of a table, apart from its files.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Layout {
-    /// As the script gives it, for messages about the whole table.
-    pub(crate) location: String,
-    pub format: Format,
-    pub schema: SchemaRef,
-    /// Indexes into `schema` of the columns that are not in the files.
-    pub partition_columns: Vec<usize>,
-    pub(crate) options: TextOptions,
-    pub(crate) column_mapping: Option<ColumnMapping>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct File {
-    pub url: Url,
-    pub size: u64,
-    /// The ETag when the table was pinned. A Delta log gives none, but its files never change.
-    pub(crate) version: Option<String>,
-    /// As text, one for each partition column.
-    pub(crate) partition_values: Vec<Option<String>>,
-    pub(crate) scan_bytes: u64,
-    pub(crate) is_splittable: bool,
-    pub(crate) deletion_vector: Option<Box<DeletionVector>>,
-}
-
-/// One of the equal pieces of a file.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct FilePart {
-    pub file: File,
-    pub piece: u64,
-    pub pieces: u64,
-}
-
-impl Layout {
-    /// The indexes of the columns that are in the files.
-    pub(crate) fn stored_columns(&self) -> impl Iterator<Item = usize> {
-        (0..self.schema.fields().len()).filter(|column| !self.partition_columns.contains(column))
-    }
-}
-
-impl File {
-    pub(crate) fn new(url: Url, size: u64, version: Option<String>) -> File {
-        File {
-            url,
-            size,
-            version,
-            partition_values: Vec::new(),
-            scan_bytes: size,
-            is_splittable: true,
-            deletion_vector: None,
+impl Table {
+    pub(crate) fn new(layout: Layout, files: Vec<File>, inferred: &Inferred) -> Table {
+        Table {
+            schema: layout.schema.clone(),
+            column_weights: inferred.weights_of(&layout.schema),
+            layout,
+            files,
+            row_group_bytes: inferred.row_group_bytes,
+            value_ranges: inferred.value_ranges.clone(),
+            delta_version: None,
+            statistics: FileStatistics::default(),
+            bounds: BTreeMap::new(),
+            skipped_files: 0,
+            notices: Vec::new(),
         }
     }
-}
 
-impl FilePart {
-    pub(crate) fn whole(file: &File) -> FilePart {
-        FilePart { file: file.clone(), piece: 0, pieces: 1 }
-    }
-
-    /// Estimated uncompressed bytes.
-    pub fn bytes(&self) -> u64 {
-        self.file.scan_bytes.div_ceil(self.pieces)
-    }
-
-    /// Where this piece starts and ends, if the whole is `length` long.
-    pub(crate) fn share_of(&self, length: u64) -> std::ops::Range<u64> {
-        let at = |piece: u64| (u128::from(length) * u128::from(piece) / u128::from(self.pieces)) as u64;
-        at(self.piece)..at(self.piece + 1)
-    }
-}
-
-impl Table {
-    /// Lists the files and notes their versions, and samples a few for the schema and for sizes.
-    pub async fn pin(definition: &Definition, stores: &Stores) -> Result<Table> {
-        pin::pin(definition, stores).await
-    }
-
-    /// The files whose partition values may satisfy `predicate`, which is over `schema`.
+    /// The files whose partition values and bounds may satisfy `predicate`, which is over `schema`.
     pub fn files_matching(&self, predicate: Option<&Arc<dyn PhysicalExpr>>) -> Vec<&File> {
-        let verdicts = predicate.and_then(|predicate| partitions::may_match(self, predicate));
-        let may_match = |index: usize| verdicts.as_ref().is_none_or(|verdicts| verdicts[index]);
+        let verdicts =
+            predicate.map(|it| [partitions::may_match(&self.layout, &self.files, it), self.may_match_by_bounds(it)]);
+        let may_match = |index: usize| verdicts.iter().flatten().flatten().all(|verdicts| verdicts[index]);
         self.files.iter().enumerate().filter(|(index, _)| may_match(*index)).map(|(_, file)| file).collect()
     }
 
-    /// Estimated uncompressed bytes: the cost of reading.
+    fn may_match_by_bounds(&self, predicate: &Arc<dyn PhysicalExpr>) -> Option<Vec<bool>> {
+        let pruner = (!self.bounds.is_empty()).then(|| Pruner::new(predicate, &self.schema))??;
+        Some(pruner.may_match(self.files.len(), None, |name| {
+            let data_type = self.schema.field_with_name(name).ok()?.data_type();
+            let [min, max] = self.bounds.get(name)?.each_ref().map(|texts| partitions::parse(texts, data_type).ok());
+            Some(ColumnStatistics { min, max, null_counts: None })
+        }))
+    }
+
+    /// The estimated size of these files once decompressed, which is taken for the cost of reading them.
     pub fn scan_bytes(&self, files: &[&File]) -> u64 {
         files.iter().map(|file| file.scan_bytes).sum()
     }
 
     /// Estimated Arrow bytes of those columns.
     pub fn decoded_bytes(&self, files: &[&File], projection: &[usize]) -> u64 {
-        let share: f64 = projection.iter().map(|&column| self.column_shares[column]).sum();
-        (self.scan_bytes(files) as f64 * share).ceil() as u64
+        let weight: f64 = projection.iter().map(|&column| self.column_weights[column]).sum();
+        (self.scan_bytes(files) as f64 * weight).ceil() as u64
     }
 
-    /// An estimate, from the first column whose values all have one size.
+    /// Estimates the number of rows, from the first column whose values all have one size.
     pub fn rows(&self, files: &[&File]) -> f64 {
         let widths = self.schema.fields().iter().map(|field| field.data_type().primitive_width());
         let (column, width) = widths.enumerate().find_map(|(column, width)| Some((column, width?))).unwrap_or((0, 16));
@@ -190,7 +119,7 @@ impl Table {
             for part in (0..pieces).map(|piece| FilePart { file: file.clone(), piece, pieces }) {
                 filled += part.bytes();
                 match tasks.last_mut() {
-                    Some(task) if filled <= task_bytes && task.len() < MOST_FILES_IN_A_TASK => task.push(part),
+                    Some(task) if filled <= task_bytes && task.len() < MAX_FILES_IN_A_TASK => task.push(part),
                     _ => {
                         filled = part.bytes();
                         tasks.push(vec![part]);

@@ -13,12 +13,14 @@ use datafusion::common::nested_struct::cast_column;
 use datafusion::error::Result;
 use datafusion::logical_expr::binary::type_union_resolution;
 
-/// Fails where Arrow would otherwise put a null.
+use crate::encoded::{expanded, is_encoded};
+
+/// Options for a cast that fails where Arrow would otherwise put a NULL.
 pub(crate) fn strictly() -> CastOptions<'static> {
     CastOptions { safe: false, ..CastOptions::default() }
 }
 
-/// One type for each kind of value: no views, dictionaries or large offsets, and no metadata.
+/// The one type that tables use for this kind of value. It has no views, dictionaries or large offsets, and no metadata.
 pub(crate) fn plain(data_type: &DataType) -> DataType {
     use DataType::*;
     let child = |field: &FieldRef| Arc::new(Field::new(field.name(), plain(field.data_type()), true));
@@ -45,7 +47,7 @@ pub(crate) fn map_of(key: DataType, value: DataType) -> DataType {
     DataType::Map(Arc::new(Field::new_struct("entries", pair, false)), false)
 }
 
-/// SQL lowers the case of names, and files often do not.
+/// Finds a field by its exact name, or else in any case, since SQL lowers names and files often do not.
 pub(crate) fn find(fields: &[impl Borrow<Field>], name: &str) -> Option<usize> {
     let names = || fields.iter().map(|field| field.borrow().name());
     names().position(|other| other == name).or_else(|| names().position(|other| other.eq_ignore_ascii_case(name)))
@@ -100,6 +102,7 @@ pub(crate) fn adapt(column: &ArrayRef, to: &DataType, is_inferred: bool) -> Resu
     let inner = |column: &ArrayRef, to: &FieldRef| adapt(column, to.data_type(), is_inferred);
     Ok(match (from, to) {
         _ if from == to => column.clone(),
+        _ if is_encoded(column, &plain(from)) => adapt(&expanded(column, &plain(from))?, to, is_inferred)?,
         (Struct(stored), Struct(fields)) => {
             let child = |field: &FieldRef| match find(stored, field.name()) {
                 Some(at) => inner(column.as_struct().column(at), field),
@@ -155,7 +158,7 @@ pub(crate) fn has_infinite_time(column: &dyn Array) -> bool {
     (column.data_type().is_temporal() || column.data_type().is_nested()) && is_in(&column.to_data())
 }
 
-/// Months, days and milliseconds.
+/// Parquet stores an interval as months, days and milliseconds.
 fn parquet_interval(bytes: &[u8]) -> IntervalMonthDayNano {
     let [months, days, milliseconds] = [0, 1, 2].map(|at| u32::from_le_bytes(bytes.as_chunks().0[at]));
     IntervalMonthDayNano::new(months as i32, days as i32, i64::from(milliseconds) * 1_000_000)

@@ -11,12 +11,11 @@ const MOST_SIZE_CHARTS = 30;
 /** Returns the function that shows each new summary of the job in `main`. */
 export function jobView(main) {
   const header = element("header");
-  const [stages, findings, sizes, reruns, script] = ["stages", "findings", "sizes", "reruns", "script"].map((id) =>
-    element("section", { id }),
-  );
+  const ids = ["stages", "findings", "sizes", "reruns", "operators", "script"];
+  const [stages, findings, sizes, reruns, operators, script] = ids.map((id) => element("section", { id }));
   const timeline = timelineView();
   const layout = [header, element("div.pair.wide", stages, findings), timeline.section];
-  layout.push(element("div.pair", sizes, reruns), script);
+  layout.push(element("div.pair", sizes, reruns), operators, script);
 
   return (summary) => {
     const { status } = summary;
@@ -27,6 +26,7 @@ export function jobView(main) {
     fill(findings, element("h2", "Where the time went"), element("ul", sentences));
     fill(sizes, element("h2", "Partition sizes, before and after splitting"), element("div.scroll", sizeCharts(summary)));
     fill(reruns, element("h2", "Why tasks ran again"), rerunList(summary.timeline));
+    fill(operators, element("h2", "Operators"), operatorTable(status.stages));
     fill(script, element("h2", "Script"), element("pre", status.script || "A script is kept only once it is accepted."));
     timeline.show(summary.timeline, status);
   };
@@ -119,6 +119,22 @@ function sizeCharts({ status, sizes }) {
       chart(after, "task", stageColor(stage)),
     );
   });
+}
+
+/** The figures of EXPLAIN ANALYZE: sums over the tasks that have finished. */
+function operatorTable(stages) {
+  const rows = stages.flatMap(({ stage, operators }) => operators.map((it, index) => ({ ...it, stage, index })));
+  const longest = rows.reduce((most, row) => Math.max(most, row.time_us), 1);
+  const bar = (row) => ({ width: `${(100 * row.time_us) / longest}%`, background: stageColor(row.stage) });
+  const columns = [
+    ["Stage", (row) => row.index === 0 && row.stage, "number"],
+    ["Operator", (row) => row.label, "tree"],
+    ["Rows out", (row) => exact(row.rows), "number"],
+    ["Time in all tasks", (row) => duration(row.time_us / 1000), "number"],
+    ["", (row) => element("div.progress", element("div", { style: bar(row) }))],
+    ["Spilled", (row) => row.spilled_bytes > 0 && bytes(row.spilled_bytes), "number"],
+  ];
+  return table(columns, rows);
 }
 
 function rerunList({ reruns, rerun_count }) {

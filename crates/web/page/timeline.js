@@ -113,15 +113,15 @@ function draw(canvas, timeline, submitted_ms, drag) {
     paint(box, bar.is_rerun ? rerun : stageColor(bar.stage), bar.attempt?.stopped ? 0.3 : bar.busy);
   }
 
-  for (const trouble of timeline.troubles) {
-    const [x, y, isAlone] = [xAt(trouble.from_ms), trouble.row * rowHeight, rows[trouble.row].count === 1];
-    const describe = () => `${trouble.text}, ${duration(trouble.from_ms - submitted_ms)} into the job`;
-    const color = trouble.is_loss ? lost : away;
-    const length = xAt(trouble.to_ms) - x;
+  for (const incident of timeline.incidents) {
+    const [x, y, isAlone] = [xAt(incident.from_ms), incident.row * rowHeight, rows[incident.row].count === 1];
+    const describe = () => `${incident.text}, ${duration(incident.from_ms - submitted_ms)} into the job`;
+    const color = incident.is_loss ? lost : away;
+    const length = xAt(incident.to_ms) - x;
     if (isAlone) paint({ x, y: y + 1, width: length, height: rowHeight - 3, describe }, color, 0.13);
-    if (trouble.from_ms >= from_ms) paint({ x: x - 2, y, width: 4, height: rowHeight - 1, describe }, color);
-    if (isAlone && length > pen.measureText(trouble.text).width + 16) {
-      write(trouble.text, x + 8, y + rowHeight / 2, color, "left");
+    if (incident.from_ms >= from_ms) paint({ x: x - 2, y, width: 4, height: rowHeight - 1, describe }, color);
+    if (isAlone && length > pen.measureText(incident.text).width + 16) {
+      write(incident.text, x + 8, y + rowHeight / 2, color, "left");
     }
   }
   for (const ms of timeline.takeovers_ms.filter((ms) => ms >= from_ms && ms <= to_ms)) {

@@ -2,7 +2,7 @@
 
 use reweave_protocol::api::{JobStatus, StageStatus, duration};
 
-use crate::chronicle::{Attempt, Chronicle};
+use crate::trace::{Attempt, Trace};
 
 /// A delay is worth a sentence once it is one part in this many of the job's time.
 const NOTABLE_ONE_IN: u64 = 10;
@@ -12,13 +12,13 @@ const NAMED_WORKERS: usize = 3;
 
 struct Job<'a> {
     status: &'a JobStatus,
-    chronicle: &'a Chronicle,
+    trace: &'a Trace,
     now_ms: u64,
     elapsed_ms: u64,
 }
 
-pub fn findings(status: &JobStatus, chronicle: &Chronicle, now_ms: u64) -> Vec<String> {
-    let job = Job { status, chronicle, now_ms, elapsed_ms: now_ms.saturating_sub(status.submitted_ms) };
+pub fn findings(status: &JobStatus, trace: &Trace, now_ms: u64) -> Vec<String> {
+    let job = Job { status, trace, now_ms, elapsed_ms: now_ms.saturating_sub(status.submitted_ms) };
     let sentences = [
         job.wait(),
         job.longest_stage(),
@@ -41,11 +41,11 @@ impl Job<'_> {
     }
 
     fn task_time_ms(&self) -> u64 {
-        self.chronicle.attempts.iter().map(|attempt| self.length_ms(attempt)).sum()
+        self.trace.attempts.iter().map(|attempt| self.length_ms(attempt)).sum()
     }
 
     fn wait(&self) -> Option<String> {
-        let ms = self.chronicle.attempts.first()?.start_ms.saturating_sub(self.status.submitted_ms);
+        let ms = self.trace.attempts.first()?.start_ms.saturating_sub(self.status.submitted_ms);
         let sentence = format!("Listing files, planning and waiting for a slot took {}.", duration(ms));
         self.is_notable(ms).then_some(sentence)
     }
@@ -63,12 +63,12 @@ impl Job<'_> {
     }
 
     fn straggler(&self) -> Option<String> {
-        let slowest = self.chronicle.attempts.iter().max_by_key(|attempt| self.length_ms(attempt))?;
-        let peers = self.chronicle.attempts.iter().filter(|attempt| attempt.stage == slowest.stage);
+        let slowest = self.trace.attempts.iter().max_by_key(|attempt| self.length_ms(attempt))?;
+        let peers = self.trace.attempts.iter().filter(|attempt| attempt.stage == slowest.stage);
         let mut lengths: Vec<u64> = peers.map(|attempt| self.length_ms(attempt)).collect();
         let middle = (lengths.len() - 1) / 2;
         let (ms, median_ms) = (self.length_ms(slowest), *lengths.select_nth_unstable(middle).1);
-        let (Attempt { stage, task, .. }, worker) = (slowest, &self.chronicle.workers[slowest.worker].name);
+        let (Attempt { stage, task, .. }, worker) = (slowest, &self.trace.workers[slowest.worker].name);
         (self.is_notable(ms) && ms >= STRAGGLER_FACTOR * median_ms).then(|| {
             let (length, median) = (duration(ms), duration(median_ms));
             format!("Task {task} of stage {stage} took {length} on {worker}, where the stage's median was {median}.")
@@ -96,7 +96,7 @@ impl Job<'_> {
         if rerun == 0 {
             return (!lost.is_empty()).then(|| format!("{lost}No task had to run again."));
         }
-        let reruns = self.chronicle.attempts.iter().filter(|attempt| attempt.why.is_some());
+        let reruns = self.trace.attempts.iter().filter(|attempt| attempt.why.is_some());
         let share = percent(reruns.map(|attempt| self.length_ms(attempt)).sum(), self.task_time_ms());
         Some(format!("{lost}{rerun} of {tasks} tasks ran again, which was {share} of all task time."))
     }
@@ -110,8 +110,7 @@ impl Job<'_> {
     }
 
     fn parallelism(&self) -> Option<String> {
-        let (mean, workers) =
-            (self.task_time_ms() as f64 / self.elapsed_ms.max(1) as f64, self.chronicle.workers.len());
+        let (mean, workers) = (self.task_time_ms() as f64 / self.elapsed_ms.max(1) as f64, self.trace.workers.len());
         (workers > 1).then(|| format!("On average {mean:.1} tasks ran at once, over {workers} workers."))
     }
 }

@@ -1,17 +1,17 @@
 //! The coordinator's web page. It only reads, and loads nothing from anywhere else.
 //!
 //! ```text
-//! a job's events --fold--> chronicle --summarize--> timeline, findings --JSON--> page/*.js draws
+//! a job's events --fold--> trace --summarize--> timeline, findings --JSON--> page/*.js draws
 //! ```
 //!
 //! The browser never sees the events, of which a large job has a million. It gets a summary of the part that is on
 //! the screen, whose size does not grow with the job. Live and past jobs take the same path.
 
-mod chronicle;
 mod findings;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod trace;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -27,8 +27,8 @@ use reweave_coordinator::Coordinator;
 use reweave_protocol::api::{JobStatus, Problem, ProblemKind, unix_ms};
 use serde_json::{Value, json};
 
-use crate::chronicle::Chronicle;
 use crate::timeline::Zoom;
+use crate::trace::Trace;
 
 const FILES: [(&str, &str, &str); 7] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
@@ -49,35 +49,36 @@ const HEADERS: [(HeaderName, &str); 3] = [
     (X_CONTENT_TYPE_OPTIONS, "nosniff"),
     (CACHE_CONTROL, "no-store"),
 ];
-/// How many jobs' chronicles are kept, so that a refresh or a zoom reads only new events.
+/// How many jobs' traces are kept, so that a refresh or a zoom reads only new events.
 const KEPT_JOBS: usize = 8;
 
 /// For [`reweave_coordinator::start`], which checks the user, the host and the origin of each request.
 pub fn routes(coordinator: &Coordinator) -> Router {
-    let site = Arc::new(Site { coordinator: coordinator.clone(), recent: Mutex::default() });
-    let router = Router::new().route("/web/jobs/{job}", get(job)).with_state(site);
+    let pages = Arc::new(Pages { coordinator: coordinator.clone(), recent: Mutex::default() });
+    let router = Router::new().route("/web/jobs/{job}", get(job)).with_state(pages);
     FILES.into_iter().fold(router, |router, (path, kind, text)| {
         router.route(path, get(async move || (HEADERS, [(CONTENT_TYPE, kind)], text)))
     })
 }
 
-struct Site {
+struct Pages {
     coordinator: Coordinator,
-    /// The last one viewed comes first.
-    recent: Mutex<VecDeque<(Edition, Arc<tokio::sync::Mutex<Chronicle>>)>>,
+    /// The traces of the jobs that were viewed last, the latest first.
+    recent: Mutex<VecDeque<(TraceKey, Arc<tokio::sync::Mutex<Trace>>)>>,
 }
 
-/// One list of events, which only grows. An id is free again once its job expires, and a successor replays the log.
+/// Identifies one list of events, which only grows. A job's id is not enough, because it can be used again once its job
+/// has expired, and because a new coordinator rebuilds the list from the log.
 #[derive(PartialEq)]
-struct Edition {
+struct TraceKey {
     id: String,
     submitted_ms: u64,
     resumed: u32,
 }
 
-async fn job(State(site): State<Arc<Site>>, Path(id): Path<String>, Query(zoom): Query<Zoom>) -> Response {
+async fn job(State(pages): State<Arc<Pages>>, Path(id): Path<String>, Query(zoom): Query<Zoom>) -> Response {
     // Reading a long history must not start over each time that an impatient user reloads.
-    let viewing = tokio::spawn(async move { site.view(&id, zoom).await });
+    let viewing = tokio::spawn(async move { pages.view(&id, zoom).await });
     match viewing.await.unwrap_or_else(|panic| Err(Problem::new(ProblemKind::Failed, panic))) {
         Ok(view) => (HEADERS, Json(view)).into_response(),
         Err(problem) => {
@@ -87,37 +88,37 @@ async fn job(State(site): State<Arc<Site>>, Path(id): Path<String>, Query(zoom):
     }
 }
 
-impl Site {
+impl Pages {
     async fn view(&self, id: &str, zoom: Zoom) -> Result<Value, Problem> {
         let status = self.coordinator.status(id).await?;
-        let mut chronicle = self.chronicle_of(&status).lock_owned().await;
-        let news = if chronicle.has_ended { Vec::new() } else { self.coordinator.events(id, chronicle.events).await? };
-        // Workers' heartbeats share the runtime's few threads.
+        let mut trace = self.trace_of(&status).lock_owned().await;
+        let events = if trace.has_ended { Vec::new() } else { self.coordinator.events(id, trace.events).await? };
+        // This can take long, and must not hold up the threads that also handle the workers' heartbeats.
         let summarize = tokio::task::spawn_blocking(move || {
-            news.into_iter().for_each(|event| chronicle.add(event));
-            summary(&status, &chronicle, zoom, unix_ms())
+            events.into_iter().for_each(|event| trace.add(event));
+            summary(&status, &trace, zoom, unix_ms())
         });
         summarize.await.map_err(|panic| Problem::new(ProblemKind::Failed, panic))
     }
 
-    fn chronicle_of(&self, status: &JobStatus) -> Arc<tokio::sync::Mutex<Chronicle>> {
-        let edition = Edition { id: status.id.clone(), submitted_ms: status.submitted_ms, resumed: status.resumed };
+    fn trace_of(&self, status: &JobStatus) -> Arc<tokio::sync::Mutex<Trace>> {
+        let key = TraceKey { id: status.id.clone(), submitted_ms: status.submitted_ms, resumed: status.resumed };
         let mut recent = self.recent.lock();
-        let known = recent.iter().position(|(other, _)| *other == edition).and_then(|place| recent.remove(place));
-        recent.push_front(known.unwrap_or_else(|| (edition, Arc::default())));
+        let known = recent.iter().position(|(other, _)| *other == key).and_then(|place| recent.remove(place));
+        recent.push_front(known.unwrap_or_else(|| (key, Arc::default())));
         recent.truncate(KEPT_JOBS);
         recent[0].1.clone()
     }
 }
 
-fn summary(status: &JobStatus, chronicle: &Chronicle, zoom: Zoom, now_ms: u64) -> Value {
+fn summary(status: &JobStatus, trace: &Trace, zoom: Zoom, now_ms: u64) -> Value {
     let now_ms = status.ended_ms.unwrap_or(now_ms);
     json!({
         "status": status,
         "now_ms": now_ms,
         "remaining_ms": status.stages.iter().map(|stage| stage.remaining_ms(now_ms)).collect::<Vec<_>>(),
-        "findings": findings::findings(status, chronicle, now_ms),
-        "sizes": chronicle.sizes,
-        "timeline": timeline::timeline(chronicle, status.submitted_ms..now_ms, zoom),
+        "findings": findings::findings(status, trace, now_ms),
+        "sizes": trace.sizes,
+        "timeline": timeline::timeline(trace, status.submitted_ms..now_ms, zoom),
     })
 }

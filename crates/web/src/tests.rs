@@ -2,12 +2,12 @@
 
 use serde_json::json;
 
-use crate::chronicle::Chronicle;
 use crate::timeline::{Zoom, timeline};
+use crate::trace::Trace;
 
 /// Each line is `TIME EVENT WORKER DETAIL [TASK ATTEMPT]`. All tasks are of stage 0.
-fn chronicle(script: &str) -> Chronicle {
-    let mut chronicle = Chronicle::default();
+fn trace(script: &str) -> Trace {
+    let mut trace = Trace::default();
     for line in script.lines().filter(|line| !line.trim().is_empty()) {
         let words: Vec<&str> = line.split_whitespace().collect();
         let number = |place: usize| words.get(place).map_or(0, |word| word.parse::<u64>().unwrap());
@@ -17,14 +17,14 @@ fn chronicle(script: &str) -> Chronicle {
             "stage": 0, "task": number(4), "attempt": number(5),
             "rows_in": 0, "rows_out": 0, "bytes_out": 0, "cpu_ms": 0,
         });
-        chronicle.add(serde_json::from_value(event).unwrap());
+        trace.add(serde_json::from_value(event).unwrap());
     }
-    chronicle
+    trace
 }
 
 #[test]
 fn each_rerun_says_what_became_of_the_attempt_before() {
-    let chronicle = chronicle(
+    let trace = trace(
         "0 task_started w1 first 0 1
          1 task_finished w1 - 0 1
          1 task_started w1 first 1 1
@@ -42,7 +42,7 @@ fn each_rerun_says_what_became_of_the_attempt_before() {
          9 worker_returned w3 answers
          9 task_started w2 output_lost 0 3",
     );
-    let reasons: Vec<&str> = chronicle.attempts.iter().filter_map(|attempt| attempt.why.as_deref()).collect();
+    let reasons: Vec<&str> = trace.attempts.iter().filter_map(|attempt| attempt.why.as_deref()).collect();
     let expected = [
         "Its output was on w1, which died. It was still needed, and no copy could be reached.",
         "Attempt 1 was running on w1, which died.",
@@ -52,7 +52,7 @@ fn each_rerun_says_what_became_of_the_attempt_before() {
     ];
     assert_eq!(reasons, expected);
 
-    let marks = timeline(&chronicle, 0..10, Zoom::default()).troubles;
+    let marks = timeline(&trace, 0..10, Zoom::default()).incidents;
     let marks: Vec<_> = marks.iter().map(|mark| (&*mark.text, mark.from_ms, mark.to_ms, mark.is_loss)).collect();
     assert_eq!(marks, [("w1 died", 2, 4, true), ("w3 stalled", 8, 9, false)]);
 }
@@ -68,15 +68,15 @@ fn a_crowd_is_summarized_until_it_is_zoomed_into() {
             script += &format!("{end} task_finished w{worker} - {task} 1\n");
         }
     }
-    let chronicle = chronicle(&script);
+    let trace = trace(&script);
 
-    let whole = timeline(&chronicle, 0..1000, Zoom::default());
+    let whole = timeline(&trace, 0..1000, Zoom::default());
     assert_eq!((whole.rows.len(), &*whole.rows[5].label), (40, "w10 +1"));
     let first_row = whole.bars.iter().filter(|bar| bar.row == 0).map(|bar| (bar.from_ms, bar.to_ms, bar.busy));
     assert_eq!(first_row.collect::<Vec<_>>(), [(0, 500, 1.0), (500, 1000, 0.6)]);
 
     let zoom = Zoom { from_ms: Some(495), to_ms: Some(515), first: Some(10), count: Some(2) };
-    let close = timeline(&chronicle, 0..1000, zoom);
+    let close = timeline(&trace, 0..1000, zoom);
     let bars: Vec<_> =
         close.bars.iter().map(|it| (it.attempt.as_ref().unwrap().worker, it.from_ms, it.to_ms)).collect();
     assert_eq!(bars, [("w10", 495, 500), ("w11", 495, 500), ("w10", 500, 510), ("w10", 510, 515)]);
@@ -84,18 +84,18 @@ fn a_crowd_is_summarized_until_it_is_zoomed_into() {
 
 #[test]
 fn no_zoom_is_out_of_range() {
-    let chronicle = chronicle("5 task_started w1 first 0 1");
+    let trace = trace("5 task_started w1 first 0 1");
     for (from_ms, to_ms) in [(u64::MAX, 0), (0, 0), (u64::MAX, u64::MAX)] {
         let zoom =
             Zoom { from_ms: Some(from_ms), to_ms: Some(to_ms), first: Some(usize::MAX), count: Some(usize::MAX) };
-        let shown = timeline(&chronicle, 1..10, zoom);
+        let shown = timeline(&trace, 1..10, zoom);
         assert!(shown.from_ms < shown.to_ms && shown.bars.is_empty());
     }
 }
 
 #[test]
 fn a_late_report_adds_no_lane_but_a_second_slot_does() {
-    let chronicle = chronicle(
+    let trace = trace(
         "0 task_started w1 first 0 1
          0 task_started w2 first 2 1
          1 task_started w2 first 3 1
@@ -104,7 +104,7 @@ fn a_late_report_adds_no_lane_but_a_second_slot_does() {
          50 task_finished w2 - 2 1
          90 task_finished w1 - 1 1",
     );
-    let shown = timeline(&chronicle, 0..100, Zoom::default());
+    let shown = timeline(&trace, 0..100, Zoom::default());
     assert_eq!(shown.rows.iter().map(|row| row.lanes).collect::<Vec<_>>(), [1, 2]);
     assert_eq!(shown.bars.iter().map(|bar| bar.lane).collect::<Vec<_>>(), [0, 0, 1, 0]);
 }

@@ -1,7 +1,7 @@
 //! Attempts as bars, by worker and time.
 //!
-//! Invariant: a timeline has a few thousand bars however large the job. Past [`MOST_ROWS`], a row is a group of
-//! workers. Past [`MOST_ATTEMPTS`], a bar is a stretch of time in which its row was about equally busy. Zooming in
+//! Invariant: a timeline has a few thousand bars however large the job. Past [`MAX_ROWS`], a row is a group of
+//! workers. Past [`MAX_ATTEMPTS`], a bar is a stretch of time in which its row was about equally busy. Zooming in
 //! undoes both.
 
 use std::collections::BTreeSet;
@@ -9,12 +9,12 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::chronicle::{Attempt, Chronicle, Worker};
+use crate::trace::{Attempt, Trace, Worker};
 
-const MOST_ROWS: usize = 40;
-const MOST_ATTEMPTS: usize = 3000;
-const MOST_RERUNS: usize = 200;
-/// A summarized row tells apart this many stretches of time, and this many degrees of being busy.
+const MAX_ROWS: usize = 40;
+const MAX_ATTEMPTS: usize = 3000;
+const MAX_RERUNS: usize = 200;
+/// A summarized row is divided into this many intervals of time, each drawn in one of this many shades.
 const COLUMNS: u64 = 250;
 const SHADES: f64 = 5.0;
 
@@ -33,9 +33,9 @@ pub struct Timeline<'a> {
     pub to_ms: u64,
     pub rows: Vec<Row>,
     pub bars: Vec<Bar<'a>>,
-    pub troubles: Vec<TroubleMark>,
+    pub incidents: Vec<IncidentMark>,
     pub takeovers_ms: &'a [u64],
-    /// The first few in view, and how many there are.
+    /// The first few reruns that are in view. `rerun_count` counts all of those.
     pub reruns: Vec<Caption<'a>>,
     pub rerun_count: usize,
 }
@@ -56,10 +56,10 @@ pub struct Bar<'a> {
     pub from_ms: u64,
     pub to_ms: u64,
     pub stage: u32,
-    /// The share of the row's slots that were at work.
+    /// The fraction of the row's slots that were at work.
     pub busy: f64,
     pub is_rerun: bool,
-    /// Absent if it stands for many attempts.
+    /// The attempt that the bar shows, unless it stands for many.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub attempt: Option<Caption<'a>>,
 }
@@ -78,12 +78,12 @@ pub struct Caption<'a> {
 }
 
 #[derive(Serialize)]
-pub struct TroubleMark {
+pub struct IncidentMark {
     pub row: usize,
     pub from_ms: u64,
     pub to_ms: u64,
     pub text: String,
-    /// It was given up, or has not come back.
+    /// Whether the worker was given up, or has not come back.
     pub is_loss: bool,
 }
 
@@ -95,24 +95,24 @@ struct Placed<'a> {
     time: Range<u64>,
 }
 
-pub fn timeline(chronicle: &Chronicle, job_ms: Range<u64>, zoom: Zoom) -> Timeline<'_> {
+pub fn timeline(trace: &Trace, job_ms: Range<u64>, zoom: Zoom) -> Timeline<'_> {
     let from_ms = zoom.from_ms.unwrap_or(0).min(job_ms.end).max(job_ms.start);
     let to_ms = zoom.to_ms.unwrap_or(u64::MAX).min(job_ms.end).max(from_ms + 1);
     let first = zoom.first.unwrap_or(0);
-    let mut shown: Vec<(usize, &Worker)> = chronicle.workers.iter().enumerate().collect();
-    // Length first, so that w9 comes before w10.
+    let mut shown: Vec<(usize, &Worker)> = trace.workers.iter().enumerate().collect();
+    // Names are sorted by length first, so that w9 comes before w10.
     shown.sort_unstable_by_key(|(_, worker)| (worker.name.len(), &worker.name));
     let shown: Vec<_> = shown.into_iter().skip(first).take(zoom.count.unwrap_or(usize::MAX)).collect();
 
-    let (mut rows, mut troubles) = (Vec::new(), Vec::new());
-    let mut row_and_lane = vec![None; chronicle.workers.len()];
-    let per_row = shown.len().div_ceil(MOST_ROWS).max(1);
+    let (mut rows, mut incidents) = (Vec::new(), Vec::new());
+    let mut row_and_lane = vec![None; trace.workers.len()];
+    let per_row = shown.len().div_ceil(MAX_ROWS).max(1);
     for (row, group) in shown.chunks(per_row).enumerate() {
         let mut lanes = 0;
         for &(index, worker) in group {
             row_and_lane[index] = Some((row, lanes));
             lanes += worker.slots.len();
-            troubles.extend(marks(worker, row, from_ms..to_ms));
+            incidents.extend(marks(worker, row, from_ms..to_ms));
         }
         let label = match group {
             [(_, only)] => only.name.to_string(),
@@ -126,12 +126,9 @@ pub fn timeline(chronicle: &Chronicle, job_ms: Range<u64>, zoom: Zoom) -> Timeli
         let ((row, lane), time) = (row_and_lane[worker]?, start_ms.max(from_ms)..attempt.until_ms(to_ms).min(to_ms));
         (time.start <= time.end).then_some(Placed { attempt, row, lane: lane + slot, time })
     };
-    let placed: Vec<Placed> = chronicle.attempts.iter().filter_map(place).collect();
-    let bars = if placed.len() <= MOST_ATTEMPTS {
-        placed
-            .iter()
-            .map(|it| Bar { attempt: Some(caption(chronicle, it.attempt)), lane: it.lane, ..it.bar() })
-            .collect()
+    let placed: Vec<Placed> = trace.attempts.iter().filter_map(place).collect();
+    let bars = if placed.len() <= MAX_ATTEMPTS {
+        placed.iter().map(|it| Bar { attempt: Some(caption(trace, it.attempt)), lane: it.lane, ..it.bar() }).collect()
     } else {
         let bars = summarize(&placed, &rows, from_ms..to_ms);
         rows.iter_mut().for_each(|row| row.lanes = 1);
@@ -139,8 +136,8 @@ pub fn timeline(chronicle: &Chronicle, job_ms: Range<u64>, zoom: Zoom) -> Timeli
     };
     let reruns = placed.iter().filter(|it| it.attempt.why.is_some());
     let rerun_count = reruns.clone().count();
-    let reruns = reruns.take(MOST_RERUNS).map(|it| caption(chronicle, it.attempt)).collect();
-    Timeline { from_ms, to_ms, rows, bars, troubles, takeovers_ms: &chronicle.takeovers_ms, reruns, rerun_count }
+    let reruns = reruns.take(MAX_RERUNS).map(|it| caption(trace, it.attempt)).collect();
+    Timeline { from_ms, to_ms, rows, bars, incidents, takeovers_ms: &trace.takeovers_ms, reruns, rerun_count }
 }
 
 impl Placed<'_> {
@@ -150,9 +147,9 @@ impl Placed<'_> {
     }
 }
 
-fn caption<'a>(chronicle: &'a Chronicle, attempt: &'a Attempt) -> Caption<'a> {
+fn caption<'a>(trace: &'a Trace, attempt: &'a Attempt) -> Caption<'a> {
     let &Attempt { stage, task, number, .. } = attempt;
-    let (worker, is_running) = (&*chronicle.workers[attempt.worker].name, attempt.end_ms.is_none());
+    let (worker, is_running) = (&*trace.workers[attempt.worker].name, attempt.end_ms.is_none());
     Caption {
         stage,
         task,
@@ -164,15 +161,16 @@ fn caption<'a>(chronicle: &'a Chronicle, attempt: &'a Attempt) -> Caption<'a> {
     }
 }
 
-fn marks(worker: &Worker, row: usize, view: Range<u64>) -> impl Iterator<Item = TroubleMark> {
-    worker.troubles.iter().filter_map(move |trouble| {
-        let (from_ms, to_ms) = (trouble.from_ms, trouble.to_ms.unwrap_or(u64::MAX).min(view.end));
+fn marks(worker: &Worker, row: usize, view: Range<u64>) -> impl Iterator<Item = IncidentMark> {
+    worker.incidents.iter().filter_map(move |incident| {
+        let (from_ms, to_ms) = (incident.from_ms, incident.to_ms.unwrap_or(u64::MAX).min(view.end));
         let (text, is_loss) =
-            (format!("{} {}", worker.name, trouble.describe()), trouble.is_lost || trouble.to_ms.is_none());
-        (from_ms.max(view.start) <= to_ms).then_some(TroubleMark { row, from_ms, to_ms, text, is_loss })
+            (format!("{} {}", worker.name, incident.describe()), incident.is_lost || incident.to_ms.is_none());
+        (from_ms.max(view.start) <= to_ms).then_some(IncidentMark { row, from_ms, to_ms, text, is_loss })
     })
 }
 
+/// One interval of time in one summarized row.
 #[derive(Clone, Copy, Default)]
 struct Cell {
     busy_ms: u64,

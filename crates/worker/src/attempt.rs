@@ -1,99 +1,93 @@
-//! The life of one attempt: fetch, then compute.
+//! The life of one attempt: it fetches all its input, waits for a slot, and then computes.
 //!
-//! It holds no slot and no operator memory until it has all its segments, so one that waits for a lost output cannot
-//! starve the rerun that it waits for. Files begin to download while it waits for the slot. Dropping its future aborts
-//! it and deletes its files.
+//! Invariant: an attempt holds no slot and no operator memory until it has all its input. So one that waits for a lost
+//! output cannot starve the rerun that it waits for.
+//!
+//! A scan's files begin to download while it waits for the slot. Dropping an attempt's future aborts it, kills its
+//! process and deletes its files.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use reweave_operators::{Context, Task};
+use reweave_operators::{Limits, Task};
 use reweave_protocol::http;
-use reweave_scheduler::{AttemptId, Failure, JobId, Product};
-use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
+use reweave_scheduler::{Allowance, AttemptId, Failure, JobId, Product};
+use reweave_storage::show_location;
 
 use crate::Worker;
-use crate::block_store::{StoredOutput, TaskResult};
+use crate::block_store::TaskResult;
 use crate::client::FetchContext;
-use crate::engine::{Plan, failure, undecodable};
 use crate::event::{Event, Outcome};
+use crate::folder::is_disk_full;
 use crate::prefetch::Prefetches;
+use crate::slots::{Finished, Work};
 use crate::source::backoff;
+use crate::task_process::{Assignment, undecodable};
 
-/// For storing a few MiB of rows through one coordinator.
+/// How long one try at sending a few MiB of a query's result to the coordinator may take.
 const STORE_DEADLINE: Duration = Duration::from_secs(60);
 
 pub struct Launch {
     pub attempt: AttemptId,
     pub fetch_context: FetchContext,
-    pub plan: Arc<Plan>,
+    pub plan: Bytes,
     pub task: Bytes,
     pub prefetches: Prefetches,
-    /// What it needs, if it has outgrown a slot. Otherwise 0.
-    pub memory: u64,
+    pub allowance: Allowance,
 }
 
 pub async fn run(
     worker: Arc<Worker>,
-    Launch { attempt, fetch_context, plan, task, prefetches, memory }: Launch,
+    Launch { attempt, fetch_context, plan, task, prefetches, allowance }: Launch,
 ) -> Outcome {
-    let task = Task::decode(&task).map_err(undecodable)?;
-    let input = prefetches.input(&worker, fetch_context, &task.reads).await.map_err(disk_failure)?;
-    if !task.reads.is_empty() {
+    let Task { reads, files, .. } = Task::decode(&task).map_err(undecodable)?;
+    let input = prefetches.input(&worker, fetch_context, &reads).await.map_err(disk_failure)?;
+    if !reads.is_empty() {
         worker.events.send(Event::Ready(attempt));
     }
-    let slots = memory.div_ceil(worker.budget.slot_memory).clamp(1, worker.budget.slots.into());
-    let AttemptId { task: id, number } = attempt;
-    let label = format!("job{}-stage{}-task{}", id.job, id.stage, id.index);
-    let output = worker.folder.place(&format!("{label}.shuffle"));
-    let scratch = worker.folder.place(&format!("{label}.scratch"));
-    let cancel = CancellationToken::new();
-    let _cancel_when_dropped = cancel.clone().drop_guard();
-    let (uploader, runtime) = (worker.clone(), tokio::runtime::Handle::current());
-    let mut context = Context {
-        staged: input.staged,
-        head_start: None,
+    let (AttemptId { task: id, number }, Allowance { memory, shrinks }) = (attempt, allowance);
+    let (budget, label) = (worker.budget, format!("job{}-stage{}-task{}", id.job, id.stage, id.index));
+    let paths = ["shuffle", "scratch"].map(|kind| worker.folder.temp_path(&format!("{label}.{kind}")));
+    let slots = memory.div_ceil(budget.slot_memory).clamp(1, budget.slots.into());
+    let room = (!files.is_empty()).then(|| worker.staging_bytes.try_acquire_many(budget.ahead_bytes).ok()).flatten();
+    let ahead_bytes = room.as_ref().map(|_| budget.ahead_bytes);
+    let assignment = Assignment {
+        tag: format!("s{}-t{}-a{number}-{:016x}", id.stage, id.index, rand::random::<u64>()),
+        plan,
+        task,
         index: id.index,
-        attempt_tag: format!("s{}-t{}-a{number}-{:016x}", id.stage, id.index, rand::random::<u64>()),
-        output: output.path.clone(),
-        scratch: scratch.path.clone(),
-        memory: slots * worker.budget.slot_memory,
-        must_make_do: memory > 0,
-        stores: worker.stores.clone(),
-        cancel: cancel.clone(),
-        store_rows: Box::new(move |name, rows| {
-            let store = cancel.clone().run_until_cancelled_owned(store_rows(uploader.clone(), id.job, name, rows));
-            let store = AbortOnDropHandle::new(runtime.spawn(store));
-            async { store.await?.unwrap_or(Err(ErrorKind::Interrupted.into())) }.boxed()
-        }),
+        output: paths[0].path.clone(),
+        scratch: paths[1].path.clone(),
+        limits: Limits { memory: slots * budget.slot_memory, may_spill_early: memory > 0, shrinks, ahead_bytes },
     };
-    if !task.files.is_empty()
-        && let Ok(room) = worker.staging_bytes.clone().try_acquire_many_owned(worker.budget.ahead_bytes)
-    {
-        let plan = plan.clone();
-        context.start_download(move || plan.decoded().ok(), task.clone(), room);
-    }
+    let (uploader, events) = (worker.clone(), worker.events.clone());
+    let work = Work {
+        assignment,
+        slots: slots as u32,
+        staged: input.staged,
+        store_rows: Box::new(move |name, rows| store_rows(uploader.clone(), id.job, name, rows).boxed()),
+        on_start: Box::new(move || events.send(Event::Computing(attempt))),
+        paths,
+    };
+    let outcome = worker.slots.run(fetch_context.rank, work).await;
+    drop(room);
+    let Finished { computed, report, output, elapsed } =
+        outcome.map_err(|failure| naming_files(failure, files.iter().map(|part| show_location(&part.file.url))))?;
 
-    let (engine, events, input_digest) = (worker.engine, worker.events.clone(), input.digest);
-    let compute = move || {
-        events.send(Event::Computing(attempt));
-        let (began, plan) = (Instant::now(), plan.decoded()?);
-        let report = engine(&plan, &task, context).map_err(failure)?;
-        drop(scratch);
-        let held = (!plan.is_durable()).then(|| StoredOutput::open(output)).transpose().map_err(disk_failure)?;
-        let (bytes, compute_ms) = (held.as_ref().map_or(0, |held| held.bytes), began.elapsed().as_millis() as u64);
-        let product = Product { digest: report.digest, input_digest, bytes, compute_ms };
-        Ok((TaskResult { product, report: report.encode() }, held))
+    let held = match computed.has_shuffle_output {
+        true => Some(worker.block_store.open(output).await.map_err(disk_failure)?),
+        false => None,
     };
-    let outcome = worker.slots.run(fetch_context.rank, slots, compute).await;
-    outcome.unwrap_or_else(|| Err(Failure::Query("the task panicked".into())))
+    let (bytes, compute_ms) = (held.as_ref().map_or(0, |held| held.bytes), elapsed.as_millis() as u64);
+    let product = Product { digest: computed.digest, input_digest: input.digest, bytes, compute_ms, shrinks };
+    Ok((TaskResult { product, report }, held))
 }
 
-/// Outlasts a change of coordinator.
+/// Sends a part of a query's result to the coordinator. It tries until one takes it, even across a change of
+/// coordinator.
 async fn store_rows(worker: Arc<Worker>, job: JobId, name: String, rows: Bytes) -> io::Result<()> {
     let mut coordinator = worker.coordinator.subscribe();
     let mut retries = 0;
@@ -116,10 +110,17 @@ async fn store_rows(worker: Arc<Worker>, job: JobId, name: String, rows: Bytes) 
     }
 }
 
-pub fn is_disk_full(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
-}
-
 fn disk_failure(error: io::Error) -> Failure {
     if is_disk_full(&error) { Failure::DiskFull } else { Failure::Transient(format!("the worker's disk: {error}")) }
+}
+
+/// A process that was killed cannot say which file it was reading, and one small file can ask for any amount of memory.
+fn naming_files(failure: Failure, mut files: impl ExactSizeIterator<Item = String>) -> Failure {
+    match (failure, files.next(), files.len()) {
+        (Failure::Overrun(what), Some(file), 0) => Failure::Overrun(format!("{what} while reading {file}")),
+        (Failure::Overrun(what), Some(file), more) => {
+            Failure::Overrun(format!("{what} while reading {file} and {more} more"))
+        }
+        (failure, ..) => failure,
+    }
 }

@@ -1,6 +1,10 @@
-//! The outputs that this worker holds, and how a request for them is read off the disk.
+//! The shuffle outputs that this worker holds, and how a request for them is read off the disk.
 //!
-//! An output in the block store never changes. A reader that has begun one keeps its file alive, even if it is dropped.
+//! A request asks for *segments*: some buckets of one output each. The answer is cut into chunks of about a fixed size,
+//! so a large request holds little memory.
+//!
+//! Invariant: an output in the block store never changes. A reader that has begun one keeps its file alive, even if the
+//! output is dropped meanwhile. Checksums are not verified here, but by the worker that receives the blocks.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
@@ -11,21 +15,21 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Piece, Want};
+use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Section, Want};
 use reweave_scheduler::{Digest, JobId, Product, TaskId};
 use reweave_shuffle::{Corrupt, Output, whole_blocks};
 #[cfg(target_os = "linux")]
 use rustix::io::{ReadWriteFlags, preadv2};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::folder::{DiskQueue, Place};
+use crate::folder::{DiskQueue, TempPath};
 use crate::meter::Meter;
 
 /// How many threads read the disk at once.
 const READERS: usize = 8;
-/// Bounds the seeks behind one chunk, and so the time between chunks.
-const PIECES_PER_CHUNK: usize = 2048;
-/// Noting the time of a read can make even a cached one wait for the file system's journal.
+/// A chunk has at most this many sections. That limits the seeks which it takes, and so the reader's wait for it.
+const SECTIONS_PER_CHUNK: usize = 2048;
+/// Recording the access time can make even a cached read wait for the file system's journal.
 #[cfg(target_os = "linux")]
 const NO_ACCESS_TIME: i32 = libc::O_NOATIME;
 #[cfg(not(target_os = "linux"))]
@@ -41,20 +45,23 @@ pub struct TaskResult {
 pub struct StoredOutput {
     pub digest: Digest,
     pub bytes: u64,
-    /// What was reported when it was made. A copy has none. This and the index are dropped if the block store has no room.
+    /// What was reported when the output was made here. A copy has none. This and the index are forgotten if the block
+    /// store has no memory for them.
     pub made: Option<TaskResult>,
     index: Option<Output>,
+    /// The memory that the index and the report take.
     room: Option<OwnedSemaphorePermit>,
+    /// The file, which stays open after its first read if a descriptor can be spared.
     kept: OnceLock<(File, OwnedSemaphorePermit)>,
-    place: Place,
+    temp: TempPath,
 }
 
 impl StoredOutput {
     /// Reads the file's index, so it blocks.
-    pub fn open(place: Place) -> io::Result<Self> {
-        let index = Output::open(&place.path)?;
+    pub fn open(temp: TempPath) -> io::Result<Self> {
+        let index = Output::open(&temp.path)?;
         let (digest, bytes) = (index.digest, index.bytes);
-        Ok(Self { digest, bytes, made: None, index: Some(index), room: None, kept: OnceLock::new(), place })
+        Ok(Self { digest, bytes, made: None, index: Some(index), room: None, kept: OnceLock::new(), temp })
     }
 
     fn spans(&self, part: &Part, reach: Reach, spans: &mut VecDeque<Range<u64>>) -> io::Result<()> {
@@ -64,7 +71,7 @@ impl StoredOutput {
                 spans.extend(buckets.iter().flat_map(|buckets| index.spans(buckets.clone())))
             }
             (Part::Buckets(_), None) if reach == Reach::Cache => return Err(io::ErrorKind::WouldBlock.into()),
-            (Part::Buckets(buckets), None) => match Output::open(&self.place.path)? {
+            (Part::Buckets(buckets), None) => match Output::open(&self.temp.path)? {
                 index if index.digest == self.digest => {
                     spans.extend(buckets.iter().flat_map(|buckets| index.spans(buckets.clone())))
                 }
@@ -83,7 +90,7 @@ pub struct BlockStore {
 }
 
 impl BlockStore {
-    /// It may keep `room` bytes in memory, and `descriptors` files open.
+    /// The store may keep `room` bytes of indexes and reports in memory, and `descriptors` files open.
     pub fn new(room: usize, descriptors: usize, meter: &Meter) -> Self {
         Self {
             outputs: RwLock::default(),
@@ -91,6 +98,11 @@ impl BlockStore {
             descriptors: Arc::new(Semaphore::new(descriptors)),
             readers: DiskQueue::new(READERS, meter),
         }
+    }
+
+    /// Opens the file that an attempt has just written.
+    pub async fn open(&self, temp: TempPath) -> io::Result<StoredOutput> {
+        self.readers.run(|| StoredOutput::open(temp)).await
     }
 
     /// Stores `held` unless the task has an output here already. Returns the one that stays.
@@ -144,13 +156,13 @@ impl BlockStore {
 
 #[derive(Default)]
 pub struct Chunk {
-    pub pieces: Vec<Piece>,
-    /// The pieces, end to end.
+    pub sections: Vec<Section>,
+    /// The sections, end to end.
     pub data: Vec<u8>,
 }
 
 pub struct Reading {
-    /// Away while a chunk is being read.
+    /// It is `None` while a chunk is being read, since it may move to another thread for that.
     cursor: Option<Cursor>,
     readers: DiskQueue,
 }
@@ -160,7 +172,7 @@ impl Reading {
         let Some(mut cursor) = self.cursor.take().filter(|cursor| !cursor.segments.is_empty()) else { return Ok(None) };
         // Handing over to another thread costs more than reading a small segment from the page cache.
         let mut chunk = cursor.next_chunk(Reach::Cache)?;
-        if chunk.pieces.is_empty() {
+        if chunk.sections.is_empty() {
             (chunk, cursor) = self.readers.run(move || Ok((cursor.next_chunk(Reach::Disk)?, cursor))).await?;
         } else if !cursor.segments.is_empty() {
             tokio::task::yield_now().await;
@@ -170,23 +182,24 @@ impl Reading {
     }
 }
 
-/// How far a read may go for its bytes.
+/// Where a read may get its bytes from.
 #[derive(Clone, Copy, PartialEq)]
 enum Reach {
-    /// It fails rather than wait.
+    /// Only from the page cache. The read fails if it would have to wait for the disk.
     Cache,
     Disk,
 }
 
 struct Cursor {
     segments: VecDeque<(Option<Arc<StoredOutput>>, Part)>,
-    /// What is left of the first segment, or nothing if it has not been begun.
+    /// The byte ranges of the first segment that are still to be read. It is empty until that segment is begun.
     spans: VecDeque<Range<u64>>,
     descriptors: Arc<Semaphore>,
 }
 
 impl Cursor {
-    /// From the disk there is always at least one piece.
+    /// Reads as much as fits one chunk. The chunk is empty only if the page cache lacks its first bytes, and `reach`
+    /// forbids the disk.
     fn next_chunk(&mut self, reach: Reach) -> io::Result<Chunk> {
         let mut chunk = Chunk::default();
         while let Some((held, part)) = self.segments.pop_front() {
@@ -194,7 +207,7 @@ impl Cursor {
             let end = match held.as_deref().map(|held| self.read_segment(held, &part, reach, &mut chunk.data)) {
                 Some(Ok(end)) => end,
                 Some(Err(_)) if reach == Reach::Cache => None,
-                // That says nothing against the output.
+                // The process is short of descriptors or memory, which does not mean that the output is bad.
                 Some(Err(error))
                     if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) =>
                 {
@@ -208,19 +221,20 @@ impl Cursor {
             };
             let length = (chunk.data.len() - start) as u32;
             if length > 0 || end.is_some() {
-                chunk.pieces.push(Piece { length, end });
+                chunk.sections.push(Section { length, end });
             }
             if end.is_none() {
                 self.segments.push_front((held, part));
             }
-            if end.is_none() || chunk.pieces.len() == PIECES_PER_CHUNK {
+            if end.is_none() || chunk.sections.len() == SECTIONS_PER_CHUNK {
                 break;
             }
         }
         Ok(chunk)
     }
 
-    /// Appends as much of a segment as the chunk has room for.
+    /// Appends as much of a segment as the chunk has room for. Returns how the segment ended, or `None` if more is
+    /// left.
     fn read_segment(
         &mut self,
         held: &StoredOutput,
@@ -238,7 +252,7 @@ impl Cursor {
                 (Some(file), _) => file,
                 _ if reach == Reach::Cache => return Err(io::ErrorKind::WouldBlock.into()),
                 (opened, _) => {
-                    let file = File::options().read(true).custom_flags(NO_ACCESS_TIME).open(&held.place.path)?;
+                    let file = File::options().read(true).custom_flags(NO_ACCESS_TIME).open(&held.temp.path)?;
                     match self.descriptors.clone().try_acquire_owned() {
                         Ok(permit) => &held.kept.get_or_init(|| (file, permit)).0,
                         Err(_) => opened.insert(file),
@@ -255,7 +269,8 @@ impl Cursor {
     }
 }
 
-/// Appends the start of `span` and returns its length, or fails and appends nothing. An empty chunk takes something.
+/// Appends the first whole blocks of `span` and returns their length, or fails and appends nothing. An empty chunk
+/// takes at least one block, however large that is.
 fn read_span(file: &File, span: &Range<u64>, part: &Part, reach: Reach, data: &mut Vec<u8>) -> io::Result<u64> {
     let (start, left) = (data.len(), (span.end - span.start) as usize);
     let mut room = CHUNK_BYTES.saturating_sub(start);

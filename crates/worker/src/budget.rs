@@ -8,11 +8,15 @@ use anyhow::ensure;
 use bytesize::{ByteSize, MIB};
 use reweave_protocol::fetch::CHUNK_BYTES;
 
-/// Code, stacks, and the buffers of storage clients.
+/// The memory that is set aside for code, stacks, and the buffers of storage clients.
 const PROGRAM_BYTES: u64 = 160 * MIB;
-const LEAST_SLOT_BYTES: u64 = 32 * MIB;
+/// The part of that which is pages of the program's file, and so in no process's private memory.
+const CODE_BYTES: u64 = 64 * MIB;
+/// Small tasks may need this much on a worker that is too small to keep to its limit.
+const MIN_CEILING_BYTES: u64 = 160 * MIB;
+const MIN_SLOT_BYTES: u64 = 32 * MIB;
 const USUAL_SLOT_BYTES: u64 = 256 * MIB;
-/// More than all the bounds on busy connections together.
+/// The file descriptors that are set aside for busy connections. It is more than all the limits on those together.
 const RESERVED_DESCRIPTORS: usize = 680;
 
 #[derive(Clone, Copy, Debug)]
@@ -20,7 +24,14 @@ pub struct Budget {
     pub slots: u32,
     /// What the operators of one task may use.
     pub slot_memory: u64,
-    /// What all attempts together may stage in memory. The rest goes to disk.
+    /// Up to this size, a slot's process may keep freed memory.
+    pub usual_task_bytes: u64,
+    /// The most private memory that all the processes may have together. It leaves room for them to grow between two
+    /// checks.
+    pub ceiling_bytes: u64,
+    /// How much input a slot's process gets for each request. Each request wakes four threads, so small ones are costly.
+    pub input_chunk_bytes: usize,
+    /// How much fetched input all attempts together may keep in memory. The rest goes to disk.
     pub staging_bytes: usize,
     /// How much of that all prefetches together may take.
     pub prefetch_bytes: usize,
@@ -49,10 +60,10 @@ impl Budget {
         let slots = slots.unwrap_or((half / USUAL_SLOT_BYTES).clamp(1, cores) as u32);
         let slot_memory = half / u64::from(slots);
         ensure!(
-            slot_memory >= LEAST_SLOT_BYTES,
+            slot_memory >= MIN_SLOT_BYTES,
             "--memory {memory} is too little for {}: each needs {}. Write the size with a unit, such as 4GiB",
             reweave_protocol::api::plural(slots.into(), "slot"),
-            ByteSize(2 * LEAST_SLOT_BYTES)
+            ByteSize(2 * MIN_SLOT_BYTES)
         );
         let chunks = (half / 16) as usize / CHUNK_BYTES;
         let staging_bytes = half.saturating_sub(PROGRAM_BYTES) / 2;
@@ -63,10 +74,14 @@ impl Budget {
         Ok(Self {
             slots,
             slot_memory,
+            usual_task_bytes: ((half / 8 * 7).saturating_sub(CODE_BYTES / 2) / u64::from(slots)).max(16 * MIB),
+            ceiling_bytes: (half / 8 * 15).saturating_sub(CODE_BYTES).max(MIN_CEILING_BYTES),
+            input_chunk_bytes: (slot_memory / 64).min(2 * MIB) as usize,
             staging_bytes: staging_bytes as usize,
             prefetch_bytes: staging_bytes as usize / 2,
             spill_bytes: staging_bytes as usize / 8,
-            // A slot has a task that computes and one that waits, and together they leave half.
+            // A slot has one task that computes and one that waits. Together those take at most half of its staging
+            // memory.
             ahead_bytes: (staging_bytes / 4 / u64::from(slots)).clamp(8 * MIB, 128 * MIB) as u32,
             index_bytes: (half / 16) as usize,
             fetches: chunks.clamp(16, 64),

@@ -1,12 +1,14 @@
-//! Gets segments from one source, for as long as that takes. It never gives up: its caller drops it when they move.
+//! Fetches segments from one source, for as long as that takes.
 //!
-//! Connections out are bounded by three limits: fetches in flight, retries in flight, and the pool.
+//! It never gives up by itself. Its caller drops it when the coordinator names another holder. The connections that it
+//! opens are bounded by three limits: on fetches in flight, on retries in flight, and on idle connections in the pool.
 
 use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use reweave_protocol::control::Incarnation;
 use reweave_protocol::fetch::{Answer, Connection, Request, Want, within};
 use reweave_scheduler::JobId;
 use tokio::net::TcpStream;
@@ -14,21 +16,21 @@ use tokio::time::sleep;
 
 use crate::Worker;
 use crate::block_store::Chunk;
-use crate::event::Incarnation;
 use crate::priority_semaphore::PrioritySemaphore;
 use crate::source::{Source, backoff};
 
 /// A source that sends no byte for this long has hung.
-const PATIENCE: Duration = Duration::from_secs(2);
-/// Patience doubles with each hang, up to this many times, so that even a very bad link gets a segment across.
+const TIMEOUT: Duration = Duration::from_secs(2);
+/// The timeout doubles with each hang, up to this many times, so that even a very bad link gets a segment across.
 const DOUBLINGS: u32 = 3;
 const RETRIES_IN_FLIGHT: usize = 32;
 
 /// Takes in what a source sends.
 pub trait Recipient {
-    /// What it still lacks, up to `MAX_SEGMENTS`. It forgets any segment of which it has only a part.
+    /// Returns what the recipient still lacks, up to `MAX_SEGMENTS`. It must forget any segment of which it has only a
+    /// part.
     fn wants(&mut self) -> Vec<Want>;
-    /// The next pieces of what it last wanted.
+    /// Takes the next chunk of what it last asked for.
     async fn take(&mut self, chunk: Chunk) -> io::Result<()>;
 }
 
@@ -42,7 +44,7 @@ pub struct FetchContext {
 
 pub struct Client {
     fetches: PrioritySemaphore,
-    /// Apart from `fetches`, so that dark hosts cannot keep healthy ones waiting.
+    /// Retries have their own limit, so that hosts which never answer cannot keep fetches from healthy ones waiting.
     retries: PrioritySemaphore,
     /// Idle connections, least recently used first.
     pool: Mutex<VecDeque<(Incarnation, Connection)>>,
@@ -50,14 +52,14 @@ pub struct Client {
 }
 
 /// Why a request was not answered in full.
-enum Setback {
+enum FetchError {
     Busy,
     Source(io::Error),
     /// The recipient could not store a chunk.
     Ours(io::Error),
 }
 
-impl From<io::Error> for Setback {
+impl From<io::Error> for FetchError {
     fn from(error: io::Error) -> Self {
         Self::Source(error)
     }
@@ -75,7 +77,7 @@ impl Client {
 
     fn take_pooled(&self, source: &Source) -> Option<Connection> {
         let mut pool = self.pool.lock();
-        if source.is_troubled() {
+        if source.is_failing() {
             // After a cut has healed, an old connection may go on backing off for many seconds. A new one does not.
             pool.retain(|(incarnation, _)| *incarnation != source.incarnation);
         }
@@ -99,7 +101,7 @@ pub async fn fetch(
     source: &Source,
     recipient: &mut impl Recipient,
 ) -> io::Result<()> {
-    let (mut hangs, mut rebuffs, mut call) = (0, 0, None);
+    let (mut hangs, mut busy_answers, mut call) = (0, 0, None);
     loop {
         let wants = recipient.wants();
         if wants.is_empty() {
@@ -108,7 +110,8 @@ pub async fn fetch(
         let mut head_of_line = source.wait_in_line().await;
         let semaphore = if head_of_line.is_some() { &worker.client.retries } else { &worker.client.fetches };
         let permit = semaphore.acquire(fetch_context.rank).await;
-        // The wait for a permit is not the source's doing, but its rebuffs and failures are.
+        // The meter charges the source with the time of its busy answers and its failures, but not with the wait for a
+        // permit.
         call.get_or_insert_with(|| worker.meter.fetches.begin(source.incarnation));
         if source.incarnation == worker.incarnation {
             let mut reading = worker.block_store.read(fetch_context.job, &wants);
@@ -119,37 +122,38 @@ pub async fn fetch(
             call = None;
             continue;
         }
-        if head_of_line.is_none() && source.is_troubled() {
+        if head_of_line.is_none() && source.is_failing() {
             continue;
         }
 
         let token = worker.gate.worker_token().map(str::to_owned);
         let request =
             Request { token, log: fetch_context.log, incarnation: source.incarnation, job: fetch_context.job, wants };
-        let patience = PATIENCE * (1 << DOUBLINGS.min(hangs));
+        let patience = TIMEOUT * (1 << DOUBLINGS.min(hangs));
         let answered = || {
             source.answered();
             head_of_line = None;
         };
-        // Boxed, so that the thousand fetches that wait for a permit stay small.
+        // The future is boxed, so that the thousand fetches that wait for a permit stay small.
         let outcome = Box::pin(exchange(worker, source, &request, patience, answered, recipient)).await;
         drop(permit);
         match outcome {
-            Ok(()) => (hangs, rebuffs, call) = (0, 0, None),
-            Err(Setback::Busy) => {
-                sleep(backoff(rebuffs)).await;
-                rebuffs += 1;
+            Ok(()) => (hangs, busy_answers, call) = (0, 0, None),
+            Err(FetchError::Busy) => {
+                sleep(backoff(busy_answers)).await;
+                busy_answers += 1;
             }
-            Err(Setback::Source(error)) => {
+            Err(FetchError::Source(error)) => {
                 hangs += u32::from(error.kind() == io::ErrorKind::TimedOut);
                 source.failed(head_of_line.is_some(), &error);
             }
-            Err(Setback::Ours(error)) => return Err(error),
+            Err(FetchError::Ours(error)) => return Err(error),
         }
     }
 }
 
-/// One request and its answer.
+/// Sends one request, and gives its answer to the recipient. `answered` is called as soon as the source is known to be
+/// there.
 async fn exchange(
     worker: &Worker,
     source: &Source,
@@ -157,13 +161,13 @@ async fn exchange(
     patience: Duration,
     answered: impl FnOnce(),
     recipient: &mut impl Recipient,
-) -> Result<(), Setback> {
+) -> Result<(), FetchError> {
     let mut pooled = worker.client.take_pooled(source);
     let (mut connection, mut answer) = loop {
         let is_fresh = pooled.is_none();
         let mut connection = match pooled.take() {
             Some(connection) => connection,
-            None => within(PATIENCE, connect(worker, source)).await?,
+            None => within(TIMEOUT, connect(worker, source)).await?,
         };
         connection.patience = patience;
         let ask = async {
@@ -183,20 +187,20 @@ async fn exchange(
 
     let mut segments_left: usize = request.wants.iter().map(|want| want.producers.len()).sum();
     loop {
-        let pieces = match answer {
-            Answer::Chunk(pieces) => pieces,
-            Answer::Busy => return Err(Setback::Busy),
+        let sections = match answer {
+            Answer::Chunk(sections) => sections,
+            Answer::Busy => return Err(FetchError::Busy),
             Answer::Refused(reason) => return Err(io::Error::other(reason).into()),
         };
-        let ends = pieces.iter().filter(|piece| piece.end.is_some()).count();
-        let begun = ends + usize::from(pieces.last().is_some_and(|piece| piece.end.is_none()));
+        let ends = sections.iter().filter(|section| section.end.is_some()).count();
+        let begun = ends + usize::from(sections.last().is_some_and(|section| section.end.is_none()));
         if begun > segments_left {
             return Err(io::Error::other("it sent more than was asked for").into());
         }
         segments_left -= ends;
-        let data = connection.receive_bare(&pieces).await?;
+        let data = connection.receive_bare(&sections).await?;
         worker.meter.count_transfer(data.len());
-        recipient.take(Chunk { pieces, data }).await.map_err(Setback::Ours)?;
+        recipient.take(Chunk { sections, data }).await.map_err(FetchError::Ours)?;
         if segments_left == 0 {
             worker.client.give_back(source, connection);
             return Ok(());
@@ -209,5 +213,5 @@ async fn connect(worker: &Worker, source: &Source) -> io::Result<Connection> {
     let tcp = TcpStream::connect(&source.address).await?;
     // Closing with a reset leaves no TIME_WAIT, which would use up the host's ports in a large shuffle.
     socket2::SockRef::from(&tcp).set_linger(Some(Duration::ZERO))?;
-    Ok(Connection::new(worker.gate.secure(tcp, &source.address).await?, PATIENCE))
+    Ok(Connection::new(worker.gate.secure(tcp, &source.address).await?, TIMEOUT))
 }

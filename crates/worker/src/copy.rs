@@ -1,4 +1,7 @@
-//! Copies a whole output from a peer. A copy is offered to readers only once every block of it has been verified.
+//! Copies a whole output from a peer, when the scheduler wants a second holder for it.
+//!
+//! Invariant: a copy is offered to readers only once every block of it has been verified. A copy that fails is not
+//! tried again here, since the output can always be recomputed.
 
 use std::fs::File;
 use std::io;
@@ -13,24 +16,25 @@ use reweave_shuffle::verify;
 use crate::Worker;
 use crate::block_store::{Chunk, StoredOutput};
 use crate::client::{self, FetchContext, Recipient};
-use crate::source::{Need, Source};
+use crate::source::{Source, SourceUse};
 
-/// Nothing waits for a copy, so it is given up if its source is in trouble at a check this far apart.
+/// How often a copy checks its source. Nothing waits for a copy, so it gives up if fetches from that source are
+/// failing.
 const CHECK: Duration = Duration::from_secs(1);
 
 pub async fn copy(worker: &Worker, log: u64, task: TaskId, source: Arc<Source>) -> io::Result<StoredOutput> {
-    let source = Need::new(source);
-    let place = worker.folder.place(&format!("job{}-stage{}-task{}.shuffle", task.job, task.stage, task.index));
-    let (file, place) = worker.writers.run(|| Ok((File::create_new(&place.path)?, place))).await?;
+    let source = SourceUse::new(source);
+    let temp = worker.folder.temp_path(&format!("job{}-stage{}-task{}.shuffle", task.job, task.stage, task.index));
+    let (file, temp) = worker.writers.run(|| Ok((File::create_new(&temp.path)?, temp))).await?;
     let mut download = Download { worker, task, file: Arc::new(file), length: 0, end: None };
     let trouble = async {
         tokio::time::sleep(CHECK).await;
-        while !source.0.is_troubled() {
+        while !source.0.is_failing() {
             tokio::time::sleep(CHECK).await;
         }
     };
     tokio::select! {
-        // It goes first, since its source may have only seconds left.
+        // A copy has the most urgent rank, because a draining source may have only seconds left.
         fetched = client::fetch(worker, FetchContext { log, job: task.job, rank: 0 }, &source.0, &mut download) => fetched?,
         _ = trouble => return Err(io::Error::other("its holder does not answer")),
     }
@@ -38,11 +42,11 @@ pub async fn copy(worker: &Worker, log: u64, task: TaskId, source: Arc<Source>) 
 
     let (file, length) = (download.file, download.length);
     let held =
-        Arc::new(worker.writers.run(move || file.set_len(length).and_then(|()| StoredOutput::open(place))).await?);
+        Arc::new(worker.writers.run(move || file.set_len(length).and_then(|()| StoredOutput::open(temp))).await?);
     let mut reading = worker.block_store.read_all(held.clone());
     while let Some(chunk) = reading.next().await? {
         verify(&chunk.data).map_err(io::Error::other)?;
-        if chunk.pieces.iter().any(|piece| piece.end.is_some_and(|end| end != End::Whole(digest))) {
+        if chunk.sections.iter().any(|section| section.end.is_some_and(|end| end != End::Whole(digest))) {
             return Err(io::Error::other("the copy differs from the original"));
         }
     }
@@ -69,7 +73,7 @@ impl Recipient for Download<'_> {
     async fn take(&mut self, chunk: Chunk) -> io::Result<()> {
         let (file, offset) = (self.file.clone(), self.length);
         self.length += chunk.data.len() as u64;
-        self.end = chunk.pieces.last().and_then(|piece| piece.end);
+        self.end = chunk.sections.last().and_then(|section| section.end);
         self.worker.writers.run(move || file.write_all_at(&chunk.data, offset)).await
     }
 }

@@ -1,7 +1,8 @@
-//! Finds the coordinator that is in charge, and holds a connection to it.
+//! Finds the active coordinator, and holds a connection to it.
 //!
-//! All addresses are tried at once, each in its own jittered loop, so a dark one delays nothing. Standbys turn a worker
-//! away, and the first to accept wins.
+//! All addresses are tried at once, each in its own loop with random pauses, so an address that never answers delays
+//! nothing. A standby turns the worker away, and the first coordinator to accept it wins. Whether that one has been
+//! replaced is for the [session](crate::session) to tell, from its term.
 
 use std::time::Duration;
 
@@ -19,10 +20,10 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::source::backoff;
 
 const DEADLINE: Duration = Duration::from_secs(4);
-/// Standbys are asked at least this often, in terms of [`backoff`].
-const MOST_RETRIES: u32 = 3;
+/// The pause between two tries stops growing after this many, so that a standby which takes over is soon found.
+const MAX_RETRIES: u32 = 3;
 
-/// Dropping it closes the connection.
+/// A connection to a coordinator. Dropping it closes the connection.
 pub struct Link {
     pub address: String,
     incoming: SplitStream<WorkerEnd>,
@@ -40,12 +41,12 @@ impl Link {
         Self { address, incoming, outgoing, _writer: AbortOnDropHandle::new(writer) }
     }
 
-    /// Never waits. If the connection is broken, [`Link::receive`] says so.
+    /// Queues the message, and never waits. If the connection is broken, [`Link::receive`] says so.
     pub fn send(&self, message: FromWorker) {
         let _ = self.outgoing.send(message);
     }
 
-    /// `None` once the connection is broken. Safe to cancel.
+    /// Returns the next message, or `None` once the connection is broken. It is safe to cancel.
     pub async fn receive(&mut self) -> Option<ToWorker> {
         tokio::select! {
             biased;
@@ -57,15 +58,16 @@ impl Link {
     }
 }
 
-/// Tries until it succeeds or its token is refused. `shunned` has just let us down, so it starts after the others.
-pub async fn dial(gate: Gate, addresses: Vec<String>, shunned: Option<String>) -> anyhow::Result<Link> {
-    let tries = addresses.iter().map(|address| dial_one(&gate, address, shunned.as_ref() == Some(address)));
+/// Tries until a coordinator accepts the connection, or refuses the token. `last_failed` is an address that has just
+/// failed us, so it is tried after the others.
+pub async fn dial(gate: Gate, addresses: Vec<String>, last_failed: Option<String>) -> anyhow::Result<Link> {
+    let tries = addresses.iter().map(|address| dial_one(&gate, address, last_failed.as_ref() == Some(address)));
     tries.collect::<FuturesUnordered<_>>().next().await.unwrap_or_else(|| bail!("give at least one --coordinator"))
 }
 
-async fn dial_one(gate: &Gate, address: &str, is_shunned: bool) -> anyhow::Result<Link> {
-    if is_shunned {
-        sleep(backoff(MOST_RETRIES + 1)).await;
+async fn dial_one(gate: &Gate, address: &str, has_just_failed: bool) -> anyhow::Result<Link> {
+    if has_just_failed {
+        sleep(backoff(MAX_RETRIES + 1)).await;
     }
     let mut last_obstacle = String::new();
     let mut retries = 0;
@@ -83,6 +85,6 @@ async fn dial_one(gate: &Gate, address: &str, is_shunned: bool) -> anyhow::Resul
             last_obstacle = obstacle;
         }
         sleep(backoff(retries)).await;
-        retries = MOST_RETRIES.min(retries + 1);
+        retries = MAX_RETRIES.min(retries + 1);
     }
 }

@@ -1,7 +1,9 @@
-//! What the rest of the worker tells its [session](crate::session).
+//! The messages that the rest of the worker sends to its [session](crate::session), which alone talks to the
+//! coordinator.
 
 use std::io;
 
+use reweave_protocol::control::Incarnation;
 use reweave_scheduler::{AttemptId, Failure, TaskId};
 use tokio::sync::mpsc;
 
@@ -10,18 +12,18 @@ use crate::block_store::{StoredOutput, TaskResult};
 pub type Outcome = Result<(TaskResult, Option<StoredOutput>), Failure>;
 
 pub enum Event {
+    /// The attempt has all its input, and waits for a slot.
     Ready(AttemptId),
+    /// The attempt has taken a slot.
     Computing(AttemptId),
-    /// Attempts and copies are followed by their tokio task, whose id tells them from aborted namesakes.
+    /// The id is that of the tokio task which ran the attempt or the copy. By it the session ignores the result of one
+    /// that it has aborted and started again.
     Ended(AttemptId, tokio::task::Id, Outcome),
     Copied(TaskId, tokio::task::Id, io::Result<StoredOutput>),
     Source(Incarnation, Finding),
     /// The machine is about to be reclaimed.
     Drain,
 }
-
-/// Names one run of a worker's process. The coordinator's ids for them last only as long as a connection.
-pub type Incarnation = u64;
 
 /// What a reader here has found out about a source.
 pub enum Finding {

@@ -20,9 +20,10 @@ use tokio::sync::Semaphore;
 use crate::meter::{Calls, Meter};
 
 const LOCK: &str = "reweave.lock";
-/// The disk is full when less than this is free, or less than a twentieth of a small disk.
+/// The disk counts as full when less than this is free. On a small disk the reserve is a twentieth of its size.
 const RESERVE_BYTES: u64 = 128 << 20;
-/// A task that fills the disk frees its own files as it fails, so for this long free space proves nothing.
+/// After a write has found no room, the disk counts as full for this long. Free space proves nothing then, because the
+/// task that failed has just deleted its files.
 const FULL_AT_LEAST: Duration = Duration::from_secs(2);
 
 type Cleanup = Box<dyn FnOnce() + Send>;
@@ -31,14 +32,14 @@ pub struct Folder {
     data: PathBuf,
     lock: File,
     names: AtomicU64,
-    janitor: mpsc::Sender<Cleanup>,
+    cleaner: mpsc::Sender<Cleanup>,
     last_overflow: Mutex<Option<Instant>>,
 }
 
 /// A path that is never used twice. Whatever is there is deleted, in the background, when this is dropped.
-pub struct Place {
+pub struct TempPath {
     pub path: PathBuf,
-    janitor: mpsc::Sender<Cleanup>,
+    cleaner: mpsc::Sender<Cleanup>,
 }
 
 impl Folder {
@@ -57,22 +58,22 @@ impl Folder {
         remove(&data)?;
         fs::create_dir(&data)?;
 
-        let (janitor, cleanups) = mpsc::channel::<Cleanup>();
+        let (cleaner, cleanups) = mpsc::channel::<Cleanup>();
         std::thread::Builder::new()
-            .name("janitor".into())
+            .name("cleaner".into())
             .spawn(|| cleanups.into_iter().for_each(|cleanup| cleanup()))?;
-        Ok(Self { data, lock, names: AtomicU64::new(0), janitor, last_overflow: Mutex::new(None) })
+        Ok(Self { data, lock, names: AtomicU64::new(0), cleaner, last_overflow: Mutex::new(None) })
     }
 
     /// A new path, with nothing there yet. The label is for people who look into the folder.
-    pub fn place(&self, label: &str) -> Place {
+    pub fn temp_path(&self, label: &str) -> TempPath {
         let number = self.names.fetch_add(1, Ordering::Relaxed);
-        Place { path: self.data.join(format!("{number}-{label}")), janitor: self.janitor.clone() }
+        TempPath { path: self.data.join(format!("{number}-{label}")), cleaner: self.cleaner.clone() }
     }
 
-    /// Frees space on a thread that may wait for the disk.
+    /// Runs `cleanup` on a thread that may wait for the disk.
     pub fn in_background(&self, cleanup: impl FnOnce() + Send + 'static) {
-        let _ = self.janitor.send(Box::new(cleanup));
+        let _ = self.cleaner.send(Box::new(cleanup));
     }
 
     /// Deletes everything, before the worker exits.
@@ -93,17 +94,25 @@ impl Folder {
     }
 }
 
-impl Drop for Place {
+impl Drop for Folder {
+    /// Closing the file is not enough while a child process that is starting has a copy of its descriptor.
     fn drop(&mut self) {
-        // The janitor lives as long as any sender does.
+        let _ = self.lock.unlock();
+    }
+}
+
+impl Drop for TempPath {
+    fn drop(&mut self) {
+        // The cleaner lives as long as any sender does.
         let path = std::mem::take(&mut self.path);
-        let _ = self.janitor.send(Box::new(move || {
+        let _ = self.cleaner.send(Box::new(move || {
             remove(&path).unwrap_or_else(|error| tracing::warn!("cannot delete {}: {error}", path.display()));
         }));
     }
 }
 
-/// Calls that wait for the disk, a few at a time and each on a thread that may block.
+/// Runs calls that wait for the disk, a few at a time and each on a thread that may block. The meter sees how long they
+/// take.
 #[derive(Clone)]
 pub struct DiskQueue {
     permits: Arc<Semaphore>,
@@ -116,13 +125,17 @@ impl DiskQueue {
     }
 
     pub async fn run<T: Send + 'static>(&self, call: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
-        // Both last until the call returns, even if its caller stops waiting.
+        // The permit and the meter's entry last until the call returns, even if its caller stops waiting.
         let guards = (self.permits.clone().acquire_owned().await, self.calls.begin(()));
         tokio::task::spawn_blocking(move || call().inspect(|_| drop(guards))).await?
     }
 }
 
-/// `None` if `root` is a living worker's, or was not made by a worker.
+pub fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+/// Locks `root`, and makes it if need be. Returns `None` if a living worker has it, or if no worker made it.
 fn try_lock(root: &Path) -> io::Result<Option<File>> {
     let is_new = match DirBuilder::new().mode(0o700).create(root) {
         Ok(()) => true,

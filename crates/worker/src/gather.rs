@@ -1,9 +1,12 @@
-//! Fetches every segment of some inputs into a [`Staging`], for one attempt or for a prefetch.
+//! Fetches all of some inputs into a [`Staging`], for one attempt or for a prefetch.
 //!
-//! Each segment that is still lacking is either in a fetch from its holder, or *waiting*: it has no holder, or its
-//! holder has too few for a request to be worthwhile yet. A fetch ends when it has all its segments or when one of
-//! them moves; what it still lacks is then looked up again. A segment counts only once it is whole and verified, so
-//! each producer counts exactly once, in one version. Trouble with a source costs time here, and never fails anything.
+//! The unit is a *segment*: the wanted buckets of one producer's output. Each segment that is still lacking is either
+//! in a fetch from its holder, or waiting. It waits while it has no holder, or while its holder has too few segments
+//! for a request to be worthwhile. A fetch ends when it has all its segments, or when one of them moves to another
+//! holder. What it still lacks is then looked up again.
+//!
+//! Invariant: a segment counts only once it is whole and verified, so each producer counts exactly once, in one
+//! version. Trouble with a source costs time here, and never fails an attempt.
 
 use std::collections::HashMap;
 use std::io;
@@ -20,7 +23,7 @@ use crate::Worker;
 use crate::block_store::Chunk;
 use crate::client::{self, FetchContext, Recipient};
 use crate::event::Finding;
-use crate::source::{Need, Source};
+use crate::source::{Source, SourceUse};
 use crate::staging::{Staging, Transfer};
 
 /// What one producer wrote for one of the inputs.
@@ -51,20 +54,20 @@ pub async fn gather(
         waiting.extend(input.producers.clone().map(|producer| Segment { input: index, producer }));
     }
     let mut locations = worker.locations.subscribe();
-    let mut fetches: FuturesUnordered<_> = gathering.place(&mut waiting, batch).map(Fetch::run).collect();
+    let mut fetches: FuturesUnordered<_> = gathering.assign(&mut waiting, batch).map(Fetch::run).collect();
     while !waiting.is_empty() || !fetches.is_empty() {
         tokio::select! {
             Some(lacking) = fetches.next() => {
                 let mut lacking: Vec<Segment> = lacking?;
                 staging.progress.send_replace(());
-                fetches.extend(gathering.place(&mut lacking, 1).map(Fetch::run));
+                fetches.extend(gathering.assign(&mut lacking, 1).map(Fetch::run));
                 waiting.append(&mut lacking);
                 continue;
             }
             _ = locations.changed(), if !waiting.is_empty() => {}
             () = staging.awaited.notified(), if batch > 1 => batch = 1,
         }
-        fetches.extend(gathering.place(&mut waiting, batch).map(Fetch::run));
+        fetches.extend(gathering.assign(&mut waiting, batch).map(Fetch::run));
     }
     staging.finish(worker).await
 }
@@ -75,7 +78,7 @@ impl<'a> Gathering<'a> {
     }
 
     /// Takes the segments that are worth a request out of `segments`, as one fetch for each holder.
-    fn place(self, segments: &mut Vec<Segment>, batch: usize) -> std::vec::IntoIter<Fetch<'a>> {
+    fn assign(self, segments: &mut Vec<Segment>, batch: usize) -> std::vec::IntoIter<Fetch<'a>> {
         let locations = self.worker.locations.borrow();
         let mut by_holder = HashMap::new();
         segments.retain(|&segment| {
@@ -104,22 +107,22 @@ impl<'a> Gathering<'a> {
 /// Segments on their way from one source.
 struct Fetch<'a> {
     gathering: Gathering<'a>,
-    source: Need,
-    /// Of the locations, when they said that the segments were at this source.
+    source: SourceUse,
+    /// The version of the locations which said that the segments are at this source.
     version: u64,
     segments: Vec<Segment>,
     /// The segments before this one are whole or bad.
     next: usize,
-    /// The transfer of that segment, once a piece of it has come.
+    /// The transfer of the next segment, once some of it has come.
     transfer: Option<Transfer>,
-    /// Whether a piece of that segment has failed its checksum.
+    /// Whether some of the next segment has failed its checksum.
     is_corrupt: bool,
     bad: Vec<Segment>,
 }
 
 impl<'a> Fetch<'a> {
     fn new(gathering: Gathering<'a>, source: Arc<Source>, version: u64, segments: Vec<Segment>) -> Self {
-        let (source, bad) = (Need::new(source), Vec::new());
+        let (source, bad) = (SourceUse::new(source), Vec::new());
         Self { gathering, source, version, segments, next: 0, transfer: None, is_corrupt: false, bad }
     }
 
@@ -165,7 +168,7 @@ impl Recipient for Fetch<'_> {
         lacking.chunk_by(|a, b| a.input == b.input).map(want).collect()
     }
 
-    async fn take(&mut self, Chunk { pieces, data }: Chunk) -> io::Result<()> {
+    async fn take(&mut self, Chunk { sections, data }: Chunk) -> io::Result<()> {
         let Gathering { worker, staging, .. } = self.gathering;
         let mut end = 0;
         let split = |length: u32| {
@@ -173,11 +176,11 @@ impl Recipient for Fetch<'_> {
             end += length as usize;
             (start, split_by_bucket(&data[start..end]))
         };
-        let buckets: Vec<_> = pieces.iter().map(|piece| piece.length).map(split).collect();
+        let buckets: Vec<_> = sections.iter().map(|section| section.length).map(split).collect();
         let entries = buckets.iter().flat_map(|(_, buckets)| buckets).map(Vec::len).sum();
         let (data, must_spill) = staging.admit(worker, data, entries).await;
 
-        for (piece, (start, buckets)) in pieces.iter().zip(buckets) {
+        for (section, (start, buckets)) in sections.iter().zip(buckets) {
             let segment = self.segments[self.next];
             let (input, transfer) =
                 (segment.input as usize, *self.transfer.get_or_insert_with(|| staging.begin_transfer()));
@@ -188,7 +191,7 @@ impl Recipient for Fetch<'_> {
                 input,
                 blocks.map(|(bucket, at)| (bucket, data.slice(start + at.start..start + at.end))),
             );
-            match piece.end {
+            match section.end {
                 None => continue,
                 Some(End::Whole(digest)) if !self.is_corrupt => {
                     staging.end_transfer(transfer, input, segment.producer, digest)

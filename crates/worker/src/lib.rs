@@ -1,13 +1,16 @@
-//! Fetches input, runs tasks and serves their output.
+//! A worker fetches its tasks' input, runs them, and serves their output to other workers.
 //!
-//! ```text
-//!  coordinator <-dial-> session --launches--> attempt: gather --> staging --> slots --> block_store --> server --> peers
-//!                          |                             |                                ^
-//!                          +--updates--> locations <-----+--> client --> source           +-- copy
-//! ```
+//! | Step | Modules |
+//! |---|---|
+//! | Obey the coordinator, and report to it | `dial`, `session`, `meter` |
+//! | Fetch an attempt's input, or prefetch it | `attempt`, `prefetch`, `gather`, `locations`, `client`, `source` |
+//! | Keep that input until the task runs | `staging`, `scratch` |
+//! | Run the task in a child process | `slots`, `task_process` |
+//! | Keep its output, and serve it | `block_store`, `server`, `copy` |
+//! | Divide the memory, and own a folder | `budget`, `folder` |
 //!
-//! A worker decides nothing about recovery. It does as it is told, waits where it must, and reports each piece of
-//! evidence once. All that it keeps can be recomputed, so it starts with an empty folder and never syncs.
+//! A worker decides nothing about recovery. It does as it is told, waits where it must, and reports each thing that it
+//! observes once. All that it keeps can be recomputed, so it starts with an empty folder and never syncs a file.
 
 mod attempt;
 mod block_store;
@@ -15,7 +18,6 @@ mod budget;
 mod client;
 mod copy;
 mod dial;
-mod engine;
 mod event;
 mod folder;
 mod gather;
@@ -30,6 +32,7 @@ mod session;
 mod slots;
 mod source;
 mod staging;
+mod task_process;
 #[cfg(test)]
 mod tests;
 
@@ -50,7 +53,6 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::block_store::BlockStore;
 use crate::budget::Budget;
 use crate::client::Client;
-use crate::engine::Engine;
 use crate::event::{Event, Events};
 use crate::folder::{DiskQueue, Folder};
 use crate::locations::Locations;
@@ -58,6 +60,7 @@ use crate::meter::Meter;
 pub use crate::options::Options;
 use crate::session::{Identity, Session};
 use crate::slots::Slots;
+pub use crate::task_process::serve_tasks;
 
 /// How many threads write staged input and copies at once.
 const DISK_WRITERS: usize = 4;
@@ -65,7 +68,7 @@ const DISK_WRITERS: usize = 4;
 /// Works until it is interrupted, or has drained after a SIGTERM. A second SIGTERM ends it at once.
 pub async fn run(options: Options) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let (worker, events) = Worker::new(&options, reweave_operators::run).map_err(bad_usage)?;
+    let (worker, events) = Worker::new(&options, &["slot"]).map_err(bad_usage)?;
     let stopped = async {
         terminate.recv().await;
         tracing::info!("draining; another SIGTERM ends the worker at once");
@@ -77,6 +80,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         _ = stopped => Ok(()),
         _ = interrupt.recv() => Ok(()),
     };
+    worker.slots.stop().await;
     worker.folder.vacate().unwrap_or_else(|error| tracing::warn!("cannot empty the worker's folder: {error}"));
     outcome
 }
@@ -95,8 +99,6 @@ struct Worker {
     incarnation: u64,
     budget: Budget,
     gate: Gate,
-    stores: Arc<Stores>,
-    engine: Engine,
     events: Events,
     coordinator: watch::Sender<Coordinator>,
     locations: watch::Sender<Locations>,
@@ -113,22 +115,26 @@ struct Worker {
 /// The coordinator that last welcomed a worker, which is the newest that it has obeyed.
 #[derive(Default)]
 struct Coordinator {
-    /// Says which job log the worker's outputs belong to.
+    /// Its term, which also says which job log the worker's outputs belong to.
     term: Option<Term>,
     address: String,
 }
 
 impl Worker {
-    fn new(options: &Options, engine: Engine) -> anyhow::Result<(Arc<Self>, mpsc::UnboundedReceiver<Event>)> {
+    /// `slot_arguments` make this program call [`serve_tasks`].
+    fn new(
+        options: &Options,
+        slot_arguments: &'static [&'static str],
+    ) -> anyhow::Result<(Arc<Self>, mpsc::UnboundedReceiver<Event>)> {
         let budget = Budget::new(options.memory, options.slots)?;
+        // Only the slots' processes open stores, but a mistake in their options should end the worker at once.
+        Stores::new(&options.storage)?;
         let (events, receiver) = Events::channel();
         let meter = Meter::default();
         let worker = Self {
             incarnation: rand::random(),
             budget,
             gate: options.security.load()?,
-            stores: Stores::new(&options.storage)?,
-            engine,
             events,
             coordinator: watch::Sender::default(),
             locations: watch::Sender::default(),
@@ -136,7 +142,7 @@ impl Worker {
                 .with_context(|| format!("cannot use --dir {}", options.dir.display()))?,
             block_store: BlockStore::new(budget.index_bytes, budget.open_outputs, &meter),
             client: Client::new(budget.fetches, budget.pooled),
-            slots: Slots::start(budget.slots)?,
+            slots: Slots::start(budget, options.storage.clone(), slot_arguments),
             staging_bytes: Arc::new(Semaphore::new(budget.staging_bytes)),
             prefetch_bytes: Arc::new(Semaphore::new(budget.prefetch_bytes)),
             writers: DiskQueue::new(DISK_WRITERS, &meter),
@@ -156,7 +162,8 @@ async fn work(worker: Arc<Worker>, events: mpsc::UnboundedReceiver<Event>, optio
     let name = options.name.clone().unwrap_or_else(|| address.clone());
     let _server = AbortOnDropHandle::new(tokio::spawn(server::serve(worker.clone(), listener)));
     let session = Session::new(worker, Identity { name, address, coordinators: options.coordinator.clone() });
-    // Among the runtime's own tasks, handing over to an attempt does not have to wake another thread.
+    // The session is spawned because, from one of the runtime's own tasks, starting an attempt need not wake another
+    // thread.
     AbortOnDropHandle::new(tokio::spawn(session.run(events))).await?
 }
 

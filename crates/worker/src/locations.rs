@@ -1,8 +1,9 @@
-//! This worker's copy of where outputs are: one table for each stage that it reads, shared by all its readers.
+//! This worker's copy of the table that says which worker holds each output. All its readers share it.
 //!
-//! Every change takes a new version. A reader remembers the version at which it looked, so it can tell that a segment
-//! has moved since, and that its complaint about an output would be stale. Tables name sources rather than worker ids,
-//! so they stay usable while there is no coordinator.
+//! Every change takes a new version number. A reader remembers the version at which it looked. So it can tell that an
+//! output has moved since, and that a complaint about the old holder would be out of date.
+//!
+//! The table names sources and not the coordinator's worker ids, so it stays usable while there is no coordinator.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,7 +33,7 @@ impl Locations {
         self.entry(task).is_none_or(|entry| entry.version > version)
     }
 
-    /// `None` makes readers wait.
+    /// Records where an output is. With no holder, its readers wait until it has been recomputed.
     pub fn set(&mut self, task: TaskId, holder: Option<Arc<Source>>) {
         let table = self.tables.entry((task.job, task.stage)).or_default();
         let index = task.index as usize;

@@ -1,4 +1,4 @@
-//! Measures how the worker's fetches and its disk are getting on, for its heartbeats.
+//! Measures how the worker's slots, its fetches and its disk are getting on, for its heartbeats.
 //!
 //! The worker draws no conclusions. Whether a wait is long or a rate is low depends on how its peers are doing, which
 //! only the scheduler knows.
@@ -9,17 +9,19 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-
-use crate::event::Incarnation;
+use reweave_protocol::control::Incarnation;
 
 /// A call that has been under way for this long is overdue. It is the time between two heartbeats.
 const OVERDUE: Duration = Duration::from_millis(500);
+/// A process that has had less than one part in this many of a core has only woken to look at what it waits for.
+/// On a crowded machine, each such look can take half a millisecond.
+const STALLED_ONE_IN: u32 = 100;
 
 #[derive(Default)]
 pub struct Meter {
     /// The shuffle bytes that were received or served since the last heartbeat.
     transferred_bytes: AtomicU64,
-    /// The requests for segments that are under way, with their sources.
+    /// The fetches that are under way, each with the worker that it asks.
     pub fetches: Calls<Incarnation>,
     pub disk: Calls<()>,
 }
@@ -55,7 +57,7 @@ pub struct Calls<Callee>(Arc<Mutex<CallTable<Callee>>>);
 
 #[derive(Default)]
 struct CallTable<Callee> {
-    /// By serial number, and so the oldest first.
+    /// When each call began, and to whom it went. The key is a serial number, so the oldest call comes first.
     under_way: BTreeMap<u64, (Instant, Callee)>,
     begun: u64,
     last_overdue_end: Option<Instant>,
@@ -84,5 +86,57 @@ impl<Callee> Drop for Call<Callee> {
         if began.elapsed() >= OVERDUE {
             table.last_overdue_end = Some(Instant::now());
         }
+    }
+}
+
+/// What some slots have done since they were last asked.
+#[derive(Default)]
+pub struct Usage {
+    /// For how long they had work and did not wait for a store, all together.
+    pub busy: Duration,
+    /// How much of that time they had a core.
+    pub cpu: Duration,
+    /// The longest that one of them has now had work without using its core.
+    pub stall: Duration,
+}
+
+impl Usage {
+    pub fn add(self, Self { busy, cpu, stall }: Self) -> Self {
+        Self { busy: self.busy + busy, cpu: self.cpu + cpu, stall: self.stall.max(stall) }
+    }
+}
+
+/// Keeps the times of one slot's process from one reading to the next. They are taken from outside the process, so they
+/// are right even while it is frozen.
+#[derive(Default)]
+pub struct Clock {
+    /// While it has work: when that began, or when it was last read.
+    busy_since: Option<Instant>,
+    busy: Duration,
+    /// The process's total at the last reading.
+    cpu_total: Duration,
+    stall: Duration,
+}
+
+impl Clock {
+    pub fn set_busy(&mut self, is_busy: bool) {
+        let since = std::mem::replace(&mut self.busy_since, is_busy.then(Instant::now));
+        self.busy += since.map_or(Duration::ZERO, |since| since.elapsed());
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        !self.stall.is_zero()
+    }
+
+    /// Without a count of the process's CPU time, it is taken to have used its core whenever it had work.
+    pub fn read(&mut self, process: Option<u32>) -> Usage {
+        let is_busy = self.busy_since.is_some();
+        self.set_busy(is_busy);
+        let busy = std::mem::take(&mut self.busy);
+        let since_last = |total: Duration| total.saturating_sub(std::mem::replace(&mut self.cpu_total, total));
+        // The total includes the threads that download, which may have run while the task waited.
+        let cpu = process.and_then(reweave_child::cpu_time).map_or(busy, since_last).min(busy);
+        self.stall = if is_busy && cpu * STALLED_ONE_IN < busy { self.stall + busy } else { Duration::ZERO };
+        Usage { busy, cpu, stall: self.stall }
     }
 }

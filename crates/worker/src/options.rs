@@ -30,7 +30,7 @@ pub struct Options {
     /// How many tasks compute at once [default: one for each core, as far as --memory allows]
     #[arg(long, env = "REWEAVE_SLOTS", value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub slots: Option<u32>,
-    /// The most memory that the process may use
+    /// The most memory that the worker and its slots' processes may use together
     #[arg(long, env = "REWEAVE_MEMORY", value_name = "SIZE", default_value = "4GiB")]
     pub memory: ByteSize,
     #[command(flatten)]
@@ -40,6 +40,11 @@ pub struct Options {
 }
 
 impl Options {
+    /// Up to this size, the worker's own process may keep freed memory.
+    pub fn usual_bytes(&self) -> u64 {
+        Budget::new(self.memory, self.slots).map_or(0, |budget| budget.staging_bytes as u64) + self.memory.as_u64() / 8
+    }
+
     /// How many threads its runtime should have. One keeps up with several slots, and more spend time waking each other.
     pub fn io_threads(&self) -> usize {
         Budget::new(self.memory, self.slots).map_or(1, |budget| budget.slots.div_ceil(4) as usize)

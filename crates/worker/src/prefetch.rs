@@ -1,7 +1,10 @@
-//! Input that the scheduler has told this worker to fetch ahead, and how an attempt makes use of it.
+//! Input that the scheduler has told this worker to fetch ahead, because it is the *home* of those buckets.
 //!
-//! An attempt takes what it can from the prefetches, waiting for those that are still under way, and fetches the rest
-//! for itself. If a prefetch fails it, it fetches everything for itself, so nothing depends on one.
+//! An attempt takes what it can from the prefetches, waits for those that are still under way, and fetches the rest for
+//! itself.
+//!
+//! Invariant: nothing depends on a prefetch. If one fails, the attempt fetches everything for itself. Prefetched input
+//! is never served to other workers.
 
 use std::io;
 use std::ops::Range;
@@ -13,10 +16,10 @@ use reweave_shuffle::{Read, Staged};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Worker;
-use crate::attempt::is_disk_full;
 use crate::client::FetchContext;
+use crate::folder::is_disk_full;
 use crate::gather::gather;
-use crate::staging::{Slice, Staging};
+use crate::staging::{StagedRange, Staging};
 
 /// One input of a prefetch. The fetching goes on for as long as any clone is kept.
 #[derive(Clone)]
@@ -31,8 +34,9 @@ struct Prefetch {
 pub struct Prefetches(Vec<Prefetch>);
 
 pub struct Input {
-    /// One for each read.
+    /// The blocks of each of the task's reads.
     pub staged: Vec<Staged>,
+    /// The sum by which the scheduler checks that the attempt read the current version of every input.
     pub digest: Digest,
 }
 
@@ -116,7 +120,8 @@ impl Prefetches {
         }
     }
 
-    /// `None` if a prefetch has failed, or has given up a bucket meanwhile.
+    /// Gets an attempt's input with the help of these prefetches. Returns `None` if one fails, or gives up a bucket
+    /// meanwhile.
     async fn try_input(self, worker: &Worker, context: FetchContext, reads: &[Read]) -> io::Result<Option<Input>> {
         let input_of = |Read { stage, producers, buckets, .. }| Dependency { stage, producers, buckets };
         let inputs: Vec<Dependency> = reads.iter().cloned().map(input_of).collect();
@@ -130,21 +135,21 @@ impl Prefetches {
 
         let (mut own_inputs, mut all) = (0.., Input { staged: Vec::new(), digest: 0 });
         for (input, parts) in inputs.iter().zip(parts) {
-            let slice = |(buckets, prefetch): Part| {
+            let range = |(buckets, prefetch): Part| {
                 let (staging, index) = match prefetch {
                     Some(prefetch) => (prefetch.staging.clone(), prefetch.input),
                     None => (own.clone(), own_inputs.next().expect("the range has no end")),
                 };
-                Slice { staging, input: index, buckets, producers: input.producers.clone() }
+                StagedRange { staging, input: index, buckets, producers: input.producers.clone() }
             };
-            let slices: Vec<Slice> = parts.into_iter().map(slice).collect();
+            let ranges: Vec<StagedRange> = parts.into_iter().map(range).collect();
             let sums: Option<Vec<Digest>> =
-                join_all(slices.iter().map(Slice::wait_until_whole)).await.into_iter().collect();
+                join_all(ranges.iter().map(StagedRange::wait_until_whole)).await.into_iter().collect();
             let Some(sums) = sums else { return Ok(None) };
             all.digest = all.digest.wrapping_add(agreed_digest(sums));
             let mut opened = Vec::new();
-            for slice in slices {
-                let Some(blocks) = slice.open(worker).await? else { return Ok(None) };
+            for range in ranges {
+                let Some(blocks) = range.open(worker).await? else { return Ok(None) };
                 opened.push(blocks);
             }
             all.staged.push(Box::new(opened.into_iter().flatten()));

@@ -12,11 +12,11 @@ pub struct PrioritySemaphore(Arc<Mutex<Queue>>);
 struct Queue {
     free: usize,
     arrivals: u64,
-    /// By rank, then by arrival.
+    /// The waiters, in the order of their rank and then of their arrival.
     waiting: BTreeMap<(u64, u64), oneshot::Sender<Permit>>,
 }
 
-/// Passes to the next in line when dropped.
+/// When a permit is dropped, it passes to the first waiter.
 pub struct Permit(Option<PrioritySemaphore>);
 
 impl PrioritySemaphore {
@@ -24,7 +24,7 @@ impl PrioritySemaphore {
         Self(Arc::new(Mutex::new(Queue { free: permits, arrivals: 0, waiting: BTreeMap::new() })))
     }
 
-    /// Safe to cancel.
+    /// Waits for a permit. It is safe to cancel.
     pub async fn acquire(&self, rank: u64) -> Permit {
         let (sender, permit) = oneshot::channel();
         {
@@ -53,7 +53,8 @@ impl Drop for Permit {
             drop(queue);
             match waiter.send(Permit(Some(semaphore.clone()))) {
                 Ok(()) => return,
-                // That waiter has given up. Emptying the permit keeps a long line of them from recursing.
+                // That waiter has given up. The permit is emptied, or dropping it would recurse once for each such
+                // waiter.
                 Err(mut unwanted) => unwanted.0 = None,
             }
         }

@@ -1,8 +1,8 @@
-//! The file to which staged input is spilled. It is written and read in whole pages, so that it can go round the page
+//! The file to which fetched input is spilled. It is written and read in whole pages, so that it can bypass the page
 //! cache.
 //!
-//! A large prefetch would not stay in the page cache until it is read. Passing through would only cost a copy each way,
-//! and push out the outputs that peers are about to fetch.
+//! A large prefetch would not stay in the page cache until it is read. Passing through it would only cost a copy each
+//! way, and push out the outputs that peers are about to fetch.
 
 use std::fs::File;
 use std::io::{self, Seek, Write};
@@ -13,26 +13,26 @@ use bytes::Bytes;
 #[cfg(target_os = "linux")]
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
 
-use crate::folder::Place;
+use crate::folder::TempPath;
 
 const PAGE_BYTES: usize = 4096;
 const WRITE_BYTES: usize = 1 << 20;
 
-/// Every call may block on the disk.
+/// A spill file, which is deleted when this is dropped. Every method may block on the disk.
 pub struct Scratch {
     file: File,
-    _place: Place,
+    _temp: TempPath,
 }
 
 impl Scratch {
-    pub fn create(place: Place, is_uncached: bool) -> io::Result<Self> {
-        let file = File::options().read(true).write(true).create_new(true).open(&place.path)?;
+    pub fn create(temp: TempPath, is_uncached: bool) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).create_new(true).open(&temp.path)?;
         if is_uncached {
-            // A file system that refuses this goes through the page cache.
+            // If the file system refuses direct I/O, the page cache is used after all.
             #[cfg(target_os = "linux")]
             let _ = fcntl_setfl(&file, OFlags::DIRECT);
         }
-        Ok(Self { file, _place: place })
+        Ok(Self { file, _temp: temp })
     }
 
     /// Returns where the next byte will go, and a writer that must be flushed. There may be only one at a time.
@@ -50,8 +50,8 @@ impl Scratch {
         Ok(Bytes::from(pages.bytes).slice(pages.span.start + skipped..).slice(..length))
     }
 
-    /// Gives the disk back the whole pages among these bytes. Their neighbours may be being read. A file system that
-    /// cannot do this frees the space when the file goes.
+    /// Frees the disk space of the whole pages among these bytes. A page at either end is kept, since it may hold other
+    /// data. A file system that cannot do this frees the space when the file is deleted.
     pub fn punch_hole(&self, start: u64, length: usize) {
         let page = PAGE_BYTES as u64;
         let hole = start.next_multiple_of(page)..(start + length as u64) / page * page;

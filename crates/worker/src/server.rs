@@ -27,22 +27,22 @@ pub const SILENT: usize = 16;
 
 /// A new connection that sends nothing for this long is silent.
 const FIRST_BYTE: Duration = Duration::from_secs(1);
-/// For the TLS handshake and the first request.
-const INTRODUCTION: Duration = Duration::from_secs(10);
+/// How long a peer may take over the TLS handshake and its first request.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a peer may leave its connection unused, or its answer unread.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 /// While the disk is slow, readers hear this often that we are alive.
-const REASSURANCE: Duration = Duration::from_millis(500);
+const KEEPALIVE: Duration = Duration::from_millis(500);
 
 struct Server {
     worker: Arc<Worker>,
     answers: Semaphore,
     idle: Semaphore,
-    /// Oldest first. Dropping one closes its connection.
+    /// The silent connections, oldest first. Dropping a sender closes its connection.
     silent: Mutex<VecDeque<oneshot::Sender<()>>>,
 }
 
-/// Never returns. Dropping it closes every connection.
+/// Serves for ever. Dropping the future closes every connection.
 pub async fn serve(worker: Arc<Worker>, listener: Listener) {
     let answers = Semaphore::new(worker.budget.answers);
     let idle = Semaphore::new(worker.budget.idle);
@@ -52,13 +52,13 @@ pub async fn serve(worker: Arc<Worker>, listener: Listener) {
     loop {
         let permit = active.clone().acquire_owned().await.expect("it is never closed");
         while connections.try_join_next().is_some() {}
-        connections.spawn(server.clone().converse(listener.accept().await, permit));
+        connections.spawn(server.clone().handle_connection(listener.accept().await, permit));
     }
 }
 
 impl Server {
-    /// An error only ends the connection. What it means is for the reader to judge.
-    async fn converse(self: Arc<Self>, tcp: TcpStream, permit: OwnedSemaphorePermit) -> io::Result<()> {
+    /// Answers one connection's requests. An error only ends the connection, and it is for the reader to report it.
+    async fn handle_connection(self: Arc<Self>, tcp: TcpStream, permit: OwnedSemaphorePermit) -> io::Result<()> {
         let active = permit.semaphore().clone();
         let mut permit = Some(permit);
         // Tokio calls a new connection readable before it has looked, so only a peek tells.
@@ -66,16 +66,16 @@ impl Server {
         if timeout(FIRST_BYTE, speaks()).await.is_err() {
             drop(permit);
             tokio::select! {
-                _ = self.join_the_silent() => return Ok(()),
+                _ = self.add_silent() => return Ok(()),
                 _ = speaks() => permit = Some(active.clone().try_acquire_owned().map_err(io::Error::other)?),
             }
         }
 
         let introduce = async {
-            let mut connection = Connection::new(self.worker.gate.accept(tcp).await?, PATIENCE);
+            let mut connection = Connection::new(self.worker.gate.accept(tcp).await?, TIMEOUT);
             Ok((connection.receive().await?, connection))
         };
-        let (mut request, mut connection) = within(INTRODUCTION, introduce).await?;
+        let (mut request, mut connection) = within(HANDSHAKE_TIMEOUT, introduce).await?;
         loop {
             self.answer(request, &mut connection).await?;
             let Ok(_idle) = self.idle.try_acquire() else { return Ok(()) };
@@ -85,8 +85,8 @@ impl Server {
         }
     }
 
-    /// Resolves when the caller is pushed out.
-    fn join_the_silent(&self) -> oneshot::Receiver<()> {
+    /// Adds a connection to the silent ones. The result resolves when newer ones have pushed it out.
+    fn add_silent(&self) -> oneshot::Receiver<()> {
         let (sender, pushed_out) = oneshot::channel();
         let mut silent = self.silent.lock();
         silent.retain(|connection| !connection.is_closed());
@@ -107,21 +107,21 @@ impl Server {
         };
         let Ok(_answering) = self.answers.try_acquire() else { return connection.send(&Answer::Busy, &[]).await };
         loop {
-            let mut next = std::pin::pin!(within(PATIENCE, reading.next()));
+            let mut next = std::pin::pin!(within(TIMEOUT, reading.next()));
             let chunk = loop {
-                match timeout(REASSURANCE, &mut next).await {
+                match timeout(KEEPALIVE, &mut next).await {
                     Ok(chunk) => break chunk?,
                     Err(_) => connection.send(&Answer::Chunk(Vec::new()), &[]).await?,
                 }
             };
             let Some(chunk) = chunk else { return Ok(()) };
-            connection.send(&Answer::Chunk(chunk.pieces), &chunk.data).await?;
+            connection.send(&Answer::Chunk(chunk.sections), &chunk.data).await?;
             self.worker.meter.count_transfer(chunk.data.len());
         }
     }
 
     fn admit(&self, request: &Request) -> Result<Reading, &'static str> {
-        // StoredOutput while the outputs are looked up, so that they cannot belong to a later log.
+        // This borrow is held while the outputs are looked up, so that they cannot belong to a later job log.
         let coordinator = self.worker.coordinator.borrow();
         if !self.worker.gate.admits_worker(request.token.as_deref()) {
             Err("the worker token is wrong")

@@ -17,20 +17,21 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
-use reweave_protocol::control::{FromWorker, Hello, Peer, Term, ToWorker};
+use reweave_protocol::control::{FromWorker, Hello, Incarnation, Peer, Term, ToWorker};
 use reweave_scheduler::{
-    AttemptId, Failure, Heartbeat, Inventory, JobId, MOST_OVERDUE_SOURCES, News, Order, StageId, TaskId, WorkerId,
+    Allowance, AttemptId, Failure, Heartbeat, Inventory, JobId, MOST_OVERDUE_SOURCES, News, Order, StageId, TaskId,
+    WorkerId,
 };
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::attempt::{self, Launch, is_disk_full};
+use crate::attempt::{self, Launch};
 use crate::block_store::{StoredOutput, TaskResult};
 use crate::client::FetchContext;
 use crate::dial::{Link, dial};
-use crate::engine::Plan;
-use crate::event::{Event, Finding, Incarnation, Outcome};
+use crate::event::{Event, Finding, Outcome};
+use crate::folder::is_disk_full;
 use crate::prefetch::Prefetches;
 use crate::source::Source;
 use crate::{Coordinator, Worker, copy};
@@ -38,9 +39,9 @@ use crate::{Coordinator, Worker, copy};
 const HEARTBEAT: Duration = Duration::from_millis(500);
 /// After this much silence the worker looks for another coordinator, while it still listens to this one.
 const SILENCE: Duration = Duration::from_secs(3);
-/// Generous, because a thousand workers may say hello at once.
+/// How long to wait for a coordinator's welcome. It is generous, because a thousand workers may say hello at once.
 const WELCOME_DEADLINE: Duration = Duration::from_secs(10);
-/// No cloud gives longer notice of a reclaim.
+/// A draining worker leaves after this long at the latest. No cloud gives longer notice before it reclaims a machine.
 const DRAIN_DEADLINE: Duration = Duration::from_secs(120);
 
 /// How the worker presents itself, and to whom.
@@ -55,11 +56,11 @@ enum Attempt {
         handle: AbortOnDropHandle<()>,
         is_computing: bool,
     },
-    /// It stays until it is logged.
+    /// The result is kept until the coordinator has logged it, in case a successor must be told again.
     Finished(TaskResult),
 }
 
-/// All that starts afresh with each connection.
+/// The state that is dropped with a connection. The next coordinator sends again whatever is still wanted.
 struct Connection {
     link: Link,
     opened: Instant,
@@ -68,8 +69,8 @@ struct Connection {
     ids: HashMap<Incarnation, WorkerId>,
     /// The sources that this coordinator believes we cannot reach.
     reported: HashSet<WorkerId>,
-    plans: HashMap<(JobId, StageId), Arc<Plan>>,
-    /// Tasks whose launch is about to follow.
+    plans: HashMap<(JobId, StageId), Bytes>,
+    /// The tasks that have been sent, but whose order to launch has not yet come.
     tasks: HashMap<AttemptId, Bytes>,
     prefetches: Prefetches,
 }
@@ -78,11 +79,11 @@ pub struct Session {
     worker: Arc<Worker>,
     identity: Identity,
     connection: Option<Connection>,
-    /// Under way while there is no coordinator, or a silent one.
+    /// The search for a coordinator. It runs while there is none, or while the present one is silent.
     dialling: Option<BoxFuture<'static, anyhow::Result<Link>>>,
     attempts: BTreeMap<AttemptId, Attempt>,
     copies: HashMap<TaskId, AbortOnDropHandle<()>>,
-    /// Kept here, so that a source's troubles are remembered across connections.
+    /// These are not part of the connection, so that a source's failures are remembered across a change of coordinator.
     sources: HashMap<Incarnation, Arc<Source>>,
     draining_since: Option<Instant>,
     last_measured: Instant,
@@ -103,7 +104,7 @@ impl Session {
         }
     }
 
-    /// Returns when it has drained, or has been refused.
+    /// Returns when the worker has drained, or a coordinator has refused it.
     pub async fn run(mut self, mut events: mpsc::UnboundedReceiver<Event>) -> anyhow::Result<()> {
         let mut heartbeat = interval(HEARTBEAT);
         heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -128,7 +129,8 @@ impl Session {
         Ok(())
     }
 
-    /// With a coordinator, a draining worker waits for `Leave`. Without one, it waits only if it has something to give.
+    /// Whether a draining worker may stop without the order to leave: when its time is up, or when it has neither a
+    /// coordinator nor anything to hand over.
     fn has_drained(&self) -> bool {
         self.draining_since.is_some_and(|since| {
             let is_useless =
@@ -137,8 +139,8 @@ impl Session {
         })
     }
 
-    fn redial(&mut self, shunned: Option<String>) {
-        self.dialling = Some(dial(self.worker.gate.clone(), self.identity.coordinators.clone(), shunned).boxed());
+    fn redial(&mut self, last_failed: Option<String>) {
+        self.dialling = Some(dial(self.worker.gate.clone(), self.identity.coordinators.clone(), last_failed).boxed());
     }
 
     fn handle_tick(&mut self) {
@@ -157,7 +159,6 @@ impl Session {
         let ms = |duration: Duration| duration.as_millis() as u64;
         Heartbeat {
             disk_full: folder.is_full(),
-            abandoned_slots: slots.abandoned(),
             elapsed_ms: ms(std::mem::replace(&mut self.last_measured, Instant::now()).elapsed()),
             computing_ms: ms(usage.busy),
             cpu_ms: ms(usage.cpu),
@@ -175,7 +176,7 @@ impl Session {
         self.redial((opened.elapsed() < HEARTBEAT).then_some(link.address));
     }
 
-    /// Events wait meanwhile, so the inventory in the hello is still true when the welcome comes.
+    /// Says hello, and waits for the welcome. No event is handled meanwhile, so the inventory in the hello stays true.
     async fn greet(&mut self, mut link: Link) -> anyhow::Result<()> {
         (self.connection, self.dialling) = (None, None);
         link.send(FromWorker::Hello(self.hello()));
@@ -264,11 +265,11 @@ impl Session {
             ToWorker::Heartbeat | ToWorker::Welcome { .. } => {}
             ToWorker::Refused(reason) => bail!("the coordinator dismissed this worker: {reason}"),
             ToWorker::Peers(peers) => peers.into_iter().for_each(|peer| self.meet(peer)),
-            ToWorker::Stage { job, stage, plan } => drop(connection.plans.insert((job, stage), Plan::new(plan))),
+            ToWorker::Stage { job, stage, plan } => drop(connection.plans.insert((job, stage), plan)),
             ToWorker::Task { attempt, task } => drop(connection.tasks.insert(attempt, task)),
             ToWorker::Logged(attempt) | ToWorker::Order(Order::Abort(attempt)) => drop(self.attempts.remove(&attempt)),
-            ToWorker::Order(Order::Launch { attempt, rank, memory }) => {
-                if let Err(error) = self.launch(attempt, rank, memory) {
+            ToWorker::Order(Order::Launch { attempt, rank, allowance }) => {
+                if let Err(error) = self.launch(attempt, rank, allowance) {
                     self.tell(News::Failed(attempt, Failure::Transient(error.to_string())));
                 }
             }
@@ -304,7 +305,7 @@ impl Session {
         Ok(ControlFlow::Continue(()))
     }
 
-    fn launch(&mut self, attempt: AttemptId, rank: u64, memory: u64) -> anyhow::Result<()> {
+    fn launch(&mut self, attempt: AttemptId, rank: u64, allowance: Allowance) -> anyhow::Result<()> {
         let (term, connection) = self.term().zip(self.connection.as_mut()).expect("orders follow a welcome");
         let TaskId { job, stage, .. } = attempt.task;
         let task = connection.tasks.remove(&attempt);
@@ -319,7 +320,7 @@ impl Session {
             plan,
             task,
             prefetches: connection.prefetches.clone(),
-            memory,
+            allowance,
         };
         let worker = self.worker.clone();
         let handle = AbortOnDropHandle::new(tokio::spawn(async move {
@@ -354,7 +355,8 @@ impl Session {
 
     fn handle_event(&mut self, event: Event) {
         match event {
-            // It is not repeated on a new connection. The attempt then only seems blocked until it starts.
+            // This is not repeated on a new connection. The only cost is that the attempt seems blocked until it
+            // starts.
             Event::Ready(attempt) => self.tell(News::Ready(attempt)),
             Event::Computing(attempt) => {
                 if let Some(Attempt::Running { is_computing, .. }) = self.attempts.get_mut(&attempt) {
@@ -381,8 +383,8 @@ impl Session {
         }
     }
 
-    /// Nothing is lost if it cannot be told now. Retries are reported again, and the next connection's tables bring a
-    /// bad output back, to be found bad again.
+    /// Tells the coordinator what a reader has found. Without a connection the finding is dropped, which is safe: a
+    /// failing source is reported again at the next retry, and a bad output is found bad again when it is next read.
     fn report(&mut self, incarnation: Incarnation, finding: Finding) {
         let Some(Connection { ids, reported, .. }) = &mut self.connection else { return };
         let Some(&source) = ids.get(&incarnation) else { return };
@@ -412,7 +414,8 @@ impl Session {
         }
     }
 
-    /// Readers may be part way through an output that is here already, so that one stays, and is what gets reported.
+    /// Stores an attempt's output. If the task already has one here, readers may be part of the way through that, so it
+    /// stays and is reported instead.
     fn store_output(&self, task: TaskId, made: TaskResult, held: Option<StoredOutput>) -> Result<TaskResult, Failure> {
         let Some(mut held) = held else { return Ok(made) };
         held.made = Some(made.clone());

@@ -1,168 +1,355 @@
-//! The threads that compute. There is one for each slot, and it lives as long as the worker.
+//! The slots, each with a [child process](crate::task_process) in which its tasks compute, and the queue for them.
+//!
+//! A task is stopped by killing its process, whether it was aborted or is filling the worker's memory. The slot then
+//! starts another process. The worker's outputs, its staged input and its other tasks are not touched.
+//!
+//! The processes share the worker's memory, so a task may take more than its slot's share while there is room. When
+//! there is none, the largest process that is over its share is killed.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::os::unix::thread::JoinHandleExt;
-use std::panic::AssertUnwindSafe;
-use std::sync::{Arc, Weak, mpsc};
-use std::thread::JoinHandle;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use reweave_operators::STACK_BYTES;
-use tokio::sync::oneshot;
+use reweave_child::{Child, Exit, Sender, exceeds, own_private_bytes, private_bytes};
+use reweave_scheduler::Failure;
+use reweave_shuffle::Staged;
+use reweave_storage::StorageOptions;
+use tokio::sync::{oneshot, watch};
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
-use crate::priority_semaphore::{Permit, PrioritySemaphore};
+use crate::budget::Budget;
+use crate::folder::TempPath;
+use crate::meter::{Clock, Usage};
+use crate::task_process::{Assignment, Computed, FromProcess, Request, ToProcess};
 
-/// Most aborted work stops well within this time, and moving the tasks that wait for its slot would only delay them.
-const TIME_TO_STOP: Duration = Duration::from_millis(250);
-/// A thread that has had less than one part in this many of a core has only woken to look at what it waits for.
-/// On a crowded machine, each such look can take half a millisecond.
-const STALLED_ONE_IN: u32 = 100;
+/// When memory is short, an idle process is killed for its memory only if it has at least this much.
+const LARGE_IDLE_BYTES: u64 = 32 << 20;
+/// Keeps a process that cannot start, or that dies at once, from being started in a tight loop.
+const RESTART_PAUSE: Duration = Duration::from_millis(100);
 
-type Work = Box<dyn FnOnce() + Send>;
+type Process = Child<FromProcess, ToProcess>;
 
+/// An attempt that has its input, and needs a slot.
+pub struct Work {
+    pub assignment: Assignment,
+    /// How many slots it takes. It computes in one, and has the memory of them all.
+    pub slots: u32,
+    /// One for each of the task's reads.
+    pub staged: Vec<Staged>,
+    pub store_rows: Box<dyn Fn(String, Bytes) -> BoxFuture<'static, io::Result<()>> + Send + Sync>,
+    pub on_start: Box<dyn FnOnce() + Send>,
+    /// Its output and its scratch folder, which must not be deleted while its process may still write there.
+    pub paths: [TempPath; 2],
+}
+
+pub struct Finished {
+    pub computed: Computed,
+    pub report: Bytes,
+    pub output: TempPath,
+    pub elapsed: Duration,
+}
+
+struct Waiting {
+    work: Work,
+    /// Dropping the receiver aborts the work.
+    reply: oneshot::Sender<Result<Finished, Failure>>,
+    /// The slot whose process is downloading its files.
+    downloading_in: Option<usize>,
+    /// How many more times later work may go first, so that this work need not leave its download behind.
+    patience: u32,
+}
+
+#[derive(Default)]
+struct Slot {
+    process: Option<Running>,
+    /// How many slots its work takes, and since when.
+    taken: Option<(u32, Instant)>,
+    clock: Clock,
+}
+
+struct Running {
+    id: u32,
+    sender: Sender<ToProcess>,
+    /// Cancelling this token has the process killed for using too much memory.
+    too_large: CancellationToken,
+}
+
+struct State {
+    slots: Vec<Slot>,
+    /// The work that waits for a slot, in the order of its rank and then of its tag.
+    queue: BTreeMap<(u64, String), Waiting>,
+}
+
+struct Shared {
+    budget: Budget,
+    storage: StorageOptions,
+    arguments: &'static [&'static str],
+    state: Mutex<State>,
+    /// Changes whenever work has come or gone. Its receivers lock the state, so a sender must not hold that lock.
+    changed: watch::Sender<()>,
+    stopped: CancellationToken,
+}
+
+/// All the worker's slots. Dropping this kills their processes.
 pub struct Slots {
-    semaphore: PrioritySemaphore,
-    /// Two attempts that each had some of the slots that they need would wait for each other.
-    gathering: tokio::sync::Mutex<()>,
-    queue: mpsc::Sender<Work>,
-    threads: Vec<(JoinHandle<()>, Arc<Mutex<Clock>>)>,
-    /// The permits of work that nobody waits for any more, and since when.
-    abandoned: Mutex<Vec<(Weak<[Permit]>, Instant)>>,
-}
-
-/// What the slots have done since they were last asked.
-#[derive(Default)]
-pub struct Usage {
-    /// For how long they had work and did not wait for a store, all together.
-    pub busy: Duration,
-    /// How much of that time they had a core.
-    pub cpu: Duration,
-    /// The longest that one of them has now had work without using its core.
-    pub stall: Duration,
-}
-
-/// Keeps the times of one thread from one reading to the next.
-#[derive(Default)]
-struct Clock {
-    /// While it has work: when that began, or when it was last read.
-    busy_since: Option<Instant>,
-    busy: Duration,
-    /// The thread's total at the last reading.
-    cpu_total: Duration,
-    stall: Duration,
-}
-
-impl Clock {
-    fn set_busy(&mut self, is_busy: bool) {
-        let since = std::mem::replace(&mut self.busy_since, is_busy.then(Instant::now));
-        self.busy += since.map_or(Duration::ZERO, |since| since.elapsed());
-    }
-
-    /// Without a count of the thread's CPU time, it is taken to have used its core whenever it had work.
-    fn read(&mut self, cpu_total: Option<Duration>) -> Usage {
-        let is_busy = self.busy_since.is_some();
-        self.set_busy(is_busy);
-        let busy = std::mem::take(&mut self.busy);
-        let cpu = cpu_total.map_or(busy, |total| total.saturating_sub(std::mem::replace(&mut self.cpu_total, total)));
-        self.stall = if is_busy && cpu * STALLED_ONE_IN < busy { self.stall + busy } else { Duration::ZERO };
-        Usage { busy, cpu, stall: self.stall }
-    }
-}
-
-/// Notes work as abandoned if its caller stops waiting while it still has its slots.
-struct Caller<'a> {
-    slots: &'a Slots,
-    permits: Weak<[Permit]>,
-}
-
-impl Drop for Caller<'_> {
-    fn drop(&mut self) {
-        let mut abandoned = self.slots.abandoned.lock();
-        abandoned.push((self.permits.clone(), Instant::now()));
-        abandoned.retain(|(permits, _)| permits.strong_count() > 0);
-    }
+    shared: Arc<Shared>,
+    tasks: Mutex<JoinSet<()>>,
 }
 
 impl Slots {
-    pub fn start(count: u32) -> io::Result<Self> {
-        let (queue, receiver) = mpsc::channel::<Work>();
-        let (receiver, mut threads) = (Arc::new(Mutex::new(receiver)), Vec::new());
-        for number in 0..count {
-            let (receiver, clock) = (receiver.clone(), Arc::<Mutex<Clock>>::default());
-            let (builder, own_clock) = (std::thread::Builder::new().name(format!("slot-{number}")), clock.clone());
-            let thread = builder.stack_size(STACK_BYTES).spawn(move || {
-                // A slow store is no fault of this worker's.
-                let observed = own_clock.clone();
-                reweave_storage::observe_waits(move |is_waiting| observed.lock().set_busy(!is_waiting));
-                for work in std::iter::from_fn(|| receiver.lock().recv().ok()) {
-                    own_clock.lock().set_busy(true);
-                    // The panic has been printed, and the caller learns of it by getting no result.
-                    let _ = std::panic::catch_unwind(AssertUnwindSafe(work));
-                    own_clock.lock().set_busy(false);
-                }
-            })?;
-            threads.push((thread, clock));
-        }
-        let semaphore = PrioritySemaphore::new(count as usize);
-        Ok(Self { semaphore, gathering: Default::default(), queue, threads, abandoned: Mutex::default() })
+    /// `arguments` make this program serve tasks.
+    pub fn start(budget: Budget, storage: StorageOptions, arguments: &'static [&'static str]) -> Self {
+        let state = State { slots: (0..budget.slots).map(|_| Slot::default()).collect(), queue: BTreeMap::new() };
+        let (state, (changed, stopped)) = (Mutex::new(state), Default::default());
+        let shared = Arc::new(Shared { budget, storage, arguments, state, changed, stopped });
+        let mut tasks: JoinSet<()> = (0..budget.slots as usize).map(|slot| shared.clone().run_slot(slot)).collect();
+        let watching = shared.clone();
+        tasks.spawn(async move { watching.stopped.run_until_cancelled(watching.watch_memory()).await.unwrap_or(()) });
+        Self { shared, tasks: Mutex::new(tasks) }
+    }
+
+    /// Returns once no process is left that could write to the worker's folder.
+    pub async fn stop(&self) {
+        self.shared.stopped.cancel();
+        let tasks = std::mem::take(&mut *self.tasks.lock());
+        tasks.join_all().await;
     }
 
     pub fn take_usage(&self) -> Usage {
-        let readings = self.threads.iter().map(|(thread, clock)| clock.lock().read(cpu_time(thread)));
-        readings.fold(Usage::default(), |sum, Usage { busy, cpu, stall }| Usage {
-            busy: sum.busy + busy,
-            cpu: sum.cpu + cpu,
-            stall: sum.stall.max(stall),
-        })
+        let read = |slot: &mut Slot| slot.clock.read(slot.process.as_ref().map(|process| process.id));
+        self.shared.state.lock().slots.iter_mut().map(read).fold(Usage::default(), Usage::add)
     }
 
-    /// How many slots are taken by work that was aborted and has not stopped.
-    pub fn abandoned(&self) -> u32 {
-        let abandoned = self.abandoned.lock();
-        let overdue = abandoned.iter().filter(|(_, since)| since.elapsed() > TIME_TO_STOP);
-        overdue.filter_map(|(permits, _)| permits.upgrade()).map(|permits| permits.len() as u32).sum()
-    }
-
-    /// Waits for `count` slots, for one attempt that needs the memory of them all. The lowest rank gets the next. They
-    /// stay taken until `work` returns, even if the caller stops waiting. `None` means that it panicked.
-    pub async fn run<T: Send + 'static>(
-        &self,
-        rank: u64,
-        count: u64,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Option<T> {
-        let alone = if count > 1 { Some(self.gathering.lock().await) } else { None };
-        let mut permits = Vec::new();
-        for _ in 0..count {
-            permits.push(self.semaphore.acquire(rank).await);
-        }
-        drop(alone);
-        let permits: Arc<[Permit]> = permits.into();
-        let _caller = Caller { slots: self, permits: Arc::downgrade(&permits) };
-        let (sender, result) = oneshot::channel();
-        let work = move || {
-            let _permits = permits;
-            let _ = sender.send(work());
-        };
-        self.queue.send(Box::new(work)).ok()?;
-        result.await.ok()
+    /// Waits for a slot, of which the lowest rank gets the next, and runs the work. Dropping the future aborts it.
+    pub async fn run(&self, rank: u64, work: Work) -> Result<Finished, Failure> {
+        let (reply, outcome) = oneshot::channel();
+        let ticket = Ticket { shared: &self.shared, key: (rank, work.assignment.tag.clone()) };
+        self.shared.state.lock().enqueue(ticket.key.clone(), work, reply);
+        self.shared.changed.send_replace(());
+        outcome.await.unwrap_or_else(|_| Err(Failure::Transient("the worker is stopping".into())))
     }
 }
 
-/// All the CPU time that the thread has used, where the system tells that of another thread.
-fn cpu_time(thread: &JoinHandle<()>) -> Option<Duration> {
-    #[cfg(target_os = "linux")]
-    {
-        let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
-        // SAFETY: the handle keeps the thread's id valid, and the calls write only to these two variables.
-        let is_known = unsafe {
-            libc::pthread_getcpuclockid(thread.as_pthread_t(), &mut clock) == 0
-                && libc::clock_gettime(clock, &mut time) == 0
-        };
-        if is_known {
-            return Some(Duration::new(time.tv_sec as u64, time.tv_nsec as u32));
+/// When this is dropped, it takes its work out of the queue, if that is still there.
+struct Ticket<'a> {
+    shared: &'a Shared,
+    key: (u64, String),
+}
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        let aborted = self.shared.state.lock().dequeue(&self.key, None);
+        if aborted.is_some() {
+            self.shared.changed.send_replace(());
         }
     }
-    None
+}
+
+impl State {
+    fn enqueue(&mut self, key: (u64, String), work: Work, reply: oneshot::Sender<Result<Finished, Failure>>) {
+        // The download goes to the slot that will probably be free for it first.
+        let downloads = |slot| self.queue.values().filter(|waiting| waiting.downloading_in == Some(slot)).count();
+        let turn = |&slot: &usize| (downloads(slot), self.slots[slot].taken.map(|(_, since)| since));
+        let downloading_in = work.assignment.limits.ahead_bytes.and_then(|_| (0..self.slots.len()).min_by_key(turn));
+        if let Some(process) = downloading_in.and_then(|slot| self.slots[slot].process.as_ref()) {
+            process.sender.send(&ToProcess::Download(work.assignment.clone()));
+        }
+        // Work that jumps the queue is urgent, and takes whichever slot is free first.
+        let is_urgent = self.queue.last_key_value().is_some_and(|(last, _)| key < *last);
+        let patience = if is_urgent || work.slots > 1 { 0 } else { self.slots.len() as u32 };
+        self.queue.insert(key, Waiting { work, reply, downloading_in, patience });
+    }
+
+    /// Takes work out of the queue. Its download is stopped, unless it is about to run in the slot that downloads for
+    /// it.
+    fn dequeue(&mut self, key: &(u64, String), runs_in: Option<usize>) -> Option<Waiting> {
+        let waiting = self.queue.remove(key)?;
+        let elsewhere = waiting.downloading_in.filter(|&slot| Some(slot) != runs_in);
+        if let Some(process) = elsewhere.and_then(|slot| self.slots[slot].process.as_ref()) {
+            process.sender.send(&ToProcess::StopDownload(key.1.clone()));
+        }
+        Some(waiting)
+    }
+
+    /// The work that this free slot should do next, if it may begin any.
+    fn take_work(&mut self, slot: usize) -> Option<Waiting> {
+        let elsewhere = |waiting: &Waiting| waiting.downloading_in.filter(|&other| other != slot);
+        let is_ours = |waiting: &&Waiting| elsewhere(waiting).is_none() || waiting.patience == 0;
+        let has_no_free_slot = |waiting: &&Waiting| elsewhere(waiting).is_none_or(|it| self.slots[it].taken.is_some());
+        let first = |test: &dyn Fn(&&Waiting) -> bool| self.queue.iter().find(|(_, waiting)| test(waiting));
+        let (key, Waiting { work, .. }) = first(&is_ours).or_else(|| first(&has_no_free_slot))?;
+        let taken: u32 = self.slots.iter().filter_map(|slot| Some(slot.taken?.0)).sum();
+        if taken + work.slots > self.slots.len() as u32 {
+            return None;
+        }
+        self.slots[slot].taken = Some((work.slots, Instant::now()));
+        self.slots[slot].clock.set_busy(true);
+        let key = key.clone();
+        self.queue.range_mut(..&key).for_each(|(_, passed)| passed.patience -= 1);
+        self.dequeue(&key, Some(slot))
+    }
+}
+
+impl Shared {
+    /// Keeps a process in the slot, and gives it work, until the worker stops.
+    async fn run_slot(self: Arc<Self>, slot: usize) {
+        while !self.stopped.is_cancelled() {
+            match Process::start(self.arguments, u64::MAX).await {
+                Ok(process) => self.run_process(slot, process).await,
+                Err(error) => {
+                    let Some(waiting) = self.stopped.run_until_cancelled(self.next_work(slot)).await else { return };
+                    let _ = waiting.reply.send(Err(Failure::Transient(format!("cannot start a process: {error}"))));
+                    self.free(slot);
+                }
+            }
+        }
+    }
+
+    /// Gives one process work after work, and returns once that process is gone.
+    async fn run_process(&self, slot: usize, mut process: Process) {
+        let Budget { ceiling_bytes: memory_limit, usual_task_bytes: usual_bytes, .. } = self.budget;
+        process.sender.send(&ToProcess::Setup { storage: self.storage.clone(), memory_limit, usual_bytes });
+        let too_large = self.stopped.child_token();
+        let running = Running { id: process.id, sender: process.sender.clone(), too_large: too_large.clone() };
+        self.state.lock().slots[slot] = Slot { process: Some(running), ..Slot::default() };
+        loop {
+            let Waiting { work, mut reply, .. } = tokio::select! {
+                biased;
+                () = too_large.cancelled() => break,
+                _ = process.receive() => break tokio::time::sleep(RESTART_PAUSE).await,
+                waiting = self.next_work(slot) => waiting,
+            };
+            let (Work { assignment, staged, store_rows, on_start, paths: [output, _scratch], .. }, began) =
+                (work, Instant::now());
+            process.sender.send(&ToProcess::Run(assignment));
+            on_start();
+            let ended = tokio::select! {
+                ended = self.serve(slot, &mut process, staged, store_rows) => ended,
+                () = too_large.cancelled() => Err(Exit::OutOfMemory),
+                () = reply.closed() => Err(Exit::Killed),
+            };
+            match ended {
+                Ok(outcome) => {
+                    let finished = |(computed, report)| Finished { computed, report, output, elapsed: began.elapsed() };
+                    let _ = reply.send(outcome.map(finished));
+                    self.free(slot);
+                }
+                Err(exit) => {
+                    // Killing a task that hangs on the disk would end its stall, and the worker would seem well again.
+                    if self.state.lock().slots[slot].clock.is_stalled() && reply.is_closed() {
+                        let path = output.path.clone();
+                        let write = tokio::task::spawn_blocking(move || std::fs::write(path, "is the disk back?"));
+                        self.stopped.run_until_cancelled(write).await;
+                    }
+                    process.kill().await;
+                    let _ = reply.send(Err(match exit {
+                        _ if self.stopped.is_cancelled() => break,
+                        Exit::Killed => Failure::Transient(format!("its process {exit}")),
+                        _ => Failure::Overrun(exit.to_string()),
+                    }));
+                    break;
+                }
+            }
+        }
+        process.kill().await;
+        self.state.lock().slots[slot].process = None;
+        self.free(slot);
+    }
+
+    async fn next_work(&self, slot: usize) -> Waiting {
+        let mut changed = self.changed.subscribe();
+        loop {
+            let taken = self.state.lock().take_work(slot);
+            if let Some(waiting) = taken {
+                self.changed.send_replace(());
+                return waiting;
+            }
+            changed.changed().await.expect("the sender is here");
+        }
+    }
+
+    fn free(&self, slot: usize) {
+        let mut state = self.state.lock();
+        state.slots[slot].taken = None;
+        state.slots[slot].clock.set_busy(false);
+        drop(state);
+        self.changed.send_replace(());
+    }
+
+    /// Answers a task's requests until it has ended, or its process has.
+    async fn serve(
+        &self,
+        slot: usize,
+        process: &mut Process,
+        staged: Vec<Staged>,
+        store_rows: impl Fn(String, Bytes) -> BoxFuture<'static, io::Result<()>>,
+    ) -> Result<Result<(Computed, Bytes), Failure>, Exit> {
+        let staged: Vec<_> = staged.into_iter().map(|blocks| Arc::new(Mutex::new(blocks.fuse()))).collect();
+        let mut answers = JoinSet::new();
+        loop {
+            let (message, payload) = process.receive().await?;
+            while answers.try_join_next().is_some() {}
+            let sender = process.sender.clone();
+            let answer = move |number, outcome: io::Result<Vec<Bytes>>| match outcome {
+                Ok(payload) => sender.send_with(&ToProcess::Answer(number, Ok(())), payload),
+                Err(error) => sender.send(&ToProcess::Answer(number, Err(error.to_string()))),
+            };
+            match message {
+                FromProcess::Done(outcome) => return Ok(outcome.map(|computed| (computed, payload))),
+                FromProcess::Waiting(is_waiting) => self.state.lock().slots[slot].clock.set_busy(!is_waiting),
+                FromProcess::Request(number, Request::Blocks(read)) => {
+                    let (blocks, least_bytes) = (staged[read].clone(), self.budget.input_chunk_bytes);
+                    answers.spawn_blocking(move || answer(number, next_chunk(&mut *blocks.lock(), least_bytes)));
+                }
+                FromProcess::Request(number, Request::StoreRows(name)) => {
+                    let stored = store_rows(name, payload);
+                    answers.spawn(async move { answer(number, stored.await.map(|()| Vec::new())) });
+                }
+            }
+        }
+    }
+
+    /// Keeps the worker and its processes, all together, below the ceiling. An idle worker is not watched.
+    async fn watch_memory(&self) {
+        let is_busy = || self.state.lock().slots.iter().any(|slot| slot.taken.is_some());
+        let sizes = || -> Vec<(bool, u64, CancellationToken)> {
+            let size = |slot: &Slot| {
+                let Running { id, too_large, .. } = slot.process.as_ref()?;
+                Some((slot.taken.is_none(), private_bytes(*id), too_large.clone()))
+            };
+            self.state.lock().slots.iter().filter_map(size).collect()
+        };
+        let total = || own_private_bytes() + sizes().iter().map(|(_, bytes, _)| bytes).sum::<u64>();
+        let mut changed = self.changed.subscribe();
+        loop {
+            let _ = changed.wait_for(|()| is_busy()).await;
+            tokio::select! {
+                _ = async { drop(changed.wait_for(|()| !is_busy()).await) } => continue,
+                () = exceeds(self.budget.ceiling_bytes, self.budget.slots.into(), total) => {}
+            }
+            // What an idle process has kept goes first. A task within its share is never killed for what others took.
+            let allowed = |is_idle| if is_idle { LARGE_IDLE_BYTES } else { self.budget.slot_memory };
+            let oversized = sizes().into_iter().filter(|&(is_idle, bytes, _)| bytes > allowed(is_idle));
+            if let Some((.., too_large)) = oversized.max_by_key(|&(is_idle, bytes, _)| (is_idle, bytes)) {
+                too_large.cancel();
+            }
+        }
+    }
+}
+
+/// Takes about [`CHUNK_BYTES`] of a task's input. It may block on the disk.
+fn next_chunk(blocks: &mut impl Iterator<Item = io::Result<Bytes>>, least_bytes: usize) -> io::Result<Vec<Bytes>> {
+    let (mut chunk, mut bytes) = (Vec::new(), 0);
+    while bytes < least_bytes
+        && let Some(more) = blocks.next().transpose()?
+    {
+        bytes += more.len();
+        chunk.push(more);
+    }
+    Ok(chunk)
 }

@@ -1,16 +1,20 @@
-//! Another worker, as its readers here see it.
+//! A *source* is another worker from which this one fetches. This module decides when to ask it again after a failure.
 //!
-//! While a source answers, any number of readers fetch from it. Once a fetch fails it is *troubled*: readers line up,
-//! and only the first tries again, after a jittered pause. So a lost host gets one retry loop from this worker and the
-//! coordinator one report, however many attempts wait for it.
+//! While a source answers, any number of readers fetch from it. Once a fetch has failed, its readers form a line, and
+//! only the first tries again, after a random pause.
+//!
+//! Invariant: a lost host gets one retry loop from this worker, and the coordinator gets one report, however many
+//! attempts wait for it. Readers never give up by themselves. They wait until the source answers, or the coordinator
+//! names another holder.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use reweave_protocol::control::Incarnation;
 use tokio::sync::MutexGuard;
 
-use crate::event::{Event, Events, Finding, Incarnation};
+use crate::event::{Event, Events, Finding};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -29,6 +33,7 @@ struct Health {
     failures: u32,
     /// Whether it has been reported as unreachable, and has not answered since.
     is_reported: bool,
+    /// How many readers want something from it.
     readers: usize,
 }
 
@@ -37,13 +42,14 @@ impl Source {
         Arc::new(Self { incarnation, address, health: Mutex::default(), line: Default::default(), events })
     }
 
-    pub fn is_troubled(&self) -> bool {
+    pub fn is_failing(&self) -> bool {
         self.health.lock().failures > 0
     }
 
-    /// Waits until the caller may ask. If it gets the head of the line, it keeps that until it knows the outcome.
+    /// Waits until the caller may send a request. If the source is failing, this returns the head of the line, which
+    /// the caller must keep until it knows the outcome.
     pub async fn wait_in_line(&self) -> Option<MutexGuard<'_, ()>> {
-        if !self.is_troubled() {
+        if !self.is_failing() {
             return None;
         }
         let head = self.line.lock().await;
@@ -52,7 +58,8 @@ impl Source {
         Some(head)
     }
 
-    /// `is_retry` is for the head of the line. Fetches that were under way together fail as one.
+    /// Counts a failed fetch. `is_retry` says that the caller had the head of the line. The other fetches that were
+    /// under way at the first failure are not counted again.
     pub fn failed(&self, is_retry: bool, error: &std::io::Error) {
         let mut health = self.health.lock();
         if health.failures == 0 {
@@ -60,7 +67,7 @@ impl Source {
         } else if !is_retry {
             return;
         }
-        // The session passes on only the first, and the first after each change of coordinator.
+        // The session sends only the first of these reports to each coordinator.
         self.report(Finding::Unreachable { retries: health.failures });
         (health.failures, health.is_reported) = (health.failures + 1, true);
     }
@@ -78,18 +85,18 @@ impl Source {
     }
 }
 
-/// A reader's need of a source. When the last one ends, the next may try at once. A report stands until the source
-/// answers, or a dead source would be reported anew by each reader that came after a pause.
-pub struct Need(pub Arc<Source>);
+/// Registers a reader with a source. When the last reader leaves, the failures are forgotten, so that the next may try
+/// at once. The report stands until the source answers, or else each later reader would report a dead source again.
+pub struct SourceUse(pub Arc<Source>);
 
-impl Need {
+impl SourceUse {
     pub fn new(source: Arc<Source>) -> Self {
         source.health.lock().readers += 1;
         Self(source)
     }
 }
 
-impl Drop for Need {
+impl Drop for SourceUse {
     fn drop(&mut self) {
         let mut health = self.0.health.lock();
         health.readers -= 1;
@@ -99,7 +106,8 @@ impl Drop for Need {
     }
 }
 
-/// The pause before a retry. It doubles up to a cap, and is jittered so that a crowd spreads out.
+/// The pause before a retry. It doubles up to a limit, and is partly random, so that many workers do not retry
+/// together.
 pub fn backoff(retries: u32) -> Duration {
     LONGEST_PAUSE.min(FIRST_PAUSE * (1 << retries.min(16))).mul_f64(rand::random_range(0.5..1.0))
 }

@@ -1,11 +1,12 @@
-//! Where fetched input waits for its tasks: in memory while the worker's budget lasts, and then in one scratch file.
+//! The staging area, where fetched input waits for its tasks: in memory while the budget lasts, and then in a scratch
+//! file.
 //!
 //! Input arrives source by source, but tasks read it bucket by bucket. So blocks are sorted into buckets as they
 //! arrive, and a spill writes each bucket's blocks together, as one *extent*. A task then needs a few large reads, and
 //! not one for each producer.
 //!
-//! A task reads its buckets in order, and each bucket's producers in order, whichever [`Staging`]s hold them. So it
-//! gets the same rows in the same order, whether or not they were prefetched.
+//! Invariant: a task reads its buckets in order, and each bucket's producers in order, whichever [`Staging`]s hold
+//! them. So it gets the same rows in the same order, however they were fetched.
 //!
 //! Nothing ever waits for the budget, so an attempt that is stuck with much input cannot hold up another.
 
@@ -22,18 +23,20 @@ use reweave_shuffle::{Corrupt, Staged, verify};
 use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 
 use crate::Worker;
-use crate::folder::Place;
+use crate::folder::TempPath;
 use crate::scratch::Scratch;
 
 /// A bucket is left at its producers once it has this many times its expected size. It is probably a hot key, which
 /// many workers will read in slices, and all of it might not fit on one disk.
 const OVERSIZED: u64 = 8;
-/// Smaller spills than this make extents so small that reading them needs the page cache.
-const LEAST_UNCACHED_SPILL_BYTES: usize = 16 << 20;
+/// A spill bypasses the page cache only if it is at least this large. Smaller ones make extents too small to read
+/// without it.
+const MIN_UNCACHED_SPILL_BYTES: usize = 16 << 20;
 /// An extent begins with an index that gives each entry's transfer and length, as two `u32`s.
 const INDEX_ENTRY_BYTES: usize = 8;
 
-/// Numbers each try at fetching a segment. The blocks of one that broke off stay where they are, and are skipped.
+/// The number of one try at fetching a segment. If a try breaks off, its blocks stay where they are, and readers skip
+/// them.
 pub type Transfer = u32;
 
 /// Some neighbouring blocks of one bucket, and the transfer that brought them.
@@ -43,42 +46,42 @@ pub struct Staging {
     pub inputs: Vec<Dependency>,
     /// Whether it is kept for attempts that may be far in the future.
     is_prefetch: bool,
-    /// The final size of a prefetch that began before its producers had finished.
+    /// For a prefetch that began before its producers had finished, an estimate of its final size.
     expected_bytes: Option<u64>,
-    most_bucket_bytes: u64,
+    max_bucket_bytes: u64,
     state: Mutex<State>,
     /// Changes when more segments are whole, or it has failed.
     pub progress: watch::Sender<()>,
     /// Tells the fetching that an attempt waits, so that it no longer holds back to make its requests large.
     pub awaited: Notify,
-    /// Held during a spill.
+    /// This lock is held during a spill, so that only one runs at a time.
     spilling: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Default)]
 struct State {
-    /// For each transfer, its producer, once the segment is whole and verified.
+    /// For each transfer, the producer whose segment it brought. It is `None` until that segment is whole and verified.
     producers: Vec<Option<u32>>,
-    /// For each input, the version of each of its producers' segments that is whole.
+    /// For each input and each of its producers, the digest of the output that was fetched, once its segment is whole.
     digests: Vec<Vec<Option<Digest>>>,
-    /// By input and number.
+    /// The blocks that have arrived, by input and bucket.
     buckets: BTreeMap<(usize, u32), Bucket>,
     /// The buckets that proved oversized, or were released.
     given_up: BTreeSet<(usize, u32)>,
     /// What has come into memory since the last spill began.
     unspilled_bytes: usize,
     scratch: Option<Arc<Scratch>>,
-    /// Set when the disk has failed it. New attempts then fetch for themselves.
+    /// Whether the worker's disk has failed to keep this input. New attempts then fetch it for themselves.
     has_failed: bool,
 }
 
 #[derive(Clone, Default)]
 struct Bucket {
     bytes: u64,
-    /// In the order of their arrival, as are the later entries that are still in memory.
+    /// The extents are in the order in which their blocks arrived. The entries that are still in memory came later.
     on_disk: Vec<Extent>,
     in_memory: Vec<Entry>,
-    /// Each attempt that may yet read the extents has a clone.
+    /// Each attempt that may still read the extents holds a clone of this. Their disk space is freed only if none does.
     readers: Arc<()>,
 }
 
@@ -86,7 +89,7 @@ struct Bucket {
 struct Extent {
     start: u64,
     entries: usize,
-    /// With its index.
+    /// The size of the extent, with its index.
     bytes: usize,
     index_hash: u64,
 }
@@ -111,7 +114,7 @@ impl Staging {
             inputs,
             is_prefetch,
             expected_bytes,
-            most_bucket_bytes: expected_bytes.map_or(u64::MAX, |bytes| OVERSIZED * bytes / buckets.max(1) as u64),
+            max_bucket_bytes: expected_bytes.map_or(u64::MAX, |bytes| OVERSIZED * bytes / buckets.max(1) as u64),
             state: Mutex::new(State { digests, ..State::default() }),
             progress: watch::Sender::default(),
             awaited: Notify::new(),
@@ -119,7 +122,7 @@ impl Staging {
         })
     }
 
-    /// The buckets of an input that it has or will have.
+    /// The buckets of an input that are here or on their way, which is all but those that were given up.
     pub fn buckets(&self, input: usize) -> Vec<Range<u32>> {
         let (state, all) = (self.state.lock(), &self.inputs[input].buckets);
         let given_up = state.given_up.range((input, 0)..(input + 1, 0)).map(|&(_, bucket)| bucket);
@@ -159,7 +162,7 @@ impl Staging {
         producers.len() as Transfer - 1
     }
 
-    /// From now on the transfer's blocks count.
+    /// Records that the transfer has brought a whole segment. Only from now on are its blocks given to readers.
     pub fn end_transfer(&self, transfer: Transfer, input: usize, producer: u32, digest: Digest) {
         let mut state = self.state.lock();
         let earlier = state.digests[input][(producer - self.inputs[input].producers.start) as usize].replace(digest);
@@ -167,7 +170,8 @@ impl Staging {
         state.producers[transfer as usize] = Some(producer);
     }
 
-    /// Counts a chunk of this many entries against the budget. If the result is true, a spill must follow.
+    /// Counts a chunk that has this many entries against the budget. Returns the chunk, and whether the caller must
+    /// spill once it has added the blocks.
     pub async fn admit(&self, worker: &Worker, data: Vec<u8>, entries: usize) -> (Bytes, bool) {
         let size = data.capacity() + entries * size_of::<Entry>();
         let budgets =
@@ -200,13 +204,14 @@ impl Staging {
             let bucket = state.buckets.entry((input, number)).or_default();
             bucket.bytes += blocks.len() as u64;
             bucket.in_memory.push((transfer, blocks));
-            if bucket.bytes > self.most_bucket_bytes {
+            if bucket.bytes > self.max_bucket_bytes {
                 state.given_up.insert((input, number));
             }
         }
     }
 
-    /// A large prefetch may wait for minutes, and leaves the memory to others meanwhile.
+    /// Is called when all has been fetched. A large prefetch spills the rest too, since it may wait minutes for its
+    /// tasks.
     pub async fn finish(self: &Arc<Self>, worker: &Worker) -> io::Result<()> {
         let is_large = self.is_prefetch && self.state.lock().scratch.is_some();
         if is_large { self.spill(worker).await } else { Ok(()) }
@@ -215,15 +220,15 @@ impl Staging {
     /// Moves what is in memory to the disk. It can be read meanwhile, and nothing is lost if the caller stops waiting.
     pub async fn spill(self: &Arc<Self>, worker: &Worker) -> io::Result<()> {
         let (spilling, staging) = (self.spilling.clone().lock_owned().await, self.clone());
-        let place = self.state.lock().scratch.is_none().then(|| worker.folder.place("staged"));
+        let temp = self.state.lock().scratch.is_none().then(|| worker.folder.temp_path("staged"));
         let is_uncached = self.expected_bytes > Some(worker.budget.prefetch_bytes as u64)
-            && worker.budget.spill_bytes >= LEAST_UNCACHED_SPILL_BYTES;
-        worker.writers.run(move || staging.write_extents(place, is_uncached).inspect(|()| drop(spilling))).await
+            && worker.budget.spill_bytes >= MIN_UNCACHED_SPILL_BYTES;
+        worker.writers.run(move || staging.write_extents(temp, is_uncached).inspect(|()| drop(spilling))).await
     }
 
-    fn write_extents(&self, new_place: Option<Place>, is_uncached: bool) -> io::Result<()> {
-        if let Some(place) = new_place {
-            let scratch = Scratch::create(place, is_uncached)?;
+    fn write_extents(&self, new_temp: Option<TempPath>, is_uncached: bool) -> io::Result<()> {
+        if let Some(temp) = new_temp {
+            let scratch = Scratch::create(temp, is_uncached)?;
             self.state.lock().scratch = Some(Arc::new(scratch));
         }
         let (scratch, spilled): (_, Vec<_>) = {
@@ -245,7 +250,8 @@ impl Staging {
         file.flush()?;
         let mut state = self.state.lock();
         for ((key, _), extent) in spilled.iter().zip(extents) {
-            // It may have been released meanwhile, and then it never comes back.
+            // The bucket may have been released meanwhile. It cannot have been filled again, since a released one never
+            // is.
             let Some(bucket) = state.buckets.get_mut(key) else { continue };
             bucket.in_memory = bucket.in_memory.split_off(extent.entries);
             bucket.on_disk.push(extent);
@@ -262,7 +268,7 @@ fn hash_of(bytes: &[u8]) -> u64 {
 
 /// Some buckets and producers of one of a staging's inputs.
 #[derive(Clone)]
-pub struct Slice {
+pub struct StagedRange {
     pub staging: Arc<Staging>,
     pub input: usize,
     pub buckets: Range<u32>,
@@ -275,9 +281,9 @@ enum Stored {
     Disk(Arc<Scratch>, u64, usize),
 }
 
-impl Slice {
-    /// Waits until every producer's segment is whole, and returns the sum of their input terms. It is `None` if the
-    /// staging has failed, or has given up one of the buckets.
+impl StagedRange {
+    /// Waits until every producer's segment is whole, and returns the sum that proves which versions were read. Returns
+    /// `None` if the staging has failed, or has given up one of the buckets.
     pub async fn wait_until_whole(&self) -> Option<Digest> {
         let Dependency { stage, producers: all, .. } = &self.staging.inputs[self.input];
         let (mut progress, mut lacking, mut sum) = (self.staging.progress.subscribe(), self.producers.clone(), 0u64);
@@ -320,10 +326,11 @@ impl Slice {
         let permit = u32::try_from(on_disk).ok().filter(|&bytes| bytes > 0);
         let permit = permit.and_then(|bytes| worker.staging_bytes.clone().try_acquire_many_owned(bytes).ok());
         let (is_loaded_now, staging) = (permit.is_some(), self.staging.clone());
-        // A task is planned with room to spare for one ordinary bucket, still packed.
-        let most_bytes = if is_loaded_now { u64::MAX } else { worker.budget.slot_memory / 32 };
+        // A task has memory to spare for one ordinary bucket, still compressed. A larger one is read a few blocks at a
+        // time.
+        let max_bytes = if is_loaded_now { u64::MAX } else { worker.budget.slot_memory / 32 };
         let blocks = buckets.into_iter().flat_map(move |bucket| {
-            let reads_whole_extents = bucket.bytes <= most_bytes;
+            let reads_whole_extents = bucket.bytes <= max_bytes;
             match self.in_producer_order(bucket, reads_whole_extents) {
                 Ok(stored) => Box::new(stored.into_iter().map(Stored::load)) as Staged,
                 Err(error) => Box::new(std::iter::once(Err(error))),
@@ -377,7 +384,7 @@ impl Slice {
 }
 
 impl Stored {
-    /// May block on the disk.
+    /// Returns the blocks. It may block on the disk.
     fn load(self) -> io::Result<Bytes> {
         match self {
             Self::Memory(blocks) => Ok(blocks),

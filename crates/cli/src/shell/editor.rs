@@ -23,7 +23,7 @@ pub struct Editor {
     /// It reads ahead, so it must last from one statement to the next.
     keys: Events<io::Stdin>,
     is_pasting: bool,
-    /// One JSON string a line. The shell works without it.
+    /// The file of earlier statements, one JSON string a line. The shell works without it.
     history: Option<PathBuf>,
 }
 

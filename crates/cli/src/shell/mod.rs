@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use clap::ValueEnum;
+use reweave_protocol::Client;
 use reweave_protocol::api::{JobState, JobStatus, Submission};
-use reweave_protocol::{Client, outline};
 
 use crate::inspect::print_lines;
 use crate::interrupts::Interrupts;
@@ -28,14 +28,14 @@ const HELP: &str = "\
 End each statement with a semicolon.
   SELECT * FROM 'some/file.csv';      query a file or a folder by its path
   CREATE EXTERNAL TABLE, CREATE VIEW  remembered until you leave
-  SHOW TABLES;  DESCRIBE name;  EXPLAIN SELECT ...;  COPY (...) TO '...' STORED AS DELTA;
+  SHOW TABLES;  DESCRIBE name;  EXPLAIN [ANALYZE] SELECT ...;  COPY (...) TO '...' STORED AS DELTA;
   .format table|csv|json              how to print rows
   Tab                                 complete the name of a table or a column
   Up, Down, Ctrl-R                    history
   Ctrl-C                              cancel the query, or clear the line
   Ctrl-D or .quit                     leave";
 /// How many rows of a table are printed on a terminal.
-const MOST_ROWS_SHOWN: usize = 100;
+const MAX_ROWS_SHOWN: usize = 100;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -79,7 +79,7 @@ pub async fn sql(arguments: Arguments) -> Result<()> {
     let (mut cluster, client) = LocalCluster::private(&target.local, target.storage).await?;
     let outcome = tokio::select! {
         outcome = converse(client) => outcome,
-        () = cluster.deserted() => Err(anyhow!("every local worker has exited")),
+        () = cluster.all_workers_exited() => Err(anyhow!("every local worker has exited")),
     };
     cluster.stop().await;
     outcome
@@ -122,11 +122,8 @@ impl Session {
     }
 
     async fn run(&mut self, statement: &str) -> Result<()> {
-        // Made afresh, so that a Ctrl-C that was meant for an earlier statement cannot cancel this one.
+        // The listener is new, so that a Ctrl-C that was meant for an earlier statement cannot cancel this one.
         let mut interrupts = Interrupts::listen()?;
-        if let Some(query) = reweave_sql::explained_by(statement) {
-            return print_lines(outline::draw(&self.client.explain(&self.submission(&query)).await?));
-        }
         let parameters = self.settings.parameters.iter().cloned().collect();
         if let Some(declared) = reweave_sql::declared_by(statement, &parameters).map_err(usage)? {
             // Describing it finds a wrong path or column now, rather than in every later query.
@@ -143,7 +140,7 @@ impl Session {
         let status = self.follow(&self.submission(statement), &mut interrupts).await?;
         let is_watched = matches!(self.format, Format::Table) && std::io::stdout().is_terminal();
         tokio::select! {
-            printed = print_rows(&self.client, &status, self.format, is_watched.then_some(MOST_ROWS_SHOWN)) => printed?,
+            printed = print_rows(&self.client, &status, self.format, is_watched.then_some(MAX_ROWS_SHOWN)) => printed?,
             () = interrupts.next() => bail!("interrupted"),
         }
         conclude(&status)

@@ -4,8 +4,8 @@ use object_store::memory::InMemory;
 
 use super::*;
 
-fn store() -> Arc<Slots> {
-    Arc::new(Slots::new(Arc::new(InMemory::new()), "log".into()))
+fn store() -> Arc<NumberedFiles> {
+    Arc::new(NumberedFiles::new(Arc::new(InMemory::new()), "log".into()))
 }
 
 /// Each is on another machine's loopback, so nobody can tell that it is gone.
@@ -13,8 +13,8 @@ fn holder(host: &str) -> Holder {
     Holder { host: host.into(), addresses: "127.0.0.1:1".into() }
 }
 
-async fn acquire(slots: &Arc<Slots>, host: &str) -> Log {
-    Log::acquire(slots.clone(), holder(host), false).await.unwrap()
+async fn acquire(entries: &Arc<NumberedFiles>, host: &str) -> Log {
+    Log::acquire(entries.clone(), holder(host), false).await.unwrap()
 }
 
 async fn batches(log: &Log) -> Vec<Vec<u8>> {
@@ -31,10 +31,10 @@ async fn write_and_forget(log: &mut Log, batches: u64) {
 
 #[tokio::test(start_paused = true)]
 async fn a_standby_waits_while_the_lease_is_renewed_and_then_fences_the_holder() {
-    let slots = store();
-    let mut first = acquire(&slots, "a").await;
+    let entries = store();
+    let mut first = acquire(&entries, "a").await;
     let start = first.append("job".into(), None).await.unwrap();
-    let standby = tokio::spawn(Log::acquire(slots.clone(), holder("b"), false));
+    let standby = tokio::spawn(Log::acquire(entries.clone(), holder("b"), false));
     for _ in 0..20 {
         sleep(LEASE_INTERVAL).await;
         first.append(Bytes::new(), Some(start)).await.unwrap();
@@ -48,10 +48,10 @@ async fn a_standby_waits_while_the_lease_is_renewed_and_then_fences_the_holder()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_standby_keeps_up_with_a_busy_holder_whose_slots_vanish_behind_it() {
-    let slots = store();
-    let mut first = acquire(&slots, "a").await;
-    let standby = tokio::spawn(Log::acquire(slots.clone(), holder("b"), false));
+async fn a_standby_keeps_up_with_a_busy_holder_whose_entries_vanish_behind_it() {
+    let entries = store();
+    let mut first = acquire(&entries, "a").await;
+    let standby = tokio::spawn(Log::acquire(entries.clone(), holder("b"), false));
     for batches in [0, 200, 5, 31, 200, 23].repeat(4) {
         write_and_forget(&mut first, batches).await;
         sleep(WATCH_INTERVAL).await;
@@ -65,53 +65,53 @@ async fn a_standby_keeps_up_with_a_busy_holder_whose_slots_vanish_behind_it() {
 
 #[tokio::test(start_paused = true)]
 async fn a_restart_on_the_same_address_does_not_wait() {
-    let slots = store();
-    acquire(&slots, "a").await;
+    let entries = store();
+    acquire(&entries, "a").await;
     let began = Instant::now();
-    acquire(&slots, "a").await;
+    acquire(&entries, "a").await;
     assert_eq!(began.elapsed(), Duration::ZERO);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_holder_that_sleeps_through_two_successors_still_hits_its_fence() {
-    let slots = store();
-    let mut sleeper = acquire(&slots, "a").await;
+    let entries = store();
+    let mut sleeper = acquire(&entries, "a").await;
     write_and_forget(&mut sleeper, 5).await;
-    write_and_forget(&mut acquire(&slots, "b").await, 100).await;
-    write_and_forget(&mut acquire(&slots, "c").await, 100).await;
-    assert_eq!(slots.list().await.unwrap().len() as u64, 3 + SLOTS_SPARED);
+    write_and_forget(&mut acquire(&entries, "b").await, 100).await;
+    write_and_forget(&mut acquire(&entries, "c").await, 100).await;
+    assert_eq!(entries.list().await.unwrap().len() as u64, 3 + ENTRIES_SPARED);
     assert!(sleeper.append("late".into(), None).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_claim_on_a_slot_that_was_written_and_deleted_is_void() {
-    let slots = store();
-    let mut active = acquire(&slots, "a").await;
+async fn a_claim_on_a_entry_that_was_written_and_deleted_is_void() {
+    let entries = store();
+    let mut active = acquire(&entries, "a").await;
     write_and_forget(&mut active, 100).await;
-    assert!(slots.get(1).await.unwrap().is_none());
-    assert!(Log::claim(&slots, 1, &holder("b"), active.term().log, 0, None).await.unwrap().is_none());
+    assert!(entries.get(1).await.unwrap().is_none());
+    assert!(Log::claim(&entries, 1, &holder("b"), active.term().log, 0, None).await.unwrap().is_none());
     active.append("still active".into(), None).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_batch_of_several_slots_counts_whole_or_not_at_all() {
-    let slots = store();
-    let mut first = acquire(&slots, "a").await;
-    let large = vec![7; SLOT_BYTES + 1];
+async fn a_batch_of_several_entries_counts_whole_or_not_at_all() {
+    let entries = store();
+    let mut first = acquire(&entries, "a").await;
+    let large = vec![7; ENTRY_BYTES + 1];
     let start = first.append(large.clone().into(), None).await.unwrap();
     let torn = first.append(large.clone().into(), Some(start)).await.unwrap();
-    slots.delete(torn + 1).await.unwrap();
-    acquire(&slots, "b").await.append("next".into(), Some(start)).await.unwrap();
-    assert!(batches(&acquire(&slots, "c").await).await == [large, b"next".to_vec()]);
+    entries.delete(torn + 1).await.unwrap();
+    acquire(&entries, "b").await.append("next".into(), Some(start)).await.unwrap();
+    assert!(batches(&acquire(&entries, "c").await).await == [large, b"next".to_vec()]);
 }
 
 #[tokio::test]
 async fn a_deposed_holder_believes_a_refusal_once_it_has_seen_the_port_open() {
-    let slots = store();
+    let entries = store();
     let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let successor = Holder { addresses: port.local_addr().unwrap().to_string(), ..holder("a") };
-    let mut log = Log::acquire(slots.clone(), successor, false).await.unwrap();
-    let deposed = tokio::spawn(Log::acquire(slots.clone(), holder("a"), true));
+    let mut log = Log::acquire(entries.clone(), successor, false).await.unwrap();
+    let deposed = tokio::spawn(Log::acquire(entries.clone(), holder("a"), true));
     let _knock = timeout(TAKEOVER_AFTER, port.accept()).await.expect("it never tried the port");
     drop(port);
     // The lease is renewed, so only the refusal can end it.

@@ -33,15 +33,15 @@ fn connect(state: &mut CoordinatorState, hello: Hello) -> Result<WorkerId, Strin
 }
 
 fn submit(state: &mut CoordinatorState, user: &str, priority: i32) -> Result<JobId, ProblemKind> {
-    let ticket = Ticket { user: user.into(), priority, ..Default::default() };
+    let request = JobRequest { user: user.into(), priority, ..Default::default() };
     let user = User { name: user.into(), admin: user == "admin", highest_priority: 1 };
-    let id = state.submit(&ticket, &user).map_err(|problem| problem.kind)?;
-    state.enqueue(id, Arc::new(Script { text: String::new(), options: Default::default(), prepared: Bytes::new() }));
+    let id = state.submit(&request, &user).map_err(|problem| problem.kind)?;
+    state.enqueue(id, Arc::default());
     Ok(id)
 }
 
 /// What was recorded since the last call, apart from submissions and the scheduler's view of jobs.
-fn story(state: &mut CoordinatorState) -> Vec<String> {
+fn transcript(state: &mut CoordinatorState) -> Vec<String> {
     let words = |(_, record)| match record {
         Record::Started(job, _) => Some(format!("start {job}")),
         Record::Intent(job, version) => Some(format!("intend {job} as version {version}")),
@@ -70,12 +70,12 @@ fn jobs_wait_for_a_worker_then_for_a_turn_and_past_the_queue_are_refused() {
         assert_eq!(submit(&mut state, user, 0), Ok(id));
     }
     assert_eq!(submit(&mut state, "bob", 0), Err(ProblemKind::Busy));
-    assert!(story(&mut state).is_empty());
+    assert!(transcript(&mut state).is_empty());
 
     connect(&mut state, hello("w1", 1, "a:1")).unwrap();
-    assert_eq!(story(&mut state), ["start 0", "start 3"]);
+    assert_eq!(transcript(&mut state), ["start 0", "start 3"]);
     cancel(&mut state, 3);
-    assert_eq!(story(&mut state), ["stop 3", "start 1"]);
+    assert_eq!(transcript(&mut state), ["stop 3", "start 1"]);
 }
 
 #[test]
@@ -84,7 +84,7 @@ fn a_full_queue_does_not_keep_out_a_higher_priority() {
     connect(&mut state, hello("w1", 1, "a:1")).unwrap();
     let answers = [0, 0, 0, 1, 1].map(|priority| submit(&mut state, "ann", priority));
     assert_eq!(answers, [Ok(0), Ok(1), Err(ProblemKind::Busy), Ok(2), Err(ProblemKind::Busy)]);
-    assert_eq!(story(&mut state), ["start 0", "start 2"]);
+    assert_eq!(transcript(&mut state), ["start 0", "start 2"]);
 }
 
 #[test]
@@ -176,7 +176,7 @@ fn a_successor_plans_a_new_job_for_all_the_workers_that_it_inherits() {
     let job = submit(&mut new, "bob", 0).unwrap();
     let has_started = workers().map(|hello| {
         connect(&mut new, hello).unwrap();
-        story(&mut new).contains(&format!("start {job}"))
+        transcript(&mut new).contains(&format!("start {job}"))
     });
     assert_eq!(has_started, [false, true]);
 }
@@ -193,26 +193,35 @@ fn the_last_report_of_a_query_ends_it_and_nothing_before_that_hurries_the_log() 
 
     let is_awaited = [0, 1].map(|index| {
         let attempt = scheduler::AttemptId { task: scheduler::TaskId { job, stage, index }, number: 1 };
-        let product = scheduler::Product { digest: 0, input_digest: 0, bytes: 0, compute_ms: 0 };
+        let product = scheduler::Product { digest: 0, input_digest: 0, bytes: 0, compute_ms: 0, shrinks: 0 };
         state.handle_news(worker, &sender, News::Computing(attempt), None);
         state.handle_news(worker, &sender, News::Finished(attempt, product), None);
         state.outbox.is_awaited
     });
     assert_eq!(is_awaited, [false, true]);
-    assert_eq!(story(&mut state), ["succeed 0"]);
+    assert_eq!(transcript(&mut state), ["succeed 0"]);
 }
 
 #[test]
 fn of_a_cancel_and_an_intent_the_first_wins() {
     let mut state = state(2, 0);
     let [early, late] = [(); 2].map(|()| submit(&mut state, "ann", 0).unwrap());
+    state.jobs.values_mut().for_each(|job| job.phase = Phase::Computed);
     assert!(cancel(&mut state, early));
-    state.intend(early, 4);
+    state.record_intent(early, 4);
     state.end(early, Outcome::Succeeded(None));
-    state.intend(late, 4);
+    state.record_intent(late, 4);
     assert!(!cancel(&mut state, late));
     state.end(late, Outcome::Succeeded(None));
-    assert_eq!(story(&mut state), ["stop 0", "intend 1 as version 4", "succeed 1"]);
+    assert_eq!(transcript(&mut state), ["stop 0", "intend 1 as version 4", "succeed 1"]);
+}
+
+#[test]
+#[should_panic(expected = "only once its result is fixed")]
+fn a_job_cannot_intend_to_commit_before_it_has_a_result() {
+    let mut state = state(1, 0);
+    let job = submit(&mut state, "ann", 0).unwrap();
+    state.record_intent(job, 4);
 }
 
 #[test]
@@ -222,10 +231,10 @@ fn a_new_process_replaces_an_old_one_but_cannot_take_a_live_name() {
     state.start_probe(old).unwrap();
     assert_eq!(connect(&mut state, hello("w1", 1, "a:1")), Ok(old));
     assert!(connect(&mut state, hello("w1", 2, "b:1")).is_err());
-    assert!(story(&mut state).is_empty());
+    assert!(transcript(&mut state).is_empty());
 
     assert_eq!(connect(&mut state, hello("w2", 3, "a:1")), Ok(old + 1));
-    assert_eq!(story(&mut state), ["0 is w1", "lose 0"]);
+    assert_eq!(transcript(&mut state), ["0 is w1", "lose 0"]);
 }
 
 #[test]

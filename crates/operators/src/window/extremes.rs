@@ -1,4 +1,7 @@
-//! `min` and `max` of texts. An accumulator would hold a copy of the winner for each frame, so its row is picked instead.
+//! `min` and `max` of texts as window functions.
+//!
+//! An accumulator would make a copy of the winning text for each frame. This finds only the winner's row, with a
+//! monotonic queue that slides along with the frame.
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
@@ -8,13 +11,13 @@ use arrow::compute::SortOptions;
 use datafusion::common::Result;
 
 use super::WindowCall;
-use super::frames::{Shared, of_each_row};
-use super::sorted::{Carries, Sorted};
+use super::frames::{SharedFrame, of_each_row};
+use super::sorted::{Sorted, SummaryColumns};
 use crate::Function;
 use crate::aggregate::true_rows;
-use crate::picks::Picks;
+use crate::indexed::Indexed;
 
-/// How the winner compares with the others, if the function is one of these.
+/// How the winning value compares with the others, if the function is `min` or `max` of texts or bytes.
 pub fn winning_order(function: &Function) -> Option<Ordering> {
     let data_type = &function.arguments.first()?.data_type;
     match function.name.as_str() {
@@ -25,16 +28,17 @@ pub fn winning_order(function: &Function) -> Option<Ordering> {
     }
 }
 
-/// A summary's state is its winner, so its rows compete as any others do.
+/// Picks the winning row of each frame. A row of a summary holds the winner of the rows that it stands for, so it
+/// competes as any other row does.
 pub fn pick(
     wins: Ordering,
     call: &WindowCall,
-    frames: &[Shared],
+    frames: &[SharedFrame],
     sorted: &Sorted,
     own: &RecordBatch,
-    carries: Carries,
-) -> Result<Picks> {
-    let values = call.argument(own, carries)?;
+    summary_columns: SummaryColumns,
+) -> Result<Indexed> {
+    let values = call.argument(own, summary_columns)?;
     let compare = make_comparator(&values, &values, SortOptions::default())?;
     let filter = call.filter.map(|column| true_rows(own.column(column)));
     let competes = |source: usize| {
@@ -42,7 +46,7 @@ pub fn pick(
         values.is_valid(source) && filter.is_none_or(|filter| filter.value(source - sorted.own_sources.start))
     };
 
-    // The rows of the last frame that beat all later ones in it. The first is its winner.
+    // The queue has the rows of the last frame that beat all later rows in it. Its first row is the winner.
     let (mut unbeaten, mut last) = (VecDeque::new(), 0..0);
     let places = of_each_row(frames, |frame| {
         if frame.is_empty() {
@@ -63,5 +67,5 @@ pub fn pick(
         last = frame;
         unbeaten.front().map(|&row| sorted.source(row) as u32)
     });
-    Ok(Picks::new(values, places))
+    Ok(Indexed::new(values, places))
 }

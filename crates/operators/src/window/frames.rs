@@ -1,4 +1,7 @@
-//! Which rows are in each row's frame.
+//! Works out which rows are in each row's frame, as a range of positions in sorted order.
+//!
+//! *Peers* are the rows of a key that have equal order values. In a `RANGE` or `GROUPS` frame they all have the same
+//! frame, so it is found once for each group of peers.
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -13,19 +16,20 @@ use super::sorted::{Peers, Sorted};
 use super::{Bound, Units, WindowCall};
 use crate::Expression;
 
-/// A frame that the next `rows` rows share.
-pub struct Shared {
+/// The frame of each of the next `rows` rows.
+pub struct SharedFrame {
     pub rows: u32,
     pub frame: Range<u32>,
 }
 
 /// The frames of all rows, in order. The rows of summaries need no results, so theirs are empty.
-pub fn frames(call: &WindowCall, sorted: &Sorted) -> Result<Vec<Shared>> {
+pub fn frames(call: &WindowCall, sorted: &Sorted) -> Result<Vec<SharedFrame>> {
     let frame = &call.frame;
     let mut frames = Vec::new();
     let mut push = |rows: Range<usize>, start: usize, end: usize| {
         let wanted = start < end && rows.clone().any(|row| sorted.is_own(row));
-        frames.push(Shared { rows: rows.len() as u32, frame: if wanted { start as u32..end as u32 } else { 0..0 } });
+        frames
+            .push(SharedFrame { rows: rows.len() as u32, frame: if wanted { start as u32..end as u32 } else { 0..0 } });
     };
     if frame.start == Bound::Unbounded && frame.end == Bound::Unbounded {
         sorted.for_each_group(false, |key| push(key.rows.clone(), key.rows.start, key.rows.end));
@@ -47,9 +51,9 @@ pub fn frames(call: &WindowCall, sorted: &Sorted) -> Result<Vec<Shared>> {
     Ok(frames)
 }
 
-/// Gives each row the place that `pick` finds in its frame.
-pub fn of_each_row(frames: &[Shared], mut pick: impl FnMut(Range<usize>) -> Option<u32>) -> UInt32Array {
-    let repeated = |shared: &Shared| {
+/// For each row, the position that `pick` chooses in its frame.
+pub fn of_each_row(frames: &[SharedFrame], mut pick: impl FnMut(Range<usize>) -> Option<u32>) -> UInt32Array {
+    let repeated = |shared: &SharedFrame| {
         std::iter::repeat_n(pick(shared.frame.start as usize..shared.frame.end as usize), shared.rows as usize)
     };
     frames.iter().flat_map(repeated).collect()
@@ -57,8 +61,9 @@ pub fn of_each_row(frames: &[Shared], mut pick: impl FnMut(Range<usize>) -> Opti
 
 /// One end of a frame, counted in rows for a ROWS frame, and otherwise in groups of peers.
 pub enum Edge {
+    /// A fixed distance from the current row or group.
     Steps(i64),
-    /// For each group, where an offset in values leads.
+    /// For each group of peers, the group that a `RANGE` frame's offset leads to.
     Found(Vec<u32>),
 }
 

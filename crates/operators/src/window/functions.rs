@@ -1,4 +1,7 @@
-//! The value of each window function at each sorted row.
+//! Computes each window function for every sorted row.
+//!
+//! Ranks come from counting rows with their weights. `lag`, `lead`, `first_value` and `last_value` pick another row,
+//! and aggregates are in [`ranges`].
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,14 +11,15 @@ use arrow::datatypes::{Float64Type, Int64Type};
 use datafusion::common::Result;
 
 use super::frames::{frames, of_each_row};
-use super::sorted::{Carries, Sorted};
+use super::sorted::{Sorted, SummaryColumns};
 use super::{WindowCall, WindowFunction, extremes, ranges};
 use crate::batches::joined;
+use crate::indexed::{ColumnChunks, Indexed};
 use crate::memory::Memory;
-use crate::picks::{Picks, Stretches};
 
-/// Where a row stands in its key, counting the real rows that summaries stand for. All count from 0.
-struct Standing {
+/// A row's position, its peers' positions and its group of peers within its key, all from 0, and the key's total of
+/// rows. They count the real rows that summaries stand for.
+struct Position {
     row: u64,
     peers: Range<u64>,
     group: u64,
@@ -28,47 +32,47 @@ impl WindowCall {
         &self,
         sorted: &Sorted,
         own: &RecordBatch,
-        carries: Carries,
+        summary_columns: SummaryColumns,
         memory: Memory,
-    ) -> Result<Stretches> {
+    ) -> Result<ColumnChunks> {
         let results = match &self.function {
-            WindowFunction::RowNumber => self.by_standing::<Int64Type>(sorted, |at| at.row as i64 + 1),
-            WindowFunction::Rank => self.by_standing::<Int64Type>(sorted, |at| at.peers.start as i64 + 1),
-            WindowFunction::DenseRank => self.by_standing::<Int64Type>(sorted, |at| at.group as i64 + 1),
+            WindowFunction::RowNumber => self.by_position::<Int64Type>(sorted, |at| at.row as i64 + 1),
+            WindowFunction::Rank => self.by_position::<Int64Type>(sorted, |at| at.peers.start as i64 + 1),
+            WindowFunction::DenseRank => self.by_position::<Int64Type>(sorted, |at| at.group as i64 + 1),
             WindowFunction::PercentRank => {
-                self.by_standing::<Float64Type>(sorted, |at| at.peers.start as f64 / (at.total - 1).max(1) as f64)
+                self.by_position::<Float64Type>(sorted, |at| at.peers.start as f64 / (at.total - 1).max(1) as f64)
             }
             WindowFunction::CumeDist => {
-                self.by_standing::<Float64Type>(sorted, |at| at.peers.end as f64 / at.total as f64)
+                self.by_position::<Float64Type>(sorted, |at| at.peers.end as f64 / at.total as f64)
             }
-            WindowFunction::Ntile(tiles) => self.by_standing::<Int64Type>(sorted, |at| tile(at, *tiles) as i64 + 1),
+            WindowFunction::Ntile(tiles) => self.by_position::<Int64Type>(sorted, |at| tile(at, *tiles) as i64 + 1),
             WindowFunction::Shift { by, default, ignore_nulls } => {
-                let values = self.argument(own, carries)?;
+                let values = self.argument(own, summary_columns)?;
                 let sources = shifted(&Candidates::new(sorted, &values, *ignore_nulls && *by != 0), *by);
                 let default = default.value()?;
                 if default.is_null() {
-                    Picks::new(values, sources)
+                    Indexed::new(values, sources)
                 } else {
                     let (data_type, last) = (values.data_type().clone(), values.len() as u32);
                     let values = joined(&[values, default.cast_to(&data_type)?.to_array()?], &data_type)?;
-                    Picks::new(values, sources.iter().map(|source| source.unwrap_or(last)).collect())
+                    Indexed::new(values, sources.iter().map(|source| source.unwrap_or(last)).collect())
                 }
             }
             WindowFunction::Edge { last, ignore_nulls } => {
-                let values = self.argument(own, carries)?;
+                let values = self.argument(own, summary_columns)?;
                 let candidates = Candidates::new(sorted, &values, *ignore_nulls);
-                Picks::new(values, of_each_row(&frames(self, sorted)?, |frame| candidates.edge_of(frame, *last)))
+                Indexed::new(values, of_each_row(&frames(self, sorted)?, |frame| candidates.edge_of(frame, *last)))
             }
             WindowFunction::Aggregate(function) => match extremes::winning_order(function) {
-                Some(wins) => extremes::pick(wins, self, &frames(self, sorted)?, sorted, own, carries)?,
-                None => ranges::aggregate(function, self, frames(self, sorted)?, sorted, own, carries, memory)?,
+                Some(wins) => extremes::pick(wins, self, &frames(self, sorted)?, sorted, own, summary_columns)?,
+                None => ranges::aggregate(function, self, frames(self, sorted)?, sorted, own, summary_columns, memory)?,
             },
             WindowFunction::WholeKey(function) => return self.over_whole_keys(function, sorted, own),
         };
         Ok(sorted.own_only(results)?.whole())
     }
 
-    fn by_standing<T: ArrowPrimitiveType>(&self, sorted: &Sorted, value: impl Fn(&Standing) -> T::Native) -> Picks {
+    fn by_position<T: ArrowPrimitiveType>(&self, sorted: &Sorted, value: impl Fn(&Position) -> T::Native) -> Indexed {
         let mut values = Vec::with_capacity(sorted.len());
         let mut before = sorted.counter();
         let (mut key_start, mut hidden_at_start, mut total) = (0, 0, 0);
@@ -81,18 +85,18 @@ impl WindowCall {
             let hidden = if self.ordered { hidden - hidden_at_start } else { 0 };
             let group = (peers.group - peers.key_groups.start) as u64 + hidden;
             let mut at =
-                Standing { row: 0, peers: start - key_start..before(peers.rows.end).0 - key_start, group, total };
+                Position { row: 0, peers: start - key_start..before(peers.rows.end).0 - key_start, group, total };
             for row in peers.rows.clone() {
                 at.row = before(row).0 - key_start;
                 values.push(value(&at));
             }
         });
-        Picks::all(Arc::new(PrimitiveArray::<T>::new(values.into(), None)))
+        Indexed::all(Arc::new(PrimitiveArray::<T>::new(values.into(), None)))
     }
 }
 
 /// The first tiles are one row larger than the rest.
-fn tile(at: &Standing, tiles: u64) -> u64 {
+fn tile(at: &Position, tiles: u64) -> u64 {
     let (size, larger) = (at.total / tiles, at.total % tiles);
     match at.row.checked_sub(larger * (size + 1)) {
         None => at.row / (size + 1),
@@ -150,7 +154,7 @@ impl<'a> Candidates<'a> {
         self.nth_of(rows, if last { -1 } else { 1 })
     }
 
-    /// Counting from 1, or from -1 at the end.
+    /// The source of the `nth` candidate among `rows`. The first is 1, and the last is -1.
     pub fn nth_of(&self, rows: Range<usize>, nth: i64) -> Option<u32> {
         let (mut among, skip) = (self.before(rows.start)..self.before(rows.end), nth.unsigned_abs() as usize - 1);
         if nth < 0 { among.nth_back(skip) } else { among.nth(skip) }.map(|candidate| self.source(candidate))

@@ -1,7 +1,8 @@
-//! Window functions, over whole keys or over one piece of a key.
+//! Window functions, over whole keys or over one piece of a hot key.
 //!
-//! A hot key is cut into pieces along its order. Each piece first writes a *summary*: its sorted rows, with each
-//! stretch that no other piece can see into collapsed to one weighted row.
+//! A hot key is cut into pieces along its order. Each piece first writes a *summary*: its sorted rows, in which
+//! neighbours that no other piece can tell apart are collapsed to one row with a weight. For a rank, that leaves three
+//! rows. *Peers* are rows with equal order values, and only a piece's first and last peers can go on in another piece.
 //!
 //! ```text
 //!  piece 1           piece 2            piece 3
@@ -13,37 +14,42 @@
 //!
 //! Then each piece evaluates the window over the summaries before it, its own rows and the summaries after it, and
 //! keeps the results for its own rows. So there is one evaluator, in which a row has a weight, and no function has
-//! code of its own for the carry. Whole keys are the case with no summaries.
+//! separate code for a split key. Whole keys are the case with no summaries.
 //!
-//! A summary of neighbouring summaries is a summary of all their pieces, and no larger than one piece's would be.
-//! That keeps what a piece reads small, however many pieces there are.
+//! Invariant: a row gets the same result between summaries as it would between the rows that they stand for. A summary
+//! of neighbouring summaries is a summary of all their pieces, and is no larger than one piece's would be.
+//!
+//! The functions in `whole_keys` cannot work from summaries, so the planner does not split their keys.
 
 mod extremes;
 mod frames;
 mod functions;
-mod leaders;
 mod ranges;
+mod rank_limit;
 mod sorted;
 mod summary;
 #[cfg(test)]
 mod tests;
 mod whole_keys;
 
-use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array};
 use arrow::compute::take;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, Int64Type, SchemaRef};
 use datafusion::common::Result;
-use reweave_shuffle::SortKey;
+use reweave_shuffle::{SortKey, prefetch};
 use serde::{Deserialize, Serialize};
 
 use crate::batches::{Batches, joined};
 use crate::expression::narrow;
+use crate::indexed::{ColumnChunks, Indexed, materialize};
 use crate::memory::{Memory, collect, collect_parts};
-use crate::picks::{Picks, Stretches, side_by_side};
 use crate::selection::Selection;
-use crate::{Expression, Function, fuse};
-use sorted::{Carries, Sorted};
+use crate::{Expression, Function};
+use sorted::{Sorted, SummaryColumns};
 
+const ROWS_AHEAD: usize = 24;
 const INPUT: &str = "the input of a window";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,9 +88,9 @@ pub enum WindowFunction {
         last: bool,
         ignore_nulls: bool,
     },
-    /// One whose states are small, and merge in any order.
+    /// An aggregate whose states are small, and can be merged in any order.
     Aggregate(Function),
-    /// Anything else, which needs the whole key.
+    /// Any other function. It needs all the rows of a key in one task.
     WholeKey(Function),
 }
 
@@ -117,12 +123,12 @@ impl Window {
         narrow(self.keys.iter_mut().chain(self.order.iter_mut().map(|key| &mut key.column)).chain(arguments))
     }
 
-    /// A summary's columns: the keys, the order, what each call carries, and then how many rows and how many further
-    /// peer groups each of its rows stands for.
+    /// The types of a summary's columns. They are the keys, the order, and each call's value or state. The last two say
+    /// how many rows, and how many further groups of peers, each row of the summary stands for.
     pub fn summary_types(&self, input: &[DataType]) -> Result<Vec<DataType>> {
         let mut types: Vec<DataType> = self.sort_keys().map(|key| input[key.column].clone()).collect();
         for call in &self.calls {
-            types.extend(call.carried_types(|column| input[column].clone())?);
+            types.extend(call.summary_types(|column| input[column].clone())?);
         }
         types.extend([DataType::Int64, DataType::Int64]);
         Ok(types)
@@ -137,8 +143,9 @@ impl Window {
         self.calls.iter().any(|call| matches!(call.function, WindowFunction::Shift { .. }) || call.frame.slides())
     }
 
-    /// The window as far as the pieces on one side can tell. Later ones do not look forwards into a summary, nor earlier
-    /// ones backwards, so a summary for one side alone can leave out the rows at its other end.
+    /// The part of the window that matters to the pieces on one side. A later piece's frames only reach backwards into
+    /// a summary, and an earlier piece's only forwards. So a summary for one side alone can leave out the rows at its
+    /// other end.
     pub fn seen_from(&self, later: bool) -> Self {
         let mut window = self.clone();
         for call in &mut window.calls {
@@ -155,10 +162,10 @@ impl Window {
     }
 
     /// For each call, its columns of the summaries.
-    fn carries<'a>(&self, own: &RecordBatch, summaries: &'a Summaries) -> Result<Vec<Carries<'a>>> {
+    fn summary_columns<'a>(&self, own: &RecordBatch, summaries: &'a Summaries) -> Result<Vec<SummaryColumns<'a>>> {
         let mut columns = 0..self.sort_keys().count();
         let next = |call: &WindowCall| {
-            let width = call.carried_types(|column| own.column(column).data_type().clone())?.len();
+            let width = call.summary_types(|column| own.column(column).data_type().clone())?.len();
             columns = columns.end..columns.end + width;
             Ok(summaries.as_ref().map(|both| both.each_ref().map(|summary| &summary.columns()[columns.clone()])))
         };
@@ -172,7 +179,7 @@ impl Window {
         output: Selection,
         memory: Memory,
     ) -> Result<Batches> {
-        // Only the columns that the window looks at need to be in one piece.
+        // Only the columns that the window looks at need to be concatenated.
         let (mut parts, count) = collect_parts(inputs.remove(0), &schemas[0], memory, INPUT)?;
         let join = |index: usize, parts: &[ArrayRef]| joined(parts, schemas[0].field(index).data_type());
         let mut window = self.clone();
@@ -184,20 +191,15 @@ impl Window {
         let summaries = gather_summaries(inputs, schemas, memory)?;
         let sorted = Sorted::new(&window, &rows, summaries.as_ref())?;
         let mut results = Vec::new();
-        for (call, carries) in window.calls.iter().zip(window.carries(&rows, &summaries)?) {
-            fuse::check()?;
-            results.push(call.evaluate(&sorted, &rows, carries, memory)?);
+        for (call, summary_columns) in window.calls.iter().zip(window.summary_columns(&rows, &summaries)?) {
+            results.push(call.evaluate(&sorted, &rows, summary_columns, memory)?);
         }
         drop(rows);
 
         let order = UInt32Array::from(sorted.into_own_order());
         if self.should_move_results(&output, parts.len()) {
-            let mut places = vec![0; count];
-            order.values().iter().zip(0..).for_each(|(&source, place)| places[source as usize] = place);
-            let places = UInt32Array::from(places);
             for result in &mut results {
-                let sorted = result.next().expect("it comes whole")?;
-                *result = if sorted.is_constant() { sorted } else { sorted.at(&places)? }.whole();
+                *result = unsorted(result.next().expect("it comes whole")?, order.values())?.whole();
             }
         } else {
             // Each column is freed once it has been put in order, so that the rows are never held twice.
@@ -206,8 +208,9 @@ impl Window {
                 *parts = vec![take(&unsorted, &order, None)?];
             }
         }
-        let columns = parts.into_iter().map(|parts| Box::new(parts.into_iter().map(Picks::all).map(Ok)) as Stretches);
-        Ok(side_by_side(columns.chain(results).collect(), count, output))
+        let columns =
+            parts.into_iter().map(|parts| Box::new(parts.into_iter().map(Indexed::all).map(Ok)) as ColumnChunks);
+        Ok(materialize(columns.chain(results).collect(), count, output))
     }
 
     /// Whether it is cheaper to put the results in the order in which the rows arrived than the rows in sorted order.
@@ -219,13 +222,39 @@ impl Window {
     }
 }
 
+/// Puts each value in the place that `sources` has for it.
+fn scatter<T: Copy + Default>(values: impl Iterator<Item = T>, sources: &[u32]) -> Vec<T> {
+    let mut moved = vec![T::default(); sources.len()];
+    for (row, (value, &source)) in values.zip(sources).enumerate() {
+        // A processor waits for only a few stores at once.
+        sources.get(row + ROWS_AHEAD).inspect(|&&later| prefetch(&moved[later as usize]));
+        moved[source as usize] = value;
+    }
+    moved
+}
+
+/// Moves each sorted row's result to the place where the row arrived.
+fn unsorted(sorted: Indexed, sources: &[u32]) -> Result<Indexed> {
+    // The first cases, which are those of ranks and of aggregates, cost one cache miss a row. The last costs two.
+    Ok(match (&sorted.places, sorted.values.as_primitive_opt::<Int64Type>()) {
+        _ if sorted.is_constant() => sorted,
+        (None, Some(values)) if values.null_count() == 0 => {
+            Indexed::all(Arc::new(Int64Array::from(scatter(values.values().iter().copied(), sources))))
+        }
+        (Some(places), _) if places.null_count() == 0 => {
+            Indexed::new(sorted.values.clone(), scatter(places.values().iter().copied(), sources).into())
+        }
+        _ => sorted.at(&scatter(0u32.., sources).into())?,
+    })
+}
+
 impl Frame {
     fn slides(&self) -> bool {
         [&self.start, &self.end].iter().any(|bound| matches!(bound, Bound::Preceding(_) | Bound::Following(_)))
     }
 }
 
-/// Of what comes before a piece, and of what comes after it.
+/// The summaries of what comes before a piece, and of what comes after it. Whole keys have none.
 type Summaries = Option<[RecordBatch; 2]>;
 
 /// The first input is a piece's own rows. Any others are summaries, in order: half before those rows, half after.
@@ -249,12 +278,12 @@ impl WindowCall {
         }
     }
 
-    /// The first argument, for all sources.
-    fn argument(&self, own: &RecordBatch, carries: Carries) -> Result<ArrayRef> {
-        sorted::by_source(own.column(self.arguments[0]), carries.map(|both| both.map(|carry| &carry[0])))
+    /// The call's first argument: that of the summaries before, of the piece's own rows, and of the summaries after.
+    fn argument(&self, own: &RecordBatch, summary_columns: SummaryColumns) -> Result<ArrayRef> {
+        sorted::by_source(own.column(self.arguments[0]), summary_columns.map(|both| both.map(|columns| &columns[0])))
     }
 
-    fn carried_types(&self, type_of: impl Fn(usize) -> DataType) -> Result<Vec<DataType>> {
+    fn summary_types(&self, type_of: impl Fn(usize) -> DataType) -> Result<Vec<DataType>> {
         match &self.function {
             WindowFunction::Shift { .. } | WindowFunction::Edge { .. } => Ok(vec![type_of(self.arguments[0])]),
             WindowFunction::Aggregate(function) => function.state_types(),

@@ -1,11 +1,12 @@
-//! Aggregates any set of row ranges, with whole-array calls to DataFusion's accumulators.
+//! Computes an aggregate over each row's frame, with whole-array calls to DataFusion's accumulators.
 //!
-//! The ranges' ends divide the rows into *units*, each with one state. Above the units is a segment tree, built and
-//! used a level at a time. Whole-partition frames are one unit each and never reach the tree. Nothing is retracted,
-//! so `min` works as `sum` does, floats do not drift, and a summary's row is just one more state.
+//! The ends of the frames divide the rows into *units*, and each unit is aggregated to one state. Above the units is a
+//! segment tree, which is built and used a level at a time. A frame of a whole partition is one unit, and never reaches
+//! the tree. No row is ever taken out of a state again. So `min` works as `sum` does, floats do not drift, and a
+//! summary's row is just one more state.
 //!
-//! Frames move only forwards, so neighbours soon need the same nodes of a higher level. They share that work, which
-//! halves it at each level: a running total costs no more for each row than a narrow frame does.
+//! Frames move only forwards, so neighbouring frames soon need the same nodes of a higher level. They share that work,
+//! which halves it at each level. So a running total costs no more for each row than a narrow frame does.
 
 use std::num::NonZeroU32;
 use std::ops::Range;
@@ -15,65 +16,71 @@ use arrow::compute::take_arrays;
 use datafusion::common::{Result, exec_err};
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 
-use super::WindowCall;
-use super::frames::Shared;
-use super::sorted::{Carries, Sorted};
+use super::frames::SharedFrame;
+use super::sorted::{Sorted, SummaryColumns};
+use super::{WindowCall, scatter};
 use crate::Function;
 use crate::aggregate::true_rows;
 use crate::batches::{BATCH_ROWS, rows_that_fit};
+use crate::indexed::Indexed;
 use crate::memory::Memory;
-use crate::picks::Picks;
 
-/// What a sketch or a list is planned to take for a row, as a unit, as a state and as a result.
+/// The memory that is planned for each row if the aggregate's state is a sketch or a list. It covers the row's unit,
+/// its state and its result.
 pub const STATE_BYTES: usize = 1 << 10;
 
 /// The aggregate of each row's frame.
 pub fn aggregate(
     function: &Function,
     call: &WindowCall,
-    frames: Vec<Shared>,
+    frames: Vec<SharedFrame>,
     sorted: &Sorted,
     own: &RecordBatch,
-    carries: Carries,
+    summary_columns: SummaryColumns,
     memory: Memory,
-) -> Result<Picks> {
+) -> Result<Indexed> {
     if sorted.len() == 0 {
-        return Ok(Picks::all(arrow::array::new_empty_array(&function.result_type()?)));
+        return Ok(Indexed::all(arrow::array::new_empty_array(&function.result_type()?)));
     }
-    let mut starts_unit = vec![false; sorted.len() + 1];
-    for shared in &frames {
-        starts_unit[shared.frame.start as usize] = true;
-        starts_unit[shared.frame.end as usize] = true;
-    }
-    starts_unit[sorted.len()] = true;
-    let unit_of_row = number_units(&starts_unit);
-    let unit_count = unit_of_row[sorted.len()] as usize;
-
-    let units = unit_states(function, call, &by_source(&unit_of_row, sorted), unit_count, own, carries)?;
-    let spans = frames
-        .iter()
-        .map(|shared| unit_of_row[shared.frame.start as usize]..unit_of_row[shared.frame.end as usize])
-        .collect();
-    drop(unit_of_row);
+    let (units, spans) = if let [SharedFrame { frame, .. }] = &frames[..]
+        && frame.len() == sorted.len()
+    {
+        // A piece of a hot key often has this one frame, and then its rows need not be numbered.
+        (unit_states(function, call, &vec![0; sorted.len()], 1, own, summary_columns)?, std::iter::once(0..1).collect())
+    } else {
+        let mut starts_unit = vec![false; sorted.len() + 1];
+        for shared in &frames {
+            starts_unit[shared.frame.start as usize] = true;
+            starts_unit[shared.frame.end as usize] = true;
+        }
+        starts_unit[sorted.len()] = true;
+        let unit_of_row = number_units(&starts_unit);
+        let span = |SharedFrame { frame, .. }: &SharedFrame| {
+            unit_of_row[frame.start as usize]..unit_of_row[frame.end as usize]
+        };
+        let (unit_of_source, count) = (by_source(&unit_of_row, sorted), unit_of_row[sorted.len()] as usize);
+        (unit_states(function, call, &unit_of_source, count, own, summary_columns)?, frames.iter().map(span).collect())
+    };
     let mut results = Tree { function, memory, held_below: 0 }.merge_spans(units, spans)?;
 
     let mut frame_of_row = Vec::with_capacity(sorted.len());
     for (index, shared) in frames.iter().enumerate() {
         frame_of_row.resize(frame_of_row.len() + shared.rows as usize, index as u32);
     }
-    Ok(Picks::new(results.evaluate(EmitTo::All)?, frame_of_row.into()))
+    Ok(Indexed::new(results.evaluate(EmitTo::All)?, frame_of_row.into()))
 }
 
 #[derive(Clone, Copy)]
 struct Tree<'a> {
     function: &'a Function,
     memory: Memory,
-    /// What the results of lower levels take beyond the plan.
+    /// The memory that the results of lower levels take, beyond what was planned for them.
     held_below: usize,
 }
 
 impl Tree<'_> {
-    /// Gives a group for each span of the nodes of a level. A span may be empty.
+    /// Merges the nodes of one level of the tree, and returns an accumulator with a group for each of the `spans`. A
+    /// span may be empty.
     fn merge_spans(self, level: Vec<ArrayRef>, spans: Vec<Range<u32>>) -> Result<Box<dyn GroupsAccumulator>> {
         let accumulator = self.function.sparse_accumulators()?;
         let mut results = accumulator()?;
@@ -110,7 +117,8 @@ impl Tree<'_> {
         Ok(results)
     }
 
-    /// Merges into each of `count` groups the states that `choose` takes for it. Returns what is then held.
+    /// Merges into each of `count` groups the states that `choose` takes for it. Returns the memory that is then held
+    /// beyond the plan.
     fn feed(
         self,
         results: &mut dyn GroupsAccumulator,
@@ -128,7 +136,7 @@ impl Tree<'_> {
                 });
             }
             results.merge_batch(&take_arrays(states, &UInt32Array::from(taken), None)?, &owners, count)?;
-            // They grow with their frames, and take more than they report.
+            // Sketches and lists grow with their frames, and take about twice what they report.
             held = self.held_below + 2 * results.size().saturating_sub(count * STATE_BYTES / 4);
             if !self.memory.can_hold(held)? {
                 return exec_err!(
@@ -152,13 +160,13 @@ pub fn number_units(starts_unit: &[bool]) -> Vec<u32> {
     std::iter::once(0).chain(later_rows).collect()
 }
 
-/// The arguments are read as they arrived, which saves putting them in order.
+/// The unit of each row in the order of the input. The arguments are aggregated in that order, so that they need not be
+/// sorted.
 pub fn by_source(unit_of_row: &[u32], sorted: &Sorted) -> Vec<u32> {
-    let mut unit_of_source = vec![0; sorted.len()];
-    if unit_of_row[sorted.len()] > 1 {
-        (0..sorted.len()).for_each(|row| unit_of_source[sorted.source(row)] = unit_of_row[row]);
+    match unit_of_row[sorted.len()] {
+        0 | 1 => vec![0; sorted.len()],
+        _ => scatter(unit_of_row.iter().copied(), sorted.source_of_row.values()),
     }
-    unit_of_source
 }
 
 /// The state of each unit, of which there are `count`.
@@ -168,10 +176,10 @@ pub fn unit_states(
     unit_of_source: &[u32],
     count: usize,
     own: &RecordBatch,
-    carries: Carries,
+    summary_columns: SummaryColumns,
 ) -> Result<Vec<ArrayRef>> {
     let mut units = function.sparse_accumulators()?()?;
-    let (units_before, rest) = unit_of_source.split_at(carries.map_or(0, |[before, _]| before[0].len()));
+    let (units_before, rest) = unit_of_source.split_at(summary_columns.map_or(0, |[before, _]| before[0].len()));
     let (own_units, units_after) = rest.split_at(own.num_rows());
     for (start, unit_of) in (0..).step_by(BATCH_ROWS).zip(own_units.chunks(BATCH_ROWS)) {
         let rows = own.slice(start, unit_of.len());
@@ -179,7 +187,7 @@ pub fn unit_states(
         let filter = call.filter.map(|column| true_rows(rows.column(column)));
         units.update_batch(&values, &widened(unit_of), filter.as_ref(), count)?;
     }
-    if let Some([before, after]) = carries {
+    if let Some([before, after]) = summary_columns {
         units.merge_batch(before, &widened(units_before), count)?;
         units.merge_batch(after, &widened(units_after), count)?;
     }

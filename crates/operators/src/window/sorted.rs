@@ -1,7 +1,9 @@
-//! A window's rows in order, with the summaries of other pieces among them.
+//! A window's rows in sorted order, with the summaries of other pieces among them.
 //!
-//! A *source* is a position in [summaries before, own rows, summaries after], as they arrived. A *row* is a position
-//! in sorted order. The sort is stable, so peers stay in the order of their pieces.
+//! No column is moved. A *row* is a position in sorted order. Its *source* is its position in the input, which is the
+//! summaries before, the piece's own rows, and the summaries after, end to end.
+//!
+//! Invariant: the sort is stable, so peers stay in the order of their pieces, and `row_number()` agrees across pieces.
 
 use std::iter;
 use std::ops::Range;
@@ -14,16 +16,16 @@ use itertools::Itertools;
 
 use super::Window;
 use crate::batches::joined;
-use crate::picks::Picks;
+use crate::indexed::Indexed;
 use crate::sort::sorted_order;
 
 /// One call's columns of the summaries before and after.
-pub type Carries<'a> = Option<[&'a [ArrayRef]; 2]>;
+pub type SummaryColumns<'a> = Option<[&'a [ArrayRef]; 2]>;
 
 pub struct Sorted {
     pub source_of_row: UInt32Array,
     pub own_sources: Range<usize>,
-    /// The order columns, by source.
+    /// The order columns, in the order of the input.
     pub order: Vec<(ArrayRef, SortOptions)>,
     /// The first row of each key, then the number of rows.
     key_starts: Vec<u32>,
@@ -33,7 +35,8 @@ pub struct Sorted {
     weights: Vec<Weight>,
 }
 
-/// Running totals, up to and including the summary's row at `row`, of what such rows stand for beyond themselves.
+/// How many rows and groups of peers the rows of summaries stand for beyond themselves, summed up to and including
+/// `row`.
 #[derive(Clone, Copy, Default)]
 struct Weight {
     row: usize,
@@ -108,19 +111,26 @@ impl Sorted {
         self.weights.is_empty() || self.own_sources.contains(&self.source(row))
     }
 
-    /// Returns a function from a row to how many real rows come before it, and how many groups of peers are hidden
-    /// in those. It is fastest when asked in order.
+    /// Returns a function that tells, for a row, how many real rows come before it, and how many groups of peers are
+    /// hidden inside the summaries among those. It is fastest when it is asked in order.
     pub fn counter(&self) -> impl FnMut(usize) -> (u64, u64) {
-        let mut passed = 0;
+        // The answer is the same for the rows between two rows of summaries.
+        let (mut between, mut hidden) = (0..0, Weight::default());
+        #[inline(always)]
         move |row| {
-            let settled = self.weights.get(passed).is_none_or(|next| next.row >= row)
-                && (passed == 0 || self.weights[passed - 1].row < row);
-            if !settled {
-                passed = self.weights.partition_point(|weight| weight.row < row);
+            if !between.contains(&row) {
+                (between, hidden) = self.weight_before(row);
             }
-            let hidden = passed.checked_sub(1).map_or(Weight::default(), |last| self.weights[last]);
             (row as u64 + hidden.rows, hidden.groups)
         }
+    }
+
+    /// The weight of the last summary's row before this row, and all the rows for which that is so.
+    #[cold]
+    fn weight_before(&self, row: usize) -> (Range<usize>, Weight) {
+        let (before, after) = self.weights.split_at(self.weights.partition_point(|weight| weight.row < row));
+        let rows = before.last().map_or(0, |last| last.row + 1)..after.first().map_or(usize::MAX, |next| next.row + 1);
+        (rows, before.last().copied().unwrap_or_default())
     }
 
     /// The first row of each group of peers, then the number of rows.
@@ -132,7 +142,9 @@ impl Sorted {
         let starts = self.group_starts(ordered);
         let mut first = 0;
         for key in self.key_starts.windows(2) {
-            let end = first + starts[first..].iter().take_while(|&&start| start < key[1]).count();
+            // A key has no more groups than rows.
+            let most_groups = starts.len().min(first + (key[1] - key[0]) as usize);
+            let end = first + starts[first..most_groups].partition_point(|&start| start < key[1]);
             for group in first..end {
                 let rows = starts[group] as usize..starts[group + 1] as usize;
                 visit(&Peers { rows, key_rows: key[0] as usize..key[1] as usize, group, key_groups: first..end });
@@ -142,7 +154,7 @@ impl Sorted {
     }
 
     /// Drops the results for the rows of summaries.
-    pub fn own_only(&self, results: Picks) -> Result<Picks> {
+    pub fn own_only(&self, results: Indexed) -> Result<Indexed> {
         let (first, count) = (self.own_sources.start, self.own_sources.len());
         if self.weights.iter().all(|weight| !(first..first + count).contains(&weight.row)) {
             return Ok(results.slice(first, count));
@@ -154,27 +166,28 @@ impl Sorted {
     pub fn into_own_order(self) -> Vec<u32> {
         let own = self.own_sources.start as u32..self.own_sources.end as u32;
         let mut order = Vec::from(self.source_of_row.into_parts().1);
-        order.retain(|source| own.contains(source));
-        order.iter_mut().for_each(|source| *source -= own.start);
+        if !self.weights.is_empty() {
+            order.retain_mut(|source| own.contains(&std::mem::replace(source, source.wrapping_sub(own.start))));
+        }
         order
     }
 }
 
-/// The keys and then the order, for all sources.
+/// The key columns and then the order columns, each for the whole input.
 pub fn sort_columns(
     window: &Window,
     own: &RecordBatch,
     summaries: Option<&[RecordBatch; 2]>,
 ) -> impl Iterator<Item = Result<(ArrayRef, SortOptions)>> {
     window.sort_keys().enumerate().map(move |(index, key)| {
-        let carried = summaries.map(|both| both.each_ref().map(|summary| summary.column(index)));
-        Ok((by_source(own.column(key.column), carried)?, key.options()))
+        let of_summaries = summaries.map(|both| both.each_ref().map(|summary| summary.column(index)));
+        Ok((by_source(own.column(key.column), of_summaries)?, key.options()))
     })
 }
 
-/// One column for all sources.
-pub fn by_source(own: &ArrayRef, carried: Option<[&ArrayRef; 2]>) -> Result<ArrayRef> {
-    match carried {
+/// One column of the whole input: the summaries before, the piece's own rows, and the summaries after.
+pub fn by_source(own: &ArrayRef, of_summaries: Option<[&ArrayRef; 2]>) -> Result<ArrayRef> {
+    match of_summaries {
         Some([before, after]) => joined(&[before.clone(), own.clone(), after.clone()], own.data_type()),
         None => Ok(own.clone()),
     }

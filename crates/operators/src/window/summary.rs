@@ -1,5 +1,8 @@
-//! Collapses a piece, or the summaries of several, into *segments*, keeping apart only what a row in another piece
-//! can tell apart.
+//! Makes the summary of a piece, or of several summaries.
+//!
+//! The sorted rows are divided into *segments*, and each segment becomes one row of the summary. Two rows are kept
+//! apart only if a row of another piece could tell them apart: because only one of them may be its peer, or be within
+//! reach of its frame, `lag` or `lead`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,19 +17,19 @@ use itertools::Itertools;
 use super::frames::Edge;
 use super::functions::Candidates;
 use super::ranges::{by_source, number_units, unit_states};
-use super::sorted::{self, Carries, Sorted};
+use super::sorted::{self, Sorted, SummaryColumns};
 use super::{Bound, Units, Window, WindowCall, WindowFunction, gather};
 use crate::batches::Batches;
-use crate::fuse;
 use crate::memory::Memory;
 use crate::selection::Selection;
 use crate::sort::extremes;
 
 /// A piece's segments, in order.
 struct Segments {
+    /// The segment of each input row.
     of_source: Vec<u32>,
-    /// For each: the source of a row that shows its order value, how many rows it has, and how many groups of peers
-    /// begin inside it.
+    /// For each segment, these three have the input row whose order value it takes, how many rows it stands for, and
+    /// how many groups of peers begin inside it.
     shown: UInt32Array,
     rows: Vec<i64>,
     further_groups: Vec<i64>,
@@ -46,36 +49,36 @@ impl Window {
         if summaries.iter().flatten().chain([&rows]).all(|batch| batch.num_rows() == 0) {
             return Ok(RecordBatch::new_empty(output.schema));
         }
-        let carries = self.carries(&rows, &summaries)?;
+        let summary_columns = self.summary_columns(&rows, &summaries)?;
         let unsorted = if summaries.is_none() { self.segments_without_sorting(&rows)? } else { None };
         let segments = match unsorted {
             Some(segments) => segments,
-            None => self.segments(&Sorted::new(self, &rows, summaries.as_ref())?, &rows, &carries)?,
+            None => self.segments(&Sorted::new(self, &rows, summaries.as_ref())?, &rows, &summary_columns)?,
         };
 
         let (count, mut columns) = (segments.rows.len(), Vec::<ArrayRef>::new());
         for values in sorted::sort_columns(self, &rows, summaries.as_ref()) {
             columns.push(take(&values?.0, &segments.shown, None)?);
         }
-        for ((call, picks), carries) in self.calls.iter().zip(&segments.picks).zip(carries) {
-            fuse::check()?;
+        for ((call, picks), summary_columns) in self.calls.iter().zip(&segments.picks).zip(summary_columns) {
             if let Some(picks) = picks {
-                columns.push(take(&call.argument(&rows, carries)?, picks, None)?);
+                columns.push(take(&call.argument(&rows, summary_columns)?, picks, None)?);
             } else if let WindowFunction::Aggregate(function) = &call.function {
-                columns.extend(unit_states(function, call, &segments.of_source, count, &rows, carries)?);
+                columns.extend(unit_states(function, call, &segments.of_source, count, &rows, summary_columns)?);
             }
         }
         columns.extend([segments.rows, segments.further_groups].map(|counts| Arc::new(Int64Array::from(counts)) as _));
         output.build(count, |index| Ok(columns[index].clone()))
     }
 
-    /// Most windows can tell only a piece's first peers and its last peers from the rest, and a piece has one key.
+    /// A quicker way for windows that need only a piece's first peers, its last peers and the rest, such as `rank()`
+    /// and running sums. Returns `None` for other windows, or if the rows have more than one key.
     fn segments_without_sorting(&self, rows: &RecordBatch) -> Result<Option<Segments>> {
-        let is_short_sighted = |call: &WindowCall| match call.function {
+        let needs_only_peers = |call: &WindowCall| match call.function {
             WindowFunction::DenseRank | WindowFunction::Shift { .. } | WindowFunction::Edge { .. } => false,
             _ => !call.frame.slides(),
         };
-        if !self.calls.iter().all(is_short_sighted) {
+        if !self.calls.iter().all(needs_only_peers) {
             return Ok(None);
         }
         let columns = self.sort_keys().map(|key| (rows.column(key.column).clone(), key.options())).collect_vec();
@@ -88,26 +91,29 @@ impl Window {
         }
 
         let [first, last] = extremes(order, rows.num_rows())?;
-        let has_middle = first.iter().zip(&last).any(|(first, last)| !first && !last);
-        let segment = |(&first, &last): (&bool, &bool)| u32::from(!first) + u32::from(!first & last & has_middle);
-        let of_source = first.iter().zip(&last).map(segment).collect_vec();
-        let shown = (0..3).map_while(|segment| of_source.iter().position(|&other| other == segment));
-        let shown: UInt32Array = shown.map(|source| source as u32).collect();
-        let rows =
-            (0..shown.len() as u32).map(|segment| of_source.iter().filter(|&&other| other == segment).count() as i64);
+        // Rows that are all peers are both the first and the last.
+        let last = if first.len() == rows.num_rows() { Vec::new() } else { last };
+        let middle_rows = rows.num_rows() - first.len() - last.len();
+        let mut of_source = vec![1; rows.num_rows()];
+        first.iter().for_each(|&source| of_source[source as usize] = 0);
+        last.iter().for_each(|&source| of_source[source as usize] = 1 + u32::from(middle_rows > 0));
+        let middle = of_source.iter().position(|&segment| segment == 1).filter(|_| middle_rows > 0);
+        let shown = [first.first().copied(), middle.map(|source| source as u32), last.first().copied()];
+        let shown: UInt32Array = shown.into_iter().flatten().collect();
+        let rows = [first.len(), middle_rows, last.len()].into_iter().filter(|&rows| rows > 0).map(|rows| rows as i64);
         let (further_groups, picks) = (vec![0; shown.len()], vec![None; self.calls.len()]);
         Ok(Some(Segments { rows: rows.collect(), of_source, shown, further_groups, picks }))
     }
 
-    fn segments(&self, sorted: &Sorted, rows: &RecordBatch, carries: &[Carries]) -> Result<Segments> {
-        let starts = self.segment_starts(sorted, rows, carries)?;
+    fn segments(&self, sorted: &Sorted, rows: &RecordBatch, summary_columns: &[SummaryColumns]) -> Result<Segments> {
+        let starts = self.segment_starts(sorted, rows, summary_columns)?;
         let segments =
             starts.iter().positions(|&starts| starts).tuple_windows().map(|(start, end)| start..end).collect_vec();
         let shown: UInt32Array = segments.iter().map(|segment| sorted.source(segment.start) as u32).collect();
-        let picks = |(call, &carries): (&WindowCall, &Carries)| match call.function {
+        let picks = |(call, &summary_columns): (&WindowCall, &SummaryColumns)| match call.function {
             WindowFunction::Shift { .. } => Ok(Some(shown.clone())),
             WindowFunction::Edge { last, ignore_nulls } => {
-                let candidates = Candidates::new(sorted, &call.argument(rows, carries)?, ignore_nulls);
+                let candidates = Candidates::new(sorted, &call.argument(rows, summary_columns)?, ignore_nulls);
                 Ok(Some(segments.iter().map(|segment| candidates.edge_of(segment.clone(), last)).collect()))
             }
             _ => Ok(None),
@@ -119,13 +125,18 @@ impl Window {
             let groups = groups_up_to(segment.end - 1) - groups_up_to(segment.start);
             ((rows - rows_before) as i64, groups as i64 + (hidden - hidden_before) as i64)
         };
-        let picks = self.calls.iter().zip(carries).map(picks).collect::<Result<_>>()?;
+        let picks = self.calls.iter().zip(summary_columns).map(picks).collect::<Result<_>>()?;
         let (rows, further_groups) = segments.iter().map(weigh).unzip();
         Ok(Segments { of_source: by_source(&number_units(&starts), sorted), shown, rows, further_groups, picks })
     }
 
-    /// A flag for each row, and one for the end.
-    fn segment_starts(&self, sorted: &Sorted, rows: &RecordBatch, carries: &[Carries]) -> Result<Vec<bool>> {
+    /// Says for each sorted row whether a segment starts there. One more flag marks the end.
+    fn segment_starts(
+        &self,
+        sorted: &Sorted,
+        rows: &RecordBatch,
+        summary_columns: &[SummaryColumns],
+    ) -> Result<Vec<bool>> {
         let mut starts = vec![false; sorted.len() + 1];
         // A key's first and last peers may go on in the next piece.
         sorted.for_each_group(true, |peers| {
@@ -134,10 +145,10 @@ impl Window {
                 starts[peers.rows.end] = true;
             }
         });
-        for (call, &carries) in self.calls.iter().zip(carries) {
+        for (call, &summary_columns) in self.calls.iter().zip(summary_columns) {
             match &call.function {
                 WindowFunction::Shift { by, ignore_nulls, .. } => {
-                    let candidates = Candidates::new(sorted, &call.argument(rows, carries)?, *ignore_nulls);
+                    let candidates = Candidates::new(sorted, &call.argument(rows, summary_columns)?, *ignore_nulls);
                     expose_to_shift(&mut starts, sorted, &candidates, *by);
                 }
                 WindowFunction::Edge { .. } | WindowFunction::Aggregate(_) => {
@@ -153,7 +164,8 @@ impl Window {
     }
 }
 
-/// `lead` reaches a piece's first rows, and `lag` its last.
+/// Gives a segment of its own to each row that another piece's `lead` or `lag` can reach. Those are the first or the
+/// last rows.
 fn expose_to_shift(starts: &mut [bool], sorted: &Sorted, candidates: &Candidates, by: i64) {
     sorted.for_each_group(false, |key| {
         let all = candidates.before(key.rows.start)..candidates.before(key.rows.end);
@@ -164,8 +176,8 @@ fn expose_to_shift(starts: &mut [bool], sorted: &Sorted, candidates: &Candidates
     });
 }
 
-/// Frames of earlier pieces reach no further in than the frame of this one's first row does, and likewise for later
-/// pieces and its last row.
+/// Keeps apart the rows that another piece's frames can end among. The frames of earlier pieces reach no further than
+/// that of this piece's first row, and likewise for later pieces and its last row.
 fn expose_to_frames(starts: &mut [bool], sorted: &Sorted, call: &WindowCall) -> Result<()> {
     let groups = sorted.group_starts(call.ordered);
     for bound in [&call.frame.start, &call.frame.end] {

@@ -31,7 +31,8 @@ fn ranks_pass_32_bits() {
     let schemas = inputs.each_ref().map(RecordBatch::schema);
     let inputs = inputs.map(|input| Box::new(std::iter::once(Ok(input))) as Batches);
     let output = Selection::all(schema_of(&vec![DataType::Int64; 5]));
-    let rows = window.evaluate(inputs.into(), &schemas, output, Memory { planned: 1 << 20, actual: 1 << 20 });
+    let rows =
+        window.evaluate(inputs.into(), &schemas, output, Memory { planned: 1 << 20, actual: 1 << 20, shrinks: 0 });
     let rows = rows.unwrap().next().unwrap().unwrap();
 
     let column = |index| rows.column(index).as_primitive::<Int64Type>().values().to_vec();

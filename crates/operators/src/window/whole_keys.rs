@@ -1,8 +1,8 @@
-//! The window functions that need all of a key.
+//! The window functions that cannot work from summaries, and so need all the rows of a key in one task.
 //!
-//! DataFusion would hold a value for every row of the key, and `string_agg` makes each as long as the key. So its
-//! accumulators are run here a frame at a time, as their results are wanted. The frames are ours too, since it assumes
-//! that they never move backwards, and a frame in months can.
+//! DataFusion's own operator would hold a result for every row of the key, and `string_agg` makes each as long as the
+//! key. So its accumulators are run here one frame at a time, as their results are wanted. The frames are ours too,
+//! because DataFusion assumes that they never move backwards, and a frame in months can.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,50 +17,56 @@ use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_plan::windows::create_window_expr;
 use itertools::Itertools;
 
-use super::frames::{Shared, frames, of_each_row};
+use super::frames::{SharedFrame, frames, of_each_row};
 use super::functions::Candidates;
 use super::sorted::Sorted;
 use super::{Bound, WindowCall};
 use crate::aggregate::true_rows;
 use crate::batches::{BATCH_BYTES, BATCH_ROWS, joined};
 use crate::expression::{column, schema_of};
-use crate::picks::{Picks, Stretches};
+use crate::indexed::{ColumnChunks, Indexed};
 use crate::{Expression, Function};
 
-/// Several calls may each hold a stretch.
-const STRETCH_BYTES: usize = BATCH_BYTES / 4;
+/// Results are made this many bytes at a time. It is less than a batch, since several calls may each hold as much.
+const CHUNK_BYTES: usize = BATCH_BYTES / 4;
 
 impl WindowCall {
-    pub(super) fn over_whole_keys(&self, function: &Function, sorted: &Sorted, own: &RecordBatch) -> Result<Stretches> {
+    pub(super) fn over_whole_keys(
+        &self,
+        function: &Function,
+        sorted: &Sorted,
+        own: &RecordBatch,
+    ) -> Result<ColumnChunks> {
         let in_order = |&input: &usize| take(own.column(input), &sorted.source_of_row, None);
         if let Some(nth) = position_in_frame(function)? {
             let values = own.column(self.arguments[0]);
             let candidates = Candidates::new(sorted, values, function.ignore_nulls);
             let places = of_each_row(&frames(self, sorted)?, |frame| candidates.nth_of(frame, nth));
-            return Ok(Picks::new(values.clone(), places).whole());
+            return Ok(Indexed::new(values.clone(), places).whole());
         }
         let arguments: Vec<ArrayRef> = self.arguments.iter().map(in_order).try_collect()?;
         if let WindowFunctionDefinition::WindowUDF(_) = function.window_definition()? {
             return Ok(self.by_datafusion(function, sorted, arguments)?.whole());
         }
         let aggregate = function.aggregate()?;
-        let mut mover = Mover {
+        let mut mover = SlidingAccumulator {
             slides: self.frame.start != Bound::Unbounded && aggregate.create_sliding_accumulator().is_ok(),
             aggregate,
             arguments,
             filter: self.filter.as_ref().map(in_order).transpose()?.as_ref().map(true_rows),
             held: None,
         };
-        let join = |one: Shared, next: Shared| match one.frame == next.frame {
-            true => Ok(Shared { rows: one.rows + next.rows, ..one }),
+        let join = |one: SharedFrame, next: SharedFrame| match one.frame == next.frame {
+            true => Ok(SharedFrame { rows: one.rows + next.rows, ..one }),
             false => Err((one, next)),
         };
         let frames = frames(self, sorted)?.into_iter().coalesce(join);
-        Ok(Box::new(frames.batching(move |frames| mover.next_stretch(frames).transpose())))
+        Ok(Box::new(frames.batching(move |frames| mover.next_chunk(frames).transpose())))
     }
 
-    /// What is left looks at no frame, or has arguments that DataFusion will refuse.
-    fn by_datafusion(&self, function: &Function, sorted: &Sorted, mut columns: Vec<ArrayRef>) -> Result<Picks> {
+    /// Leaves the call to DataFusion. Only functions that use no frame come here, or calls with arguments that it will
+    /// refuse.
+    fn by_datafusion(&self, function: &Function, sorted: &Sorted, mut columns: Vec<ArrayRef>) -> Result<Indexed> {
         let mut order = Vec::new();
         for (values, options) in sorted.order.iter().filter(|_| self.ordered) {
             order.push(PhysicalSortExpr::new(column(columns.len()), *options));
@@ -81,11 +87,11 @@ impl WindowCall {
         )?;
         let keys = sorted.group_starts(false).windows(2);
         let results = keys.map(|key| expression.evaluate(&rows.slice(key[0] as usize, (key[1] - key[0]) as usize)));
-        joined(&results.collect::<Result<Vec<_>>>()?, expression.field()?.data_type()).map(Picks::all)
+        joined(&results.collect::<Result<Vec<_>>>()?, expression.field()?.data_type()).map(Indexed::all)
     }
 }
 
-/// From 1, or from -1 at the end, if the function gives the value of one row.
+/// If the function gives the value of one row of its frame, that row's position. The first is 1, and the last is -1.
 fn position_in_frame(function: &Function) -> Result<Option<i64>> {
     let setting = function.arguments.get(1).and_then(|argument| argument.constant.as_ref());
     let setting = setting.map(Expression::value).transpose()?.filter(|value| value.data_type().is_integer());
@@ -99,20 +105,22 @@ fn position_in_frame(function: &Function) -> Result<Option<i64>> {
 }
 
 /// Moves an accumulator from each frame to the next.
-struct Mover {
+struct SlidingAccumulator {
     aggregate: AggregateFunctionExpr,
-    /// If not, as for `string_agg`, a frame with a new start is worked out afresh.
+    /// Whether the accumulator can take rows out again. If not, as for `string_agg`, a frame with a new start is
+    /// computed anew.
     slides: bool,
-    /// In sorted order, as the filter is.
+    /// The call's arguments. They and the filter are in sorted order.
     arguments: Vec<ArrayRef>,
     filter: Option<BooleanArray>,
+    /// The accumulator, and the frame whose rows it now holds.
     held: Option<(Box<dyn Accumulator>, Range<u32>)>,
 }
 
-impl Mover {
-    fn next_stretch(&mut self, frames: &mut impl Iterator<Item = Shared>) -> Result<Option<Picks>> {
+impl SlidingAccumulator {
+    fn next_chunk(&mut self, frames: &mut impl Iterator<Item = SharedFrame>) -> Result<Option<Indexed>> {
         let (mut values, mut places, mut bytes) = (Vec::new(), Vec::new(), 0);
-        while bytes < STRETCH_BYTES
+        while bytes < CHUNK_BYTES
             && places.len() < BATCH_ROWS
             && let Some(shared) = frames.next()
         {
@@ -121,7 +129,7 @@ impl Mover {
             places.resize(places.len() + shared.rows as usize, values.len() as u32);
             values.push(value);
         }
-        (!values.is_empty()).then(|| Ok(Picks::new(ScalarValue::iter_to_array(values)?, places.into()))).transpose()
+        (!values.is_empty()).then(|| Ok(Indexed::new(ScalarValue::iter_to_array(values)?, places.into()))).transpose()
     }
 
     fn evaluate(&mut self, frame: Range<u32>) -> Result<ScalarValue> {

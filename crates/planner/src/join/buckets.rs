@@ -1,4 +1,9 @@
-//! Joins two sides that have been shuffled alike. Neighbouring buckets share a task, and an oversized one is a grid.
+//! A shuffle hash join: it makes the tasks that join two sides which have been shuffled into the same buckets.
+//!
+//! Neighbouring buckets are coalesced into one task, and a bucket that is too large for one becomes a
+//! [grid](super::grid). Each task builds its hash table from whichever of its two inputs is smaller.
+//!
+//! Invariant: every pair of rows with equal keys meets in exactly one task.
 
 use std::collections::BTreeMap;
 
@@ -9,12 +14,12 @@ use reweave_operators::{Join, JoinKind, Task};
 use reweave_shuffle::{Routing, Spread};
 
 use super::grid::{Grid, kind_in_cells};
-use crate::exchange::{Exchange, Portion, merge, task_of};
-use crate::fragment::{Fragment, Strand, first_bucket, first_producers, whole};
+use crate::exchange::{Exchange, SizedRead, coalesce, task_of};
+use crate::fragment::{Fragment, TaskGroup, first_bucket, first_producers, unshrunk};
 use crate::nodes::{join_node, reader, width_of};
 use crate::{Planner, Split};
 
-/// What tasks must agree in to run the same operators.
+/// The tasks that agree in these run the same operators, and so form one task group.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Shape {
     kind: JoinKind,
@@ -24,8 +29,8 @@ struct Shape {
 
 impl Planner<'_> {
     pub(super) async fn join_buckets(&self, sides: [&Exchange; 2], join: &Join, names: &[String]) -> Result<Fragment> {
-        let rehashed = self.rehash(sides).await?;
-        let sides = rehashed.as_ref().map_or(sides, |sides| sides.each_ref());
+        let finer = self.with_enough_buckets(sides).await?;
+        let sides = finer.as_ref().map_or(sides, |sides| sides.each_ref());
         let (total, peak_bytes) = (sides[0].bytes + sides[1].bytes, sides[0].peak_bytes.max(sides[1].peak_bytes));
         let target = self.settings.task_bytes(total);
         let forced = self.settings.forced_buckets(total, peak_bytes).is_some();
@@ -35,16 +40,16 @@ impl Planner<'_> {
             sides[0].buckets().map(|bucket| self.grid(sides, bucket, join, target, names)).try_collect()?;
 
         let mut tasks = BTreeMap::<Shape, Vec<Task>>::new();
-        let mut add = |kind, in_grid, portions: [&Portion; 2]| {
-            let build = usize::from(portions[1].bytes <= portions[0].bytes);
-            tasks.entry(Shape { kind, build, in_grid }).or_default().push(task_of(portions));
+        let mut add = |kind, in_grid, reads: [&SizedRead; 2]| {
+            let build = usize::from(reads[1].bytes <= reads[0].bytes);
+            tasks.entry(Shape { kind, build, in_grid }).or_default().push(task_of(reads));
         };
         let ordinary = grids.iter().positions(Option::is_none).collect_vec();
         for neighbours in ordinary.chunk_by(|bucket, next| !forced && bucket + 1 == *next) {
             let first = neighbours[0];
-            for group in merge(&bucket_bytes[first..][..neighbours.len()], target) {
+            for group in coalesce(&bucket_bytes[first..][..neighbours.len()], self.settings.coalesced_bytes(total)) {
                 let buckets = (first + group.start) as u32..(first + group.end) as u32;
-                add(join.kind, false, sides.map(|side| side.portion(buckets.clone())).each_ref());
+                add(join.kind, false, sides.map(|side| side.read(buckets.clone())).each_ref());
             }
         }
         let (grids, splits): (Vec<Grid>, Vec<Split>) = grids.into_iter().flatten().unzip();
@@ -54,20 +59,21 @@ impl Planner<'_> {
             }
         }
 
-        let mut strands = tasks.into_iter().map(|(shape, tasks)| shape.strand(sides, join, tasks)).collect_vec();
-        let (left, right) = try_join!(self.verdicts(sides, &grids, join, 0), self.verdicts(sides, &grids, join, 1))?;
-        strands.extend(left.into_iter().chain(right));
+        let mut groups = tasks.into_iter().map(|(shape, tasks)| shape.task_group(sides, join, tasks)).collect_vec();
+        let (left, right) =
+            try_join!(self.resolve_matches(sides, &grids, join, 0), self.resolve_matches(sides, &grids, join, 1))?;
+        groups.extend(left.into_iter().chain(right));
 
         let joined_rows: f64 = splits.iter().filter_map(|split| split.joined_rows).sum();
         let rows =
             if join.kind.gives_pairs() { sides[0].rows.max(sides[1].rows) + joined_rows as u64 } else { sides[0].rows };
-        let bytes = rows.saturating_mul(width_of(&strands[0].node.types));
-        Ok(Fragment { splits, bucket_bytes, peak_bytes, ..Fragment::new(strands, bytes) }.step("join"))
+        let bytes = rows.saturating_mul(width_of(&groups[0].node.types));
+        Ok(Fragment { splits, bucket_bytes, peak_bytes, ..Fragment::new(groups, bytes) }.step("join"))
     }
 
-    /// Shuffles both sides again if the guess at their size was so low that even the usual bucket would become a grid,
-    /// whose cost is the square of its size.
-    async fn rehash(&self, sides: [&Exchange; 2]) -> Result<Option<[Exchange; 2]>> {
+    /// Repartitions both sides if their size was underestimated so badly that even a typical bucket would become a
+    /// grid. The cost of a grid is the square of its size.
+    async fn with_enough_buckets(&self, sides: [&Exchange; 2]) -> Result<Option<[Exchange; 2]>> {
         let (total, routing) = (sides[0].bytes + sides[1].bytes, &sides[0].routing);
         let usual = sides[0].bytes.min(sides[1].bytes) / u64::from(routing.buckets());
         let buckets = self.settings.buckets(total, sides[0].peak_bytes.max(sides[1].peak_bytes));
@@ -75,19 +81,19 @@ impl Planner<'_> {
             return Ok(None);
         }
         let finer = |side: &Exchange| Routing { spread: Spread::Even(buckets), ..side.routing.clone() };
-        let again = |side: &Exchange| self.exchange(self.relay(side).0, finer(side), total);
+        let again = |side| self.repartition_all(side, finer(side), total, "repartition (more buckets)");
         Ok(Some(try_join!(again(sides[0]), again(sides[1]))?.into()))
     }
 }
 
 impl Shape {
-    fn strand(self, sides: [&Exchange; 2], join: &Join, tasks: Vec<Task>) -> Strand {
+    fn task_group(self, sides: [&Exchange; 2], join: &Join, tasks: Vec<Task>) -> TaskGroup {
         let Self { kind, build, in_grid } = self;
         let node = join_node(sides.map(|side| reader(&side.types)), Join { kind, build, ..join.clone() }, in_grid);
         match in_grid {
-            false => Strand::new(node, tasks, first_bucket),
-            true if kind.judges(build) => Strand::new(node, tasks, whole),
-            true => Strand::new(node, tasks, |task| first_producers(task, 1 - build)),
+            false => TaskGroup::new(node, tasks, first_bucket),
+            true if kind.tracks_matches(build) => TaskGroup::new(node, tasks, unshrunk),
+            true => TaskGroup::new(node, tasks, |task| first_producers(task, 1 - build)),
         }
     }
 }

@@ -1,9 +1,16 @@
-//! Joins a bucket that is too large for one task.
+//! The skew join: it joins a bucket that is too large for one task.
 //!
-//! It becomes a *grid*: each slice of the left side meets each slice of the right, so every pair is seen once. That is
-//! all an inner join needs. The other kinds also *judge* rows, by whether anything matched them. A cell can do that
-//! only if it sees the whole of the other side. If not, an extra stage has each cell list the positions of the rows
-//! that it matched, and one task for each slice gives the *verdicts*.
+//! Each side of the bucket is divided into slices, and there is one task, or *cell*, for each pair of a left and a
+//! right slice. That is a *grid*, also known as a fragment-and-replicate join. Usually one side is small and stays
+//! whole, so that the grid is a single line. Every pair of rows meets in exactly one cell, which is all that an inner
+//! join needs.
+//!
+//! Outer, semi, anti and mark joins must also track whether a row matched *anything*. A cell can do that only if it
+//! sees the whole of the other side. If it does not, an extra stage has each cell list the positions of the rows that
+//! it matched. One task for each slice then reads the slice and its lists, and gives what the join wants of matched or
+//! unmatched rows.
+//!
+//! Invariant: a row's position in a slice is the same for every task that reads it, since reruns repeat byte for byte.
 
 use std::ops::Range;
 
@@ -13,20 +20,20 @@ use itertools::Itertools;
 use reweave_operators::{Join, JoinKind, Operator};
 
 use crate::columns::{column, null};
-use crate::exchange::{Exchange, Portion, end_to_end, task_of};
-use crate::fragment::{Strand, whole};
+use crate::exchange::{Exchange, SizedRead, end_to_end, task_of};
+use crate::fragment::{TaskGroup, unshrunk};
 use crate::nodes::{distinct, extend, join_node, project, reader, select, width_of};
 use crate::{Planner, Split};
 
-/// Making a row costs about this much less than shuffling one.
+/// Producing a joined row costs about this many times less than shuffling one.
 const JOINED_BYTES_PER_READ_BYTE: f64 = 8.0;
-const MOST_CELLS: u64 = 1_000_000;
+const MAX_CELLS: u64 = 1_000_000;
 
 /// The slices of an oversized bucket's two sides.
-pub type Grid = [Vec<Portion>; 2];
+pub type Grid = [Vec<SizedRead>; 2];
 
 impl Planner<'_> {
-    /// Slices the bucket if it is too much work for one task.
+    /// Divides the bucket into a grid if its rows, or the pairs that they will make, are too much for one task.
     pub(super) fn grid(
         &self,
         sides: [&Exchange; 2],
@@ -35,11 +42,11 @@ impl Planner<'_> {
         target: u64,
         names: &[String],
     ) -> Result<Option<(Grid, Split)>> {
-        let bytes = sides.map(|side| side.portion(bucket..bucket + 1).bytes);
+        let bytes = sides.map(|side| side.read(bucket..bucket + 1).bytes);
         let pairs = likely_pairs(sides, bucket, join);
         let width = width_of(&sides[0].types) + width_of(&sides[1].types);
         let cells_for_pairs = pairs * width as f64 / JOINED_BYTES_PER_READ_BYTE / target as f64;
-        // Pairs take time but no memory, so a few rounds of tasks are enough for any number.
+        // Pairs take time but no memory, so a few waves of tasks are enough for any number of them.
         let cells_for_pairs = (cells_for_pairs as u64).min(16 * u64::from(self.settings.slots));
         let total = sides[0].bytes + sides[1].bytes;
         let tolerated = self.settings.tolerated_bytes(total, 150).max(self.settings.chance_bytes(total));
@@ -50,7 +57,7 @@ impl Planner<'_> {
         let large = usize::from(bytes[1] > bytes[0]);
         let small = 1 - large;
         // Each slice of one side reads the whole of the other, so the smaller side stays whole for as long as it fits.
-        let room = self.settings.options.task_bytes.map_or(self.settings.most_task_bytes(), |_| target).div_ceil(2);
+        let room = self.settings.options.task_bytes.map_or(self.settings.max_task_bytes(), |_| target).div_ceil(2);
         let mut counts = [1; 2];
         counts[small] = bytes[small].div_ceil(room).max(1);
         let beside = bytes[small] / counts[small];
@@ -59,7 +66,7 @@ impl Planner<'_> {
 
         let mut split = sides[large].split(bucket..bucket + 1, 0, names);
         split.joined_rows = Some(pairs).filter(|&pairs| join.kind.gives_pairs() && pairs > 2.0 * split.rows as f64);
-        if counts[0] * counts[1] > MOST_CELLS {
+        if counts[0] * counts[1] > MAX_CELLS {
             let key = split.key.as_deref().unwrap_or("one key");
             return plan_err!(
                 "{key} is so large on both sides of a join that it needs {} tasks",
@@ -71,16 +78,17 @@ impl Planner<'_> {
         Ok((split.pieces > 1).then_some((grid, split)))
     }
 
-    /// The tasks that judge the rows of `side` where no cell could.
-    pub(super) async fn verdicts(
+    /// For the grids whose cells cannot tell whether a row of `side` has a match, runs the stage that lists the
+    /// matches. Returns the tasks that give the join's rows from those lists.
+    pub(super) async fn resolve_matches(
         &self,
         sides: [&Exchange; 2],
         grids: &[Grid],
         join: &Join,
         side: usize,
-    ) -> Result<Option<Strand>> {
+    ) -> Result<Option<TaskGroup>> {
         let other = 1 - side;
-        let grids = grids.iter().filter(|grid| join.kind.judges(side) && grid[other].len() > 1).collect_vec();
+        let grids = grids.iter().filter(|grid| join.kind.tracks_matches(side) && grid[other].len() > 1).collect_vec();
         if grids.is_empty() {
             return Ok(None);
         }
@@ -92,43 +100,46 @@ impl Planner<'_> {
         let others = select(reader(&sides[other].types), &matching.narrow_right());
         let matched = select(join_node([numbered.clone(), others], matching, true), &[width]);
         let cells = grids.iter().flat_map(|grid| grid[side].iter().cartesian_product(&grid[other]));
-        let cells = cells.map(|(judged, other)| task_of([judged, other])).collect();
+        let cells = cells.map(|(tracked, other)| task_of([tracked, other])).collect();
         let lines = end_to_end(grids.iter().flat_map(|grid| grid[side].iter().map(|_| grid[other].len())));
-        let matches = self.without_many_repeats(self.note("match", vec![(matched, cells)]).await?, lines).await?;
+        let matches =
+            self.without_many_repeats(self.store_auxiliary("match", vec![(matched, cells)]).await?, lines).await?;
 
         let slices = grids.iter().flat_map(|grid| &grid[side]);
         let tasks = slices.zip(&matches).map(|(slice, matches)| task_of([slice, matches])).collect();
         let kind = if join.kind.gives_pairs() { JoinKind::Anti } else { join.kind };
         let by_position =
             Join { kind, keys: [vec![width], vec![0]], null_equals_null: false, condition: None, build: 1 };
-        let judged = join_node([numbered, reader(&[DataType::Int64])], by_position, true);
+        let tracked = join_node([numbered, reader(&[DataType::Int64])], by_position, true);
 
         let own = (0..width).map(|index| Ok(column(index)));
         let mark = (kind == JoinKind::Mark).then(|| Ok(column(width + 1)));
         let padding = sides[other].types.iter().filter(|_| join.kind.gives_pairs()).map(null);
         let row: Result<_> =
             if side == 0 { own.chain(mark).chain(padding).collect() } else { padding.chain(own).collect() };
-        Ok(Some(Strand::new(project(judged, &[row?])?, tasks, whole)))
+        Ok(Some(TaskGroup::new(project(tracked, &[row?])?, tasks, unshrunk)))
     }
 
-    /// Every cell in a line of the grid may have matched the same rows. Merges what they noted until each line has
-    /// little enough for one task.
-    async fn without_many_repeats(&self, mut matches: Exchange, mut lines: Vec<Range<u32>>) -> Result<Vec<Portion>> {
+    /// Returns the read of each slice's lists. `lines[i]` is the range of tasks that read slice `i`, and they may all
+    /// have listed the same rows. So the lists are merged in further stages until each slice's fit one task.
+    async fn without_many_repeats(&self, mut matches: Exchange, mut lines: Vec<Range<u32>>) -> Result<Vec<SizedRead>> {
         let task_bytes = self.settings.task_bytes(matches.bytes);
         while lines.iter().any(|line| line.len() > 2 && matches.written_by(line.clone()).bytes > task_bytes) {
-            let groups = lines.into_iter().map(|line| matches.groups(line, task_bytes)).collect_vec();
+            let groups = lines.into_iter().map(|line| matches.producer_groups(line, task_bytes)).collect_vec();
             lines = end_to_end(groups.iter().map(Vec::len));
             let tasks = groups.into_iter().flatten().map(|group| task_of([&matches.written_by(group)])).collect();
-            matches = self.note("merge matches", vec![(distinct(reader(&matches.types), None), tasks)]).await?;
+            matches =
+                self.store_auxiliary("merge matches", vec![(distinct(reader(&matches.types), None), tasks)]).await?;
         }
         Ok(lines.into_iter().map(|line| matches.written_by(line)).collect())
     }
 }
 
-/// The join that a grid's cells run, if they have anything to give. They judge a side only if the other is whole.
+/// The kind of join that a grid's cells run, or `None` if all its rows come from the lists of matches. The cells track
+/// the matches of a side only if the other side is whole.
 pub fn kind_in_cells(kind: JoinKind, grid: &Grid) -> Option<JoinKind> {
-    match [0, 1].map(|side| kind.judges(side) && grid[1 - side].len() == 1) {
-        [judged, _] if !kind.gives_pairs() => judged.then_some(kind),
+    match [0, 1].map(|side| kind.tracks_matches(side) && grid[1 - side].len() == 1) {
+        [tracked, _] if !kind.gives_pairs() => tracked.then_some(kind),
         [false, false] => Some(JoinKind::Inner),
         [true, false] => Some(JoinKind::Left),
         [false, true] => Some(JoinKind::Right),
@@ -136,13 +147,14 @@ pub fn kind_in_cells(kind: JoinKind, grid: &Grid) -> Option<JoinKind> {
     }
 }
 
-/// Counts the keys that both samples met often enough to trust.
+/// Estimates how many pairs the bucket will make. It counts only the keys that both sides' samples met often enough to
+/// trust.
 fn likely_pairs(sides: [&Exchange; 2], bucket: u32, join: &Join) -> f64 {
     if !join.kind.gives_pairs() && join.condition.is_none() {
         return 0.0;
     }
     if join.keys[0].is_empty() {
-        return sides[0].rows as f64 * sides[1].rows as f64 * super::share_of_pairs_tried(join);
+        return sides[0].rows as f64 * sides[1].rows as f64 * super::fraction_of_pairs_tried(join);
     }
     if sides.iter().any(|side| side.size(bucket..bucket + 1).samples < 2) {
         return 0.0;

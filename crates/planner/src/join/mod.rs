@@ -1,10 +1,13 @@
-//! Joins: which side runs first, and whether it is then broadcast or joined [bucket by bucket](buckets).
+//! Plans a join: which side runs first, and whether that side is then broadcast or both are [shuffled](buckets).
 //!
-//! A side runs first if it may turn out small. Its real size then decides, so a wrong guess costs only some waiting.
+//! A side runs first if it may turn out small, or may give a [runtime filter](crate::runtime_filter) for the other. Its
+//! real size then decides how the join is done, so a wrong estimate costs only some waiting. There is no sort-merge
+//! join.
 
 mod buckets;
 mod grid;
 pub(crate) mod order;
+mod start;
 
 use std::sync::Arc;
 
@@ -16,36 +19,40 @@ use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::expressions::CastExpr;
 use futures::try_join;
 use itertools::Itertools;
-use reweave_operators::{Condition, Expression, Join, JoinKind};
+use reweave_operators::{Condition, Expression, Join, JoinKind, Node};
 use reweave_shuffle::{NullKeys, Routing};
 
 use crate::Planner;
 use crate::columns::{Columns, columns_in, name_of, narrowed, position_of};
+use crate::estimate::{Domain, Estimate, estimate};
 use crate::exchange::{Exchange, by_hash};
-use crate::fragment::{Fragment, Strand};
-use crate::guess::{Guess, guess};
+use crate::fragment::{Fragment, TaskGroup};
 use crate::nodes::{distinct, join_node, reader, types_of};
-use crate::runtime_filter::{MOST_SHARE, RuntimeFilter};
+use crate::runtime_filter::{MAX_SELECTIVITY, RuntimeFilter};
 
 /// A side whose estimate is within this factor of the limit is run first, in case its filters make it small.
 const MAY_SHRINK: u64 = 64;
-/// Putting a byte into a join's table costs about this much more than shuffling one that may yet be filtered out.
-const BUILD_COST: u64 = 8;
+/// Putting a byte into a join's hash table costs about this many times as much as shuffling one.
+const BUILD_COST: u64 = 4;
+/// Two sides are alike in size if neither reads more than this many times the other's rows.
+const ALIKE_FACTOR: f64 = 5.0;
+/// A side is likely to be broadcast at one part in this many of the limit, and almost sure to be at one such part of that.
+const LIKELY_BROADCAST_DIVISOR: u64 = 4;
 
 /// A side of a join, before it has been planned.
 struct Input<'a> {
     plan: &'a LogicalPlan,
     filters: Vec<RuntimeFilter>,
-    guess: Guess,
-    /// What the join reads of it: its own columns, and then any keys or ends of intervals that must be computed.
+    estimate: Estimate,
+    /// The columns that the join reads: the plan's own, and then any keys or ends of intervals that must be computed.
     expressions: Vec<PhysicalExprRef>,
-    /// Whether all that counts is which keys it has.
+    /// Whether the join only asks which keys this side has, so that its repeated rows can be dropped.
     is_set: bool,
 }
 
 impl Input<'_> {
-    /// The plan's columns that these keys are, if all are plain columns. An integer may have been widened, which changes
-    /// neither its hash nor its order.
+    /// The positions of these keys among the plan's columns, if all are plain columns. An integer may have been
+    /// widened, since that changes neither its hash nor its order.
     fn columns_of(&self, keys: &[usize]) -> Option<Vec<usize>> {
         let column_of = |&key: &usize| {
             let Some(cast) = self.expressions[key].downcast_ref::<CastExpr>() else {
@@ -67,28 +74,29 @@ impl Planner<'_> {
         filters: &[Vec<RuntimeFilter>],
     ) -> Result<Fragment> {
         let (join, inputs, names) = self.read_join(plan, filters)?;
-        let guesses = inputs.each_ref().map(|input| input.guess);
+        let estimates = inputs.each_ref().map(|input| input.estimate);
         let joined = if let Some(side) = self.filtering_side(&join, &inputs) {
-            let first = Arc::new(self.shuffle_input(&inputs, side, &join).await?);
-            let filter = self.runtime_filter(&first, &join, side, guesses).await?;
+            let (first, filter) = self.run_filtering_side(&inputs, side, &join).await?;
+            let expected = estimates[1 - side].filtered(filter.selectivity()).bytes();
             let other = self.lower_input(&inputs[1 - side], Some(filter)).await?;
-            self.join_to(&first, side, other, &join, &names).await?
-        } else if let Some(side) = self.tiny_side(&join, guesses) {
+            self.join_to(&first, side, other, expected, &join, &names).await?
+        } else if let Some(side) = self.tiny_side(&join, estimates) {
             let (first, other) =
                 try_join!(self.shuffle_input(&inputs, side, &join), self.lower_input(&inputs[1 - side], None))?;
-            self.join_to(&first, side, other, &join, &names).await?
+            self.join_to(&first, side, other, estimates[1 - side].bytes(), &join, &names).await?
         } else {
             let sides = try_join!(self.lower_input(&inputs[0], None), self.lower_input(&inputs[1], None))?;
-            self.join(sides.into(), &join, &names).await?
+            self.join(sides.into(), estimates.map(|it| it.bytes()), &join, &names).await?
         };
 
-        // Leaves out the keys that were computed.
+        // The keys that were computed for the join are no part of its result.
         let [left, right] = inputs.each_ref().map(|input| input.plan.schema().fields().len());
         let added = if join.kind.gives_pairs() { right } else { usize::from(join.kind == JoinKind::Mark) };
         Ok(joined.select(&(0..left).chain((inputs[0].expressions.len()..).take(added)).collect_vec()))
     }
 
-    /// The join by positions, its inputs, and its keys' names. One that gives the rows of its right side is mirrored.
+    /// Translates the logical join to column positions, and returns it with its inputs and its keys' names. A semi,
+    /// anti or mark join that gives the rows of its right side is mirrored, so that it gives those of its left.
     fn read_join<'a>(
         &self,
         plan: &'a logical_expr::Join,
@@ -116,8 +124,9 @@ impl Planner<'_> {
             let (plan, filters) = (plans[side], filters[order[side]].clone());
             let mut columns = Columns::all(self, plan.schema(), &types_of(plan.schema().fields()));
             let keys = columns.add_all(ends.as_ref().map_or(&on[side][..], |ends| &ends[side]).iter().copied())?;
-            let guess = filters.iter().map(RuntimeFilter::share).fold(guess(plan, self.state)?, Guess::thinned);
-            Ok((keys, Input { plan, filters, guess, expressions: columns.expressions, is_set: false }))
+            let estimate =
+                filters.iter().map(RuntimeFilter::selectivity).fold(estimate(plan, self.state)?, Estimate::filtered);
+            Ok((keys, Input { plan, filters, estimate, expressions: columns.expressions, is_set: false }))
         };
         let ((left_keys, left), (right_keys, mut right)) = (input(0)?, input(1)?);
         let mut join = Join {
@@ -148,35 +157,54 @@ impl Planner<'_> {
 
     /// The side to run before the other is even planned, if a runtime filter may come of it.
     fn filtering_side(&self, join: &Join, inputs: &[Input; 2]) -> Option<usize> {
-        let (limit, guesses) = (self.settings.broadcast_limit(), inputs.each_ref().map(|input| input.guess));
-        // A share counts twice: it makes its own side small, and then the other.
-        let cost = |guess: Guess| (guess.unfiltered_bytes() > limit, guess.unfiltered_rows * guess.share.powi(2));
-        let side = usize::from(cost(guesses[1]) <= cost(guesses[0]));
-        let (first, other) = (guesses[side], guesses[1 - side]);
-        let is_selective = first.share <= MOST_SHARE && !join.keys[0].is_empty();
-        let bytes = (first.unfiltered_bytes() as f64 * first.share) as u64;
+        let (limit, estimates) = (self.settings.broadcast_limit(), inputs.each_ref().map(|input| input.estimate));
+        // The selectivity counts twice, because it makes its own side small, and then the other.
+        let cost = |estimate: Estimate| {
+            (estimate.unfiltered_bytes() > limit, estimate.unfiltered_rows * estimate.selectivity.powi(2))
+        };
+        let side = usize::from(cost(estimates[1]) <= cost(estimates[0]));
+        let (first, other) = (estimates[side], estimates[1 - side]);
+        let is_selective = first.selectivity <= MAX_SELECTIVITY && !join.keys[0].is_empty();
+        let bytes = first.bytes();
         let other_is_large = other.unfiltered_bytes() > self.settings.task_bytes(0);
-        let may_drop_rows = is_selective && bytes < limit * MAY_SHRINK && other_is_large;
-        // A short list of days has no filter of its own, and yet rules out most partitions.
+        // Filters below an aggregate thin its groups' rows, but leave most of the groups. If the other side is not much
+        // more work, running both at once gains more than such a runtime filter.
+        let are_alike = other.unfiltered_rows <= ALIKE_FACTOR * first.unfiltered_rows
+            && inputs.iter().all(|input| input.filters.is_empty() && has_all_groups(input.plan));
+        let may_drop_rows = is_selective && !are_alike && bytes < limit * MAY_SHRINK && other_is_large;
+        // A small side, such as a list of days, may rule out most partitions of the other even if it has no filter of
+        // its own.
         let columns =
             inputs[1 - side].columns_of(&join.keys[1 - side]).filter(|_| bytes <= self.settings.task_bytes(0));
         let may_skip_partitions = columns.is_some_and(|keys| self.reaches_partitions(inputs[1 - side].plan, &keys));
         ((may_drop_rows || may_skip_partitions) && !keeps_unmatched(join, 1 - side)).then_some(side)
     }
 
-    /// A side that is almost sure to be broadcast need not wait until the other has been planned, which may take stages.
-    fn tiny_side(&self, join: &Join, guesses: [Guess; 2]) -> Option<usize> {
-        let bytes = guesses.map(|guess| guess.unfiltered_bytes());
+    /// A side that is almost sure to be broadcast, if there is one. It can run while the other is being planned, which
+    /// may take several stages.
+    fn tiny_side(&self, join: &Join, estimates: [Estimate; 2]) -> Option<usize> {
+        let bytes = estimates.map(|estimate| estimate.unfiltered_bytes());
         let side = usize::from(bytes[1] <= bytes[0]);
-        let most = self.settings.broadcast_limit().min(self.settings.task_bytes(0));
-        ((1..=most).contains(&bytes[side]) && !join.kind.judges(side)).then_some(side)
+        let most = self.likely_broadcast_bytes();
+        ((1..=most).contains(&bytes[side]) && !join.kind.tracks_matches(side)).then_some(side)
     }
 
-    /// `filter` tests the input's `expressions`. It sinks into the plan only if those that it tests are plain columns.
+    /// Whether a side of this size is so small that it is written as one bucket, since every task will read all of it.
+    /// If the estimate was too low, a repartition gives it more buckets.
+    fn is_surely_broadcast(&self, bytes: u64) -> bool {
+        bytes < self.likely_broadcast_bytes() / LIKELY_BROADCAST_DIVISOR
+    }
+
+    fn likely_broadcast_bytes(&self) -> u64 {
+        (self.settings.broadcast_limit() / LIKELY_BROADCAST_DIVISOR).min(2 * self.settings.task_bytes(0))
+    }
+
+    /// Lowers one side of the join. `filter` tests its `expressions`, and is pushed into the plan only if those that it
+    /// tests are plain columns.
     async fn lower_input(&self, input: &Input<'_>, filter: Option<RuntimeFilter>) -> Result<Fragment> {
-        let sunk = filter.as_ref().and_then(|filter| Some(filter.on(input.columns_of(&filter.keys)?)));
-        let staying = filter.filter(|_| sunk.is_none());
-        let filters = input.filters.iter().cloned().chain(sunk).collect_vec();
+        let pushed = filter.as_ref().and_then(|filter| Some(filter.on(input.columns_of(&filter.keys)?)));
+        let staying = filter.filter(|_| pushed.is_none());
+        let filters = input.filters.iter().cloned().chain(pushed).collect_vec();
         let mut rows = self.lower_filtered(input.plan, &filters).await?.project(input.expressions.clone())?;
         if input.is_set {
             rows = rows.map(|rows| distinct(rows, Some(self.settings.flush_bytes())));
@@ -184,28 +212,66 @@ impl Planner<'_> {
         rows.with_runtime_filters(&staying)
     }
 
-    /// Shuffles one side while only a guess is known of the other.
+    async fn run_filtering_side(
+        &self,
+        inputs: &[Input<'_>; 2],
+        side: usize,
+        join: &Join,
+    ) -> Result<(Arc<Exchange>, RuntimeFilter)> {
+        let first = Arc::new(self.shuffle_input(inputs, side, join).await?);
+        let domain = |side: usize| Some(Domain::of(inputs[side].plan, &inputs[side].columns_of(&join.keys[side])?));
+        let domains = [0, 1].map(|side| domain(side).unwrap_or(Domain::UNKNOWN));
+        let filter =
+            self.runtime_filter(&first, join, side, inputs.each_ref().map(|input| input.estimate), domains).await?;
+        Ok((first, filter))
+    }
+
+    /// Shuffles one side while the other's size is still only an estimate.
     async fn shuffle_input(&self, inputs: &[Input<'_>; 2], side: usize, join: &Join) -> Result<Exchange> {
         let rows = self.lower_input(&inputs[side], None).await?;
-        let total = rows.bytes.saturating_add(inputs[1 - side].guess.unfiltered_bytes());
+        let total = rows.bytes.saturating_add(inputs[1 - side].estimate.unfiltered_bytes());
+        let is_small = self.is_surely_broadcast(inputs[side].estimate.bytes());
+        if is_small && !join.kind.tracks_matches(side) && !join.keys[side].is_empty() {
+            let total = rows.bytes;
+            return self.exchange(rows, routing_of(join, side, 1), total).await;
+        }
         let routing = routing_of(join, side, self.settings.buckets(total, rows.peak_bytes));
         self.exchange(rows, routing, total).await
     }
 
-    /// Joins two sides that have both been planned.
-    pub(crate) async fn join(&self, [left, right]: [Fragment; 2], join: &Join, names: &[String]) -> Result<Fragment> {
+    /// Joins two sides that have both been planned, and whose filters are `expected` to leave so many bytes.
+    pub(crate) async fn join(
+        &self,
+        [left, right]: [Fragment; 2],
+        expected: [u64; 2],
+        join: &Join,
+        names: &[String],
+    ) -> Result<Fragment> {
         let total = left.bytes.saturating_add(right.bytes);
         let buckets = self.settings.buckets(total, left.peak_bytes.max(right.peak_bytes));
         let shuffle = |side: usize, rows| self.exchange(rows, routing_of(join, side, buckets), total);
 
         let (bytes, limit) = ([left.bytes, right.bytes], self.settings.broadcast_limit());
-        let candidates = [1, 0].into_iter().filter(|&side| !join.kind.judges(side) && bytes[side] < limit * MAY_SHRINK);
-        let Some(small) = candidates.min_by_key(|&side| bytes[side]) else {
+        let may_be_broadcast = |&side: &usize| {
+            let (rows, other) = ([&left, &right][side], [&left, &right][1 - side]);
+            let is_scan =
+                |node: &Node| matches!(node.operator, reweave_operators::Operator::Scan { predicate: None, .. });
+            let may_be_small = match rows.groups.iter().all(|group| is_scan(&group.node)) {
+                true => self.is_cheap_to_broadcast(rows.bytes, 0, other, expected[1 - side]),
+                // Waiting to find out is worth it only if it may spare the other side a large shuffle.
+                false => bytes[side].min(expected[side]) <= self.likely_broadcast_bytes() || other.bytes > 2 * limit,
+            };
+            !join.kind.tracks_matches(side) && bytes[side] < limit * MAY_SHRINK && may_be_small
+        };
+        let candidates = [1, 0].into_iter().filter(may_be_broadcast);
+        let Some(small) = candidates.min_by_key(|&side| bytes[side].min(expected[side])) else {
             let (left, right) = try_join!(shuffle(0, left), shuffle(1, right))?;
             return self.join_buckets([&left, &right], join, names).await;
         };
         let (first, other) = if small == 0 { (left, right) } else { (right, left) };
-        self.join_to(&shuffle(small, first).await?, small, other, join, names).await
+        let is_small = self.is_surely_broadcast(first.bytes.min(expected[small]));
+        let first = self.exchange(first, routing_of(join, small, if is_small { 1 } else { buckets }), total).await?;
+        self.join_to(&first, small, other, expected[1 - small], join, names).await
     }
 
     /// Finishes a join of which one `side` has been shuffled.
@@ -214,27 +280,38 @@ impl Planner<'_> {
         first: &Exchange,
         side: usize,
         other: Fragment,
+        expected: u64,
         join: &Join,
         names: &[String],
     ) -> Result<Fragment> {
-        if !join.kind.judges(side) && self.worth_broadcasting(first, &other, join) {
+        // Without keys every pair is tried, which may be work for more tasks than the large side has.
+        let explodes = join.keys[0].is_empty() && first.rows as f64 * fraction_of_pairs_tried(join) > 1000.0;
+        // A side that was written as one bucket would have to be repartitioned first.
+        let spared = if first.routing.buckets() == 1 { first.bytes.min(self.likely_broadcast_bytes()) } else { 0 };
+        let is_cheap = self.is_cheap_to_broadcast(first.bytes, spared, &other, expected);
+        if !join.kind.tracks_matches(side) && !explodes && is_cheap {
             return Ok(broadcast(first, other, Join { build: side, ..join.clone() }));
         }
-        let (routing, total) =
-            (routing_of(join, 1 - side, first.routing.buckets()), first.bytes.saturating_add(other.bytes));
-        let other = self.exchange(other, routing, total).await?;
+        let total = first.bytes.saturating_add(other.bytes);
+        let wanted = routing_of(join, side, self.settings.buckets(total, first.peak_bytes.max(other.peak_bytes)));
+        if first.routing.buckets() == 1 && wanted.buckets() > 1 {
+            let other = self.exchange(other, routing_of(join, 1 - side, wanted.buckets()), total);
+            let (first, other) =
+                try_join!(self.repartition_all(first, wanted, total, "repartition (more buckets)"), other)?;
+            return self.join_buckets(if side == 0 { [&first, &other] } else { [&other, &first] }, join, names).await;
+        }
+        let other = self.exchange(other, routing_of(join, 1 - side, first.routing.buckets()), total).await?;
         self.join_buckets(if side == 0 { [first, &other] } else { [&other, first] }, join, names).await
     }
 
-    fn worth_broadcasting(&self, small: &Exchange, large: &Fragment, join: &Join) -> bool {
-        let fits = small.bytes <= self.settings.broadcast_limit()
-            && small.bytes + large.held_bytes <= self.settings.most_task_bytes();
-        // Every task builds the whole table, where a shuffle would write and read the large side once.
-        let cheaper =
-            small.bytes * (large.task_count() - 1) <= (large.bytes / BUILD_COST).max(self.settings.broadcast_limit());
-        // Without keys every pair is tried, which may be work for more tasks than the large side has.
-        let explodes = join.keys[0].is_empty() && small.rows as f64 * share_of_pairs_tried(join) > 1000.0;
-        fits && cheaper && !explodes
+    /// Every task would build a table of these `bytes`, of which `spared` are not held against it. A shuffle would
+    /// instead write and read once what the filters of the `large` side are `expected` to leave, and would take a stage.
+    fn is_cheap_to_broadcast(&self, bytes: u64, spared: u64, large: &Fragment, expected: u64) -> bool {
+        let (limit, tasks) = (self.settings.broadcast_limit(), large.task_count());
+        let fits = bytes <= limit && bytes + large.held_bytes <= self.settings.max_task_bytes();
+        // A few small tasks would each build a large table alone, while the other slots were idle.
+        let is_lopsided = bytes > (large.bytes / tasks).max(limit / LIKELY_BROADCAST_DIVISOR.pow(2));
+        fits && !is_lopsided && (bytes - spared) * (tasks - 1) <= large.bytes.min(expected) / BUILD_COST + limit
     }
 }
 
@@ -259,12 +336,24 @@ fn interval_ends<'a>(condition: &'a Expr, sides: [&LogicalPlan; 2]) -> Option<[[
     intervals.min_by_key(|sides| sides.iter().all(|[low, high]| low != high))
 }
 
-/// A guess, for a join with no keys.
-fn share_of_pairs_tried(join: &Join) -> f64 {
+/// For a join with no keys, an estimate of the fraction of all pairs whose condition must be evaluated.
+fn fraction_of_pairs_tried(join: &Join) -> f64 {
     if join.is_range_join() { 0.001 } else { 1.0 }
 }
 
-/// The two sides' NULL keys must not share a bucket unless they match, since a grid costs the product of its sides.
+/// Whether the plan gives the groups of an aggregate, or a join of such groups, with no filter after them.
+fn has_all_groups(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Aggregate(aggregate) => !aggregate.group_expr.is_empty(),
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Join(_) => {
+            plan.inputs().into_iter().all(has_all_groups)
+        }
+        _ => false,
+    }
+}
+
+/// How one side is shuffled. NULL keys that match nothing are dropped. If the join must keep them, the two sides' go to
+/// different buckets, since together they would make a grid whose cost is the product of their numbers.
 fn routing_of(join: &Join, side: usize, buckets: u32) -> Routing {
     let null_keys = if join.null_equals_null {
         NullKeys::Hashed
@@ -278,18 +367,18 @@ fn routing_of(join: &Join, side: usize, buckets: u32) -> Routing {
 
 /// Whether a row of this side is in the result even if nothing matches it.
 fn keeps_unmatched(join: &Join, side: usize) -> bool {
-    join.kind.judges(side) && join.kind != JoinKind::Semi
+    join.kind.tracks_matches(side) && join.kind != JoinKind::Semi
 }
 
 fn broadcast(small: &Exchange, mut large: Fragment, join: Join) -> Fragment {
-    let all = small.everything().read;
-    for task in large.strands.iter_mut().flat_map(Strand::all_tasks) {
+    let all = small.read_all().read;
+    for task in large.groups.iter_mut().flat_map(TaskGroup::all_tasks) {
         task.reads.insert(if join.build == 0 { 0 } else { task.reads.len() }, all.clone());
     }
     large.held_bytes += small.bytes;
     large.ordered = false;
     if join.keys[0].is_empty() && join.kind.gives_pairs() {
-        large.bytes = large.bytes.saturating_mul((small.rows as f64 * share_of_pairs_tried(&join)).max(1.0) as u64);
+        large.bytes = large.bytes.saturating_mul((small.rows as f64 * fraction_of_pairs_tried(&join)).max(1.0) as u64);
     }
     let sides = |rows| if join.build == 0 { [reader(&small.types), rows] } else { [rows, reader(&small.types)] };
     large.map(|rows| join_node(sides(rows), join.clone(), false)).step("join")

@@ -1,27 +1,30 @@
-//! Reorders a tree of inner joins, if the order in which it was written is likely to be several times dearer.
+//! Reorders a tree of inner joins, if the order in which it was written is likely to cost several times as much.
 //!
-//! Runtime filters already carry a selective table's keys to the others. What is left is a join that multiplies rows, as
-//! that of customers and suppliers by their nation does. Keys that are equal to each other form a *class*, which is taken to
-//! have as many values as its smallest table has rows. The order is greedy: the join with the fewest rows comes next.
+//! Runtime filters already bring a selective table's keys to the others, whatever the order. What is left to avoid is a
+//! join that multiplies rows, as that of customers and suppliers by their nation does. Keys that are equal to each
+//! other form an equivalence *class*, which is assumed to have as many values as its smallest table has rows. The order
+//! is greedy: the join that gives the fewest rows comes next.
+//!
+//! Outer joins and joins with volatile conditions are never moved.
 
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::common::{DFSchema, JoinConstraint, JoinType, NullEquality, Result};
+use datafusion::common::{Column, DFSchema, JoinConstraint, JoinType, NullEquality, Result};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, Projection};
 use itertools::Itertools;
 
-use crate::guess::{Guess, guess};
+use crate::estimate::{Estimate, estimate};
 
-const MOST_TABLES: usize = 24;
-/// Guesses are rough, so an order that was written stays unless it seems to cost this many times as much.
-const LEAST_GAIN: f64 = 3.0;
+const MAX_TABLES: usize = 24;
+/// Estimates are rough, so the written order stays unless it seems to cost this many times as much as the best.
+const MIN_GAIN: f64 = 3.0;
 
 /// A set of the tree's leaves, with a bit for each.
 type Tables = u32;
-/// The two sides of each join, after those that make them.
+/// The two sides of each join. A join is listed after those that make its sides.
 type Order = Vec<[Tables; 2]>;
 /// One side of an equality, and the table that it reads.
 type Key<'a> = (&'a Expr, Tables);
@@ -29,7 +32,7 @@ type Key<'a> = (&'a Expr, Tables);
 #[derive(Default)]
 struct Graph<'a> {
     leaves: Vec<&'a LogicalPlan>,
-    guesses: Vec<Guess>,
+    estimates: Vec<Estimate>,
     equalities: Vec<[Key<'a>; 2]>,
     classes: Vec<Vec<Key<'a>>>,
     conditions: Vec<(&'a Expr, Tables)>,
@@ -37,14 +40,15 @@ struct Graph<'a> {
 }
 
 pub fn reorder_joins(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+    let plan = plan.transform_down_with_subqueries(without_useless_padding)?.data;
     let reorder = |plan: LogicalPlan| {
         let mut graph = Graph::default();
         if !matches!(plan, LogicalPlan::Join(_)) || graph.add(&plan).is_none() || graph.leaves.len() < 3 {
             return Ok(Transformed::no(plan));
         }
-        graph.guesses = graph.leaves.iter().map(|leaf| guess(leaf, state)).try_collect()?;
+        graph.estimates = graph.leaves.iter().map(|leaf| estimate(leaf, state)).try_collect()?;
         let order = graph.greedy_order();
-        if graph.cost(&graph.written) <= LEAST_GAIN * graph.cost(&order) || !graph.has_distinct_names() {
+        if graph.cost(&graph.written) <= MIN_GAIN * graph.cost(&order) || !graph.has_distinct_names() {
             return Ok(Transformed::no(plan));
         }
         let joined = graph.build(Tables::MAX >> (Tables::BITS - graph.leaves.len() as u32), &order, plan.schema())?;
@@ -53,8 +57,41 @@ pub fn reorder_joins(plan: LogicalPlan, state: &SessionState) -> Result<LogicalP
     plan.transform_down_with_subqueries(reorder).data()
 }
 
+/// An inner join drops the rows whose key is NULL. So an outer join below it need not pad that key's side with NULLs, and
+/// as an inner join it can be reordered, and can pass on runtime filters.
+fn without_useless_padding(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    fn unpad(plan: &mut Arc<LogicalPlan>, key: &Column) {
+        if !plan.schema().has_column(key) {
+            return;
+        }
+        match Arc::make_mut(plan) {
+            LogicalPlan::Projection(only) if only.expr.contains(&Expr::Column(key.clone())) => {
+                unpad(&mut only.input, key)
+            }
+            LogicalPlan::Join(join) if matches!(join.join_type, JoinType::Inner | JoinType::Left | JoinType::Right) => {
+                let is_left = join.left.schema().has_column(key);
+                if join.join_type == if is_left { JoinType::Right } else { JoinType::Left } {
+                    join.join_type = JoinType::Inner;
+                }
+                unpad(if is_left { &mut join.left } else { &mut join.right }, key)
+            }
+            _ => {}
+        }
+    }
+    if let LogicalPlan::Join(join) = &mut plan
+        && is_movable(join)
+    {
+        for (left, right) in &join.on {
+            left.try_as_col().into_iter().for_each(|key| unpad(&mut join.left, key));
+            right.try_as_col().into_iter().for_each(|key| unpad(&mut join.right, key));
+        }
+    }
+    Ok(Transformed::yes(plan))
+}
+
 impl<'a> Graph<'a> {
-    /// Takes the tree apart, and returns its tables. `None` if it cannot be reordered.
+    /// Adds a tree's leaves, keys and conditions to the graph, and returns its tables. Returns `None` if it cannot be
+    /// reordered.
     fn add(&mut self, plan: &'a LogicalPlan) -> Option<Tables> {
         let mut below = plan;
         while let LogicalPlan::Projection(projection) = below
@@ -66,7 +103,7 @@ impl<'a> Graph<'a> {
             LogicalPlan::Join(join) if is_movable(join) => join,
             _ => {
                 self.leaves.push(plan);
-                return (self.leaves.len() <= MOST_TABLES).then(|| 1 << (self.leaves.len() - 1));
+                return (self.leaves.len() <= MAX_TABLES).then(|| 1 << (self.leaves.len() - 1));
             }
         };
         let sides = [self.add(&join.left)?, self.add(&join.right)?];
@@ -81,7 +118,8 @@ impl<'a> Graph<'a> {
             self.equalities.push(keys);
         }
         for condition in join.filter.iter().flat_map(split_conjunction) {
-            // One that reads fewer than two tables has no first join that it belongs to, so it stays where these meet.
+            // A condition that reads fewer than two tables belongs to no particular join, so it stays where these two
+            // sides meet.
             let tables = Some(self.tables_of(condition)).filter(|tables| tables.count_ones() > 1);
             self.conditions.push((condition, tables.unwrap_or(sides[0] | sides[1])));
         }
@@ -95,16 +133,17 @@ impl<'a> Graph<'a> {
         self.leaves.iter().positions(is_read).map(|leaf| 1 << leaf).sum()
     }
 
-    /// A projection between two joins may have hidden a column that has the name of another.
+    /// Whether all the leaves' columns have different names. They may not, if a projection between two joins had hidden
+    /// one.
     fn has_distinct_names(&self) -> bool {
         self.leaves.iter().try_fold(DFSchema::empty(), |all, leaf| all.join(leaf.schema())).is_ok()
     }
 
-    fn guesses_of(&self, tables: Tables) -> impl Iterator<Item = &Guess> {
-        self.guesses.iter().enumerate().filter(move |(leaf, _)| tables & 1 << leaf != 0).map(|(_, guess)| guess)
+    fn estimates_of(&self, tables: Tables) -> impl Iterator<Item = &Estimate> {
+        self.estimates.iter().enumerate().filter(move |(leaf, _)| tables & 1 << leaf != 0).map(|(_, estimate)| estimate)
     }
 
-    /// A key of each side, for each class that both have a part in.
+    /// For each class that has a key on both sides, one key from each side.
     fn shared_classes(&self, sides: [Tables; 2]) -> impl Iterator<Item = (&Vec<Key<'a>>, [Key<'a>; 2])> {
         self.classes.iter().filter_map(move |class| {
             let [left, right] = sides.map(|side| class.iter().find(|(_, table)| table & side != 0));
@@ -112,26 +151,29 @@ impl<'a> Graph<'a> {
         })
     }
 
-    /// The rows of these tables, when they are joined in this order.
+    /// The estimated number of rows from joining these tables in this order.
     fn rows(&self, tables: Tables, order: &Order) -> f64 {
         match order.iter().find(|[left, right]| left | right == tables) {
             Some(&sides) => self.joined_rows(sides, order),
-            None => self.guesses_of(tables).map(|guess| guess.unfiltered_rows.max(1.0) * guess.share).sum(),
+            None => {
+                self.estimates_of(tables).map(|estimate| estimate.unfiltered_rows.max(1.0) * estimate.selectivity).sum()
+            }
         }
     }
 
     fn joined_rows(&self, sides: [Tables; 2], order: &Order) -> f64 {
-        let sizes = |tables| self.guesses_of(tables).map(|guess| guess.unfiltered_rows.max(1.0));
+        let sizes = |tables| self.estimates_of(tables).map(|estimate| estimate.unfiltered_rows.max(1.0));
         let values_of = |class: &Vec<Key>| class.iter().flat_map(|(_, table)| sizes(*table)).fold(f64::MAX, f64::min);
         let values: f64 = self.shared_classes(sides).map(|(class, _)| values_of(class)).product();
-        // Several keys together are taken for a foreign key, which has a value for each row of the smaller side.
+        // Several keys together are assumed to be a foreign key, which has no more values than the smaller side has
+        // rows.
         let [left, right] = sides.map(|side| sizes(side).fold(1.0, f64::max));
         self.rows(sides[0], order) * self.rows(sides[1], order) / values.min(left).min(right)
     }
 
-    /// All the rows that are read or made.
+    /// The cost of an order is the number of rows that are read, plus the number that its joins give.
     fn cost(&self, order: &Order) -> f64 {
-        let read: f64 = self.guesses.iter().map(|guess| guess.unfiltered_rows.max(1.0)).sum();
+        let read: f64 = self.estimates.iter().map(|estimate| estimate.unfiltered_rows.max(1.0)).sum();
         read + order.iter().map(|&sides| self.joined_rows(sides, order)).sum::<f64>()
     }
 

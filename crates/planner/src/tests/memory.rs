@@ -36,9 +36,9 @@ async fn an_operator_that_overruns_runs_in_parts() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_first_of_many_wide_rows_are_found_without_holding_them_all() {
-    let query = "SELECT value FROM range(3000) ORDER BY repeat(md5(value || ''), 10) DESC LIMIT 1";
+    let query = "SELECT value FROM range(100000) ORDER BY repeat(md5(value || ''), 10) DESC LIMIT 1";
     let (expected, _) = answer(query, "").await.unwrap();
-    let (actual, spilled) = answer_squeezed(4 * MEMORY, query).await.unwrap();
+    let (actual, spilled) = answer_squeezed(64 * MEMORY, query).await.unwrap();
     assert_eq!((actual, spilled), (expected, false));
 }
 

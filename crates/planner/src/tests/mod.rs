@@ -231,7 +231,7 @@ async fn a_frame_too_wide_to_split_runs_as_one_task_or_fails_early_by_name() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn only_the_leaders_of_a_key_are_shuffled() {
+async fn only_the_top_rows_of_a_key_are_shuffled() {
     let ranked = |calls: &str, filter: &str| {
         format!("SELECT * FROM (SELECT k, o, {calls} FROM t WINDOW w AS (PARTITION BY k ORDER BY o)) WHERE {filter}")
     };

@@ -10,7 +10,7 @@ use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::ipc::reader::StreamReader;
 use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
 use itertools::Itertools;
-use reweave_operators::{Context, Report, Rows, StagePlan, Task};
+use reweave_operators::{Context, Limits, Report, Rows, StagePlan, Task};
 use reweave_shuffle::{Output, Read, Staged};
 use reweave_storage::Stores;
 
@@ -112,7 +112,7 @@ impl Runner for InProcess {
         };
         let reports = std::thread::scope(|threads| threads.spawn(run_all).join());
         let reports = reports.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-        stages.push((stage, Arc::new(Finished { stage: id, reports })));
+        stages.push((stage, Arc::new(Finished { stage: id, reports, ..Default::default() })));
         stages[id as usize].1.clone()
     }
 }
@@ -127,10 +127,8 @@ impl InProcess {
             attempt_tag: format!("rows-{stage}-{index}"),
             output: folder.join(format!("{stage}-{index}")),
             scratch: folder.join("scratch"),
-            memory: self.memory,
-            must_make_do: true,
+            limits: Limits { memory: self.memory, may_spill_early: true, ..Limits::default() },
             stores: self.stores.clone(),
-            cancel: Default::default(),
             store_rows: Box::new(move |name, rows| {
                 Box::pin(std::future::ready(std::fs::write(folder.join(name), rows)))
             }),

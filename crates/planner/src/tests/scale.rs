@@ -12,10 +12,10 @@ use reweave_storage::Stores;
 use twox_hash::XxHash3_64;
 
 use super::runner::{prepared, settings};
-use crate::exchange::{Exchange, Portion, by_hash};
-use crate::fragment::{Fragment, Strand, whole};
+use crate::cuts::Distribution;
+use crate::exchange::{Exchange, SizedRead, by_hash};
+use crate::fragment::{Fragment, TaskGroup, unshrunk};
 use crate::nodes::reader;
-use crate::pieces::Division;
 use crate::{Finished, Planner, Runner, Stage, drive};
 
 const TERABYTE: u64 = 1 << 40;
@@ -37,7 +37,7 @@ impl Runner for HugeHub {
         let report = Arc::new(Report { statistics, ..Report::default() });
         let reports = vec![report; stage.tasks.len()];
         stages.push(stage);
-        Arc::new(Finished { stage: stages.len() as u32 - 1, reports })
+        Arc::new(Finished { stage: stages.len() as u32 - 1, reports, ..Default::default() })
     }
 }
 
@@ -65,12 +65,12 @@ struct Idle(AtomicU32);
 impl Runner for Idle {
     async fn run(&self, stage: Stage) -> Arc<Finished> {
         let reports = vec![Arc::default(); stage.tasks.len()];
-        Arc::new(Finished { stage: self.0.fetch_add(1, Relaxed), reports })
+        Arc::new(Finished { stage: self.0.fetch_add(1, Relaxed), reports, ..Default::default() })
     }
 }
 
 #[tokio::test]
-async fn rows_that_are_only_stored_are_not_relayed_however_many_partitions_are_asked_for() {
+async fn rows_that_are_only_stored_are_not_repartitioned_however_many_partitions_are_asked_for() {
     let (state, settings) = (&SessionContext::new().state(), &settings("partitions=10000", 16, 2 << 30));
     let (runner, repeated, costs) = (&Idle::default(), &Default::default(), &Default::default());
     let planner = Planner {
@@ -82,8 +82,9 @@ async fn rows_that_are_only_stored_are_not_relayed_however_many_partitions_are_a
         costs,
         value_bytes: 0,
         work_tables: Vec::new(),
+        operator: None,
     };
-    let tasks = Strand::new(reader(&[]), vec![Task::default(); 10_000], whole);
+    let tasks = TaskGroup::new(reader(&[]), vec![Task::default(); 10_000], unshrunk);
     planner.store(Fragment::new(vec![tasks], 1 << 30)).await.unwrap();
     assert_eq!(runner.0.load(Relaxed), 1);
 }
@@ -109,8 +110,9 @@ fn a_shuffle_of_40000_maps_and_32768_buckets_is_described_by_few_samples() {
         };
         Arc::new(Report { statistics, ..Report::default() })
     };
-    let finished = Arc::new(Finished { stage: 0, reports: (0..MAPS).map(report).collect() });
-    let exchange = Exchange::new(finished, 0..MAPS as u32, Vec::new(), by_hash(vec![0], buckets), 0);
+    let finished = Arc::new(Finished { stage: 0, reports: (0..MAPS).map(report).collect(), ..Default::default() });
+    let exchange =
+        Exchange::new(finished, vec![0..MAPS as u32; buckets as usize], Vec::new(), by_hash(vec![0], buckets), 0);
     let even = total / u64::from(buckets);
     assert!(exchange.bucket_bytes().iter().all(|bytes| bytes.abs_diff(even) < even / 4));
 }
@@ -144,25 +146,34 @@ impl Runner for RandomKeys {
                 ..Report::default()
             })
         };
-        Arc::new(Finished { stage: id, reports: stage.tasks.iter().map(report).collect() })
+        Arc::new(Finished { stage: id, reports: stage.tasks.iter().map(report).collect(), ..Default::default() })
     }
 }
 
 /// These are the windows of the nightly job and of late-scans at 40 TB.
 #[tokio::test]
-async fn a_huge_even_shuffle_is_hardly_recut_and_its_pieces_fit_their_tasks() {
+async fn a_huge_even_shuffle_is_hardly_repartitioned_and_its_pieces_fit_their_tasks() {
     for bytes in [7 * TERABYTE, 17 * TERABYTE] {
         let (state, settings) = (&SessionContext::new().state(), &settings("", 600, 1750 << 20));
         let (runner, repeated, costs) = (&RandomKeys::default(), &Default::default(), &Default::default());
         let slot_memory = settings.slot_memory;
-        let planner =
-            Planner { state, settings, slot_memory, runner, repeated, costs, value_bytes: 0, work_tables: Vec::new() };
-        let tasks = Strand::new(reader(&[]), vec![Task { bytes: bytes / 1000, ..Task::default() }; 1000], whole);
-        let division = Division { keys: vec![0], ..Division::default() };
-        let pieces = planner.divide(Fragment::new(vec![tasks], bytes), &division).await.unwrap();
-        let is_recut = |piece: &&Portion| piece.read.stage != pieces.exchange.finished.stage;
-        let recut_bytes: u64 = pieces.chains.iter().flatten().filter(is_recut).map(|piece| piece.bytes).sum();
-        assert!(recut_bytes < bytes / 1000, "{recut_bytes} of {bytes} bytes were recut");
-        assert!(pieces.whole_tasks().iter().all(|task| task.bytes <= settings.most_held_bytes()));
+        let planner = Planner {
+            state,
+            settings,
+            slot_memory,
+            runner,
+            repeated,
+            costs,
+            value_bytes: 0,
+            work_tables: Vec::new(),
+            operator: None,
+        };
+        let tasks = TaskGroup::new(reader(&[]), vec![Task { bytes: bytes / 1000, ..Task::default() }; 1000], unshrunk);
+        let distribution = Distribution { keys: vec![0], ..Distribution::default() };
+        let partitions = planner.partition(Fragment::new(vec![tasks], bytes), &distribution).await.unwrap();
+        let was_moved = |piece: &&SizedRead| piece.read.stage != partitions.exchange.finished.stage;
+        let moved_bytes: u64 = partitions.groups.iter().flatten().filter(was_moved).map(|piece| piece.bytes).sum();
+        assert!(moved_bytes < bytes / 1000, "{moved_bytes} of {bytes} bytes were repartitioned");
+        assert!(partitions.whole_tasks().iter().all(|task| task.bytes <= settings.max_held_bytes()));
     }
 }

@@ -4,47 +4,40 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
-use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, lit};
-use datafusion::optimizer::OptimizerConfig;
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, TryCast, lit};
 use reweave_functions::intervals::AS_INTERVAL;
 use reweave_functions::numbers::{DECIMAL_AS_DOUBLE, NEAREST_WHOLE};
 use reweave_functions::texts::{LIST_AS_TEXT, TIME_AS_TEXT, WITH_SECONDS, WITHOUT_FRACTION};
 
 use super::typing::{is_date, may_have_hours};
-use crate::plans::rewrite_expressions;
+use crate::plans::compared_parts;
 
-pub fn prepare_values(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    rewrite_expressions(node, |mut part, schema| {
-        let converts_decimals = DECIMAL_AS_DOUBLE.is_called_by(&part);
-        match &mut part {
-            Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
-                **expr = prepared(std::mem::take(expr), field.data_type(), schema)?
-            }
-            Expr::ScalarFunction(call) if call.name() == "date_part" => {
-                if let [_, value] = &mut call.args[..]
-                    && matches!(value.get_type(schema)?, DataType::Duration(_))
-                {
-                    *value = AS_INTERVAL.call([std::mem::take(value)]);
-                }
-            }
-            // Now that types are known, it is clear where this does nothing.
-            Expr::ScalarFunction(call) if converts_decimals && !call.args[0].get_type(schema)?.is_decimal() => {
-                return Ok(Transformed::yes(call.args.remove(0)));
-            }
-            Expr::BinaryExpr(BinaryExpr { op, .. }) if crate::plans::compares(*op) => {
-                return in_microseconds(part, schema);
-            }
-            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right }) => {
-                refuse_lost_hours(left, right, schema)?;
-                refuse_lost_hours(right, left, schema)?;
-            }
-            Expr::Between(_) | Expr::InList(_) => return in_microseconds(part, schema),
-            _ => return Ok(Transformed::no(part)),
+pub fn prepare_values(part: &mut Expr, schema: &DFSchema) -> Result<()> {
+    let converts_decimals = DECIMAL_AS_DOUBLE.is_called_by(part);
+    match part {
+        Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
+            **expr = prepared(std::mem::take(expr), field.data_type(), schema)?
         }
-        Ok(Transformed::yes(part))
-    })
+        Expr::ScalarFunction(call) if call.name() == "date_part" => {
+            if let [_, value] = &mut call.args[..]
+                && matches!(value.get_type(schema)?, DataType::Duration(_))
+            {
+                *value = AS_INTERVAL.call([std::mem::take(value)]);
+            }
+        }
+        // Now that types are known, it is clear where this does nothing.
+        Expr::ScalarFunction(call) if converts_decimals && !call.args[0].get_type(schema)?.is_decimal() => {
+            *part = call.args.remove(0)
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right }) => {
+            refuse_lost_hours(left, right, schema)?;
+            refuse_lost_hours(right, left, schema)?;
+        }
+        Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => in_microseconds(compared_parts(part), schema),
+        _ => {}
+    }
+    Ok(())
 }
 
 fn prepared(value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
@@ -69,27 +62,19 @@ fn prepared(value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
 }
 
 /// DataFusion compares a timestamp with a date or with text in nanoseconds, which fails for '9999-12-31'.
-fn in_microseconds(comparison: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+fn in_microseconds(operands: Vec<&mut Expr>, schema: &DFSchema) {
     let in_nanoseconds =
         |value: &Expr| matches!(value.get_type(schema), Ok(DataType::Timestamp(TimeUnit::Nanosecond, _)));
-    let mut are_all_widened = true;
-    comparison.apply_children(|operand| {
-        are_all_widened &=
-            matches!(operand, Expr::Cast(cast) if in_nanoseconds(operand) && !in_nanoseconds(&cast.expr));
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    if !are_all_widened {
-        return Ok(Transformed::no(comparison));
-    }
-    comparison.map_children(|mut operand| {
-        if let Expr::Cast(Cast { field, .. }) = &mut operand
-            && let DataType::Timestamp(_, zone) = field.data_type()
+    let is_widened =
+        |value: &Expr| matches!(value, Expr::Cast(cast) if in_nanoseconds(value) && !in_nanoseconds(&cast.expr));
+    let are_all_widened = operands.iter().all(|operand| is_widened(operand));
+    for operand in operands.into_iter().filter(|_| are_all_widened) {
+        if let Expr::Cast(Cast { field, .. }) = operand
+            && let DataType::Timestamp(_, zone) = field.data_type().clone()
         {
-            *field =
-                Arc::new((**field).clone().with_data_type(DataType::Timestamp(TimeUnit::Microsecond, zone.clone())));
+            Arc::make_mut(field).set_data_type(DataType::Timestamp(TimeUnit::Microsecond, zone));
         }
-        Ok(Transformed::yes(operand))
-    })
+    }
 }
 
 /// A date to which hours are added has been cast to a timestamp by now, unless its type was not yet known when the sum

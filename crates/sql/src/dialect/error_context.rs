@@ -9,8 +9,7 @@ use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 use reweave_functions::blame;
 
-use crate::fixes::eager_evaluation::divisor;
-use crate::plans::rewrite_expressions;
+use crate::plans::{divisor, rewrite_expressions};
 
 pub fn name_columns(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     if node.inputs().is_empty() {

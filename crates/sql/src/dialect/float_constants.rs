@@ -13,7 +13,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit};
 use datafusion::optimizer::analyzer::type_coercion::{TypeCoercion, TypeCoercionRewriter};
 use datafusion::optimizer::{AnalyzerRule, OptimizerConfig};
 
-use crate::plans::{compared_parts, rewrite_expressions};
+use crate::plans::{compared_parts, edit_expressions};
 
 pub fn narrow_constants(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
@@ -22,12 +22,12 @@ pub fn narrow_constants(node: LogicalPlan, config: &dyn OptimizerConfig) -> Resu
         let inputs: Vec<_> = inputs.into_iter().map(coerce).collect::<Option<_>>()?;
         Some(merge_schema(&inputs.iter().collect::<Vec<_>>()))
     });
-    rewrite_expressions(node, |mut part, schema| {
+    edit_expressions(node, |part, schema| {
         if matches!(part, Expr::AggregateFunction(_) | Expr::WindowFunction(_)) {
-            return Ok(Transformed::no(part));
+            return Ok(());
         }
         let (constants, others): (Vec<_>, Vec<_>) =
-            compared_parts(&mut part).into_iter().partition(|value| as_float(value).is_some());
+            compared_parts(part).into_iter().partition(|value| as_float(value).is_some());
         let narrows = !constants.is_empty()
             && others.iter().any(|value| matches!(value.get_type(schema), Ok(DataType::Float32)))
             && (*coerced).as_ref().is_some_and(|schema| !others.iter().any(|value| may_be_double(value, schema)));
@@ -36,7 +36,7 @@ pub fn narrow_constants(node: LogicalPlan, config: &dyn OptimizerConfig) -> Resu
                 *constant = lit(as_float(constant).expect("it was chosen for that"));
             }
         }
-        Ok(Transformed::new_transformed(part, narrows))
+        Ok(())
     })
 }
 

@@ -8,15 +8,19 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use itertools::Itertools;
 
-use crate::plans::find_step;
+use crate::plans::find_node;
 
 /// Refuses a function of Spark's that has another name here.
-pub fn check_name(name: &str) -> Result<()> {
+pub fn check_name(name: &str, arguments: usize) -> Result<()> {
     let ours = match name {
         "add_months" => "day + n * INTERVAL '1 month'",
         "approx_count_distinct" => "approx_distinct(x)",
         "collect_list" => "array_agg(x) FILTER (WHERE x IS NOT NULL)",
         "collect_set" => "array_agg(DISTINCT x) FILTER (WHERE x IS NOT NULL)",
+        "date_add" | "dateadd" | "timestampadd" if arguments == 3 => {
+            return plan_err!("{name} takes no unit here; write date_add(day, n), or time + n * INTERVAL '1 hour'");
+        }
+        "dateadd" => "date_add(day, n)",
         "element_at" => "list[position], counted from 1",
         "explode" | "posexplode" | "explode_outer" => "unnest(list)",
         "format_number" => "round(x, digits)",
@@ -62,7 +66,7 @@ pub fn notices(tokens: &[TokenWithSpan], plan: &LogicalPlan) -> Result<Vec<Strin
     };
     let notices = [
         (
-            tokens.contains(&&Token::Div) && find_step(plan, has_ratio)?.is_some(),
+            tokens.contains(&&Token::Div) && find_node(plan, has_ratio)?.is_some(),
             "an integer divided by an integer is an integer here, unlike in Spark: 7 / 2 is 3. For a fraction, write \
              x * 1.0 / y; for a whole number without this note, x // y",
         ),

@@ -2,9 +2,9 @@
 //! `year(d)`.
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments, Ident,
-    JoinOperator, LimitClause, NullTreatment, ObjectName, OrderByExpr, OrderByKind, OrderByOptions, Query, Select,
-    SelectFlavor, SelectItem, SetExpr, TableAliasColumnDef, TableFactor, Value, ValueWithSpan,
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgumentClause, FunctionArguments, Ident, JoinOperator,
+    LimitClause, NullTreatment, ObjectName, OrderByExpr, OrderByKind, OrderByOptions, Query, Select, SelectFlavor,
+    SelectItem, SetExpr, TableAliasColumnDef, TableFactor, Value, ValueWithSpan, WindowType,
 };
 use itertools::Itertools;
 
@@ -34,8 +34,9 @@ fn order_by_all(query: &mut Query) {
         let is_one_column =
             |item: &SelectItem| matches!(item, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. });
         if select.projection.iter().all(is_one_column) {
-            *keys =
-                (1..=select.projection.len()).map(|place| OrderByExpr { expr: number(place), ..key.clone() }).collect();
+            *keys = (1..=select.projection.len())
+                .map(|position| OrderByExpr { expr: number(position), ..key.clone() })
+                .collect();
         } else {
             order.kind = OrderByKind::All(key.options);
         }
@@ -43,7 +44,7 @@ fn order_by_all(query: &mut Query) {
 }
 
 pub fn in_select(select: &mut Select) {
-    // DataFusion would select no columns.
+    // For a bare `FROM t`, DataFusion would select no columns.
     if select.flavor == SelectFlavor::FromFirstNoSelect {
         select.projection = vec![SelectItem::Wildcard(Default::default())];
     }
@@ -89,8 +90,8 @@ fn rows_in_as_exists(condition: &mut Expr) {
         }
         Expr::InSubquery { expr, subquery: rows, negated: false } => {
             let Expr::Tuple(values) = &mut **expr else { return };
-            let names = (1..=values.len()).map(|place| format!("__in_{place}")).join(", ");
-            let tests = (1..=values.len()).map(|place| format!("__in_{place} = (${place})")).join(" AND ");
+            let names = (1..=values.len()).map(|position| format!("__in_{position}")).join(", ");
+            let tests = (1..=values.len()).map(|position| format!("__in_{position} = (${position})")).join(" AND ");
             let mut exists =
                 fill(&format!("EXISTS (SELECT 1 FROM (SELECT 1) AS __in ({names}) WHERE {tests})"), values);
             if let Expr::Exists { subquery, .. } = &mut exists
@@ -122,8 +123,8 @@ pub fn in_expression(expr: &mut Expr) {
         }
         // Between square brackets, DataFusion does not see the columns of an outer query.
         Expr::Array(list) => {
-            let places = (1..=list.elem.len()).map(|place| format!("${place}")).join(", ");
-            *expr = fill(&format!("make_array({places})"), &mut list.elem)
+            let positions = (1..=list.elem.len()).map(|position| format!("${position}")).join(", ");
+            *expr = fill(&format!("make_array({positions})"), &mut list.elem)
         }
         // To DataFusion, `^` is XOR.
         Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right } => {
@@ -137,7 +138,7 @@ pub fn in_expression(expr: &mut Expr) {
         }
         Expr::Interval(interval) => match (&mut *interval.value, &interval.leading_field) {
             (count @ Expr::Nested(_), Some(unit)) => *expr = fill(&format!("(INTERVAL '1' {unit} * $1)"), [count]),
-            // In a window's frame it must be in quotes.
+            // In a window's frame, DataFusion accepts an interval's number only in quotes.
             (Expr::Value(count), Some(_)) if let Value::Number(digits, _) = &count.value => {
                 count.value = Value::SingleQuotedString(digits.clone())
             }
@@ -184,23 +185,8 @@ fn in_call(call: &mut Function) -> Option<Expr> {
         call.null_treatment = Some(NullTreatment::IgnoreNulls);
         return None;
     }
-    if let ("max_by" | "min_by" | "arg_max" | "arg_min", FunctionArguments::List(list)) =
-        (name.as_str(), &mut call.args)
-        && let [_, FunctionArg::Unnamed(FunctionArgExpr::Expr(key))] = &list.args[..]
-        && list.clauses.is_empty()
-    {
-        // The first value in the order of the key, among the rows that have one.
-        let (key, mut has_key) = (key.clone(), fill("($1) IS NOT NULL", [&mut key.clone()]));
-        let options = OrderByOptions { asc: Some(name.contains("min")), nulls_first: None };
-        list.args.pop();
-        list.clauses.push(FunctionArgumentClause::OrderBy(vec![OrderByExpr { expr: key, options, with_fill: None }]));
-        if let Some(filter) = &mut call.filter {
-            has_key = fill("($1) AND $2", [&mut **filter, &mut has_key]);
-        }
-        call.filter = Some(has_key.into());
+    if matches!(name.as_str(), "max_by" | "min_by" | "arg_max" | "arg_min") && as_first_value(call, &name).is_some() {
         call.name = ObjectName::from(Ident::with_span(span, "first_value"));
-        // DuckDB's `arg_max` passes over a NULL value, and Spark's `max_by` does not.
-        call.null_treatment = name.starts_with("arg_").then_some(NullTreatment::IgnoreNulls).or(call.null_treatment);
         return None;
     }
     if let ("string_agg", FunctionArguments::List(list)) = (name.as_str(), &mut call.args)
@@ -220,6 +206,35 @@ fn in_call(call: &mut Function) -> Option<Expr> {
         *format = as_to_char_reads(format);
     }
     Some(fill(&definition(&name, arguments.len())?, arguments))
+}
+
+/// Gives a call of `max_by` or its like the arguments of `first_value`: the first value in the order of the key, among the
+/// rows that have a key.
+fn as_first_value(call: &mut Function, name: &str) -> Option<()> {
+    let [value, key] = &mut plain_arguments(&mut call.args)[..] else { return None };
+    let (mut value, mut key) = (value.clone(), key.clone());
+    let FunctionArguments::List(list) = &mut call.args else { return None };
+    list.clauses.is_empty().then_some(())?;
+    let mut counts = fill("($1) IS NOT NULL", [&mut key.clone()]);
+    // DuckDB's `arg_max` passes over a NULL value, and Spark's `max_by` does not.
+    if name.starts_with("arg_") {
+        counts = fill("$1 AND ($2) IS NOT NULL", [&mut counts, &mut value.clone()]);
+    }
+    if let Some(mut filter) = call.filter.take() {
+        counts = fill("($1) AND $2", [&mut *filter, &mut counts]);
+    }
+    let options = OrderByOptions { asc: Some(name.contains("min")), nulls_first: Some(false) };
+    let order_by = |expr| vec![OrderByExpr { expr, options, with_fill: None }];
+    match &mut call.over {
+        // A window function takes neither an order nor a filter of its own, but this window has no order yet.
+        Some(WindowType::WindowSpec(window)) if window.order_by.is_empty() && window.window_frame.is_none() => {
+            let if_counted = |expr: &mut Expr| fill("CASE WHEN $1 THEN $2 END", [&mut counts.clone(), expr]);
+            (value, window.order_by) = (if_counted(&mut value), order_by(if_counted(&mut key)));
+        }
+        _ => (list.clauses, call.filter) = (vec![FunctionArgumentClause::OrderBy(order_by(key))], Some(counts.into())),
+    }
+    list.args = vec![FunctionArg::Unnamed(value.into())];
+    Some(())
 }
 
 /// Some of DuckDB's letters mean something else to DataFusion.

@@ -82,7 +82,7 @@ impl ExprPlanner for Typing {
     }
 }
 
-/// Until types are coerced, a CASE or a UNION has that of its first branch.
+/// An integer may yet become a decimal, because until coercion a CASE or a UNION has the type of its first branch.
 fn may_be_decimal(value: &Expr, data_type: &DataType) -> bool {
     data_type.is_decimal() || (data_type.is_integer() || data_type.is_null()) && value.any_column_refs()
 }

@@ -3,24 +3,17 @@
 //!
 //! One item that uses a column is wrapped in a function that never gives a single value.
 
-use datafusion::common::Result;
-use datafusion::common::tree_node::Transformed;
-use datafusion::logical_expr::{Expr, LogicalPlan};
-use datafusion::optimizer::OptimizerConfig;
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::Expr;
 use reweave_functions::Marker::Sealed;
 
-use crate::plans::rewrite_expressions;
-
-pub fn seal_varying_items(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    rewrite_expressions(node, |mut part, _| {
-        if let Expr::InList(test) = &mut part
-            && let Some(item) = test.list.iter_mut().find(|item| item.any_column_refs())
-        {
-            *item = Sealed.around(std::mem::take(item));
-            return Ok(Transformed::yes(part));
-        }
-        Ok(Transformed::no(part))
-    })
+pub fn seal_varying_items(part: &mut Expr, _: &DFSchema) -> Result<()> {
+    if let Expr::InList(test) = part
+        && let Some(item) = test.list.iter_mut().find(|item| item.any_column_refs())
+    {
+        *item = Sealed.around(std::mem::take(item));
+    }
+    Ok(())
 }
 
 #[test]

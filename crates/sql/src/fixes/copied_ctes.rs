@@ -7,14 +7,14 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DataFusionError, Result};
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 
-use crate::plans::{columns_of, find_step, fresh_column, may_vary, project_as};
+use crate::plans::{columns_of, find_node, fresh_column, is_materialized, may_vary, project_as};
 
 /// Runs `optimize` on `part`, and on the rest of the plan.
 pub fn optimize_apart(
@@ -26,7 +26,8 @@ pub fn optimize_apart(
     let name = fresh_column("once", state).name;
     let result = optimize(part.clone(), state)?;
     // A table's columns need names that differ without their qualifiers.
-    let numbered = columns_of(result.schema()).zip(0..).map(|(column, place)| column.alias(format!("{name}_{place}")));
+    let numbered =
+        columns_of(result.schema()).zip(0..).map(|(column, position)| column.alias(format!("{name}_{position}")));
     let result = LogicalPlanBuilder::new(result.clone()).project(numbered)?.alias(name.as_str())?;
     let table = provider_as_source(Arc::new(EmptyTable::new(result.schema().inner().clone())));
     let table = LogicalPlanBuilder::scan(name.as_str(), table, None)?;
@@ -42,20 +43,22 @@ pub fn optimize_apart(
     optimize(plan.transform_up_with_subqueries(hide).data()?, state)?.transform_up_with_subqueries(restore).data()
 }
 
-/// A WITH query that may vary and is used twice, with no other inside it. What is repeated only because a larger one
+/// A WITH query that may vary or is MATERIALIZED, and is used twice, with no other inside it. What is repeated only because a larger one
 /// is does not count, so that a ranking stays with the filter on its ranks.
 pub fn varying_and_used_twice(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     let (mut seen, mut repeated) = (HashSet::new(), Vec::new());
     plan.apply_with_subqueries(|node| {
         let is_second_use = matches!(node, LogicalPlan::SubqueryAlias(_)) && !seen.insert(node.clone());
-        if is_second_use && may_vary(node)? && node.all_out_ref_exprs().is_empty() {
+        let is_wanted_once =
+            || Ok::<_, DataFusionError>(may_vary(node)? || node.exists(|step| Ok(is_materialized(step)))?);
+        if is_second_use && is_wanted_once()? && node.all_out_ref_exprs().is_empty() {
             repeated.push(node.clone());
             return Ok(TreeNodeRecursion::Jump);
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
     for named in &repeated {
-        if find_step(named, |step| Ok(step != named && repeated.contains(step)))?.is_none() {
+        if find_node(named, |step| Ok(step != named && repeated.contains(step)))?.is_none() {
             return Ok(Some(named.clone()));
         }
     }

@@ -7,14 +7,14 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, DFSchemaRef, Result, ScalarValue};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast};
 use datafusion::optimizer::OptimizerConfig;
 
 use crate::dialect::typing::{constant_as_decimal, digits_of};
-use crate::plans::{columns_of, compared_parts, project_as, rewrite_expressions};
+use crate::plans::{columns_of, compared_parts, edit_expressions, is_constant, project_as};
 
 pub fn widen_decimals(mut node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     match &mut node {
@@ -27,17 +27,17 @@ pub fn widen_decimals(mut node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<
             }
         }
         LogicalPlan::Union(union) => {
-            for place in 0..union.schema.fields().len() {
-                if union.inputs.iter().any(|rows| has_float_at(rows, place)) {
-                    union.inputs.iter_mut().try_for_each(|rows| widen_at(rows, place))?;
-                    widen_field(&mut union.schema, place)?;
+            for position in 0..union.schema.fields().len() {
+                if union.inputs.iter().any(|rows| has_float_at(rows, position)) {
+                    union.inputs.iter_mut().try_for_each(|rows| widen_at(rows, position))?;
+                    widen_field(&mut union.schema, position)?;
                 }
             }
         }
         _ => {}
     }
-    rewrite_expressions(node, |mut part, schema| {
-        let is_choice = match &part {
+    edit_expressions(node, |part, schema| {
+        let is_choice = match &*part {
             Expr::ScalarFunction(call) => matches!(call.name(), "coalesce" | "greatest" | "least" | "nullif"),
             other => matches!(other, Expr::Case(_)),
         };
@@ -46,13 +46,13 @@ pub fn widen_decimals(mut node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<
             true => unify_with_decimals,
             false => widen_all,
         };
-        match &mut part {
+        match part {
             Expr::InSubquery(InSubquery { expr, subquery, .. })
-            | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
-                if is_float(expr, schema) || has_float_at(&subquery.subquery, 0) {
-                    widen(expr, schema);
-                    widen_at(&mut subquery.subquery, 0)?;
-                }
+            | Expr::SetComparison(SetComparison { expr, subquery, .. })
+                if is_float(expr, schema) || has_float_at(&subquery.subquery, 0) =>
+            {
+                widen(expr, schema);
+                widen_at(&mut subquery.subquery, 0)?;
             }
             Expr::ScalarFunction(call) if is_choice || call.name() == "make_array" => {
                 unify(call.args.iter_mut().collect(), schema)
@@ -60,12 +60,12 @@ pub fn widen_decimals(mut node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<
             Expr::Case(case) => {
                 let results = case.when_then_expr.iter_mut().map(|(_, result)| result).chain(&mut case.else_expr);
                 unify(results.map(|result| &mut **result).collect(), schema);
-                widen_all(compared_parts(&mut part), schema);
+                widen_all(compared_parts(part), schema);
             }
-            Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => widen_all(compared_parts(&mut part), schema),
-            _ => return Ok(Transformed::no(part)),
+            Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => widen_all(compared_parts(part), schema),
+            _ => {}
         }
-        Ok(Transformed::yes(part))
+        Ok(())
     })
 }
 
@@ -78,17 +78,14 @@ fn is_float(value: &Expr, schema: &DFSchema) -> bool {
         }
         _ => {}
     }
-    let varies =
-        |part: &Expr| matches!(part, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_));
-    value.get_type(schema).is_ok_and(|found| found.is_floating())
-        && (digits_of(value).is_none() || value.exists(|part| Ok(varies(part))).unwrap_or(false))
+    value.get_type(schema).is_ok_and(|found| found.is_floating()) && (digits_of(value).is_none() || !is_constant(value))
 }
 
-fn has_float_at(rows: &LogicalPlan, place: usize) -> bool {
+fn has_float_at(rows: &LogicalPlan, position: usize) -> bool {
     match rows {
-        LogicalPlan::Projection(values) => is_float(&values.expr[place], values.input.schema()),
-        LogicalPlan::Union(union) => union.inputs.iter().any(|rows| has_float_at(rows, place)),
-        _ => rows.schema().field(place).data_type().is_floating(),
+        LogicalPlan::Projection(values) => is_float(&values.expr[position], values.input.schema()),
+        LogicalPlan::Union(union) => union.inputs.iter().any(|rows| has_float_at(rows, position)),
+        _ => rows.schema().field(position).data_type().is_floating(),
     }
 }
 
@@ -114,19 +111,19 @@ fn unify_with_decimals(values: Vec<&mut Expr>, schema: &DFSchema) {
 }
 
 /// Coercion starts from the type that a UNION already has.
-fn widen_field(schema: &mut DFSchemaRef, place: usize) -> Result<()> {
-    if schema.field(place).data_type().is_decimal() {
+fn widen_field(schema: &mut DFSchemaRef, position: usize) -> Result<()> {
+    if schema.field(position).data_type().is_decimal() {
         let mut fields: Vec<_> = schema.iter().map(|(table, field)| (table.cloned(), field.clone())).collect();
-        Arc::make_mut(&mut fields[place].1).set_data_type(DataType::Float64);
+        Arc::make_mut(&mut fields[position].1).set_data_type(DataType::Float64);
         *schema = DFSchema::new_with_metadata(fields, schema.metadata().clone())?.into();
     }
     Ok(())
 }
 
-fn widen_at(rows: &mut Arc<LogicalPlan>, place: usize) -> Result<()> {
-    if rows.schema().field(place).data_type().is_decimal() {
+fn widen_at(rows: &mut Arc<LogicalPlan>, position: usize) -> Result<()> {
+    if rows.schema().field(position).data_type().is_decimal() {
         let mut values: Vec<_> = columns_of(rows.schema()).collect();
-        widen(&mut values[place], rows.schema());
+        widen(&mut values[position], rows.schema());
         *rows = project_as(rows.clone().into(), values, rows.schema())?.data.into();
     }
     Ok(())

@@ -57,7 +57,7 @@ fn alias_items(select: &mut Select, order: &mut Option<OrderBy>) {
     // A column keeps its name, and a cast of it gives way.
     items.sort_by_key(|(item, _)| !matches!(item, SelectItem::UnnamedExpr(expr) if is_column(expr)));
     let mut uses = HashMap::new();
-    for (item, place) in items {
+    for (item, position) in items {
         let SelectItem::UnnamedExpr(expr) = item else { continue };
         if let Expr::CompoundIdentifier(parts) = expr {
             uses.entry(parts[parts.len() - 1].to_string().to_lowercase()).or_insert(0);
@@ -78,8 +78,8 @@ fn alias_items(select: &mut Select, order: &mut Option<OrderBy>) {
                 _ => Ident::with_quote('"', format!("{expr}_{earlier}")),
             };
             *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
-        } else if !is_column(expr) && order_by_names::keys(order).iter().any(|key| key.expr == number(place)) {
-            // After a GROUP BY, DataFusion finds an item by its place only if it has an alias.
+        } else if !is_column(expr) && order_by_names::keys(order).iter().any(|key| key.expr == number(position)) {
+            // After a GROUP BY, DataFusion finds an item by its position only if it has an alias.
             *item = SelectItem::ExprWithAlias { alias: Ident::with_quote('"', expr.to_string()), expr: take(expr) };
         }
     }
@@ -118,8 +118,8 @@ fn group_keys(select: &Select) -> Vec<Expr> {
         return items.map(|(expr, ..)| expr.clone()).collect();
     };
     let written: HashSet<String> = keys.iter().map(ToString::to_string).collect();
-    let meant = items.filter(|(_, place, alias)| {
-        written.contains(&place.to_string()) || alias.is_some_and(|alias| written.contains(&alias.to_string()))
+    let meant = items.filter(|(_, position, alias)| {
+        written.contains(&position.to_string()) || alias.is_some_and(|alias| written.contains(&alias.to_string()))
     });
     meant.map(|(expr, ..)| expr).chain(keys).cloned().collect()
 }

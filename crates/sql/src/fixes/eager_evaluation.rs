@@ -11,26 +11,19 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::OptimizerConfig;
 
-use crate::plans::rewrite_expressions;
+use crate::plans::divisor;
 
-pub fn guard_arguments(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    if !matches!(node, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
-        return Ok(Transformed::no(node));
+pub fn guard_arguments(call: &mut Expr, _: &DFSchema) -> Result<()> {
+    let (arguments, filter) = match call {
+        Expr::AggregateFunction(call) => (&mut call.params.args, &call.params.filter),
+        Expr::WindowFunction(call) => (&mut call.params.args, &call.params.filter),
+        _ => return Ok(()),
+    };
+    let Some(filter) = filter.as_deref().filter(|filter| !filter.is_volatile()) else { return Ok(()) };
+    for argument in arguments.iter_mut().filter(|argument| depends_on_the_row_and_may_fail(argument)) {
+        *argument = when(filter.clone(), argument.clone()).end()?;
     }
-    rewrite_expressions(node, |mut call, _| {
-        let (arguments, filter) = match &mut call {
-            Expr::AggregateFunction(call) => (&mut call.params.args, &call.params.filter),
-            Expr::WindowFunction(call) => (&mut call.params.args, &call.params.filter),
-            _ => return Ok(Transformed::no(call)),
-        };
-        let Some(filter) = filter.as_deref().filter(|filter| !filter.is_volatile()) else {
-            return Ok(Transformed::no(call));
-        };
-        for argument in arguments.iter_mut().filter(|argument| depends_on_the_row_and_may_fail(argument)) {
-            *argument = when(filter.clone(), argument.clone()).end()?;
-        }
-        Ok(Transformed::yes(call))
-    })
+    Ok(())
 }
 
 fn depends_on_the_row_and_may_fail(argument: &Expr) -> bool {
@@ -73,14 +66,6 @@ fn may_fail(condition: &Expr, schema: &DFSchema) -> bool {
         _ => divisor(part).is_some_and(Expr::any_column_refs),
     };
     condition.exists(|part| Ok(fails(part))).unwrap_or(false)
-}
-
-pub fn divisor(part: &Expr) -> Option<&Expr> {
-    match part {
-        Expr::BinaryExpr(BinaryExpr { op: Operator::Divide | Operator::Modulo, right, .. }) => Some(right),
-        Expr::ScalarFunction(call) if matches!(call.name(), "checked_divide" | "checked_remainder") => call.args.get(1),
-        _ => None,
-    }
 }
 
 #[test]

@@ -3,37 +3,30 @@
 //! Each such subquery is wrapped in a function that may be NULL. Even a subquery whose column
 //! may be NULL needs that, since the column can be folded to a constant.
 
-use datafusion::common::Result;
-use datafusion::common::tree_node::Transformed;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
-use datafusion::optimizer::OptimizerConfig;
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::{Expr, ExprSchemable};
 use reweave_functions::Marker::Nullable;
 
-use crate::plans::rewrite_expressions;
-
-/// Must come after correlated subqueries have become joins, and before a coercion, which tells the schemas above.
-pub fn make_nullable(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    rewrite_expressions(node, |part, _| match part {
-        Expr::ScalarSubquery(mut subquery) => {
-            // These may still list what a LATERAL join inside the subquery took from its own left side.
-            subquery.outer_ref_columns.clear();
-            Ok(Transformed::yes(Nullable.around(Expr::ScalarSubquery(subquery))))
-        }
-        _ => Ok(Transformed::no(part)),
-    })
+/// This must come after correlated subqueries have become joins, and before a coercion, which updates the schemas
+/// above.
+pub fn make_nullable(part: &mut Expr, _: &DFSchema) -> Result<()> {
+    if let Expr::ScalarSubquery(subquery) = part {
+        // These may still list what a LATERAL join inside the subquery took from its own left side.
+        subquery.outer_ref_columns.clear();
+        *part = Nullable.around(std::mem::take(part));
+    }
+    Ok(())
 }
 
-/// Frees the subqueries that are still known to be nullable, so that the stage planner can see their values.
-pub fn unwrap(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    rewrite_expressions(node, |part, schema| {
-        if let Expr::ScalarFunction(call) = &part
-            && let [subquery @ Expr::ScalarSubquery(_)] = &call.args[..]
-            && subquery.nullable(schema)?
-        {
-            return Ok(Nullable.remove(part));
-        }
-        Ok(Transformed::no(part))
-    })
+/// Unwraps the subqueries that are still known to be nullable, so that the stage planner can see their values.
+pub fn unwrap(part: &mut Expr, schema: &DFSchema) -> Result<()> {
+    if let Expr::ScalarFunction(call) = part
+        && let [subquery @ Expr::ScalarSubquery(_)] = &call.args[..]
+        && subquery.nullable(schema)?
+    {
+        *part = Nullable.remove(std::mem::take(part)).data;
+    }
+    Ok(())
 }
 
 #[test]

@@ -1,5 +1,5 @@
 //! DataFusion misreads three kinds of key. GROUP BY ALL takes constants too, so that a total has no row for no input. A
-//! number in ROLLUP is taken for a constant, and not for a place in the SELECT list. And `GROUP BY (a, b)` is one
+//! number in ROLLUP is taken for a constant, and not for a position in the SELECT list. And `GROUP BY (a, b)` is one
 //! struct.
 //!
 //! Each is written out as a plain list of keys.
@@ -15,8 +15,8 @@ use crate::syntax::{Names, column_name, each_expression, each_own_expression, na
 pub fn spell_out(select: &mut Select) {
     match &mut select.group_by {
         GroupByExpr::All(_) => {
-            if let Some(places) = places_of_keys(&mut select.projection) {
-                select.group_by = GroupByExpr::Expressions(places, Vec::new());
+            if let Some(positions) = positions_of_keys(&mut select.projection) {
+                select.group_by = GroupByExpr::Expressions(positions, Vec::new());
             }
         }
         GroupByExpr::Expressions(keys, _) => {
@@ -29,17 +29,17 @@ pub fn spell_out(select: &mut Select) {
     }
 }
 
-/// In a grouping set DataFusion takes a number for a constant, and not for the place of an item.
-pub fn name_places(select: &mut Select, inputs: &Names) -> Result<()> {
+/// In a grouping set DataFusion takes a number for a constant, and not for the position of an item.
+pub fn name_positions(select: &mut Select, inputs: &Names) -> Result<()> {
     let GroupByExpr::Expressions(keys, _) = &mut select.group_by else { return Ok(()) };
     for key in keys {
         let (Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets)) = key else { continue };
         for key in sets.iter_mut().flatten() {
             if let Expr::Value(value) = key
-                && let Value::Number(place, _) = &value.value
+                && let Value::Number(position, _) = &value.value
             {
-                let Some(name) = name_at(place, &select.projection, inputs) else {
-                    return plan_err!("item {place} is in a grouping set, so give it a name that no column has");
+                let Some(name) = name_at(position, &select.projection, inputs) else {
+                    return plan_err!("item {position} is in a grouping set, so give it a name that no column has");
                 };
                 *key = name;
             }
@@ -48,8 +48,8 @@ pub fn name_places(select: &mut Select, inputs: &Names) -> Result<()> {
     Ok(())
 }
 
-fn name_at(place: &str, items: &[SelectItem], inputs: &Names) -> Option<Expr> {
-    let items = items.get(..place.parse().ok()?)?;
+fn name_at(position: &str, items: &[SelectItem], inputs: &Names) -> Option<Expr> {
+    let items = items.get(..position.parse().ok()?)?;
     let has_star = items.iter().any(|item| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..)));
     match items.last().filter(|_| !has_star)? {
         SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } if column_name(expr).is_some() => {
@@ -63,11 +63,11 @@ fn name_at(place: &str, items: &[SelectItem], inputs: &Names) -> Option<Expr> {
 }
 
 /// Gives `None` where DataFusion's own choice will do: beside `*`, and without an aggregate.
-fn places_of_keys(items: &mut [SelectItem]) -> Option<Vec<Expr>> {
+fn positions_of_keys(items: &mut [SelectItem]) -> Option<Vec<Expr>> {
     static AGGREGATES: LazyLock<HashSet<String>> =
         LazyLock::new(|| reweave_functions::session_state().aggregate_functions().keys().cloned().collect());
-    let (mut places, mut has_aggregate) = (Vec::new(), false);
-    for (item, place) in items.iter_mut().zip(1..) {
+    let (mut positions, mut has_aggregate) = (Vec::new(), false);
+    for (item, position) in items.iter_mut().zip(1..) {
         let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else { return None };
         let (mut aggregates, mut varies) = (false, false);
         each_own_expression(expr, |part| {
@@ -76,9 +76,9 @@ fn places_of_keys(items: &mut [SelectItem]) -> Option<Vec<Expr>> {
         });
         each_expression(expr, |part| varies |= column_name(part).is_some());
         has_aggregate |= aggregates;
-        places.extend((varies && !aggregates).then(|| number(place)));
+        positions.extend((varies && !aggregates).then(|| number(position)));
     }
-    has_aggregate.then_some(places)
+    has_aggregate.then_some(positions)
 }
 
 #[test]

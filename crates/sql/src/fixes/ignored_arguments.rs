@@ -10,23 +10,16 @@ use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::{
     DuplicateTreatment, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
 };
-use reweave_functions::check_time_format;
 
 use crate::dialect::spellings::{definition, synonym};
 use crate::syntax::{name_of_call, plain_arguments, text_of};
 
-/// Sees the call as it was written, before it is respelled.
+/// This must see the call as it was written, before it is respelled.
 pub fn check(call: &mut Function) -> Result<()> {
     static SCALAR_FUNCTIONS: LazyLock<HashSet<String>> =
         LazyLock::new(|| reweave_functions::session_state().scalar_functions().keys().cloned().collect());
     let written = name_of_call(call);
     let name = synonym(&written).unwrap_or(&written);
-    if matches!(name, "to_char" | "date_format" | "strftime")
-        && let [_, format] = &mut plain_arguments(&mut call.args)[..]
-        && let Some(format) = text_of(format)
-    {
-        check_time_format(format)?;
-    }
     // Spark's separator is a regular expression, and ours is not.
     if written == "split"
         && let [_, separator] = &mut plain_arguments(&mut call.args)[..]

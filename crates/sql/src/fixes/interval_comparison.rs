@@ -11,32 +11,27 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::OptimizerConfig;
 use reweave_functions::intervals::{INTERVAL, INTERVAL_LENGTH};
 
-use crate::plans::{columns_of, compared_parts, rewrite_expressions};
+use crate::plans::{columns_of, compared_parts, edit_expressions};
 
-/// Must come before constants are folded.
-pub fn in_expressions(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    if matches!(node, LogicalPlan::TableScan(_)) {
-        return Ok(Transformed::no(node));
-    }
-    rewrite_expressions(node, |mut part, schema| {
-        match &part {
-            Expr::ScalarFunction(call) if matches!(call.name(), "greatest" | "least" | "nullif") => {
-                refuse(&call.args, call.name(), schema)?
-            }
-            Expr::AggregateFunction(call) if call.params.distinct => refuse(&call.params.args, "DISTINCT", schema)?,
-            Expr::WindowFunction(call) if call.params.distinct => refuse(&call.params.args, "DISTINCT", schema)?,
-            _ => {}
+/// This must come before constants are folded.
+pub fn in_expression(part: &mut Expr, schema: &DFSchema) -> Result<()> {
+    match part {
+        Expr::ScalarFunction(call) if matches!(call.name(), "greatest" | "least" | "nullif") => {
+            refuse(&call.args, call.name(), schema)?
         }
-        compared_parts(&mut part).into_iter().try_for_each(|value| to_length(value, schema))?;
-        Ok(Transformed::yes(part))
-    })
+        Expr::AggregateFunction(call) if call.params.distinct => refuse(&call.params.args, "DISTINCT", schema)?,
+        Expr::WindowFunction(call) if call.params.distinct => refuse(&call.params.args, "DISTINCT", schema)?,
+        _ => {}
+    }
+    compared_parts(part).into_iter().try_for_each(|value| to_length(value, schema))
 }
 
-/// Must come after the optimizer, which makes keys of conditions and of DISTINCT. A join's condition has become one on
-/// lengths by now, so only a set operation can have intervals as its keys.
-pub fn in_keys(mut node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+/// This must come after the optimizer, which makes keys of conditions and of DISTINCT. A join's condition has become
+/// one on lengths by now, so only a set operation can have intervals as its keys.
+pub fn in_keys(mut node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let schema = merge_schema(&node.inputs());
     match &mut node {
+        LogicalPlan::TableScan(_) => return Ok(Transformed::no(node)),
         LogicalPlan::Sort(sort) => sort.expr.iter_mut().try_for_each(|order| to_length(&mut order.expr, &schema))?,
         LogicalPlan::Join(join) => refuse(join.on.iter().map(|(key, _)| key), "INTERSECT or EXCEPT", &schema)?,
         LogicalPlan::Aggregate(groups) => {
@@ -47,7 +42,7 @@ pub fn in_keys(mut node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Tr
         }
         _ => {}
     }
-    in_expressions(node, config)
+    edit_expressions(node, in_expression)
 }
 
 fn to_length(value: &mut Expr, schema: &DFSchema) -> Result<()> {

@@ -3,28 +3,21 @@
 //! `length` counts the items instead, and other such calls are refused. This must come before coercion.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::Transformed;
-use datafusion::common::{Result, plan_err};
+use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions_nested::expr_fn::array_length;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast};
-use datafusion::optimizer::OptimizerConfig;
+use datafusion::logical_expr::{Expr, ExprSchemable, cast};
 
-use crate::plans::rewrite_expressions;
-
-pub fn check_arguments(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    rewrite_expressions(node, |part, schema| {
-        let Expr::ScalarFunction(call) = &part else { return Ok(Transformed::no(part)) };
-        let has_list = || call.args.iter().any(|value| value.get_type(schema).is_ok_and(|found| found.is_list()));
-        match call.name() {
-            "character_length" if has_list() => {
-                Ok(Transformed::yes(cast(array_length(call.args[0].clone()), DataType::Int32)))
-            }
-            name @ ("concat" | "reverse") if has_list() => {
-                plan_err!("{name} takes text; for a list, write list_{name}")
-            }
-            _ => Ok(Transformed::no(part)),
+pub fn check_arguments(part: &mut Expr, schema: &DFSchema) -> Result<()> {
+    let Expr::ScalarFunction(call) = part else { return Ok(()) };
+    let has_list = || call.args.iter().any(|value| value.get_type(schema).is_ok_and(|found| found.is_list()));
+    match call.name() {
+        "character_length" if has_list() => *part = cast(array_length(call.args[0].clone()), DataType::Int32),
+        name @ ("concat" | "reverse") if has_list() => {
+            return plan_err!("{name} takes text; for a list, write list_{name}");
         }
-    })
+        _ => {}
+    }
+    Ok(())
 }
 
 #[test]

@@ -3,18 +3,14 @@
 //!
 //! A CASE around the test says so before it is folded.
 
-use datafusion::common::Result;
-use datafusion::common::tree_node::Transformed;
-use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, lit, when};
-use datafusion::optimizer::OptimizerConfig;
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit, when};
 
-use crate::plans::rewrite_expressions;
-
-pub fn keep_nulls(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    rewrite_expressions(node, |test, _| match tested_value(&test).filter(|value| !value.is_volatile()).cloned() {
-        Some(value) => when(value.is_not_null(), test).end().map(Transformed::yes),
-        None => Ok(Transformed::no(test)),
-    })
+pub fn keep_nulls(test: &mut Expr, _: &DFSchema) -> Result<()> {
+    if let Some(value) = tested_value(test).filter(|value| !value.is_volatile()).cloned() {
+        *test = when(value.is_not_null(), std::mem::take(test)).end()?;
+    }
+    Ok(())
 }
 
 fn tested_value(test: &Expr) -> Option<&Expr> {

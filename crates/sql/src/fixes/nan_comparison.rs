@@ -6,29 +6,20 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan};
 use datafusion::optimizer::OptimizerConfig;
 use reweave_functions::numbers::CANONICAL_FLOAT;
 
-use crate::plans::{columns_of, compared_parts, fresh_column, project_as, rewrite_expressions};
+use crate::plans::{columns_of, compared_parts, edit_expressions, fresh_column, is_constant, project_as};
 
-/// Constants are made canonical before the optimizer runs, since it compares them: it would drop `x > -0.0` beside `x
-/// >= 0`.
-pub fn make_constants_canonical(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    let varies =
-        |part: &Expr| Ok(matches!(part, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)));
-    rewrite_expressions(node, |mut expr, schema| {
-        let Expr::BinaryExpr(_) = expr else { return Ok(Transformed::no(expr)) };
-        for part in compared_parts(&mut expr) {
-            if !part.exists(varies)? {
-                wrap(part, schema)?;
-            }
-        }
-        Ok(Transformed::yes(expr))
-    })
+/// Constants are made canonical before the optimizer runs, since it compares them. Otherwise it would drop
+/// `x > -0.0` beside `x >= 0`.
+pub fn make_constants_canonical(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
+    let Expr::BinaryExpr(_) = expr else { return Ok(()) };
+    compared_parts(expr).into_iter().filter(|part| is_constant(part)).try_for_each(|part| wrap(part, schema))
 }
 
 pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
@@ -36,10 +27,9 @@ pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result
         return Ok(Transformed::no(node));
     }
     let schema = merge_schema(&node.inputs());
-    let mut node = rewrite_expressions(node, |mut expr, schema| {
-        compared_arguments(&mut expr).iter_mut().try_for_each(|part| wrap(part, schema))?;
-        compared_parts(&mut expr).into_iter().try_for_each(|part| wrap(part, schema))?;
-        Ok(Transformed::yes(expr))
+    let mut node = edit_expressions(node, |expr, schema| {
+        compared_arguments(expr).iter_mut().try_for_each(|part| wrap(part, schema))?;
+        compared_parts(expr).into_iter().try_for_each(|part| wrap(part, schema))
     })?
     .data;
     match &mut node {

@@ -6,54 +6,50 @@
 //! `first_value`. As windows over structs they are refused, and so are `greatest` and `least`.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::Transformed;
-use datafusion::common::{Result, plan_err};
+use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions_aggregate::first_last::first_value_udaf;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator};
-use datafusion::optimizer::OptimizerConfig;
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
 use reweave_functions::nested::SORT_KEY;
 
-use crate::plans::{compared_parts, rewrite_expressions};
+use crate::plans::compared_parts;
 
-pub fn encode_keys(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    rewrite_expressions(node, |mut part, schema| {
-        if let Expr::WindowFunction(call) = &part
-            && matches!(call.fun.name(), "min" | "max")
-            && matches!(part.get_type(schema)?, DataType::Struct(_))
-        {
-            return plan_err!(
-                "min and max of a struct cannot be windows; write first_value(s) OVER (... ORDER BY ...)"
-            );
-        }
-        if let Expr::ScalarFunction(call) = &part
-            && matches!(call.name(), "greatest" | "least")
-            && part.get_type(schema)?.is_nested()
-        {
-            return plan_err!("{} does not take structs or lists; write CASE WHEN a < b THEN ...", call.name());
-        }
-        if tests_order(&part) {
-            let mut result = Transformed::no(part);
-            for value in compared_parts(&mut result.data) {
-                if value.get_type(schema)?.is_nested() {
-                    (*value, result.transformed) = (SORT_KEY.call([std::mem::take(value)]), true);
-                }
+pub fn encode_keys(part: &mut Expr, schema: &DFSchema) -> Result<()> {
+    refuse_unencodable(part, schema)?;
+    let keys = match part {
+        Expr::AggregateFunction(call) => {
+            let params = &mut call.params;
+            if matches!(call.func.name(), "min" | "max") && params.args[0].get_type(schema)?.is_nested() {
+                params.order_by = vec![params.args[0].clone().sort(call.func.name() == "min", false)];
+                (call.func, params.distinct) = (first_value_udaf(), false);
             }
-            return Ok(result);
+            // With DISTINCT, the key must stay the same as the value.
+            if params.distinct { Vec::new() } else { compared_parts(part) }
         }
-        let Expr::AggregateFunction(call) = &mut part else { return Ok(Transformed::no(part)) };
-        let params = &mut call.params;
-        if matches!(call.func.name(), "min" | "max") && params.args[0].get_type(schema)?.is_nested() {
-            params.order_by = vec![params.args[0].clone().sort(call.func.name() == "min", false)];
-            (call.func, params.distinct) = (first_value_udaf(), false);
+        _ if tests_order(part) => compared_parts(part),
+        _ => Vec::new(),
+    };
+    for key in keys {
+        if key.get_type(schema)?.is_nested() {
+            *key = SORT_KEY.call([std::mem::take(key)]);
         }
-        // With DISTINCT, the key must stay the same as the value.
-        for key in params.order_by.iter_mut().filter(|_| !params.distinct) {
-            if key.expr.get_type(schema)?.is_nested() {
-                key.expr = SORT_KEY.call([std::mem::take(&mut key.expr)]);
-            }
+    }
+    Ok(())
+}
+
+fn refuse_unencodable(part: &Expr, schema: &DFSchema) -> Result<()> {
+    match part {
+        Expr::WindowFunction(call)
+            if matches!(call.fun.name(), "min" | "max") && matches!(part.get_type(schema)?, DataType::Struct(_)) =>
+        {
+            plan_err!("min and max of a struct cannot be windows; write first_value(s) OVER (... ORDER BY ...)")
         }
-        Ok(Transformed::yes(part))
-    })
+        Expr::ScalarFunction(call)
+            if matches!(call.name(), "greatest" | "least") && part.get_type(schema)?.is_nested() =>
+        {
+            plan_err!("{} does not take structs or lists; write CASE WHEN a < b THEN ...", call.name())
+        }
+        _ => Ok(()),
+    }
 }
 
 fn tests_order(expr: &Expr) -> bool {

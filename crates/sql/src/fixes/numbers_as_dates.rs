@@ -2,26 +2,22 @@
 //!
 //! Coercion shows each such place as a cast, which is refused. PostgreSQL, DuckDB and Spark have no such cast either.
 
-use datafusion::common::tree_node::Transformed;
-use datafusion::common::{Result, plan_err};
-use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, TryCast};
-use datafusion::optimizer::OptimizerConfig;
+use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast};
 
 use crate::dialect::typing::is_date;
-use crate::plans::rewrite_expressions;
 
-pub fn refuse(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    rewrite_expressions(node, |part, schema| match &part {
-        Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field })
-            if is_date(field.data_type()) && expr.get_type(schema)?.is_integer() =>
-        {
-            plan_err!(
-                "{} is a number, where a date is needed. Write DATE '2027-01-04', or DATE '1970-01-01' + days",
-                expr.human_display()
-            )
-        }
-        _ => Ok(Transformed::no(part)),
-    })
+pub fn refuse(part: &mut Expr, schema: &DFSchema) -> Result<()> {
+    if let Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) = part
+        && is_date(field.data_type())
+        && expr.get_type(schema)?.is_integer()
+    {
+        let number = expr.human_display();
+        return plan_err!(
+            "{number} is a number, where a date is needed. Write DATE '2027-01-04', or DATE '1970-01-01' + days"
+        );
+    }
+    Ok(())
 }
 
 #[test]

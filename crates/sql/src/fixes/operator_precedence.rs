@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator};
 
 use crate::syntax::take;
 
-/// Its operands must have been mended already.
+/// Corrects the top operator of `expr`. Its operands must have been corrected already.
 pub fn correct(expr: &mut Expr) {
     match expr {
         Expr::BinaryOp { left, op, right } if tightness(op).is_some() => {

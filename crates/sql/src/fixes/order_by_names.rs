@@ -38,8 +38,8 @@ pub fn move_keys(select: &mut Select, order: &mut Option<OrderBy>, inputs: &Name
         if matches!(key, Expr::Value(_)) || is_among(&aliases) {
             continue;
         }
-        match place_of(key, select) {
-            Some(place) => *key = number(place),
+        match position_of(key, select) {
+            Some(position) => *key = number(position),
             None if is_among(outputs) => {}
             None => open.push(key),
         }
@@ -110,7 +110,7 @@ fn aliases(select: &Select) -> Vec<String> {
 }
 
 /// In `SELECT sum(v) AS v ... ORDER BY sum(v)`, DataFusion would sum the output's column again.
-fn place_of(key: &Expr, select: &Select) -> Option<usize> {
+fn position_of(key: &Expr, select: &Select) -> Option<usize> {
     let mut items = select.projection.iter().map_while(|item| match item {
         SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
         _ => None,

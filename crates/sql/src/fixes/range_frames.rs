@@ -6,32 +6,20 @@
 
 use datafusion::arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::Transformed;
-use datafusion::common::{Result, plan_err};
-use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, WindowFrame, WindowFrameBound, WindowFrameUnits, cast,
-};
-use datafusion::optimizer::OptimizerConfig;
+use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::logical_expr::{Expr, ExprSchemable, WindowFrame, WindowFrameBound, WindowFrameUnits, cast};
 use reweave_functions::intervals::INTERVAL_LENGTH;
 
-use crate::plans::rewrite_expressions;
-
-pub fn check_keys(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    if !matches!(node, LogicalPlan::Window(_)) {
-        return Ok(Transformed::no(node));
+pub fn check_keys(part: &mut Expr, schema: &DFSchema) -> Result<()> {
+    if let Expr::WindowFunction(call) = part
+        && call.params.window_frame.units == WindowFrameUnits::Range
+        && let Some(key) = call.params.order_by.first_mut().map(|order| &mut order.expr)
+        && let Ok(given) = key.get_type(schema)
+        && let Some(replacement) = checked_key(key, &given, &offsets(&call.params.window_frame))?
+    {
+        *key = replacement;
     }
-    rewrite_expressions(node, |mut part, schema| {
-        if let Expr::WindowFunction(call) = &mut part
-            && call.params.window_frame.units == WindowFrameUnits::Range
-            && let Some(key) = call.params.order_by.first_mut().map(|order| &mut order.expr)
-            && let Ok(given) = key.get_type(schema)
-            && let Some(replacement) = checked_key(key, &given, &offsets(&call.params.window_frame))?
-        {
-            *key = replacement;
-            return Ok(Transformed::yes(part));
-        }
-        Ok(Transformed::no(part))
-    })
+    Ok(())
 }
 
 fn checked_key(key: &Expr, given: &DataType, offsets: &[&str]) -> Result<Option<Expr>> {

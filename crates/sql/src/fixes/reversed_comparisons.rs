@@ -10,7 +10,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, binary_expr};
 
 use crate::plans::compares;
 
-/// Goes through the filters directly below `node` too, since DataFusion merges them all at once.
+/// This goes through the filters directly below `node` too, since DataFusion merges them all at once.
 pub fn put_columns_first(node: LogicalPlan) -> Result<LogicalPlan> {
     if !matches!(node, LogicalPlan::Filter(_)) {
         return Ok(node);

@@ -5,41 +5,38 @@
 //! So the literal is given the right type beforehand, or else the result's type is fixed by a cast.
 
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast, lit};
 use datafusion::optimizer::OptimizerConfig;
 
-use crate::plans::rewrite_expressions;
+use crate::plans::edit_expressions;
 
-/// Comes before coercion, and leaves it nothing to cast.
+/// This comes before coercion, and leaves it nothing to cast.
 pub fn narrow_digits(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     // This changes a call's name, and a grouping set cannot hold an alias.
     if matches!(&node, LogicalPlan::Aggregate(groups) if matches!(groups.group_expr[..], [Expr::GroupingSet(_)])) {
         return Ok(Transformed::no(node));
     }
-    rewrite_expressions(node, |mut part, _| {
-        if let Some(digits) = digits_of(&mut part)
+    edit_expressions(node, |part, _| {
+        if let Some(digits) = digits_of(part)
             && let Expr::Literal(ScalarValue::Int64(Some(count)), _) = *digits
             && let Ok(count) = i32::try_from(count)
         {
             *digits = lit(count);
-            return Ok(Transformed::yes(part));
         }
-        Ok(Transformed::no(part))
+        Ok(())
     })
 }
 
-/// Comes after coercion, for the digits that have yet to be folded.
-pub fn keep_type(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    rewrite_expressions(node, |mut part, schema| {
-        if digits_of(&mut part).is_some_and(|digits| digits.as_literal().is_none())
-            && let coerced = part.get_type(schema)?
-            && coerced.is_decimal()
-        {
-            return Ok(Transformed::yes(cast(part, coerced)));
-        }
-        Ok(Transformed::no(part))
-    })
+/// This comes after coercion, for the digits that have yet to be folded.
+pub fn keep_type(part: &mut Expr, schema: &DFSchema) -> Result<()> {
+    if digits_of(part).is_some_and(|digits| digits.as_literal().is_none())
+        && let coerced = part.get_type(schema)?
+        && coerced.is_decimal()
+    {
+        *part = cast(std::mem::take(part), coerced);
+    }
+    Ok(())
 }
 
 fn digits_of(part: &mut Expr) -> Option<&mut Expr> {

@@ -14,7 +14,7 @@ use datafusion::optimizer::replace_distinct_aggregate::ReplaceDistinctWithAggreg
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::{Expr, TableFactor, TableWithJoins, Value};
 
-/// Never reports a change, since the optimizer would then work out the schemas above it again.
+/// This never reports a change, since the optimizer would then work out the schemas above it again.
 fn forget(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let schema = match &mut node {
         other if other.schema().functional_dependencies().is_empty() => return Ok(Transformed::no(node)),

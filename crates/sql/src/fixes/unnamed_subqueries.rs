@@ -14,9 +14,9 @@ use regex::Regex;
 /// Finds such a name before that of a column.
 pub static ADDED: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"__side_\d+\.").expect("a valid pattern"));
 
-/// The name of the table at this place in a FROM.
-pub fn name_for(place: usize) -> Ident {
-    Ident::new(format!("__side_{place}"))
+/// The name of the table at this position in a FROM.
+pub fn name_for(position: usize) -> Ident {
+    Ident::new(format!("__side_{position}"))
 }
 
 /// Takes the names that were given to unnamed tables out of the result's column names, as in `sum(__side_0.x)`.

@@ -4,43 +4,41 @@
 //! Such a cast is wrapped in a function that the optimizer cannot see through.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
+use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::OptimizerConfig;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use reweave_functions::Marker;
+use reweave_functions::precision::digits_and_scale;
 
-use crate::plans::{compared_parts, rewrite_expressions};
+use crate::plans::{compared_parts, edit_expressions};
 
-pub fn seal_lossy_casts(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    rewrite_expressions(node, |part, schema| {
-        let loses_values = match &part {
-            Expr::TryCast(_) => true,
-            Expr::Cast(cast) => {
-                let scales = scale(&cast.expr.get_type(schema)?).zip(scale(cast.field.data_type()));
-                scales.is_some_and(|(from, to)| from > to)
-            }
-            _ => false,
-        };
-        Ok(if loses_values { Transformed::yes(Marker::Sealed.around(part)) } else { Transformed::no(part) })
-    })
+pub fn seal_lossy_casts(part: &mut Expr, schema: &DFSchema) -> Result<()> {
+    let loses_values = match part {
+        Expr::TryCast(_) => true,
+        Expr::Cast(cast) => {
+            let scales = scale(&cast.expr.get_type(schema)?).zip(scale(cast.field.data_type()));
+            scales.is_some_and(|(from, to)| from > to)
+        }
+        _ => false,
+    };
+    if loses_values {
+        *part = Marker::Sealed.around(std::mem::take(part));
+    }
+    Ok(())
 }
 
 /// The digits after the point, of an exact number.
 fn scale(data_type: &DataType) -> Option<i8> {
-    use DataType::*;
-    match *data_type {
-        Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale) | Decimal256(_, scale) => Some(scale),
-        _ => data_type.is_integer().then_some(0),
-    }
+    digits_and_scale(data_type).map(|(_, scale)| scale).or(data_type.is_integer().then_some(0))
 }
 
 /// A cast that is sealed cannot prune files, so a timestamp's is sealed only beside a constant that is too fine for it.
 pub fn seal_coarse_timestamps(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    rewrite_expressions(node, |mut part, schema| {
-        let mut operands = compared_parts(&mut part);
+    edit_expressions(node, |part, schema| {
+        let mut operands = compared_parts(part);
         for index in 0..operands.len() {
             if let Expr::Cast(cast) = &*operands[index]
                 && cast.expr.any_column_refs()
@@ -50,7 +48,7 @@ pub fn seal_coarse_timestamps(node: LogicalPlan, config: &dyn OptimizerConfig) -
                 *operands[index] = Marker::Sealed.around(std::mem::take(operands[index]));
             }
         }
-        Ok(Transformed::yes(part))
+        Ok(())
     })
 }
 

@@ -20,7 +20,7 @@ pub enum Kind {
     InnerOrLeft,
     Right,
     Full,
-    /// Semi and anti joins.
+    /// A semi or anti join, which keeps only the columns of one side.
     OnlyLeft,
     OnlyRight,
 }
@@ -62,7 +62,7 @@ struct Column {
     name: String,
     /// The table among whose columns it is shown.
     table: usize,
-    /// If a join shares it: the columns of which it is the first that is not NULL.
+    /// If a USING join has merged this column, its value is the first of these that is not NULL.
     shared: Vec<Expr>,
 }
 
@@ -114,7 +114,7 @@ impl Sides {
             else {
                 return plan_err!("each side of this join must have exactly one column named {key}");
             };
-            let [first, second] = [kept, other].map(|place| self.sources(&self.columns[place]));
+            let [first, second] = [kept, other].map(|position| self.sources(&self.columns[position]));
             tests.push(fill("$1 = $2", [&mut first_of(first.clone()), &mut first_of(second.clone())]));
             self.columns[kept].shared = match kind {
                 Kind::InnerOrLeft => first,
@@ -199,8 +199,8 @@ impl Sides {
         if let Some(name) = excluded.iter().find(is_unknown) {
             return plan_err!("there is no column named {name}");
         }
-        let tables = self.tables.iter().enumerate().filter_map(|(place, (table, all))| {
-            let shown = self.columns.iter().filter(|it| it.table == place && !excluded.contains(&it.name));
+        let tables = self.tables.iter().enumerate().filter_map(|(position, (table, all))| {
+            let shown = self.columns.iter().filter(|it| it.table == position && !excluded.contains(&it.name));
             let hidden = all.iter().filter(|name| !shown.clone().any(|column| column.name == **name)).collect_vec();
             let changed = shown.clone().filter_map(|column| {
                 let expr = replaced.get(&column.name).map_or_else(|| first_of(self.sources(column)), |&it| it.clone());
@@ -221,8 +221,8 @@ impl Sides {
 }
 
 fn first_of(mut columns: Vec<Expr>) -> Expr {
-    let places = (1..=columns.len()).map(|place| format!("${place}")).join(", ");
-    fill(&if columns.len() == 1 { places } else { format!("coalesce({places})") }, &mut columns)
+    let positions = (1..=columns.len()).map(|position| format!("${position}")).join(", ");
+    fill(&if columns.len() == 1 { positions } else { format!("coalesce({positions})") }, &mut columns)
 }
 
 #[test]

@@ -4,16 +4,11 @@
 //! These are refused, once constants have been folded.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, ScalarValue, plan_err};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::logical_expr::{Expr, ExprSchemable};
 
-pub fn refuse_variables(plan: &LogicalPlan) -> Result<()> {
-    plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(|part| check(part, node)))).map(drop)
-}
-
-fn check(part: &Expr, node: &LogicalPlan) -> Result<TreeNodeRecursion> {
-    let Expr::WindowFunction(call) = part else { return Ok(TreeNodeRecursion::Continue) };
+pub fn refuse_variables(part: &mut Expr, schema: &DFSchema) -> Result<()> {
+    let Expr::WindowFunction(call) = part else { return Ok(()) };
     let name = call.fun.name();
     let constants: &[_] = match name {
         "lag" | "lead" => &[(1, "offset"), (2, "default")],
@@ -23,11 +18,13 @@ fn check(part: &Expr, node: &LogicalPlan) -> Result<TreeNodeRecursion> {
     };
     for &(index, role) in constants {
         match call.params.args.get(index) {
-            // DataFusion would read it as 0.
+            // DataFusion would read a NULL as 0.
             Some(Expr::Literal(value, _)) if value.is_null() && role != "default" => {
                 return plan_err!("the {role} of {name} must not be NULL");
             }
-            Some(Expr::Literal(value, _)) if role == "default" && loses_fraction(value, &call.params.args[0], node) => {
+            Some(Expr::Literal(value, _))
+                if role == "default" && loses_fraction(value, &call.params.args[0], schema) =>
+            {
                 return plan_err!(
                     "the default of {name} has a fraction, but its values are integers; cast them to DOUBLE"
                 );
@@ -40,12 +37,12 @@ fn check(part: &Expr, node: &LogicalPlan) -> Result<TreeNodeRecursion> {
             Some(_) => return plan_err!("the {role} of {name} must be a constant"),
         }
     }
-    Ok(TreeNodeRecursion::Continue)
+    Ok(())
 }
 
-fn loses_fraction(default: &ScalarValue, values: &Expr, window: &LogicalPlan) -> bool {
+fn loses_fraction(default: &ScalarValue, values: &Expr, schema: &DFSchema) -> bool {
     let has_fraction = default.cast_to(&DataType::Float64).and_then(f64::try_from).is_ok_and(|it| it.fract() != 0.0);
-    has_fraction && values.get_type(window.schema()).is_ok_and(|found| found.is_integer())
+    has_fraction && values.get_type(schema).is_ok_and(|found| found.is_integer())
 }
 
 #[test]

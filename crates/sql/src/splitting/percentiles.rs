@@ -20,6 +20,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::OptimizerConfig;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use itertools::Itertools;
+use reweave_functions::precision::digits_and_scale;
 
 use crate::plans::{columns_of, fresh_column, project_as};
 
@@ -51,13 +52,13 @@ pub fn by_position(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Tr
 }
 
 struct Percentile {
-    /// NULL for rows that do not count.
+    /// The value to rank, which is NULL for rows that a FILTER leaves out.
     value: Expr,
     distinct: bool,
     /// How far the wanted value is from the first to the last, from 0 to 1.
     fraction: f64,
     is_descending: bool,
-    /// It is always one of the values.
+    /// Whether the result is always one of the values, and never interpolated.
     is_discrete: bool,
     result: DataType,
 }
@@ -101,12 +102,9 @@ impl Percentile {
 
     /// The value `weight` of the way from `low` to `high`.
     fn interpolate(&self, low: Expr, high: Expr, weight: Expr) -> Result<Expr> {
-        let between = match self.result {
+        let between = match digits_and_scale(&self.result) {
             // Only a median keeps decimals. It rounds towards zero, where a cast would round to the nearest.
-            DataType::Decimal32(_, scale)
-            | DataType::Decimal64(_, scale)
-            | DataType::Decimal128(_, scale)
-            | DataType::Decimal256(_, scale) => {
+            Some((_, scale)) => {
                 let two_units = lit(ScalarValue::Decimal128(Some(2), scale.max(1) as u8, scale));
                 let sum = low.clone() + high.clone();
                 (sum.clone() - sum % two_units) / lit(2)
@@ -139,7 +137,7 @@ struct Ranked {
 
 #[derive(Clone)]
 struct Ranking {
-    /// From 1, with NULLs last.
+    /// Each row's position in its group, counted from 1, with NULLs last.
     position: Expr,
     /// The last position that is not a NULL's.
     size: Expr,

@@ -15,11 +15,11 @@ use itertools::Itertools;
 
 use super::percentiles;
 use crate::plans::{columns_of, fresh_column, project_as};
-use crate::plans::{find_step, may_vary};
+use crate::plans::{find_node, may_vary};
 
 /// An input that would be read twice, and might not give the same rows.
 pub fn varying_input(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
-    let window = find_step(plan, |step| match step {
+    let window = find_node(plan, |step| match step {
         LogicalPlan::Window(window) if window.window_expr.iter().any(|call| as_aggregate(call).is_some()) => {
             may_vary(&window.input)
         }

@@ -25,7 +25,7 @@ use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 
 use super::{is_correlated, refuse};
-use crate::plans::{columns_of, filtered, find_step, fresh_column, may_vary, named_as, row_number};
+use crate::plans::{columns_of, filtered, find_node, fresh_column, may_vary, named_as, row_number};
 
 /// For one outer row, the subquery's result is those of `rows` that meet the `conditions`.
 pub struct Decorrelated {
@@ -38,7 +38,7 @@ pub struct Decorrelated {
 
 #[derive(Clone)]
 struct Condition {
-    /// Holds the added columns by their bare names, and the outer ones as outer references.
+    /// The test holds the added columns by their bare names, and the outer ones as outer references.
     test: Expr,
     /// The outer columns among them. Any other outer reference belongs to a query further out.
     outer: Vec<Column>,
@@ -108,11 +108,11 @@ fn join(
     LogicalPlanBuilder::new(left).join_on(right, kind, [on])?.build()
 }
 
-/// Replaces each reference to one of the `outer` columns by the column at the same place in `replacements`.
+/// Replaces each reference to one of the `outer` columns by the column at the same position in `replacements`.
 pub fn replace_outer(expr: Expr, outer: &[Column], replacements: &[Column]) -> Result<Expr> {
     let replace = |part: Expr| match &part {
-        Expr::OuterReferenceColumn(_, column) if let Some(place) = outer.iter().position(|it| it == column) => {
-            Ok(Transformed::yes(Expr::Column(replacements[place].clone())))
+        Expr::OuterReferenceColumn(_, column) if let Some(position) = outer.iter().position(|it| it == column) => {
+            Ok(Transformed::yes(Expr::Column(replacements[position].clone())))
         }
         _ => Ok(Transformed::no(part)),
     };
@@ -131,7 +131,7 @@ fn is_sorted(plan: &LogicalPlan) -> bool {
 
 /// Outer rows that are read a second time for a domain, and might not be the same then. They must be computed once.
 pub fn varying_outer_rows(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
-    let domain = find_step(plan, |step| match step {
+    let domain = find_node(plan, |step| match step {
         LogicalPlan::Aggregate(domain) if let [Expr::Alias(key), ..] = &domain.group_expr[..] => {
             Ok(key.name.starts_with("__domain") && may_vary(&domain.input)?)
         }
@@ -161,7 +161,7 @@ impl OuterQuery<'_> {
         !self.own(find_out_reference_exprs(expr)).is_empty()
     }
 
-    /// All that the subquery uses.
+    /// All of this query's columns that the subquery uses.
     fn columns(&self) -> Vec<Column> {
         self.own(self.subquery.all_out_ref_exprs())
     }
@@ -306,7 +306,8 @@ impl OuterQuery<'_> {
         }
     }
 
-    /// Returns expressions for the groups and the calls too. They are right also where a left join finds no group.
+    /// Aggregates for each outer row, and also returns expressions for the groups and the calls. They are right also
+    /// where a left join finds no group.
     pub fn aggregate(&self, input: Decorrelated, groups: &[Expr], calls: &[Expr]) -> Result<(Decorrelated, Vec<Expr>)> {
         if matches!(groups, [Expr::GroupingSet(_)]) {
             return refuse("it uses the outer row under ROLLUP, CUBE or GROUPING SETS");
@@ -335,7 +336,7 @@ impl OuterQuery<'_> {
         Ok((Decorrelated::new(rows, input.conditions), results))
     }
 
-    /// Returns the columns that hold the results too.
+    /// Adds the window calls for each outer row, and also returns the columns that hold their results.
     fn window(&self, input: Decorrelated, calls: Vec<Expr>) -> Result<(Decorrelated, Vec<Expr>)> {
         let (input, mut named, mut results) = (self.keyed(input)?, Vec::new(), Vec::new());
         for mut call in calls.into_iter().map(|call| call.unalias_nested().data) {

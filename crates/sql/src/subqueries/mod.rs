@@ -33,9 +33,10 @@ use decorrelate::OuterQuery;
 pub use decorrelate::varying_outer_rows;
 use reweave_functions::OF_ONE_ROW;
 
-use crate::plans::{columns_of, filtered, find_step, fresh_column, project_as, rewrite_expressions};
+use crate::plans::{columns_of, filtered, find_node, fresh_column, project_as, rewrite_expressions};
 
-/// Must be applied from the leaves up, so that a subquery's own subqueries are joins already. Types must be coerced.
+/// This must be applied from the leaves up, so that a subquery's own subqueries are joins already. Types must be
+/// coerced.
 pub fn to_joins(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let schema = node.schema().clone();
     let has_subqueries = node.expressions().iter().any(needs_join);
@@ -79,7 +80,7 @@ fn may_be_lateral(join: &Join) -> bool {
 
 /// A use of an outer row that is left after [`to_joins`] could not be run.
 pub fn refuse_leftovers(plan: &LogicalPlan) -> Result<()> {
-    match find_step(plan, |step| Ok(step.contains_outer_reference()))? {
+    match find_node(plan, |step| Ok(step.contains_outer_reference()))? {
         Some(_) => refuse("it uses a column of a query that is further out than it can reach"),
         None => Ok(()),
     }

@@ -55,6 +55,11 @@ pub fn stock_rows(query: &str) -> Result<Vec<String>, String> {
     stock.map(|batches| lines(&batches)).map_err(|error| error.to_string())
 }
 
+/// The optimized plan of DataFusion as it is released.
+pub fn stock_plan(query: &str) -> LogicalPlan {
+    block_on(|_| async { SessionContext::new().sql(query).await?.into_optimized_plan() }).unwrap()
+}
+
 /// Shows a bug on DataFusion as it is released, and that Reweave is without it. An outcome is the rows, separated by
 /// `;` and sorted unless the query ends with an ORDER BY, or else `error: ` and some words of the message.
 #[track_caller]
@@ -212,7 +217,7 @@ fn a_catalog_is_listed_described_and_not_changed_by_scripts() {
     assert_eq!(rows("DESCRIBE public.two"), ["n Int64 NO"]);
     assert_eq!(rows("SELECT column_name FROM information_schema.columns"), ["n", "item", "price", "day", "n"]);
     assert_eq!(rows("CREATE VIEW one AS SELECT 10 AS n; SELECT * FROM one, two"), ["10 2"]);
-    let listed = block_on(|stores| async move { catalog.list_with_schemas(&stores).await });
+    let listed = block_on(|stores| async move { catalog.list(Some(&stores)).await });
     assert_eq!(listed.iter().map(|table| table.schema.is_some()).collect_vec(), [false, true, true, true]);
     assert!(rows_of("SHOW TABLES").is_empty());
 }

@@ -1,39 +1,29 @@
 //! A Parquet file's footer: its row groups, and its columns in types that hold their values exactly.
-//!
-//! The coordinator reads footers too, so each is weighed before the library parses it.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef, Fields, IntervalUnit, TimeUnit};
 use bytes::Bytes;
-use bytesize::ByteSize;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use parquet::arrow::async_reader::MetadataFetch;
 use parquet::arrow::{FieldLevels, ProjectionMask, parquet_to_arrow_field_levels, parquet_to_arrow_schema};
 use parquet::basic::{ConvertedType, Type as Physical};
 use parquet::errors::{ParquetError, Result};
-use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::metadata::{ColumnChunkMetaData, PageIndexPolicy, ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::statistics::Statistics;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
 
-use super::compact::{self, BYTES, INTEGER, LIST, STRUCT};
-use super::expansion::value_bytes;
-use crate::Error;
-use crate::delta::ColumnMapping;
+use crate::column_mapping::ColumnMapping;
 use crate::fetch::Source;
 
 /// Most footers fit in this, and so do small files.
 const TAIL_BYTES: u64 = 64 << 10;
-/// The footer's length, and `PAR1`.
+/// A file ends with its footer's length and `PAR1`.
 const ENDING_BYTES: usize = 8;
 /// About how many times larger a footer is once parsed.
 const GROWTH: usize = 8;
-/// About what is kept for each element of the schema, and for each name in a column's path.
-const ELEMENT_BYTES: usize = 1024;
-const NAME_BYTES: usize = 48;
-/// The library, and much after it, would overflow the stack. A list counts twice.
-const DEEPEST_COLUMN: usize = 128;
 
 /// A file, and its last bytes.
 #[derive(Clone)]
@@ -54,6 +44,10 @@ impl Tail {
         self.footer_bytes().unwrap_or(0) * GROWTH
     }
 
+    pub fn footer_start(&self) -> Option<u64> {
+        Some(self.source.file.size - (self.footer_bytes()? + ENDING_BYTES) as u64)
+    }
+
     fn footer_bytes(&self) -> Option<usize> {
         let (length, magic) = self.bytes.last_chunk::<ENDING_BYTES>()?.split_first_chunk()?;
         let length = u32::from_le_bytes(*length) as usize;
@@ -70,32 +64,9 @@ impl Tail {
     }
 }
 
-/// Fetches what would take at most `room` once parsed.
-struct Within<'a> {
-    tail: &'a Tail,
-    room: usize,
-}
-
-impl Within<'_> {
-    fn check(&self, bytes: usize) -> Result<()> {
-        if bytes <= self.room {
-            return Ok(());
-        }
-        let (bytes, room) = (ByteSize(bytes as u64), ByteSize(self.room as u64));
-        let problem = format!(
-            "its footer needs about {bytes} once parsed, and there is room for {room}; \
-             write the rows as several files, or in larger row groups"
-        );
-        Err(ParquetError::External(Box::new(Error::about(&self.tail.source.file.url, problem))))
-    }
-}
-
-impl MetadataFetch for Within<'_> {
+impl MetadataFetch for &Tail {
     fn fetch(&mut self, range: Range<u64>) -> BoxFuture<'_, Result<Bytes>> {
-        match self.check((range.end.saturating_sub(range.start) as usize).saturating_mul(GROWTH)) {
-            Ok(()) => self.tail.fetch(range),
-            Err(error) => std::future::ready(Err(error)).boxed(),
-        }
+        Tail::fetch(self, range)
     }
 }
 
@@ -108,21 +79,10 @@ pub(super) struct Footer {
 }
 
 impl Footer {
-    /// With `page_offsets`, part of a row group can be read without fetching all of it.
-    pub async fn read(tail: &Tail, page_offsets: bool, room: usize) -> Result<Footer> {
-        let corrupt = |problem: &str| ParquetError::General(problem.into());
-        let length = tail.footer_bytes().ok_or_else(|| corrupt("it does not end in a footer, or is encrypted"))?;
-        let (mut within, end) = (Within { tail, room }, tail.source.file.size - ENDING_BYTES as u64);
-        let bytes = within.fetch(end - length as u64..end).await?;
-        let schema_bytes = weigh_schema(&bytes).ok_or_else(|| corrupt("its footer is corrupt, or nests too deeply"))?;
-        within.check(length * GROWTH + schema_bytes)?;
-
-        let policy = if page_offsets { PageIndexPolicy::Optional } else { PageIndexPolicy::Skip };
-        let metadata = ParquetMetaDataReader::decode_metadata(&bytes)?;
-        let mut reader = ParquetMetaDataReader::new_with_metadata(metadata).with_offset_index_policy(policy);
-        reader.load_page_index(within).await?;
-        let metadata = reader.finish()?;
-
+    pub async fn read(tail: &Tail) -> Result<Footer> {
+        let no_footer = || ParquetError::General("it does not end in a footer, or is encrypted".into());
+        let range = tail.footer_start().ok_or_else(no_footer)?..tail.source.file.size - ENDING_BYTES as u64;
+        let metadata = ParquetMetaDataReader::decode_metadata(&tail.fetch(range).await?)?;
         let schema = metadata.file_metadata().schema_descr_ptr();
         let mut leaves = schema.columns().iter();
         let fields: Fields =
@@ -134,10 +94,40 @@ impl Footer {
         Ok(Footer { metadata, decoded_fields: fields.clone(), fields, decoded_as })
     }
 
+    /// Adds the pages' offsets, and by `bounds` their least and greatest values, if the file has them.
+    pub async fn with_page_index(self, tail: &Tail, bounds: PageIndexPolicy) -> Result<Footer> {
+        let reader = ParquetMetaDataReader::new_with_metadata(self.metadata).with_column_index_policy(bounds);
+        let mut reader = reader.with_offset_index_policy(PageIndexPolicy::Optional);
+        reader.load_page_index(tail).await?;
+        Ok(Footer { metadata: reader.finish()?, ..self })
+    }
+
     /// Gives the fields the names that their table knows them by.
     pub fn mapped_by(self, mapping: Option<&ColumnMapping>) -> Result<Footer> {
         let Some(mapping) = mapping else { return Ok(self) };
         Ok(Footer { fields: mapping.logical_fields(&self.fields).map_err(ParquetError::General)?, ..self })
+    }
+
+    /// Leaves narrow decimals [encoded](crate::encoded), and texts that take under two bytes a row and so have few values.
+    pub fn with_encodings(self) -> Footer {
+        let mut fields = self.decoded_fields.to_vec();
+        for (leaf, column) in self.schema().columns().iter().enumerate() {
+            let Some(field) = fields.get_mut(self.schema().get_column_root_idx(leaf)) else { continue };
+            let mut chunks = self.metadata.row_groups().iter().map(|group| group.column(leaf));
+            let is_small = |it: &ColumnChunkMetaData| {
+                it.dictionary_page_offset().is_some() && it.uncompressed_size() / 2 < it.num_values()
+            };
+            let encoded = match (field.data_type(), column.physical_type()) {
+                (&DataType::Decimal128(digits @ ..=9, scale), Physical::INT32) => DataType::Decimal32(digits, scale),
+                (&DataType::Decimal128(digits @ ..=18, scale), Physical::INT64) => DataType::Decimal64(digits, scale),
+                (DataType::Utf8, _) if chunks.all(is_small) => {
+                    DataType::Dictionary(DataType::Int32.into(), DataType::Utf8.into())
+                }
+                _ => continue,
+            };
+            Arc::make_mut(field).set_data_type(encoded);
+        }
+        Footer { decoded_fields: fields.into(), ..self }
     }
 
     pub fn schema(&self) -> &SchemaDescriptor {
@@ -150,6 +140,22 @@ impl Footer {
         parquet_to_arrow_field_levels(&self.decoded_as, mask, Some(&self.decoded_fields))
     }
 
+    /// For each column, the least and the greatest value of each row group that has statistics of integers.
+    pub fn integer_ranges(&self) -> Vec<Vec<[f64; 2]>> {
+        let range = |statistics: &Statistics| match statistics {
+            Statistics::Int32(values) => Some([values.min_opt()?, values.max_opt()?].map(|&end| f64::from(end))),
+            Statistics::Int64(values) => Some([values.min_opt()?, values.max_opt()?].map(|&end| end as f64)),
+            _ => None,
+        };
+        let mut ranges = vec![Vec::new(); self.fields.len()];
+        for (leaf, chunk) in self.metadata.row_groups().iter().flat_map(|group| group.columns().iter().enumerate()) {
+            if let Some(ranges) = ranges.get_mut(self.schema().get_column_root_idx(leaf)) {
+                ranges.extend(chunk.statistics().and_then(range));
+            }
+        }
+        ranges
+    }
+
     /// About how large each column is when decoded.
     pub fn arrow_bytes(&self) -> Vec<f64> {
         let mut bytes = vec![0.0; self.fields.len()];
@@ -160,47 +166,12 @@ impl Footer {
             *bytes += match (width, chunk.unencoded_byte_array_data_bytes()) {
                 (Some(width), _) => values * width as f64,
                 (None, Some(text)) => values * 4.0 + text as f64,
-                (None, None) => (values * value_bytes(chunk.column_descr()).max(16) as f64)
+                (None, None) => (values * chunk.column_descr().type_length().max(16) as f64)
                     .max(values * 4.0 + chunk.uncompressed_size() as f64),
             };
         }
         bytes
     }
-}
-
-/// What the library keeps for the schema, in which every column has a copy of all the names above it.
-fn weigh_schema(mut footer: &[u8]) -> Option<usize> {
-    const SCHEMA: i16 = 2;
-    const NAME: i16 = 4;
-    const CHILDREN: i16 = 5;
-    let mut total = 0;
-    compact::fields(&mut footer, |number, kind, bytes| {
-        if number != SCHEMA {
-            return compact::skip(kind, bytes, 0);
-        }
-        let (elements, _) = compact::list(bytes).filter(|&(_, item)| (kind, item) == (LIST, STRUCT))?;
-        // For each group that is open, the children still to come and the bytes of its path.
-        let mut groups: Vec<(i64, usize)> = Vec::new();
-        for _ in 0..elements {
-            let (mut children, mut path) = (0, groups.last().map_or(0, |(_, path)| *path) + NAME_BYTES);
-            compact::fields(bytes, |number, kind, bytes| {
-                match (number, kind) {
-                    (NAME, BYTES) => path += compact::unsigned(&mut &**bytes)? as u32 as usize,
-                    (CHILDREN, INTEGER) => children = (compact::signed(&mut &**bytes)? as i32).into(),
-                    (NAME | CHILDREN, _) => return None,
-                    _ => {}
-                }
-                compact::skip(kind, bytes, 0)
-            })?;
-            total += ELEMENT_BYTES + path;
-            groups.last_mut().into_iter().for_each(|(siblings, _)| *siblings -= 1);
-            groups.push((children, path));
-            while groups.pop_if(|(children, _)| *children <= 0).is_some() {}
-            (groups.len() <= DEEPEST_COLUMN).then_some(())?;
-        }
-        Some(())
-    })?;
-    Some(total)
 }
 
 /// The library would read Spark's timestamps as nanoseconds, in which the year 9999 silently wraps around, and intervals
@@ -219,7 +190,7 @@ fn exact<'a>(field: &FieldRef, leaves: &mut impl Iterator<Item = &'a ColumnDescP
     Arc::new((**field).clone().with_data_type(data_type))
 }
 
-/// It cannot decode a whole interval at all, so [`adapt`](crate::types::adapt) is given the bytes.
+/// The library cannot decode a whole interval at all, so [`adapt`](crate::types::adapt) is given the bytes.
 fn with_intervals_as_bytes(node: &TypePtr) -> Result<TypePtr> {
     let info = node.get_basic_info();
     let node = match &**node {

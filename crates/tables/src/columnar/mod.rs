@@ -3,16 +3,14 @@
 //! A piece of a file is a range of its rows, moved to the nearest edge of a row group if one is near. Columns
 //! are matched by name and cast to the table's types, and one that a file lacks is null.
 
-mod compact;
-mod decompress;
-mod expansion;
 mod footer;
 mod pages;
 mod prefilter;
-mod prune;
+mod projection;
 mod row_group;
-mod selection;
+mod skipping;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -20,66 +18,61 @@ use arrow::datatypes::{DataType, Field, Fields};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::RowGroupMetaData;
+use parquet::file::metadata::{PageIndexPolicy, RowGroupMetaData};
 use reweave_storage::Stores;
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
 
-use crate::delta::{ColumnMapping, DeletedRows};
-use crate::fetch::{REQUESTS_AHEAD, Source, Window};
-use crate::found::{MOST_COLUMNS, Survey, sample, too_many_columns};
-use crate::scan::{DecodedStream, Portions};
-use crate::types::{bytes_of, find, merge};
-use crate::{Error, File, FilePart, Result, Scan};
+use crate::column_mapping::ColumnMapping;
+use crate::delta::DeletedRows;
+use crate::fetch::{REQUESTS_AHEAD, ReadAhead, Source, without_small_gaps};
+use crate::pruning::Pruner;
+use crate::sample::{Inferred, MAX_COLUMNS, sample, too_many_columns};
+use crate::scan::{DecodedStream, Sections};
+use crate::types::{find, merge};
+use crate::{Error, File, FilePart, Result, Scan, ValueRange};
 use footer::{Footer, Tail};
-use pages::{Memory, Stored};
+use pages::FetchedFile;
 pub(crate) use prefilter::Prefilter;
-pub(crate) use prune::prune;
-use row_group::RowGroup;
-use selection::Selection;
+use projection::Projection;
+use skipping::{Rows, Skipper};
 
-/// A gap between two ranges that is cheaper to fetch than a second request.
-const SMALL_GAP_BYTES: u64 = 128 << 10;
 /// A predicate is tested by itself only if the wanted columns are at least this many times as wide as its own.
-const LEAST_PREFILTER_GAIN: usize = 3;
+const MIN_PREFILTER_GAIN: usize = 3;
 const FILES_FOR_SCHEMA: usize = 64;
 const FILES_FOR_SIZES: usize = 4;
-/// For the footers, or the pages of a checkpoint, that the coordinator has open at one time, for one table.
-const SURVEY_BYTES: usize = 512 << 20;
-/// A few bytes can stand for endless rows, so weighing stops here, and gives the weight of all so far.
-const MOST_WEIGHED_BYTES: usize = 16 << 30;
+/// The footers of one table that are parsed at one time may take about this much.
+const FOOTERS_BYTES: usize = 512 << 20;
 
 pub(crate) fn read(
     scan: Arc<Scan>,
     source: Source,
     part: FilePart,
-    window: Window,
+    read_ahead: ReadAhead,
     stores: Arc<Stores>,
     prefilter: Option<Arc<Prefilter>>,
-) -> Portions {
+) -> Sections {
     let tail = Tail::request(source);
-    let portions = async move {
+    let sections = async move {
         let tail = tail.await?;
         let file = tail.source.file.clone();
-        let footer = Footer::read(&tail, part.pieces > 1, Memory::of(&scan).most()).await;
-        let footer = footer.and_then(|footer| footer.mapped_by(scan.layout.column_mapping.as_ref()));
-        let footer = Arc::new(footer.map_err(|error| explain(&file, error))?);
+        let (footer, groups) = select(&scan, &tail, &part).await.map_err(|error| explain(&file, error))?;
+        let footer = Arc::new(if scan.keeps_encodings { footer.with_encodings() } else { footer });
         let deleted = match &file.deletion_vector {
             Some(vector) => Some(Arc::new(vector.read(&stores).await?)),
             None => None,
         };
-        let selection = |columns: &[usize]| Selection::new(scan.clone(), file.clone(), footer.clone(), columns);
-        let wanted = selection(&scan.projection);
-        let prefilter = prefilter.map(|prefilter| (selection(&prefilter.columns), prefilter));
-        let prefilter = prefilter.filter(|(tested, _)| tested.row_bytes * LEAST_PREFILTER_GAIN <= wanted.row_bytes);
+        let projection = |columns: &[usize]| Projection::new(scan.clone(), file.clone(), footer.clone(), columns);
+        let wanted = projection(&scan.projection);
+        let prefilter = prefilter.map(|prefilter| (projection(&prefilter.columns), prefilter));
+        let prefilter = prefilter.filter(|(tested, _)| tested.row_bytes * MIN_PREFILTER_GAIN <= wanted.row_bytes);
 
         // The first row group keeps the footer in memory, so it takes the room for that.
-        let (groups, mut footer_bytes) = (select(&scan, &footer, &part), footer.metadata.memory_size() as u64);
-        let open = Arc::new(OpenFile { tail, footer, deleted, wanted, prefilter, window });
+        let mut footer_bytes = footer.metadata.memory_size() as u64;
+        let open = Arc::new(OpenFile { tail, footer, deleted, wanted, prefilter, read_ahead });
         let request = move |(index, rows)| open.clone().request(index, rows, std::mem::take(&mut footer_bytes));
         Ok(stream::iter(groups).then(request).map(Ok))
     };
-    portions.try_flatten_stream().boxed()
+    sections.try_flatten_stream().boxed()
 }
 
 /// What the row groups of one file share.
@@ -87,10 +80,10 @@ struct OpenFile {
     tail: Tail,
     footer: Arc<Footer>,
     deleted: Option<Arc<DeletedRows>>,
-    wanted: Selection,
-    /// With the columns that it tests.
-    prefilter: Option<(Selection, Arc<Prefilter>)>,
-    window: Window,
+    wanted: Projection,
+    /// The columns that the prefilter tests, and the prefilter itself.
+    prefilter: Option<(Projection, Arc<Prefilter>)>,
+    read_ahead: ReadAhead,
 }
 
 impl OpenFile {
@@ -101,7 +94,7 @@ impl OpenFile {
         let (fetched, has_all_columns) = tested.map_or((&self.wanted, true), |(tested, _)| (tested, false));
         let ranges = without_small_gaps(fetched.row_group(index, rows.clone()).worth_fetching());
         let bytes = ranges.iter().map(|range| range.end - range.start).sum::<u64>() + more_bytes;
-        let stored = self.window.request(bytes, ranges.len().max(1), fetch_all(self.tail.clone(), ranges)).await;
+        let stored = self.read_ahead.request(bytes, ranges.len().max(1), fetch_all(self.tail.clone(), ranges)).await;
         stored.and_then(move |stored| self.read(index, rows, stored, has_all_columns)).try_flatten_stream().boxed()
     }
 
@@ -109,7 +102,7 @@ impl OpenFile {
         self: Arc<Self>,
         index: usize,
         mut rows: Range<usize>,
-        mut stored: Stored,
+        mut stored: FetchedFile,
         has_all_columns: bool,
     ) -> Result<DecodedStream> {
         if let Some((tested, prefilter)) = &self.prefilter {
@@ -134,89 +127,103 @@ impl OpenFile {
     }
 }
 
-fn without_small_gaps(ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
-    let join = |first: Range<u64>, next: Range<u64>| match next.start.saturating_sub(first.end) {
-        ..=SMALL_GAP_BYTES => Ok(first.start..first.end.max(next.end)),
-        _ => Err((first, next)),
-    };
-    ranges.into_iter().filter(|range| !range.is_empty()).sorted_by_key(|range| range.start).coalesce(join).collect()
-}
-
-async fn fetch_all(tail: Tail, ranges: Vec<Range<u64>>) -> Result<Stored> {
+async fn fetch_all(tail: Tail, ranges: Vec<Range<u64>>) -> Result<FetchedFile> {
     let fetch = |range: Range<u64>| tail.fetch(range.clone()).map_ok(move |bytes| (range.start, bytes));
     let fetched = stream::iter(ranges).map(fetch).buffered(REQUESTS_AHEAD).try_collect().await;
-    Ok(Stored::new(tail.source.clone(), fetched.map_err(|error| explain(&tail.source.file, error))?))
+    Ok(FetchedFile::new(tail.source.clone(), fetched.map_err(|error| explain(&tail.source.file, error))?))
 }
 
-/// The row groups to read, and the rows within each.
-fn select(scan: &Scan, footer: &Footer, part: &FilePart) -> Vec<(usize, Range<usize>)> {
+/// Reads the footer, and chooses the rows of this part that may satisfy the scan's predicate.
+async fn select(scan: &Scan, tail: &Tail, part: &FilePart) -> Result<(Footer, Vec<Rows>), ParquetError> {
+    let footer = Footer::read(tail).await?.mapped_by(scan.layout.column_mapping.as_ref())?;
+    let mut rows = rows_of(part, &footer);
+    if let Some(pruner) = scan.predicate.as_ref().and_then(|predicate| Pruner::new(predicate, &scan.layout.schema)) {
+        let skipper = Skipper::new(scan, &footer, &pruner, &part.file);
+        rows = skipper.skip_by_bloom_filters(skipper.skip_by_statistics(rows), tail).await?;
+        if skipper.wants_page_index(&rows) {
+            let footer = footer.with_page_index(tail, PageIndexPolicy::Optional).await?;
+            let rows = Skipper::new(scan, &footer, &pruner, &part.file).skip_by_page_index(rows);
+            return Ok((footer, rows));
+        }
+    }
+    // With the pages' offsets, a part of a row group can be read without fetching all of it.
+    let is_part = |(group, rows): &Rows| rows.len() as i64 != footer.metadata.row_group(*group).num_rows();
+    match rows.iter().any(is_part) {
+        true => Ok((footer.with_page_index(tail, PageIndexPolicy::Skip).await?, rows)),
+        false => Ok((footer, rows)),
+    }
+}
+
+/// The rows of the file that belong to this part.
+fn rows_of(part: &FilePart, footer: &Footer) -> Vec<Rows> {
     let mut edges = vec![0];
     for group in footer.metadata.row_groups() {
         edges.push(edges[edges.len() - 1] + group.num_rows().max(0) as u64);
     }
     let total = edges[edges.len() - 1];
-    // Both neighbours of a cut move it alike, and by too little to pass the next cut.
+    // A cut moves to a near edge of a row group. The pieces on both sides move it alike, and never past the next cut.
     let snap = |cut: u64| {
         let nearest = edges.iter().copied().min_by_key(|edge| edge.abs_diff(cut));
         nearest.filter(|edge| edge.abs_diff(cut) <= total / part.pieces / 2).unwrap_or(cut)
     };
-    let share = part.share_of(total);
-    let (start, end) = (snap(share.start), snap(share.end));
+    let range = part.range_of(total);
+    let (start, end) = (snap(range.start), snap(range.end));
 
-    let may_match = prune::may_match(scan, footer);
     let mut groups = Vec::new();
     for (group, edge) in edges.windows(2).enumerate() {
         let (first, last) = (start.max(edge[0]), end.min(edge[1]));
-        if first < last && may_match.as_ref().is_none_or(|verdicts| verdicts[group]) {
+        if first < last {
             groups.push((group, (first - edge[0]) as usize..(last - edge[0]) as usize));
         }
     }
     groups
 }
 
-/// What a survey keeps of a footer.
+/// What inference keeps of a footer.
 struct Summary {
     fields: Fields,
     arrow_bytes: Vec<f64>,
     rows: i64,
     largest_group: i64,
+    ranges: Vec<Vec<[f64; 2]>>,
 }
 
 async fn summarize(file: &File, mapping: Option<&ColumnMapping>, room: &Semaphore, stores: &Stores) -> Result<Summary> {
     let tail = Tail::request(Source::open(file, stores)?).await?;
-    let _held = room.acquire_many(tail.parsed_bytes().min(SURVEY_BYTES) as u32).await;
-    let footer = Footer::read(&tail, false, SURVEY_BYTES).await.and_then(|footer| footer.mapped_by(mapping));
+    let _held = room.acquire_many(tail.parsed_bytes().min(FOOTERS_BYTES) as u32).await;
+    let footer = Footer::read(&tail).await.and_then(|footer| footer.mapped_by(mapping));
     let footer = footer.map_err(|error| explain(file, error))?;
     let groups = footer.metadata.row_groups().iter();
     Ok(Summary {
         arrow_bytes: footer.arrow_bytes(),
         rows: footer.metadata.file_metadata().num_rows(),
         largest_group: groups.map(RowGroupMetaData::compressed_size).max().unwrap_or(0),
+        ranges: footer.integer_ranges(),
         fields: footer.fields,
     })
 }
 
 /// Merges the schemas of some files, unless `fields` are given. The cost of a scan is taken to be its Arrow bytes.
-pub(crate) async fn survey(
+pub(crate) async fn infer(
     mut fields: Vec<Field>,
     mapping: Option<&ColumnMapping>,
     files: &mut [File],
     stores: &Stores,
-) -> Result<Survey> {
+) -> Result<Inferred> {
     if let Some(empty) = files.iter().find(|file| file.size == 0) {
         return Err(Error::about(&empty.url, "not a whole Parquet file: it is empty"));
     }
-    let (is_inferred, room) = (fields.is_empty(), Semaphore::new(SURVEY_BYTES));
+    let (is_inferred, room) = (fields.is_empty(), Semaphore::new(FOOTERS_BYTES));
     let sampled = sample(files, if is_inferred { FILES_FOR_SCHEMA } else { FILES_FOR_SIZES });
     let summaries: Vec<_> = sampled.iter().map(|file| summarize(file, mapping, &room, stores)).collect();
     let mut summaries = stream::iter(summaries).buffered(FILES_FOR_SCHEMA);
     // For each field, its bytes and its rows in the files that have it.
     let mut found = vec![None; fields.len()];
-    let (mut rows, mut largest_group) = (0.0, 0);
+    let (mut rows, mut largest_group, mut ranges) = (0.0, 0, BTreeMap::<String, Vec<_>>::new());
     for file in &sampled {
         let summary = summaries.next().await.expect("each file has one")?;
         if is_inferred {
-            if fields.len().max(summary.fields.len()) > MOST_COLUMNS {
+            if fields.len().max(summary.fields.len()) > MAX_COLUMNS {
                 return Err(Error::about(&file.url, too_many_columns()));
             }
             merge(&mut fields, &summary.fields).map_err(|problem| Error::about(&file.url, problem))?;
@@ -226,6 +233,7 @@ pub(crate) async fn survey(
             if let Some(root) = find(&summary.fields, field.name()) {
                 let (bytes, rows) = found.get_or_insert((0.0, 0.0));
                 (*bytes, *rows) = (*bytes + summary.arrow_bytes[root], *rows + summary.rows as f64);
+                ranges.entry(field.name().clone()).or_default().extend(&summary.ranges[root]);
             }
         }
         (rows, largest_group) = (rows + summary.rows as f64, largest_group.max(summary.largest_group));
@@ -247,33 +255,15 @@ pub(crate) async fn survey(
     for file in files {
         file.scan_bytes = (file.size as f64 * expansion) as u64;
     }
-    let grain = (largest_group as f64 * expansion) as u64;
-    Ok(Survey { notices, fields, shares: bytes.iter().map(|bytes| bytes / total).collect(), grain })
-}
-
-/// About the most that `rows` neighbouring rows of a file take once decoded. It decodes them all and keeps none, so a
-/// file that passes is safe for a reader that weighs nothing. It holds the file, as stored.
-pub(crate) async fn weigh_rows(source: Source, rows: usize) -> Result<usize> {
-    let (file, memory) = (source.file.clone(), Memory { planned: SURVEY_BYTES, actual: SURVEY_BYTES });
-    let tail = Tail::request(source).await?;
-    let footer = Arc::new(Footer::read(&tail, false, SURVEY_BYTES).await.map_err(|error| explain(&file, error))?);
-    let stored = fetch_all(tail, std::iter::once(0..file.size).collect()).await?;
-    let weigh = move || {
-        let (mut total, mut widest) = (0, 0);
-        for (index, group) in footer.metadata.row_groups().iter().enumerate() {
-            let (all_rows, roots) = (0..group.num_rows().max(0) as usize, (0..footer.fields.len()).collect());
-            for batch in RowGroup::new(footer.clone(), index, all_rows, roots, 0, memory).read(stored.clone()) {
-                let (_, columns, batch_rows) = batch.map_err(|error| explain(&stored.source.file, error))?.into_parts();
-                let bytes = batch_rows + columns.iter().map(|column| bytes_of(column)).sum::<usize>();
-                (total, widest) = (total + bytes, widest.max(bytes / batch_rows.max(1)));
-                if total > MOST_WEIGHED_BYTES {
-                    return Ok(total);
-                }
-            }
-        }
-        Ok(total.min(widest * rows))
-    };
-    spawn_blocking(weigh).await.map_err(|error| Error::about(&file.url, error))?
+    let row_group_bytes = (largest_group as f64 * expansion) as u64;
+    let value_ranges = ranges.into_iter().filter_map(|(name, groups)| Some((name, ValueRange::of(&groups)?))).collect();
+    Ok(Inferred {
+        notices,
+        fields,
+        weights: bytes.iter().map(|bytes| bytes / total).collect(),
+        row_group_bytes,
+        value_ranges,
+    })
 }
 
 /// What a row takes in a column that its file lacks.

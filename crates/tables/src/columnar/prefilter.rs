@@ -2,7 +2,7 @@
 //! row that passes to the last, and not at all if none does.
 //!
 //! Finer choices would save little, since a page must be decompressed for any one of its rows. The test decodes its
-//! columns a second time, so it is made rarely while it does not pay.
+//! columns a second time, so it is made rarely while it spares little.
 //!
 //! Invariant: which row groups are tested depends only on the task's earlier ones, so the batches repeat.
 
@@ -15,35 +15,32 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::prep_null_mask_filter;
 use arrow::datatypes::{DataType, Float32Type, Float64Type, Schema, SchemaRef};
-use datafusion::common::tree_node::TreeNode;
-use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::expressions::{BinaryExpr, LikeExpr};
 use datafusion::physical_expr::utils::{collect_columns, reassign_expr_columns};
 use datafusion::physical_expr::{PhysicalExprRef, conjunction_opt, split_conjunction};
 use itertools::Itertools;
 
-use super::prune::prunable_part;
+use crate::encoded::expanded;
+use crate::pruning::prunable_part;
 use crate::scan::Decoded;
+use crate::types::plain;
 use crate::{Result, Scan};
 
 /// After this many tests in a row have failed to spare half of their rows, only one row group in `RETRY_ONE_IN` is tested.
 const PATIENCE: usize = 2;
 const RETRY_ONE_IN: usize = 16;
-/// A longer pattern of LIKE could take much memory to compile, and nothing here would measure it.
-const LONGEST_PATTERN: usize = 256;
 
-/// One for each task.
+/// A task has one for all its files.
 pub(crate) struct Prefilter {
-    /// Indexes into the table's schema, ascending.
+    /// The columns that are tested, as ascending indexes into the table's schema.
     pub columns: Vec<usize>,
     schema: SchemaRef,
     condition: PhysicalExprRef,
-    /// How many row groups have been read since a test last paid.
+    /// How many row groups have been read since a test last spared half of its rows.
     groups_since_gain: AtomicUsize,
 }
 
 impl Prefilter {
-    /// `None` if no part of the predicate is a plain comparison of stored columns.
+    /// Returns `None` if no part of the predicate is a plain comparison of stored columns.
     pub fn of(scan: &Scan) -> Option<Arc<Self>> {
         let layout = &scan.layout;
         let prunable = prunable_part(scan.predicate.as_ref()?, &layout.schema);
@@ -52,10 +49,9 @@ impl Prefilter {
             let data_type = layout.schema.field(*column).data_type();
             !layout.partition_columns.contains(column) && !data_type.is_nested() && *data_type != DataType::Float16
         };
-        let conditions = split_conjunction(&prunable).into_iter().filter(|condition| {
-            let is_risky = condition.exists(|part| Ok(may_take_much_memory(part))).unwrap_or(true);
-            !is_risky && !columns_of(condition).is_empty() && columns_of(condition).iter().all(is_plain)
-        });
+        let conditions = split_conjunction(&prunable)
+            .into_iter()
+            .filter(|condition| !columns_of(condition).is_empty() && columns_of(condition).iter().all(is_plain));
         let condition = conjunction_opt(conditions.cloned())?;
         let columns = collect_columns(&condition).iter().map(|column| column.index()).sorted().dedup().collect_vec();
         let nullable = |&column: &usize| layout.schema.field(column).clone().with_nullable(true);
@@ -65,12 +61,12 @@ impl Prefilter {
     }
 
     /// Whether the other columns are better left unfetched until the test is made. This may only steer downloads, since it
-    /// depends on how far they are ahead. S3 is slow to answer, so there it takes a test that has just paid.
+    /// depends on how far they are ahead. S3 is slow to answer, so there the last test must have spared rows.
     pub fn expects_gain(&self, is_remote: bool) -> bool {
         self.groups_since_gain.load(Relaxed) < if is_remote { 1 } else { PATIENCE + 1 }
     }
 
-    /// A stretch of `rows` that holds all that pass. `batches` has those rows of [`Self::columns`].
+    /// Returns a range within `rows` that holds all the rows that pass. `batches` has those rows of [`Self::columns`].
     pub fn narrow(&self, rows: Range<usize>, batches: impl Iterator<Item = Result<Decoded>>) -> Result<Range<usize>> {
         let since_gain = self.groups_since_gain.fetch_add(1, Relaxed);
         if since_gain > PATIENCE && !since_gain.is_multiple_of(RETRY_ONE_IN) {
@@ -79,7 +75,7 @@ impl Prefilter {
         let (mut first, mut end, mut at) = (None, rows.start, rows.start);
         for batch in batches {
             let batch = batch?;
-            // The query may have a guard against the error, or else will meet it itself.
+            // If the test fails, nothing is skipped. The query may have a guard against the error, or else will meet it.
             let Some(passed) = self.test(&batch) else { return Ok(rows) };
             if let Some((start, stop)) = passed.set_slices().reduce(|(start, _), (_, stop)| (start, stop)) {
                 (first, end) = (first.or(Some(at + start)), at + stop);
@@ -102,18 +98,7 @@ impl Prefilter {
     }
 }
 
-fn may_take_much_memory(part: &PhysicalExprRef) -> bool {
-    use Operator::*;
-    if let Some(binary) = part.downcast_ref::<BinaryExpr>() {
-        !matches!(binary.op(), And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
-    } else if let Some(like) = part.downcast_ref::<LikeExpr>() {
-        !collect_columns(like.pattern()).is_empty() || like.pattern().to_string().len() > LONGEST_PATTERN
-    } else {
-        false
-    }
-}
-
-/// Arrow compares floats by their bits. In SQL, -0.0 is 0.0, and all NaNs are one.
+/// Arrow compares floats by their bits. In SQL, -0.0 is 0.0, and all NaNs are one. The condition expects no encodings.
 fn canonical(column: &ArrayRef) -> ArrayRef {
     match column.data_type() {
         DataType::Float32 => Arc::new(
@@ -126,6 +111,6 @@ fn canonical(column: &ArrayRef) -> ArrayRef {
                 .as_primitive::<Float64Type>()
                 .unary::<_, Float64Type>(|x| if x.is_nan() { f64::NAN } else { x + 0.0 }),
         ),
-        _ => column.clone(),
+        other => expanded(column, &plain(other)).unwrap_or_else(|_| column.clone()),
     }
 }

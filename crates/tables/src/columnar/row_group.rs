@@ -2,66 +2,46 @@
 //!
 //! It is fetched at once if there is room, and otherwise a page at a time. Each open column holds a dictionary and a
 //! page. If those are too much, the rows are taken in stretches, and each stretch a few columns at a time, which reads
-//! some pages again. The footer gives only totals, so when [`pages`](super::pages) finds them misleading, reading starts
-//! again from the current row, with shorter batches or with fewer columns.
+//! some pages again. The footer gives only totals and averages. If they mislead so far that the task's process is
+//! killed, the next attempt has shorter batches and expects huge pages.
 //!
-//! Invariant: the batches depend on the file and on the planned memory alone.
+//! Invariant: the batches depend on the file and on the scan's planned limits alone.
 
 use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use bytesize::ByteSize;
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelection};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ColumnChunkMetaData;
 
 use super::footer::Footer;
-use super::pages::{Memory, Pages, Refusal, Stored, WIDE_BATCH_BYTES, page_locations};
-use crate::Error;
-use crate::scan::{BATCH_BYTES, BATCH_ROWS};
-use crate::types::bytes_of;
+use super::pages::{FetchedFile, Pages, page_locations};
+use crate::Scan;
+use crate::scan::BATCH_BYTES;
 
 /// A dictionary, and a page both as stored and as decoded, at the sizes that most writers give them.
 const OPEN_COLUMN_BYTES: usize = 3 << 20;
-/// Each new start may decode a page again, so batches are shortened in a few large steps.
-const SHORTENING: usize = 32;
+/// What one column of one batch takes besides its values.
+const ARRAY_BYTES: usize = 512;
 
-type Batches = Box<dyn Iterator<Item = Result<RecordBatch, Refusal>> + Send>;
+type Batches = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
 
 #[derive(Clone)]
 pub(super) struct RowGroup {
-    footer: Arc<Footer>,
-    index: usize,
-    /// Those still to be read.
-    rows: Range<usize>,
+    pub scan: Arc<Scan>,
+    pub footer: Arc<Footer>,
+    pub index: usize,
+    pub rows: Range<usize>,
     /// The wanted columns, in order.
-    roots: Vec<usize>,
-    /// How many of them are read at once.
-    open_roots: usize,
-    row_bytes: usize,
-    memory: Memory,
+    pub roots: Vec<usize>,
+    /// About what a row takes once decoded.
+    pub row_bytes: usize,
 }
 
 impl RowGroup {
-    pub fn new(
-        footer: Arc<Footer>,
-        index: usize,
-        rows: Range<usize>,
-        roots: Vec<usize>,
-        row_bytes: usize,
-        memory: Memory,
-    ) -> Self {
-        let mut group = Self { footer, index, rows, open_roots: roots.len(), roots, row_bytes, memory };
-        // Reading has half of the task's memory. In stretches, the rows take half of that.
-        if group.open_bytes() > memory.planned / 2 {
-            group.open_roots = (memory.planned / 4 / OPEN_COLUMN_BYTES).max(1);
-        }
-        group
-    }
-
     /// All the ranges of the file that will be read, or none if they are too much to hold.
     pub fn worth_fetching(&self) -> Vec<Range<u64>> {
         let mut ranges = Vec::new();
@@ -79,90 +59,51 @@ impl RowGroup {
             }
         }
         let bytes: u64 = ranges.iter().map(|range| range.end.saturating_sub(range.start)).sum();
-        if bytes as usize + self.open_bytes() <= self.memory.actual / 2 { ranges } else { Vec::new() }
+        if bytes as usize + self.open_bytes() <= self.scan.memory / 2 { ranges } else { Vec::new() }
     }
 
-    pub fn read(mut self, stored: Stored) -> impl Iterator<Item = Result<RecordBatch>> + Send {
-        let mut batches: Option<Batches> = None;
-        let next = move || loop {
-            let start = || self.start(&stored).unwrap_or_else(|refusal| Box::new(iter::once(Err(refusal))));
-            let too_few = || Err(ParquetError::EOF("a column has too few rows".into()).into());
-            match batches.get_or_insert_with(start).next().or_else(|| (!self.rows.is_empty()).then(too_few))? {
-                Ok(batch) => {
-                    self.rows.start += batch.num_rows();
-                    return Some(Ok(batch));
-                }
-                Err(Refusal::WideRows(known)) => {
-                    let assumed = self.row_bytes.max(BATCH_BYTES / BATCH_ROWS);
-                    self.widen_to(known.map_or(assumed * SHORTENING, |known| known.max(assumed * 2)))
-                }
-                Err(Refusal::TooLarge(_)) if self.open_roots > 1 => self.open_roots = 1,
-                Err(Refusal::TooLarge(bytes)) => return Some(Err(self.too_large(bytes, &stored))),
-                Err(Refusal::Failed(error)) => return Some(Err(error)),
-            }
-            batches = None;
+    pub fn read(self, stored: FetchedFile) -> impl Iterator<Item = Result<RecordBatch>> + Send {
+        // Reading has half of the task's memory. In stretches, the rows take half of that.
+        let (room, mut lacking) = (self.scan.planned_memory / 4, self.rows.len());
+        let open_roots = if self.scan.expects_huge_pages { 1 } else { (room / OPEN_COLUMN_BYTES).max(1) };
+        let mut batches = match self.roots.len() <= open_roots || self.open_bytes() <= 2 * room {
+            true => self.columns(&self.roots, &stored).unwrap_or_else(|error| Box::new(iter::once(Err(error)))),
+            false => self.in_stretches(stored, open_roots, room),
         };
-        iter::from_fn(next)
+        iter::from_fn(move || {
+            let batch = batches.next().or_else(|| (lacking > 0).then(|| Err(too_few_rows())))?;
+            Some(batch.inspect(|batch| lacking -= batch.num_rows()))
+        })
     }
 
-    fn too_large(&self, bytes: usize, stored: &Stored) -> ParquetError {
-        let (bytes, memory) = (ByteSize(bytes as u64), ByteSize(self.memory.planned as u64));
-        let problem = format!(
-            "a page or a row of it needs {bytes} once decoded, and a task has {memory}; \
-             write the file with smaller pages, or give workers more --memory or fewer --slots"
-        );
-        ParquetError::External(Box::new(Error::about(&stored.source.file.url, problem)))
-    }
-
-    fn start(&self, stored: &Stored) -> Result<Batches, Refusal> {
-        self.memory.can_hold(self.row_bytes)?;
-        match self.roots.len() <= self.open_roots {
-            true => self.columns(&self.roots, stored),
-            false => Ok(self.clone().in_stretches(stored.clone())),
-        }
-    }
-
-    fn in_stretches(self, stored: Stored) -> Batches {
-        let (batch_rows, room) = (self.batch_rows(), self.memory.planned / 4);
-        let stretch_rows = (room / self.row_bytes.max(1)).max(1).next_multiple_of(batch_rows);
+    fn in_stretches(self, stored: FetchedFile, open_roots: usize, room: usize) -> Batches {
+        let batch_rows = self.batch_rows();
+        let stretch_rows = (room / (self.row_bytes + self.roots.len() * ARRAY_BYTES / batch_rows).max(1)).max(1);
+        let stretch_rows = stretch_rows.next_multiple_of(batch_rows);
         let stretches = self.rows.clone().step_by(stretch_rows).map(move |start| {
             let stretch = Self { rows: start..self.rows.end.min(start + stretch_rows), ..self.clone() };
             let mut batches = vec![Vec::<(String, ArrayRef)>::new(); stretch.rows.len().div_ceil(batch_rows)];
-            let mut bytes = 0;
-            for roots in self.roots.chunks(self.open_roots) {
+            for roots in self.roots.chunks(open_roots) {
                 for (columns, batch) in batches.iter_mut().zip(stretch.columns(roots, &stored)?) {
                     let (schema, more, _) = batch?.into_parts();
-                    bytes += more.iter().map(|column| bytes_of(column)).sum::<usize>();
                     columns.extend(schema.fields().iter().map(|field| field.name().clone()).zip(more));
-                    match bytes > room + WIDE_BATCH_BYTES && stretch_rows > 1 {
-                        true => return Err(Refusal::WideRows(None)),
-                        false => self.memory.can_hold(bytes)?,
-                    }
                 }
             }
             let is_whole = batches.iter().all(|columns| columns.len() == self.roots.len());
-            Ok(is_whole.then_some(batches).ok_or_else(|| ParquetError::EOF("a column has too few rows".into()))?)
+            is_whole.then_some(batches).ok_or_else(too_few_rows)
         });
-        let batch = |columns: Vec<_>| RecordBatch::try_from_iter(columns).map_err(ParquetError::from);
-        Box::new(stretches.flatten_ok().map(move |columns| Ok(batch(columns?)?)))
+        Box::new(stretches.flatten_ok().map(|columns| Ok(RecordBatch::try_from_iter(columns?)?)))
     }
 
-    fn columns(&self, roots: &[usize], stored: &Stored) -> Result<Batches, Refusal> {
-        let (levels, batch_rows) = (self.footer.levels(roots)?, self.batch_rows());
-        let pages =
-            Pages::new(stored.clone(), self.footer.clone(), self.index, self.rows.start, batch_rows, self.memory);
-        let reader =
-            ParquetRecordBatchReader::try_new_with_row_groups(&levels, &pages, batch_rows, Some(self.selection()))?;
-        Ok(Box::new(reader.map(move |batch| pages.end_batch().and_then(|()| Ok(batch.map_err(ParquetError::from)?)))))
-    }
-
-    /// Takes rows to be at least this wide. Past a point, they are read one at a time whatever their width.
-    fn widen_to(&mut self, row_bytes: usize) {
-        self.row_bytes = self.row_bytes.max(row_bytes.min((self.memory.planned / 4).max(BATCH_BYTES)));
+    fn columns(&self, roots: &[usize], stored: &FetchedFile) -> Result<Batches> {
+        let (levels, pages) = (self.footer.levels(roots)?, Pages { stored, footer: &self.footer, group: self.index });
+        let (batch_rows, rows, stored) = (self.batch_rows(), Some(self.selection()), stored.clone());
+        let reader = ParquetRecordBatchReader::try_new_with_row_groups(&levels, &pages, batch_rows, rows)?;
+        Ok(Box::new(reader.map(move |batch| batch.map_err(|error| stored.cause_of(error)))))
     }
 
     fn batch_rows(&self) -> usize {
-        (BATCH_BYTES / self.row_bytes.max(1)).clamp(1, BATCH_ROWS)
+        (BATCH_BYTES / self.row_bytes.max(1)).clamp(1, self.scan.batch_rows)
     }
 
     fn selection(&self) -> RowSelection {
@@ -170,7 +111,8 @@ impl RowGroup {
     }
 
     fn open_bytes(&self) -> usize {
-        self.chunks().map(|(_, chunk)| (chunk.uncompressed_size() as usize).min(OPEN_COLUMN_BYTES)).sum()
+        let most = if self.scan.expects_huge_pages { usize::MAX } else { OPEN_COLUMN_BYTES };
+        self.chunks().map(|(_, chunk)| (chunk.uncompressed_size() as usize).min(most)).sum()
     }
 
     /// The leaves under the wanted columns.
@@ -179,4 +121,8 @@ impl RowGroup {
         let chunks = self.footer.metadata.row_group(self.index).columns().iter().enumerate();
         chunks.filter(move |&(leaf, _)| is_wanted(leaf))
     }
+}
+
+fn too_few_rows() -> ParquetError {
+    ParquetError::EOF("a column has too few rows".into())
 }

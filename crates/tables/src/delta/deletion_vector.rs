@@ -9,27 +9,16 @@ use arrow::error::ArrowError;
 use delta_kernel::actions::deletion_vector::{DeletionVectorDescriptor, DeletionVectorStorageType};
 use reweave_storage::{Access, Stores};
 use roaring::RoaringTreemap;
-use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use url::Url;
 
 use super::Log;
+use crate::file::DeletionVector;
 use crate::{Error, Result};
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct DeletionVector {
-    /// Its file, or else the table whose log holds it `inline`.
-    location: Url,
-    inline: Option<String>,
-    offset: Option<i32>,
-    bytes: i32,
-    rows: i64,
-}
 
 pub(crate) struct DeletedRows(RoaringTreemap);
 
 impl DeletionVector {
-    pub(super) fn locate(descriptor: Value, log: &Log) -> Result<Self> {
+    pub fn locate(descriptor: Value, log: &Log) -> Result<Self> {
         let descriptor: deltalake_core::kernel::DeletionVectorDescriptor =
             serde_json::from_value(descriptor).map_err(|error| log.explain(error))?;
         let descriptor = DeletionVectorDescriptor::try_from(descriptor).map_err(|error| log.explain(error))?;

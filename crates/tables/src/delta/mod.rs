@@ -1,9 +1,7 @@
 //! The log of a Delta table. The library replays it, and we read the Parquet files ourselves.
 
 mod deletion_vector;
-mod mapping;
-mod pin;
-mod scales;
+mod log_cache;
 mod skipping;
 
 use std::collections::BTreeMap;
@@ -22,35 +20,32 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use reweave_storage::{Access, Stores, parse_location, url_of};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tokio::runtime::Handle;
 use url::Url;
 
+use crate::column_mapping::ColumnMapping;
 use crate::{Error, Result};
-pub(crate) use deletion_vector::{DeletedRows, DeletionVector};
-pub(crate) use mapping::{ColumnMapping, with_names_of};
-pub(crate) use pin::pin;
-use scales::Scales;
+pub(crate) use deletion_vector::DeletedRows;
+use log_cache::LogCache;
 pub(crate) use skipping::FileStatistics;
 
 pub(crate) const LOG_FOLDER: &str = "_delta_log";
 /// About what a pinned table keeps for each file, besides the text of its entry.
 const FILE_BYTES: usize = 512;
-/// Beyond this, files are listed without their statistics, and so are never skipped.
-const MOST_STATISTICS_BYTES: usize = 256 << 20;
+/// Once the statistics take this much, further files are listed without their statistics, and so are never skipped.
+const MAX_STATISTICS_BYTES: usize = 256 << 20;
 
 pub(crate) struct Log {
     pub location: Url,
     pub store: Arc<dyn ObjectStore>,
     /// The table's folder.
     pub root: Path,
-    runtime: Handle,
 }
 
 /// One version of a table, whose files are not yet replayed.
 pub(crate) struct Version {
     pub snapshot: Snapshot,
     pub header: Header,
-    scales: Arc<Scales>,
+    cache: Arc<LogCache>,
 }
 
 /// What a version says of the table as a whole.
@@ -103,10 +98,10 @@ impl LiveFile {
 impl Log {
     pub fn open(location: &Url, access: Access, stores: &Stores) -> Result<Log> {
         let (store, root) = stores.open(location, access)?;
-        Ok(Log { location: location.clone(), store, root, runtime: stores.runtime().clone() })
+        Ok(Log { location: location.clone(), store, root })
     }
 
-    /// Unless the table is on S3.
+    /// The table's folder on disk, unless it is in an object store.
     pub fn folder(&self) -> Option<std::path::PathBuf> {
         self.location.to_file_path().ok().filter(|_| !self.location.has_host())
     }
@@ -131,7 +126,7 @@ impl Log {
 
     /// The actions of a commit, if there is one at that version.
     pub async fn actions_at(&self, version: u64) -> Result<Option<Vec<Value>>> {
-        let bytes = match self.scales().get(&self.commit_path(version)).await {
+        let bytes = match self.new_cache().get(&self.commit_path(version)).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             found => found.map_err(|error| self.explain(error))?.bytes().await.map_err(|error| self.explain(error))?,
         };
@@ -145,8 +140,8 @@ impl Log {
         if version.is_none() && self.folder().is_some_and(|folder| matches!(folder.try_exists(), Ok(false))) {
             return Ok(None);
         }
-        let scales = self.scales();
-        let log_store = self.log_store(scales.clone());
+        let cache = self.new_cache();
+        let log_store = self.log_store(cache.clone());
         let snapshot = match Snapshot::try_new(&*log_store, version).await {
             Err(DeltaTableError::NotATable(_)) if version.is_none() => return Ok(None),
             // A folder is listed in no order, so a listing may show a new commit and miss the one before it. All commits
@@ -160,20 +155,20 @@ impl Log {
         let protocol = serde_json::to_value(snapshot.protocol()).and_then(serde_json::from_value);
         let protocol = protocol.map_err(|error| self.explain(error))?;
         let metadata = serde_json::to_value(snapshot.metadata()).map_err(|error| self.explain(error))?;
-        Ok(Some(Version { snapshot, header: Header { protocol, metadata }, scales }))
+        Ok(Some(Version { snapshot, header: Header { protocol, metadata }, cache }))
     }
 
-    pub async fn files(&self, Version { snapshot, scales, .. }: &Version) -> Result<Vec<LiveFile>> {
-        let mut batches = snapshot.files(&*self.log_store(scales.clone()), None);
+    pub async fn files(&self, Version { snapshot, cache, .. }: &Version) -> Result<Vec<LiveFile>> {
+        let mut batches = snapshot.files(&*self.log_store(cache.clone()), None);
         let (mut files, mut statistics_bytes) = (Vec::new(), 0);
         while let Some(batch) = batches.try_next().await.map_err(|error| self.explain(error))? {
             let entries = entries_as_json(&batch).map_err(|error| self.explain(error))?;
-            scales.add((batch.num_rows() * FILE_BYTES + entries.len()) as u64)?;
+            cache.add((batch.num_rows() * FILE_BYTES + entries.len()) as u64)?;
             let mut more: Vec<LiveFile> = serde_json::from_slice(&entries).map_err(|error| self.explain(error))?;
             let statistics = batch.column_by_name("stats").and_then(|column| column.as_string_opt::<i32>());
             for (file, text) in more.iter_mut().zip(statistics.into_iter().flatten()) {
                 statistics_bytes += text.map_or(0, str::len);
-                file.statistics = text.filter(|_| statistics_bytes <= MOST_STATISTICS_BYTES).map(str::to_owned);
+                file.statistics = text.filter(|_| statistics_bytes <= MAX_STATISTICS_BYTES).map(str::to_owned);
             }
             files.append(&mut more);
         }
@@ -182,7 +177,7 @@ impl Log {
 
     /// Spares later readers the replay of all commits up to this one.
     pub async fn write_checkpoint(&self) -> deltalake_core::DeltaResult<()> {
-        let mut table = DeltaTable::new(self.log_store(self.scales()));
+        let mut table = DeltaTable::new(self.log_store(self.new_cache()));
         table.load().await?;
         deltalake_core::checkpoints::create_checkpoint(&table, None).await
     }
@@ -202,13 +197,13 @@ impl Log {
     }
 
     /// The store, for reading as much of the log as one replay may.
-    fn scales(&self) -> Arc<Scales> {
-        Arc::new(Scales::new(self.location.clone(), self.store.clone(), self.runtime.clone()))
+    fn new_cache(&self) -> Arc<LogCache> {
+        Arc::new(LogCache::new(self.location.clone(), self.store.clone()))
     }
 
-    /// Call this on a runtime.
-    fn engine(&self) -> Arc<dyn delta_kernel::Engine> {
-        self.log_store(self.scales()).engine(None)
+    /// The kernel's access to the table. This must be called on a Tokio runtime.
+    pub fn engine(&self) -> Arc<dyn delta_kernel::Engine> {
+        self.log_store(self.new_cache()).engine(None)
     }
 
     fn log_store(&self, store: Arc<dyn ObjectStore>) -> LogStoreRef {
@@ -242,7 +237,8 @@ impl Header {
         Vec::deserialize(&self.metadata["partitionColumns"]).unwrap_or_default()
     }
 
-    pub fn maps_columns(&self) -> bool {
-        self.property("delta.columnMapping.mode").is_some_and(|mode| mode != "none")
+    pub fn column_mapping(&self) -> Option<ColumnMapping> {
+        let mode = self.property("delta.columnMapping.mode").filter(|mode| *mode != "none")?;
+        Some(ColumnMapping { is_by_id: mode == "id", schema: self.schema_text().to_owned() })
     }
 }

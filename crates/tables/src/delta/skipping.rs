@@ -3,21 +3,17 @@
 //! Writers cut timestamps to milliseconds and texts to a prefix, so upper bounds are raised before they are used. Those of
 //! floats may leave out NaN, and those of decimals may have passed through a float, so they are not used at all.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::Cursor;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, StringArray};
+use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, TimestampMicrosecondType};
 use arrow::json::ReaderBuilder;
-use datafusion::common::pruning::PruningStatistics;
-use datafusion::common::{Column, ScalarValue};
-use datafusion::physical_expr::PhysicalExprRef;
 use itertools::Itertools;
-use reweave_storage::Stores;
 
+use crate::pruning::{ColumnStatistics, Pruner};
 use crate::types::has_infinite_time;
-use crate::{Result, Table, columnar, partitions};
 
 /// Spark cuts texts to this many characters, and `deltalake` to twice as many bytes.
 const CUT_TEXT_BYTES: usize = 32;
@@ -30,37 +26,15 @@ pub(crate) struct FileStatistics {
     pub files: Vec<Option<String>>,
 }
 
-impl Table {
-    /// This Delta table with only the files that may have rows for some scan, and with sizes from a sample of those. Each
-    /// scan has a predicate over `schema`, or none.
-    pub async fn narrow(&self, scans: &[Option<PhysicalExprRef>], stores: &Stores) -> Result<Table> {
-        let mut is_needed = vec![false; self.files.len()];
-        for predicate in scans {
-            let by_partition = predicate.as_ref().and_then(|it| partitions::may_match(self, it));
-            let by_statistics = predicate.as_ref().and_then(|it| columnar::prune(it, &self.schema, &self.statistics));
-            for (index, is_needed) in is_needed.iter_mut().enumerate() {
-                *is_needed |= [&by_partition, &by_statistics].into_iter().flatten().all(|verdicts| verdicts[index]);
-            }
-        }
-        let needed = self.files.iter().zip(is_needed).filter(|(_, is_needed)| *is_needed);
-        let mut files = needed.map(|(file, _)| file.clone()).collect_vec();
-        let stored = self.layout.stored_columns().map(|column| self.schema.field(column).clone()).collect();
-        let survey = columnar::survey(stored, self.layout.column_mapping.as_ref(), &mut files, stores).await?;
-        Ok(Table {
-            schema: self.schema.clone(),
-            layout: self.layout.clone(),
-            skipped_files: self.files.len() - files.len(),
-            files,
-            column_shares: survey.shares_of(self.schema.fields().iter().map(AsRef::as_ref)),
-            grain: survey.grain,
-            delta_version: self.delta_version.clone(),
-            statistics: FileStatistics::default(),
-            notices: Vec::new(),
+impl FileStatistics {
+    /// For each file, whether it may have a row that satisfies the predicate.
+    pub fn may_match(&self, pruner: &Pruner) -> Vec<bool> {
+        let row_counts = self.parse(Field::new("numRecords", DataType::UInt64, true));
+        pruner.may_match(self.files.len(), row_counts, |name| {
+            Some(ColumnStatistics { min: self.min(name), max: self.max(name), null_counts: self.null_counts(name) })
         })
     }
-}
 
-impl FileStatistics {
     /// One field of every file's statistics, unless some file's cannot be parsed.
     fn parse(&self, field: Field) -> Option<ArrayRef> {
         let lines = self.files.iter().map(|text| text.as_deref().unwrap_or("{}")).join("\n");
@@ -73,20 +47,18 @@ impl FileStatistics {
         Some(self.parse(Field::new_struct(group, vec![field], true))?.as_struct().column(0).clone())
     }
 
-    fn bounds(&self, group: &str, column: &Column) -> Option<ArrayRef> {
+    fn bounds(&self, group: &str, column: &str) -> Option<ArrayRef> {
         use DataType::*;
         let is_exact = |it: &DataType| it.is_integer() || matches!(it, Utf8 | Date32 | Timestamp(..));
-        let field = self.columns.get(&column.name).filter(|field| is_exact(field.data_type()))?;
+        let field = self.columns.get(column).filter(|field| is_exact(field.data_type()))?;
         self.parse_within(group, field.clone()).filter(|bounds| !has_infinite_time(bounds))
     }
-}
 
-impl PruningStatistics for FileStatistics {
-    fn min_values(&self, column: &Column) -> Option<ArrayRef> {
+    pub fn min(&self, column: &str) -> Option<ArrayRef> {
         self.bounds("minValues", column)
     }
 
-    fn max_values(&self, column: &Column) -> Option<ArrayRef> {
+    pub fn max(&self, column: &str) -> Option<ArrayRef> {
         let bounds = self.bounds("maxValues", column)?;
         // Older versions of Spark end a cut text with U+FFFD, which is less than an emoji that it may stand for.
         let raised = |text: &str| match text.len() >= CUT_TEXT_BYTES {
@@ -106,20 +78,8 @@ impl PruningStatistics for FileStatistics {
         })
     }
 
-    fn null_counts(&self, column: &Column) -> Option<ArrayRef> {
-        let field = self.columns.get(&column.name).filter(|field| !field.data_type().is_nested())?;
+    fn null_counts(&self, column: &str) -> Option<ArrayRef> {
+        let field = self.columns.get(column).filter(|field| !field.data_type().is_nested())?;
         self.parse_within("nullCount", Field::new(field.name(), DataType::UInt64, true))
-    }
-
-    fn row_counts(&self) -> Option<ArrayRef> {
-        self.parse(Field::new("numRecords", DataType::UInt64, true))
-    }
-
-    fn num_containers(&self) -> usize {
-        self.files.len()
-    }
-
-    fn contained(&self, _: &Column, _: &HashSet<ScalarValue>) -> Option<BooleanArray> {
-        None
     }
 }

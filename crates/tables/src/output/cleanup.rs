@@ -15,7 +15,7 @@ use super::{Destination, WrittenFile};
 use crate::Result;
 use crate::delta::{LOG_FOLDER, Log};
 
-/// Up to this version every commit looks for expired files.
+/// Up to this version every commit looks for expired files. Later, about this many in all the table's versions do.
 const YOUNG_VERSIONS: u64 = 32;
 const RETENTION: &str = "delta.deletedFileRetentionDuration";
 
@@ -25,10 +25,10 @@ impl Destination {
         let log = Log::open(&self.location, Access::Write, stores)?;
         let keep: HashSet<&str> = keep.iter().filter_map(|file| file.path.rsplit('/').next()).collect();
         let job = escape(job_tag);
-        let is_spare = |file: &ObjectMeta| {
+        let is_garbage = |file: &ObjectMeta| {
             job_of(file) == Some(&job) && !keep.contains(file.location.filename().unwrap_or_default())
         };
-        delete_unreferenced(&log, is_spare, SystemTime::now()).await
+        delete_unreferenced(&log, is_garbage, SystemTime::now()).await
     }
 
     /// Whether to look for expired files after this commit. The search grows with the table, and what a write of some
@@ -44,20 +44,20 @@ impl Destination {
         let (log, now) = (Log::open(&self.location, Access::Write, stores)?, SystemTime::now());
         stores.sweep(&url_of(&log.location, &log.root.clone().join(LOG_FOLDER)), Access::Write).await?;
         let Some(table) = log.load(None).await? else { return Ok(0) };
-        // A time that cannot be parsed may be of any length.
+        // A retention time that cannot be parsed is taken to be endless.
         let parsed = table.snapshot.table_properties().deleted_file_retention_duration.unwrap_or(Duration::MAX);
         let retention = table.header.property(RETENTION).map_or(retention, |_| retention.max(parsed));
         let cutoff = now.checked_sub(retention).unwrap_or(SystemTime::UNIX_EPOCH);
         let live: HashSet<String> = live_job_tags.iter().map(|tag| escape(tag)).collect();
-        let is_spare = |file: &ObjectMeta| {
+        let is_garbage = |file: &ObjectMeta| {
             job_of(file).is_some_and(|job| !live.contains(job)) && SystemTime::from(file.last_modified) <= cutoff
         };
-        delete_unreferenced(&log, is_spare, cutoff).await
+        delete_unreferenced(&log, is_garbage, cutoff).await
     }
 }
 
-/// Deletes the files that `is_spare`, unless a version that was current at or after `since` holds them.
-async fn delete_unreferenced(log: &Log, is_spare: impl Fn(&ObjectMeta) -> bool, since: SystemTime) -> Result<usize> {
+/// Deletes the files that `is_garbage`, unless a version that was current at or after `since` holds them.
+async fn delete_unreferenced(log: &Log, is_garbage: impl Fn(&ObjectMeta) -> bool, since: SystemTime) -> Result<usize> {
     let mut files: Vec<ObjectMeta> =
         log.store.list(Some(&log.root)).try_collect().await.map_err(|error| log.explain(error))?;
     let log_folder = format!("/{LOG_FOLDER}/");
@@ -67,7 +67,7 @@ async fn delete_unreferenced(log: &Log, is_spare: impl Fn(&ObjectMeta) -> bool, 
     let ending = ending(&log.location);
     files.retain(|file| {
         let path = file.location.as_ref();
-        is_spare(file) && path.contains(&ending) && !inner_tables.iter().any(|table| path.starts_with(table))
+        is_garbage(file) && path.contains(&ending) && !inner_tables.iter().any(|table| path.starts_with(table))
     });
     if files.is_empty() {
         return Ok(0);
@@ -107,7 +107,7 @@ fn ending(table: &Url) -> String {
     format!(".{:08x}.parquet", twox_hash::XxHash32::oneshot(0, table.as_str().as_bytes()))
 }
 
-/// The escaped tag of the job that wrote a file, or the draft of one.
+/// The escaped tag of the job that wrote a file, or the temporary file of an unfinished write.
 pub(super) fn job_of(file: &ObjectMeta) -> Option<&str> {
     let (job, rest) = file.location.filename()?.trim_start_matches('.').strip_prefix("reweave.")?.split_once('.')?;
     rest.contains(".parquet").then_some(job)

@@ -34,7 +34,7 @@ const FILES_CHECKED_AT_ONCE: usize = 64;
 pub(super) const JOB_TAG: &str = "reweaveJob";
 const ENGINE: &str = concat!("Reweave ", env!("CARGO_PKG_VERSION"));
 
-/// Who has a version of the table.
+/// Whether a version of the table was made by this job or by another writer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Commit {
     Ours,
@@ -42,21 +42,21 @@ pub enum Commit {
 }
 
 /// A commit that is not yet made, and what it knows of the table.
-pub struct Draft<'a> {
+pub struct PendingCommit<'a> {
     to: &'a Destination,
     job_tag: &'a str,
     files: &'a [WrittenFile],
     stores: &'a Stores,
-    base: Option<Base>,
+    base: Option<TableState>,
     actions: Vec<Value>,
 }
 
 /// The table as it is just before `next_version`.
 #[derive(Default)]
-struct Base {
+struct TableState {
     next_version: u64,
     header: Option<Header>,
-    /// By path. An append that did not read the table has no need of them, so it does not load them.
+    /// The table's files, by path. An append that did not read the table does not load them.
     files: BTreeMap<String, LiveFile>,
 }
 
@@ -75,7 +75,7 @@ impl Destination {
         }
         let base = match version.checked_sub(1) {
             Some(previous) => self.load_base(&log, Some(previous)).await?,
-            None => Base::default(),
+            None => TableState::default(),
         };
         let mut actions = self.actions(&base, tag, files)?;
         if missing_file(&log, files).await?.is_some() {
@@ -88,11 +88,11 @@ impl Destination {
         create(&log, version, tag, &actions).await
     }
 
-    async fn load_base(&self, log: &Log, version: Option<u64>) -> Result<Base> {
-        let Some(version) = log.load(version).await? else { return Ok(Base::default()) };
+    async fn load_base(&self, log: &Log, version: Option<u64>) -> Result<TableState> {
+        let Some(version) = log.load(version).await? else { return Ok(TableState::default()) };
         let files = if self.is_blind_append() { Vec::new() } else { log.files(&version).await? };
         let files = files.into_iter().map(|file| (file.path.clone(), file)).collect();
-        Ok(Base { next_version: version.snapshot.version() + 1, header: Some(version.header), files })
+        Ok(TableState { next_version: version.snapshot.version() + 1, header: Some(version.header), files })
     }
 
     fn is_blind_append(&self) -> bool {
@@ -101,7 +101,7 @@ impl Destination {
 
     /// The table's header after this commit. The files were written for the table as it was when the job began, so they
     /// must still suit it.
-    fn header_after(&self, base: &Base) -> Result<Header, String> {
+    fn header_after(&self, base: &TableState) -> Result<Header, String> {
         let header = header::after_write(base.header.as_ref(), &self.schema, &self.partition_by, &self.options)?;
         let schema = header.schema()?;
         let differs = |field: &&FieldRef| match self.schema.fields().find(field.name()) {
@@ -122,7 +122,7 @@ impl Destination {
         }
     }
 
-    fn actions(&self, base: &Base, job_tag: &str, files: &[WrittenFile]) -> Result<Vec<Value>> {
+    fn actions(&self, base: &TableState, job_tag: &str, files: &[WrittenFile]) -> Result<Vec<Value>> {
         let header = self.header_after(base).map_err(|problem| {
             Error::about(&self.location, format!("the table was changed while the job ran: {problem}"))
         })?;
@@ -139,7 +139,7 @@ impl Destination {
             info["operationParameters"]["predicate"] = json!(condition);
         }
         let mut actions = vec![json!({"commitInfo": info})];
-        // Either of these fails every other writer's open transaction, even if it changes nothing.
+        // These two are written only if they change, because either makes every other writer's open transaction fail.
         if base.header.as_ref().is_none_or(|old| old.protocol != header.protocol) {
             actions.push(json!({"protocol": header.protocol}));
         }
@@ -225,12 +225,12 @@ impl Destination {
     }
 }
 
-impl<'a> Draft<'a> {
+impl<'a> PendingCommit<'a> {
     pub fn new(to: &'a Destination, job_tag: &'a str, files: &'a [WrittenFile], stores: &'a Stores) -> Self {
-        Draft { to, job_tag, files, stores, base: None, actions: Vec::new() }
+        PendingCommit { to, job_tag, files, stores, base: None, actions: Vec::new() }
     }
 
-    /// Catches up with the table and makes every check. Returns the version that [`Draft::commit`] will try.
+    /// Catches up with the table and makes every check. Returns the version that [`PendingCommit::commit`] will try.
     pub async fn update(&mut self) -> Result<u64> {
         let log = Log::open(&self.to.location, Access::Write, self.stores)?;
         let mut base = match self.base.take() {
@@ -255,9 +255,9 @@ impl<'a> Draft<'a> {
         Ok(self.base.insert(base).next_version)
     }
 
-    /// Follows another writer's commit, unless the job's result depends on rows that it changed. A compaction says that
-    /// it changes none.
-    fn apply(&self, base: &mut Base, actions: &[Value]) -> Result<()> {
+    /// Follows another writer's commit, unless the job's result depends on rows that it changed. A compaction changes
+    /// none, and says so with `dataChange`.
+    fn apply(&self, base: &mut TableState, actions: &[Value]) -> Result<()> {
         let all =
             |kind: &'static str| actions.iter().filter_map(move |action| action.get(kind).filter(|it| !it.is_null()));
         let invalid = |error: serde_json::Error| Error::caused(&self.to.location, &error);
@@ -291,7 +291,7 @@ impl<'a> Draft<'a> {
 
     /// After an error the outcome is unknown, and [`Destination::commit_at`] must settle it.
     pub async fn commit(&self) -> Result<Commit> {
-        let version = self.base.as_ref().expect("a draft is updated before it is committed").next_version;
+        let version = self.base.as_ref().expect("a commit is updated before it is committed").next_version;
         create(&Log::open(&self.to.location, Access::Write, self.stores)?, version, self.job_tag, &self.actions).await
     }
 }
@@ -300,12 +300,12 @@ async fn create(log: &Log, version: u64, job_tag: &str, actions: &[Value]) -> Re
     let lines: String = actions.iter().map(|action| format!("{action}\n")).collect();
     let is_large = lines.len() >= LARGE_COMMIT_BYTES;
     if !create_if_absent(&*log.store, &log.commit_path(version), lines.into()).await? {
-        // Another coordinator of the same job writes other bytes, since they hold the time.
+        // The version may still be ours. Another coordinator of this job writes other bytes, since they hold the time.
         let owner = owner_of(log, version, job_tag).await?;
         return owner.ok_or_else(|| Error::Transient(format!("version {version} of the output came and went")));
     }
     if is_large || (version > 0 && version.is_multiple_of(VERSIONS_BETWEEN_CHECKPOINTS)) {
-        // The commit stands without it.
+        // The commit is valid whether or not the checkpoint is written.
         let _ = log.write_checkpoint().await;
     }
     Ok(owner(actions, job_tag))

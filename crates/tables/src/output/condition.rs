@@ -143,7 +143,7 @@ fn check_portable(part: &Expr, schema: &DFSchema) -> Result<()> {
         Expr::ScalarFunction(call) if !PORTABLE_FUNCTIONS.contains(&call.name()) => {
             plan_err!("it calls {}", call.name())
         }
-        // This is how `day >= 2027-01-04`, a subtraction, would select every day.
+        // Without quotes, `day >= 2027-01-04` is a subtraction, whose cast to a date would select every day.
         Expr::Cast(cast) if !matches!(&*cast.expr, Expr::Literal(value, _) if !value.data_type().is_numeric()) => {
             let (from, to) = (cast.expr.get_type(schema)?, cast.field.data_type());
             match from.is_numeric() == to.is_numeric() {

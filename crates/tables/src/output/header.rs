@@ -147,7 +147,7 @@ impl Header {
         let of_a_column = COLUMN_FEATURES.iter().find(|(key, _)| self.schema_text().contains(&format!("\"{key}\"")));
         (self.protocol.writer_features.iter().flatten().map(String::as_str).find(|name| !is_known(name)))
             .or((self.protocol.min_writer_version > 7).then_some("a newer protocol"))
-            .or(self.maps_columns().then_some("column mapping"))
+            .or(self.column_mapping().map(|_| "column mapping"))
             .or((is_append_only && mode != Mode::Append).then_some("delta.appendOnly"))
             .or(of_a_column.map(|(_, feature)| *feature))
     }

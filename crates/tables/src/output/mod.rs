@@ -23,7 +23,7 @@ use reweave_storage::{Access, Stores, show_location};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-pub use commit::{Commit, Draft};
+pub use commit::{Commit, PendingCommit};
 pub use options::WriteOptions;
 pub use search::{FoundCommit, find_commit};
 pub use write::write;
@@ -45,7 +45,7 @@ pub struct Destination {
     replace_where: Option<Condition>,
     /// The table's CHECK constraints, which the workers enforce.
     constraints: Vec<Condition>,
-    /// Set if the job reads the table that it writes.
+    /// The version that the job read, if it reads the table that it writes.
     read_version: Option<PinnedVersion>,
     /// For each scan of that table, the partitions that it reads.
     read_partitions: Vec<Condition>,
@@ -53,7 +53,7 @@ pub struct Destination {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WrittenFile {
-    /// Relative to the table.
+    /// The path relative to the table's folder.
     pub path: String,
     pub bytes: u64,
     pub rows: u64,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, StructArray, UInt64Array};
 use arrow::compute::{SortOptions, cast, max, min, sort_limit};
 use arrow::datatypes::{DataType, Float64Type, Int64Type, SchemaRef, TimestampMicrosecondType};
+use arrow::error::ArrowError;
 use arrow::json::writer::{LineDelimited, WriterBuilder};
 use datafusion::error::Result;
 use itertools::izip;
@@ -53,9 +54,13 @@ impl Statistics {
         for (field, &null_count, floats) in indexed.filter(|(field, ..)| !field.data_type().is_nested()) {
             let name = field.name().as_str();
             nulls.push((name, count(null_count)));
-            let converter = StatisticsConverter::try_new(name, &self.schema, footer.file_metadata().schema_descr())?;
+            let converter = StatisticsConverter::try_new(name, &self.schema, footer.file_metadata().schema_descr())
+                .map_err(ArrowError::from)?;
             let (mins, maxes) = match field.data_type().is_floating() {
-                false => (converter.row_group_mins(groups)?, converter.row_group_maxes(groups)?),
+                false => (
+                    converter.row_group_mins(groups).map_err(ArrowError::from)?,
+                    converter.row_group_maxes(groups).map_err(ArrowError::from)?,
+                ),
                 // JSON has no NaN and no infinity.
                 true if floats.is_empty() || floats.iter().any(|bound| !bound.is_finite()) => continue,
                 true => [(); 2].map(|()| Arc::new(Float64Array::from(floats.clone())) as ArrayRef).into(),

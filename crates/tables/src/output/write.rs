@@ -11,6 +11,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, RecordBatch, new_null_array};
 use arrow::compute::interleave_record_batch;
 use arrow::datatypes::{Schema, SchemaRef};
+use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::common::hash_utils::{RandomState, create_hashes};
@@ -36,14 +37,15 @@ use crate::types::{bytes_of, find};
 use crate::{Error, partitions};
 
 /// The most Arrow bytes that are held at once, however much memory there is. A file ends once it has half as many bytes.
-const MOST_HELD_BYTES: usize = 256 << 20;
-/// No store takes a longer name, and each attempt to use one would copy it many times.
+const MAX_HELD_BYTES: usize = 256 << 20;
+/// The longest partition value. No store accepts a longer name for a folder.
 const LONGEST_NAME_BYTES: usize = 1 << 10;
-/// A dictionary of numbers that is to be abandoned should be so early, since filling it costs more than all else.
+/// A column of numbers gives up its dictionary at this size. Filling one that is then given up is the writer's largest cost.
 const NUMBERS_DICTIONARY_BYTES: usize = 256 << 10;
 /// Even an empty dictionary takes memory, so in a wider file only texts have one.
-const MOST_DICTIONARIES: usize = 512;
-/// A batch of 8,192 rows is this unique only if it is drawn from over 100,000 values.
+const MAX_DICTIONARIES: usize = 512;
+/// A column gets no dictionary if this many of its first batch's values are distinct. In 8,192 rows, that takes over
+/// 100,000 possible values.
 const UNIQUE_PERCENT: usize = 97;
 const UPLOADS_AT_ONCE: usize = 16;
 /// What it costs to note a row's place among the held batches.
@@ -61,8 +63,8 @@ pub async fn write(
     let keys = to.partition_by.iter().map(|name| to.schema.index_of(name)).collect::<Result<Vec<_>, _>>()?;
     let stored: Vec<usize> = (0..to.schema.fields().len()).filter(|column| !keys.contains(column)).collect();
     let schema = Arc::new(to.schema.project(&stored)?);
-    // The rest is for the rows once encoded, and for the encoder.
-    let room = (memory / 3).min(MOST_HELD_BYTES);
+    // Held rows get a third of the memory. The rest is for the rows once encoded, and for the encoder.
+    let room = (memory / 3).min(MAX_HELD_BYTES);
     let (properties, file_bytes, (open, uploads, files)) = (properties(&schema)?, room / 2, Default::default());
     let mut writer =
         Writer { to, job_tag, attempt_tag, stores, keys, stored, schema, properties, file_bytes, open, uploads, files };
@@ -108,13 +110,13 @@ fn conform(batch: &RecordBatch, to: &Destination) -> Result<RecordBatch> {
 }
 
 fn properties(schema: &Schema) -> Result<WriterProperties> {
-    let leaves = ArrowSchemaConverter::new().with_coerce_types(true).convert(schema)?;
+    let leaves = ArrowSchemaConverter::new().with_coerce_types(true).convert(schema).map_err(ArrowError::from)?;
     let properties = WriterProperties::builder()
         .set_compression(Compression::SNAPPY)
-        .set_statistics_enabled(EnabledStatistics::Chunk)
+        .set_statistics_enabled(EnabledStatistics::Page)
         .set_coerce_types(true)
         .set_dictionary_page_size_limit(NUMBERS_DICTIONARY_BYTES)
-        .set_dictionary_enabled(leaves.num_columns() <= MOST_DICTIONARIES);
+        .set_dictionary_enabled(leaves.num_columns() <= MAX_DICTIONARIES);
     let properties = leaves.columns().iter().fold(properties, |all, leaf| match (leaf.physical_type(), leaf.path()) {
         (Type::BYTE_ARRAY, path) if path.parts().len() == 1 => all
             .set_column_dictionary_enabled(path.clone(), true)
@@ -214,23 +216,24 @@ impl Writer<'_> {
                 properties = properties.set_column_dictionary_enabled(column.into(), false);
             }
             let options = ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);
-            let encoder = ArrowWriter::try_new_with_options(Vec::new(), self.schema.clone(), options)?;
+            let encoder = ArrowWriter::try_new_with_options(Vec::new(), self.schema.clone(), options)
+                .map_err(ArrowError::from)?;
             self.open = Some(OpenFile { partition_values, encoder, statistics: Statistics::new(&self.schema) });
         }
         let file = self.open.as_mut().expect("a file was just opened");
         for batch in batches {
             let batch = batch?;
             file.statistics.add(&batch)?;
-            file.encoder.write(&batch)?;
+            file.encoder.write(&batch).map_err(ArrowError::from)?;
         }
-        file.encoder.flush()?;
+        file.encoder.flush().map_err(ArrowError::from)?;
         if file.encoder.bytes_written() >= self.file_bytes { self.close() } else { Ok(()) }
     }
 
     /// Ends the open file, if there is one, and starts its upload.
     fn close(&mut self) -> Result<()> {
         let Some(OpenFile { partition_values, mut encoder, statistics }) = self.open.take() else { return Ok(()) };
-        let footer = encoder.finish()?;
+        let footer = encoder.finish().map_err(ArrowError::from)?;
         let (rows, statistics) = (footer.file_metadata().num_rows() as u64, statistics.to_json(&footer)?);
         let bytes = std::mem::take(encoder.inner_mut());
 

@@ -5,7 +5,8 @@ use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::DataType;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, Encoding};
-use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
+use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataWriter};
+use parquet::file::properties::{BloomFilterPosition, EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use serde_json::{Value, json};
 
 use super::*;
@@ -39,19 +40,35 @@ async fn pieces_of_any_size_hold_each_row_once() {
 }
 
 #[tokio::test]
-async fn a_dictionary_of_long_words_gives_short_batches() {
-    let place = Place::new();
-    // With its offset, each word is a hundredth of a batch.
-    let rows = batch("s Utf8", &format!(r#"{{"s":"{}"}}"#, "x".repeat(BATCH_BYTES / 100 - 4)).repeat(250));
-    // Without statistics, nothing in the footer says how large the column is.
-    let properties = WriterProperties::builder().set_statistics_enabled(EnabledStatistics::None).build();
-    let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), Some(properties)).unwrap();
+async fn bloom_filters_are_used_without_their_lengths_as_spark_3_writes_them() {
+    let column = Arc::new(Int64Array::from_iter_values((0..200_000).map(|n| n % 100 * 10 + n / 50_000))) as ArrayRef;
+    let rows = RecordBatch::try_from_iter([("n", column)]).unwrap();
+    let properties = WriterProperties::builder()
+        .set_max_row_group_row_count(Some(50_000))
+        .set_dictionary_enabled(false)
+        .set_bloom_filter_enabled(true)
+        .set_bloom_filter_position(BloomFilterPosition::End);
+    let mut bytes = Vec::new();
+    let mut writer = ArrowWriter::try_new(&mut bytes, rows.schema(), Some(properties.build())).unwrap();
     writer.write(&rows).unwrap();
-    place.put("a.parquet", writer.into_inner().unwrap());
+    let written = writer.close().unwrap();
+
+    let last = written.row_group(3).column(0);
+    bytes.truncate(last.bloom_filter_offset().unwrap() as usize + last.bloom_filter_length().unwrap() as usize);
+    let mut groups = written.row_groups().to_vec();
+    for chunk in groups.iter_mut().flat_map(|group| group.columns_mut()) {
+        let bare = chunk.clone().into_builder().set_bloom_filter_length(None);
+        *chunk = bare.set_column_index_offset(None).set_offset_index_offset(None).build().unwrap();
+    }
+    let footer = ParquetMetaData::new(written.file_metadata().clone(), groups);
+    ParquetMetaDataWriter::new(&mut bytes, &footer).finish().unwrap();
+
+    let place = Place::new();
+    place.put("a.parquet", bytes);
     let table = place.table(Format::Parquet, "a.parquet", "").await;
-    let (batches, _) = place.scan(&table, How::default()).await.unwrap();
-    assert_eq!(batches.iter().map(RecordBatch::num_rows).collect::<Vec<_>>(), [100, 100, 50]);
-    assert_eq!(batches[2].column(0), rows.slice(200, 50).column(0));
+    for (sql, groups) in [("n = 501", 1), ("n = 503", 1), ("n IN (500, 502)", 2), ("n = 505", 0), ("n <> 505", 4)] {
+        assert_eq!(place.rows(&table, condition(&table, sql)).await.len(), groups * 50_000, "{sql}");
+    }
 }
 
 const MIB: usize = 1 << 20;
@@ -74,7 +91,7 @@ fn column_of(batches: &[RecordBatch], index: usize) -> ArrayRef {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn wide_rows_among_narrow_ones_give_short_batches() {
+async fn wide_rows_among_narrow_ones_give_short_batches_after_an_overrun() {
     let place = Place::new();
     let flat = texts([vec![1; 100_000], vec![MIB / 8; 500], vec![2; 1000]].concat());
     let (item, offsets) = (Field::new_list_field(DataType::Utf8, true), OffsetBuffer::from_lengths(vec![1; 101_500]));
@@ -82,14 +99,14 @@ async fn wide_rows_among_narrow_ones_give_short_batches() {
     for (column, has_dictionary) in [(&flat, false), (&flat, true), (&lists, false), (&lists, true)] {
         let properties = WriterProperties::builder().set_dictionary_enabled(has_dictionary).set_write_batch_size(8);
         let table = table_of(&place, std::slice::from_ref(column), properties).await;
-        let (batches, _) = place.scan(&table, How::default()).await.unwrap();
+        let (batches, _) = place.scan(&table, How { has_shrunk: true, ..How::default() }).await.unwrap();
         assert!(batches.iter().all(|batch| crate::types::bytes_of(batch.column(0)) < 5 * BATCH_BYTES));
         assert!(column_of(&batches, 0) == column.clone());
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn small_pages_that_expand_give_short_batches() {
+async fn small_pages_that_expand_give_short_batches_after_an_overrun() {
     let place = Place::new();
     let lists = |items: ArrayRef, each: usize| -> ArrayRef {
         let lengths = [vec![0; 100_000], vec![each; items.len() / each]].concat();
@@ -107,7 +124,7 @@ async fn small_pages_that_expand_give_short_batches() {
         };
         let one_page = properties.set_data_page_size_limit(1 << 30).set_data_page_row_count_limit(MIB);
         let table = table_of(&place, std::slice::from_ref(&column), one_page).await;
-        let (batches, _) = place.scan(&table, How::default()).await.unwrap();
+        let (batches, _) = place.scan(&table, How { has_shrunk: true, ..How::default() }).await.unwrap();
         assert!(batches.iter().all(|batch| crate::types::bytes_of(batch.column(0)) <= 2 * BATCH_BYTES));
         assert!(column_of(&batches, 0) == column);
     }
@@ -138,15 +155,14 @@ async fn each_framing_of_lz4_is_read() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn huge_pages_are_read_a_column_at_a_time_or_refused() {
+async fn huge_pages_are_read_a_column_at_a_time_after_an_overrun() {
     let place = Place::new();
     let columns = [30, 31, 32].map(|kib| texts([kib << 10; 1024]));
     let one_page = WriterProperties::builder().set_dictionary_enabled(false).set_data_page_size_limit(64 * MIB);
     let table = table_of(&place, &columns, one_page).await;
-    let within = |memory| How { memory: Some(memory), ..How::default() };
+    let within = |memory| How { memory: Some(memory), has_shrunk: true, ..How::default() };
     let (batches, _) = place.scan(&table, within(48 * MIB)).await.unwrap();
     assert!((0..3).all(|index| column_of(&batches, index) == columns[index].clone()));
-    assert_has(place.failure(&table, within(32 * MIB)).await, "write the file with smaller pages");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -274,16 +290,5 @@ async fn a_delta_log_that_is_too_heavy_to_replay_is_refused() {
 
     let place = table();
     std::fs::File::create(place.path("t/_delta_log/00000000000000000001.json")).unwrap().set_len(2 << 30).unwrap();
-    assert_has(refusal(&place).await, "its log is too large");
-
-    // A few kilobytes, which repeat one long word.
-    let place = table();
-    let word = Arc::new(StringArray::from(vec!["x".repeat(2 << 20)]));
-    let words = arrow::array::DictionaryArray::new(arrow::array::Int32Array::from(vec![0; 600]), word);
-    let rows = RecordBatch::try_from_iter([("words", Arc::new(words) as ArrayRef)]).unwrap();
-    let properties = WriterProperties::builder().set_dictionary_page_size_limit(usize::MAX).build();
-    let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), Some(properties)).unwrap();
-    writer.write(&rows).unwrap();
-    place.put("t/_delta_log/00000000000000000000.checkpoint.parquet", writer.into_inner().unwrap());
     assert_has(refusal(&place).await, "its log is too large");
 }

@@ -133,14 +133,14 @@ fn steady_lines(random: &mut StdRng) -> Vec<Vec<u8>> {
         2 | 7 if random.random() => format!("{:.3}", random.random_range(-200.0..200.0)),
         2 => random.random_range(0..200).to_string(),
         3 | 7 => ["\"\"", "\"SC-12 a\"", "\"0123456789abcdef0123456789abcdef01\""].choose(random).unwrap().to_string(),
-        4 => "\"2027-01-04T11:06:50.335Z\"".into(),
+        4 => format!("\"2024-02-20T11:06:50{}\"", [".335Z", "Z", "", ".5", ".123456789Z"].choose(random).unwrap()),
         _ => "true".into(),
     };
     let values: Vec<String> = keys.iter().map(|&key| usual(random, key)).collect();
     let mut line = || {
         let field = |(&key, usual): (&usize, &String)| {
             let mut change = |it: char| {
-                if it.is_ascii_digit() && key != 4 && random.random_bool(0.1) {
+                if it.is_ascii_digit() && random.random_bool(if key == 4 { 0.02 } else { 0.1 }) {
                     random.random_range('0'..='9')
                 } else {
                     it

@@ -33,6 +33,8 @@ struct How {
     task_bytes: Option<u64>,
     memory: Option<usize>,
     ahead_bytes: Option<u32>,
+    /// Whether it is the attempt after an overrun.
+    has_shrunk: bool,
     projection: Option<Vec<usize>>,
     predicate: Option<Arc<dyn PhysicalExpr>>,
     skip_malformed: bool,
@@ -47,7 +49,10 @@ impl How {
             skip_malformed: self.skip_malformed,
             planned_memory: self.memory.unwrap_or(usize::MAX),
             memory: self.memory.unwrap_or(usize::MAX),
+            batch_rows: if self.has_shrunk { 32 } else { 8192 },
+            expects_huge_pages: self.has_shrunk,
             ahead_bytes: self.ahead_bytes.unwrap_or(8 << 20),
+            keeps_encodings: false,
         }
     }
 }

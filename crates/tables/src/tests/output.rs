@@ -24,9 +24,9 @@ impl Place {
     async fn replace(&self, job: &str, rows: RecordBatch, partition_by: &[&str]) -> Destination {
         let to = self.destination("t", &rows, partition_by).await.unwrap();
         let files = self.write(&to, job, "1", &[rows]).await;
-        let mut draft = Draft::new(&to, job, &files, &self.stores);
-        draft.update().await.unwrap();
-        assert_eq!(draft.commit().await.unwrap(), Commit::Ours);
+        let mut pending = PendingCommit::new(&to, job, &files, &self.stores);
+        pending.update().await.unwrap();
+        assert_eq!(pending.commit().await.unwrap(), Commit::Ours);
         to
     }
 
@@ -84,7 +84,7 @@ async fn a_version_has_one_owner_who_may_ask_again() {
         let outcomes = futures::future::join_all([0, 1, 0, 1].map(commit)).await;
         assert!(outcomes[0] != outcomes[1] && outcomes[..2] == outcomes[2..], "{outcomes:?}");
         assert_eq!(commit(0).await, outcomes[0]);
-        assert_eq!(Draft::new(&to, "next", &[], &place.stores).update().await.unwrap(), version + 1);
+        assert_eq!(PendingCommit::new(&to, "next", &[], &place.stores).update().await.unwrap(), version + 1);
         if version == 0 {
             assert_eq!(place.contents("t").await, [if outcomes[0] == Commit::Ours { "0" } else { "1" }]);
         }
@@ -129,7 +129,7 @@ async fn cleaning_up_takes_only_the_jobs_losing_files() {
     let winner = place.write(&to, "job", "1", &[numbers(0..1)]).await;
     let loser = place.write(&to, "job", "2", &[numbers(0..1)]).await;
     let other = place.write(&to, "job.2", "1", &[numbers(0..1)]).await;
-    place.put(&format!("t/.{}.0123.tmp", loser[0].path), "the draft of a killed worker");
+    place.put(&format!("t/.{}.0123.tmp", loser[0].path), "the temporary file of a killed worker");
     to.commit_at(0, "job", &winner, &place.stores).await.unwrap();
 
     assert_eq!(to.clean_up("job", &winner, &place.stores).await.unwrap(), 2);

@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::process::{Child, Command, Stdio};
 
-use reweave_storage::{Access, Slots, parse_location};
+use reweave_storage::{Access, NumberedFiles, parse_location};
 
 use super::*;
 
@@ -92,12 +92,12 @@ async fn a_write_that_succeeds_but_errs_is_still_ours() {
     assert_eq!(server.faults("fail-after-write=0.3")["fail-after-write"], 2);
 
     let (store, path) = place.stores.open(&parse_location("s3://out/log").unwrap(), Access::Internal).unwrap();
-    let slots = Slots::new(store, path);
+    let files = NumberedFiles::new(store, path);
     for number in 0..10 {
-        let won = futures::future::try_join_all((0..8).map(|writer| slots.create(number, vec![writer].into())))
+        let won = futures::future::try_join_all((0..8).map(|writer| files.create(number, vec![writer].into())))
             .await
             .unwrap();
-        let held = slots.get(number).await.unwrap().unwrap();
+        let held = files.get(number).await.unwrap().unwrap();
         assert_eq!(won, (0..8).map(|writer| writer == held[0]).collect::<Vec<_>>());
     }
     assert!(server.faults("")["fail-after-write"].as_u64() > Some(2));

@@ -20,8 +20,8 @@ use chrono::{DateTime, NaiveTime, TimeZone, Utc};
 use crate::types::strictly;
 use crate::{Error, Result};
 
-/// What the lists of one line may hold, counting each field of a struct.
-pub(super) const MOST_VALUES: usize = 1 << 23;
+/// The most values that the lists of one line may hold, counting each field of a struct.
+pub(super) const MAX_VALUES: usize = 1 << 23;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Kind {
@@ -164,7 +164,7 @@ impl Column {
         self.words.push(self.children.first().map_or(0, |child| child.words.len() as i64));
     }
 
-    /// `None` if the text is not a value of this column's type.
+    /// Returns `None` if the text is not a value of this column's type.
     pub fn push_text(&mut self, text: &str) -> Option<()> {
         let trimmed = text.trim_ascii();
         if self.is_guessed_non_text && !self.keeps_meaning_of(trimmed) {
@@ -272,7 +272,7 @@ impl Column {
     }
 }
 
-/// The next batch will be about as large as this one.
+/// Takes the values, and leaves room for as many, since the next batch will be about as large.
 fn take_leaving_room<T>(values: &mut Vec<T>) -> Vec<T> {
     std::mem::replace(values, Vec::with_capacity(values.len() + values.len() / 8))
 }
@@ -281,7 +281,7 @@ fn reinterpret<T: arrow::datatypes::ArrowNativeType>(words: Vec<i64>) -> ScalarB
     Buffer::from_vec(words).into()
 }
 
-/// `None` if the time is beyond what the unit can count.
+/// Returns `None` if the time is beyond what the unit can count.
 #[inline]
 pub(super) fn in_unit(seconds: i64, nanoseconds: i64, unit: TimeUnit) -> Option<i64> {
     match unit {
@@ -292,7 +292,7 @@ pub(super) fn in_unit(seconds: i64, nanoseconds: i64, unit: TimeUnit) -> Option<
     }
 }
 
-/// Also without seconds, as in `2027-01-04 10:30`.
+/// Parses a timestamp, which may lack its seconds, as in `2027-01-04 10:30`.
 pub(super) fn timestamp<Zone: TimeZone>(zone: &Zone, text: &str) -> Option<DateTime<Zone>> {
     let with_seconds = || string_to_datetime(zone, &format!("{text}:00")).ok();
     string_to_datetime(zone, text).ok().or_else(|| (text.len() == 16).then(with_seconds)?)
@@ -302,7 +302,7 @@ fn has_time_of_day(text: &str) -> bool {
     text.len() > 10 && timestamp(&Utc, text).is_some_and(|time| time.time() != NaiveTime::MIN)
 }
 
-/// Also `3.0` and `1e6`, as long as a float holds them exactly.
+/// Parses an integer. It accepts `3.0` and `1e6` too, as long as a float holds them exactly.
 fn integer(text: &str) -> Option<i64> {
     let is_whole = |float: &f64| float.fract() == 0.0 && float.abs() < (1_u64 << 50) as f64;
     text.parse().ok().or_else(|| text.parse().ok().filter(is_whole).map(|float| float as i64))

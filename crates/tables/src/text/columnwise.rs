@@ -10,29 +10,28 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use memchr::memchr;
-
 use super::column::{Column, Kind, in_unit};
-use super::pattern::{PATTERN_BYTES, Pattern};
+use super::pattern::{Pattern, VECTOR_BYTES};
 use super::quick::{self, Window};
 use super::shape::{Shape, Step, Then};
 
-/// A set of these lines is one word.
+/// A group has this many lines, so that a set of them fits in one word.
 const LINES: usize = u64::BITS as usize;
+const NEAREST_CACHE_BYTES: usize = 32 << 10;
 /// Patterns are learned only this often, which bounds what is wasted on fields that have no usual width.
-const GROUPS_PER_LESSON: u64 = 16;
+const GROUPS_BETWEEN_NEW_PATTERNS: u64 = 16;
 
 /// Some neighbouring lines, and the values of those that fit.
 pub(super) struct LineGroup {
     pub count: usize,
     /// Where each line starts, and the last ends.
     pub starts: [usize; LINES + 1],
-    /// A bit for each line.
+    /// It has a bit set for each line that does not fit the shape.
     pub misfits: u64,
     /// How far each line has been read.
     cursors: [u32; LINES],
     groups_read: u64,
-    /// By column, and last those of unknown keys.
+    /// The values of each column, followed by those of unknown keys.
     values: Vec<Values>,
 }
 
@@ -72,12 +71,14 @@ impl LineGroup {
             _ => (columns.len(), None),
         };
         let starts = self.cursors;
-        let matched = pattern.map_or(0, |pattern| self.match_pattern(text, step.length(), &pattern, index));
-        if let Some((pattern, column)) = pattern.zip(column)
-            && matches!(column.kind, Kind::Integer { .. })
-            && column.is_wanted
-        {
-            self.convert_integers(text, step.length(), &starts, &pattern, index);
+        let matched = pattern.map_or(0, |pattern| match (step.length() + pattern.value_bytes) / VECTOR_BYTES {
+            0 => self.match_pattern::<1>(text, step.length(), &pattern),
+            1 => self.match_pattern::<2>(text, step.length(), &pattern),
+            _ => self.match_pattern::<3>(text, step.length(), &pattern),
+        });
+        if let Some((pattern, column)) = pattern.zip(column) {
+            let words = &mut self.values[index].words[..self.count];
+            self.misfits |= matched & convert(text, &starts, step.length(), &pattern, column, words);
         }
         let lines = u64::MAX.unbounded_shr((LINES - self.count) as u32) & !matched & !self.misfits;
         let is_nullable = column.is_none_or(|column| column.field.is_nullable());
@@ -85,25 +86,33 @@ impl LineGroup {
 
         let examples = lines & !self.misfits & !self.values[index].nulls;
         let has_patterns = column.map_or(step.then == Then::Unknown, |column| match column.kind {
-            Kind::Integer { .. } | Kind::Text => true,
+            Kind::Integer { .. } | Kind::Text | Kind::Timestamp { .. } => true,
             kind => kind == Kind::Float && !column.is_wanted,
         });
         if examples.count_ones() > matched.count_ones() {
             *pattern = None;
         }
-        if has_patterns && pattern.is_none() && examples != 0 && self.groups_read.is_multiple_of(GROUPS_PER_LESSON) {
+        if has_patterns
+            && pattern.is_none()
+            && examples != 0
+            && self.groups_read.is_multiple_of(GROUPS_BETWEEN_NEW_PATTERNS)
+        {
             let line = examples.trailing_zeros() as usize;
             let value_bytes = (self.cursors[line] - starts[line]) as usize - step.length();
-            *pattern = Pattern::of(&text[starts[line] as usize..], step.length(), value_bytes)
+            let is_time = column.is_some_and(|column| matches!(column.kind, Kind::Timestamp { .. }));
+            *pattern = Pattern::of(&text[starts[line] as usize..], step.length(), value_bytes, is_time)
                 .filter(|pattern| column.is_none_or(|column| is_always_in_range(pattern, column.kind)));
         }
     }
 
     /// A line that is shorter than `least_bytes` is taken together with the next, and the two are a misfit.
     fn find_lines(&mut self, text: &[u8], least_bytes: usize) {
+        // Each line's end leads to the next, so their cache misses would come one after another. Here they overlap.
+        let likely = &text[..text.len().min(LINES * least_bytes).min(NEAREST_CACHE_BYTES)];
+        std::hint::black_box(likely.as_chunks::<64>().0.iter().fold(0, |all, cache_line| all ^ cache_line[0]));
         let (mut count, mut start) = (0, 0);
         while count < LINES
-            && let Some(more) = text.get(start + least_bytes - 1..).and_then(|rest| memchr(b'\n', rest))
+            && let Some(more) = text.get(start + least_bytes - 1..).and_then(quick::line_end)
         {
             self.cursors[count] = start as u32;
             (count, start) = (count + 1, start + least_bytes + more);
@@ -112,31 +121,16 @@ impl LineGroup {
         self.count = count;
     }
 
-    /// Moves past the field in the lines that match, takes their values for strings, and returns which they are.
+    /// Moves past the field in the lines that match, and returns which they are.
     #[inline(never)]
-    fn match_pattern(&mut self, text: &[u8], key_bytes: usize, pattern: &Pattern, index: usize) -> u64 {
+    fn match_pattern<const VECTORS: usize>(&mut self, text: &[u8], key_bytes: usize, pattern: &Pattern) -> u64 {
         let (mut matched, length) = (0, (key_bytes + pattern.value_bytes) as u32);
-        let first_span = span(key_bytes, pattern.value_bytes.saturating_sub(2));
-        for (cursor, word) in self.cursors[..self.count].iter_mut().zip(&mut self.values[index].words).rev() {
-            let ahead = text.get(*cursor as usize..*cursor as usize + PATTERN_BYTES).and_then(<[u8]>::first_chunk);
-            let is_match = ahead.is_some_and(|ahead| pattern.matches(ahead));
-            *word = first_span + (i64::from(*cursor) << 32);
+        for cursor in self.cursors[..self.count].iter_mut().rev() {
+            let is_match = bytes_at(text, *cursor).is_some_and(|ahead| pattern.matches::<VECTORS>(ahead));
             *cursor += select_unpredictable(is_match, length, 0);
             matched = matched * 2 + u64::from(is_match);
         }
         matched
-    }
-
-    /// Lines that did not match get a meaningless word, which is replaced when they are read.
-    #[inline(never)]
-    fn convert_integers(&mut self, text: &[u8], key_bytes: usize, starts: &[u32], pattern: &Pattern, index: usize) {
-        let sign = usize::from(pattern.is_negative);
-        let (skip, count) = (key_bytes + sign, pattern.value_bytes - sign);
-        for (&start, word) in starts[..self.count].iter().zip(&mut self.values[index].words) {
-            let digits = text.get(start as usize + skip..start as usize + skip + 16).and_then(<[u8]>::first_chunk);
-            let size = digits.map_or(0, |digits| quick::known_digits(digits, count)) as i64;
-            *word = if pattern.is_negative { -size } else { size };
-        }
     }
 
     /// Each arm compiles to a loop of its own.
@@ -214,9 +208,60 @@ struct Field<'a> {
     text: &'a [u8],
     step: &'a Step,
     lines: u64,
-    /// Into [`LineGroup::values`].
+    /// An index into [`LineGroup::values`].
     index: usize,
     is_nullable: bool,
+}
+
+#[inline(always)]
+fn bytes_at<const BYTES: usize>(text: &[u8], at: u32) -> Option<&[u8; BYTES]> {
+    text.get(at as usize..at as usize + BYTES)?.first_chunk()
+}
+
+/// Gives each line the word for its value, which starts `key_bytes` after the line's entry in `starts`, as if the line
+/// matched the pattern. Returns the lines whose digits make no value. Words of lines that did not match are replaced later.
+#[inline(never)]
+fn convert(
+    text: &[u8],
+    starts: &[u32],
+    key_bytes: usize,
+    pattern: &Pattern,
+    column: &Column,
+    words: &mut [i64],
+) -> u64 {
+    let (sign, mut invalid) = (usize::from(pattern.is_negative), 0);
+    let (lines, values) = (words.iter_mut().zip(starts), text.get(key_bytes + sign..).unwrap_or_default());
+    match column.kind {
+        Kind::Timestamp { unit, .. } => {
+            for (line, (word, &start)) in lines.enumerate() {
+                let time = bytes_at(values, start).and_then(|window| quick::known_timestamp(window, pattern.places));
+                *word =
+                    time.and_then(|(seconds, nanoseconds)| in_unit(seconds, nanoseconds, unit)).unwrap_or_else(|| {
+                        invalid |= 1 << line;
+                        0
+                    });
+            }
+        }
+        _ if !column.is_wanted => {}
+        Kind::Text => {
+            lines.for_each(|(word, &start)| *word = span(start as usize + key_bytes, pattern.value_bytes - 2))
+        }
+        _ => {
+            macro_rules! for_count {
+                ($($count:literal)*) => {
+                    match pattern.value_bytes - sign {
+                        $($count => lines.for_each(|(word, &start)| {
+                            *word = bytes_at(values, start).map_or(0, quick::known_digits::<$count>) as i64
+                        }),)*
+                        _ => unreachable!("no pattern of a longer integer is kept"),
+                    }
+                };
+            }
+            for_count!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
+            words.iter_mut().filter(|_| pattern.is_negative).for_each(|word| *word = word.wrapping_neg());
+        }
+    }
+    invalid
 }
 
 /// The word for a string whose opening quote is at this offset.

@@ -10,7 +10,7 @@ use regex::Regex;
 
 use super::column::{Column, Kind};
 use super::{Record, TextOptions};
-use crate::found::MOST_COLUMNS;
+use crate::sample::MAX_COLUMNS;
 
 pub(super) struct Csv {
     options: TextOptions,
@@ -155,8 +155,8 @@ impl Csv {
             }
             self.unquoted.extend_from_slice(rest);
             self.fields.push((start..self.unquoted.len(), is_quoted));
-            if self.fields.len() > MOST_COLUMNS {
-                return malformed(&format!("there are more than {MOST_COLUMNS} fields"));
+            if self.fields.len() > MAX_COLUMNS {
+                return malformed(&format!("there are more than {MAX_COLUMNS} fields"));
             }
             at = end + 1;
             if text[end] == b'\n' {

@@ -3,41 +3,9 @@
 use std::io;
 
 use flate2::{Decompress, FlushDecompress, Status};
-use serde::{Deserialize, Serialize};
 use zstd::stream::raw::{self, Operation};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Compression {
-    Plain,
-    Gzip,
-    Zstd,
-}
-
-impl Compression {
-    /// From an option or a file's ending.
-    pub fn named(name: &str) -> Option<Compression> {
-        match name.to_ascii_lowercase().as_str() {
-            "" | "none" | "uncompressed" => Some(Compression::Plain),
-            "gz" | "gzip" => Some(Compression::Gzip),
-            "zst" | "zstd" => Some(Compression::Zstd),
-            _ => None,
-        }
-    }
-
-    /// From a file's first bytes. Text never starts with these.
-    pub fn announced_by(start: &[u8]) -> Result<Option<Compression>, &'static str> {
-        match start {
-            [0x1f, 0x8b, ..] => Ok(Some(Compression::Gzip)),
-            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => Ok(Some(Compression::Zstd)),
-            [0xfd, b'7', b'z', b'X', b'Z', ..]
-            | [b'B', b'Z', b'h', _, b'1', b'A', b'Y', b'&', ..]
-            | [b'P', b'K', 3, 4, ..]
-            | [0x04, 0x22, 0x4d, 0x18, ..] => Err("it is compressed, but not with gzip or zstd: unpack it first"),
-            [b'P', b'A', b'R', b'1', 0x15, ..] => Err("it is a Parquet file"),
-            _ => Ok(None),
-        }
-    }
-}
+use crate::text_options::Compression;
 
 pub(super) struct Decompressor {
     codec: Codec,

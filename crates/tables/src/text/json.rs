@@ -6,15 +6,15 @@
 use jiter::JiterError;
 use memchr::memchr;
 
-use super::column::{Column, MOST_VALUES};
+use super::column::{Column, MAX_VALUES};
 use super::columnwise::LineGroup;
 use super::shape::Shape;
 use super::value::{Gap, Problem, read_line};
 use super::{Record, take_back};
 
-/// These two bound what a file whose lines have no common shape pays for the search.
-const MOST_SHAPES: usize = 4;
-const MISFITS_PER_LESSON: u64 = 64;
+/// These two constants bound what a file whose lines have no common shape pays for the search.
+const MAX_SHAPES: usize = 4;
+const MISFITS_BETWEEN_NEW_SHAPES: u64 = 64;
 
 #[derive(Default)]
 pub(super) struct Json {
@@ -96,7 +96,7 @@ impl Json {
                 self.learn(&text[..length], columns.len());
                 Record::Row(length)
             }
-            Err(Problem::TooLarge) => Record::Fatal(format!("its lists hold more than {MOST_VALUES} values")),
+            Err(Problem::TooLarge) => Record::Fatal(format!("its lists hold more than {MAX_VALUES} values")),
             Err(Problem::Other(problem)) => Record::Malformed(length, problem),
             Err(Problem::Syntax(JiterError { error_type, index })) => {
                 Record::Malformed(length, format!("not valid JSON: {error_type} at character {}", index + 1))
@@ -106,10 +106,10 @@ impl Json {
 
     fn learn(&mut self, line: &[u8], columns: usize) {
         self.misfits += 1;
-        if self.shapes.len() < MOST_SHAPES || self.misfits.is_multiple_of(MISFITS_PER_LESSON) {
+        if self.shapes.len() < MAX_SHAPES || self.misfits.is_multiple_of(MISFITS_BETWEEN_NEW_SHAPES) {
             let shape = Shape::of(line, &self.gaps, columns);
             if self.shapes.iter().all(|(known, _)| known.steps != shape.steps) {
-                self.shapes.truncate(MOST_SHAPES - 1);
+                self.shapes.truncate(MAX_SHAPES - 1);
                 self.shapes.push((shape, 0));
             }
         }

@@ -1,18 +1,19 @@
 //! One piece of a text file, as blocks of whole lines that are small enough to stay in the processor's cache.
 //!
-//! A piece owns the lines that start in its share of the bytes. A compressed file cannot be entered in the middle,
+//! A piece owns the lines that start in its range of the bytes. A compressed file cannot be entered in the middle,
 //! so if one was split, because its name gave no hint, its first piece owns every line.
 
 use bytes::{Buf, Bytes};
 use memchr::{memchr, memchr_iter, memrchr};
 
-use super::decompress::{Compression, Decompressor};
-use crate::fetch::{Chunks, Fetch, Source, Window};
+use super::decompress::Decompressor;
+use crate::fetch::{Chunks, Fetch, ReadAhead, Source};
+use crate::text_options::Compression;
 use crate::{Error, File, FilePart, Result};
 
 const BLOCK_BYTES: usize = 128 << 10;
 const LONGEST_RECORD_BYTES: usize = 64 << 20;
-/// How far past its share a piece fetches ahead, to finish its last line.
+/// How far past its range a piece fetches ahead, to finish its last line.
 const OVERHANG_BYTES: u64 = 16 << 10;
 const MAGIC_BYTES: u64 = 8;
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
@@ -54,13 +55,13 @@ pub(super) struct Block<'a> {
 
 impl Lines {
     pub fn new(source: Source, part: &FilePart, option: Option<Compression>) -> Lines {
-        let share = part.share_of(part.file.size);
-        // The byte before the share says whether a line starts with it.
-        let offset = share.start.saturating_sub(1);
+        let range = part.range_of(part.file.size);
+        // The byte before the range says whether a line starts with it.
+        let offset = range.start.saturating_sub(1);
         Lines {
             expected: expected_compression(&part.file, option),
             chunks: Chunks::new(source.clone(), offset),
-            magic: (share.start > 0).then(|| source.fetch(0..MAGIC_BYTES.min(part.file.size))),
+            magic: (range.start > 0).then(|| source.fetch(0..MAGIC_BYTES.min(part.file.size))),
             source,
             input: Bytes::new(),
             decompressor: None,
@@ -68,17 +69,17 @@ impl Lines {
             start: 0,
             end: 0,
             offset,
-            limit: share.end.max(1),
-            is_inside_line: share.start > 0,
-            is_exhausted: share.is_empty(),
+            limit: range.end.max(1),
+            is_inside_line: range.start > 0,
+            is_exhausted: range.is_empty(),
             compression: Compression::Plain,
             stored_bytes_read: 0,
         }
     }
 
     /// For a reader that will read the whole piece. See [`Chunks::request_ahead`].
-    pub fn request_ahead(&mut self, window: Window) -> impl Future<Output = ()> + use<> {
-        self.chunks.request_ahead(self.limit + OVERHANG_BYTES, window)
+    pub fn request_ahead(&mut self, read_ahead: ReadAhead) -> impl Future<Output = ()> + use<> {
+        self.chunks.request_ahead(self.limit + OVERHANG_BYTES, read_ahead)
     }
 
     /// What was not consumed of the last block, and more.

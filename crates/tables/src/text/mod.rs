@@ -7,13 +7,12 @@ mod column;
 mod columnwise;
 mod csv;
 mod decompress;
+mod inference;
 mod json;
 mod lines;
-mod options;
 mod pattern;
 mod quick;
 mod shape;
-mod survey;
 mod value;
 
 use std::sync::{Arc, Mutex};
@@ -24,12 +23,12 @@ use futures::{FutureExt, StreamExt, stream};
 use memchr::memchr_iter;
 use reweave_storage::show_location;
 
-pub(crate) use options::TextOptions;
-pub(crate) use survey::{Guess, survey};
+pub(crate) use inference::{InferredType, infer};
 
-use crate::fetch::{Source, Window};
-use crate::scan::{BATCH_BYTES, BATCH_ROWS, Decoded, Portions};
-use crate::skipped::{MOST_EXAMPLES, Piece, SkippedLines};
+use crate::fetch::{ReadAhead, Source};
+use crate::scan::{BATCH_BYTES, BATCH_ROWS, Decoded, Sections};
+use crate::skipped::{MAX_EXAMPLES, Piece, SkippedLines};
+use crate::text_options::TextOptions;
 use crate::{Error, File, FilePart, Format, Result, Scan};
 use column::Column;
 use lines::Lines;
@@ -107,7 +106,7 @@ impl Rows {
                 Record::Rows(rows, length) => (at, self.count) = (at + length, self.count + rows),
                 Record::Ignored(length) => at += length,
                 Record::Malformed(length, problem) if self.skip_malformed => {
-                    if self.skipped < MOST_EXAMPLES as u64 {
+                    if self.skipped < MAX_EXAMPLES as u64 {
                         self.examples.push((at, problem));
                     }
                     take_back(&mut self.columns, self.count);
@@ -161,8 +160,8 @@ pub(crate) fn read(
     source: Source,
     part: &FilePart,
     skipped: Arc<Mutex<SkippedLines>>,
-    window: Window,
-) -> Result<Portions> {
+    read_ahead: ReadAhead,
+) -> Result<Sections> {
     let layout = &scan.layout;
     let (mut columns, mut places) = (Vec::new(), vec![None; layout.schema.fields().len()]);
     for column in layout.stored_columns() {
@@ -173,22 +172,22 @@ pub(crate) fn read(
             layout.options.is_inferred,
         )?);
     }
-    let share = part.share_of(part.file.size);
+    let range = part.range_of(part.file.size);
     let mut reader = Reader {
         file: source.file.clone(),
         lines: Lines::new(source, part, layout.options.compression),
-        rows: Rows::new(layout.format, &layout.options, columns, share.start == 0, scan.skip_malformed),
+        rows: Rows::new(layout.format, &layout.options, columns, range.start == 0, scan.skip_malformed),
         places,
         piece: Piece::of(part),
         table_location: layout.location.clone(),
         good_lines: 0,
-        line_number: (scan.skip_malformed && share.start == 0).then_some(1),
+        line_number: (scan.skip_malformed && range.start == 0).then_some(1),
         skipped,
-        ends_file: share.is_empty() || share.end == part.file.size,
+        ends_file: range.is_empty() || range.end == part.file.size,
         is_done: false,
     };
     let step = |mut reader: Reader| async move { Ok(reader.next_batch().await?.map(|batch| (batch, reader))) };
-    let requests = reader.lines.request_ahead(window).map(|()| stream::empty()).flatten_stream();
+    let requests = reader.lines.request_ahead(read_ahead).map(|()| stream::empty()).flatten_stream();
     Ok(stream::iter([Ok(stream::try_unfold(reader, step).boxed())]).chain(requests).boxed())
 }
 
@@ -213,7 +212,7 @@ impl Reader {
                 let place = number_at(at).map_or_else(by_offset, |number| format!("line {number}"));
                 examples.push(format!("{}, {place}: {problem}", show_location(&self.file.url)));
             }
-            self.line_number = number_at(consumed).filter(|_| self.rows.skipped < MOST_EXAMPLES as u64);
+            self.line_number = number_at(consumed).filter(|_| self.rows.skipped < MAX_EXAMPLES as u64);
             self.is_done = block.is_last && !self.rows.is_full;
             self.lines.consume(consumed);
             bytes += consumed;

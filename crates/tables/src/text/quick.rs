@@ -1,7 +1,10 @@
-//! The usual spellings of JSON values, read eight bytes at a time.
+//! The usual spellings of JSON values, read many bytes at a time.
 //!
 //! Each function takes the text that starts with a value, and returns the value and its length. `None` means only
 //! that it is not sure: the spelling is rare or wrong, or the text ends too soon for a whole word to be loaded.
+
+use memchr::memchr;
+use wide::{CmpEq, i8x16};
 
 /// Room for any number or timestamp that is read here, so that one bounds check serves a whole value.
 pub(super) type Window = [u8; 40];
@@ -80,12 +83,29 @@ pub(super) fn integer(window: &Window) -> Option<(i64, usize)> {
 
 /// The number that the first 1 to 16 bytes spell, if they are digits.
 #[inline(always)]
-pub(super) fn known_digits(text: &[u8; 16], count: usize) -> u64 {
-    let number = |at: usize, count: usize| first_digits(word_at(text, at).unwrap_or(0), count);
-    match count {
-        0..=8 => number(0, count.max(1)),
-        _ => number(0, count.min(16) - 8) * POWERS_OF_TEN[8] + number(count.min(16) - 8, 8),
+pub(super) fn known_digits<const COUNT: usize>(text: &[u8; 16]) -> u64 {
+    let number = |at: usize, count: usize| match count {
+        0..=3 => text[at..at + count].iter().fold(0, |number, &digit| number * 10 + u64::from(digit & 0x0f)),
+        _ => first_digits(word_at(text, at).unwrap_or(0), count),
+    };
+    match COUNT.checked_sub(8) {
+        None => number(0, COUNT),
+        Some(leading) => number(0, leading) * POWERS_OF_TEN[8] + number(leading, 8),
     }
+}
+
+/// The bytes of a vector at which `test` holds, as bits.
+#[inline(always)]
+fn positions(text: &[u8; 16], test: impl Fn(i8x16) -> i8x16) -> u32 {
+    test(i8x16::new(text.map(u8::cast_signed))).move_mask() as u32
+}
+
+/// Where the first newline is. Its caller expects one soon, and a call to `memchr` takes longer than that to begin.
+#[inline(always)]
+pub(super) fn line_end(text: &[u8]) -> Option<usize> {
+    let newlines = |half: &[u8; 16]| positions(half, |bytes| bytes.cmp_eq(i8x16::splat(b'\n' as i8)));
+    let found = if let [first, second, ..] = text.as_chunks().0 { newlines(first) | newlines(second) << 16 } else { 0 };
+    if found != 0 { Some(found.trailing_zeros() as usize) } else { memchr(b'\n', text) }
 }
 
 /// Unless the value `is_wanted`, only its length is right.
@@ -123,45 +143,38 @@ pub(super) fn length(window: &Window, text: &[u8]) -> Option<usize> {
 /// A string without escapes. Its length, with the quotes, is two more than that of the result.
 #[inline(always)]
 pub(super) fn string(text: &[u8]) -> Option<&[u8]> {
-    // The high bit of the first byte that is under `limit`, and perhaps of later ones.
-    let under = |bytes: u64, limit: u64| bytes.wrapping_sub(ONES * limit) & !bytes & HIGH_BITS;
     let text = text.strip_prefix(b"\"")?;
-    let (mut at, mut all_bits) = (0, 0);
-    loop {
-        let word = word_at(text, at)?;
-        all_bits |= word;
-        let stops = under(word ^ (ONES * b'"' as u64), 1) | under(word ^ (ONES * b'\\' as u64), 1) | under(word, 0x20);
+    let mut not_ascii = 0;
+    for (chunk, at) in text.as_chunks().0.iter().zip((0..).step_by(16)) {
+        let is = |bytes: i8x16, byte: u8| bytes.cmp_eq(i8x16::splat(byte as i8));
+        // Only a control character has none of the highest three bits.
+        let stops = positions(chunk, |bytes| is(bytes, b'"') | is(bytes, b'\\') | is(bytes & i8x16::splat(!0x1f), 0));
+        not_ascii |= positions(chunk, |bytes| bytes);
         if stops != 0 {
-            let (inside, rest) = text.split_at_checked(at + stops.trailing_zeros() as usize / 8)?;
-            let is_valid = all_bits & HIGH_BITS == 0 || std::str::from_utf8(inside).is_ok();
+            let (inside, rest) = text.split_at_checked(at + stops.trailing_zeros() as usize)?;
+            let is_valid = not_ascii == 0 || std::str::from_utf8(inside).is_ok();
             return (is_valid && rest.first() == Some(&b'"')).then_some(inside);
         }
-        at += 8;
     }
+    None
 }
 
 /// `"2027-01-04T11:06:50.335Z"`, with or without the fraction, as seconds and nanoseconds since 1970. It may have a
 /// space for the `T`, and may lack the `Z` if the column `is_utc`.
 #[inline(always)]
 pub(super) fn timestamp(window: &Window, is_utc: bool) -> Option<(i64, i64, usize)> {
-    // Where the pattern has a zero the text must have a digit, and elsewhere the same byte. Each byte of the
-    // result is the number that the digit there makes with the next.
-    let pairs = |at: usize, pattern: &[u8; 8]| {
+    // Where the pattern has a zero the text must have a digit, and elsewhere the same byte.
+    let matches = |at: usize, pattern: &[u8; 8]| {
         let punctuation = u64::from_le_bytes(pattern.map(|byte| if byte == b'0' { 0 } else { 0xff }));
-        let digits = word_at(window, at)? ^ u64::from_le_bytes(*pattern);
-        (over_nine(digits) | digits & punctuation == 0).then(|| (digits * 10 + (digits >> 8)).to_le_bytes())
+        let digits = word_at(window, at).unwrap_or(0) ^ u64::from_le_bytes(*pattern);
+        over_nine(digits) | digits & punctuation == 0
     };
-    let [_, century, _, year, ..] = pairs(0, b"\"0000-00")?;
-    let [.., month, _, _, day, _] = pairs(3, b"00-00-00")?;
-    let [hour, _, _, minute, _, _, second, _] = pairs(12, b"00:00:00")?;
-    if !matches!(window[11], b'T' | b' ') || hour > 23 || minute > 59 || second > 59 {
+    let has_date = matches(0, b"\"0000-00") && matches(3, b"00-00-00");
+    if !(has_date && matches!(window[11], b'T' | b' ') && matches(12, b"00:00:00")) {
         return None;
     }
-    let hours = days_since_1970(u32::from(century) * 100 + u32::from(year), month, day)? * 24 + i64::from(hour);
-    let seconds = (hours * 60 + i64::from(minute)) * 60 + i64::from(second);
-
-    let (fraction, places) = if window[20] == b'.' { digits(window, 21)? } else { (0, 0) };
-    let nanoseconds = fraction as i64 * POWERS_OF_TEN[9_usize.checked_sub(places)?] as i64;
+    let places = if window[20] == b'.' { Some(digits(window, 21)?.1).filter(|&places| places <= 9)? } else { 0 };
+    let (seconds, nanoseconds) = known_timestamp(window.first_chunk()?, places)?;
     let end = 20 + usize::from(places > 0) + places;
     match window.get(end..)? {
         [b'Z', b'"', ..] => Some((seconds, nanoseconds, end + 2)),
@@ -170,15 +183,51 @@ pub(super) fn timestamp(window: &Window, is_utc: bool) -> Option<(i64, i64, usiz
     }
 }
 
+/// The same for text that has digits where a timestamp does, `places` of them in its fraction.
 #[inline(always)]
-fn days_since_1970(year: u32, month: u8, day: u8) -> Option<i64> {
-    const DAYS_BEFORE_MONTH: [u32; 13] = [0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334, 365];
-    const DAYS_BEFORE_1970: i64 = 719_162;
-    let (start, end) =
-        (DAYS_BEFORE_MONTH.get(usize::from(month).checked_sub(1)?)?, DAYS_BEFORE_MONTH.get(usize::from(month))?);
-    let is_leap = year.is_multiple_of(4) && (!year.is_multiple_of(100) || year.is_multiple_of(400));
-    let (start, end) = (start + u32::from(is_leap && month > 2), end + u32::from(is_leap && month >= 2));
-    let day_of_year = Some(start + u32::from(day).checked_sub(1)?).filter(|&day| day < end)?;
-    let years = year.checked_sub(1)?;
-    Some(i64::from(years * 365 + years / 4 - years / 100 + years / 400 + day_of_year) - DAYS_BEFORE_1970)
+pub(super) fn known_timestamp(text: &[u8; 30], places: usize) -> Option<(i64, i64)> {
+    // Each byte of the result is the number that the digit there makes with the next.
+    let pairs = |at: usize| {
+        let digits = word_at(text, at).unwrap_or(0) & (ONES * 0x0f);
+        (digits.wrapping_mul(10) + (digits >> 8)).to_le_bytes().map(u32::from)
+    };
+    let ([century, _, year, _, _, month, ..], [day, ..]) = (pairs(1), pairs(9));
+    let [hour, _, _, minute, _, _, second, _] = pairs(12);
+    if hour > 23 || minute > 59 || second > 59 {
+        return None;
+    }
+    let days = days_since_1970(century * 100 + year, month, day)?;
+    let ninth_digit = if places == 9 { text[29] & 0x0f } else { 0 };
+    let fraction = first_digits(word_at(text, 21)?, places.min(8)) * POWERS_OF_TEN[9 - places.min(8)];
+    Some((days * 86_400 + i64::from((hour * 60 + minute) * 60 + second), fraction as i64 + i64::from(ninth_digit)))
+}
+
+#[inline(always)]
+fn days_since_1970(year: u32, month: u32, day: u32) -> Option<i64> {
+    // Years are counted from March, so that a leap day is the last of its year.
+    const DAYS_SINCE_MARCH: [u32; 12] = [306, 337, 0, 31, 61, 92, 122, 153, 184, 214, 245, 275];
+    const DAYS_IN_MONTH: [u32; 12] = [31, 28, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31];
+    const DAYS_BEFORE_1970: i64 = 719_468;
+    let is_leap = || year.is_multiple_of(4) && (!year.is_multiple_of(100) || year.is_multiple_of(400));
+    let (earlier_months, earlier_days) = (month.wrapping_sub(1) as usize, day.wrapping_sub(1));
+    if year == 0 || earlier_days >= *DAYS_IN_MONTH.get(earlier_months)? && !(month == 2 && day == 29 && is_leap()) {
+        return None;
+    }
+    let years = year - u32::from(month <= 2);
+    let days = years * 365 + years / 4 - years / 100 + years / 400 + DAYS_SINCE_MARCH[earlier_months] + earlier_days;
+    Some(i64::from(days) - DAYS_BEFORE_1970)
+}
+
+#[cfg(test)]
+mod tests {
+    use chrono::NaiveDate;
+    use itertools::iproduct;
+
+    #[test]
+    fn dates_are_those_of_the_calendar() {
+        for (year, month, day) in iproduct!((1..9999).step_by(33).chain([1900, 2000, 2024]), 0..14, 0..33) {
+            let expected = NaiveDate::from_ymd_opt(year as i32, month, day).map(|date| date.to_epoch_days().into());
+            assert_eq!(super::days_since_1970(year, month, day), expected);
+        }
+    }
 }

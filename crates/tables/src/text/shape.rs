@@ -20,7 +20,7 @@ pub(super) struct Shape {
     pub steps: Vec<Step>,
     /// The columns that it has no key for.
     pub missing: Vec<usize>,
-    /// Of the lines that are known to fit.
+    /// The length of the shortest line that is known to fit.
     pub shortest_line: usize,
     /// For each step, how its value was lately spelt.
     pub patterns: Vec<Option<Pattern>>,
@@ -43,7 +43,7 @@ pub(super) enum Then {
 }
 
 impl Shape {
-    /// The line includes its newline.
+    /// Makes the shape of `line`, which includes its newline.
     pub fn of(line: &[u8], gaps: &[Gap], columns: usize) -> Shape {
         let (mut steps, mut at) = (Vec::new(), 0);
         let values = gaps.iter().map(|(range, column)| (range.clone(), column.map_or(Then::Unknown, Then::Column)));

@@ -9,9 +9,9 @@ use std::ops::Range;
 
 use jiter::{Jiter, JiterError, Peek};
 
-use super::column::{Column, Kind, MOST_VALUES};
+use super::column::{Column, Kind, MAX_VALUES};
 
-/// Where a line has a value, and whose it is, unless its key is unknown.
+/// Where a line has a value, and which column that belongs to, unless its key is unknown.
 pub(super) type Gap = (Range<usize>, Option<usize>);
 
 pub(super) enum Problem {
@@ -72,7 +72,7 @@ fn read_object(parser: &mut Jiter, columns: &mut [Column], mut gaps: Option<&mut
     columns.iter_mut().enumerate().filter(|(at, _)| seen.insert(*at)).try_for_each(|(_, column)| read_null(column))
 }
 
-/// The parser is at a value.
+/// Whether the object has a later key of this name. The parser must stand at a value.
 fn has_later_key(mut parser: Jiter, name: &str) -> Result<bool, JiterError> {
     loop {
         parser.next_skip()?;
@@ -86,7 +86,7 @@ fn has_later_key(mut parser: Jiter, name: &str) -> Result<bool, JiterError> {
 /// A few bytes, `{}`, can stand for hundreds of nulls. The product is quick, but also counts the items of lists that
 /// are empty, so it only says when to count exactly.
 fn read_item(parser: &mut Jiter, column: &mut Column) -> Result<(), Problem> {
-    let is_too_large = column.words.len() * column.width > MOST_VALUES && column.values() > MOST_VALUES;
+    let is_too_large = column.words.len() * column.width > MAX_VALUES && column.values() > MAX_VALUES;
     if is_too_large { Err(Problem::TooLarge) } else { read_value(parser, column) }
 }
 
@@ -148,7 +148,7 @@ struct Seen {
 }
 
 impl Seen {
-    /// Whether it is new.
+    /// Adds the column, and returns whether it is new.
     fn insert(&mut self, column: usize) -> bool {
         let Some(beyond) = column.checked_sub(128) else {
             let before = self.first;

@@ -159,6 +159,23 @@ async fn two_thousand_readers_report_a_dark_source_once_and_hold_up_nobody() {
 }
 
 #[tokio::test]
+async fn a_dead_source_is_not_reported_again_for_a_later_reader() {
+    let coordinator = Coordinator::start().await;
+    let (_a, mut dark, dark_peer) = coordinator.hire(0, &[]).await;
+    let (_b, mut reader, _) = coordinator.hire(1, &[]).await;
+    dark.run(first(map(0)), Work::Make(0..10)).await;
+    let relay = Relay::start(&dark_peer, 0).await;
+
+    reader.locate(0..1, Some(&relay.peer));
+    reader.launch(first(reduce(0)), 0, Work::read_all(0..1));
+    assert_eq!(reader.news().await, News::SourceUnreachable { source: 0, retries: 0 });
+    reader.order(Order::Abort(first(reduce(0))));
+    reader.expect_quiet(1).await;
+    reader.launch(first(reduce(1)), 0, Work::read_all(0..1));
+    reader.expect_quiet(4).await;
+}
+
+#[tokio::test]
 async fn a_new_process_at_a_sources_address_is_not_taken_for_it() {
     let coordinator = Coordinator::start().await;
     let (_a, mut source, peer) = coordinator.hire(0, &[]).await;

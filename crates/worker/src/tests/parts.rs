@@ -22,7 +22,7 @@ fn a_worker_wipes_only_what_a_dead_worker_left() {
         fs::write(path, "mine").unwrap();
     }
     let leave_file = |folder: &Folder| {
-        let place = std::mem::ManuallyDrop::new(folder.place("output"));
+        let place = std::mem::ManuallyDrop::new(folder.temp_path("output"));
         fs::write(&place.path, "rows").unwrap();
         place.path.clone()
     };
@@ -50,10 +50,10 @@ async fn a_block_store_without_room_reads_indexes_from_the_files_and_checks_them
     let segment = async |store: &BlockStore| {
         let want = Want { stage: 0, part: Part::Buckets(std::iter::once(10..20).collect()), producers: vec![0] };
         let chunk = store.read(0, &[want]).next().await.unwrap().unwrap();
-        (chunk.pieces[0].end, chunk.data)
+        (chunk.sections[0].end, chunk.data)
     };
     let [(roomy, _), (full, path)] = [1 << 20, 0].map(|room| {
-        let (store, place) = (BlockStore::new(room, 10, &Default::default()), folder.place("output"));
+        let (store, place) = (BlockStore::new(room, 10, &Default::default()), folder.temp_path("output"));
         let path = place.path.clone();
         write(&path, 1000);
         store.keep(TaskId { job: 0, stage: 0, index: 0 }, StoredOutput::open(place).unwrap());

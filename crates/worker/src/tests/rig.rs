@@ -70,6 +70,7 @@ pub enum Work {
     Read(Vec<Read>),
     /// Keeps its slot until it is aborted.
     Hang,
+    Crash,
 }
 
 impl Work {
@@ -80,14 +81,20 @@ impl Work {
     /// A plan whose one operator holds the work, for [`compute`] to find, and a task of it.
     fn planned(self) -> (StagePlan, Task) {
         let operator = Operator::Values(postcard::to_stdvec(&self).unwrap().into());
-        let node = PlanNode { operator, inputs: Vec::new(), columns: Vec::new(), types: Vec::new() };
+        let node = PlanNode { operator, inputs: Vec::new(), columns: Vec::new(), types: Vec::new(), label: None };
         let routing = Routing::new(vec![0], Vec::new(), Spread::Even(BUCKETS));
         let (sink, reads) = match self {
-            Self::Read(reads) => (Sink::Value { most_bytes: u64::MAX }, reads),
+            Self::Read(reads) => (Sink::Value { max_bytes: u64::MAX }, reads),
             _ => (Sink::Shuffle { routing, run_bytes: 4 << 20, sample_bytes: 1 << 30 }, Vec::new()),
         };
         (StagePlan { branches: vec![Branch { node, sink }], seed: 0, memory: 0 }, Task { reads, ..Task::default() })
     }
+}
+
+#[tokio::test]
+#[ignore = "the other tests' workers run it as the process of a slot"]
+async fn slot() {
+    let _ = crate::serve_tasks(compute, drop).await;
 }
 
 fn compute(plan: &StagePlan, _: &Task, context: Context) -> Result<Report, Error> {
@@ -111,10 +118,10 @@ fn compute(plan: &StagePlan, _: &Task, context: Context) -> Result<Report, Error
             }
             Ok(Report { rows: vec![Rows::Inline(postcard::to_stdvec(&numbers).unwrap().into())], ..Report::default() })
         }
-        Work::Hang => {
-            futures::executor::block_on(context.cancel.cancelled());
-            Err(Error::Cancelled)
-        }
+        Work::Hang => loop {
+            std::thread::park();
+        },
+        Work::Crash => std::process::abort(),
     }
 }
 
@@ -214,7 +221,7 @@ impl Control {
         let (plan, task) = work.planned();
         self.send(ToWorker::Stage { job: JOB, stage: attempt.task.stage, plan: plan.encode() });
         self.send(ToWorker::Task { attempt, task: task.encode() });
-        self.order(Order::Launch { attempt, rank, memory: 0 });
+        self.order(Order::Launch { attempt, rank, allowance: Default::default() });
     }
 
     pub fn locate(&self, producers: Range<u32>, holder: Option<&Peer>) {
@@ -297,7 +304,7 @@ impl Node {
         let command = Options::augment_args(clap::Command::new("worker")).args_override_self(true);
         let matches = command.get_matches_from([&usual[..], &["--worker-token", TOKEN], flags].concat());
         let options = Options::from_arg_matches(&matches).unwrap();
-        let (worker, events) = Worker::new(&options, compute).unwrap();
+        let (worker, events) = Worker::new(&options, &["--exact", "tests::rig::slot", "--ignored"]).unwrap();
         let working = worker.clone();
         let exit = tokio::spawn(async move { crate::work(working, events, &options).await });
         Self { worker, exit: AbortOnDropHandle::new(exit), dir }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use reweave_protocol::control::{Term, ToWorker};
-use reweave_scheduler::{AttemptId, Inventory, News, Order};
+use reweave_scheduler::{AttemptId, Failure, Inventory, News, Order};
 
 use super::rig::*;
 use crate::event::Event;
@@ -110,6 +110,29 @@ async fn the_lowest_rank_takes_the_slot_that_an_abort_frees() {
     }
     control.order(Order::ForgetJob(JOB));
     eventually(|| node.files("").is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_crash_costs_its_task_alone() {
+    let coordinator = Coordinator::start().await;
+    let (node, mut control, itself) = coordinator.hire(0, &[]).await;
+    control.run(first(map(0)), Work::Make(0..10)).await;
+    control.launch(first(map(1)), 0, Work::Crash);
+    assert!(matches!(control.news().await, News::Failed(_, Failure::Overrun(what)) if what.contains("SIGABRT")));
+
+    control.locate(0..1, Some(&itself));
+    control.run(first(reduce(0)), Work::read_all(0..1)).await;
+    control.expect_numbers(0..10);
+    eventually(|| node.files("").len() == 1).await;
+}
+
+#[tokio::test]
+async fn a_task_that_makes_no_progress_shows_as_a_stall() {
+    let coordinator = Coordinator::start().await;
+    let (_node, mut control, _) = coordinator.hire(0, &[]).await;
+    control.launch(first(map(0)), 0, Work::Hang);
+    soon(async { while !matches!(control.any_news().await, Some(News::Heartbeat(it)) if it.stalled_ms > 900) {} })
+        .await;
 }
 
 #[tokio::test]

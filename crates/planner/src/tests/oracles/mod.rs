@@ -18,12 +18,12 @@ use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::ScalarValue;
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
-use datafusion::parquet::arrow::ArrowWriter;
-use datafusion::parquet::file::properties::WriterProperties;
 use futures::FutureExt;
 use grammar::{COLUMNS, Grammar, Random, STORED_COLUMNS, Type};
 use interpreter::{Interpreter, text_of};
 use itertools::Itertools;
+use parquet::arrow::ArrowWriter;
+use parquet::file::properties::WriterProperties;
 use reweave_storage::Stores;
 
 use super::runner::{answer, prepared};

@@ -1,0 +1,78 @@
+//! The child in these tests is the test program itself, told to run only [`child`].
+
+use std::hint::black_box;
+
+use bytes::Bytes;
+use futures::StreamExt;
+
+use crate::{Child, Exit, connect, count, private_bytes};
+
+const LIMIT: u64 = 64 << 20;
+
+async fn start() -> Child<String, String> {
+    Child::start(&["--exact", "tests::child", "--ignored"], LIMIT).await.unwrap()
+}
+
+async fn ask(child: &mut Child<String, String>, request: &str) -> Result<String, Exit> {
+    child.sender.send(&request.to_owned());
+    Ok(child.receive().await?.0)
+}
+
+#[tokio::test]
+#[ignore = "the other tests run it as their child"]
+async fn child() {
+    fn recurse(depth: u64) -> u64 {
+        if black_box(depth) == u64::MAX { 0 } else { black_box(recurse(depth + 1)) }
+    }
+    let Ok((sender, mut receiver)) = connect::<String, String>() else { return };
+    let mut grandchildren = Vec::new();
+    while let Some((request, payload)) = receiver.next().await {
+        match request.as_str() {
+            "echo" => sender.send_with(&request, vec![payload]),
+            "ask for too much" => count(2 * LIMIT as isize),
+            "fill uncounted memory" => black_box(vec![1u8; 2 * LIMIT as usize]).leak().fill(2),
+            "overflow the stack" => sender.send(&recurse(0).to_string()),
+            "start a child that spins" => {
+                let mut child = start().await;
+                ask(&mut child, "echo").await.unwrap();
+                child.sender.send(&"spin".to_owned());
+                sender.send(&child.id.to_string());
+                grandchildren.push(child);
+            }
+            _ => loop {
+                std::thread::park();
+            },
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_payload_of_many_pieces_arrives_whole() {
+    let mut child = start().await;
+    let pieces: Vec<Bytes> = (0..5000).map(|number| vec![number as u8; number].into()).collect();
+    child.sender.send_with(&"echo".to_owned(), pieces.clone());
+    assert!(child.receive().await == Ok(("echo".to_owned(), pieces.concat().into())));
+    assert_eq!(ask(&mut child, "echo").await.unwrap(), "echo");
+}
+
+#[tokio::test]
+async fn the_parent_learns_why_its_child_ended() {
+    assert_eq!(ask(&mut start().await, "ask for too much").await, Err(Exit::OutOfMemory));
+    assert_eq!(ask(&mut start().await, "fill uncounted memory").await, Err(Exit::OutOfMemory));
+    assert!(matches!(ask(&mut start().await, "overflow the stack").await, Err(Exit::Crashed(_))));
+    assert_eq!(start().await.kill().await, Exit::Killed);
+}
+
+#[tokio::test]
+async fn a_busy_child_dies_with_its_parent() {
+    let mut parent = start().await;
+    let child: u32 = ask(&mut parent, "start a child that spins").await.unwrap().parse().unwrap();
+    assert!(private_bytes(child) > 0);
+    drop(parent);
+    let gone = async {
+        while private_bytes(child) > 0 {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), gone).await.unwrap();
+}

@@ -1,0 +1,235 @@
+//! The planner process, which the hidden command `reweave planner` runs.
+
+use std::collections::HashMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::ipc::writer::StreamWriter;
+use async_trait::async_trait;
+use bytes::Bytes;
+use bytesize::ByteSize;
+use futures::{FutureExt, StreamExt};
+use reweave_child::{Receiver, Sender};
+use reweave_operators::Sink;
+use reweave_planner::{CostModel, Finished, Runner, Settings, Stage};
+use reweave_protocol::api::{Problem, ProblemKind, Submission};
+use reweave_sql::{Catalog, Prepared, limits};
+use reweave_storage::Stores;
+use serde::Serialize;
+use tokio::sync::{oneshot, watch};
+
+use super::messages::{PreparedScript, Question, Reply, Request, ResultKind};
+use crate::options::{PlannerOptions, PlanningLimits};
+use crate::record::PlannedStage;
+use crate::submission::{failed, read_options};
+
+/// Planning recurses as deeply as the query nests. Only the pages that it touches cost memory.
+const STACK_BYTES: usize = 128 << 20;
+/// The stages of a large job need memory in proportion to its files and their statistics. This is what they may take
+/// for each encoded byte of those.
+const MEMORY_PER_INPUT_BYTE: u64 = 64;
+/// A stage's plan holds the query's constants. It goes into the job log, and to every worker.
+const MAX_PLAN_BYTES: ByteSize = ByteSize::mib(64);
+/// An error may quote a huge constant, and goes into the job log too.
+const MAX_MESSAGE_BYTES: usize = 64 << 10;
+const WAIT_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Serves the parent's requests until it is gone.
+pub async fn serve_as_planner(PlannerOptions { storage, limits }: PlannerOptions) -> anyhow::Result<()> {
+    let ((sender, requests), stores) = (reweave_child::connect()?, Stores::new(&storage)?);
+    let server = Server { sender, requests, stores, limits, catalog: Default::default(), last_prepared: None };
+    let (runtime, (running, ended)) = (tokio::runtime::Handle::current(), oneshot::channel::<()>());
+    std::thread::Builder::new().name("planner".into()).stack_size(STACK_BYTES).spawn(move || {
+        let _running = running;
+        // This builds the registry of functions now, so that the first query need not wait for it.
+        reweave_functions::session_state();
+        runtime.block_on(server.serve());
+    })?;
+    let _ = ended.await;
+    Ok(())
+}
+
+struct Server {
+    sender: Sender<Reply>,
+    requests: Receiver<Request>,
+    stores: Arc<Stores>,
+    limits: PlanningLimits,
+    /// The last catalog that was parsed, with its text.
+    catalog: (Arc<str>, Catalog),
+    /// The last script that was prepared, with its encoding. Unlike a decoded copy, it holds the optimized plan.
+    last_prepared: Option<(Bytes, Prepared)>,
+}
+
+impl Server {
+    async fn serve(mut self) {
+        while let Some((request, payload)) = self.requests.next().await {
+            let outcome = AssertUnwindSafe(self.handle(request, payload)).catch_unwind().await;
+            let outcome = outcome.unwrap_or_else(|panic| {
+                let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+                Err(failed(format!("planning panicked: {}", text.unwrap_or("no message"))))
+            });
+            if let Err(mut problem) = outcome {
+                problem.message.truncate(problem.message.floor_char_boundary(MAX_MESSAGE_BYTES));
+                self.sender.send(&Reply::Failed(problem));
+            }
+        }
+    }
+
+    async fn handle(&mut self, request: Request, payload: Bytes) -> Result<(), Problem> {
+        match request {
+            Request::Ask(question, catalog) => {
+                self.last_prepared = None;
+                limits::enforce(self.limits.planning_memory.as_u64(), Some(self.limits.planning_time));
+                let reporting = report_waits(self.stores.clone(), self.sender.clone());
+                tokio::select! {
+                    outcome = self.answer(question, catalog) => outcome,
+                    () = reporting => unreachable!("it never returns"),
+                }
+            }
+            Request::Plan(settings) => self.plan(&settings, payload).await,
+            // The plan that asked for this stage has failed since, or did not need it after all.
+            Request::Finished(_) => Ok(()),
+        }
+    }
+
+    async fn answer(&mut self, question: Question, catalog_text: Arc<str>) -> Result<(), Problem> {
+        if self.catalog.0 != catalog_text {
+            self.catalog = (catalog_text.clone(), Catalog::parse(&catalog_text).map_err(rejected)?);
+        }
+        let (catalog, stores) = (&self.catalog.1, &self.stores);
+        let prepare = async |Submission { script, parameters, folder, .. }: &Submission| {
+            reweave_sql::prepare(script, parameters, folder.as_deref(), catalog, stores).await.map_err(rejected)
+        };
+        let mut payload = Vec::new();
+        let answer = match question {
+            Question::Prepare(submission) => {
+                let prepared = prepare(&submission).await?;
+                let (text, destination) = (prepared.text().to_owned(), prepared.destination().cloned());
+                let answer = json(PreparedScript { text, notices: prepared.notices(), destination });
+                let encoded = Bytes::from(postcard::to_stdvec(&prepared).map_err(failed)?);
+                payload.push(encoded.clone());
+                self.last_prepared = Some((encoded, prepared));
+                answer
+            }
+            Question::Explain(submission, cluster) => {
+                let settings = Settings { options: read_options(&submission)?.1, ..cluster };
+                let prepared = prepare(&submission).await?;
+                self.limit_stages(postcard::to_stdvec(&prepared).map_err(failed)?.len());
+                json(reweave_planner::explain(&prepared, &settings).await.map_err(failed)?)
+            }
+            Question::Describe(script) => {
+                json(reweave_sql::describe(&script, catalog, stores).await.map_err(rejected)?)
+            }
+            Question::ListTables { with_schemas } => json(catalog.list(with_schemas.then_some(stores)).await),
+            Question::CheckCatalog => json(()),
+        };
+        self.sender.send_with(&Reply::Answer(answer), payload);
+        Ok(())
+    }
+
+    /// Stages have no limit of time, since a job can have any number of them. A cancel still ends the process.
+    fn limit_stages(&self, input_bytes: usize) {
+        limits::enforce(self.limits.planning_memory.as_u64() + MEMORY_PER_INPUT_BYTE * input_bytes as u64, None);
+    }
+
+    async fn plan(&mut self, settings: &Settings, encoded: Bytes) -> Result<(), Problem> {
+        let mut input_bytes = encoded.len();
+        self.limit_stages(input_bytes);
+        let prepared = match self.last_prepared.take() {
+            Some((last, prepared)) if last == encoded => prepared,
+            _ => postcard::from_bytes(&encoded).map_err(|_| failed("the job's script is damaged"))?,
+        };
+        let runner = RemoteRunner { sender: self.sender.clone(), stages: Default::default() };
+        let mut planning = std::pin::pin!(reweave_planner::drive(&prepared, settings, &runner));
+        let mut stages = runner.stages.subscribe();
+        loop {
+            tokio::select! {
+                biased;
+                outcome = &mut planning => return outcome.map(drop).map_err(failed),
+                _ = stages.wait_for(|stages| stages.has_oversized_plan) => {
+                    let advice = "put long lists and texts in a file";
+                    return Err(failed(format!("the query's constants would take over {MAX_PLAN_BYTES}; {advice}")));
+                }
+                request = self.requests.next() => {
+                    let Some((Request::Finished(fingerprint), payload)) = request else {
+                        return Err(failed("the coordinator has left this plan"));
+                    };
+                    input_bytes += payload.len();
+                    self.limit_stages(input_bytes);
+                    let finished = Arc::new(postcard::from_bytes(&payload).map_err(failed)?);
+                    runner.stages.send_modify(|stages| drop(stages.asked.insert(fingerprint, Some(finished))));
+                }
+            }
+        }
+    }
+}
+
+/// Tells the coordinator which storage server is being waited for, so that users can be told. It never returns.
+async fn report_waits(stores: Arc<Stores>, sender: Sender<Reply>) {
+    loop {
+        tokio::time::sleep(WAIT_REPORT_INTERVAL).await;
+        sender.send(&Reply::WaitingFor(stores.awaited()));
+    }
+}
+
+fn json(answer: impl Serialize) -> String {
+    serde_json::to_string(&answer).expect("plain data always encodes")
+}
+
+fn rejected(error: reweave_sql::Error) -> Problem {
+    Problem::new(if error.is_bad_script() { ProblemKind::BadRequest } else { ProblemKind::Failed }, error)
+}
+
+/// Has the coordinator run the stages.
+struct RemoteRunner {
+    sender: Sender<Reply>,
+    stages: watch::Sender<Stages>,
+}
+
+#[derive(Default)]
+struct Stages {
+    /// Each stage that was asked for, by its fingerprint, with its statistics once it has finished.
+    asked: HashMap<u128, Option<Arc<Finished>>>,
+    has_oversized_plan: bool,
+}
+
+#[async_trait]
+impl Runner for RemoteRunner {
+    async fn run(&self, stage: Stage) -> Arc<Finished> {
+        let plan_bytes = postcard::experimental::serialized_size(&stage.plan).expect("plain data always encodes");
+        if plan_bytes as u64 > MAX_PLAN_BYTES.as_u64() {
+            self.stages.send_modify(|stages| stages.has_oversized_plan = true);
+            return std::future::pending().await;
+        }
+        let (fingerprint, tasks, result) = (stage.fingerprint(), stage.tasks.len(), result_of(&stage));
+        let is_last = result.is_some();
+        if !self.stages.borrow().asked.contains_key(&fingerprint) {
+            self.stages.send_modify(|stages| drop(stages.asked.insert(fingerprint, None)));
+            self.sender.send(&Reply::Stage(PlannedStage::new(fingerprint, stage).into(), result));
+        }
+        // Nothing is planned from the last stage's output, so this process is free before that stage has run.
+        if is_last {
+            return Arc::default();
+        }
+        let mut stages = self.stages.subscribe();
+        let stages = stages.wait_for(|stages| stages.asked[&fingerprint].is_some()).await.expect("we hold the sender");
+        let finished = stages.asked[&fingerprint].clone().expect("it was waited for");
+        assert_eq!(finished.reports.len(), tasks, "a finished stage has a report for each task");
+        finished
+    }
+
+    fn announce(&self, costs: &CostModel) {
+        self.sender.send(&Reply::Costs(costs.clone()));
+    }
+}
+
+fn result_of(stage: &Stage) -> Option<ResultKind> {
+    let (schema, is_table) = match &stage.plan.branches.first()?.sink {
+        Sink::Rows { schema, .. } => (schema, false),
+        Sink::Table { schema, .. } => (schema, true),
+        _ => return None,
+    };
+    let stream = StreamWriter::try_new(Vec::new(), schema).and_then(StreamWriter::into_inner);
+    Some(ResultKind { schema: stream.expect("any schema can be written to memory").into(), is_table })
+}

@@ -1,0 +1,60 @@
+//! What a coordinator and a planner process say to each other.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use reweave_planner::{CostModel, Settings};
+use reweave_protocol::api::{Problem, Submission};
+use reweave_tables::Destination;
+use serde::{Deserialize, Serialize};
+
+use crate::record::PlannedStage;
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// The text is that of the catalog.
+    Ask(Question, Arc<str>),
+    /// Plans the stages of a prepared script, which is the payload. It ends with the job's last stage, or a failure.
+    Plan(Settings),
+    /// The stage with this fingerprint has finished. The payload is an encoded [`reweave_planner::Finished`].
+    Finished(u128),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Question {
+    /// The answer is a [`PreparedScript`], and its payload is the encoded [`reweave_sql::Prepared`].
+    Prepare(Submission),
+    Explain(Submission, Settings),
+    Describe(String),
+    ListTables {
+        with_schemas: bool,
+    },
+    CheckCatalog,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    /// It is in JSON, whose decoder limits nesting. So a deeply nested type cannot overflow the coordinator's stack.
+    Answer(String),
+    Failed(Problem),
+    /// The storage server that a question is waiting for, if any.
+    WaitingFor(Option<String>),
+    Costs(CostModel),
+    /// Asks for a stage to be run. Only the job's last stage has a result.
+    Stage(Box<PlannedStage>, Option<ResultKind>),
+}
+
+/// What the coordinator itself must know of a prepared script.
+#[derive(Serialize, Deserialize)]
+pub struct PreparedScript {
+    pub text: String,
+    pub notices: Vec<String>,
+    pub destination: Option<Destination>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ResultKind {
+    /// An Arrow IPC stream without rows.
+    pub schema: Bytes,
+    pub is_table: bool,
+}

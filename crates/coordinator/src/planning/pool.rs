@@ -1,0 +1,226 @@
+//! The coordinator's side of planning: a pool of long-lived planner processes.
+//!
+//! A process goes back to the pool only once its request has ended cleanly. In every other case, such as a cancel that
+//! drops the future, it is killed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use reweave_child::{Child, Exit, private_bytes};
+use reweave_protocol::api::{Problem, ProblemKind, StageOutline, Submission};
+use reweave_scheduler::JobId;
+use reweave_storage::StorageOptions;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+
+use super::messages::{Question, Reply, Request};
+use crate::options::PlannerOptions;
+use crate::submission::{failed, settings};
+
+/// What a process may hold in all, as a multiple of `--planning-memory`. Listing millions of files takes this much.
+const MAX_MEMORY_FACTOR: u64 = 16;
+/// A process that has grown past this is not reused, so that its memory goes back to the system.
+const MAX_IDLE_BYTES: u64 = 64 << 20;
+/// All idle processes but one end after this time.
+const IDLE_TIME: Duration = Duration::from_secs(60);
+/// A request fails once somebody has killed this many of its processes, each within [`KILL_MEMORY`] of its start.
+const MAX_KILLS: u32 = 4;
+const KILL_MEMORY: Duration = Duration::from_secs(60);
+/// A request fails if no process could be started for it in this time.
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub type Planner = Child<Reply, Request>;
+
+/// Why a request did not succeed.
+pub enum PlannerError {
+    /// The process said no, and can be used again.
+    Refused(Problem),
+    Exited(Exit),
+}
+
+impl From<Exit> for PlannerError {
+    fn from(exit: Exit) -> Self {
+        Self::Exited(exit)
+    }
+}
+
+pub struct Planners {
+    options: PlannerOptions,
+    /// The last one is taken first, since it has the warmest caches.
+    idle: Mutex<Vec<Idle>>,
+}
+
+struct Idle {
+    planner: Planner,
+    since: Instant,
+    /// The job whose optimized plan it still holds.
+    prepared_job: Option<JobId>,
+}
+
+impl Planners {
+    pub fn new(options: PlannerOptions) -> Self {
+        Self { options, idle: Mutex::default() }
+    }
+
+    /// Starts a process unless one is idle, so that the next query need not wait for one.
+    pub async fn keep_one_ready(&self) {
+        let is_empty = self.idle.lock().is_empty();
+        if is_empty && let Ok(planner) = self.start().await {
+            self.idle.lock().push(Idle { planner, since: Instant::now(), prepared_job: None });
+        }
+    }
+
+    /// Ends the processes that are not needed. It never returns.
+    pub async fn maintain(&self) {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            self.keep_one_ready().await;
+            let mut idle = self.idle.lock();
+            let warmest = idle.pop();
+            idle.retain(|it| it.since.elapsed() < IDLE_TIME);
+            idle.extend(warmest);
+        }
+    }
+
+    /// Ends the idle processes, and waits until they are gone.
+    pub async fn close(&self) {
+        let mut idle = std::mem::take(&mut *self.idle.lock());
+        futures::future::join_all(idle.iter_mut().map(|it| it.planner.kill())).await;
+    }
+
+    /// Returns the answer and its payload. `waiting_for` is told which storage server holds it up.
+    pub async fn ask<T: DeserializeOwned + Send>(
+        &self,
+        question: Question,
+        catalog: Arc<str>,
+        job: Option<JobId>,
+        waiting_for: impl Fn(Option<String>) + Sync,
+    ) -> Result<(T, Bytes), Problem> {
+        let (request, waiting_for) = (&Request::Ask(question, catalog), &waiting_for);
+        let mut lease = self.lease(job);
+        loop {
+            let planner = lease.planner().await?;
+            planner.sender.send(request);
+            let outcome = async {
+                loop {
+                    match planner.receive().await? {
+                        (Reply::WaitingFor(server), _) => waiting_for(server),
+                        (Reply::Answer(answer), payload) => return Ok((answer, payload)),
+                        (Reply::Failed(problem), _) => return Err(PlannerError::Refused(problem)),
+                        _ => unreachable!("a question plans no stages for the coordinator"),
+                    }
+                }
+            };
+            let outcome = outcome.await;
+            if let Some((answer, payload)) = lease.finish(outcome, job)? {
+                return Ok((
+                    serde_json::from_str(&answer).map_err(|_| failed("a type is nested too deeply"))?,
+                    payload,
+                ));
+            }
+        }
+    }
+
+    /// It prefers the process that prepared `job`, which need not optimize the query again.
+    pub fn lease(&self, job: Option<JobId>) -> Lease<'_> {
+        Lease { pool: self, job, planner: None, kills: 0 }
+    }
+
+    fn take_idle(&self, job: Option<JobId>) -> Option<Planner> {
+        let mut idle = self.idle.lock();
+        loop {
+            let own = idle.iter().position(|it| job.is_some() && it.prepared_job == job);
+            let position = own.or(idle.len().checked_sub(1))?;
+            let Idle { planner, .. } = idle.remove(position);
+            // One that was killed while it was idle has no memory.
+            if private_bytes(planner.id) > 0 {
+                return Some(planner);
+            }
+        }
+    }
+
+    async fn start(&self) -> std::io::Result<Planner> {
+        let arguments = self.options.to_args();
+        let arguments: Vec<_> = ["planner"].into_iter().chain(arguments.iter().map(String::as_str)).collect();
+        Child::start(&arguments, self.options.limits.planning_memory.as_u64() * MAX_MEMORY_FACTOR).await
+    }
+}
+
+/// The use of the pool by one request, which may go through several processes if they are killed.
+pub struct Lease<'a> {
+    pool: &'a Planners,
+    job: Option<JobId>,
+    planner: Option<(Planner, Instant)>,
+    kills: u32,
+}
+
+impl Lease<'_> {
+    /// A process for the next try.
+    pub async fn planner(&mut self) -> Result<&mut Planner, Problem> {
+        let began = Instant::now();
+        let planner = loop {
+            if let Some(planner) = self.pool.take_idle(self.job) {
+                break planner;
+            }
+            match self.pool.start().await {
+                Ok(planner) => break planner,
+                // A crowd of queries may have used up the processes or the memory for a moment.
+                Err(_) if began.elapsed() < START_TIMEOUT => sleep(Duration::from_millis(200)).await,
+                Err(error) => return Err(failed(format!("cannot start a planner process: {error}"))),
+            }
+        };
+        Ok(&mut self.planner.insert((planner, Instant::now())).0)
+    }
+
+    /// Ends a try. It gives `None` if the request should be tried again.
+    pub fn finish<T>(
+        &mut self,
+        outcome: Result<T, PlannerError>,
+        prepared_job: Option<JobId>,
+    ) -> Result<Option<T>, Problem> {
+        let (planner, taken_at) = self.planner.take().expect("each try has a process");
+        let outcome = match outcome {
+            Ok(done) => Ok(Some(done)),
+            Err(PlannerError::Refused(problem)) => Err(problem),
+            Err(PlannerError::Exited(exit)) => {
+                tracing::warn!("a planner process {exit}");
+                self.kills = if taken_at.elapsed() < KILL_MEMORY { self.kills + 1 } else { 0 };
+                return if exit == Exit::Killed && self.kills < MAX_KILLS { Ok(None) } else { Err(self.explain(exit)) };
+            }
+        };
+        if private_bytes(planner.id) <= MAX_IDLE_BYTES {
+            let mut idle = self.pool.idle.lock();
+            // One that holds a prepared job is the last that others would take.
+            let position = if prepared_job.is_some() { 0 } else { idle.len() };
+            idle.insert(position, Idle { planner, since: Instant::now(), prepared_job });
+        }
+        outcome
+    }
+
+    fn explain(&self, exit: Exit) -> Problem {
+        let limits = &self.pool.options.limits;
+        let (memory, time) = (limits.planning_memory, limits.planning_time.as_secs_f64());
+        let reason = match exit {
+            Exit::OutOfMemory => format!("takes too much memory to plan (--planning-memory is {memory})"),
+            Exit::OutOfTime => format!("takes too much time to plan (--planning-time is {time}s)"),
+            Exit::Crashed(status) => format!("crashed its planner ({status}), probably because it nests too deeply"),
+            Exit::Killed => return failed("the process that planned this script was killed, time after time"),
+        };
+        Problem::new(ProblemKind::BadRequest, format!("this script {reason}; simplify it"))
+    }
+}
+
+/// The stages that a script would run on this many slots, found without a coordinator.
+pub async fn explain_alone(
+    submission: Submission,
+    storage: StorageOptions,
+    slots: u32,
+) -> Result<Vec<StageOutline>, Problem> {
+    let planners = Planners::new(PlannerOptions { storage, limits: crate::options::Options::default().planning });
+    let question = Question::Explain(submission, settings(Default::default(), slots, None));
+    let answer = planners.ask(question, "".into(), None, drop).await;
+    planners.close().await;
+    Ok(answer?.0)
+}

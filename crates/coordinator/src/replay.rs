@@ -1,0 +1,102 @@
+//! Resumes from a job log that may be damaged, or that holds a job which the scheduler cannot handle.
+//!
+//! The jobs concerned are *set aside*, and the rest are served. A lost record may have been an intent, and its commit
+//! may have been made, or may yet be by a coordinator that was paused. So only the job's table can tell its outcome,
+//! which `commit::settle` asks it for.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::{Stream, TryStreamExt};
+use reweave_protocol::api::JobState;
+use reweave_protocol::control::Term;
+use reweave_scheduler::{self as scheduler, JobId};
+
+use crate::ledger::{Job, Ledger};
+use crate::process::Process;
+use crate::record::{self, Outcome, Record, StoredBatch};
+use crate::state::CoordinatorState;
+
+/// A second panic of the scheduler within this time is taken for a repeat of the first.
+const PANIC_MEMORY: Duration = Duration::from_secs(600);
+
+/// Adds up the log, and collects the scheduler's decisions.
+pub async fn replay(batches: impl Stream<Item = Result<StoredBatch>>) -> Result<(Ledger, Vec<scheduler::Record>)> {
+    let (mut ledger, mut decisions) = (Ledger::default(), Vec::new());
+    let mut batches = std::pin::pin!(batches);
+    while let Some((entry, batch)) = batches.try_next().await? {
+        let Some(Ok(records)) = batch.map(|batch| record::decode(&batch)) else {
+            tracing::error!(
+                "entry {entry} of the job log is damaged or missing: jobs that were live then are set aside"
+            );
+            ledger.note_gap();
+            continue;
+        };
+        for (time_ms, record) in records {
+            if let Record::Decision(decision, _) = &record
+                && ledger.can_apply(decision)
+            {
+                decisions.push(decision.clone());
+            }
+            if let Err(error) = ledger.apply(entry, time_ms, record) {
+                tracing::error!("entry {entry} of the job log: {error:#}");
+            }
+        }
+    }
+    ledger.forget_unprepared();
+    Ok((ledger, decisions))
+}
+
+/// Restores the state without the damaged jobs, and fails one job for each panic of the scheduler that is a repeat.
+pub fn restore_state(
+    process: &Process,
+    term: Term,
+    ledger: &Ledger,
+    decisions: &[scheduler::Record],
+) -> CoordinatorState {
+    let config = process.options.scheduler_config();
+    let is_running = |job: &Job| {
+        let progress = job.borrow();
+        progress.status.state == JobState::Running && progress.computed.is_none() && !progress.is_damaged
+    };
+    let running = || ledger.jobs.iter().filter(|(_, job)| is_running(job)).map(|(&id, _)| id);
+    let panics_alone = |&job: &JobId| {
+        let own = decisions.iter().filter(|it| it.job().is_none_or(|other| other == job)).cloned();
+        let restore = || scheduler::Scheduler::restore(config.clone(), 0, own).step(0, scheduler::Event::Tick);
+        catch_unwind(AssertUnwindSafe(restore)).is_err()
+    };
+    // Without better evidence the newest of the least urgent jobs is blamed, since all was well before that came.
+    let least_urgent = || running().rev().min_by_key(|job| ledger.jobs[job].borrow().status.priority);
+    let culprit = |named: Option<JobId>| {
+        running().find(|&job| Some(job) == named).or_else(|| running().find(panics_alone)).or_else(least_urgent)
+    };
+
+    let mut panics = process.panics.lock();
+    panics.retain(|(time, _)| time.elapsed() < PANIC_MEMORY);
+    let mut blamed = Vec::new();
+    let mut suspect = if panics.len() > 1 { panics.pop().and_then(|(_, panic)| culprit(panic.job)) } else { None };
+    let mut state = loop {
+        if let Some(job) = suspect {
+            // It was still computing, so it had no intent. Without its settings it has no table to be settled by.
+            ledger.jobs[&job].send_modify(|progress| (progress.is_damaged, progress.settings) = (true, None));
+            blamed.push(job);
+        }
+        match catch_unwind(AssertUnwindSafe(|| {
+            CoordinatorState::restore(process.options.clone(), term, ledger, decisions)
+        })) {
+            Ok(state) => break state,
+            Err(_) => suspect = Some(culprit(None).expect("a scheduler without jobs can be restored")),
+        }
+    };
+    for (&id, job) in &ledger.jobs {
+        let progress = job.borrow();
+        if progress.is_damaged && !progress.status.state.has_ended() {
+            state.record(Record::SetAside(id, progress.request(), progress.target()));
+        }
+    }
+    for job in blamed {
+        state.end(job, Outcome::failure("the scheduler kept failing while this job ran; please report this bug"));
+    }
+    state
+}

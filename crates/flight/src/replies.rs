@@ -1,0 +1,46 @@
+//! Replies and errors as gRPC has them.
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
+use prost::Message;
+use reweave_protocol::api::{Problem, ProblemKind};
+use tonic::{Code, Status};
+
+pub const LARGEST_MESSAGE: usize = 16 << 20;
+
+pub type Result<T> = std::result::Result<T, Status>;
+pub type Replies<T> = BoxStream<'static, Result<T>>;
+
+pub fn one<T: Send + 'static>(reply: T) -> Replies<T> {
+    stream::iter([Ok(reply)]).boxed()
+}
+
+pub fn decode<T: Message + Default>(bytes: &Bytes) -> Result<T> {
+    T::decode(bytes.clone()).map_err(invalid)
+}
+
+pub fn invalid(error: impl ToString) -> Status {
+    Status::invalid_argument(error.to_string())
+}
+
+pub fn internal(error: impl ToString) -> Status {
+    Status::internal(error.to_string())
+}
+
+pub fn unsupported(what: &str) -> Status {
+    Status::unimplemented(format!("Reweave does not support {what:.100}"))
+}
+
+pub fn status(Problem { kind, message }: Problem) -> Status {
+    let code = match kind {
+        ProblemKind::BadRequest => Code::InvalidArgument,
+        ProblemKind::Unauthenticated => Code::Unauthenticated,
+        ProblemKind::Forbidden => Code::PermissionDenied,
+        ProblemKind::NotFound => Code::NotFound,
+        ProblemKind::Failed => Code::Aborted,
+        ProblemKind::Busy => Code::ResourceExhausted,
+        ProblemKind::Unavailable => Code::Unavailable,
+    };
+    // The message travels in a header, and clients refuse more than 8 KiB of those. Escaping may triple it.
+    Status::new(code, &message[..message.floor_char_boundary(2000)])
+}

@@ -1,0 +1,144 @@
+//! Works on columns that a scan has left [encoded](reweave_tables::encoded).
+//!
+//! Plans know nothing of this, since each file decides for itself. Filters, projections and partial aggregates take an
+//! encoded column wherever their plan says a plain one, and every other operator gets its input [expanded](expand). So only
+//! the rows that pass a filter are expanded. An expression of one dictionary is computed once for each of its values, and
+//! a group is looked up once for each combination of its keys.
+//!
+//! Invariant: the rows and their order are the same as with plain columns.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, DictionaryArray, NullArray, RecordBatch, RecordBatchOptions, UInt32Array, new_null_array,
+};
+use arrow::compute::{concat, take};
+use arrow::datatypes::{Int32Type, SchemaRef};
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::aggregates::group_values::GroupValues;
+use itertools::Itertools;
+use reweave_tables::encoded::is_encoded;
+
+use crate::expression::{column, evaluate, schema_of};
+
+/// The column as a dictionary, if it is one although its plan says otherwise.
+fn dictionary<'a>(batch: &'a RecordBatch, planned: &SchemaRef, index: usize) -> Option<&'a DictionaryArray<Int32Type>> {
+    let array = batch.column(index);
+    array.as_dictionary_opt().filter(|_| is_encoded(array, planned.field(index).data_type()))
+}
+
+pub(crate) fn has_encodings(batch: &RecordBatch, planned: &SchemaRef) -> bool {
+    batch.columns().iter().zip(planned.fields()).any(|(column, field)| is_encoded(column, field.data_type()))
+}
+
+/// One column, of the type that is planned.
+pub(crate) fn expanded(batch: &RecordBatch, planned: &SchemaRef, index: usize) -> Result<ArrayRef> {
+    Ok(reweave_tables::encoded::expanded(batch.column(index), planned.field(index).data_type())?)
+}
+
+pub(crate) fn expand(batch: RecordBatch, planned: &SchemaRef) -> Result<RecordBatch> {
+    if !has_encodings(&batch, planned) {
+        return Ok(batch);
+    }
+    let columns = (0..batch.num_columns()).map(|index| expanded(&batch, planned, index));
+    Ok(RecordBatch::try_new(planned.clone(), columns.try_collect()?)?)
+}
+
+pub(crate) fn batch_of(columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+    let (schema, options) = (schema_of(columns.iter().map(|it| it.data_type())), RecordBatchOptions::new());
+    Ok(RecordBatch::try_new_with_options(schema, columns, &options.with_row_count(Some(rows)))?)
+}
+
+/// Each row's place among the values. A NULL's place is after the last.
+fn places(dictionary: &DictionaryArray<Int32Type>) -> Vec<u32> {
+    let mut places = dictionary.keys().values().iter().map(|&key| key as u32).collect_vec();
+    if let Some(nulls) = dictionary.nulls() {
+        (!nulls.inner()).set_indices().for_each(|row| places[row] = dictionary.values().len() as u32);
+    }
+    places
+}
+
+/// The result is encoded only if the expression is such a column.
+pub(crate) fn evaluate_on_values(
+    expression: &PhysicalExprRef,
+    batch: &RecordBatch,
+    planned: &SchemaRef,
+) -> Result<ArrayRef> {
+    if expression.downcast_ref::<Column>().is_some() || !has_encodings(batch, planned) {
+        return evaluate(expression, batch);
+    }
+    let mut columns = batch.columns().to_vec();
+    let replace = |part: PhysicalExprRef| {
+        let Ok(index) = collect_columns(&part).iter().map(Column::index).all_equal_value() else {
+            return Ok(Transformed::no(part));
+        };
+        let result = match dictionary(batch, planned, index) {
+            _ if !is_encoded(batch.column(index), planned.field(index).data_type()) => {
+                return Ok(Transformed::new(part, false, TreeNodeRecursion::Jump));
+            }
+            _ if part.downcast_ref::<Column>().is_some() => {
+                columns[index] = reweave_tables::encoded::expanded(&columns[index], planned.field(index).data_type())?;
+                None
+            }
+            // It may fail for a value that no row has, or that the query guards against. Then its parts are tried.
+            dictionary => dictionary.and_then(|dictionary| for_each_value(&part, index, dictionary)),
+        };
+        let Some(result) = result else { return Ok(Transformed::no(part)) };
+        columns.push(result);
+        Ok(Transformed::new(column(columns.len() - 1), true, TreeNodeRecursion::Jump))
+    };
+    let rest = expression.clone().transform_down(replace)?.data;
+    evaluate(&rest, &batch_of(columns, batch.num_rows())?)
+}
+
+fn for_each_value(part: &PhysicalExprRef, index: usize, dictionary: &DictionaryArray<Int32Type>) -> Option<ArrayRef> {
+    let (values, count) = (dictionary.values(), dictionary.values().len() + 1);
+    if count > dictionary.len() || is_volatile(part) {
+        return None;
+    }
+    let mut columns = vec![Arc::new(NullArray::new(count)) as ArrayRef; index];
+    columns.push(concat(&[values, &new_null_array(values.data_type(), 1)]).ok()?);
+    let results = evaluate(part, &batch_of(columns, count).ok()?).ok()?;
+    take(&results, &UInt32Array::from(places(dictionary)), None).ok()
+}
+
+/// Finds the group of each row by these `keys`, as [`GroupValues::intern`] does.
+pub(crate) fn intern(
+    table: &mut dyn GroupValues,
+    batch: &RecordBatch,
+    planned: &SchemaRef,
+    keys: &[usize],
+    groups: &mut Vec<usize>,
+) -> Result<()> {
+    let arrays = |rows: &RecordBatch| keys.iter().map(|&key| expanded(rows, planned, key)).collect::<Result<Vec<_>>>();
+    let dictionaries: Option<Vec<_>> = keys.iter().map(|&key| dictionary(batch, planned, key)).collect();
+    let combinations = dictionaries.iter().flatten().fold(1, |count, it| (it.values().len() + 1).saturating_mul(count));
+    let Some(dictionaries) = dictionaries.filter(|_| combinations <= batch.num_rows()) else {
+        return table.intern(&arrays(batch)?, groups);
+    };
+    let mut codes = vec![0; batch.num_rows()];
+    for dictionary in dictionaries {
+        let count = dictionary.values().len() as u32 + 1;
+        codes.iter_mut().zip(places(dictionary)).for_each(|(code, place)| *code = *code * count + place);
+    }
+    // Only the first row of each combination is looked up, and its number among those stands in for the others.
+    let (mut numbers, mut first_rows) = (vec![u32::MAX; combinations], Vec::new());
+    for (code, row) in codes.iter_mut().zip(0_u32..) {
+        let number = &mut numbers[*code as usize];
+        if *number == u32::MAX {
+            *number = first_rows.len() as u32;
+            first_rows.push(row);
+        }
+        *code = *number;
+    }
+    let mut found = Vec::new();
+    table.intern(&arrays(&arrow::compute::take_record_batch(batch, &UInt32Array::from(first_rows))?)?, &mut found)?;
+    groups.clear();
+    groups.extend(codes.iter().map(|&number| found[number as usize]));
+    Ok(())
+}

@@ -1,0 +1,227 @@
+//! Copies outputs, hands over those of a draining worker, and deletes those that are not wanted.
+//!
+//! Recovery is by lineage, so nothing depends on a copy arriving. An output counts on a worker only while its digest is
+//! the task's current one.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::api::Record;
+use crate::config::Copies;
+use crate::estimates::{TRANSFER_BYTES_PER_MS, redo_output_ms};
+use crate::state::State;
+use crate::vocabulary::*;
+use crate::worker::{Drain, Reachability, Worker};
+use crate::{attempts, homes, ledger, need};
+
+/// Few outputs are ever lost, so a copy must be this many times cheaper than a rerun.
+const COPY_ADVANTAGE: u64 = 20;
+/// A rerun shorter than this is nothing beside the time it takes to notice the loss.
+const TRIVIAL_REDO_MS: Millis = 250;
+/// Selective copies may add one byte in this many to a job's shuffles.
+const COPY_BUDGET_ONE_IN: u64 = 10;
+/// How many outputs leave a draining worker at once. More would only make the most costly ones arrive later.
+const DRAIN_WINDOW: usize = 16;
+const MAX_FAILED_COPIES: u32 = 3;
+
+#[derive(Default)]
+pub(crate) struct Copier {
+    /// The copies that have been ordered and have not ended.
+    transfers: BTreeMap<TaskId, Transfer>,
+    /// The workers take turns to receive copies.
+    last_receiver: WorkerId,
+    /// How much of its budget each job has spent. A successor begins the budget anew.
+    copied_bytes: BTreeMap<JobId, u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Transfer {
+    from: WorkerId,
+    to: WorkerId,
+}
+
+impl Copier {
+    /// Copies the new output if that is worth its cost.
+    pub fn handle_task_finished(&mut self, state: &mut State, holder: WorkerId, task: TaskId, product: Product) {
+        let total_bytes = self.copied_bytes.get(&task.job).unwrap_or(&0) + product.bytes;
+        let is_worthwhile = match state.config.copies {
+            Copies::None => false,
+            Copies::All => true,
+            Copies::Selective => {
+                let least_redo_ms = TRIVIAL_REDO_MS.max(COPY_ADVANTAGE * product.bytes / TRANSFER_BYTES_PER_MS);
+                redo_output_ms(state, task) >= least_redo_ms
+                    && total_bytes * COPY_BUDGET_ONE_IN <= state.jobs[&task.job].shuffle_bytes
+            }
+        };
+        if is_worthwhile && !state.stage(task).shape.durable && self.copy(state, task, holder) {
+            self.copied_bytes.insert(task.job, total_bytes);
+        }
+    }
+
+    /// The digest is `None` if the copy failed.
+    pub fn handle_copy_ended(&mut self, state: &mut State, worker: WorkerId, task: TaskId, digest: Option<Digest>) {
+        let Some(&Transfer { from, .. }) = self.transfers.get(&task).filter(|transfer| transfer.to == worker) else {
+            return self.discard(state, worker, task);
+        };
+        self.transfers.remove(&task);
+        if digest.is_some_and(|digest| add_holder_if_current(state, worker, task, digest)) {
+            self.continue_drain(state, from);
+        } else {
+            state.task_mut(task).failures.failed_copies += 1;
+            self.discard(state, worker, task);
+        }
+    }
+
+    /// Makes the books agree with the outputs that a worker which has just connected says that it has.
+    pub fn handle_inventory(&mut self, state: &mut State, worker: WorkerId, outputs: &[(TaskId, Digest)]) {
+        let mut confirmed = BTreeSet::new();
+        for &(task, digest) in outputs {
+            if add_holder_if_current(state, worker, task, digest) {
+                confirmed.insert(task);
+            } else {
+                self.discard(state, worker, task);
+            }
+        }
+        for task in &state.workers[&worker].outputs - &confirmed {
+            drop_copy(state, task, worker);
+        }
+    }
+
+    pub fn handle_drain_notice(&mut self, state: &mut State, worker: WorkerId) {
+        state.worker_mut(worker).drain.get_or_insert(Drain::HandingOver);
+        self.cancel_copies_to(worker);
+        attempts::withdraw_unstarted(state, worker);
+        state.mark_tasks_on(worker);
+        self.continue_drain(state, worker);
+    }
+
+    pub fn handle_job_ended(&mut self, job: JobId) {
+        self.transfers.retain(|task, _| task.job != job);
+        self.copied_bytes.remove(&job);
+    }
+
+    pub fn handle_tick(&mut self, state: &mut State) {
+        self.transfers.retain(|_, transfer| state.reachability(transfer.to) == Reachability::Reachable);
+        fail_a_job_if_all_disks_stay_full(state);
+        for worker in state.workers_where(|worker| worker.drain.is_some()) {
+            self.continue_drain(state, worker);
+        }
+    }
+
+    pub fn cancel_copies_to(&mut self, worker: WorkerId) {
+        self.transfers.retain(|_, transfer| transfer.to != worker);
+    }
+
+    /// Returns whether there was a worker to receive the copy.
+    fn copy(&mut self, state: &mut State, task: TaskId, from: WorkerId) -> bool {
+        let in_turn = state.workers.range(self.last_receiver..).skip(1).chain(&state.workers);
+        let mut receivers = in_turn.filter(|(_, worker)| worker.is_schedulable() && !worker.outputs.contains(&task));
+        let Some((&to, _)) = receivers.next() else { return false };
+        self.last_receiver = to;
+        self.transfers.insert(task, Transfer { from, to });
+        state.job_mut(task.job).workers.insert(to);
+        state.order(to, Order::Copy { task, from });
+        true
+    }
+
+    /// Deletes an output that does not count, unless the order might hit one that is wanted on that worker.
+    pub fn discard(&self, state: &mut State, id: WorkerId, task: TaskId) {
+        let worker = &state.workers[&id];
+        let is_wanted = worker.outputs.contains(&task)
+            || worker.attempts.contains_key(&task)
+            || self.transfers.get(&task).is_some_and(|transfer| transfer.to == id);
+        if !is_wanted {
+            state.order(id, Order::Drop(task));
+        }
+    }
+
+    pub fn drop_all_copies(&mut self, state: &mut State, task: TaskId) {
+        self.transfers.remove(&task);
+        for holder in state.task(task).holders.clone() {
+            drop_copy(state, task, holder);
+        }
+    }
+
+    /// If the worker is draining, hands over the outputs that only it has: the needed ones first, and of those the most
+    /// costly to redo. The others follow if there is time, since a later stage or a later loss may make them needed.
+    pub fn continue_drain(&mut self, state: &mut State, id: WorkerId) {
+        let is_draining = |it: &Worker| it.drain == Some(Drain::HandingOver) && it.liveness.suspicion.is_none();
+        if !state.workers.get(&id).is_some_and(is_draining) {
+            return;
+        }
+        let mut in_flight = self.transfers.values().filter(|transfer| transfer.from == id).count();
+        if in_flight > DRAIN_WINDOW / 2 {
+            return;
+        }
+        need::review_stale_tasks(state);
+        let is_safe = |&holder: &WorkerId| {
+            state.reachability(holder) == Reachability::Reachable && state.workers[&holder].drain.is_none()
+        };
+        let outputs = state.workers[&id].outputs.iter().copied();
+        let mut at_risk: Vec<TaskId> = outputs.filter(|&task| !state.task(task).holders.iter().any(is_safe)).collect();
+        let is_needed = |task: TaskId| state.stage(task).needs(task.index);
+        let holds_needed = at_risk.iter().any(|&task| is_needed(task));
+        at_risk.retain(|task| {
+            !self.transfers.contains_key(task) && state.task(*task).failures.failed_copies < MAX_FAILED_COPIES
+        });
+        at_risk.sort_by_cached_key(|&task| Reverse((is_needed(task), redo_output_ms(state, task))));
+        for task in at_risk.into_iter().take(DRAIN_WINDOW - in_flight) {
+            in_flight += usize::from(self.copy(state, task, id));
+        }
+        if in_flight == 0 && !holds_needed && state.workers[&id].attempts.is_empty() {
+            state.publish_due_locations();
+            state.worker_mut(id).drain = Some(Drain::ToldToLeave);
+            state.order(id, Order::Leave);
+        }
+    }
+}
+
+/// Counts the worker as a holder if what it has is the current version, and returns whether it is.
+fn add_holder_if_current(state: &mut State, worker: WorkerId, task: TaskId, digest: Digest) -> bool {
+    let current = state.find_task(task).and_then(|task| task.product).filter(|product| product.digest == digest);
+    let Some(product) = current.filter(|_| !state.stage(task).shape.durable) else { return false };
+    if !state.workers[&worker].outputs.contains(&task) {
+        ledger::record(state, Record::OutputCopied { task, worker, bytes: product.bytes });
+    }
+    true
+}
+
+pub(crate) fn drop_copy(state: &mut State, task: TaskId, worker: WorkerId) {
+    if state.workers.get(&worker).is_some_and(|holder| holder.outputs.contains(&task)) {
+        let bytes = state.task(task).product.map_or(0, |product| product.bytes);
+        ledger::record(state, Record::OutputDropped { task, worker, bytes });
+        state.order(worker, Order::Drop(task));
+    }
+}
+
+/// Outputs that nobody needs are kept because they shorten reruns, but they are deleted to make room on a full disk.
+pub(crate) fn handle_disk_state(state: &mut State, id: WorkerId, is_full: bool) {
+    if state.workers[&id].disk_full_since.is_some() != is_full {
+        state.worker_mut(id).disk_full_since = is_full.then_some(state.now);
+    }
+    if is_full {
+        attempts::withdraw_unstarted(state, id);
+        homes::release_worker(state, id);
+        need::review_stale_tasks(state);
+        let outputs = state.workers[&id].outputs.iter().copied();
+        for task in outputs.filter(|&task| !state.stage(task).needs(task.index)).collect::<Vec<_>>() {
+            drop_copy(state, task, id);
+        }
+    }
+}
+
+/// When every disk stays full, only ending a job can make room. It is the job that has written the most.
+fn fail_a_job_if_all_disks_stay_full(state: &mut State) {
+    // What a worker said before an absence may no longer hold, so only the time during which it keeps saying so counts.
+    let stays_full = |worker: &Worker| {
+        let since = worker.disk_full_since.map(|since| since.max(worker.liveness.steady_since));
+        since.is_some_and(|since| worker.liveness.last_heard >= since + state.config.grace_ms)
+    };
+    if state.workers.is_empty() || !state.workers.values().all(stays_full) {
+        return;
+    }
+    if let Some((&job, _)) = state.jobs.iter().max_by_key(|(_, job)| job.shuffle_bytes) {
+        state.fail_job(job, "every worker's disk is full".into());
+        state.workers.values_mut().for_each(|worker| worker.disk_full_since = Some(state.now));
+    }
+}

@@ -1,0 +1,76 @@
+//! How long things will take, judged by the tasks that have finished and by each worker's speed.
+//!
+//! Estimates choose between ways that are all correct, so a wrong one costs time and never an answer.
+
+use crate::state::State;
+use crate::vocabulary::*;
+use crate::worker::{Attempt, Worker};
+
+/// What a transfer between workers moves for a millisecond of CPU, both ends together.
+pub(crate) const TRANSFER_BYTES_PER_MS: u64 = 100_000;
+/// Tasks are sized by their decoded input, which is about this many times the bytes that are fetched.
+pub(crate) const DECODED_PER_FETCHED_BYTE: u64 = 3;
+/// What a request takes, apart from its bytes.
+const REQUEST_MS: Millis = 1;
+
+/// How long a worker of the usual speed would compute for this task.
+pub(crate) fn usual_ms(state: &State, task: TaskId) -> Millis {
+    state.stage(task).totals.ms_for(state.shape(task).input_bytes)
+}
+
+/// Like [`usual_ms`], but until a task of its stage has finished, it is taken to be like its job's earlier tasks.
+pub(crate) fn expected_ms(state: &State, task: TaskId) -> Millis {
+    let job = &state.jobs[&task.job];
+    match state.stage(task).totals.attempts {
+        0 => job.compute_ms / job.stages.iter().map(|stage| stage.totals.attempts).sum::<u64>().max(1),
+        _ => usual_ms(state, task),
+    }
+}
+
+/// How long this worker would compute for this task.
+pub(crate) fn compute_ms(state: &State, worker: &Worker, task: TaskId) -> Millis {
+    worker.speed.scale(usual_ms(state, task))
+}
+
+/// How long a worker with a free slot would take to fetch all of the task's input and to compute it.
+pub(crate) fn fetch_and_compute_ms(state: &State, worker: &Worker, task: TaskId) -> Millis {
+    let (shape, totals) = (state.shape(task), &state.stage(task).totals);
+    let bytes = shape.input_bytes / DECODED_PER_FETCHED_BYTE;
+    let sources = shape.dependencies.iter().map(|input| input.producers.len()).sum::<usize>().min(state.workers.len());
+    let fetch_ms = if sources == 0 { 0 } else { bytes / TRANSFER_BYTES_PER_MS + sources as u64 * REQUEST_MS };
+    // Fetching is mostly CPU, so it is slower on a slow core too.
+    let fetch_ms = worker.speed.scale(fetch_ms).max(totals.fetch_ms / totals.fetches.max(1));
+    fetch_ms + compute_ms(state, worker, task)
+}
+
+/// How long it will be until one of the worker's slots is not computing.
+pub(crate) fn time_to_free_slot_ms(state: &State, worker: &Worker) -> Millis {
+    // An attempt that is overdue is taken to need as long again as it is late.
+    let left_ms = |it: &Attempt| compute_ms(state, worker, it.id.task).abs_diff(state.now - it.started_at);
+    let soonest_ms = worker.attempts.values().filter(|it| it.has_started()).map(left_ms).min();
+    // If it is busy without a running attempt, then aborted attempts have its slots, and nobody knows for how long.
+    if worker.has_idle_slot() { 0 } else { soonest_ms.unwrap_or(Millis::MAX / 2) }
+}
+
+/// How long the worker would take for its attempts, and then for `count` tasks like this one.
+pub(crate) fn time_to_finish_ms(state: &State, worker: &Worker, task: TaskId, count: usize) -> Millis {
+    let running_ms = if worker.busy_slots() > 0 { state.now - worker.slots.last_start } else { 0 };
+    let task_ms = worker.speed.scale(state.stage(task).totals.mean_ms());
+    let rounds = (count as u64 + u64::from(worker.load())).div_ceil(u64::from(worker.slots.count));
+    // If the running attempt is overdue, the worker has slowed down, and the next ones will take as long.
+    (task_ms.max(running_ms) * rounds).saturating_sub(running_ms.min(task_ms))
+}
+
+/// How long it would take to make this output again. That includes its lineage, because by the time that an output is
+/// lost, some of its many inputs usually are too.
+pub(crate) fn redo_output_ms(state: &State, task: TaskId) -> Millis {
+    state.stage(task).lineage_ms + state.task(task).product.map_or(0, |product| product.compute_ms)
+}
+
+/// How long the other workers would take to make this worker's needed outputs again.
+pub(crate) fn redo_worker_ms(state: &State, worker: WorkerId) -> Millis {
+    let needed = state.workers[&worker].outputs.iter().filter(|&&task| state.stage(task).needs(task.index));
+    let (longest, total) =
+        needed.map(|&task| redo_output_ms(state, task)).fold((0, 0), |(max, sum), ms| (ms.max(max), sum + ms));
+    longest.max(total / state.schedulable_slots().max(1))
+}

@@ -1,0 +1,81 @@
+//! What `homes` remembers of each stage: who prefetches its output, and which of its inputs can have a home at all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use crate::vocabulary::{Dependency, StageId, StageShape, WorkerId};
+
+/// Where a stage's output is being prefetched.
+#[derive(Default)]
+pub(crate) struct HomeMap {
+    /// It is empty until some bucket has a home.
+    by_bucket: Vec<Option<WorkerId>>,
+    /// Every worker that was told to prefetch some of it, even if others have since taken its buckets over.
+    workers: BTreeSet<WorkerId>,
+}
+
+impl HomeMap {
+    pub fn workers(&self) -> &BTreeSet<WorkerId> {
+        &self.workers
+    }
+
+    pub fn insert(&mut self, buckets: &Range<u32>, home: WorkerId) {
+        self.by_bucket.resize(self.by_bucket.len().max(buckets.end as usize), None);
+        self.by_bucket[buckets.start as usize..buckets.end as usize].fill(Some(home));
+        self.workers.insert(home);
+    }
+
+    /// Makes the worker the home of nothing. Returns whether it had been told to prefetch anything.
+    pub fn remove(&mut self, worker: WorkerId) -> bool {
+        let was_home = self.workers.remove(&worker);
+        if was_home {
+            self.by_bucket.iter_mut().for_each(|home| _ = home.take_if(|home| *home == worker));
+        }
+        was_home
+    }
+
+    /// The worker that is the home of at least half of these buckets.
+    pub fn home_of(&self, buckets: &Range<u32>) -> Option<WorkerId> {
+        let homes = self.by_bucket.get(buckets.start as usize..buckets.end as usize)?;
+        let middle = *homes.get(homes.len() / 2)?;
+        middle.filter(|_| homes.iter().filter(|&&home| home == middle).count() * 2 >= homes.len())
+    }
+
+    /// Each run of neighbouring buckets that have the same home.
+    pub fn ranges(&self) -> Vec<(Range<u32>, WorkerId)> {
+        let (mut ranges, mut end) = (Vec::new(), 0);
+        for run in self.by_bucket.chunk_by(|a, b| a == b) {
+            let start = end;
+            end += run.len() as u32;
+            ranges.extend(run[0].map(|home| (start..end, home)));
+        }
+        ranges
+    }
+}
+
+/// The inputs that several of a stage's tasks read, such as a broadcast table or a hot bucket that is read in slices.
+/// They get no home, since all those tasks would then go to one worker.
+#[derive(Default)]
+pub(crate) struct CommonInputs(BTreeSet<(StageId, u32, u32)>);
+
+impl CommonInputs {
+    pub fn of(shape: &StageShape) -> Self {
+        let (mut first_readers, mut common) = (BTreeMap::new(), Self::default());
+        for (index, task) in shape.tasks.iter().enumerate() {
+            for key in task.dependencies.iter().map(Self::key) {
+                if *first_readers.entry(key).or_insert(index) != index {
+                    common.0.insert(key);
+                }
+            }
+        }
+        common
+    }
+
+    pub fn contains(&self, input: &Dependency) -> bool {
+        self.0.contains(&Self::key(input))
+    }
+
+    fn key(input: &Dependency) -> (StageId, u32, u32) {
+        (input.stage, input.buckets.start, input.buckets.end)
+    }
+}

@@ -1,0 +1,99 @@
+//! What follows when an attempt finishes or fails.
+//!
+//! A result is accepted only with proof that it stems from the current version of every input. When a rerun yields
+//! another version, everything that stems from the old one is invalidated. A failure is dealt with by its remedy.
+
+use std::collections::BTreeSet;
+
+use crate::api::*;
+use crate::backoff::Backoff;
+use crate::copies::{self, Copier};
+use crate::state::State;
+use crate::vocabulary::*;
+use crate::{attempts, homes, ledger};
+
+/// Returns whether the result is accepted.
+pub(crate) fn handle_result(
+    state: &mut State,
+    copier: &mut Copier,
+    backoff: &mut Backoff,
+    worker: WorkerId,
+    attempt: AttemptId,
+    product: Product,
+) -> bool {
+    let task = attempt.task;
+    let Some(run) = attempts::handle_start(state, worker, attempt) else {
+        copier.discard(state, worker, task);
+        return false;
+    };
+    if product.input_digest != current_input_digest(state, task) {
+        attempts::end(state, state.workers[&worker].attempts[&task], Ending::InputChanged);
+        // The worker may have prefetched a version that has since been replaced.
+        homes::release_worker(state, worker);
+        copier.discard(state, worker, task);
+        return false;
+    }
+    if state.task(task).product.is_some_and(|old| old.digest != product.digest) {
+        copier.drop_all_copies(state, task);
+        invalidate_descendants(state, copier, task);
+    }
+    // Only now is it known that those workers were at fault, and not the files.
+    for denied in state.task(task).failures.denied_on.clone() {
+        backoff.count_failure(state, denied);
+    }
+    ledger::record(state, Record::TaskFinished { attempt, run, worker, product });
+    backoff.forget_failures(worker);
+    true
+}
+
+/// What [`Product::input_digest`] is for an attempt that read the current version of everything.
+fn current_input_digest(state: &State, task: TaskId) -> Digest {
+    let sum = |input: &Dependency| state.stage(TaskId { stage: input.stage, ..task }).terms.over(&input.producers);
+    state.shape(task).dependencies.iter().map(sum).fold(0, u64::wrapping_add)
+}
+
+/// Invalidates even the results that nobody needs, since some that are needed may stem from them.
+fn invalidate_descendants(state: &mut State, copier: &mut Copier, origin: TaskId) {
+    let job = origin.job;
+    let mut invalid = BTreeSet::from([origin]);
+    let later = state.jobs[&job].tasks(job).map(|(id, _)| id).filter(|id| id.stage > origin.stage);
+    for task in later.collect::<Vec<_>>() {
+        let is_invalid = |&Dependency { stage, ref producers, .. }: &Dependency| {
+            let [start, end] = [producers.start, producers.end].map(|index| TaskId { job, stage, index });
+            invalid.range(start..end).next().is_some()
+        };
+        if state.shape(task).dependencies.iter().any(is_invalid) && invalidate(state, copier, task) {
+            invalid.insert(task);
+        }
+    }
+}
+
+/// Returns whether the task had a result that others could have read.
+fn invalidate(state: &mut State, copier: &mut Copier, task: TaskId) -> bool {
+    for attempt in state.attempts_of(task) {
+        attempts::withdraw(state, attempt);
+    }
+    let had_result = state.task(task).product.is_some();
+    copier.drop_all_copies(state, task);
+    if state.task(task).runs > 0 && (had_result || state.task(task).rerun_reason != Some(Reason::InputChanged)) {
+        ledger::record(state, Record::InputChanged { task });
+    }
+    had_result
+}
+
+pub(crate) fn handle_failure(
+    state: &mut State,
+    backoff: &mut Backoff,
+    worker: WorkerId,
+    id: AttemptId,
+    failure: Failure,
+) {
+    let Some(attempt) = state.find_attempt(worker, id) else { return };
+    attempts::end(state, attempt, Ending::Failed(failure.clone()));
+    match failure {
+        Failure::Query(error) => state.fail_job(id.task.job, error),
+        Failure::DiskFull => copies::handle_disk_state(state, worker, true),
+        Failure::NeedsMemory(_) | Failure::Overrun(_) | Failure::Access(_) => {}
+        Failure::Transient(_) => backoff.handle_error(state, worker, id),
+    }
+}

@@ -1,0 +1,103 @@
+//! How fast a worker is.
+//!
+//! There are two kinds of evidence. The time that its finished tasks took says how much work it should be given. The
+//! [`Rates`] in its heartbeats are coarser, but they also come from a worker that is too sick to finish anything.
+
+use crate::vocabulary::{Heartbeat, Millis};
+
+/// A worker's speed is mostly that of its last tasks, this many of them.
+const REMEMBERED_TASKS: f64 = 16.0;
+/// A worker is taken to have worked this long at the usual speed, so that a few short tasks prove nothing.
+const PRIOR_MS: f64 = 500.0;
+
+/// Cheap machines differ severalfold. If their homes were equal, the fast would have to steal a fifth of every shuffle,
+/// which would then move twice.
+#[derive(Default)]
+pub(crate) struct Speed {
+    /// How long its latest tasks would have taken at their stages' mean rate, and how long they took.
+    usual_ms: f64,
+    own_ms: f64,
+    /// What it has shown that it can do.
+    rates: Rates,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Rates {
+    pub transfer_bytes_per_ms: f64,
+    /// The fraction of a core that a slot gets while it has work, or 0 until that has been measured.
+    pub cpu_fraction: f64,
+}
+
+/// A worker that has had little to move has shown nothing, so it is taken to have a modest link.
+impl Default for Rates {
+    fn default() -> Self {
+        Rates { transfer_bytes_per_ms: 10_000.0, cpu_fraction: 0.0 }
+    }
+}
+
+impl Rates {
+    pub fn of(heartbeat: &Heartbeat) -> Self {
+        Rates {
+            transfer_bytes_per_ms: heartbeat.transferred_bytes as f64 / heartbeat.elapsed_ms.max(1) as f64,
+            cpu_fraction: heartbeat.cpu_ms as f64 / heartbeat.computing_ms.max(1) as f64,
+        }
+    }
+
+    /// The median of each rate, over the workers for which it has been measured. Of two values it is the greater.
+    pub fn median(all: &[Rates]) -> Self {
+        let median = |rate: fn(&Rates) -> f64| {
+            let mut values: Vec<f64> = all.iter().map(rate).filter(|&value| value > 0.0).collect();
+            let middle = values.len() / 2;
+            if values.is_empty() { 0.0 } else { *values.select_nth_unstable_by(middle, f64::total_cmp).1 }
+        };
+        Rates {
+            transfer_bytes_per_ms: median(|it| it.transfer_bytes_per_ms),
+            cpu_fraction: median(|it| it.cpu_fraction),
+        }
+    }
+}
+
+impl Speed {
+    pub fn rates(&self) -> Rates {
+        self.rates
+    }
+
+    pub fn handle_heartbeat(&mut self, heartbeat: &Heartbeat) {
+        let (rates, latest) = (&mut self.rates, Rates::of(heartbeat));
+        // Unless somebody waits for it, what it moved says only what it can do at the least.
+        rates.transfer_bytes_per_ms = rates.transfer_bytes_per_ms.max(latest.transfer_bytes_per_ms);
+        if heartbeat.computing_ms * 10 > heartbeat.elapsed_ms {
+            rates.cpu_fraction = latest.cpu_fraction;
+        }
+    }
+
+    /// Called while transfers wait for this worker, so that what it moved in this heartbeat is all that it can.
+    pub fn handle_saturation(&mut self, heartbeat: &Heartbeat) {
+        let rate = &mut self.rates.transfer_bytes_per_ms;
+        *rate = rate.midpoint(Rates::of(heartbeat).transfer_bytes_per_ms);
+    }
+
+    pub fn handle_task_finished(&mut self, usual_ms: Millis, own_ms: Millis) {
+        self.usual_ms += usual_ms as f64 - self.usual_ms / REMEMBERED_TASKS;
+        self.own_ms += own_ms as f64 - self.own_ms / REMEMBERED_TASKS;
+    }
+
+    /// How many times as fast as the usual worker it computes.
+    pub fn factor(&self) -> f64 {
+        ((self.usual_ms + PRIOR_MS) / (self.own_ms + PRIOR_MS)).clamp(0.1, 3.0)
+    }
+
+    /// How long it takes for what the usual worker does in this time.
+    pub fn scale(&self, usual_ms: Millis) -> Millis {
+        (usual_ms as f64 / self.factor()) as Millis
+    }
+
+    pub fn is_very_slow(&self) -> bool {
+        self.factor() < 1.0 / 3.0
+    }
+
+    /// The factor rounded to eighths, since a smaller difference between two workers is mostly chance.
+    pub fn class(&self) -> u32 {
+        (self.factor() * 8.0).round() as u32
+    }
+}

@@ -1,0 +1,224 @@
+//! What all parts of the scheduler share: the jobs, the workers, the clock, and the commands of the current step.
+//!
+//! Nothing here decides anything. The methods are look-ups, and setters that keep two tables in agreement.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::api::Command;
+use crate::config::Config;
+use crate::graph::{Job, Stage, Task};
+use crate::queue::{QueuedTask, Urgency};
+use crate::vocabulary::*;
+use crate::worker::{Attempt, Reachability, Worker};
+
+#[derive(Default)]
+pub(crate) struct State {
+    pub config: Config,
+    /// The scheduler's own clock, which stands still while the coordinator is paused.
+    pub now: Millis,
+    pub jobs: BTreeMap<JobId, Job>,
+    pub workers: BTreeMap<WorkerId, Worker>,
+    /// How many attempts this scheduler has launched, and how often it has reviewed a task.
+    pub launches: u64,
+    pub reviews: u64,
+
+    /// The tasks whose facts have changed since `need` last reviewed them.
+    pub stale_tasks: BTreeSet<TaskId>,
+    /// Whether an output that has readers has gone missing since all attempts were last reviewed, and when that was.
+    pub has_stale_attempts: bool,
+    pub attempts_reviewed_at: Option<Millis>,
+    /// The workers that have changed since `offers` last looked at them.
+    pub stale_workers: BTreeSet<WorkerId>,
+
+    /// The jobs that will fail at the end of this step, with their errors.
+    pub failed_jobs: BTreeMap<JobId, String>,
+    pub commands: Vec<Command>,
+}
+
+/// Look-ups. All but `find_task` and `find_attempt` panic unless the id is live, so ids from outside go through those.
+impl State {
+    pub fn new(config: Config) -> Self {
+        State { config, ..State::default() }
+    }
+
+    pub fn find_task(&self, id: TaskId) -> Option<&Task> {
+        self.jobs.get(&id.job)?.stages.get(id.stage as usize)?.tasks.get(id.index as usize)
+    }
+
+    pub fn find_attempt(&self, worker: WorkerId, id: AttemptId) -> Option<Attempt> {
+        self.workers[&worker].attempts.get(&id.task).copied().filter(|attempt| attempt.id == id)
+    }
+
+    pub fn is_finished(&self, job: JobId, stage: StageId) -> bool {
+        self.jobs.get(&job).and_then(|job| job.stages.get(stage as usize)).is_some_and(Stage::is_finished)
+    }
+
+    pub fn job_mut(&mut self, id: JobId) -> &mut Job {
+        self.jobs.get_mut(&id).expect("the job is live")
+    }
+
+    pub fn stage(&self, id: TaskId) -> &Stage {
+        &self.jobs[&id.job].stages[id.stage as usize]
+    }
+
+    pub fn stage_mut(&mut self, id: TaskId) -> &mut Stage {
+        &mut self.job_mut(id.job).stages[id.stage as usize]
+    }
+
+    pub fn shape(&self, id: TaskId) -> &TaskShape {
+        &self.stage(id).shape.tasks[id.index as usize]
+    }
+
+    pub fn task(&self, id: TaskId) -> &Task {
+        &self.stage(id).tasks[id.index as usize]
+    }
+
+    pub fn task_mut(&mut self, id: TaskId) -> &mut Task {
+        &mut self.stage_mut(id).tasks[id.index as usize]
+    }
+
+    /// Marks the worker as stale, since any change may alter what it can take.
+    pub fn worker_mut(&mut self, id: WorkerId) -> &mut Worker {
+        self.stale_workers.insert(id);
+        self.workers.get_mut(&id).expect("the worker is known")
+    }
+
+    pub fn attempt_mut(&mut self, worker: WorkerId, task: TaskId) -> &mut Attempt {
+        self.worker_mut(worker).attempts.get_mut(&task).expect("the attempt is live")
+    }
+
+    pub fn attempts_of(&self, task: TaskId) -> Vec<Attempt> {
+        self.task(task).attempt_workers.iter().map(|worker| self.workers[worker].attempts[&task]).collect()
+    }
+
+    pub fn attempts_on(&self, worker: WorkerId) -> Vec<Attempt> {
+        self.workers[&worker].attempts.values().copied().collect()
+    }
+
+    pub fn is_connected(&self, worker: WorkerId) -> bool {
+        self.workers.get(&worker).is_some_and(|worker| worker.liveness.is_connected)
+    }
+
+    pub fn reachability(&self, worker: WorkerId) -> Reachability {
+        self.workers[&worker].liveness.reachability
+    }
+
+    /// For how long the worker has said nothing.
+    pub fn quiet_ms(&self, worker: WorkerId) -> Millis {
+        self.now - self.workers[&worker].liveness.last_heard
+    }
+
+    pub fn workers_where(&self, holds: impl Fn(&Worker) -> bool) -> Vec<WorkerId> {
+        self.workers.iter().filter(|(_, worker)| holds(worker)).map(|(&id, _)| id).collect()
+    }
+
+    /// The workers that may be given new work.
+    pub fn schedulable_workers(&self) -> impl Iterator<Item = (WorkerId, &Worker)> {
+        self.workers.iter().filter(|(_, worker)| worker.is_schedulable()).map(|(&id, worker)| (id, worker))
+    }
+
+    pub fn schedulable_slots(&self) -> u64 {
+        self.schedulable_workers().map(|(_, worker)| u64::from(worker.slots.count)).sum()
+    }
+
+    /// An output that the task reads and that cannot be read now. It takes the last of them, because reruns tend to
+    /// finish in order, so the task need not be looked at again for each.
+    pub fn missing_input(&self, id: TaskId) -> Option<TaskId> {
+        self.shape(id).dependencies.iter().find_map(|&Dependency { stage, ref producers, .. }| {
+            let missing = &self.stage(TaskId { stage, ..id }).missing;
+            missing.range(producers.clone()).next_back().map(|&index| TaskId { stage, index, ..id })
+        })
+    }
+
+    /// Whether storage has refused this task's files to every worker that is left.
+    pub fn is_denied_everywhere(&self, task: TaskId) -> bool {
+        self.workers.keys().all(|worker| self.task(task).failures.denied_on.contains(worker))
+    }
+}
+
+/// Changes.
+impl State {
+    /// A worker that is not connected misses the order, and is set right from its next inventory.
+    pub fn order(&mut self, worker: WorkerId, order: Order) {
+        if self.is_connected(worker) {
+            self.commands.push(Command::Order(worker, order));
+        }
+    }
+
+    /// Fails the job at the end of this step, so that it does not vanish under the code that is working on it.
+    pub fn fail_job(&mut self, job: JobId, error: String) {
+        self.failed_jobs.entry(job).or_insert(error);
+    }
+
+    /// Marks every task that the worker runs or holds as stale.
+    pub fn mark_tasks_on(&mut self, id: WorkerId) {
+        let worker = &self.workers[&id];
+        self.stale_tasks.extend(worker.outputs.iter().chain(worker.attempts.keys()));
+    }
+
+    pub fn set_blocked(&mut self, worker: WorkerId, task: TaskId, is_blocked: bool) {
+        if self.workers[&worker].attempts[&task].is_blocked != is_blocked {
+            self.attempt_mut(worker, task).is_blocked = is_blocked;
+            let active = &mut self.job_mut(task.job).active_attempts;
+            *active = if is_blocked { *active - 1 } else { *active + 1 };
+        }
+    }
+
+    /// Puts the task in its job's queue, moves it there, or with `None` takes it out.
+    pub fn set_queued(&mut self, task: TaskId, urgency: Option<Urgency>) {
+        let old = std::mem::replace(&mut self.task_mut(task).queued, urgency);
+        let (size, home) = (Reverse(self.shape(task).input_bytes.checked_ilog2()), self.task(task).home);
+        let queue = &mut self.job_mut(task.job).queue;
+        if let Some(urgency) = old {
+            queue.remove(QueuedTask { urgency, size, task }, home);
+        }
+        if let Some(urgency) = urgency {
+            queue.insert(QueuedTask { urgency, size, task }, home);
+        }
+    }
+
+    pub fn set_home(&mut self, task: TaskId, home: Option<WorkerId>) {
+        let urgency = self.task(task).queued;
+        self.set_queued(task, None);
+        self.task_mut(task).home = home;
+        self.set_queued(task, urgency);
+    }
+}
+
+/// Sends what each stage's `LocationTable` has to tell its subscribers.
+impl State {
+    /// Brings the worker's tables up to date for every stage that `reader` reads.
+    pub fn subscribe_to_inputs(&mut self, worker: WorkerId, reader: TaskId) {
+        let shape = self.stage(reader).shape.clone();
+        for input in &shape.tasks[reader.index as usize].dependencies {
+            self.subscribe(worker, reader.job, input.stage);
+        }
+    }
+
+    pub fn subscribe(&mut self, worker: WorkerId, job: JobId, stage: StageId) {
+        self.publish_locations(job, stage);
+        for changes in self.job_mut(job).stages[stage as usize].locations.subscribe(worker) {
+            self.order(worker, Order::Locations { job, stage, changes });
+        }
+    }
+
+    pub fn unsubscribe(&mut self, worker: WorkerId) {
+        self.jobs.values_mut().flat_map(|job| &mut job.stages).for_each(|stage| stage.locations.unsubscribe(worker));
+    }
+
+    pub fn publish_locations(&mut self, job: JobId, stage: StageId) {
+        for (worker, changes) in self.job_mut(job).stages[stage as usize].locations.poll_changes() {
+            self.order(worker, Order::Locations { job, stage, changes });
+        }
+    }
+
+    pub fn publish_due_locations(&mut self) {
+        let is_due = |stage: &Stage| stage.has_readers || stage.locations.has_full_batch();
+        let mut due = Vec::new();
+        for (&id, job) in &self.jobs {
+            due.extend((0..).zip(&job.stages).filter(|(_, stage)| is_due(stage)).map(|(stage, _)| (id, stage)));
+        }
+        due.into_iter().for_each(|(job, stage)| self.publish_locations(job, stage));
+    }
+}

@@ -1,0 +1,180 @@
+//! What the scheduler knows of one worker, and of the attempts on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::api::{Evidence, WorkerStatus};
+use crate::speed::Speed;
+use crate::vocabulary::*;
+
+#[derive(Default)]
+pub(crate) struct Worker {
+    /// They are keyed by task, since no worker has two attempts at one task.
+    pub attempts: BTreeMap<TaskId, Attempt>,
+    pub outputs: BTreeSet<TaskId>,
+    pub slots: Slots,
+    pub memory: u64,
+    pub speed: Speed,
+
+    pub liveness: Liveness,
+    pub exclusion: Option<Exclusion>,
+    pub drain: Option<Drain>,
+    pub disk_full_since: Option<Millis>,
+    /// Whether `backoff` keeps work from it for now.
+    pub is_resting: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Slots {
+    /// It is zero until the worker has connected to this coordinator.
+    pub count: u32,
+    /// When an attempt last took one.
+    pub last_start: Millis,
+}
+
+/// The evidence that a worker is there, and what `health` concludes from it.
+#[derive(Default)]
+pub(crate) struct Liveness {
+    pub is_connected: bool,
+    pub last_heard: Millis,
+    /// When it last connected or came back from suspicion.
+    pub steady_since: Millis,
+    /// Whether its kernel answers the probe. Before the first probe, that is assumed only if the worker has connected.
+    pub host_answers: bool,
+    pub suspicion: Option<Evidence>,
+    pub reachability: Reachability,
+    /// The evidence that the job log last gave against it.
+    pub logged_evidence: Option<Evidence>,
+    /// Whether it has died while it was running several attempts.
+    pub died_under_several: bool,
+}
+
+/// Whether a worker's outputs and attempts count, from best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reachability {
+    Reachable,
+    /// They cannot be had now, and the job waits for them.
+    #[default]
+    Awaited,
+    /// They are redone wherever they are needed.
+    Unreachable,
+}
+
+/// The verdict of `stragglers` that a worker gets no new work.
+pub(crate) struct Exclusion {
+    pub evidence: Evidence,
+    /// What was measured and what follows from it, in words for users.
+    pub detail: String,
+    /// Whether its outputs and its running attempts also count as unreachable.
+    pub is_bypassed: bool,
+}
+
+/// How far a worker that has had notice of its reclaim is with handing over its outputs.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Drain {
+    HandingOver,
+    ToldToLeave,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Attempt {
+    pub id: AttemptId,
+    pub worker: WorkerId,
+    /// Which of its task's starts it is. This is `None` while it fetches or waits for a slot.
+    pub run: Option<u32>,
+
+    /// When it was launched, if a slot was free for it, so that it has only its input to wait for.
+    pub fetching_since: Option<Millis>,
+    pub started_at: Millis,
+    /// The longest stall of its worker's disk or slots while it has computed, which is not held against it.
+    pub stalled_ms: Millis,
+    /// It waits for an output that cannot be read now, so it does not count against its worker or its job.
+    pub is_blocked: bool,
+    /// Its worker has said that it has all its input, so it is not blocked whatever is lost.
+    pub is_ready: bool,
+    /// It has taken so long that its task should get a speculative attempt.
+    pub is_slow: bool,
+}
+
+impl Attempt {
+    pub fn has_started(&self) -> bool {
+        self.run.is_some()
+    }
+
+    /// For how long it has had a slot.
+    pub fn running_ms(&self, now: Millis) -> Millis {
+        if self.has_started() { now - self.started_at } else { 0 }
+    }
+}
+
+impl Worker {
+    /// A worker that has yet to connect.
+    pub fn awaited(now: Millis) -> Self {
+        let liveness = Liveness { last_heard: now, suspicion: Some(Evidence::Disconnected), ..Liveness::default() };
+        Worker { liveness, ..Worker::default() }
+    }
+
+    /// The gravest evidence against it.
+    pub fn evidence(&self) -> Option<Evidence> {
+        let exclusion = self.exclusion.as_ref().filter(|_| self.liveness.suspicion != Some(Evidence::Silent));
+        exclusion.map(|exclusion| exclusion.evidence).or(self.liveness.suspicion)
+    }
+
+    /// Why it gets no work, in the word that users see.
+    fn hindrance(&self) -> Option<&'static str> {
+        Some(match self.evidence() {
+            Some(Evidence::Silent) => "silent",
+            Some(Evidence::Partitioned) => "partitioned",
+            Some(Evidence::Slow) => "slow",
+            Some(Evidence::Stuck) => "stuck",
+            Some(Evidence::Stalled) => "stalled",
+            Some(_) => "disconnected",
+            None if self.drain.is_some() => "draining",
+            None if self.disk_full_since.is_some() => "disk_full",
+            None if self.is_resting => "resting",
+            None => return None,
+        })
+    }
+
+    pub fn status(&self, id: WorkerId) -> WorkerStatus {
+        WorkerStatus {
+            id,
+            hindrance: self.hindrance(),
+            detail: self.exclusion.as_ref().map(|exclusion| exclusion.detail.clone()),
+            slots: self.slots.count,
+            attempts: self.attempts.len() as u32,
+            outputs: self.outputs.len() as u32,
+        }
+    }
+
+    /// Whether it may be given new work.
+    pub fn is_schedulable(&self) -> bool {
+        self.hindrance().is_none()
+    }
+
+    pub fn has_work(&self) -> bool {
+        !(self.attempts.is_empty() && self.outputs.is_empty())
+    }
+
+    /// How many attempts have a slot or will soon want one.
+    pub fn load(&self) -> u32 {
+        self.attempts.values().filter(|attempt| !attempt.is_blocked).count() as u32
+    }
+
+    pub fn busy_slots(&self) -> u32 {
+        self.attempts.values().filter(|attempt| attempt.has_started()).count() as u32
+    }
+
+    pub fn has_idle_slot(&self) -> bool {
+        self.busy_slots() < self.slots.count
+    }
+
+    /// An attempt that has not started, although all its inputs can be read.
+    pub fn next_to_start(&self) -> Option<Attempt> {
+        self.attempts.values().copied().find(|attempt| !attempt.has_started() && !attempt.is_blocked)
+    }
+
+    /// How many slots of the usual speed it is worth.
+    pub fn capacity(&self) -> f64 {
+        f64::from(self.slots.count) * self.speed.factor()
+    }
+}

@@ -1,0 +1,28 @@
+//! Two things that make hot loops faster on some processors. Neither changes a result.
+
+/// Runs a loop with 256-bit vectors if the processor has them. The closure must be inlined.
+/// It pays where the baseline lacks an instruction, such as a comparison of 64-bit integers.
+#[inline(always)]
+pub fn with_wide_vectors<T>(work: impl FnOnce() -> T) -> T {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        #[target_feature(enable = "avx2")]
+        fn with_avx2<T>(work: impl FnOnce() -> T) -> T {
+            work()
+        }
+        // SAFETY: the processor has just been found to have the feature.
+        return unsafe { with_avx2(work) };
+    }
+    work()
+}
+
+/// Starts to bring a value into the cache, and does not wait for it.
+#[inline(always)]
+#[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+pub fn prefetch<T>(value: &T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every such processor has the instruction, and it reads and changes nothing.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(std::ptr::from_ref(value).cast(), std::arch::x86_64::_MM_HINT_T0)
+    }
+}

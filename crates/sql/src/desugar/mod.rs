@@ -1,0 +1,122 @@
+//! Rewrites the syntax tree before DataFusion plans it, with those [fixes](crate::fixes) and [spellings] that work on
+//! syntax.
+//!
+//! Named windows aside, no step copies a part of the tree, so each `random()` is still called once.
+
+mod columns;
+mod random_labels;
+
+use std::ops::ControlFlow;
+
+use datafusion::common::{DataFusionError, Result};
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast::{
+    Expr, OrderBy, Query, Select, SetExpr, Statement as Sql, TableFactor, VisitMut, VisitorMut,
+};
+pub use random_labels::Labels;
+
+use crate::dialect::{json, spark, spellings};
+use crate::fixes::{
+    duplicate_names, group_by_keys, ignored_arguments, ignored_clauses, named_windows, operator_precedence, unique_keys,
+};
+use crate::syntax::{each_expression, name_of_call, normalized, plain_arguments};
+
+/// Returns the names of the columns of a query or a view.
+pub fn rewrite(statement: &mut Statement, declared: columns::Declared, labels: &Labels) -> Result<Vec<String>> {
+    let Statement::Statement(sql) = statement else { return Ok(Vec::new()) };
+    each_expression(sql, operator_precedence::correct);
+    sql.visit(&mut BeforeNames).break_value().map_or(Ok(()), Err)?;
+    let columns = match &mut **sql {
+        Sql::Query(query) => columns::resolve(query, declared)?,
+        Sql::CreateView(view) => match columns::resolve(&mut view.query, declared)? {
+            own if view.columns.is_empty() => own,
+            _ => view.columns.iter().map(|column| normalized(&column.name)).collect(),
+        },
+        _ => Vec::new(),
+    };
+    sql.visit(&mut AfterNames).break_value().map_or(Ok(()), Err)?;
+    labels.attach(sql);
+    Ok(columns)
+}
+
+/// The steps that need not know what a name means.
+struct BeforeNames;
+
+type Flow = ControlFlow<DataFusionError>;
+
+fn flow(outcome: Result<()>) -> Flow {
+    outcome.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}
+
+impl VisitorMut for BeforeNames {
+    type Break = DataFusionError;
+
+    /// Windows are written out first, because a spelling may depend on a call's window.
+    fn pre_visit_query(&mut self, query: &mut Query) -> Flow {
+        flow(each_select(&mut query.body, &mut query.order_by, named_windows::write_out))
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> Flow {
+        spellings::in_query(query);
+        flow(ignored_clauses::in_query(query))
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> Flow {
+        spellings::in_select(select);
+        flow(ignored_clauses::in_select(select))
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> Flow {
+        group_by_keys::spell_out(select);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> Flow {
+        spellings::in_table(table);
+        flow(ignored_clauses::in_table(table))
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> Flow {
+        flow(if let Expr::Function(call) = expr {
+            spark::check_name(&name_of_call(call), plain_arguments(&mut call.args).len())
+                .and_then(|()| ignored_arguments::check(call))
+        } else {
+            Ok(())
+        })
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> Flow {
+        spellings::in_expression(expr);
+        flow(json::operator_as_call(expr).and_then(|()| ignored_clauses::in_expression(expr)))
+    }
+}
+
+/// The steps that come after names have been resolved.
+struct AfterNames;
+
+impl VisitorMut for AfterNames {
+    type Break = DataFusionError;
+
+    fn post_visit_query(&mut self, query: &mut Query) -> Flow {
+        flow(each_select(&mut query.body, &mut query.order_by, |select, order| {
+            duplicate_names::tell_apart(select, order);
+            select.from.iter_mut().for_each(unique_keys::bracket);
+            Ok(())
+        }))
+    }
+}
+
+/// Calls `step` for each SELECT of a query's body, together with the ORDER BY that applies to it.
+fn each_select(
+    body: &mut SetExpr,
+    order: &mut Option<OrderBy>,
+    step: fn(&mut Select, &mut Option<OrderBy>) -> Result<()>,
+) -> Result<()> {
+    match body {
+        SetExpr::Select(select) => step(select, order),
+        SetExpr::SetOperation { left, right, .. } => {
+            [left, right].into_iter().try_for_each(|side| each_select(side, &mut None, step))
+        }
+        _ => Ok(()),
+    }
+}

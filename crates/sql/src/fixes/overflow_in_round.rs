@@ -1,0 +1,23 @@
+//! DataFusion's `round` multiplies a float by a power of ten on the way, and so can turn a number into infinity or NaN.
+//!
+//! A float is rounded by a function of our own, which leaves it as it is with that many digits, and gives zero with
+//! that few.
+
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::{Expr, ExprSchemable};
+use reweave_functions::numbers::ROUND_FLOAT;
+
+pub fn keep_finite(part: &mut Expr, schema: &DFSchema) -> Result<()> {
+    if let Expr::ScalarFunction(call) = part
+        && let ("round", [value, _]) = (call.name(), &call.args[..])
+        && value.get_type(schema)?.is_floating()
+    {
+        *part = ROUND_FLOAT.call(std::mem::take(&mut call.args));
+    }
+    Ok(())
+}
+
+#[test]
+fn datafusion_has_this_bug() {
+    crate::tests::assert_fixed("SELECT round(1e300, 20)", "inf", "1e300");
+}

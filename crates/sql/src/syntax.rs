@@ -1,0 +1,155 @@
+//! Tools for inspecting and rebuilding syntax trees, which all rewrites of syntax share.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+
+use datafusion::sql::planner::IdentNormalizer;
+use datafusion::sql::sqlparser::ast::{
+    ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Query,
+    Select, Value, VisitMut, VisitorMut, WildcardAdditionalOptions,
+};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::Tokenizer;
+
+/// The bare names of one SELECT, with a value for those that a join shares.
+pub type Names = HashMap<String, Option<Expr>>;
+
+/// Calls `change` for every expression, inner ones first.
+pub fn each_expression(tree: &mut impl VisitMut, mut change: impl FnMut(&mut Expr)) {
+    let _ = tree.visit(&mut Each { change: &mut change, most_depth: usize::MAX, depth: 0 });
+}
+
+/// Like [`each_expression`], but does not enter subqueries, where names mean something else.
+pub fn each_own_expression(tree: &mut impl VisitMut, mut change: impl FnMut(&mut Expr)) {
+    let _ = tree.visit(&mut Each { change: &mut change, most_depth: 0, depth: 0 });
+}
+
+/// This is not generic, because each type of visitor has the walk of the whole grammar compiled for it.
+struct Each<'a> {
+    change: &'a mut dyn FnMut(&mut Expr),
+    most_depth: usize,
+    depth: usize,
+}
+
+impl VisitorMut for Each<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if self.depth <= self.most_depth {
+            (self.change)(expr);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+pub fn take(expr: &mut Expr) -> Expr {
+    std::mem::replace(expr, Expr::value(Value::Null))
+}
+
+pub fn normalized(name: &Ident) -> String {
+    IdentNormalizer::new(true).normalize(name.clone())
+}
+
+/// The reverse of [`normalized`].
+pub fn identifier(name: &str) -> Ident {
+    if name == name.to_lowercase() { Ident::new(name) } else { Ident::with_quote('"', name) }
+}
+
+pub fn last_name(name: &ObjectName) -> String {
+    name.0.last().and_then(|name| name.as_ident()).map(normalized).unwrap_or_default()
+}
+
+pub fn name_of_call(call: &Function) -> String {
+    last_name(&call.name)
+}
+
+/// The column's name without its table, if `expr` is a column.
+pub fn column_name(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Nested(inner) => column_name(inner),
+        Expr::Identifier(name) => Some(normalized(name)),
+        Expr::CompoundIdentifier(parts) => parts.last().map(normalized),
+        _ => None,
+    }
+}
+
+pub fn has_subquery(expr: &mut Expr) -> bool {
+    let mut found = false;
+    each_expression(expr, |part| {
+        found |= matches!(part, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. })
+    });
+    found
+}
+
+pub fn star_without(columns: &[impl AsRef<str>]) -> WildcardAdditionalOptions {
+    let names = columns.iter().map(|name| identifier(name.as_ref()).into()).collect();
+    let opt_exclude = (!columns.is_empty()).then_some(ExcludeSelectItem::Multiple(names));
+    WildcardAdditionalOptions { opt_exclude, ..Default::default() }
+}
+
+/// `SELECT * FROM rows`.
+pub fn select_from(rows: &str) -> Select {
+    parser(&format!("SELECT * FROM {rows}")).parse_select().expect("a template is SQL")
+}
+
+/// The tokens are given no positions, because errors would take those for positions in the script.
+pub fn parser(template: &str) -> Parser<'static> {
+    let tokens = Tokenizer::new(&GenericDialect, template).tokenize().expect("a template is SQL");
+    Parser::new(&GenericDialect).with_tokens(tokens)
+}
+
+pub fn number(value: usize) -> Expr {
+    Expr::value(Value::Number(value.to_string(), false))
+}
+
+/// The expression `template`, with `values` moved to where it has `$1`, `$2` and so on, once each.
+pub fn fill<'a>(template: &str, values: impl IntoIterator<Item = &'a mut Expr>) -> Expr {
+    let mut values: Vec<Expr> = values.into_iter().map(take).collect();
+    let mut filled = parser(template).parse_expr().expect("a template is SQL");
+    each_expression(&mut filled, |part| {
+        if let Expr::Value(value) = part
+            && let Value::Placeholder(name) = &value.value
+        {
+            *part = take(&mut values[name[1..].parse::<usize>().expect("a template has numbered places") - 1]);
+        }
+    });
+    filled
+}
+
+/// A call's arguments, without any `*` or named argument.
+pub fn plain_arguments(arguments: &mut FunctionArguments) -> Vec<&mut Expr> {
+    let FunctionArguments::List(list) = arguments else { return Vec::new() };
+    let values = list.args.iter_mut().filter_map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+        _ => None,
+    });
+    values.collect()
+}
+
+pub fn text_of(expr: &mut Expr) -> Option<&mut String> {
+    let Expr::Value(value) = expr else { return None };
+    if let Value::SingleQuotedString(text) = &mut value.value { Some(text) } else { None }
+}
+
+pub fn excluded_names(options: &WildcardAdditionalOptions) -> impl Iterator<Item = &ObjectName> {
+    options.opt_exclude.iter().flat_map(|names| match names {
+        ExcludeSelectItem::Single(name) => std::slice::from_ref(name),
+        ExcludeSelectItem::Multiple(names) => names,
+    })
+}
+
+pub fn excluded_by(options: &WildcardAdditionalOptions) -> Vec<String> {
+    let excepted = options.opt_except.iter().flat_map(|all| all.additional_elements.iter().chain([&all.first_element]));
+    excluded_names(options).map(last_name).chain(excepted.map(normalized)).collect()
+}

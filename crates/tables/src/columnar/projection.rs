@@ -1,0 +1,75 @@
+//! Some of a table's columns, as one Parquet file has them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, new_null_array};
+
+use super::footer::Footer;
+use super::row_group::RowGroup;
+use super::{explain, null_bytes};
+use crate::column_mapping::with_names_of;
+use crate::encoded::is_encoded;
+use crate::scan::Decoded;
+use crate::types::{adapt, find, has_infinite_time};
+use crate::{Error, File, Result, Scan};
+
+pub(super) struct Projection {
+    scan: Arc<Scan>,
+    file: Arc<File>,
+    footer: Arc<Footer>,
+    /// Each column's index in the table, and in the file if it is there.
+    places: Vec<(usize, Option<usize>)>,
+    /// The file's columns that are read, in order.
+    roots: Vec<usize>,
+    /// About what a row takes once decoded.
+    pub row_bytes: usize,
+}
+
+impl Projection {
+    /// Partition columns among `columns` are left out.
+    pub fn new(scan: Arc<Scan>, file: Arc<File>, footer: Arc<Footer>, columns: &[usize]) -> Self {
+        let wanted = scan.layout.stored_columns().filter(|column| columns.contains(column));
+        let places: Vec<_> =
+            wanted.map(|column| (column, find(&footer.fields, scan.layout.schema.field(column).name()))).collect();
+        let mut roots: Vec<usize> = places.iter().filter_map(|(_, root)| *root).collect();
+        roots.sort_unstable();
+        roots.dedup();
+
+        let (rows, arrow_bytes) = (footer.metadata.file_metadata().num_rows().max(1) as f64, footer.arrow_bytes());
+        let bytes_in_row = |&(column, root): &(usize, Option<usize>)| {
+            root.map_or_else(|| null_bytes(scan.layout.schema.field(column)), |root| arrow_bytes[root] / rows)
+        };
+        let row_bytes = places.iter().map(bytes_in_row).sum::<f64>() as usize;
+        Self { scan, file, footer, places, roots, row_bytes }
+    }
+
+    pub fn row_group(&self, index: usize, rows: Range<usize>) -> RowGroup {
+        let (scan, footer, roots) = (self.scan.clone(), self.footer.clone(), self.roots.clone());
+        RowGroup { scan, footer, index, rows, roots, row_bytes: self.row_bytes }
+    }
+
+    /// Brings a batch of one of its row groups to the table's types.
+    pub fn decode(&self, batch: parquet::errors::Result<RecordBatch>) -> Result<Decoded> {
+        let (batch, layout) = (batch.map_err(|error| explain(&self.file, error))?, &self.scan.layout);
+        let mapped_field = |at: usize| layout.column_mapping.as_ref().map(|_| &*self.footer.fields[self.roots[at]]);
+        let mut columns = vec![None; layout.schema.fields().len()];
+        for &(column, root) in &self.places {
+            let field = layout.schema.field(column);
+            columns[column] = Some(match root.and_then(|root| self.roots.binary_search(&root).ok()) {
+                None => new_null_array(field.data_type(), batch.num_rows()),
+                Some(at) if is_encoded(batch.column(at), field.data_type()) => batch.column(at).clone(),
+                Some(at) if has_infinite_time(batch.column(at)) => {
+                    let problem = "holds infinity, which Reweave's dates and times lack: write NULL or a far date";
+                    return Err(Error::about(&self.file.url, format!("column {} {problem}", field.name())));
+                }
+                Some(at) => with_names_of(batch.column(at), mapped_field(at))
+                    .and_then(|stored| adapt(&stored, field.data_type(), layout.options.is_inferred))
+                    .map_err(|error| {
+                        Error::about(&self.file.url, format!("column {}: {}", field.name(), error.message()))
+                    })?,
+            });
+        }
+        Ok(Decoded { rows: batch.num_rows(), columns })
+    }
+}

@@ -1,0 +1,117 @@
+//! The store as the Delta library sees it during one replay of a log. It keeps each file that is read, up to a limit.
+//!
+//! The library reads most files more than once, and a checkpoint in many pieces, each of which would cost a request. The
+//! limit protects the coordinator, which replays the log of a table that it commits to. The library chooses which files
+//! it needs, so they are counted here and not in a listing.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use async_trait::async_trait;
+use bytesize::ByteSize;
+use futures::stream::BoxStream;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult,
+};
+use url::Url;
+
+use crate::{Error, Result};
+
+const MAX_BYTES: u64 = 1 << 30;
+
+#[derive(Debug)]
+pub(crate) struct LogCache {
+    location: Url,
+    store: Arc<dyn ObjectStore>,
+    files: InMemory,
+    bytes: AtomicU64,
+}
+
+impl LogCache {
+    pub fn new(location: Url, store: Arc<dyn ObjectStore>) -> LogCache {
+        LogCache { location, store, files: InMemory::new(), bytes: AtomicU64::default() }
+    }
+
+    pub fn add(&self, bytes: u64) -> Result<()> {
+        if self.bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= MAX_BYTES {
+            return Ok(());
+        }
+        let problem = format!(
+            "its log is too large: replaying it would take more than {}; compact its files, and write a checkpoint",
+            ByteSize(MAX_BYTES)
+        );
+        Err(Error::about(&self.location, problem))
+    }
+
+    /// Downloads a file and keeps it, if it is within the limit.
+    async fn download(&self, path: &Path) -> object_store::Result<()> {
+        let refusal = |error: Error| object_store::Error::Generic { store: "Storage", source: error.into() };
+        let found = self.store.get(path).await?;
+        let size = found.meta.size;
+        self.add(size).map_err(refusal)?;
+        let bytes = found.bytes().await?;
+        self.files.put(path, bytes.into()).await.map(drop)
+    }
+}
+
+impl std::fmt::Display for LogCache {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.store.fmt(formatter)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for LogCache {
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> object_store::Result<GetResult> {
+        if options.head {
+            return self.store.get_opts(path, options).await;
+        }
+        if self.files.head(path).await.is_err() {
+            self.download(path).await?;
+        }
+        self.files.get_opts(path, options).await
+    }
+
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> object_store::Result<PutResult> {
+        self.store.put_opts(path, payload, options).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        options: PutMultipartOptions,
+    ) -> object_store::Result<Box<dyn MultipartUpload>> {
+        self.store.put_multipart_opts(path, options).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, object_store::Result<Path>>,
+    ) -> BoxStream<'static, object_store::Result<Path>> {
+        self.store.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, object_store::Result<ObjectMeta>> {
+        self.store.list(prefix)
+    }
+
+    /// Without this, a store that can start a listing in the middle would list all and skip.
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, object_store::Result<ObjectMeta>> {
+        self.store.list_with_offset(prefix, offset)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> object_store::Result<ListResult> {
+        self.store.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> object_store::Result<()> {
+        self.store.copy_opts(from, to, options).await
+    }
+}

@@ -1,0 +1,98 @@
+//! The files of a pinned table, and the parts of them that tasks read.
+//!
+//! A part is "piece 3 of 8" of a file, and its reader works out which rows that means. So dividing a table needs no I/O.
+//!
+//! Invariant: the pieces of a file hold each of its rows exactly once.
+
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use url::Url;
+
+use crate::{Error, Result};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Format {
+    Json,
+    Csv,
+    Parquet,
+    Delta,
+}
+
+impl FromStr for Format {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Format> {
+        match name.to_ascii_uppercase().as_str() {
+            "JSON" | "NDJSON" | "JSONL" => Ok(Format::Json),
+            "CSV" => Ok(Format::Csv),
+            "PARQUET" => Ok(Format::Parquet),
+            "DELTA" | "DELTATABLE" => Ok(Format::Delta),
+            _ => Err(Error::Script(format!("a table is stored as JSON, CSV, PARQUET or DELTA, not as {name}"))),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct File {
+    pub url: Url,
+    pub size: u64,
+    /// The ETag when the table was pinned. A Delta log gives none, but its files never change.
+    pub(crate) version: Option<String>,
+    /// The value of each partition column, as text.
+    pub(crate) partition_values: Vec<Option<String>>,
+    /// An estimate of its size once it is decompressed, which is taken for the cost of reading it.
+    pub(crate) scan_bytes: u64,
+    pub(crate) is_splittable: bool,
+    pub(crate) deletion_vector: Option<Box<DeletionVector>>,
+}
+
+/// Where a Delta table keeps the numbers of a file's deleted rows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct DeletionVector {
+    /// The file that holds it, or else the table whose log holds it `inline`.
+    pub location: Url,
+    pub inline: Option<String>,
+    pub offset: Option<i32>,
+    pub bytes: i32,
+    pub rows: i64,
+}
+
+/// One of the equal pieces of a file.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FilePart {
+    pub file: File,
+    pub piece: u64,
+    pub pieces: u64,
+}
+
+impl File {
+    pub(crate) fn new(url: Url, size: u64, version: Option<String>) -> File {
+        File {
+            url,
+            size,
+            version,
+            partition_values: Vec::new(),
+            scan_bytes: size,
+            is_splittable: true,
+            deletion_vector: None,
+        }
+    }
+}
+
+impl FilePart {
+    pub(crate) fn whole(file: &File) -> FilePart {
+        FilePart { file: file.clone(), piece: 0, pieces: 1 }
+    }
+
+    /// Estimated uncompressed bytes.
+    pub fn bytes(&self) -> u64 {
+        self.file.scan_bytes.div_ceil(self.pieces)
+    }
+
+    /// Where this piece starts and ends, if the whole is `length` long.
+    pub(crate) fn range_of(&self, length: u64) -> std::ops::Range<u64> {
+        let at = |piece: u64| (u128::from(length) * u128::from(piece) / u128::from(self.pieces)) as u64;
+        at(self.piece)..at(self.piece + 1)
+    }
+}

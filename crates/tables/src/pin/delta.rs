@@ -1,0 +1,125 @@
+//! Pins one version of a Delta table. Its log gives the columns and the files, so no data file is opened yet.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::compute::kernels::cast_utils::string_to_datetime;
+use arrow::datatypes::{Field, Schema};
+use chrono::Utc;
+use delta_kernel::history_manager::{HistoryCommitType, latest_version_as_of};
+use reweave_storage::{Access, Stores};
+use tokio::task::spawn_blocking;
+use url::Url;
+
+use crate::delta::{FileStatistics, Log, PinnedVersion, Version};
+use crate::file::DeletionVector;
+use crate::sample::Inferred;
+use crate::text_options::TextOptions;
+use crate::types::{find, plain};
+use crate::{Definition, Error, File, Format, Layout, Result, Table};
+
+/// We read the Parquet files ourselves, so a feature that may change what they mean is refused unless it is one of these.
+const READABLE: [&str; 8] = [
+    "columnMapping",
+    "deletionVectors",
+    "timestampNtz",
+    "typeWidening",
+    "typeWidening-preview",
+    "v2Checkpoint",
+    "vacuumProtocolCheck",
+    "variantType",
+];
+
+/// Without declared `fields`, the table has those of its log.
+pub(super) async fn pin(
+    definition: &Definition,
+    location: &Url,
+    mut fields: Vec<Field>,
+    stores: &Stores,
+) -> Result<Table> {
+    let log = Log::open(location, Access::Read, stores)?;
+    let no_table = || Error::about(location, "there is no Delta table here: check the location and STORED AS");
+    let newest = log.load(None).await?.ok_or_else(no_table)?;
+    let (table_id, number) = (newest.snapshot.metadata().id().to_owned(), newest.snapshot.version());
+    let version = match chosen_version(&log, &newest, &definition.options).await? {
+        None => newest,
+        older => log.load(older).await?.ok_or_else(no_table)?,
+    };
+    let mut features = version.header.protocol.reader_features.iter().flatten().map(String::as_str);
+    if let Some(feature) = features.find(|feature| !READABLE.contains(feature)) {
+        return Err(Error::about(location, format!("this Delta table uses {feature}, which Reweave cannot read")));
+    }
+
+    let (columns, logged) = (version.snapshot.arrow_schema(), version.snapshot.schema());
+    if fields.is_empty() {
+        fields.extend(columns.fields().iter().map(|field| Field::new(field.name(), plain(field.data_type()), true)));
+    }
+    // Partition values and statistics go by physical names.
+    let mode = version.snapshot.table_configuration().column_mapping_mode();
+    let (mut partition_columns, mut partition_keys, mut statistics) =
+        (Vec::new(), Vec::new(), FileStatistics::default());
+    for (index, field) in fields.iter().enumerate() {
+        let Some(column) = find(columns.fields(), field.name()).map(|at| columns.field(at)) else { continue };
+        let key = logged.field(column.name()).expect("both are the same schema").physical_name(mode);
+        if version.snapshot.metadata().partition_columns().contains(column.name()) {
+            partition_columns.push(index);
+            partition_keys.push(key);
+        } else if column.data_type() == field.data_type() {
+            statistics.columns.insert(field.name().clone(), Field::new(key, field.data_type().clone(), true));
+        }
+    }
+
+    let (mut live, mut files) = (log.files(&version).await?, Vec::new());
+    live.sort_unstable_by(|a, b| a.path.cmp(&b.path));
+    for file in live {
+        let partition_values = partition_keys.iter().map(|key| file.partition_value(key)).collect();
+        let deletion_vector =
+            file.deletion_vector.map(|it| DeletionVector::locate(it, &log).map(Box::new)).transpose()?;
+        files.push(File { partition_values, deletion_vector, ..File::new(log.resolve(&file.path)?, file.size, None) });
+        statistics.files.push(file.statistics);
+    }
+    // The sizes are sampled later, from only the files that the query needs.
+    let unsampled = Inferred { weights: vec![1.0; fields.len()], fields: fields.clone(), ..Inferred::default() };
+    let layout = Layout {
+        location: definition.locations.join(", "),
+        format: Format::Delta,
+        schema: Arc::new(Schema::new(fields)),
+        partition_columns,
+        options: TextOptions::parse(Format::Delta, &BTreeMap::new())?,
+        column_mapping: version.header.column_mapping(),
+    };
+    let delta_version = Some(PinnedVersion { location: location.clone(), table_id, number });
+    Ok(Table { delta_version, statistics, ..Table::new(layout, files, &unsampled) })
+}
+
+/// The version that the table's OPTIONS ask for, if any. A time without a zone is in UTC.
+async fn chosen_version(log: &Log, newest: &Version, options: &BTreeMap<String, String>) -> Result<Option<u64>> {
+    let Some((name, value)) = options.first_key_value() else { return Ok(None) };
+    let bad_option = |problem: &str| Error::Script(format!("the option {problem}"));
+    let name = name.to_ascii_lowercase();
+    match name.strip_prefix("format.").unwrap_or(&name) {
+        "version" if options.len() == 1 => {
+            let version = value.parse().map_err(|_| bad_option("'version' must be a whole number"))?;
+            let last = newest.snapshot.version();
+            let too_new = || Error::about(&log.location, format!("it has no version {version}; its newest is {last}"));
+            (version <= last).then_some(Some(version)).ok_or_else(too_new)
+        }
+        "timestamp" if options.len() == 1 => {
+            let time = string_to_datetime(&Utc, value)
+                .map_err(|_| bad_option("'timestamp' must be a time such as '2027-01-04T06:00:00Z'"))?;
+            // deltalake's own search answers a time before the first commit with that commit.
+            let snapshot =
+                newest.snapshot.scan_builder().build().map_err(|error| log.explain(error))?.snapshot().clone();
+            let (engine, time) = (log.engine(), time.timestamp_millis());
+            let search = move || latest_version_as_of(&snapshot, &*engine, time, HistoryCommitType::Recreatable);
+            let found = spawn_blocking(search).await.map_err(|error| log.explain(error))?;
+            found.map(|commit| Some(commit.version)).map_err(|error| match log.explain(error) {
+                Error::Data(problem) => Error::Data(format!("{problem}; so there is no version as of {value}")),
+                other => other,
+            })
+        }
+        name => {
+            Err(bad_option(&format!("'{name}' is not known for this format, which takes version or else timestamp")))
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Turns a definition into a table: which files, at which versions, with which columns, and about how large.
+//!
+//! Apart from the listing, the work does not grow with the table: schemas and sizes come from a sample of files.
+
+mod cache;
+mod delta;
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::physical_expr::PhysicalExprRef;
+use itertools::Itertools;
+use reweave_storage::{Stores, show_location};
+use url::Url;
+
+use self::cache::Listing;
+use crate::listing::{self, Listed};
+use crate::pruning::Pruner;
+use crate::text::InferredType;
+use crate::text_options::TextOptions;
+use crate::types::plain;
+use crate::{Definition, Error, File, Format, Layout, Result, Table, columnar, partitions, text};
+
+impl Table {
+    /// Lists the files and notes their versions, and samples a few for the schema and for sizes.
+    pub async fn pin(definition: &Definition, stores: &Stores) -> Result<Table> {
+        let format = definition.format;
+        let locations = listing::expand(&definition.locations)?;
+        let location = locations.first().ok_or_else(|| Error::Script("a table needs a location".into()))?;
+        let declared = definition.schema.iter().flat_map(|schema| schema.fields().iter());
+        let fields: Vec<Field> =
+            declared.map(|field| Field::new(field.name(), plain(field.data_type()), field.is_nullable())).collect();
+        match format {
+            Format::Delta if locations.len() > 1 => return Err(Error::Script("a Delta table has one location".into())),
+            Format::Delta => return delta::pin(definition, location, fields, stores).await,
+            _ => {}
+        }
+
+        let options = TextOptions::parse(format, &definition.options)?;
+        let (found, partition_names) = list(definition, &locations, &fields, stores).await?;
+        let listing = Listing { definition: definition.clone(), fields, partition_names, found };
+        if let Some(table) = cache::recall(&listing) {
+            return Ok(table);
+        }
+        let table = infer(&listing, options, location, stores).await?;
+        cache::remember(listing, &table);
+        Ok(table)
+    }
+
+    /// This Delta table with only the files that may have rows for some scan, and with sizes from a sample of those. Each
+    /// scan has a predicate over `schema`, or none. The bounds of the columns that `is_key` are kept.
+    pub async fn narrow(
+        &self,
+        scans: &[Option<PhysicalExprRef>],
+        is_key: impl Fn(&str) -> bool,
+        stores: &Stores,
+    ) -> Result<Table> {
+        let mut is_needed = vec![false; self.files.len()];
+        for predicate in scans {
+            let by_partition = predicate.as_ref().and_then(|it| partitions::may_match(&self.layout, &self.files, it));
+            let pruner = predicate.as_ref().and_then(|it| Pruner::new(it, &self.schema));
+            let by_statistics = pruner.map(|pruner| self.statistics.may_match(&pruner));
+            for (index, is_needed) in is_needed.iter_mut().enumerate() {
+                *is_needed |= [&by_partition, &by_statistics].into_iter().flatten().all(|verdicts| verdicts[index]);
+            }
+        }
+        let needed = is_needed.iter().positions(|&is_needed| is_needed).collect_vec();
+        let as_text = |bounds: ArrayRef| {
+            let texts = cast(&bounds, &DataType::Utf8).ok()?;
+            let text = |&file: &usize| texts.is_valid(file).then(|| texts.as_string::<i32>().value(file).to_owned());
+            Some(needed.iter().map(text).collect_vec())
+        };
+        let keys = self.statistics.columns.keys().filter(|name| is_key(name));
+        let bounds = keys.filter_map(|name| {
+            Some((name.clone(), [as_text(self.statistics.min(name)?)?, as_text(self.statistics.max(name)?)?]))
+        });
+        let bounds = bounds.collect();
+
+        let mut files = needed.iter().map(|&file| self.files[file].clone()).collect_vec();
+        let stored = self.layout.stored_columns().map(|column| self.schema.field(column).clone()).collect();
+        let inferred = columnar::infer(stored, self.layout.column_mapping.as_ref(), &mut files, stores).await?;
+        let (skipped_files, delta_version) = (self.files.len() - files.len(), self.delta_version.clone());
+        Ok(Table { skipped_files, delta_version, bounds, ..Table::new(self.layout.clone(), files, &inferred) })
+    }
+}
+
+async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stores: &Stores) -> Result<Table> {
+    let (format, found) = (listing.definition.format, &listing.found);
+    let (mut fields, mut partition_names) = (listing.fields.clone(), listing.partition_names.clone());
+    let is_stored = |field: &Field| !partition_names.contains(field.name());
+    let stored: Vec<Field> = fields.iter().filter(|field| is_stored(field)).cloned().collect();
+    options.is_inferred = stored.is_empty();
+
+    let mut files: Vec<File> = found.iter().map(|found| found.file.clone()).collect();
+    let inferred = match format {
+        Format::Json | Format::Csv => text::infer(format, &mut options, stored, &mut files, stores).await?,
+        Format::Parquet | Format::Delta => columnar::infer(stored, None, &mut files, stores).await?,
+    };
+    if inferred.fields.is_empty() {
+        let hint = if format == Format::Json {
+            " (JSON must have one object on each line: `jq -c '.[]'` makes that of an array)"
+        } else {
+            ""
+        };
+        let problem = format!("there are no rows to learn the table's columns from: declare them{hint}");
+        return Err(Error::about(location, problem));
+    }
+    if options.is_inferred {
+        // A column that is in the files as well as in the folders' names is there once.
+        fields = inferred
+            .fields
+            .iter()
+            .filter(|field| !fields.iter().any(|other| other.name() == field.name()))
+            .cloned()
+            .chain(fields.clone())
+            .collect();
+        partition_names.retain(|name| !inferred.fields.iter().any(|field| field.name() == name));
+    }
+
+    let partition_columns = partition_names
+        .iter()
+        .map(|name| add_partition_column(name, &mut fields, found, &mut files))
+        .collect::<Result<_>>()?;
+    let notices = inferred.notices.iter().map(|notice| format!("{}: {notice}", show_location(location))).collect();
+    let (location, schema) = (listing.definition.locations.join(", "), Arc::new(Schema::new(fields)));
+    let layout = Layout { location, format, schema, partition_columns, options, column_mapping: None };
+    Ok(Table { notices, ..Table::new(layout, files, &inferred) })
+}
+
+/// The files and the names of the partition columns. Unless those are given, they are the columns that the
+/// folders of every file name, below the location.
+async fn list(
+    definition: &Definition,
+    locations: &[Url],
+    declared: &[Field],
+    stores: &Stores,
+) -> Result<(Vec<Listed>, Vec<String>)> {
+    let is_given = !definition.partition_columns.is_empty();
+    let mut found = listing::list(locations, definition.format, stores).await?;
+    if !is_given {
+        found.iter_mut().for_each(|file| drop(file.labels.drain(..file.labels_in_location)));
+    }
+    // The declared columns of a CSV file are its fields, by position.
+    if is_given || definition.format == Format::Csv && !declared.is_empty() {
+        return Ok((found, definition.partition_columns.clone()));
+    }
+    let mut names = Vec::new();
+    for (name, _) in found.first().iter().flat_map(|first| &first.labels) {
+        let column = declared.iter().map(Field::name).find(|column| column.eq_ignore_ascii_case(name));
+        let column = if declared.is_empty() { Some(name) } else { column };
+        if found.iter().all(|file| file.label(name).is_some()) {
+            names.extend(column.filter(|column| !names.contains(*column)).cloned());
+        }
+    }
+    Ok((found, names))
+}
+
+/// Gives each file its value, and returns the column's index.
+fn add_partition_column(name: &str, fields: &mut Vec<Field>, found: &[Listed], files: &mut [File]) -> Result<usize> {
+    for (found, file) in found.iter().zip(&mut *files) {
+        let missing = || Error::about(&file.url, format!("none of its folders is named {name}=..."));
+        file.partition_values.push(found.label(name).ok_or_else(missing)?.clone());
+    }
+    let values = || files.iter().filter_map(|file| file.partition_values.last());
+    let column = fields.iter().position(|field| field.name() == name).unwrap_or_else(|| {
+        let values = values().flatten().filter(|value| !value.is_empty());
+        let guess = values.fold(InferredType::Unknown, |guess, value| guess.or(InferredType::of_text(value)));
+        let data_type = Some(guess.data_type()).filter(|guess| matches!(guess, DataType::Int64 | DataType::Date32));
+        fields.push(Field::new(name, data_type.unwrap_or(DataType::Utf8), true));
+        fields.len() - 1
+    });
+    match partitions::parse(values(), fields[column].data_type()) {
+        Ok(_) => Ok(column),
+        Err(error) => Err(Error::Data(format!("a folder has a bad value for the partition column {name}: {error}"))),
+    }
+}

@@ -1,0 +1,378 @@
+//! Learns from the starts of a few text files: the columns, unless they are declared, and how large the data is.
+//!
+//! What does not fit the type that was guessed is a malformed line when it is read. It is not cut to fit.
+
+use std::collections::BTreeMap;
+
+use arrow::compute::kernels::cast_utils::Parser;
+use arrow::datatypes::{DataType, Date32Type, Field, TimeUnit};
+use futures::future::join_all;
+use jiter::{Jiter, JiterResult, Peek};
+use reweave_storage::Stores;
+
+use super::column::{Column, timestamp};
+use super::csv::Csv;
+use super::lines::{Lines, expected_compression};
+use super::{Record, Rows, TextOptions};
+use crate::fetch::Source;
+use crate::sample::{Inferred, MAX_COLUMNS, sample, too_many_columns};
+use crate::text_options::Compression;
+use crate::types::bytes_of;
+use crate::{Error, File, FilePart, Format, Result};
+
+/// How many files are sampled, and how much of each.
+const FOR_SCHEMA: (usize, usize) = (16, 1 << 20);
+const FOR_SIZES: (usize, usize) = (4, 64 << 10);
+/// Files are sampled side by side, except those with a line longer than this. They take turns, until the sample is full.
+const LONG_LINE_BYTES: u64 = 2 << 20;
+const FULL_SAMPLE_BYTES: usize = 32 << 20;
+/// A decompressor reads a block ahead of what it has written, so its ratio is true only after several.
+const TEXT_BYTES_FOR_EXPANSION: u64 = 1 << 20;
+const USUAL_EXPANSION: f64 = 5.0;
+/// An object with more keys than this is data in its keys, and stays text.
+const MAX_NESTED_FIELDS: usize = 256;
+/// Anything nested deeper stays text.
+const DEEPEST_FIELD: usize = 64;
+/// How other programs write a missing value. Each may also be meant as text, so we only point it out.
+const NULL_WORDS: [&str; 7] = ["NA", "N/A", "NULL", "null", "None", r"\N", "-"];
+
+/// The start of a file.
+struct Head {
+    text: Vec<u8>,
+    is_whole: bool,
+    is_cut_short: bool,
+    /// If it is compressed: how many stored bytes were read, and how many bytes of text they gave.
+    expansion: Option<(u64, u64)>,
+    is_compressed_without_hint: bool,
+}
+
+/// It ends early, with `is_cut_short`, rather than read more than `longest` bytes past the last whole line.
+async fn head(file: &File, bytes: usize, longest: u64, option: Option<Compression>, stores: &Stores) -> Result<Head> {
+    let mut lines = Lines::new(Source::open(file, stores)?, &FilePart::whole(file), option);
+    let (mut text, mut is_whole) = (Vec::new(), false);
+    while !is_whole && text.len() < bytes && lines.text_bytes_made() - text.len() as u64 <= longest {
+        let block = lines.next().await?;
+        let length = block.text.len();
+        text.extend_from_slice(block.text);
+        is_whole = block.is_last;
+        lines.consume(length);
+    }
+    let is_compressed = lines.compression != Compression::Plain;
+    let mut is_done = is_whole || !is_compressed;
+    while !is_done && lines.text_bytes_made() < TEXT_BYTES_FOR_EXPANSION {
+        let block = lines.next().await?;
+        is_done = block.is_last;
+        let length = block.text.len();
+        lines.consume(length);
+    }
+    Ok(Head {
+        is_cut_short: !is_whole && text.len() < bytes,
+        text,
+        is_whole,
+        expansion: is_compressed.then(|| (lines.stored_bytes_read, lines.text_bytes_made())),
+        is_compressed_without_hint: is_compressed && !looks_compressed(file, option),
+    })
+}
+
+fn looks_compressed(file: &File, option: Option<Compression>) -> bool {
+    expected_compression(file, option).is_some_and(|compression| compression != Compression::Plain)
+}
+
+pub(crate) async fn infer(
+    format: Format,
+    options: &mut TextOptions,
+    mut fields: Vec<Field>,
+    files: &mut [File],
+    stores: &Stores,
+) -> Result<Inferred> {
+    let (count, bytes) = if fields.is_empty() { FOR_SCHEMA } else { FOR_SIZES };
+    let sampled = sample(files, count);
+    let heads: Vec<_> =
+        sampled.iter().map(|file| head(file, bytes, LONG_LINE_BYTES, options.compression, stores)).collect();
+    let mut heads = join_all(heads).await;
+    for (at, file) in sampled.into_iter().enumerate() {
+        let held: usize = heads.iter().flatten().map(|head| head.text.len()).sum();
+        let has_failed = heads.iter().any(Result::is_err);
+        if heads[at].as_ref().is_ok_and(|head| head.is_cut_short) && held < FULL_SAMPLE_BYTES && !has_failed {
+            heads[at] = head(file, bytes, u64::MAX, options.compression, stores).await;
+        }
+    }
+    // A bad file is the business of the queries that read it, unless the columns depend on it.
+    let matters = |head: &Result<Head>| fields.is_empty() || !matches!(head, Err(Error::Data(_) | Error::Access(_)));
+    let heads: Vec<Head> = heads.into_iter().filter(matters).collect::<Result<_>>()?;
+
+    if format == Format::Csv {
+        options.newlines_in_values |= heads.iter().any(|head| has_values_that_span_lines(head, options));
+    }
+    let mut notices = Vec::new();
+    if fields.is_empty() {
+        let guesses = match format {
+            Format::Csv => Some(infer_csv(&heads, options, &mut notices)),
+            _ => infer_json(&heads, options),
+        };
+        fields = InferredType::fields(&guesses.ok_or_else(|| Error::about(&files[0].url, too_many_columns()))?);
+    }
+
+    let (stored, text) = heads.iter().filter_map(|head| head.expansion).fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
+    let expansion = if text == 0 { USUAL_EXPANSION } else { text as f64 / stored as f64 };
+    let distrusts_names = heads.iter().any(|head| head.is_compressed_without_hint);
+    for file in files {
+        let is_compressed = distrusts_names || looks_compressed(file, options.compression);
+        file.is_splittable = !is_compressed && options.has_independent_lines();
+        file.scan_bytes = (file.size as f64 * if is_compressed { expansion } else { 1.0 }).ceil() as u64;
+    }
+    Ok(Inferred {
+        weights: weights(format, options, &fields, &heads)?,
+        fields,
+        row_group_bytes: 0,
+        value_ranges: Default::default(),
+        notices,
+    })
+}
+
+fn weights(format: Format, options: &TextOptions, fields: &[Field], heads: &[Head]) -> Result<Vec<f64>> {
+    let new_columns = || fields.iter().map(|field| Column::new(field, true, false)).collect::<Result<Vec<_>>>();
+    let (mut arrow_bytes, mut text_bytes) = (vec![0; new_columns()?.len()], 0);
+    for head in heads {
+        let mut rows = Rows::new(format, options, new_columns()?, true, true);
+        if let (Ok(parsed), true, Ok(columns)) = (rows.parse(&head.text, head.is_whole), rows.count > 0, rows.finish())
+        {
+            text_bytes += parsed;
+            arrow_bytes.iter_mut().zip(columns.iter().flatten()).for_each(|(sum, column)| *sum += bytes_of(column));
+        }
+    }
+    let weight = |bytes| if text_bytes == 0 { 1.0 / fields.len() as f64 } else { bytes as f64 / text_bytes as f64 };
+    Ok(arrow_bytes.into_iter().map(weight).collect())
+}
+
+/// Calls `visit` for each record that is not blank, with its text if it is well formed.
+fn each_csv_record(head: &Head, options: &TextOptions, mut visit: impl FnMut(&Csv, Option<&[u8]>)) {
+    let (mut csv, mut text) = (Csv::new(options, false), &head.text[..]);
+    while !text.is_empty() {
+        let length = match csv.split(text, head.is_whole) {
+            Record::Row(length) if !csv.is_blank() => {
+                visit(&csv, Some(&text[..length]));
+                length
+            }
+            Record::Malformed(length, _) => {
+                visit(&csv, None);
+                length
+            }
+            Record::Row(length) | Record::Rows(_, length) | Record::Ignored(length) => length,
+            Record::Incomplete | Record::Fatal(_) => return,
+        };
+        text = &text[length..];
+    }
+}
+
+/// Whether some value spans lines, and the text is flawless if that is allowed.
+fn has_values_that_span_lines(head: &Head, options: &TextOptions) -> bool {
+    let (mut width, mut is_flawless, mut spans_lines) = (None, true, false);
+    each_csv_record(head, &TextOptions { newlines_in_values: true, ..options.clone() }, |csv, record| match record {
+        Some(record) => {
+            let fields = csv.values().count();
+            is_flawless &= *width.get_or_insert(fields) == fields;
+            spans_lines |= record[..record.len() - 1].contains(&b'\n');
+        }
+        None => is_flawless = false,
+    });
+    is_flawless && spans_lines
+}
+
+fn infer_csv(heads: &[Head], options: &TextOptions, notices: &mut Vec<String>) -> Vec<(String, InferredType)> {
+    let mut columns: Vec<(String, InferredType)> = Vec::new();
+    let mut null_words = BTreeMap::new();
+    for head in heads {
+        let mut records = 0;
+        each_csv_record(head, options, |csv, record| {
+            let Some(width) = record.map(|_| csv.values().count()) else { return };
+            if columns.is_empty() {
+                let numbered = || (1..=width).map(|number| format!("column_{number}")).collect();
+                let names = if options.has_header { csv.column_names() } else { numbered() };
+                columns = names.into_iter().map(|name| (name, InferredType::Unknown)).collect();
+            }
+            records += 1;
+            let is_whole = width == columns.len() || options.truncated_rows;
+            if is_whole && (records > 1 || !options.has_header) && records <= options.inference_records {
+                for (index, ((_, guess), value)) in columns.iter_mut().zip(csv.values()).enumerate() {
+                    let Some(value) = value.filter(|value| !value.is_empty()) else { continue };
+                    match NULL_WORDS.into_iter().find(|&word| word == value) {
+                        Some(word) => _ = null_words.insert(index, word),
+                        None => *guess = std::mem::take(guess).or(InferredType::of_text(value)),
+                    }
+                }
+            }
+        });
+    }
+    let mut spoiled = BTreeMap::<&str, Vec<String>>::new();
+    for (index, word) in null_words {
+        let (name, guess) = &mut columns[index];
+        if !matches!(std::mem::replace(guess, InferredType::Text), InferredType::Text | InferredType::Unknown) {
+            spoiled.entry(word).or_default().push(name.clone());
+        }
+    }
+    let remedy = |option, value| format!("use CREATE EXTERNAL TABLE with OPTIONS ('{option}' '{value}')");
+    for (word, names) in spoiled {
+        let (names, remedy) = (names.join(", "), remedy("null_value", word));
+        notices.push(format!("{word} makes text of {names}; if it means a missing value, {remedy}"));
+    }
+    if let [(name, _)] = &columns[..]
+        && let Some((_, delimiter)) = [(';', ";"), ('\t', r"\t"), ('|', "|")].iter().find(|it| name.contains(it.0))
+    {
+        notices.push(format!("it is read as one column; if it has more, {}", remedy("delimiter", delimiter)));
+    }
+    columns
+}
+
+/// Returns the columns, or `None` if there are too many.
+fn infer_json(heads: &[Head], options: &TextOptions) -> Option<Vec<(String, InferredType)>> {
+    let lines = heads.iter().flat_map(|head| head.text.split(|&byte| byte == b'\n').take(options.inference_records));
+    let objects = lines.filter_map(|line| {
+        let mut parser = Jiter::new(line);
+        (parser.peek().ok()? == Peek::Object).then_some(())?;
+        InferredType::of_json(&mut parser, 0).ok().filter(|_| parser.finish().is_ok())
+    });
+    match objects.fold(InferredType::Unknown, InferredType::or) {
+        InferredType::Unknown => Some(Vec::new()),
+        InferredType::Object(fields) if fields.iter().map(|(_, guess)| guess.width()).sum::<usize>() <= MAX_COLUMNS => {
+            Some(fields)
+        }
+        _ => None,
+    }
+}
+
+/// The narrowest type that holds the values seen so far.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) enum InferredType {
+    #[default]
+    Unknown,
+    Boolean,
+    Integer,
+    HugeInteger,
+    Float,
+    Date,
+    Timestamp,
+    Text,
+    List(Box<InferredType>),
+    Object(Vec<(String, InferredType)>),
+}
+
+impl InferredType {
+    pub fn of_text(text: &str) -> InferredType {
+        let text = text.trim_ascii();
+        let unsigned = text.strip_prefix('-').unwrap_or(text);
+        match unsigned.as_bytes() {
+            // A leading zero makes a code, such as a postcode, that would not survive being a number.
+            [b'0', b'0'..=b'9', ..] => InferredType::Text,
+            _ if !text.starts_with('+') && text.parse::<i64>().is_ok() => InferredType::Integer,
+            digits if !digits.is_empty() && digits.iter().all(u8::is_ascii_digit) => {
+                if digits.len() <= 38 {
+                    InferredType::HugeInteger
+                } else {
+                    InferredType::Text
+                }
+            }
+            [b'0'..=b'9' | b'.', ..] | b"NaN" | b"nan" | b"inf" if text.parse::<f64>().is_ok() => InferredType::Float,
+            _ if matches!(text, "true" | "True" | "TRUE" | "false" | "False" | "FALSE") => InferredType::Boolean,
+            _ => InferredType::of_string(text),
+        }
+    }
+
+    fn of_string(text: &str) -> InferredType {
+        match text.as_bytes() {
+            [_, _, _, _, b'-', _, _, b'-', _, _] if Date32Type::parse(text).is_some() => InferredType::Date,
+            _ if timestamp(&chrono::Utc, text).is_some() => InferredType::Timestamp,
+            _ => InferredType::Text,
+        }
+    }
+
+    fn of_json(parser: &mut Jiter, depth: usize) -> JiterResult<InferredType> {
+        Ok(match parser.peek()? {
+            Peek::Null => parser.known_null().map(|()| InferredType::Unknown)?,
+            Peek::True | Peek::False => parser.next_bool().map(|_| InferredType::Boolean)?,
+            Peek::String => InferredType::of_string(parser.known_str()?),
+            Peek::Array | Peek::Object if depth > DEEPEST_FIELD => parser.next_skip().map(|()| InferredType::Text)?,
+            Peek::Array => {
+                let (mut items, mut item) = (InferredType::Unknown, parser.known_array()?);
+                while item.is_some() {
+                    items = items.or(InferredType::of_json(parser, depth + 1)?);
+                    item = parser.array_step()?;
+                }
+                InferredType::List(Box::new(items))
+            }
+            Peek::Object => {
+                let (mut fields, mut key) = (Vec::new(), parser.known_object()?.map(str::to_owned));
+                while let Some(name) = key {
+                    let guess = InferredType::of_json(parser, depth + 1)?;
+                    if fields.len() <= MAX_COLUMNS {
+                        fields.push((name, guess));
+                    }
+                    key = parser.next_key()?.map(str::to_owned);
+                }
+                // This joins a key that is there twice.
+                InferredType::Object(Vec::new()).or(InferredType::Object(fields))
+            }
+            _ => match std::str::from_utf8(parser.next_number_bytes()?).unwrap_or_default() {
+                digits if digits.parse::<i64>().is_ok() => InferredType::Integer,
+                digits if digits.parse::<i128>().is_ok_and(|number| number.unsigned_abs() < 10_u128.pow(38)) => {
+                    InferredType::HugeInteger
+                }
+                _ => InferredType::Float,
+            },
+        })
+    }
+
+    /// How many columns its type is made of.
+    fn width(&self) -> usize {
+        1 + match self {
+            InferredType::List(item) => item.width(),
+            InferredType::Object(fields) if fields.len() <= MAX_NESTED_FIELDS => {
+                fields.iter().map(|(_, guess)| guess.width()).sum()
+            }
+            _ => 0,
+        }
+    }
+
+    pub fn or(self, other: InferredType) -> InferredType {
+        use InferredType::*;
+        match (self, other) {
+            (Unknown, guess) | (guess, Unknown) => guess,
+            (List(a), List(b)) => List(Box::new(a.or(*b))),
+            (Object(mut fields), Object(more)) => {
+                for (name, guess) in more {
+                    match fields.iter_mut().find(|(known, _)| *known == name) {
+                        Some((_, known)) => *known = std::mem::take(known).or(guess),
+                        None => fields.push((name, guess)),
+                    }
+                }
+                if fields.len() > MAX_COLUMNS { Text } else { Object(fields) }
+            }
+            (a, b) if a == b => a,
+            (Integer | HugeInteger, Integer | HugeInteger) => HugeInteger,
+            (Integer | HugeInteger | Float, Integer | HugeInteger | Float) => Float,
+            (Date | Timestamp, Date | Timestamp) => Timestamp,
+            _ => Text,
+        }
+    }
+
+    pub fn data_type(&self) -> DataType {
+        match self {
+            InferredType::Boolean => DataType::Boolean,
+            InferredType::Integer => DataType::Int64,
+            InferredType::HugeInteger => DataType::Decimal128(38, 0),
+            InferredType::Float => DataType::Float64,
+            InferredType::Date => DataType::Date32,
+            // Nanoseconds end in 2262, and files are fond of the year 9999.
+            InferredType::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
+            InferredType::List(item) => DataType::new_list(item.data_type(), true),
+            InferredType::Object(fields) if (1..=MAX_NESTED_FIELDS).contains(&fields.len()) => {
+                DataType::Struct(InferredType::fields(fields).into())
+            }
+            InferredType::Unknown | InferredType::Text | InferredType::Object(_) => DataType::Utf8,
+        }
+    }
+
+    fn fields(guesses: &[(String, InferredType)]) -> Vec<Field> {
+        guesses.iter().map(|(name, guess)| Field::new(name, guess.data_type(), true)).collect()
+    }
+}

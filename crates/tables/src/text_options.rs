@@ -1,0 +1,131 @@
+//! The `OPTIONS` of a table, under DataFusion's names. One that would be ignored is refused instead.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Format, Result};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TextOptions {
+    pub compression: Option<Compression>,
+    pub has_header: bool,
+    /// Whether the columns were inferred from a sample. Then every header must be the same, and no value may be cut to fit its type.
+    pub is_inferred: bool,
+    pub delimiter: u8,
+    pub quote: u8,
+    pub escape: Option<u8>,
+    pub comment: Option<u8>,
+    pub newlines_in_values: bool,
+    pub truncated_rows: bool,
+    /// What stands for null, besides an empty field.
+    pub null_regex: Option<String>,
+    /// How many records of each sampled file the columns are inferred from.
+    pub inference_records: usize,
+}
+
+impl TextOptions {
+    pub fn parse(format: Format, given: &BTreeMap<String, String>) -> Result<TextOptions> {
+        let mut options = TextOptions {
+            compression: None,
+            has_header: format == Format::Csv,
+            is_inferred: false,
+            delimiter: b',',
+            quote: b'"',
+            escape: None,
+            comment: None,
+            newlines_in_values: false,
+            truncated_rows: false,
+            null_regex: None,
+            inference_records: 10_000,
+        };
+        for (key, value) in given {
+            let name = key.to_ascii_lowercase();
+            let name = name.strip_prefix("format.").unwrap_or(&name);
+            let set = options.set(format, name, value);
+            // The value is not repeated: under an unknown name it may be a credential.
+            set.map_err(|problem| Error::Script(format!("the option '{name}' {problem}")))?;
+        }
+        Ok(options)
+    }
+
+    fn set(&mut self, format: Format, name: &str, value: &str) -> Result<(), &'static str> {
+        use Format::*;
+        let flag = || value.to_ascii_lowercase().parse::<bool>().map_err(|_| "must be true or false");
+        let character = || match value.as_bytes() {
+            br"\t" => Ok(b'\t'),
+            &[byte] if byte != b'\n' => Ok(byte),
+            _ => Err("must be one ASCII character"),
+        };
+        match (format, name) {
+            (Json | Csv, "compression") => {
+                self.compression = Some(Compression::named(value).ok_or("must be gzip, zstd or uncompressed")?)
+            }
+            (Json | Csv, "schema_infer_max_rec") => {
+                self.inference_records = value.parse().map_err(|_| "must be a number")?
+            }
+            (Json, "newline_delimited") | (Csv, "double_quote") => flag()?.then_some(()).ok_or("can only be true")?,
+            (Csv, "has_header") => self.has_header = flag()?,
+            (Csv, "delimiter") => self.delimiter = character()?,
+            (Csv, "quote") => self.quote = character()?,
+            (Csv, "escape") => self.escape = Some(character()?),
+            (Csv, "comment") => self.comment = Some(character()?),
+            (Csv, "newlines_in_values") => self.newlines_in_values = flag()?,
+            (Csv, "truncated_rows") => self.truncated_rows = flag()?,
+            (Csv, "null_value") => self.null_regex = Some(format!("^{}$", regex::escape(value))),
+            (Csv, "null_regex") => {
+                regex::Regex::new(value).map_err(|_| "must be a regular expression")?;
+                self.null_regex = Some(value.to_owned());
+            }
+            // A Parquet file says how it is compressed.
+            (Parquet, "compression") => {}
+            (Csv, _) => {
+                return Err(
+                    "is not known for this format, which takes has_header, delimiter, quote, escape, comment, \
+                    null_value, null_regex, newlines_in_values, truncated_rows, compression and schema_infer_max_rec",
+                );
+            }
+            (Json, _) => return Err("is not known for this format, which takes compression and schema_infer_max_rec"),
+            _ => return Err("is not known for this format, which needs none"),
+        }
+        Ok(())
+    }
+
+    /// Whether any line after the first can be understood without those before it.
+    pub fn has_independent_lines(&self) -> bool {
+        !(self.newlines_in_values || self.has_header && self.comment.is_some())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Compression {
+    Plain,
+    Gzip,
+    Zstd,
+}
+
+impl Compression {
+    /// The compression that an option or a file's ending names.
+    pub fn named(name: &str) -> Option<Compression> {
+        match name.to_ascii_lowercase().as_str() {
+            "" | "none" | "uncompressed" => Some(Compression::Plain),
+            "gz" | "gzip" => Some(Compression::Gzip),
+            "zst" | "zstd" => Some(Compression::Zstd),
+            _ => None,
+        }
+    }
+
+    /// The compression that a file's first bytes show. Text never starts with these.
+    pub fn announced_by(start: &[u8]) -> Result<Option<Compression>, &'static str> {
+        match start {
+            [0x1f, 0x8b, ..] => Ok(Some(Compression::Gzip)),
+            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => Ok(Some(Compression::Zstd)),
+            [0xfd, b'7', b'z', b'X', b'Z', ..]
+            | [b'B', b'Z', b'h', _, b'1', b'A', b'Y', b'&', ..]
+            | [b'P', b'K', 3, 4, ..]
+            | [0x04, 0x22, 0x4d, 0x18, ..] => Err("it is compressed, but not with gzip or zstd: unpack it first"),
+            [b'P', b'A', b'R', b'1', 0x15, ..] => Err("it is a Parquet file"),
+            _ => Ok(None),
+        }
+    }
+}

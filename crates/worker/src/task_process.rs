@@ -1,0 +1,214 @@
+//! The child process of one slot, in which tasks compute one after another, and what it and its worker say to each other.
+//!
+//! The process opens tables and writes its shuffle file itself, so only a task's shuffle input crosses the socket. It
+//! asks for that a chunk at a time. It keeps its connections to stores, its decoded plans and its heap between tasks.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+
+use anyhow::bail;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use reweave_child::Sender;
+use reweave_operators::{Context, Error, HeadStart, Limits, Report, STACK_BYTES, StagePlan, Task};
+use reweave_scheduler::{Digest, Failure};
+use reweave_shuffle::Staged;
+use reweave_storage::{StorageOptions, Stores};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+/// A plan may hold thousands of cuts, so the latest few are kept decoded.
+const CACHED_PLANS: usize = 4;
+
+/// The function that runs a task. It is [`reweave_operators::run`], except in tests.
+pub type Engine = fn(&StagePlan, &Task, Context) -> Result<Report, Error>;
+
+/// An attempt, as far as its process needs to know it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Assignment {
+    /// A name that is unique to the attempt, and safe to use in file names.
+    pub tag: String,
+    pub plan: Bytes,
+    pub task: Bytes,
+    pub index: u32,
+    pub output: PathBuf,
+    pub scratch: PathBuf,
+    pub limits: Limits,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum ToProcess {
+    /// The first message.
+    Setup {
+        storage: StorageOptions,
+        memory_limit: u64,
+        /// Up to this size, the allocator may keep freed memory for the next task.
+        usual_bytes: u64,
+    },
+    /// Begin to download the files of an attempt that waits for this slot.
+    Download(Assignment),
+    /// The attempt with this tag has been aborted, or has gone to another slot.
+    StopDownload(String),
+    Run(Assignment),
+    /// The answer to the request with this number. What was asked for is the payload.
+    Answer(u64, Result<(), String>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum FromProcess {
+    Request(u64, Request),
+    /// The task has begun to wait for a store, or goes on again.
+    Waiting(bool),
+    /// The task's report is the payload.
+    Done(Result<Computed, Failure>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// The next blocks of the task's read with this index, or none at its end.
+    Blocks(usize),
+    /// Hand the payload, which is a part of a query's result, to the coordinator under this name.
+    StoreRows(String),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Computed {
+    pub digest: Digest,
+    pub has_shuffle_output: bool,
+}
+
+/// What the threads of the process share.
+struct Process {
+    worker: Sender<FromProcess>,
+    stores: Arc<Stores>,
+    /// The requests that await an answer, by number.
+    requests: Mutex<HashMap<u64, oneshot::Sender<io::Result<Bytes>>>>,
+    /// The plans that were decoded last, with the least recently used first.
+    plans: Mutex<VecDeque<(Bytes, Arc<StagePlan>)>>,
+}
+
+/// Runs tasks until the worker is gone. `keep_up_to` is told the size up to which freed memory is worth keeping.
+pub async fn serve_tasks(engine: Engine, keep_up_to: fn(u64)) -> anyhow::Result<()> {
+    let (worker, mut messages) = reweave_child::connect()?;
+    let Some((ToProcess::Setup { storage, memory_limit, usual_bytes }, _)) = messages.next().await else {
+        return Ok(());
+    };
+    reweave_child::limit_this_process(memory_limit);
+    keep_up_to(usual_bytes);
+    let (stores, requests, plans) = (Stores::new(&storage)?, Mutex::default(), Mutex::default());
+    let process = Arc::new(Process { worker, stores, requests, plans });
+    let ((queue, tasks), computing) = (mpsc::channel(), process.clone());
+    let thread = std::thread::Builder::new().name("task".into()).stack_size(STACK_BYTES);
+    thread.spawn(move || computing.run_tasks(engine, tasks))?;
+
+    let mut downloads = HashMap::new();
+    while let Some((message, payload)) = messages.next().await {
+        match message {
+            ToProcess::Setup { .. } => bail!("the process is set up already"),
+            ToProcess::Download(Assignment { tag, plan, task, limits, .. }) => {
+                let decoding = process.clone();
+                let decode = move || decoding.decode(&plan, &task).ok();
+                downloads.insert(tag, HeadStart::new(decode, limits, process.stores.clone()));
+            }
+            ToProcess::StopDownload(tag) => drop(downloads.remove(&tag)),
+            ToProcess::Run(assignment) => queue.send((downloads.remove(&assignment.tag), assignment))?,
+            ToProcess::Answer(number, outcome) => {
+                if let Some(request) = process.requests.lock().remove(&number) {
+                    let _ = request.send(outcome.map(|()| payload).map_err(io::Error::other));
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+impl Process {
+    fn run_tasks(self: Arc<Self>, engine: Engine, tasks: mpsc::Receiver<(Option<HeadStart>, Assignment)>) {
+        // A slow store is no fault of this worker's, so the worker must not count that time as a stall.
+        let worker = self.worker.clone();
+        reweave_storage::observe_waits(move |is_waiting| worker.send(&FromProcess::Waiting(is_waiting)));
+        for (head_start, assignment) in tasks {
+            let outcome = catch_unwind(AssertUnwindSafe(|| self.run(engine, assignment, head_start)));
+            // A task that stops reading early leaves a request behind.
+            self.requests.lock().clear();
+            match outcome.unwrap_or_else(|_| Err(Failure::Query("the task panicked".into()))) {
+                Ok((computed, report)) => self.worker.send_with(&FromProcess::Done(Ok(computed)), vec![report]),
+                Err(failure) => self.worker.send(&FromProcess::Done(Err(failure))),
+            }
+        }
+    }
+
+    fn run(
+        self: &Arc<Self>,
+        engine: Engine,
+        Assignment { tag, plan, task, index, output, scratch, limits }: Assignment,
+        head_start: Option<HeadStart>,
+    ) -> Result<(Computed, Bytes), Failure> {
+        let ((plan, task), process) = (self.decode(&plan, &task)?, self.clone());
+        let store_rows = move |name, rows| process.ask(Request::StoreRows(name), rows).map(|it| it.map(drop)).boxed();
+        let context = Context {
+            staged: (0..task.reads.len()).map(|read| self.clone().staged(read)).collect(),
+            head_start,
+            index,
+            attempt_tag: tag,
+            output,
+            scratch,
+            limits,
+            stores: self.stores.clone(),
+            store_rows: Box::new(store_rows),
+        };
+        let report = engine(&plan, &task, context).map_err(|error| match error {
+            Error::Query(message) => Failure::Query(message),
+            Error::Transient(message) => Failure::Transient(message),
+            Error::Access(message) => Failure::Access(message),
+            Error::ColumnTooLarge => Failure::Overrun(error.to_string()),
+            Error::DiskFull => Failure::DiskFull,
+            Error::NeedsMemory(bytes) => Failure::NeedsMemory(bytes),
+        })?;
+        Ok((Computed { digest: report.digest, has_shuffle_output: !plan.is_durable() }, report.encode()))
+    }
+
+    fn decode(&self, encoded: &Bytes, task: &[u8]) -> Result<(Arc<StagePlan>, Task), Failure> {
+        let mut plans = self.plans.lock();
+        let entry = match plans.iter().position(|(known, _)| known == encoded) {
+            Some(place) => plans.remove(place).expect("it was just found"),
+            None => (encoded.clone(), Arc::new(StagePlan::decode(encoded).map_err(undecodable)?)),
+        };
+        if plans.len() == CACHED_PLANS {
+            plans.pop_front();
+        }
+        plans.push_back(entry.clone());
+        Ok((entry.1, Task::decode(task).map_err(undecodable)?))
+    }
+
+    /// Sends a request to the worker at once, and returns the future of its answer.
+    fn ask(&self, request: Request, payload: Bytes) -> BoxFuture<'static, io::Result<Bytes>> {
+        let (number, (sender, answer)) = (rand::random(), oneshot::channel());
+        self.requests.lock().insert(number, sender);
+        self.worker.send_with(&FromProcess::Request(number, request), vec![payload]);
+        answer.map(|answer| answer.map_err(io::Error::other)?).boxed()
+    }
+
+    /// Each chunk is requested while the task works on the one before it.
+    fn staged(self: Arc<Self>, read: usize) -> Staged {
+        let (ask, mut next) = (move || self.ask(Request::Blocks(read), Bytes::new()), None);
+        let chunks = std::iter::from_fn(move || {
+            let chunk = pollster::block_on(next.take().unwrap_or_else(&ask));
+            if chunk.as_ref().is_ok_and(Bytes::is_empty) {
+                return None;
+            }
+            next = Some(ask());
+            Some(chunk)
+        });
+        Box::new(chunks.fuse())
+    }
+}
+
+pub fn undecodable(error: impl std::fmt::Display) -> Failure {
+    Failure::Transient(format!("the worker cannot read the task; is it the coordinator's build? {error}"))
+}

@@ -1,0 +1,149 @@
+"""Planning runs in child processes of the coordinator, so that a script which is hard to plan harms only itself."""
+
+import contextlib
+import json
+import socket
+
+import psutil
+import pytest
+from harness import Cluster, wait_for
+
+MIB = 2**20
+# Folding this constant takes many minutes, in one call that allocates nothing.
+SLOW_TO_PLAN = "SELECT levenshtein(repeat('a', 900000), repeat('b', 900000))"
+NO_TIME_LIMIT = ["--planning-time", "1h"]
+
+
+def doubling(levels):
+    """Pushing the filter down doubles it at each level."""
+    query = "SELECT value AS x FROM range(3)"
+    for _ in range(levels):
+        query = f"SELECT x+x AS x FROM ({query})"
+    return f"SELECT * FROM ({query}) WHERE x > 0"
+
+
+def planners(cluster):
+    return psutil.Process(cluster.coordinator.process.pid).children()
+
+
+def resident_bytes(processes):
+    total = 0
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            total += process.memory_info().rss - process.memory_info().shared
+    return total
+
+
+def busy_planner(cluster):
+    def find():
+        return next((it for it in planners(cluster) if it.cpu_times().user > 0.5), None)
+
+    return wait_for(find, "a planner to be busy")
+
+
+def is_gone(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def assert_serves(cluster):
+    assert cluster.query("SELECT sum(value) AS n FROM range(100)").rows["n"].to_pylist() == [4950]
+
+
+def test_a_plan_that_is_given_up_leaves_nothing_behind(tmp_path):
+    with Cluster(tmp_path, workers=1, coordinator_arguments=NO_TIME_LIMIT) as cluster:
+        coordinator = psutil.Process(cluster.coordinator.process.pid)
+        assert cluster.query(doubling(5)).rows["x"].to_pylist() == [32, 64]
+        before = resident_bytes([coordinator, *planners(cluster)])
+        for _ in range(2):
+            assert "too much memory to plan" in cluster.run(doubling(22), code=2).stderr
+        assert resident_bytes([coordinator, *planners(cluster)]) < before + 64 * MIB
+        assert_serves(cluster)
+
+
+def test_a_plan_that_took_much_memory_gives_it_back(tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster:
+        assert cluster.query("SELECT cardinality(range(15000000)) AS n").rows["n"].to_pylist() == [15_000_000]
+        wait_for(lambda: resident_bytes(planners(cluster)) < 100 * MIB, "the large planner to end")
+
+
+@pytest.mark.parametrize("ending", ["cancel", "coordinator killed"])
+def test_a_planner_ends_with_its_job_and_with_its_coordinator(tmp_path, ending):
+    with Cluster(tmp_path, workers=1, coordinator_arguments=NO_TIME_LIMIT) as cluster:
+        job = cluster.submit(SLOW_TO_PLAN)
+        planner = busy_planner(cluster)
+        assert_serves(cluster)
+        if ending == "cancel":
+            cluster.command("cancel", job.id)
+            job.wait(1)
+        else:
+            cluster.coordinator.process.kill()
+        wait_for(lambda: is_gone(planner), "the planner to end", patience_s=30)
+
+
+def test_a_planner_ends_when_the_client_of_an_explain_hangs_up(tmp_path):
+    with Cluster(tmp_path, workers=0, coordinator_arguments=NO_TIME_LIMIT) as cluster:
+        host, port = cluster.address.split(":")
+        body = json.dumps({"script": SLOW_TO_PLAN})
+        headers = f"Host: {cluster.address}\r\nContent-Type: application/json\r\nContent-Length: {len(body)}"
+        with socket.create_connection((host, int(port))) as client:
+            client.sendall(f"POST /api/explain HTTP/1.1\r\n{headers}\r\n\r\n{body}".encode())
+            planner = busy_planner(cluster)
+        wait_for(lambda: is_gone(planner), "the planner to end", patience_s=30)
+
+
+def test_each_limit_of_planning_fails_only_its_own_query(tmp_path):
+    with Cluster(tmp_path, workers=1, coordinator_arguments=["--planning-time", "5s"]) as cluster:
+        for script, words in [
+            (SLOW_TO_PLAN, "too much time to plan"),
+            ("SELECT NULL::BIGINT[1000000000]", "too much memory to plan"),
+            ("SELECT " + "INTERVAL " * 60_000 + "1", "crashed its planner"),
+        ]:
+            assert words in cluster.run(script, code=2).stderr
+            assert_serves(cluster)
+
+
+def test_a_huge_plan_reaches_neither_the_log_nor_the_workers(tmp_path):
+    def text(letter):
+        return f"replace(repeat('.', 35000), '.', repeat('{letter}', 1000))"
+
+    with Cluster(tmp_path, workers=1, coordinator_arguments=["--planning-memory", "2GiB"]) as cluster:
+        result = cluster.run(f"SELECT {text('x')} AS x, {text('y')} AS y", code=1)
+        assert "constants would take over" in result.stderr and not result.events.of("stage_planned")
+
+
+def test_a_long_constant_list_is_left_to_a_task(tmp_path):
+    with Cluster(tmp_path, workers=1, memory="2GiB") as cluster:
+        result = cluster.query("SELECT count(*) AS n FROM (SELECT unnest(generate_series(1, 20000000)))")
+        assert result.rows["n"].to_pylist() == [20_000_000]
+
+
+def test_a_job_outlives_its_planner_and_reruns_nothing(tmp_path):
+    query = "SELECT count(*) AS n FROM (SELECT value % 1000 FROM range(2000000) GROUP BY 1)"
+    with Cluster(tmp_path, workers=1) as cluster:
+        worker = cluster.workers["w1"].process
+        worker.pause()
+        job = cluster.submit(query, options={"task_bytes": "1MiB"})
+        wait_for(lambda: cluster.events(job).of("stage_planned"), "the first stage to be planned")
+        for planner in planners(cluster):
+            planner.kill()
+        wait_for(lambda: "planner process was killed" in cluster.coordinator.process.output(), "the kill to be seen")
+        worker.resume()
+        result = job.wait()
+        assert result.rows["n"].to_pylist() == [1000]
+        stages = [event["stage"] for event in result.events.of("stage_planned")]
+        assert len(stages) > 1 and len({event["title"] for event in result.events.of("stage_planned")}) == len(stages)
+        assert {event["attempt"] for event in result.events.of("task_finished")} == {1}
+
+
+def test_planners_are_reused_and_queued_jobs_hold_none(tmp_path):
+    with Cluster(tmp_path, workers=0) as cluster:
+        jobs = []
+        for number in range(8):
+            jobs.append(cluster.submit(f"SELECT {number} AS n"))
+            wait_for(lambda: cluster.events(jobs[-1]).of("job_submitted"), "the job to be queued")
+        assert len(planners(cluster)) <= 3
+        cluster.add_worker()
+        assert [job.wait().rows["n"][0].as_py() for job in jobs] == list(range(8))

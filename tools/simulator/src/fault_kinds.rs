@@ -1,0 +1,78 @@
+//! What can go wrong. `faults` and `sickness` make it happen.
+
+use reweave_scheduler::{JobId, Millis, WorkerId};
+
+/// Victims are drawn from the living workers when the fault strikes. A restart is a `Kill` and a `Join`, whatever was
+/// on the disk, since a starting worker wipes its folder.
+#[derive(Clone, Debug)]
+pub enum Fault {
+    Join,
+    Kill,
+    /// The machine is reclaimed without a word.
+    Vanish,
+    /// Notice is given, and the process is killed this much later.
+    Drain(Millis),
+    /// The notice of a `Drain` runs out.
+    Reclaim(WorkerId),
+    /// The process stops, while its host answers.
+    Stall(Millis),
+    /// The whole machine stops.
+    Freeze(Millis),
+    Cut(Cut, Millis),
+    BreakConnection,
+    /// Its cores are ten times slower, for good.
+    Slow,
+    Sicken(Sickness, Millis),
+    FullDisk(Millis),
+    CorruptOutput,
+    /// A reader gets whole, sound blocks that are not the ones it asked for.
+    Misread,
+    StorageErrors(Millis),
+    /// A successor takes over this much later.
+    CrashCoordinator(Millis),
+    PauseCoordinator(Millis),
+    CutCoordinator(Millis),
+    Cancel(JobId),
+}
+
+/// What the victim cannot talk to.
+#[derive(Clone, Copy, Debug)]
+pub enum Cut {
+    Everyone,
+    Inbound,
+    Outbound,
+    ToCoordinator,
+    FromCoordinator,
+    /// Each peer is cut with this chance in a hundred, in each direction by itself.
+    Peers(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Sickness {
+    /// No task ends, and no output can be read.
+    HungDisk,
+    /// Its outputs are read at 1 MB/s.
+    SlowDisk,
+    /// It fetches and serves at 8 Mbit/s.
+    SlowLink,
+    /// It fetches and serves at a crawl, and its messages are often late.
+    LossyLink,
+    /// Heartbeats and hellos pass, but tasks and shuffle data do not.
+    DropsLargePackets,
+    /// It has 2% of a core, for serving too.
+    StarvedCpu,
+}
+
+impl Sickness {
+    pub const ALL: [Sickness; 6] =
+        [Self::HungDisk, Self::SlowDisk, Self::SlowLink, Self::LossyLink, Self::DropsLargePackets, Self::StarvedCpu];
+
+    pub(crate) fn bytes_per_ms(self) -> u64 {
+        match self {
+            Self::HungDisk | Self::DropsLargePackets => 0,
+            Self::LossyLink => 30,
+            Self::SlowDisk | Self::SlowLink => 1_000,
+            Self::StarvedCpu => 4_000,
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Makes each fault happen, and tells the oracle what it excuses.
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use reweave_scheduler::*;
+
+use crate::fault_kinds::{Cut, Fault};
+use crate::machines::Death;
+use crate::world::{Alarm, COORDINATOR, World};
+
+impl World<'_> {
+    pub fn inject(&mut self, fault: Fault) {
+        let now = self.now;
+        let living: Vec<WorkerId> =
+            (0..).zip(&self.workers).filter(|(_, it)| it.death.is_none()).map(|it| it.0).collect();
+        let victim = living.iter().copied().choose(&mut self.random);
+        if self.setup.trace {
+            println!("{now:>7} FAULT {fault:?}, victim {victim:?}");
+        }
+        match (fault, victim) {
+            (Fault::Join, _) => self.join(),
+            (Fault::Cancel(job), _) => self.tell(Event::JobEnded(job)),
+            (Fault::StorageErrors(ms), _) => self.storage_errs_until = now + ms,
+            (Fault::CrashCoordinator(ms), _) if self.coordinator.scheduler.is_some() => {
+                let batch_is_saved = self.random.random();
+                self.crash_coordinator(batch_is_saved);
+                self.at(now + ms, Alarm::TakeOver);
+            }
+            (Fault::PauseCoordinator(ms), _) if self.coordinator_runs() => self.coordinator.paused_until = now + ms,
+            (Fault::CutCoordinator(ms), _) => {
+                self.cut(Some(COORDINATOR), None, ms);
+                self.cut(None, Some(COORDINATOR), ms);
+                self.oracle.excuse_everyone(ms);
+            }
+            (Fault::Reclaim(id), _) if living.contains(&id) => self.die(id, Death::Process),
+            (Fault::Kill, Some(id)) => self.die(id, Death::Process),
+            (Fault::Vanish, Some(id)) => self.die(id, Death::Host),
+            (Fault::Drain(ms), Some(id)) => {
+                self.worker(id).draining = true;
+                self.oracle.excuse_loss(id);
+                if self.is_awake(id) {
+                    self.say(id, News::Draining);
+                }
+                self.at(now + ms, Alarm::Fault(Fault::Reclaim(id)));
+            }
+            (Fault::Stall(ms), Some(id)) => self.stall(id, ms),
+            (Fault::Freeze(ms), Some(id)) => {
+                self.stall(id, ms);
+                self.cut_off(id, Cut::Everyone, ms, &living);
+            }
+            (Fault::Cut(cut, ms), Some(id)) => self.cut_off(id, cut, ms, &living),
+            (Fault::BreakConnection, Some(id)) => self.break_link(id),
+            (Fault::Slow, Some(id)) => {
+                self.worker(id).slowdown = 10;
+                self.oracle.excuse_slowness(id);
+            }
+            (Fault::Sicken(sickness, ms), Some(id)) => self.sicken(id, sickness, ms),
+            (Fault::FullDisk(ms), Some(id)) => {
+                self.worker(id).full_until = now + ms;
+                self.oracle.excuse_reruns(id);
+            }
+            (Fault::CorruptOutput, Some(id)) => {
+                let worker = &mut self.workers[id as usize];
+                if let Some(output) = worker.disk.values_mut().choose(&mut self.random) {
+                    output.corrupt = true;
+                    worker.deletions += 1;
+                    self.oracle.excuse_reruns(id);
+                }
+            }
+            (Fault::Misread, Some(id)) => {
+                let mut attempts = self.workers[id as usize].attempts.iter_mut();
+                if let Some((id, attempt)) = attempts.find(|(id, _)| !self.setup.shape(id.task).dependencies.is_empty())
+                {
+                    attempt.gathering.digest ^= self.random.random::<Digest>();
+                    self.oracle.excuse_misreading(id.task);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn stall(&mut self, id: WorkerId, ms: Millis) {
+        if !self.is_awake(id) {
+            return;
+        }
+        self.oracle.note_absence(id, ms);
+        let worker = &mut self.workers[id as usize];
+        worker.stalled_until = self.now + ms;
+        for attempt in worker.attempts.values_mut() {
+            (attempt.due, attempt.gathering.due) = (attempt.due + ms, attempt.gathering.due + ms);
+        }
+    }
+
+    fn cut_off(&mut self, id: WorkerId, cut: Cut, ms: Millis, living: &[WorkerId]) {
+        self.oracle.excuse_reruns(id);
+        match cut {
+            Cut::Everyone => {
+                self.cut(Some(id), None, ms);
+                self.cut(None, Some(id), ms);
+            }
+            Cut::Inbound => self.cut(None, Some(id), ms),
+            Cut::Outbound => self.cut(Some(id), None, ms),
+            Cut::ToCoordinator => self.cut(Some(id), Some(COORDINATOR), ms),
+            Cut::FromCoordinator => self.cut(Some(COORDINATOR), Some(id), ms),
+            Cut::Peers(percent) => {
+                for (from, to) in living.iter().flat_map(|&peer| [(id, peer), (peer, id)]) {
+                    if self.random.random_ratio(percent, 100) {
+                        self.cut(Some(from), Some(to), ms);
+                    }
+                }
+                return;
+            }
+        }
+        self.oracle.note_absence(id, ms);
+    }
+
+    fn cut(&mut self, from: Option<WorkerId>, to: Option<WorkerId>, ms: Millis) {
+        let until = self.cuts.entry((from, to)).or_default();
+        *until = (*until).max(self.now + ms);
+        // Where two workers cannot talk, either may have to make way.
+        if let (Some(from), Some(to)) = (from, to) {
+            [from, to].into_iter().filter(|&end| end != COORDINATOR).for_each(|end| self.oracle.excuse_reruns(end));
+        }
+    }
+}

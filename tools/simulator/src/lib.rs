@@ -1,0 +1,154 @@
+//! Drives the production scheduler through seeded faults, and checks its promises.
+//!
+//! A [`Setup`] says what is run and what goes wrong, and [`run`] plays it on a clock of its own. The `coordinator` and
+//! the `worker`s are models that keep to the real ones' protocol. Outputs are digests made from the digests that a
+//! task really fetched, so a wrong read shows in the result. The `oracle` sees each record and order as it becomes
+//! durable, and shares no logic with the scheduler. `plant-bugs.py` shows that it catches what it should.
+//!
+//! Left out: what the scheduler has no part in, which is the fencing of the job log and the Delta commit.
+
+mod batches;
+mod coordinator;
+mod cores;
+pub mod crowds;
+mod fault_kinds;
+mod faults;
+mod fetch;
+mod locations;
+mod machines;
+mod memory;
+mod oracle;
+mod play;
+mod prefetch;
+pub mod replay;
+pub mod seeds;
+mod sickness;
+mod worker;
+pub mod workload;
+mod world;
+
+#[cfg(test)]
+mod scenarios;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+pub use fault_kinds::{Fault, Sickness};
+use reweave_scheduler::{Config, JobId, Millis, Reason, StageId, WorkerId};
+pub use workload::Job;
+
+#[derive(Clone)]
+pub struct Setup {
+    pub seed: u64,
+    pub config: Config,
+    pub workers: u32,
+    pub slots: u32,
+    /// Each worker's `--memory`.
+    pub memory_bytes: u64,
+    /// A job's id is its position.
+    pub jobs: Vec<Job>,
+    pub faults: Vec<(Millis, Fault)>,
+    /// What one worker can fetch.
+    pub bytes_per_ms: u64,
+    /// What a fetch takes for each source that it asks, whatever the bytes.
+    pub request_us: u64,
+    /// How much of a worker's core its transfers take while they last. This stands for serving others, too.
+    pub transfer_cpu_percent: u64,
+    /// The cores' speeds at even steps through the cluster, from the slowest to the fastest. At 100 a task takes what
+    /// [`workload::Work`] says.
+    pub speed_percent: Vec<u64>,
+    /// If not, as in a real run, a task may be so slow for its size that it rightly gets a speculative attempt.
+    pub size_predicts_time: bool,
+    /// How long a batch takes to reach the job log.
+    pub log_ms: Millis,
+    /// Whether messages are now and then very late, or doubled.
+    pub rough_network: bool,
+    /// For comparison: when an output must be redone, throw away its whole stage.
+    pub whole_stage_reruns: bool,
+    /// A job that has not ended by then never will.
+    pub deadline_ms: Millis,
+    /// Whether the scheduler compares all its tables after each step, which only a small run can afford.
+    pub checks_invariants: bool,
+    /// Prints every event and command.
+    pub trace: bool,
+}
+
+impl Setup {
+    pub fn calm(workers: u32, jobs: Vec<Job>) -> Self {
+        Setup {
+            seed: 0,
+            config: Config::default(),
+            workers,
+            slots: 1,
+            memory_bytes: 4 << 30,
+            jobs,
+            faults: Vec::new(),
+            bytes_per_ms: 100_000,
+            request_us: 0,
+            transfer_cpu_percent: 0,
+            speed_percent: vec![100; 2],
+            size_predicts_time: true,
+            log_ms: 5,
+            rough_network: false,
+            whole_stage_reruns: false,
+            deadline_ms: 3_600_000,
+            checks_invariants: false,
+            trace: false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Outcome {
+    /// From submission to commit, for the jobs that committed.
+    pub wall_ms: BTreeMap<JobId, Millis>,
+    pub cpu_ms: Millis,
+    /// For how long each job held slots, until the first of them committed.
+    pub contended_ms: BTreeMap<JobId, Millis>,
+    pub starts: BTreeMap<Reason, u64>,
+    /// Attempts that were taken back while they waited for a worker in trouble or for a slot.
+    pub moves: u64,
+    pub shuffle_bytes: u64,
+    pub copied_bytes: u64,
+    pub fetched_bytes: u64,
+    /// How things stood whenever a stage finished.
+    pub stage_ends: Vec<StageEnd>,
+    /// The most that any worker took.
+    pub peak_memory_bytes: u64,
+    pub source_reports: u64,
+    /// How often each worker was excluded, or had its exclusion hardened.
+    pub verdicts: BTreeMap<WorkerId, u64>,
+    pub events: u64,
+    pub orders: u64,
+    /// By the last coordinator: see `Scheduler::reviews`.
+    pub reviews: u64,
+}
+
+/// The totals are since the run began.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct StageEnd {
+    pub stage: StageId,
+    pub time: Millis,
+    pub cpu_ms: Millis,
+    pub fetched_bytes: u64,
+}
+
+#[derive(Debug)]
+pub enum Violation {
+    NeverEnded,
+    Broke(String),
+}
+
+impl std::fmt::Display for Violation {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Violation::NeverEnded => write!(out, "it ends: a job never did"),
+            Violation::Broke(promise) => write!(out, "{promise}"),
+        }
+    }
+}
+
+pub fn run(setup: &Setup) -> Result<Outcome, Violation> {
+    world::World::new(setup).run()
+}

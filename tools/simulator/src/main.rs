@@ -1,0 +1,224 @@
+//! The simulator's command line.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use reweave_scheduler::{Copies, Millis, Reason};
+use reweave_simulator::seeds::in_parallel;
+use reweave_simulator::{Fault, Outcome, Setup, StageEnd, Violation, crowds, replay, run, seeds, workload};
+
+const USAGE: &str = "\
+usage: simulate seeds FROM TO   check the promises on small random runs
+       simulate trace SEED      print everything that happens in one of them
+       simulate compare         compare ways to recover, at the real size
+       simulate sharing         show how the nightly job and small queries fare beside each other
+       simulate sweep SETUP MOMENTS
+                                show a calm run's stages, and what one silent loss costs at each of many moments
+       simulate storm SETUP LOSSES SEEDS
+                                show what that many silent losses cost, at random times
+       simulate freezes SETUP MOMENTS
+                                show what a machine that freezes for 20 s costs at each of many moments
+       simulate predict SETUP   run it once for each line of the input. A line is `silent`, `killed`, `notice` or
+                                `frozen`, and the times of those faults in ms
+
+A SETUP is `local`, `long`, `wide` or `real`, or it is taken from a real run: a .jsonl file of a job's events on one
+machine, or a .json file that benchmarks/cluster/predict.py has made from a run on many.";
+
+fn main() -> ExitCode {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let numbers: Vec<u64> = arguments.iter().skip(1).filter_map(|argument| argument.parse().ok()).collect();
+    match (arguments.first().map(String::as_str), &numbers[..]) {
+        (Some("seeds"), &[from, to]) => {
+            let broken = seeds::check(from..to);
+            broken.iter().for_each(|(seed, violation)| println!("seed {seed}: {violation}"));
+            println!("{} of {} seeds broke a promise", broken.len(), to - from);
+            return ExitCode::from(u8::from(!broken.is_empty()));
+        }
+        (Some("trace"), &[seed]) => println!("{:?}", run(&Setup { trace: true, ..seeds::setup(seed) })),
+        (Some("compare"), []) => compare(),
+        (Some("sharing"), []) => sharing(),
+        (Some("sweep"), &[moments]) => sweep(&named_setup(&arguments[1]), moments),
+        (Some("freezes"), &[moments]) => freezes(&named_setup(&arguments[1]), moments),
+        (Some("storm"), &[losses, seeds]) => storm(&named_setup(&arguments[1]), losses, seeds),
+        (Some("predict"), []) if arguments.len() == 2 => predict(&named_setup(&arguments[1])),
+        _ => {
+            eprintln!("{USAGE}");
+            return ExitCode::from(2);
+        }
+    }
+    ExitCode::SUCCESS
+}
+
+fn named_setup(name: &str) -> Setup {
+    let file = || std::fs::read_to_string(name).expect("the setup can be read");
+    let setup = match name {
+        "local" => workload::local(),
+        "long" => workload::long(),
+        "wide" => workload::wide(),
+        "real" => workload::real_size(36_000),
+        _ if name.ends_with(".jsonl") => replay::on_one_machine(&file()),
+        _ if name.ends_with(".json") => replay::on_many_machines(&serde_json::from_str(&file()).expect("it is valid")),
+        _ => panic!("{USAGE}"),
+    };
+    // Among thousands of tasks on uneven cores, one is now and then slow enough to be raced.
+    Setup { size_predicts_time: false, ..setup }
+}
+
+fn seconds(ms: Millis) -> f64 {
+    ms as f64 / 1e3
+}
+
+fn print_calm_run(setup: &Setup) -> Outcome {
+    let calm = run(setup).expect("a calm run ends");
+    println!("| Stage | Wall s | Slots empty, s | Fetched GB |\n|---|---|---|---|");
+    let mut last = StageEnd::default();
+    for &end in &calm.stage_ends {
+        let wall = seconds(end.time - last.time);
+        let idle = wall - seconds(end.cpu_ms - last.cpu_ms) / f64::from(setup.workers);
+        let fetched = (end.fetched_bytes - last.fetched_bytes) as f64 / 1e9;
+        println!("| {} | {wall:.1} | {idle:.1} | {fetched:.1} |", end.stage);
+        last = end;
+    }
+    let traffic = calm.fetched_bytes as f64 / calm.shuffle_bytes as f64;
+    println!("\nCalm: {:.1} s, and {traffic:.2} bytes fetched for each one written.\n", seconds(calm.wall_ms[&0]));
+    calm
+}
+
+fn sweep(setup: &Setup, moments: u64) {
+    let calm = print_calm_run(setup);
+    let calm_ms = calm.wall_ms[&0];
+    let time = |moment: u64| calm_ms * (2 * moment + 1) / (2 * moments);
+    // Runs with different seeds differ by a second or two, so each is held against the calm run of its own seed.
+    let play = |seed: u64| {
+        let calm = Setup { seed, ..setup.clone() };
+        [calm.clone(), calm.with_losses_at([time(seed)].into_iter(), Fault::Vanish)]
+            .map(|it| run(&it).expect("the promises hold"))
+    };
+    let mut costs = Vec::new();
+    for (moment, [calm, outcome]) in (0..).zip(in_parallel(0..moments, play)) {
+        let stage = calm.stage_ends.iter().find(|end| end.time >= time(moment)).map_or(0, |end| end.stage);
+        let cost = seconds(outcome.wall_ms[&0]) - seconds(calm.wall_ms[&0]);
+        let redone = outcome.starts.get(&Reason::OutputLost).unwrap_or(&0);
+        println!("A loss at {:.1} s, in stage {stage}, costs {cost:.1} s and {redone} outputs", seconds(time(moment)));
+        costs.push(cost);
+    }
+    let (mean, worst) = (costs.iter().sum::<f64>() / moments as f64, costs.iter().copied().fold(0.0, f64::max));
+    let dear = costs.iter().filter(|&&cost| cost > 6.0).count();
+    println!("A loss costs {mean:.2} s on average, and {worst:.1} s at worst. {dear} of {moments} cost over 6 s.");
+}
+
+fn freezes(setup: &Setup, moments: u64) {
+    let calm = print_calm_run(setup);
+    let time = |moment: u64| calm.wall_ms[&0] * (2 * moment + 1) / (2 * moments);
+    let frozen = |seed| Setup { seed, faults: vec![(time(seed), Fault::Freeze(20_000))], ..setup.clone() };
+    let mut harmless = 0;
+    for (moment, outcome) in (0..).zip(in_parallel(0..moments, |it| run(&frozen(it)).expect("the promises hold"))) {
+        let cost = seconds(outcome.wall_ms[&0]) - seconds(calm.wall_ms[&0]);
+        let reruns: u64 =
+            [Reason::OutputLost, Reason::Interrupted].iter().filter_map(|it| outcome.starts.get(it)).sum();
+        println!("A freeze at {:.1} s costs {cost:.1} s and {reruns} reruns", seconds(time(moment)));
+        harmless += u64::from(reruns == 0);
+    }
+    println!("{harmless} of {moments} freezes rerun nothing.");
+}
+
+fn storm(setup: &Setup, losses: u64, seeds: u64) {
+    let calm_ms = print_calm_run(setup).wall_ms[&0];
+    let stormy = |seed| setup.clone().with_losses(seed, losses as usize, 0..calm_ms, Fault::Vanish);
+    for ms in in_parallel(0..seeds, |seed| run(&stormy(seed)).expect("the promises hold").wall_ms[&0]) {
+        println!("With {losses} losses: {:.1} s, or {:.3} x", seconds(ms), ms as f64 / calm_ms as f64);
+    }
+}
+
+fn sharing() {
+    println!("| Beside the job | Job / alone | Queries | Median s | 99th percentile s |\n|---|---|---|---|---|");
+    let cases = crowds::cases();
+    let measure = |case: u64| crowds::measure(&cases[case as usize].1, cases[case as usize].2);
+    for ((name, ..), crowds::Figures { slowdown, query_ms }) in
+        cases.iter().zip(in_parallel(0..cases.len() as u64, measure))
+    {
+        let [median, p99] = [50, 99].map(|percent| seconds(query_ms[query_ms.len() * percent / 100]));
+        println!("| {name} | {slowdown:.2} | {} | {median:.2} | {p99:.2} |", query_ms.len());
+    }
+}
+
+fn compare() {
+    let base = workload::real_size(40_000);
+    let calm = run(&with_copies(&base, Copies::None)).expect("a calm run ends");
+    let calm_ms = calm.wall_ms[&0];
+    println!("Calm, without copies: {} s and {:.1} core-hours.", calm_ms / 1_000, calm.cpu_ms as f64 / 3.6e6);
+    println!("\n| 5 seeds | Mean wall | Worst wall | Worst CPU | Most outputs redone | Bytes copied |");
+    println!("|---|---|---|---|---|---|");
+    let policies = [
+        ("whole-stage rerun", Setup { whole_stage_reruns: true, ..with_copies(&base, Copies::None) }),
+        ("lineage alone", with_copies(&base, Copies::None)),
+        ("selective copies", with_copies(&base, Copies::Selective)),
+        ("copy everything", with_copies(&base, Copies::All)),
+    ];
+    for percent in [5, 20] {
+        for (name, policy) in &policies {
+            // Losses go on for as long as the run does.
+            let deadline_ms = 5 * calm_ms;
+            let losses = (u64::from(base.workers) * percent * deadline_ms).div_ceil(100 * 3_600_000) as usize;
+            let setup =
+                |seed| Setup { deadline_ms, ..policy.clone() }.with_losses(seed, losses, 0..deadline_ms, Fault::Vanish);
+            print_row(&format!("{name}, {percent}% an hour"), &calm, setup);
+        }
+    }
+}
+
+/// Prints a line for each run: its wall time, and the time at which each stage last finished, all in milliseconds.
+fn predict(calm: &Setup) {
+    let lines: Vec<String> = std::io::stdin().lines().map_while(Result::ok).collect();
+    let play = |seed: u64| {
+        let (setup, mut words) = (Setup { seed, ..calm.clone() }, lines[seed as usize].split_whitespace());
+        let kind = words.next();
+        let times = words.map(|word| word.parse().expect("a time is a whole number"));
+        let setup = match kind {
+            Some("silent") => setup.with_losses_at(times, Fault::Vanish),
+            Some("killed") => setup.with_losses_at(times, Fault::Kill),
+            Some("notice") => setup.with_losses_at(times, Fault::Drain(3_000)),
+            Some("frozen") => Setup { faults: times.map(|time| (time, Fault::Freeze(20_000))).collect(), ..setup },
+            _ => panic!("{USAGE}"),
+        };
+        run(&setup).expect("the promises hold")
+    };
+    for outcome in in_parallel(0..lines.len() as u64, play) {
+        let ends: BTreeMap<_, _> = outcome.stage_ends.iter().map(|end| (end.stage, end.time.to_string())).collect();
+        println!("{} {}", outcome.wall_ms[&0], ends.into_values().collect::<Vec<_>>().join(" "));
+    }
+}
+
+fn with_copies(setup: &Setup, copies: Copies) -> Setup {
+    let mut setup = setup.clone();
+    setup.config.copies = copies;
+    setup
+}
+
+fn print_row(name: &str, calm: &Outcome, setup: impl Fn(u64) -> Setup + Sync) {
+    let mut runs = Vec::new();
+    std::thread::scope(|scope| {
+        let setup = &setup;
+        for thread in [1, 2, 3, 4, 5].map(|seed| scope.spawn(move || run(&setup(seed)))) {
+            match thread.join().expect("the simulator does not panic") {
+                Ok(outcome) => runs.push(outcome),
+                Err(Violation::NeverEnded) => {}
+                Err(broken) => panic!("{name}: {broken}"),
+            }
+        }
+    });
+    if runs.len() < 5 {
+        return println!("| {name} | {} of 5 had not ended at 5 x calm | | | | |", 5 - runs.len());
+    }
+    let worst = |figure: &dyn Fn(&Outcome) -> f64| runs.iter().map(figure).fold(0.0, f64::max);
+    let seconds = |run: &Outcome| run.wall_ms[&0] as f64 / 1e3;
+    let wall = |wall: f64| format!("{wall:.1} s ({:.3} x)", wall / seconds(calm));
+    println!(
+        "| {name} | {} | {} | {:.3} x | {} | {:.1}% |",
+        wall(runs.iter().map(seconds).sum::<f64>() / 5.0),
+        wall(worst(&seconds)),
+        worst(&|run| run.cpu_ms as f64 / calm.cpu_ms as f64),
+        worst(&|run| *run.starts.get(&Reason::OutputLost).unwrap_or(&0) as f64),
+        worst(&|run| 100.0 * run.copied_bytes as f64 / run.shuffle_bytes as f64),
+    );
+}

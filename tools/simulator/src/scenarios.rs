@@ -1,0 +1,390 @@
+//! Plays the transcripts in `scenarios/` against the scheduler.
+//!
+//! A line that starts with `=` begins a scenario, on a new scheduler. Indented lines are what the scheduler did, and
+//! are hidden after a line that starts with `given`. `map/0#2` is the second attempt of task 0 of the stage `map`.
+//! `UPDATE_SCENARIOS=1` rewrites the indented lines, to be read as a diff.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use reweave_scheduler::*;
+
+const MEMORY: u64 = 1 << 30;
+
+#[test]
+fn the_scheduler_does_what_the_transcripts_say() {
+    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/scenarios")).unwrap() {
+        let path = file.unwrap().path();
+        let expected = std::fs::read_to_string(&path).unwrap();
+        let actual = play(&expected);
+        if std::env::var_os("UPDATE_SCENARIOS").is_some() {
+            std::fs::write(&path, &actual).unwrap();
+            continue;
+        }
+        for (expected, actual) in expected.split("\n=").zip(actual.split("\n=")) {
+            assert!(expected == actual, "{path:?} says\n={expected}\nbut what happened is\n={actual}");
+        }
+    }
+}
+
+fn play(script: &str) -> String {
+    let (mut player, mut transcript) = (Player::default(), String::new());
+    for line in script.lines().filter(|line| !line.starts_with(' ')) {
+        transcript += &format!("{line}\n");
+        if line.starts_with('=') {
+            player = Player::default();
+            player.act("job nightly");
+        } else if let Some(actions) = line.strip_prefix("given ") {
+            actions.split(", ").for_each(|action| player.act(action));
+            player.said.clear();
+        } else if !line.is_empty() && !line.starts_with('#') {
+            line.split(", ").for_each(|action| player.act(action));
+            if player.said.is_empty() {
+                player.said.push("nothing".into());
+            }
+            transcript.extend(player.said.drain(..).map(|line| format!("    {line}\n")));
+        }
+    }
+    transcript
+}
+
+#[derive(Default)]
+struct Player {
+    scheduler: Scheduler,
+    config: Config,
+    now: Millis,
+    log: Vec<Record>,
+    said: Vec<String>,
+    shows_locations: bool,
+
+    job: JobId,
+    stages: Vec<(String, JobId, StageId, Arc<StageShape>)>,
+    shrinks: BTreeMap<AttemptId, u8>,
+    versions: BTreeMap<TaskId, Digest>,
+    /// Every attempt's worker, and the digest of its input once it has fetched that.
+    attempts: BTreeMap<AttemptId, (WorkerId, Option<Digest>)>,
+    inventories: BTreeMap<WorkerId, Inventory>,
+    /// Each bucket that a worker has been told to prefetch, and not yet to release.
+    prefetched: BTreeSet<(WorkerId, JobId, StageId, u32)>,
+    talking: BTreeSet<WorkerId>,
+    heartbeats: BTreeMap<WorkerId, Heartbeat>,
+}
+
+fn worker(name: &str) -> WorkerId {
+    name[1..].parse().unwrap()
+}
+
+fn seconds(text: &str) -> Millis {
+    text.trim_end_matches('s').parse::<Millis>().unwrap() * 1_000
+}
+
+impl Player {
+    fn act(&mut self, action: &str) {
+        match action.split(' ').collect::<Vec<_>>()[..] {
+            ["option", "wait_out_silence"] => {
+                self.config.wait_out_silence = true;
+                self.act("coordinator restarts");
+            }
+            ["show", "locations"] => self.shows_locations = true,
+            ["job", user] => self.act(&format!("job {user} priority 0")),
+            ["job", user, "priority", priority] => {
+                self.job += 1;
+                self.tell(Event::JobSubmitted {
+                    job: self.job,
+                    user: user.into(),
+                    priority: priority.parse().unwrap(),
+                });
+            }
+            ["stage", name, tasks, ref rest @ ..] => self.plan(name, tasks.parse().unwrap(), rest),
+            ["status"] => {
+                let (name, job, stage, _) = self.stages.last().unwrap();
+                let not = if self.scheduler.is_finished(*job, *stage) { "" } else { "not " };
+                let waiting = if self.scheduler.is_waiting_for_workers() { ", waiting for workers" } else { "" };
+                self.said.push(format!("{name} is {not}finished{waiting}"));
+            }
+            ["wait", time] => self.wait(seconds(time)),
+            ["coordinator", "freezes", "for", time] => self.now += seconds(time),
+            ["coordinator", "restarts"] => {
+                self.scheduler = Scheduler::restore(self.config.clone(), self.now, self.log.clone());
+                self.talking.clear();
+            }
+
+            ["ready", attempt] => {
+                let attempt = self.attempt(attempt);
+                self.tell(Event::News(self.attempts[&attempt].0, News::Ready(attempt)));
+            }
+            ["start", attempt] => self.start(self.attempt(attempt)),
+            ["finish", "all", "of", stage] => self.finish_all(stage),
+            ["finish", attempt] => self.finish(self.attempt(attempt), 0, 100, 1_000_000),
+            ["finish", attempt, "differently"] => self.finish(self.attempt(attempt), 1, 100, 1_000_000),
+            ["finish", attempt, "in", time, "with", kilobytes, "KB"] => {
+                self.finish(self.attempt(attempt), 0, seconds(time), kilobytes.parse::<u64>().unwrap() * 1_000);
+            }
+            ["fail", attempt, kind] => {
+                let attempt = self.attempt(attempt);
+                let failure = match kind {
+                    "transiently" => Failure::Transient("503".into()),
+                    "for-access" => Failure::Access("403".into()),
+                    "disk-full" => Failure::DiskFull,
+                    "for-memory" => Failure::NeedsMemory(MEMORY),
+                    "by-overrun" => Failure::Overrun("ran out of memory".into()),
+                    _ => Failure::Query(kind.into()),
+                };
+                self.start(attempt);
+                self.tell(Event::News(self.attempts[&attempt].0, News::Failed(attempt, failure)));
+            }
+
+            [count, "workers"] => (1..=count.parse().unwrap()).for_each(|id: u32| self.act(&format!("w{id} joins"))),
+            [name, ref rest @ ..] => self.worker_acts(worker(name), rest),
+            [] => unreachable!("splitting yields at least one word"),
+        }
+    }
+
+    fn worker_acts(&mut self, id: WorkerId, words: &[&str]) {
+        let event = match *words {
+            ["joins" | "reconnects", ref size @ ..] => {
+                let memory = if size == ["small"] { MEMORY / 2 } else { MEMORY };
+                self.talking.insert(id);
+                self.prefetched.retain(|it| it.0 != id);
+                Event::Connected {
+                    worker: id,
+                    slots: 1,
+                    memory,
+                    inventory: self.inventories.entry(id).or_default().clone(),
+                }
+            }
+            ["returns"] => {
+                self.talking.insert(id);
+                self.heartbeat(id)
+            }
+            ["is", "killed"] | ["stalls"] | ["goes", "dark"] => {
+                self.talking.remove(&id);
+                let probes = [("is", Probe::Gone), ("stalls", Probe::HostAnswers), ("goes", Probe::Silent)];
+                Event::Probe(id, probes.into_iter().find(|(word, _)| *word == words[0]).unwrap().1)
+            }
+            ["disconnects"] => Event::Disconnected(id),
+            ["drains"] => Event::News(id, News::Draining),
+            ["cannot", "reach", source] => {
+                self.worker_acts(id, &["waits", "for", source]);
+                Event::News(id, News::SourceUnreachable { source: worker(source), retries: 1 })
+            }
+            ["reaches", source] => {
+                self.worker_acts(id, &["recovers"]);
+                Event::News(id, News::SourceReachable { source: worker(source) })
+            }
+            ["waits", "for", ref sources @ ..] => {
+                self.change_heartbeat(id, |it| it.overdue_sources = sources.iter().map(|name| worker(name)).collect())
+            }
+            ["moves", rate, "MB/s"] => self.change_heartbeat(id, |it| {
+                (it.elapsed_ms, it.transferred_bytes) = (1_000, rate.parse::<u64>().unwrap() * 1_000_000);
+            }),
+            ["has", percent, "of", "a", "core"] => self.change_heartbeat(id, |it| {
+                let cpu_ms = percent.trim_end_matches('%').parse::<Millis>().unwrap() * 10;
+                (it.elapsed_ms, it.computing_ms, it.cpu_ms) = (1_000, 1_000, cpu_ms);
+            }),
+            ["idles"] => self.change_heartbeat(id, |it| *it = Heartbeat { elapsed_ms: 1_000, ..Heartbeat::default() }),
+            ["hangs"] => self.change_heartbeat(id, |it| it.stalled_ms = 1),
+            ["recovers"] => self.change_heartbeat(id, |it| *it = Heartbeat::default()),
+            ["finds", task, "bad", "on", holder] => {
+                Event::News(id, News::OutputBad { task: self.task(task), holder: worker(holder) })
+            }
+            ["has", "copied", task] => {
+                Event::News(id, News::Copied { task: self.task(task), digest: self.versions[&self.task(task)] })
+            }
+            _ => panic!("a worker cannot do this: {words:?}"),
+        };
+        self.tell(event);
+    }
+
+    /// The worker goes on saying so in every heartbeat.
+    fn change_heartbeat(&mut self, id: WorkerId, change: impl FnOnce(&mut Heartbeat)) -> Event {
+        change(self.heartbeats.entry(id).or_default());
+        self.heartbeat(id)
+    }
+
+    fn heartbeat(&self, id: WorkerId) -> Event {
+        Event::News(id, News::Heartbeat(self.heartbeats.get(&id).cloned().unwrap_or_default()))
+    }
+
+    /// The words are `durable`, `growing` (each task is ten times the last), and `reads STAGE` or `follows STAGE`
+    /// (each task reads all of it, or only the task of its own number). With `buckets N`, its readers divide that
+    /// many buckets between them. A `preliminary` stage's input will be read again.
+    fn plan(&mut self, name: &str, tasks: u32, words: &[&str]) {
+        let task = |index: u32| {
+            let dependencies = words.windows(2).filter(|pair| ["reads", "follows"].contains(&pair[0])).map(|pair| {
+                let (_, _, stage, shape) = self.stages.iter().find(|stage| stage.0 == pair[1]).unwrap();
+                let producers = if pair[0] == "reads" { 0..shape.tasks.len() as u32 } else { index..index + 1 };
+                let width = shape.buckets / tasks;
+                let buckets = if width > 0 { index * width..(index + 1) * width } else { 0..1 };
+                Dependency { stage: *stage, producers, buckets }
+            });
+            let input_bytes = if words.contains(&"growing") { 10u64.pow(index) } else { 1 };
+            TaskShape { dependencies: dependencies.collect(), input_bytes }
+        };
+        let shape = Arc::new(StageShape {
+            tasks: (0..tasks).map(task).collect(),
+            durable: words.contains(&"durable"),
+            buckets: words.windows(2).find(|pair| pair[0] == "buckets").map_or(0, |pair| pair[1].parse().unwrap()),
+            is_preliminary: words.contains(&"preliminary"),
+        });
+        let stage = self.stages.iter().filter(|stage| stage.1 == self.job).count() as StageId;
+        self.stages.push((name.into(), self.job, stage, shape.clone()));
+        self.tell(Event::StagePlanned { job: self.job, stage, shape });
+    }
+
+    fn wait(&mut self, ms: Millis) {
+        for _ in 0..ms / TICK_MS {
+            self.now += TICK_MS - 1;
+            self.tell(Event::Tick);
+            self.heartbeats.values_mut().filter(|it| it.stalled_ms > 0).for_each(|it| it.stalled_ms += TICK_MS);
+            for id in self.talking.clone() {
+                self.apply(self.heartbeat(id));
+            }
+        }
+    }
+
+    fn start(&mut self, attempt: AttemptId) {
+        let TaskId { job, index, .. } = attempt.task;
+        let inputs = self.shape(attempt.task).tasks[index as usize].dependencies.iter();
+        let producers = inputs.flat_map(|it| it.producers.clone().map(|index| TaskId { job, stage: it.stage, index }));
+        let digest = producers.map(|it| input_term(it.stage, it.index, self.versions[&it])).fold(0, u64::wrapping_add);
+        let (worker, input) = self.attempts.get_mut(&attempt).unwrap_or_else(|| panic!("no such {attempt:?}"));
+        if input.is_none() {
+            *input = Some(digest);
+            let worker = *worker;
+            self.tell(Event::News(worker, News::Computing(attempt)));
+        }
+    }
+
+    fn finish(&mut self, attempt: AttemptId, chance: u64, compute_ms: Millis, bytes: u64) {
+        self.start(attempt);
+        let (worker, input) = self.attempts[&attempt];
+        let (input_digest, shrinks) = (input.unwrap(), self.shrinks[&attempt]);
+        let product =
+            Product { digest: input_digest ^ chance ^ u64::from(shrinks), input_digest, bytes, compute_ms, shrinks };
+        self.inventory(worker).running.retain(|&running| running != attempt);
+        self.tell(Event::News(worker, News::Finished(attempt, product)));
+    }
+
+    fn finish_all(&mut self, stage: &str) {
+        let TaskId { job, stage, .. } = self.task(&format!("{stage}/0"));
+        loop {
+            let running = self.talking.iter().flat_map(|id| &self.inventories[id].running);
+            let Some(&next) = running.filter(|it| (it.task.job, it.task.stage) == (job, stage)).min() else { return };
+            self.finish(next, 0, 100, 1_000_000);
+        }
+    }
+
+    fn shape(&self, task: TaskId) -> &StageShape {
+        &self.stages.iter().find(|it| (it.1, it.2) == (task.job, task.stage)).unwrap().3
+    }
+
+    fn inventory(&mut self, worker: WorkerId) -> &mut Inventory {
+        self.inventories.entry(worker).or_default()
+    }
+
+    fn tell(&mut self, event: Event) {
+        self.now += 1;
+        self.apply(event);
+    }
+
+    fn apply(&mut self, event: Event) {
+        let commands = self.scheduler.step(self.now, event);
+        self.scheduler.check_invariants();
+        for command in commands {
+            self.said.extend(self.describe(&command));
+            match command {
+                Command::Order(id, Order::Launch { attempt, allowance, .. }) => {
+                    self.attempts.insert(attempt, (id, None));
+                    self.shrinks.insert(attempt, allowance.shrinks);
+                    self.inventory(id).running.push(attempt);
+                }
+                Command::Order(id, Order::Abort(attempt)) => self.inventory(id).running.retain(|it| *it != attempt),
+                Command::Order(id, Order::Drop(task)) => self.inventory(id).outputs.retain(|it| it.0 != task),
+                Command::Order(id, Order::Prefetch { job, inputs, .. }) => {
+                    for Dependency { stage, buckets, .. } in inputs {
+                        self.prefetched.extend(buckets.map(|bucket| (id, job, stage, bucket)));
+                    }
+                }
+                Command::Order(id, Order::Release { job, stage, buckets }) => {
+                    let buckets = buckets.unwrap_or(0..u32::MAX);
+                    self.prefetched.retain(|it| (it.0, it.1, it.2) != (id, job, stage) || !buckets.contains(&it.3));
+                }
+                Command::Record(record) => {
+                    if let Record::TaskFinished { attempt: AttemptId { task, .. }, worker, product, .. } = record {
+                        self.versions.insert(task, product.digest);
+                        if !self.shape(task).durable {
+                            self.inventory(worker).outputs.push((task, product.digest));
+                        }
+                    }
+                    self.log.push(record);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn describe(&self, command: &Command) -> Option<String> {
+        let stage_name = |job, stage| &self.stages.iter().find(|it| (it.1, it.2) == (job, stage)).unwrap().0;
+        let task = |id: &TaskId| format!("{}/{}", stage_name(id.job, id.stage), id.index);
+        let attempt = |id: &AttemptId| format!("{}#{}", task(&id.task), id.number);
+        Some(match command {
+            Command::StageFinished { job, stage } => format!("{} is finished", stage_name(*job, *stage)),
+            Command::JobFailed { error, .. } => format!("the job fails: {error}"),
+            Command::Order(id, order) => match order {
+                Order::Launch { attempt: it, allowance, .. } => {
+                    format!("launch {} on w{id}{}", attempt(it), ", smaller".repeat(allowance.shrinks.into()))
+                }
+                Order::Abort(it) => format!("abort {} on w{id}", attempt(it)),
+                Order::Copy { task: it, from } => format!("copy {} from w{from} to w{id}", task(it)),
+                Order::Drop(it) => format!("drop {} on w{id}", task(it)),
+                Order::Prefetch { job, inputs, .. } => {
+                    let list =
+                        inputs.iter().map(|it| format!("buckets {:?} of {}", it.buckets, stage_name(*job, it.stage)));
+                    let has = |it: &Dependency| {
+                        it.buckets.clone().all(|bucket| self.prefetched.contains(&(*id, *job, it.stage, bucket)))
+                    };
+                    let verb = if inputs.iter().all(has) { "already has" } else { "prefetches" };
+                    format!("w{id} {verb} {}", list.collect::<Vec<_>>().join(", "))
+                }
+                Order::Release { job, stage, buckets: Some(buckets) } => {
+                    format!("w{id} releases buckets {buckets:?} of {}", stage_name(*job, *stage))
+                }
+                Order::Release { job, stage, buckets: None } => format!("w{id} releases {}", stage_name(*job, *stage)),
+                Order::Leave => format!("w{id} may leave"),
+                Order::Locations { job, stage, changes } if self.shows_locations => {
+                    let place = |holder: Option<WorkerId>| holder.map_or("nowhere".into(), |id| format!("on w{id}"));
+                    let list =
+                        changes.iter().map(|it| format!("{}/{} is {}", stage_name(*job, *stage), it.0, place(it.1)));
+                    format!("tell w{id} that {}", list.collect::<Vec<_>>().join(", "))
+                }
+                Order::Locations { .. } | Order::ForgetJob(_) => return None,
+            },
+            Command::Record(record) => match record {
+                Record::TaskStarted { reason: Reason::First, .. } => return None,
+                Record::TaskStarted { attempt: it, reason, .. } => format!("{} is a rerun: {reason:?}", attempt(it)),
+                Record::TaskFinished { attempt: it, .. } => format!("accept {}", attempt(it)),
+                Record::InputChanged { task: it } => format!("{} is invalidated", task(it)),
+                Record::OutputCopied { task: it, worker, .. } => format!("w{worker} holds {}", task(it)),
+                Record::WorkerSuspected { worker, evidence, detail } => {
+                    let detail = detail.as_ref().map_or(String::new(), |detail| format!(": {detail}"));
+                    format!("w{worker} is suspected: {evidence:?}{detail}")
+                }
+                Record::WorkerReturned { worker } => format!("w{worker} is back"),
+                Record::WorkerLost { worker, evidence } => format!("w{worker} is lost: {evidence:?}"),
+                _ => return None,
+            },
+        })
+    }
+
+    fn task(&self, name: &str) -> TaskId {
+        let (stage, index) = name.split_once('/').unwrap();
+        let &(_, job, stage, _) = self.stages.iter().find(|it| it.0 == stage).unwrap();
+        TaskId { job, stage, index: index.parse().unwrap() }
+    }
+
+    fn attempt(&self, name: &str) -> AttemptId {
+        let (task, number) = name.split_once('#').unwrap();
+        AttemptId { task: self.task(task), number: number.parse().unwrap() }
+    }
+}

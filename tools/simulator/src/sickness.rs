@@ -1,0 +1,119 @@
+//! Workers that still answer but do their work badly, and what a worker's heartbeats say of its progress.
+
+use std::collections::BTreeSet;
+
+use rand::Rng;
+use reweave_scheduler::*;
+
+use crate::fault_kinds::Sickness;
+use crate::machines::Condition;
+use crate::world::{PULSE_MS, World};
+
+/// A starved worker gets one part in this many of its core.
+const STARVED_ONE_IN: Millis = 50;
+/// How late a lossy link may deliver a message, while TCP backs off.
+const LONGEST_RETRANSMISSION_MS: Millis = 4_000;
+
+impl World<'_> {
+    pub fn sicken(&mut self, id: WorkerId, sickness: Sickness, ms: Millis) {
+        if self.sickness(id).is_some() {
+            return;
+        }
+        // A disk that hangs for a while is a stall, and excuses no more than one.
+        match sickness {
+            Sickness::HungDisk => self.oracle.note_stall(id, ms),
+            Sickness::DropsLargePackets | Sickness::LossyLink => self.oracle.note_absence(id, ms),
+            _ => {}
+        }
+        if sickness != Sickness::HungDisk {
+            self.oracle.excuse_reruns(id);
+        }
+        let now = self.now;
+        self.worker(id).condition = Condition { sickness: Some((sickness, now + ms)), ..Condition::default() };
+        let one_in = self.core_one_in(id);
+        for attempt in self.worker(id).attempts.values_mut().filter(|attempt| attempt.started_at.is_some()) {
+            attempt.due += (attempt.due.saturating_sub(now) * (one_in - 1)).min(ms);
+        }
+    }
+
+    pub fn sickness(&self, id: WorkerId) -> Option<Sickness> {
+        let (sickness, until) = self.workers[id as usize].condition.sickness?;
+        (self.now < until).then_some(sickness)
+    }
+
+    fn core_one_in(&self, id: WorkerId) -> Millis {
+        if self.sickness(id) == Some(Sickness::StarvedCpu) { STARVED_ONE_IN } else { 1 }
+    }
+
+    /// How much longer a task takes for want of a core.
+    pub fn starvation_ms(&self, id: WorkerId, compute_ms: Millis) -> Millis {
+        let until = self.workers[id as usize].condition.sickness.map_or(0, |(_, until)| until);
+        (compute_ms * (self.core_one_in(id) - 1)).min(until.saturating_sub(self.now))
+    }
+
+    /// Whether a call to the worker's disk would hang now. If so, it counts as made.
+    pub fn disk_hangs(&mut self, id: WorkerId) -> bool {
+        let (hangs, now) = (self.sickness(id) == Some(Sickness::HungDisk), self.now);
+        if hangs {
+            self.worker(id).condition.hung_since.get_or_insert(now);
+        }
+        hangs
+    }
+
+    pub fn drops_large_packets(&self, id: WorkerId) -> bool {
+        self.sickness(id) == Some(Sickness::DropsLargePackets)
+    }
+
+    pub fn retransmission_ms(&mut self, id: WorkerId) -> Millis {
+        let is_lost = self.sickness(id) == Some(Sickness::LossyLink) && self.random.random_bool(0.3);
+        if is_lost { self.random.random_range(200..LONGEST_RETRANSMISSION_MS) } else { 0 }
+    }
+
+    /// Whether a sick end lets these bytes through now. Those that come after them wait until they have passed.
+    pub fn lets_through(&mut self, reader: WorkerId, source: WorkerId, bytes: u64) -> bool {
+        let is_disk = |sickness: &Sickness| matches!(sickness, Sickness::HungDisk | Sickness::SlowDisk);
+        let at_source = self.sickness(source).filter(|it| reader != source || is_disk(it)).map(|it| (source, it));
+        let at_reader = self.sickness(reader).filter(|it| reader != source && !is_disk(it)).map(|it| (reader, it));
+        let Some((end, sickness)) = at_source.or(at_reader) else { return true };
+        let now = self.now;
+        if self.disk_hangs(end) || self.worker(end).condition.busy_until > now + PULSE_MS {
+            return false;
+        }
+        let condition = &mut self.worker(end).condition;
+        condition.busy_until = condition.busy_until.max(now) + bytes / sickness.bytes_per_ms().max(1);
+        true
+    }
+
+    fn note_troubled_peers(&mut self, id: WorkerId) {
+        let waits = |reader: WorkerId, source: WorkerId| self.workers[reader as usize].failing.contains_key(&source);
+        let peers =
+            (0..self.workers.len() as WorkerId).filter(|&peer| peer != id && (waits(id, peer) || waits(peer, id)));
+        self.oracle.note_trouble(id, peers.collect());
+    }
+
+    pub fn heartbeat(&mut self, id: WorkerId) -> Heartbeat {
+        if self.sickness(id).is_some_and(|sickness| sickness != Sickness::HungDisk) {
+            self.note_troubled_peers(id);
+        }
+        let (now, sickness, one_in) = (self.now, self.sickness(id), self.core_one_in(id));
+        let bytes_per_ms = sickness.map_or(self.setup.bytes_per_ms, Sickness::bytes_per_ms);
+        let worker = self.worker(id);
+        let computing = worker.attempts.values().filter(|attempt| attempt.started_at.is_some()).count() as u64;
+        let stalled_ms = worker.condition.hung_since.filter(|_| sickness.is_some()).map_or(0, |since| now - since);
+        let waits = worker.failing.iter().map(|(&source, &since)| (since, source));
+        let overdue: BTreeSet<_> = waits.filter(|(since, _)| now >= since + PULSE_MS).collect();
+        let is_saturated = sickness.is_some() && worker.condition.busy_until > now;
+        let wanted_bytes = if is_saturated { u64::MAX } else { worker.condition.transferred_bytes };
+        worker.condition.transferred_bytes = 0;
+        Heartbeat {
+            disk_full: now < worker.full_until,
+            elapsed_ms: PULSE_MS,
+            computing_ms: computing * PULSE_MS,
+            cpu_ms: if stalled_ms > 0 { 0 } else { computing * PULSE_MS / one_in },
+            transferred_bytes: wanted_bytes.min(bytes_per_ms * PULSE_MS),
+            stalled_ms,
+            silence_ms: now - worker.heard_at,
+            overdue_sources: overdue.into_iter().map(|(_, source)| source).take(MOST_OVERDUE_SOURCES).collect(),
+        }
+    }
+}

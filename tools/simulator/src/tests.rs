@@ -1,0 +1,303 @@
+use reweave_scheduler::*;
+
+use crate::workload::{Stage, Work, fixed_nightly, local, long, real_size};
+use crate::*;
+
+fn starts(outcome: &Outcome, reason: Reason) -> u64 {
+    outcome.starts.get(&reason).copied().unwrap_or(0)
+}
+
+#[test]
+fn ten_thousand_seeds_keep_the_promises() {
+    let broken = seeds::check(0..10_000);
+    assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
+}
+
+#[test]
+fn three_thousand_seeds_with_a_sick_worker_keep_the_promises() {
+    let broken = seeds::check(seeds::FIRST_SICK_SEED..seeds::FIRST_SICK_SEED + 3_000);
+    assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
+}
+
+#[test]
+fn ten_thousand_seeds_with_prefetching_keep_the_promises() {
+    let broken = seeds::check(seeds::FIRST_WITH_BUCKETS..seeds::FIRST_WITH_BUCKETS + 10_000);
+    assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
+}
+
+/// The sickness never ends. The second job follows at once, and the third when the worker has been readmitted.
+#[test]
+fn a_sick_worker_costs_one_job_some_seconds_and_later_jobs_hardly_any() {
+    let (mut setup, later_ms) = (local(), 100_000);
+    let calm_ms = run(&setup).unwrap().wall_ms[&0];
+    let job = setup.jobs[0].clone();
+    setup.jobs.extend([Job { follows: Some(0), ..job.clone() }, Job { submit_at: later_ms, ..job }]);
+    for (sickness, seed) in Sickness::ALL.into_iter().flat_map(|it| (0..10).map(move |seed| (it, seed))) {
+        let faults = vec![(calm_ms * seed / 15, Fault::Sicken(sickness, 1 << 40))];
+        let Outcome { wall_ms, verdicts, .. } = run(&Setup { seed, faults, ..setup.clone() }).unwrap();
+        let extra_ms =
+            [wall_ms[&0], wall_ms[&1] - wall_ms[&0], wall_ms[&2]].map(|ms| ms.saturating_sub(calm_ms * 5 / 4));
+        let is_met = extra_ms[0] <= 30_000 && extra_ms[1] <= 3_000 && extra_ms[2] <= 3_000;
+        // A lone reader of the sick worker may be asked to make way first.
+        assert!(is_met && (1..=2).contains(&verdicts.len()), "{sickness:?}, seed {seed}: {extra_ms:?} {verdicts:?}");
+    }
+}
+
+/// Three readers wait on a worker for a lost output, and a second loss blocks the one that was ready beside them.
+#[test]
+fn one_loss_after_another_piles_up_no_readers() {
+    run(&seeds::setup(47_978)).unwrap();
+}
+
+#[test]
+fn the_seeds_reach_every_kind_of_rerun() {
+    let outcomes: Vec<Outcome> = (0..500).map(|seed| run(&seeds::setup(seed)).unwrap()).collect();
+    for reason in [Reason::Interrupted, Reason::OutputLost, Reason::InputChanged, Reason::Failed, Reason::Speculative] {
+        assert!(outcomes.iter().any(|outcome| starts(outcome, reason) > 0), "no seed has {reason:?}");
+    }
+}
+
+#[test]
+fn a_seed_always_plays_the_same() {
+    for seed in 0..200 {
+        assert_eq!(run(&seeds::setup(seed)).unwrap(), run(&seeds::setup(seed)).unwrap());
+    }
+}
+
+/// 600 workers, over 400,000 tasks, and a silent loss every two minutes. The times are the simulator's, not this
+/// machine's.
+#[test]
+fn thirty_losses_an_hour_add_at_most_a_tenth_at_the_real_size() {
+    let mut setup = real_size(400_000);
+    let calm = run(&setup).unwrap();
+    let losses = (60_000..calm.wall_ms[&0]).step_by(120_000);
+    setup.faults = losses.clone().flat_map(|time| [(time, Fault::Vanish), (time + 10_000, Fault::Join)]).collect();
+    let (losses, stormy) = (losses.count() as u64, run(&setup).unwrap());
+
+    assert!(stormy.wall_ms[&0] * 10 <= calm.wall_ms[&0] * 11, "{calm:?}\n{stormy:?}");
+    assert!(stormy.cpu_ms * 10 <= calm.cpu_ms * 11, "{calm:?}\n{stormy:?}");
+    assert!(stormy.copied_bytes * 10 <= stormy.shuffle_bytes);
+    // No storms: each worker reports a loss once, and no reader fails or starts over.
+    assert!(starts(&stormy, Reason::OutputLost) > 0);
+    assert!((1..=losses * 600).contains(&stormy.source_reports), "{stormy:?}");
+    assert!(starts(&stormy, Reason::Interrupted) <= losses, "{stormy:?}");
+    assert_eq!(starts(&stormy, Reason::Failed) + starts(&stormy, Reason::InputChanged), 0);
+}
+
+/// The plan is the one that the planner makes for 40 TB. The losses are silent, and fall at random times.
+#[test]
+fn at_the_real_size_30_losses_an_hour_add_at_most_3_percent_and_120_at_most_10() {
+    const SEEDS: u64 = 4;
+    let setup = real_size(36_000);
+    let calm_ms = run(&setup).unwrap().wall_ms[&0];
+    let limits = [(30, 3), (120, 10)];
+    let check = |seed: u64| {
+        let (each_hour, percent) = limits[(seed / SEEDS) as usize];
+        // The losses go on for as long as the job may.
+        let limit_ms = calm_ms * (100 + percent) / 100;
+        let losses = (each_hour * limit_ms).div_ceil(3_600_000) as usize;
+        let wall_ms = run(&setup.clone().with_losses(seed, losses, 0..limit_ms, Fault::Vanish)).unwrap().wall_ms[&0];
+        println!("seed {seed}: {wall_ms} ms with {losses} losses, against {calm_ms}");
+        wall_ms <= limit_ms
+    };
+    assert!(seeds::in_parallel(0..2 * SEEDS, check).into_iter().all(|is_met| is_met));
+}
+
+#[test]
+fn on_long_a_freeze_of_20_s_in_the_first_half_of_the_scan_reruns_nothing() {
+    let calm = run(&long()).unwrap();
+    let scan_ms = calm.stage_ends.iter().find(|end| end.stage == 0).unwrap().time;
+    let starts_with_freeze = |seed| {
+        run(&Setup { seed, faults: vec![(scan_ms * seed / 8, Fault::Freeze(20_000))], ..long() }).unwrap().starts
+    };
+    assert_eq!(seeds::in_parallel(1..5, starts_with_freeze), vec![calm.starts; 4]);
+}
+
+/// The oracle adds that nothing is redone but what the lost worker had.
+#[test]
+fn a_host_that_vanishes_under_2000_reducers_causes_no_storm() {
+    let task = |dependencies| {
+        (TaskShape { dependencies, input_bytes: 20_000_000 }, Work { compute_ms: 500, ..Work::default() })
+    };
+    let maps = Stage::new(false, (0..1_000).map(|_| task(Vec::new())));
+    let reducers =
+        Stage::new(true, (0..2_000).map(|_| task(vec![Dependency { stage: 0, producers: 0..1_000, buckets: 0..1 }])));
+    let mut setup =
+        Setup { slots: 10, ..Setup::calm(100, vec![Job { submit_at: 100, ..Job::new(vec![maps, reducers]) }]) };
+    setup.config.copies = Copies::None;
+    // Each worker has made 10 outputs, and its 20 reducers have begun to fetch.
+    setup.faults.push((700, Fault::Vanish));
+    // The loss may be mended before the readers have waited long enough to report it, unless it is waited out.
+    // The lost worker's reducers are then interrupted, and not moved.
+    for (wait_out_silence, reports, moves) in [(false, 0..=99, 20), (true, 99..=99, 0)] {
+        setup.config.wait_out_silence = wait_out_silence;
+        let outcome = run(&setup).unwrap();
+
+        assert_eq!(outcome.starts, [(Reason::First, 3_000), (Reason::OutputLost, 10)].into());
+        assert!(reports.contains(&outcome.source_reports), "{outcome:?}");
+        assert_eq!(outcome.moves, moves, "only the lost worker's reducers fetch again");
+    }
+}
+
+/// Slices of a bucket each read their own range of producers, and a takeover or a mass loss leaves many of those
+/// missing at once. The work must not become readers times missing outputs.
+#[test]
+fn a_takeover_or_thirty_losses_cost_a_few_looks_at_each_task() {
+    let (maps, readers) = (20_000, 2_000);
+    let task = |dependencies, index: u32| {
+        let work = Work { compute_ms: 100 + u64::from(index) * 7 % 100, ..Work::default() };
+        (TaskShape { dependencies, input_bytes: 1 }, work)
+    };
+    let slice = |index: u32| if index.is_multiple_of(2) { 0..maps / 2 + index } else { maps / 2 + index - 1..maps };
+    let stages = vec![
+        Stage::new(false, (0..maps).map(|index| task(Vec::new(), index))),
+        Stage::new(
+            true,
+            (0..readers)
+                .map(|index| task(vec![Dependency { stage: 0, producers: slice(index), buckets: 0..1 }], index)),
+        ),
+    ];
+    let calm = Setup::calm(200, vec![Job::new(stages)]);
+    let half_way = run(&calm).unwrap().wall_ms[&0] - 800;
+    for faults in [vec![Fault::CrashCoordinator(1_000)], vec![Fault::Kill; 30], vec![Fault::Vanish; 30]] {
+        let setup = Setup { faults: faults.iter().map(|fault| (half_way, fault.clone())).collect(), ..calm.clone() };
+        let each = run(&setup).unwrap().reviews / u64::from(maps + readers);
+        assert!(each < 6, "{each} reviews a task after {:?}", faults[0]);
+    }
+}
+
+#[test]
+fn tasks_that_fail_together_are_not_retried_together() {
+    let mut scheduler = Scheduler::new(Config::default(), 0);
+    let shape =
+        Stage::new(true, (0..200).map(|_| (TaskShape { dependencies: Vec::new(), input_bytes: 1 }, Work::default())))
+            .shape;
+    let launches = |commands: Vec<Command>| {
+        let launch = |command| match command {
+            Command::Record(Record::TaskLaunched { attempt, worker }) => Some((worker, attempt)),
+            _ => None,
+        };
+        commands.into_iter().filter_map(launch).collect::<Vec<_>>()
+    };
+    for worker in 0..200 {
+        scheduler.step(0, Event::Connected { worker, slots: 1, memory: 1 << 30, inventory: Inventory::default() });
+    }
+    scheduler.step(0, Event::JobSubmitted { job: 0, user: "ann".into(), priority: 0 });
+    for (worker, attempt) in launches(scheduler.step(0, Event::StagePlanned { job: 0, stage: 0, shape })) {
+        let failure = News::Failed(attempt, Failure::Transient("slow down".into()));
+        assert_eq!(launches(scheduler.step(0, Event::News(worker, failure))), []);
+    }
+    let retries: Vec<usize> =
+        (1..=10).map(|tick| launches(scheduler.step(tick * TICK_MS, Event::Tick)).len()).collect();
+    assert!(retries.iter().sum::<usize>() == 200 && retries.iter().all(|&at_once| at_once < 150), "{retries:?}");
+}
+
+#[test]
+fn tasks_too_large_for_their_workers_are_noticed() {
+    let with_pieces = |pieces| run(&Setup::calm(16, vec![fixed_nightly(2_000_000_000, 320, pieces)]));
+    assert!(with_pieces(160).unwrap().peak_memory_bytes > 1 << 30);
+    assert!(with_pieces(32).unwrap_err().to_string().starts_with("memory"));
+}
+
+#[test]
+fn killing_a_fifth_of_the_workers_at_once_fails_no_job() {
+    for seed in 0..10 {
+        let mut setup = Setup { seed, ..Setup::calm(100, vec![fixed_nightly(1_000_000_000, 1_000, 300)]) };
+        let killed_at = 1_000 * (seed + 1);
+        setup.faults = vec![(killed_at, Fault::Kill); 20];
+        assert!(run(&setup).unwrap().wall_ms[&0] > killed_at, "seed {seed}: the kills missed the job");
+    }
+}
+
+#[test]
+fn notice_spares_every_output() {
+    let calm = Setup { jobs: vec![fixed_nightly(100_000_000, 89, 66)], ..local() };
+    for seed in 0..50 {
+        let setup = calm.clone().with_losses(seed, 3, 0..6_000, Fault::Drain(3_000));
+        let outcome = run(&setup).unwrap();
+        let mut notices = setup.faults.iter().filter(|(_, fault)| matches!(fault, Fault::Drain(_)));
+        assert!(notices.all(|(time, _)| *time < outcome.wall_ms[&0]), "seed {seed}: a notice missed the job");
+        assert_eq!(starts(&outcome, Reason::OutputLost), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_slow_worker_does_not_hold_up_the_job() {
+    let mut setup = Setup::calm(16, vec![fixed_nightly(2_000_000_000, 320, 160)]);
+    let calm = run(&setup).unwrap();
+    setup.faults.push((0, Fault::Slow));
+    let helped = run(&setup).unwrap();
+    setup.config.speculation_floor_ms = Millis::MAX;
+    let unhelped = run(&setup).unwrap();
+    assert_eq!(starts(&calm, Reason::Speculative), 0);
+    assert!(helped.wall_ms[&0] < unhelped.wall_ms[&0], "{helped:?}\n{unhelped:?}");
+}
+
+#[test]
+fn busy_jobs_hold_the_slots_that_they_are_due() {
+    // Each job's user and priority, how long its tasks take, and how many of the 24 slots it is due.
+    let crowds: [&[(&str, i32, u64, f64)]; 5] = [
+        &[("ada", 1, 150, 22.15), ("bo", 0, 150, 1.85)],
+        &[("ada", 0, 150, 4.0), ("ada", 0, 150, 4.0), ("bo", 0, 150, 8.0), ("cy", 0, 150, 8.0)],
+        &[[("ada", 0, 150, 2.4); 5].as_slice(), &[("bo", 0, 150, 12.0)]].concat(),
+        &[("ada", 0, 200, 12.0), ("bo", 0, 2_000, 12.0)],
+        &[("ada", 0, 20_000, 8.0), ("bo", 0, 20_000, 8.0), ("cy", 0, 20_000, 8.0)],
+    ];
+    // A long run shows a small, lasting error. It hides one at the start or the end, which a short run shows.
+    for rounds in [30.0, 60.0, 100.0, 300.0] {
+        for crowd in crowds {
+            let longest = crowd.iter().map(|job| job.2).max().unwrap();
+            let job = |&(user, priority, task_ms, due): &(&str, i32, u64, f64)| {
+                // The first job ends first, and the others contend until it has.
+                let surplus = if user == "ada" { 1.0 } else { 1.5 };
+                let tasks = (rounds * due * surplus) as u64 * longest / task_ms;
+                let work = |index| Work {
+                    contention_ms: 0,
+                    compute_ms: task_ms + index * 7 % (task_ms / 10),
+                    output_bytes: 0,
+                    flaw: None,
+                };
+                let task = |index| (TaskShape { dependencies: Vec::new(), input_bytes: 1 }, work(index));
+                Job { user: user.into(), priority, ..Job::new(vec![Stage::new(true, (0..tasks).map(task))]) }
+            };
+            let setup = Setup { slots: 4, deadline_ms: 10_000_000, ..Setup::calm(6, crowd.iter().map(job).collect()) };
+            let held = run(&setup).unwrap().contended_ms;
+            let slot_ms = held.values().sum::<Millis>() as f64 / 24.0;
+            let errors = held.values().zip(crowd).map(|(&ms, job)| (ms as f64 / slot_ms - job.3).abs());
+            let error = errors.fold(0.0, f64::max);
+            assert_eq!(held.len(), crowd.len(), "a job starved: {crowd:?}");
+            assert!(error < 0.1 + 15.0 / rounds, "off by {error:.2} slots over {rounds} rounds: {crowd:?}");
+        }
+    }
+}
+
+#[test]
+fn the_nightly_job_goes_first_without_starving_forty_analysts() {
+    let nightly_job = Job { priority: 1, ..fixed_nightly(300_000_000, 288, 144) };
+    let alone = run(&Setup::calm(16, vec![nightly_job.clone()])).unwrap().wall_ms[&0];
+    let query = |number| Job {
+        user: format!("analyst {}", number % 40),
+        submit_at: number * 50,
+        ..fixed_nightly(50_000, 1, 1)
+    };
+    let jobs = std::iter::once(nightly_job).chain((0..alone / 50).map(query)).collect();
+    let mut wall_ms = run(&Setup::calm(16, jobs)).unwrap().wall_ms;
+
+    assert!(wall_ms.remove(&0).unwrap() * 4 <= alone * 5);
+    assert!(wall_ms.values().all(|&ms| ms < 2_000), "{wall_ms:?}");
+}
+
+#[test]
+fn forty_clients_that_never_pause_neither_slow_the_nightly_job_nor_wait_long() {
+    let nightly_job = Job { priority: 1, ..fixed_nightly(100_000_000, 144, 144) };
+    let ends = |jobs| run(&Setup { log_ms: 10, ..Setup::calm(16, jobs) }).unwrap().wall_ms;
+    let alone = ends(vec![nightly_job.clone()])[&0];
+    let follows = |id: u64| id.checked_sub(40).filter(|&earlier| earlier > 0);
+    let query = |id| Job { user: format!("client {}", id % 40), follows: follows(id), ..fixed_nightly(40_000, 1, 1) };
+    let ended = ends(std::iter::once(nightly_job).chain((1..1_000).map(query)).collect());
+
+    assert!(ended[&999] > ended[&0], "the clients must outlast the job");
+    assert!(ended[&0] * 4 <= alone * 5, "{} ms, against {alone} alone", ended[&0]);
+    let slowest = (1..1_000).map(|id| ended[&id] - follows(id).map_or(0, |earlier| ended[&earlier])).max();
+    assert!(slowest < Some(2_000), "{slowest:?}");
+}
