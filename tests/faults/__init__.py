@@ -5,6 +5,7 @@
 - `lineage.py` works out which reruns were allowed, without trusting the `reason` in the events.
 - `network.py` gives each node a network namespace, so that it can vanish without a word.
 - `disks.py` fills, damages, wipes and restores a worker's disk.
+- `calls.py` makes chosen calls on files fail, traces others, and sets a process's clock wrong.
 - `sickness.py` makes a worker's disk, link or core slow or hung, while the worker still answers.
 - `reader.py` reads the output table all the while.
 
@@ -14,8 +15,9 @@ The audit uses the same network and disks, with scenarios and a judge of its own
 """
 
 from . import catalog, disks, sickness
+from .calls import FailingCalls, make_older
 from .lineage import Lineage
 from .network import Network
 from .trial import Trial
 
-__all__ = ["Lineage", "Network", "Trial", "catalog", "disks", "sickness"]
+__all__ = ["FailingCalls", "Lineage", "Network", "Trial", "catalog", "disks", "make_older", "sickness"]
