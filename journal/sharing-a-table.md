@@ -24,10 +24,8 @@ commit. Reads are tracked by partition and not by file, because a new file in a 
 check. Committing would break the table, and failing could be a lie, since a paused coordinator may still commit. So the
 successor takes version N itself with a commit that changes no row. Whichever commit wins, all coordinators see it.
 
-**Proving that a file is ours.** A file at `t/day=2/` may be a partition of `t` or the root of another table. Deleting only
-files that the log has removed is a proof, but needs every old commit and never finds what dead attempts left. So a file's
-name holds a hash of its table's location, and folders with a log of their own are skipped as well. The price: files of a
-table that was moved, or that an older Reweave wrote, are left to `VACUUM`.
+**Proving that a file is spare.** We once deleted every file of ours that the log did not hold. That
+[lost data in many ways](bugs/cleanup-deleted-needed-files.md), so a job now deletes only its own losing attempts.
 
 **Casts are judged by value.** A rule by type would refuse `count(*)` for an `INT` column, which every user would meet. We
 cast, cast back and compare, and only when the types differ.

@@ -206,7 +206,7 @@ def test_the_same_id_gives_the_same_rows_or_the_same_error(cluster):
     assert cluster.run(script, id=failed.id, code=1).events == failed.events
 
 
-def test_old_jobs_their_rows_and_replaced_files_expire(tmp_path):
+def test_old_jobs_and_their_rows_expire_but_replaced_files_stay(tmp_path):
     with Cluster(tmp_path, workers=1, coordinator_arguments=["--retention", "2s"]) as cluster:
         output = tmp_path / "out"
         cluster.run(copy("SELECT 1 AS n", output), id="reused")
@@ -220,7 +220,8 @@ def test_old_jobs_their_rows_and_replaced_files_expire(tmp_path):
 
         wait_for(lambda: not cluster.records("jobs") and not kept(), "the jobs to expire")
         cluster.run(copy("SELECT 3 AS n", output), id="reused")
-        wait_for(lambda: not replaced.exists(), "the first version's file to expire")
+        wait_for(lambda: cluster.get("/api/jobs") == "[]", "the job to be put away")
+        assert replaced.exists()
         assert read_delta(output)["n"].to_pylist() == [3]
 
 

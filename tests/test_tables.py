@@ -13,17 +13,10 @@ import polars
 import pyarrow as pa
 import pytest
 from harness import Cluster, assert_same_rows, read_delta, wait_for
+from harness.delta import copy
 
 FAILED, BAD_SCRIPT = 1, 2
 DAYS = pa.table({"day": [date(2027, 1, n) for n in (1, 2, 3)], "n": pa.array([1, 2, 3], pa.int32())})
-
-
-def copy(query, table, partition_by=None, **options):
-    script = f"COPY ({query}) TO '{table}' STORED AS DELTA"
-    if partition_by:
-        script += f" PARTITIONED BY ({partition_by})"
-    pairs = ["'{}' '{}'".format(name, value.replace("'", "''")) for name, value in options.items()]
-    return script + (f" OPTIONS ({', '.join(pairs)})" if pairs else "")
 
 
 def row(day, n):
@@ -211,19 +204,6 @@ def test_a_generated_column_is_refused_by_name(cluster, tmp_path):
 def test_a_destination_inside_a_table_is_refused(cluster, table):
     for inside in ("day=2027-01-09", "a/b"):
         assert f"inside the Delta table {table}" in refusal(cluster, copy("SELECT 1 AS n", table / inside), table)
-
-
-@pytest.mark.parametrize(("kept_for", "is_kept"), [("interval 30 days", True), ("a while", True), (None, False)])
-def test_the_tables_own_retention_is_kept(tmp_path, table, kept_for, is_kept):
-    if kept_for:
-        (metadata,) = [action for action in actions(table, 0) if "metaData" in action]
-        metadata["metaData"]["configuration"] = {"delta.deletedFileRetentionDuration": kept_for}
-        (table / "_delta_log" / f"{1:020}.json").write_text(json.dumps(metadata))
-    with Cluster(tmp_path, workers=1, coordinator_arguments=["--retention", "0s"]) as cluster:
-        for n in range(3):
-            cluster.run(copy(row(9, n), table))
-            wait_for(lambda: cluster.get("/api/jobs") == "[]", "the job to be put away")
-    assert len(list(table.glob("*/reweave.*"))) == (3 if is_kept else 1)
 
 
 # Commits that are made while the job runs

@@ -191,7 +191,10 @@ impl Active {
             if let Err(error) = self.history.expire(cutoff_ms, &live).await {
                 tracing::warn!("cannot expire old jobs: {error:#}");
             }
-            let _ = self.process.stores.sweep(&self.process.location, reweave_storage::Access::Internal).await;
+            for kind in ["log", "snapshots", "jobs", "events", "results", "rows"] {
+                let folder = reweave_storage::url_of(&self.process.location, &self.process.rows.root.clone().join(kind));
+                let _ = self.process.stores.sweep(&folder, reweave_storage::Access::Internal).await;
+            }
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::ledger::{DAMAGED, Job, wait_for};
 use crate::options::CommitStep;
 use crate::record::{CommitTarget, Outcome, Record};
 
-/// How long an aborted attempt is given to stop writing. Files that it writes later are deleted when they expire.
+/// How long an aborted attempt is given to stop writing. Files that it writes later are left to a VACUUM.
 const ORPHAN_WAIT: Duration = Duration::from_secs(10);
 /// How often the table of a job with an unknown outcome is looked at.
 const SETTLE_INTERVAL: Duration = Duration::from_secs(2);
@@ -120,8 +120,8 @@ pub async fn settle(active: &Active, id: JobId, job: &Job) -> Option<Outcome> {
     }
 }
 
-/// Deletes what an ended job wrote and did not commit, and whatever else in its table has expired. Anything that this
-/// misses is invisible to readers, and expires after a later job.
+/// Deletes what an ended job wrote and did not commit. Anything that this misses is invisible to readers, and is left to
+/// a VACUUM.
 pub async fn clean_up(active: &Active, job: &Job) {
     let process = &active.process;
     let Some(tag) = job.borrow().settings.as_ref().map(|settings| settings.job_tag.clone()) else { return };
@@ -135,12 +135,7 @@ pub async fn clean_up(active: &Active, job: &Job) {
         if may_have_orphans || has_reruns {
             destination.clean_up(&tag, &keep, &process.stores).await?;
         }
-        if committed.is_some_and(|version| destination.is_worth_expiring_at(version)) {
-            let jobs: Vec<_> = active.ledger.lock().jobs.values().cloned().collect();
-            let tags: Vec<_> =
-                jobs.iter().filter_map(|job| Some(job.borrow().settings.as_ref()?.job_tag.clone())).collect();
-            destination.expire(process.options.retention, &tags, &process.stores).await?;
-        }
+        destination.sweep_log(&process.stores).await?;
         if may_have_orphans {
             let _ = timeout(ORPHAN_WAIT, process.closing.cancelled()).await;
             destination.clean_up(&tag, &keep, &process.stores).await?;

@@ -191,8 +191,7 @@ impl Driver {
     async fn archive(&self) {
         let status = self.job.borrow().status.clone();
         tracing::info!(job = status.id, user = status.user, error = status.error, "job {}", status.state.name());
-        // Nobody knows which of a damaged job's files were committed, so none is deleted here. Those that were not will
-        // expire.
+        // Nobody knows which of a damaged job's files were committed, so none is deleted.
         if !self.job.borrow().is_damaged {
             commit::clean_up(&self.active, &self.job).await;
         }

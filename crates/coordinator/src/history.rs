@@ -6,6 +6,8 @@
 //! | `events/NAME` | The events, as zstd JSON lines |
 //! | `results/NAME` | The list of a query's parts, with the small ones in it |
 //! | `rows/ID-PART` | A large part, stored by a worker while the job ran |
+//!
+//! `--state` may name a folder that is also in other use. So a file is replaced or deleted only if it is provably ours.
 
 use std::collections::{HashMap, VecDeque};
 use std::io::{BufReader, BufWriter};
@@ -54,6 +56,32 @@ impl Folder {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Whether a file of a job may be replaced or deleted: it is absent, or holds what [`History::add`] writes there.
+    async fn may_touch(&self, kind: &str, name: &str) -> Result<bool> {
+        let bytes = match self.store.get(&self.path(kind, name)).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(true),
+            found => found?.bytes().await?,
+        };
+        let first_event = || serde_json::Deserializer::from_reader(zstd::Decoder::new(&bytes[..]).ok()?).into_iter().next();
+        Ok(match kind {
+            "jobs" => serde_json::from_slice::<JobStatus>(&bytes).is_ok_and(|status| status.id == name),
+            "events" => matches!(first_event(), Some(Ok(Event { .. }))),
+            _ => matches!(postcard::take_from_bytes(&bytes), Ok((Parts { parts, .. }, [])) if !parts.is_empty()),
+        })
+    }
+
+    async fn put_unless_foreign(&self, kind: &str, name: &str, bytes: impl Into<Bytes>) -> Result<()> {
+        if self.may_touch(kind, name).await? {
+            return self.put(kind, name, bytes).await;
+        }
+        tracing::warn!(job = name, "cannot keep {kind}/{name} in --state, since another file has that name");
+        Ok(())
+    }
+
+    async fn delete_unless_foreign(&self, kind: &str, name: &str) -> Result<()> {
+        if self.may_touch(kind, name).await? { self.delete(kind, name).await } else { Ok(()) }
     }
 
     /// The names of one kind, each with the Unix time at which it was written.
@@ -106,11 +134,11 @@ impl History {
             event::write_lines(&events, &mut lines)?;
             lines.into_inner().map_err(|error| error.into_error())?.finish()
         });
-        self.state.put("events", &status.id, events.await??).await?;
+        self.state.put_unless_foreign("events", &status.id, events.await??).await?;
         if !parts.is_empty() {
-            self.state.put("results", &status.id, postcard::to_stdvec(&Parts { job: id, parts })?).await?;
+            self.state.put_unless_foreign("results", &status.id, postcard::to_stdvec(&Parts { job: id, parts })?).await?;
         }
-        self.state.put("jobs", &status.id, serde_json::to_vec(&status)?).await?;
+        self.state.put_unless_foreign("jobs", &status.id, serde_json::to_vec(&status)?).await?;
         self.known.lock().insert(status.id, Entry { archived_ms: unix_ms(), summary: None });
         Ok(())
     }
@@ -179,22 +207,28 @@ impl History {
         let if_old = |(name, entry): (&String, &Entry)| (entry.archived_ms < cutoff_ms).then(|| name.clone());
         let old: Vec<String> = self.known.lock().iter().filter_map(if_old).collect();
         for name in old {
-            self.state.delete("jobs", &name).await?;
+            self.state.delete_unless_foreign("jobs", &name).await?;
             // The job's name is freed only once its files are gone. Otherwise a new job's files could be deleted with
             // them.
-            let rest = tokio::try_join!(self.state.delete("events", &name), self.state.delete("results", &name));
+            let rest = tokio::try_join!(self.state.delete_unless_foreign("events", &name), self.state.delete_unless_foreign("results", &name));
             self.known.lock().remove(&name);
             self.recent_parts.lock().retain(|(job, _)| *job != name);
             rest?;
         }
         for (name, written_ms) in self.rows.list("rows").await? {
-            let job = name.split_once('-').and_then(|(job, _)| job.parse().ok());
-            if written_ms < cutoff_ms && job.is_some_and(|job| !live.contains(&job)) {
+            if written_ms < cutoff_ms && job_of_rows(&name).is_some_and(|job| !live.contains(&job)) {
                 self.rows.delete("rows", &name).await?;
             }
         }
         Ok(())
     }
+}
+
+/// The job whose rows a file holds, if its name is one that workers give, such as `7-s0-t3-a1-00c0ffee00c0ffee-0`.
+fn job_of_rows(name: &str) -> Option<JobId> {
+    let (job, stage, task, attempt, random, _) = name.split('-').collect_tuple()?;
+    let is_random = random.len() == 16 && u64::from_str_radix(random, 16).is_ok();
+    (stage.starts_with('s') && task.starts_with('t') && attempt.starts_with('a') && is_random).then(|| job.parse().ok())?
 }
 
 #[cfg(test)]

@@ -33,7 +33,7 @@ pub struct Options {
     /// How many jobs, running or waiting, one user who is not an admin may have. Further ones are refused
     #[arg(long, env = "REWEAVE_MAX_PER_USER", value_name = "N", default_value_t = 48)]
     pub max_per_user: usize,
-    /// How long to keep ended jobs, their ids and rows, and output files that no version of their table needs
+    /// How long to keep ended jobs, their ids and rows
     #[arg(long, env = "REWEAVE_RETENTION", value_name = "TIME", default_value = "7days", value_parser = parse_duration)]
     pub retention: Duration,
     /// How long a worker may say nothing before it is declared lost. A stall is waited out for five ninths of this

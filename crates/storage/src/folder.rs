@@ -138,15 +138,21 @@ fn is_temporary(name: &str) -> bool {
     number.is_some_and(|(_, number)| number.len() == 16 && u64::from_str_radix(number, 16).is_ok())
 }
 
-/// Deletes the abandoned temporary files in and below a folder. It follows no links, and ignores errors.
+/// Deletes the abandoned temporary files of a folder, but not of those below it. It follows no links, and ignores errors.
+///
+/// A file must be old beside the folder's newest as well as by this machine's clock, which may be ahead of the disk's.
 pub(crate) fn sweep(folder: &std::path::Path) {
-    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
-        let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
-        if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
-            sweep(&entry.path());
-        } else if entry.file_name().to_str().is_some_and(is_temporary) && age().is_some_and(|age| age > ABANDONED_AFTER)
-        {
-            let _ = fs::remove_file(entry.path());
+    let entries = || fs::read_dir(folder).into_iter().flatten().flatten();
+    let written = |entry: &fs::DirEntry| entry.metadata().ok()?.modified().ok();
+    let drafts: Vec<_> = entries().filter(|entry| entry.file_name().to_str().is_some_and(is_temporary)).collect();
+    if drafts.is_empty() {
+        return;
+    }
+    let Some(newest) = entries().filter_map(|entry| written(&entry)).max() else { return };
+    let now = newest.min(std::time::SystemTime::now());
+    for draft in drafts {
+        if written(&draft).and_then(|time| now.duration_since(time).ok()).is_some_and(|age| age > ABANDONED_AFTER) {
+            let _ = fs::remove_file(draft.path());
         }
     }
 }

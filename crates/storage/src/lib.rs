@@ -113,7 +113,7 @@ impl Stores {
         Ok((store, path))
     }
 
-    /// Deletes what killed writers left half written under `url`. On S3 they leave nothing.
+    /// Deletes what killed writers left half written in the folder at `url`. On S3 they leave nothing.
     pub async fn sweep(&self, url: &Url, access: Access) -> Result<()> {
         let folder = location::on_disk(&self.open(url, access)?.1);
         if !url.has_host() {

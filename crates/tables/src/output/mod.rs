@@ -145,7 +145,7 @@ async fn check_empty(log: &Log) -> Result<()> {
         // A first job that runs beside this one may have committed since the log was listed.
         let is_commit = file.location.prefix_matches(&log.root.clone().join(LOG_FOLDER));
         let is_marker = file.size == 0 && file.location == log.root && log.location.has_host();
-        cleanup::job_of(file).is_none() && !is_hidden(name) && !is_commit && !is_marker
+        cleanup::job_of(name).is_none() && !is_hidden(name) && !is_commit && !is_marker
     };
     let Some(file) = files.iter().find(is_foreign) else { return Ok(()) };
     let problem = format!("it is not a Delta table, and not empty: it holds /{}; write to a new folder", file.location);

@@ -51,7 +51,7 @@ impl WriteOptions {
         Ok(parsed)
     }
 
-    pub(super) fn replaces_all(&self) -> bool {
+    fn replaces_all(&self) -> bool {
         self.mode == Mode::Overwrite && self.replace_where.is_none()
     }
 }

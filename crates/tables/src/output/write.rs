@@ -240,7 +240,7 @@ impl Writer<'_> {
         let columns = self.to.partition_by.iter().zip(&partition_values);
         let folders: String =
             columns.map(|(name, value)| partitions::to_folder(name, value.as_deref()) + "/").collect();
-        let path = folders + &file_name(&self.to.location, self.job_tag, self.attempt_tag, self.files.len());
+        let path = folders + &file_name(self.job_tag, self.attempt_tag, self.files.len());
         let (store, root) = self.stores.open(&self.to.location, Access::Write).map_err(Error::from)?;
         let target = Path::parse(format!("{root}/{path}")).map_err(|error| Error::about(&self.to.location, error))?;
         let url = url_of(&self.to.location, &target);

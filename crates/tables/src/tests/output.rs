@@ -1,7 +1,5 @@
 //! Writing, committing and cleaning up. That other programs read the result is tested from Python.
 
-use std::time::Duration;
-
 use serde_json::{Value, json};
 
 use super::*;
@@ -49,10 +47,8 @@ async fn a_commit_replaces_rows_and_schema_and_spares_readers() {
     let to = place.replace("second", batch(columns, json), &[]).await;
     assert_eq!(place.contents("t").await, ["7|2027-01-04T11:06:50.123456|2027-01-04T11:00:00Z|NULL|[255]|text"]);
 
-    assert_eq!(to.expire(Duration::from_secs(60), &[], &place.stores).await.unwrap(), 0);
-    assert_eq!(to.expire(Duration::ZERO, &["first".into()], &place.stores).await.unwrap(), 0);
+    assert_eq!(to.clean_up("second", &[], &place.stores).await.unwrap(), 0);
     assert_eq!(place.rows(&reader, How::default()).await, ["0", "1"]);
-    assert_eq!(to.expire(Duration::ZERO, &[], &place.stores).await.unwrap(), 1);
     assert_eq!(place.contents("t").await.len(), 1);
 
     place.replace("empty", numbers(0..1).slice(0, 0), &[]).await;
@@ -60,13 +56,21 @@ async fn a_commit_replaces_rows_and_schema_and_spares_readers() {
 }
 
 #[tokio::test]
-async fn files_expire_from_when_they_were_replaced_not_written() {
+async fn a_committed_file_is_spared_however_its_path_is_spelled() {
     let place = Place::new();
-    place.replace("old", numbers(0..1), &[]).await;
-    let file = std::fs::File::open(place.table(Format::Delta, "t", "").await.files[0].url.path()).unwrap();
-    file.set_modified(std::time::SystemTime::UNIX_EPOCH).unwrap();
-    let to = place.replace("new", numbers(1..2), &[]).await;
-    assert_eq!(to.expire(Duration::from_secs(60), &[], &place.stores).await.unwrap(), 0);
+    let rows = [batch("n Int64; hub Utf8", r#"{"n":1,"hub":"a"}"#)];
+    let to = place.destination("t", &rows[0], &["hub"]).await.unwrap();
+    let [winner, loser] = [place.write(&to, "job", "1", &rows).await, place.write(&to, "job", "2", &rows).await];
+    to.commit_at(0, "job", &winner, &place.stores).await.unwrap();
+    // This is how a mount that ignores case lists a partition whose folder was first made in capitals.
+    std::fs::rename(place.path("t/hub=a"), place.path("t/hub=A")).unwrap();
+    std::os::unix::fs::symlink("hub=A", place.path("t/hub=a")).unwrap();
+    let copy = format!("t/_backup/{}", loser[0].path);
+    place.put(&copy, "somebody's copy");
+
+    to.clean_up("job", &winner, &place.stores).await.unwrap();
+    assert!(!place.path("t").join(&loser[0].path).exists() && place.path(&copy).exists());
+    assert_eq!(place.contents("t").await, ["1|a"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -142,18 +146,18 @@ async fn cleaning_up_takes_only_the_jobs_losing_files() {
 async fn no_file_of_another_table_is_deleted() {
     let place = Place::new();
     let to = place.replace("moved", numbers(0..1), &[]).await;
-    // Its files' names say that they are t's, and only its log says otherwise.
     std::fs::rename(place.path("t"), place.path("away")).unwrap();
     place.replace("outer", numbers(1..2), &[]).await;
     std::fs::rename(place.path("away"), place.path("t/day=2")).unwrap();
-    // Here no log is in sight, and only the names tell.
     let rows = batch("n Int64; day Int64", r#"{"n":3,"day":3}"#);
     let other = place.destination("other", &rows, &["day"]).await.unwrap();
     let files = place.write(&other, "linked", "1", &[rows]).await;
     other.commit_at(0, "linked", &files, &place.stores).await.unwrap();
     std::os::unix::fs::symlink(place.path("other/day=3"), place.path("t/day=3")).unwrap();
 
-    assert_eq!(to.expire(Duration::ZERO, &[], &place.stores).await.unwrap(), 0);
+    for job in ["outer", "moved", "linked"] {
+        assert_eq!(to.clean_up(job, &[], &place.stores).await.unwrap(), 0);
+    }
     assert_eq!([place.contents("t/day=2").await, place.contents("other").await], [["0"], ["3|3"]]);
 }
 
@@ -169,7 +173,7 @@ async fn partition_values_survive_the_folders() {
     expected.sort();
     for job in ["first", "second"] {
         let to = place.replace(job, rows.clone(), &["at", "name"]).await;
-        to.expire(Duration::ZERO, &[], &place.stores).await.unwrap();
+        to.clean_up(job, &[], &place.stores).await.unwrap();
         assert_eq!(place.contents("t").await, expected);
     }
     assert_eq!(place.table(Format::Delta, "t", "").await.files.len(), 300);

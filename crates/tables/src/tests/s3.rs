@@ -87,7 +87,8 @@ async fn a_write_that_succeeds_but_errs_is_still_ours() {
         assert_eq!(to.commit_at(version, job, &files, &place.stores).await.unwrap(), Commit::Ours);
         assert_eq!(to.commit_at(version, "other", &[], &place.stores).await.unwrap(), Commit::Taken);
     }
-    assert_eq!(to.expire(std::time::Duration::ZERO, &[], &place.stores).await.unwrap(), 1);
+    place.write(&to, "failed", "1", std::slice::from_ref(&rows)).await;
+    assert_eq!(to.clean_up("failed", &[], &place.stores).await.unwrap(), 1);
     assert_eq!(place.contents("s3://out/t").await, ["1|a b/c"]);
     assert_eq!(server.faults("fail-after-write=0.3")["fail-after-write"], 2);
 
