@@ -192,7 +192,8 @@ impl Active {
                 tracing::warn!("cannot expire old jobs: {error:#}");
             }
             for kind in ["log", "snapshots", "jobs", "events", "results", "rows"] {
-                let folder = reweave_storage::url_of(&self.process.location, &self.process.rows.root.clone().join(kind));
+                let folder =
+                    reweave_storage::url_of(&self.process.location, &self.process.rows.root.clone().join(kind));
                 let _ = self.process.stores.sweep(&folder, reweave_storage::Access::Internal).await;
             }
         }

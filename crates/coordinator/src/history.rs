@@ -64,7 +64,8 @@ impl Folder {
             Err(object_store::Error::NotFound { .. }) => return Ok(true),
             found => found?.bytes().await?,
         };
-        let first_event = || serde_json::Deserializer::from_reader(zstd::Decoder::new(&bytes[..]).ok()?).into_iter().next();
+        let first_event =
+            || serde_json::Deserializer::from_reader(zstd::Decoder::new(&bytes[..]).ok()?).into_iter().next();
         Ok(match kind {
             "jobs" => serde_json::from_slice::<JobStatus>(&bytes).is_ok_and(|status| status.id == name),
             "events" => matches!(first_event(), Some(Ok(Event { .. }))),
@@ -136,7 +137,9 @@ impl History {
         });
         self.state.put_unless_foreign("events", &status.id, events.await??).await?;
         if !parts.is_empty() {
-            self.state.put_unless_foreign("results", &status.id, postcard::to_stdvec(&Parts { job: id, parts })?).await?;
+            self.state
+                .put_unless_foreign("results", &status.id, postcard::to_stdvec(&Parts { job: id, parts })?)
+                .await?;
         }
         self.state.put_unless_foreign("jobs", &status.id, serde_json::to_vec(&status)?).await?;
         self.known.lock().insert(status.id, Entry { archived_ms: unix_ms(), summary: None });
@@ -210,7 +213,10 @@ impl History {
             self.state.delete_unless_foreign("jobs", &name).await?;
             // The job's name is freed only once its files are gone. Otherwise a new job's files could be deleted with
             // them.
-            let rest = tokio::try_join!(self.state.delete_unless_foreign("events", &name), self.state.delete_unless_foreign("results", &name));
+            let rest = tokio::try_join!(
+                self.state.delete_unless_foreign("events", &name),
+                self.state.delete_unless_foreign("results", &name)
+            );
             self.known.lock().remove(&name);
             self.recent_parts.lock().retain(|(job, _)| *job != name);
             rest?;
@@ -228,7 +234,8 @@ impl History {
 fn job_of_rows(name: &str) -> Option<JobId> {
     let (job, stage, task, attempt, random, _) = name.split('-').collect_tuple()?;
     let is_random = random.len() == 16 && u64::from_str_radix(random, 16).is_ok();
-    (stage.starts_with('s') && task.starts_with('t') && attempt.starts_with('a') && is_random).then(|| job.parse().ok())?
+    (stage.starts_with('s') && task.starts_with('t') && attempt.starts_with('a') && is_random)
+        .then(|| job.parse().ok())?
 }
 
 #[cfg(test)]
