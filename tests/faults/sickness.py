@@ -5,6 +5,7 @@ and can say whether it `struck()`. The fault tests and the benchmarks share them
 """
 
 import functools
+import os
 import signal
 import subprocess
 import tempfile
@@ -16,17 +17,17 @@ HEALTHY, HUNG = -1, 0
 
 
 @functools.cache
-def _disk_library():
+def _library(name):
     """Returns its folder too, which is deleted when nothing refers to it any more."""
     folder = tempfile.TemporaryDirectory(prefix="reweave-sick-disk-")
-    library = Path(folder.name) / "sick_disk.so"
-    subprocess.run(["cc", "-O", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("sick_disk.c")], check=True)
+    library = Path(folder.name) / f"{name}.so"
+    subprocess.run(["cc", "-O", "-shared", "-fPIC", "-o", library, Path(__file__).with_name(f"{name}.c")], check=True)
     return library, folder
 
 
 def give_fallible_disk(node):
     """Call it before the node starts. Its disk stays healthy until it is made sick, but nothing is ever cached."""
-    node.prefix = [*node.prefix, "env", f"LD_PRELOAD={_disk_library()[0]}", f"SICK_DISK={node.folder}"]
+    node.prefix = [*node.prefix, "env", f"LD_PRELOAD={_library('sick_disk')[0]}", f"SICK_DISK={node.folder}"]
 
 
 class SickDisk:
@@ -39,6 +40,38 @@ class SickDisk:
 
     def heal(self):
         self._rates.unlink(missing_ok=True)
+
+
+class SickFiles:
+    """Each "read" or "write" of the `files` under `folder` hangs, or else fails with `error`. With "garble", the first
+    bytes of each such file are written wrong.
+
+    Of the workers that are started with it, only the first to make such a call is sick.
+    """
+
+    def __init__(self, folder, call, files, error=0):
+        self._mark = Path(tempfile.mkdtemp(prefix="sick-", dir=folder)) / "struck"
+        self._env = {
+            "LD_PRELOAD": str(_library("sick_files")[0]),
+            "SICK_CALL": call,
+            "SICK_FILES": str(folder.resolve() / files),
+            "SICK_ERROR": str(error or int(call == "garble")),
+            "SICK_MARK": str(self._mark),
+        }
+
+    def start(self, node):
+        return node.start(self._env | {"SICK_NAME": node.name})
+
+    def struck(self):
+        """The name of the worker that is sick, once one is."""
+        return os.readlink(self._mark) if self._mark.is_symlink() else None
+
+    def make_noisy(self):
+        """Charges a thread that hangs with 15 ms of CPU every 3 s, as interrupts or page faults might."""
+        self._mark.with_suffix(".noisy").touch()
+
+    def heal(self):
+        self._mark.with_suffix(".healed").touch()
 
 
 class Starvation:

@@ -15,6 +15,7 @@ use datafusion::common::{Result, exec_err};
 use reweave_shuffle::Writer;
 
 use crate::batches::{Batches, bytes_of};
+use crate::disk::{OnDisk, on_disk};
 use crate::expression::schema_of;
 use crate::memory::Memory;
 use crate::selection::Selection;
@@ -36,11 +37,8 @@ impl Sink {
         match self {
             Sink::Shuffle { routing, run_bytes, sample_bytes } => {
                 let run_bytes = if memory.can_hold(*run_bytes as usize)? { *run_bytes } else { memory.planned / 16 };
-                shuffle(
-                    batches,
-                    Writer::new(File::create(&context.output)?, routing, run_bytes, *sample_bytes, seed),
-                    *sample_bytes,
-                )
+                let file = OnDisk(on_disk(|| File::create(&context.output))?);
+                shuffle(batches, Writer::new(file, routing, run_bytes, *sample_bytes, seed), *sample_bytes)
             }
             Sink::Sample { routing, sample_bytes } => {
                 let report = shuffle(

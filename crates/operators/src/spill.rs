@@ -21,6 +21,7 @@ use itertools::Itertools;
 use reweave_shuffle::{Cut, MAX_SAMPLED_ORDER_BYTES, Output, OutputStatistics, Point, Reader, Routing, Spread, Writer};
 
 use crate::batches::{Batches, bytes_of, later};
+use crate::disk::{OnDisk, on_disk};
 use crate::memory::Memory;
 use crate::profile::Profiler;
 
@@ -101,15 +102,15 @@ impl Spillable {
     ) -> Result<(Arc<Spilled>, OutputStatistics)> {
         let (schema, routing) = &self.inputs[index];
         let routing = Routing { spread, ..routing.clone() };
-        std::fs::create_dir_all(&self.scratch)?;
-        let (file, path) = tempfile::NamedTempFile::new_in(&self.scratch)?.into_parts();
-        let mut writer = Writer::new(&file, &routing, self.memory.planned / 16, sample_bytes, 0);
+        on_disk(|| std::fs::create_dir_all(&self.scratch))?;
+        let (file, path) = on_disk(|| tempfile::NamedTempFile::new_in(&self.scratch))?.into_parts();
+        let mut writer = Writer::new(OnDisk(&file), &routing, self.memory.planned / 16, sample_bytes, 0);
         for batch in input {
             writer.write(batch?)?;
         }
         let (statistics, _, bytes) = writer.finish()?;
         self.profiler.count_spill(bytes);
-        Ok((Arc::new(Spilled { index: Output::open(&path)?, file, schema: schema.clone() }), statistics))
+        Ok((Arc::new(Spilled { index: on_disk(|| Output::open(&path))?, file, schema: schema.clone() }), statistics))
     }
 }
 
@@ -205,7 +206,7 @@ impl Spilled {
         let spilled = self.clone();
         let load = move |span: std::ops::Range<u64>| {
             let mut blocks = vec![0; (span.end - span.start) as usize];
-            spilled.file.read_exact_at(&mut blocks, span.start)?;
+            on_disk(|| spilled.file.read_exact_at(&mut blocks, span.start))?;
             reweave_shuffle::verify(&blocks).map_err(io::Error::other)?;
             Ok(blocks.into())
         };

@@ -63,6 +63,8 @@ pub(crate) struct Stragglers {
 #[derive(Default)]
 struct History {
     heartbeat: Heartbeat,
+    /// Since when every heartbeat has told of a stall. A pause or a new connection does not end that stall.
+    stalled_since: Option<Millis>,
     /// The peers that it has waited for or has kept waiting, and when that last was.
     troubled_peers: BTreeMap<WorkerId, Millis>,
     delay_ms: Millis,
@@ -163,6 +165,9 @@ impl Stragglers {
         state.worker_mut(id).speed.handle_heartbeat(&heartbeat);
         let history = self.history_mut(id);
         history.probation_ms = history.probation_ms.saturating_sub(heartbeat.cpu_ms);
+        // After a pause of its whole process, a worker tells of a long stall that is already over.
+        let began = state.now.saturating_sub(heartbeat.stalled_ms.min(HEARTBEAT_MS));
+        history.stalled_since = history.stalled_since.or(Some(began)).filter(|_| heartbeat.stalled_ms > 0);
         history.heartbeat = heartbeat;
         self.look_for_slow_attempts(state, health, id);
     }
@@ -198,13 +203,17 @@ impl Stragglers {
 
     /// A worker that was excluded when it was lost is on probation if it connects again.
     pub fn handle_loss(&mut self, id: WorkerId) {
-        self.history_mut(id).end_exclusion();
+        let history = self.history_mut(id);
+        history.end_exclusion();
+        history.stalled_since = None;
     }
 
-    /// Forgets what the worker said on its last connection, and will say again if it still holds.
+    /// Forgets what the worker said on its last connection, and will say again if it still holds. A stall lasts until
+    /// the worker says that it is over.
     pub fn forget_reports(&mut self, id: WorkerId) {
         self.cuts.retain(|&(reader, _)| reader != id);
-        self.history_mut(id).heartbeat = Heartbeat::default();
+        let heartbeat = &mut self.history_mut(id).heartbeat;
+        *heartbeat = Heartbeat { stalled_ms: heartbeat.stalled_ms, ..Heartbeat::default() };
     }
 
     /// Called on a heartbeat and not on a tick, so that time which a worker spends stalled is never held against it.
@@ -267,8 +276,11 @@ impl Stragglers {
         for id in waits.into_keys().filter(|id| self.histories[id].has_trouble_with_several()) {
             state.worker_mut(id).speed.handle_saturation(&self.histories[&id].heartbeat);
         }
-        // A cut must be gone round however many others there are, or the job would never end.
-        for (id, (symptom, lag)) in findings.into_iter().filter(|(_, (symptom, _))| !is_common || symptom.is_cut()) {
+        for (id, (symptom, lag)) in findings {
+            // A cut or a hung disk must be gone round however many others there are, or the job would never end.
+            if is_common && !symptom.is_cut() && !self.has_hung(state, id) {
+                continue;
+            }
             let charge_ms = match self.stall_ms(state, id) {
                 ..=CHARGED_STALL_MS => elapsed_ms as f64 * lag,
                 stall_ms if stall_ms < state.config.stall_ms() => 0.0,
@@ -300,12 +312,21 @@ impl Stragglers {
         self.peers = Rates::median(&state.workers.values().map(|it| it.speed.rates()).collect::<Vec<_>>());
     }
 
-    /// For how long the worker has said nothing, or else has said that it makes no progress.
+    /// For how long the worker has said that it makes no progress, and then has said nothing.
     fn stall_ms(&self, state: &State, id: WorkerId) -> Millis {
-        if is_quiet(state, id) {
-            return state.quiet_ms(id);
-        }
-        self.histories[&id].heartbeat.stalled_ms.min(state.now - state.workers[&id].liveness.steady_since)
+        let quiet_ms = if is_quiet(state, id) { state.quiet_ms(id) } else { 0 };
+        self.reported_stall_ms(state, id) + quiet_ms
+    }
+
+    fn reported_stall_ms(&self, state: &State, id: WorkerId) -> Millis {
+        let History { stalled_since, heartbeat, .. } = &self.histories[&id];
+        let last_heard = state.workers[&id].liveness.last_heard;
+        stalled_since.map_or(0, |since| heartbeat.stalled_ms.min(last_heard - since))
+    }
+
+    /// Whether the worker itself has said that its disk or a slot has made no progress for longer than a stall may last.
+    fn has_hung(&self, state: &State, id: WorkerId) -> bool {
+        self.reported_stall_ms(state, id) >= state.config.stall_ms()
     }
 
     /// Blames one end of each wait that keeps a slot idle: the end that has lately had trouble with more of its peers.
@@ -347,16 +368,16 @@ impl Stragglers {
     fn diagnose(&self, state: &State, id: WorkerId, wait: Option<Symptom>, any_idle: bool) -> Option<(Symptom, f64)> {
         let (worker, history) = (&state.workers[&id], &self.histories[&id]);
         let (heartbeat, latest) = (&history.heartbeat, Rates::of(&history.heartbeat));
-        let is_stuck = self.stall_ms(state, id) >= state.config.stall_ms();
+        if self.has_hung(state, id) {
+            return Some((Symptom::Stuck, 1.0));
+        }
         if is_quiet(state, id) {
+            let is_stuck = self.stall_ms(state, id) >= state.config.stall_ms();
             let symptom = if is_stuck { Symptom::Stuck } else { Symptom::Quiet };
             return (worker.has_work() && !state.config.wait_out_silence).then_some((symptom, 1.0));
         }
         if heartbeat.silence_ms > HEARTBEAT_MS * 3 / 2 {
             return Some((Symptom::OrdersDelayed, 1.0));
-        }
-        if is_stuck && (wait.is_some() || worker.busy_slots() > 0) {
-            return Some((Symptom::Stuck, 1.0));
         }
         let transfer = wait.map(|symptom| match symptom.is_cut() {
             // Cuts often heal, and a reader learns of that only at its next retry, so they get twice as long.
@@ -459,7 +480,7 @@ impl Stragglers {
         let moving = format!("moving {own:.1} MB/s where its peers move {usual:.1}");
         match symptom {
             Symptom::Quiet => format!("it has paused, after causing {delay} of delay"),
-            Symptom::Stuck if is_quiet(state, id) => format!("it has said nothing for {stall}"),
+            Symptom::Stuck if self.histories[&id].stalled_since.is_none() => format!("it has said nothing for {stall}"),
             Symptom::Stuck => format!("its disk or one of its slots has made no progress for {stall}"),
             Symptom::Serving { is_cut: true } => "fetches from it keep failing".into(),
             Symptom::Fetching { is_cut: true, .. } => "its fetches keep failing".into(),

@@ -121,7 +121,7 @@ pub struct DiskQueue {
 
 impl DiskQueue {
     pub fn new(depth: usize, meter: &Meter) -> Self {
-        Self { permits: Arc::new(Semaphore::new(depth)), calls: meter.disk.clone() }
+        Self { permits: Arc::new(Semaphore::new(depth)), calls: meter.disk_calls() }
     }
 
     pub async fn run<T: Send + 'static>(&self, call: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {

@@ -142,7 +142,7 @@ impl Worker {
                 .with_context(|| format!("cannot use --dir {}", options.dir.display()))?,
             block_store: BlockStore::new(budget.index_bytes, budget.open_outputs, &meter),
             client: Client::new(budget.fetches, budget.pooled),
-            slots: Slots::start(budget, options.storage.clone(), slot_arguments),
+            slots: Slots::start(budget, options.storage.clone(), slot_arguments, &meter),
             staging_bytes: Arc::new(Semaphore::new(budget.staging_bytes)),
             prefetch_bytes: Arc::new(Semaphore::new(budget.prefetch_bytes)),
             writers: DiskQueue::new(DISK_WRITERS, &meter),

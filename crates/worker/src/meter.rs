@@ -23,7 +23,8 @@ pub struct Meter {
     transferred_bytes: AtomicU64,
     /// The fetches that are under way, each with the worker that it asks.
     pub fetches: Calls<Incarnation>,
-    pub disk: Calls<()>,
+    /// The calls to the disk, in one table for each slot and each queue.
+    disk: Mutex<Vec<Calls<()>>>,
 }
 
 impl Meter {
@@ -42,12 +43,23 @@ impl Meter {
         overdue.map(|&(_, source)| source).filter(|&source| seen.insert(source)).collect()
     }
 
-    /// For how long a call to the disk has been waiting, without any slow call having ended. Quick calls prove nothing,
-    /// since the page cache answers them even while the disk hangs.
+    /// A new table for the calls of one user of the disk. Each has its own, because a disk may go on answering reads
+    /// while its writes hang.
+    pub fn disk_calls(&self) -> Calls<()> {
+        let calls = Calls::default();
+        self.disk.lock().push(calls.clone());
+        calls
+    }
+
+    /// For how long a call to the disk has been overdue, without any slow call of its table having ended. Quick calls
+    /// prove nothing, since the page cache answers them even while the disk hangs.
     pub fn disk_stall(&self) -> Duration {
-        let disk = self.disk.0.lock();
-        let Some(&(oldest, ())) = disk.under_way.values().next() else { return Duration::ZERO };
-        disk.last_overdue_end.map_or(oldest, |end| end.max(oldest)).elapsed()
+        let stall = |calls: &Calls<()>| {
+            let table = calls.0.lock();
+            let &(oldest, ()) = table.under_way.values().next()?;
+            Some(table.last_overdue_end.map_or(oldest, |end| end.max(oldest)).elapsed())
+        };
+        self.disk.lock().iter().filter_map(stall).filter(|&stall| stall >= OVERDUE).max().unwrap_or_default()
     }
 }
 
@@ -124,10 +136,6 @@ impl Clock {
         self.busy += since.map_or(Duration::ZERO, |since| since.elapsed());
     }
 
-    pub fn is_stalled(&self) -> bool {
-        !self.stall.is_zero()
-    }
-
     /// Without a count of the process's CPU time, it is taken to have used its core whenever it had work.
     pub fn read(&mut self, process: Option<u32>) -> Usage {
         let is_busy = self.busy_since.is_some();
@@ -137,6 +145,6 @@ impl Clock {
         // The total includes the threads that download, which may have run while the task waited.
         let cpu = process.and_then(reweave_child::cpu_time).map_or(busy, since_last).min(busy);
         self.stall = if is_busy && cpu * STALLED_ONE_IN < busy { self.stall + busy } else { Duration::ZERO };
-        Usage { busy, cpu, stall: self.stall }
+        Usage { busy, cpu, stall: if self.stall >= OVERDUE { self.stall } else { Duration::ZERO } }
     }
 }

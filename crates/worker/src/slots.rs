@@ -24,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::budget::Budget;
 use crate::folder::TempPath;
-use crate::meter::{Clock, Usage};
+use crate::meter::{Call, Calls, Clock, Meter, Usage};
 use crate::task_process::{Assignment, Computed, FromProcess, Request, ToProcess};
 
 /// When memory is short, an idle process is killed for its memory only if it has at least this much.
@@ -89,6 +89,8 @@ struct Shared {
     budget: Budget,
     storage: StorageOptions,
     arguments: &'static [&'static str],
+    /// For each slot, the calls that its tasks make to the disk.
+    disk_calls: Vec<Calls<()>>,
     state: Mutex<State>,
     /// Changes whenever work has come or gone. Its receivers lock the state, so a sender must not hold that lock.
     changed: watch::Sender<()>,
@@ -103,10 +105,11 @@ pub struct Slots {
 
 impl Slots {
     /// `arguments` make this program serve tasks.
-    pub fn start(budget: Budget, storage: StorageOptions, arguments: &'static [&'static str]) -> Self {
+    pub fn start(budget: Budget, storage: StorageOptions, arguments: &'static [&'static str], meter: &Meter) -> Self {
         let state = State { slots: (0..budget.slots).map(|_| Slot::default()).collect(), queue: BTreeMap::new() };
         let (state, (changed, stopped)) = (Mutex::new(state), Default::default());
-        let shared = Arc::new(Shared { budget, storage, arguments, state, changed, stopped });
+        let disk_calls = (0..budget.slots).map(|_| meter.disk_calls()).collect();
+        let shared = Arc::new(Shared { budget, storage, arguments, disk_calls, state, changed, stopped });
         let mut tasks: JoinSet<()> = (0..budget.slots as usize).map(|slot| shared.clone().run_slot(slot)).collect();
         let watching = shared.clone();
         tasks.spawn(async move { watching.stopped.run_until_cancelled(watching.watch_memory()).await.unwrap_or(()) });
@@ -228,8 +231,9 @@ impl Shared {
                 (work, Instant::now());
             process.sender.send(&ToProcess::Run(assignment));
             on_start();
+            let mut disk_call = None;
             let ended = tokio::select! {
-                ended = self.serve(slot, &mut process, staged, store_rows) => ended,
+                ended = self.serve(slot, &mut process, &mut disk_call, staged, store_rows) => ended,
                 () = too_large.cancelled() => Err(Exit::OutOfMemory),
                 () = reply.closed() => Err(Exit::Killed),
             };
@@ -241,10 +245,11 @@ impl Shared {
                 }
                 Err(exit) => {
                     // Killing a task that hangs on the disk would end its stall, and the worker would seem well again.
-                    if self.state.lock().slots[slot].clock.is_stalled() && reply.is_closed() {
-                        let path = output.path.clone();
-                        let write = tokio::task::spawn_blocking(move || std::fs::write(path, "is the disk back?"));
-                        self.stopped.run_until_cancelled(write).await;
+                    if disk_call.is_some() {
+                        let answer = async {
+                            while !matches!(process.receive().await, Ok((FromProcess::OnDisk(false), _)) | Err(_)) {}
+                        };
+                        too_large.run_until_cancelled(answer).await;
                     }
                     process.kill().await;
                     let _ = reply.send(Err(match exit {
@@ -286,6 +291,7 @@ impl Shared {
         &self,
         slot: usize,
         process: &mut Process,
+        disk_call: &mut Option<Call<()>>,
         staged: Vec<Staged>,
         store_rows: impl Fn(String, Bytes) -> BoxFuture<'static, io::Result<()>>,
     ) -> Result<Result<(Computed, Bytes), Failure>, Exit> {
@@ -302,9 +308,14 @@ impl Shared {
             match message {
                 FromProcess::Done(outcome) => return Ok(outcome.map(|computed| (computed, payload))),
                 FromProcess::Waiting(is_waiting) => self.state.lock().slots[slot].clock.set_busy(!is_waiting),
+                FromProcess::OnDisk(is_calling) => *disk_call = is_calling.then(|| self.disk_calls[slot].begin(())),
                 FromProcess::Request(number, Request::Blocks(read)) => {
                     let (blocks, least_bytes) = (staged[read].clone(), self.budget.input_chunk_bytes);
-                    answers.spawn_blocking(move || answer(number, next_chunk(&mut *blocks.lock(), least_bytes)));
+                    let call = self.disk_calls[slot].begin(());
+                    answers.spawn_blocking(move || {
+                        answer(number, next_chunk(&mut *blocks.lock(), least_bytes));
+                        drop(call);
+                    });
                 }
                 FromProcess::Request(number, Request::StoreRows(name)) => {
                     let stored = store_rows(name, payload);

@@ -64,6 +64,8 @@ pub enum FromProcess {
     Request(u64, Request),
     /// The task has begun to wait for a store, or goes on again.
     Waiting(bool),
+    /// The task has begun a call to the worker's disk, or that call has ended.
+    OnDisk(bool),
     /// The task's report is the payload.
     Done(Result<Computed, Failure>),
 }
@@ -132,6 +134,8 @@ impl Process {
         // A slow store is no fault of this worker's, so the worker must not count that time as a stall.
         let worker = self.worker.clone();
         reweave_storage::observe_waits(move |is_waiting| worker.send(&FromProcess::Waiting(is_waiting)));
+        let worker = self.worker.clone();
+        reweave_operators::observe_disk(move |is_calling| worker.send(&FromProcess::OnDisk(is_calling)));
         for (head_start, assignment) in tasks {
             let outcome = catch_unwind(AssertUnwindSafe(|| self.run(engine, assignment, head_start)));
             // A task that stops reading early leaves a request behind.
