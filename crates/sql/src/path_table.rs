@@ -4,17 +4,18 @@ use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
-use reweave_storage::{Access, Stores, describe, expand_braces, list_folder, parse_location};
+use reweave_storage::{Access, Stores, describe, expand_braces, is_hidden, list_folder, parse_location};
 use reweave_tables::{Definition, Error, Format};
 
 use crate::Result;
 
 pub async fn define(location: String, stores: &Stores) -> Result<Definition> {
-    let (format, partition_columns) = match format_of(&location) {
-        Some(format) => (format, Vec::new()),
+    let format = match format_of(&location) {
+        Some(format) => format,
         None => inspect_folder(&location, stores).await?,
     };
-    Ok(Definition { locations: vec![location], format, schema: None, partition_columns, options: BTreeMap::new() })
+    let (partition_columns, options) = (Vec::new(), BTreeMap::new());
+    Ok(Definition { locations: vec![location], format, schema: None, partition_columns, options })
 }
 
 fn format_of(name: &str) -> Option<Format> {
@@ -22,9 +23,8 @@ fn format_of(name: &str) -> Option<Format> {
     name.rsplit_once('.')?.1.parse().ok()
 }
 
-/// Finds a folder's format and partition columns. It is Delta if it has a log. Otherwise its first data file and the
-/// `name=value` folders above that decide.
-async fn inspect_folder(location: &str, stores: &Stores) -> Result<(Format, Vec<String>)> {
+/// Finds a folder's format. It is Delta if it has a log. Otherwise its first data file decides.
+async fn inspect_folder(location: &str, stores: &Stores) -> Result<Format> {
     let first = expand_braces(location)?.into_iter().next().unwrap_or_default();
     let url = parse_location(&first)?;
     let (store, folder) = stores.open(&url, Access::Read)?;
@@ -42,14 +42,12 @@ async fn inspect_folder(location: &str, stores: &Stores) -> Result<(Format, Vec<
         false => Error::Data(format!("{location}: {}", describe(&error))),
     };
     if store.list(Some(&folder.clone().join("_delta_log"))).try_next().await.map_err(unreadable)?.is_some() {
-        return Ok((Format::Delta, Vec::new()));
+        return Ok(Format::Delta);
     }
     let files = list_folder(store, &url, &folder).await.map_err(unreadable)?;
     let found = files.iter().map(|file| &file.location).find_map(|file| {
         let names: Vec<String> = file.prefix_match(&folder)?.map(|name| name.as_ref().to_owned()).collect();
-        let (name, folders) = names.split_last().filter(|_| !names.iter().any(|name| name.starts_with(['_', '.'])))?;
-        let partition_columns = folders.iter().filter_map(|folder| Some(folder.split_once('=')?.0.to_owned()));
-        Some((format_of(name)?, partition_columns.collect()))
+        format_of(names.last().filter(|_| !names.iter().any(|name| is_hidden(name)))?)
     });
     let nothing = "no file there ends in .json, .csv or .parquet; CREATE EXTERNAL TABLE reads files of any name";
     Ok(found.ok_or_else(|| Error::Data(format!("{location}: {nothing}")))?)

@@ -27,7 +27,7 @@ use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::ObjectName;
 use futures::FutureExt;
 use futures::future::{join_all, ready};
-use reweave_storage::{Stores, absolute_location};
+use reweave_storage::{Stores, absolute_location, expand_braces};
 use reweave_tables::{Definition, Table};
 
 use crate::diagnostics::diagnose;
@@ -75,6 +75,17 @@ pub fn locate(location: &str, folder: Option<&Path>) -> String {
     folder.map_or_else(|| location.to_owned(), |folder| absolute_location(location, folder))
 }
 
+/// An input's location may be a pattern, and the name of the folder that is put before it must not become part of that.
+fn locate_input(location: &str, folder: Option<&Path>) -> Result<String> {
+    let located = locate(location, folder);
+    let added = located.strip_suffix(location).unwrap_or_default();
+    if added.contains('*') || expand_braces(added)? != [added] {
+        let problem = format!("{location} is relative to {added}, whose name would be read as a pattern");
+        return Err(crate::Error::BadScript(format!("{problem}: rename that folder")));
+    }
+    Ok(located)
+}
+
 impl<'a> Scope<'a> {
     pub fn new(catalog: &'a Script, script: &'a Script, state: &'a SessionState) -> Self {
         let declarations: Vec<_> = catalog.declarations.iter().chain(&script.declarations).collect();
@@ -113,7 +124,9 @@ impl<'a> Scope<'a> {
             // A declaration is planned here, before the limits are lifted.
             let definition = match meaning {
                 Resolved::Table(index) => ready(self.definition(*index, folder)).left_future(),
-                Resolved::Path(location) => path_table::define(locate(location, folder), stores).right_future(),
+                Resolved::Path(location) => {
+                    async move { path_table::define(locate_input(location, folder)?, stores).await }.right_future()
+                }
                 Resolved::View(_) | Resolved::InformationSchema(_) => return None,
             };
             let table = async move { Ok(Arc::new(Table::pin(&definition.await?, stores).await?)) };
@@ -175,7 +188,7 @@ impl<'a> Scope<'a> {
             unreachable!("only tables have definitions");
         };
         Ok(Definition {
-            locations: table.locations.iter().map(|location| locate(location, folder)).collect(),
+            locations: table.locations.iter().map(|location| locate_input(location, folder)).collect::<Result<_>>()?,
             format: table.file_type.parse().map_err(|error| script.source.error_at(*place, error))?,
             schema: (!table.schema.fields().is_empty()).then(|| table.schema.inner().clone()),
             partition_columns: table.table_partition_cols.iter().map(|name| column_name(name)).collect(),

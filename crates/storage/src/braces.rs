@@ -5,6 +5,8 @@ use crate::{Error, Result};
 /// This is more than anyone lists on purpose, and few enough that a typing error cannot exhaust the coordinator.
 const MAX_NAMES: usize = 100_000;
 const MAX_BRACES: usize = 256;
+/// This bounds all the names that are made, those that still have braces included.
+const MAX_BYTES: usize = 64 << 20;
 
 /// Expands `{a,b}`, `{0..59}` and `{00..59}`. Other braces stand for themselves.
 pub fn expand_braces(pattern: &str) -> Result<Vec<String>> {
@@ -12,7 +14,7 @@ pub fn expand_braces(pattern: &str) -> Result<Vec<String>> {
     if pattern.matches('{').count() > MAX_BRACES {
         return Err(too_many());
     }
-    let (mut names, mut pending) = (Vec::new(), vec![pattern.to_owned()]);
+    let (mut names, mut pending, mut bytes) = (Vec::new(), vec![pattern.to_owned()], 0);
     while let Some(text) = pending.pop() {
         let group = text.match_indices('{').find_map(|(open, _)| {
             let close = open + closing_brace(&text[open..])?;
@@ -24,6 +26,10 @@ pub fn expand_braces(pattern: &str) -> Result<Vec<String>> {
         };
         if names.len() + pending.len() + choices.len() > MAX_NAMES {
             return Err(too_many());
+        }
+        bytes += choices.iter().map(|choice| text.len() - (close + 1 - open) + choice.len()).sum::<usize>();
+        if bytes > MAX_BYTES {
+            return Err(Error::Invalid(format!("these braces stand for more than {} MiB of names", MAX_BYTES >> 20)));
         }
         pending.extend(choices.iter().rev().map(|choice| [&text[..open], choice, &text[close + 1..]].concat()));
     }

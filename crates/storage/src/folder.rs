@@ -1,4 +1,4 @@
-//! The local disk as an object store: the library's, with two things that it lacks.
+//! The local disk as an object store. It is read by way of [`disk`], and has two more things that the library's lacks.
 //!
 //! A put is on disk, name and all, before it returns, and nobody sees a file before it is whole. And every
 //! path is checked against the allowed prefixes, since a link anywhere below a location can lead out of them.
@@ -19,6 +19,7 @@ use object_store::{
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 
+use crate::disk::{self, Walk};
 use crate::location::{Allowed, on_disk};
 
 /// A temporary file of this age is deleted. If its writer was only paused, its put fails without any effect.
@@ -30,23 +31,28 @@ type Listing = BoxStream<'static, Result<ObjectMeta>>;
 pub(crate) struct Folders {
     disk: LocalFileSystem,
     allowed: Arc<Allowed>,
+    is_input: bool,
 }
 
 impl Folders {
-    pub fn new(allowed: Arc<Allowed>) -> Folders {
-        Folders { disk: LocalFileSystem::new(), allowed }
+    pub fn new(allowed: Arc<Allowed>, is_input: bool) -> Folders {
+        Folders { disk: LocalFileSystem::new(), allowed, is_input }
     }
 
     fn check(&self, path: &Path) -> Result<()> {
         self.allowed.check(None, path).map_err(|error| Error::Generic { store: "Storage", source: error.into() })
     }
 
-    fn checked(&self, prefix: Option<&Path>, list: impl FnOnce() -> Listing) -> Listing {
-        if let Err(error) = self.check(prefix.unwrap_or(&Path::default())) {
-            return stream::iter([Err(error)]).boxed();
-        }
+    fn walk(&self, prefix: Option<&Path>, after: Option<&Path>) -> Result<Walk> {
+        let root = prefix.cloned().unwrap_or_default();
+        self.check(&root)?;
+        Ok(Walk::new(&root, after, self.is_input && root.filename() != Some("_delta_log")))
+    }
+
+    fn checked(&self, walk: Result<Walk>) -> Listing {
         let this = self.clone();
-        list().map(move |file| file.and_then(|file| this.check(&file.location).map(|()| file))).boxed()
+        let files = walk.map_or_else(|error| stream::iter([Err(error)]).boxed(), Walk::into_stream);
+        files.map(move |file| file.and_then(|file| this.check(&file.location).map(|()| file))).boxed()
     }
 
     fn unsupported<T>(&self, operation: &str) -> Result<T> {
@@ -73,7 +79,7 @@ impl ObjectStore for Folders {
         match tokio::task::spawn_blocking(move || put_durably(&target, &payload, overwrite)).await? {
             Ok(true) => Ok(PutResult { e_tag: None, version: None }),
             Ok(false) => Err(Error::AlreadyExists { path: format!("/{path}"), source: "it exists".into() }),
-            Err(error) => Err(Error::Generic { store: "Storage", source: format!("/{path}: {error}").into() }),
+            Err(error) => Err(disk::failure(on_disk(path), error)),
         }
     }
 
@@ -83,7 +89,8 @@ impl ObjectStore for Folders {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         self.check(path)?;
-        self.disk.get_opts(path, options).await
+        let path = path.clone();
+        tokio::task::spawn_blocking(move || disk::get(path, &options)).await?
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
@@ -92,17 +99,17 @@ impl ObjectStore for Folders {
     }
 
     fn list(&self, prefix: Option<&Path>) -> Listing {
-        self.checked(prefix, || self.disk.list(prefix))
+        self.checked(self.walk(prefix, None))
     }
 
     /// This is how a Delta log is listed, and it spares a look at each file before the last checkpoint.
     fn list_with_offset(&self, prefix: Option<&Path>, offset: &Path) -> Listing {
-        self.checked(prefix, || self.disk.list_with_offset(prefix, offset))
+        self.checked(self.walk(prefix, Some(offset)))
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.check(prefix.unwrap_or(&Path::default()))?;
-        self.disk.list_with_delimiter(prefix).await
+        let walk = self.walk(prefix, None)?;
+        tokio::task::spawn_blocking(move || walk.one_level()).await?
     }
 
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {

@@ -6,6 +6,7 @@
 mod braces;
 mod buckets;
 mod create;
+mod disk;
 mod folder;
 mod list;
 mod location;
@@ -24,7 +25,8 @@ use url::Url;
 
 pub use braces::expand_braces;
 pub use create::{NumberedFiles, create_if_absent};
-pub use list::list_folder;
+pub use disk::{NOT_A_FILE, is_named_as_upload, version_on_disk};
+pub use list::{MAX_FILES, is_hidden, list_folder};
 pub use location::{absolute_location, parse_location, show_location, url_of};
 pub use messages::describe;
 pub use options::StorageOptions;
@@ -63,6 +65,10 @@ pub fn is_transient(error: &object_store::Error) -> bool {
             // A role's token is renewed by the next request.
             let may_pass = ["RequestTimeout", "ExpiredToken"].iter().any(|code| message.contains(code));
             !has_status("4") || has_status("408") || has_status("429") || may_pass
+        }
+        object_store::Error::Generic { .. } => {
+            let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+            causes.any(|cause| cause.downcast_ref().is_some_and(disk::may_pass))
         }
         object_store::Error::JoinError { .. } => true,
         _ => false,
@@ -108,7 +114,7 @@ impl Stores {
         allowed.check(location::bucket_of(url), &path)?;
         let store = match url.host_str() {
             Some(bucket) => self.buckets.open(url.scheme(), bucket)?,
-            None => Arc::new(Folders::new(allowed)),
+            None => Arc::new(Folders::new(allowed, access == Access::Read)),
         };
         Ok((store, path))
     }

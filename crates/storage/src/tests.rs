@@ -18,6 +18,7 @@ fn braces_expand_as_in_a_shell() {
     assert_eq!(expand_braces("{10..08}{x}{").unwrap(), ["10{x}{", "09{x}{", "08{x}{"]);
     assert!(expand_braces("{0..18446744073709551615}").is_err());
     assert!(expand_braces(&"{a,b}".repeat(30)).is_err());
+    assert!(expand_braces(&format!("{{0..99999}}{}", "a".repeat(1000))).is_err());
 }
 
 #[test]

@@ -12,7 +12,6 @@
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
-use std::time::SystemTime;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use futures::channel::{mpsc, oneshot};
@@ -22,7 +21,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{GetOptions, GetResult, GetResultPayload, ObjectStore};
-use reweave_storage::{Access, Stores, show_location};
+use reweave_storage::{Access, Stores, show_location, version_on_disk};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -51,8 +50,8 @@ pub(crate) struct Source {
     pub store: Arc<dyn ObjectStore>,
     pub path: Path,
     pub runtime: Handle,
-    /// A local file as the first request opened it, and the time at which it had last changed.
-    pub opened: Arc<OnceLock<(std::fs::File, SystemTime)>>,
+    /// A local file as the first request opened it, and its version then.
+    pub opened: Arc<OnceLock<(std::fs::File, Option<String>)>>,
 }
 
 impl Source {
@@ -78,14 +77,11 @@ impl Source {
     /// store would open the file again and pass the request between four threads, which costs more than the copy.
     #[cfg(target_os = "linux")]
     fn read_cached(&self, range: &Range<u64>) -> Option<Bytes> {
-        let (file, modified) = self.opened.get().filter(|_| range.start <= range.end && range.end <= self.file.size)?;
+        let (file, _) = self.opened.get().filter(|_| range.start <= range.end && range.end <= self.file.size)?;
         let mut bytes = vec![0; Some(range.end - range.start).filter(|&length| length <= REQUEST_BYTES)? as usize];
         let flags = rustix::io::ReadWriteFlags::NOWAIT;
         let read = rustix::io::preadv2(file, &mut [std::io::IoSliceMut::new(&mut bytes)], range.start, flags).ok()?;
-        let now = file.metadata().ok()?;
-        let is_deleted = std::os::unix::fs::MetadataExt::nlink(&now) == 0;
-        let is_same = !is_deleted && now.len() == self.file.size && now.modified().ok()? == *modified;
-        (read == bytes.len() && is_same).then(|| bytes.into())
+        (read == bytes.len() && !self.has_changed()).then(|| bytes.into())
     }
 
     #[cfg(not(target_os = "linux"))]
@@ -93,11 +89,17 @@ impl Source {
         None
     }
 
+    /// Whether a local file has been changed or deleted since it was opened. Unlike an object, it can change during a read.
+    fn has_changed(&self) -> bool {
+        self.opened.get().is_some_and(|(file, then)| file.metadata().ok().map(|now| version_on_disk(&now)) != *then)
+    }
+
     async fn get(self, range: Range<u64>) -> Result<Bytes> {
         if range.is_empty() && range.end <= self.file.size {
             return Ok(Bytes::new());
         }
-        self.request(range).await?.bytes().await.map_err(|error| self.explain(error))
+        let bytes = self.request(range).await?.bytes().await.map_err(|error| self.explain(error))?;
+        if self.has_changed() { Err(Error::inaccessible(&self.file.url, CHANGED)) } else { Ok(bytes) }
     }
 
     async fn request(&self, range: Range<u64>) -> Result<GetResult> {
@@ -110,7 +112,7 @@ impl Source {
         if let GetResultPayload::File(file, _) = &found.payload
             && let Ok(file) = file.try_clone()
         {
-            self.opened.get_or_init(|| (file, found.meta.last_modified.into()));
+            self.opened.get_or_init(|| (file, found.meta.e_tag.clone()));
         }
         if found.meta.size == *size { Ok(found) } else { Err(Error::inaccessible(url, CHANGED)) }
     }
@@ -293,6 +295,6 @@ async fn a_local_file_that_changes_between_two_reads_is_refused() {
     assert_eq!(source.fetch(0..2).await.unwrap(), "be");
     assert_eq!(source.fetch(2..6).await.unwrap(), "fore");
     std::fs::write(&local, "after!").unwrap();
-    local.as_file().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    local.as_file().set_modified(std::time::SystemTime::UNIX_EPOCH).unwrap();
     assert!(source.fetch(2..6).await.unwrap_err().to_string().contains(CHANGED));
 }

@@ -1,6 +1,6 @@
 //! Finds the data files of a table: all that are under its locations, except names that start with `_` or `.`.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
@@ -10,7 +10,8 @@ use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use reweave_storage::{
-    Access, Stores, expand_braces, is_transient, list_folder, parse_location, show_location, url_of,
+    Access, MAX_FILES, NOT_A_FILE, Stores, expand_braces, is_hidden, is_named_as_upload, is_transient, list_folder,
+    parse_location, show_location, url_of,
 };
 use url::Url;
 
@@ -18,6 +19,8 @@ use crate::delta::LOG_FOLDER;
 use crate::{Error, File, Format, Result, partitions};
 
 const LISTINGS_AT_ONCE: usize = 64;
+/// This bounds the text of all of a table's locations, once their braces are expanded.
+const MAX_LOCATIONS_BYTES: usize = 64 << 20;
 
 #[derive(Clone, PartialEq)]
 pub(crate) struct Listed {
@@ -41,37 +44,79 @@ impl Listed {
 }
 
 pub(crate) fn expand(locations: &[String]) -> Result<Vec<Url>> {
-    let mut urls = Vec::new();
+    let (mut urls, mut bytes) = (Vec::new(), 0);
     for pattern in locations {
         for location in expand_braces(pattern)? {
+            bytes += location.len() + size_of::<Url>();
+            if bytes > MAX_LOCATIONS_BYTES {
+                return Err(Error::Script("a table has too many locations".into()));
+            }
             urls.push(parse_location(&location)?);
         }
     }
     Ok(urls)
 }
 
-/// Lists each file once, in the order of the locations and then of the names.
-pub(crate) async fn list(locations: &[Url], format: Format, stores: &Stores) -> Result<Vec<Listed>> {
-    let listings: Vec<_> = locations.iter().map(|location| list_one(location, format, stores)).collect();
-    let listings: Vec<_> = stream::iter(listings).buffered(LISTINGS_AT_ONCE).try_collect().await?;
-
-    // S3 has no empty folders. When a table is spread over buckets, one that holds none of its files is no mistake.
-    let found = || locations.iter().zip(&listings).map(|(location, files)| (location, files.is_some()));
-    let in_a_bucket: HashSet<_> =
-        found().filter(|(url, is)| *is && url.has_host()).map(|(url, _)| url.path()).collect();
-    if let Some((missing, _)) = found().find(|(url, is)| !(*is || url.has_host() && in_a_bucket.contains(url.path()))) {
+/// Lists each file once, in the order of the locations and then of the names. It returns notes for the user too.
+pub(crate) async fn list(locations: &[Url], format: Format, stores: &Stores) -> Result<(Vec<Listed>, Vec<String>)> {
+    let mut listings =
+        stream::iter(0..locations.len()).map(|at| list_one(&locations[at], format, stores)).buffered(LISTINGS_AT_ONCE);
+    let (mut files, mut missing, mut folders_in_buckets) = (Vec::new(), Vec::new(), HashSet::new());
+    for location in locations {
+        let Some(found) = listings.next().await.expect("each location has one")? else {
+            missing.push(location);
+            continue;
+        };
+        if location.has_host() && found.iter().all(|listed| listed.file.url != *location) {
+            folders_in_buckets.insert(location.path());
+        }
+        files.extend(found);
+        if files.len() > MAX_FILES {
+            return Err(Error::about(location, format!("its table has more than {MAX_FILES} files")));
+        }
+    }
+    // S3 has no empty folders. When a table is spread over buckets, one that holds none of its files may be no mistake.
+    if let Some(missing) = missing.iter().find(|url| !(url.has_host() && folders_in_buckets.contains(url.path()))) {
         return Err(Error::about(missing, "no such file or folder"));
     }
-    let mut seen = HashSet::new();
-    Ok(listings.into_iter().flatten().flatten().filter(|listed| seen.insert(listed.file.url.clone())).collect())
+    let notice = format!("there are no files at {}", missing.iter().map(|url| show_location(url)).join(", "));
+    Ok((each_once(files)?, Vec::from_iter((!missing.is_empty()).then_some(notice))))
 }
 
-/// Returns `None` if the location does not exist. A `*` in it stands for any part of one name.
+/// Drops the second mention of a file, whether by the same name or through a link such as `latest`. Hard links are
+/// separate files, since tools make them of files that merely have the same contents.
+fn each_once(mut files: Vec<Listed>) -> Result<Vec<Listed>> {
+    let mut seen = HashSet::new();
+    files.retain(|listed| seen.insert(listed.file.url.clone()));
+
+    // On a disk a version holds the inode, so only files that share one need a closer look.
+    let on_disk = files.iter().enumerate().filter(|(_, listed)| !listed.file.url.has_host());
+    let alike = on_disk.into_group_map_by(|(_, listed)| &listed.file.version).into_values();
+    let (mut kept, mut is_repeat) = (HashMap::new(), vec![false; files.len()]);
+    let suspects = alike.filter(|names| names.len() > 1).flatten();
+    for (at, listed) in suspects.sorted_by_key(|(at, listed)| (std::cmp::Reverse(listed.labels.len()), *at)) {
+        let url = &listed.file.url;
+        let real = url.to_file_path().unwrap_or_default().canonicalize().map_err(|error| Error::caused(url, &error))?;
+        let first: &Listed = kept.entry(real).or_insert(listed);
+        if !listed.labels.iter().all(|label| first.labels.contains(label)) {
+            let first = show_location(&first.file.url);
+            return Err(Error::about(
+                url,
+                format!("it is the same file as {first}, in another partition: remove the link"),
+            ));
+        }
+        is_repeat[at] = first.file.url != *url;
+    }
+    Ok(files.into_iter().zip(is_repeat).filter_map(|(listed, is_repeat)| (!is_repeat).then_some(listed)).collect())
+}
+
+/// Returns `None` if the location does not exist. A `*` in it stands for any part of one name, and `**` for any
+/// number of folders.
 async fn list_one(location: &Url, format: Format, stores: &Stores) -> Result<Option<Vec<Listed>>> {
     let (store, whole) = stores.open(location, Access::Read)?;
     let folder: Path = whole.parts().take_while(|name| !name.as_ref().contains('*')).collect();
     let location_depth = folder.parts().count();
-    let patterns: Vec<Pattern> = whole.parts().skip(location_depth).map(|name| wildcard(name.as_ref())).collect();
+    let patterns: Vec<_> = whole.parts().skip(location_depth).map(|name| wildcard(name.as_ref())).collect();
 
     let folder_url = url_of(location, &folder);
     let enclosing =
@@ -79,7 +124,7 @@ async fn list_one(location: &Url, format: Format, stores: &Stores) -> Result<Opt
     let (found, enclosing) = try_join(objects_at(&store, location, &folder), enclosing).await?;
     let Some(found) = found else { return Ok(None) };
     // A single file that is asked for by name means just its own rows.
-    if let Some(table) = enclosing.filter(|_| found.iter().all(|file| file.location != whole)) {
+    if let Some(table) = enclosing.filter(|_| found.iter().all(|file| file.location != whole || file.size == 0)) {
         return Err(in_delta_table(location, &table));
     }
     let table_of = |file: &ObjectMeta| {
@@ -88,10 +133,13 @@ async fn list_one(location: &Url, format: Format, stores: &Stores) -> Result<Opt
     };
     let tables: Vec<Path> = found.iter().filter_map(table_of).dedup().collect();
     let mut files = Vec::new();
-    for ObjectMeta { location: path, size, e_tag, .. } in found {
+    for (at, object) in found.iter().enumerate() {
+        let path = &object.location;
         let names: Vec<&str> = path.as_ref().split('/').skip(location_depth).collect();
-        let matches = |(pattern, name): (&Pattern, &&str)| pattern.matches_with(name, MatchOptions::new());
-        if names.len() < patterns.len() || !patterns.iter().zip(&names).all(matches) {
+        let is_file = object.e_tag.is_some() || location.has_host();
+        let reached = patterns_reached(&patterns, &names);
+        // A broken link may stand for a folder that would have matched.
+        if !reached[patterns.len()] && (is_file || !reached.contains(&true)) {
             continue;
         }
         let is_in_log = names.contains(&LOG_FOLDER);
@@ -99,13 +147,41 @@ async fn list_one(location: &Url, format: Format, stores: &Stores) -> Result<Opt
         if let Some(table) = owner.filter(|_| is_in_log || format == Format::Parquet) {
             return Err(in_delta_table(location, &url_of(location, table)));
         }
-        // Some tools mark a folder on S3 with an empty object.
-        let is_marker = size == 0 && path.extension().is_none();
-        if !is_marker && !names.iter().any(|name| is_hidden(name)) {
-            files.push(Listed::new(File::new(url_of(location, &path), size, e_tag), &path, location_depth));
+        if names.iter().any(|name| is_hidden(name)) {
+            continue;
+        }
+        let url = url_of(location, path);
+        if !is_file {
+            return Err(Error::about(&url, NOT_A_FILE));
+        }
+        let is_asked_for = whole.filename().is_some_and(|name| name.contains('#'));
+        if !url.has_host() && !is_asked_for && path.filename().is_some_and(is_named_as_upload) {
+            return Err(Error::about(&url, "its name is that of an unfinished upload: delete it, or rename it"));
+        }
+        if !is_marker(&found[at..], &url, format, &store).await? {
+            files.push(Listed::new(File::new(url, object.size, object.e_tag.clone()), path, location_depth));
         }
     }
     Ok((patterns.is_empty() || !files.is_empty()).then_some(files))
+}
+
+/// Whether the first of these sorted objects only marks a folder. Some tools make an empty one whose key ends in a slash,
+/// and the store's client drops that slash.
+async fn is_marker(objects: &[ObjectMeta], url: &Url, format: Format, store: &dyn ObjectStore) -> Result<bool> {
+    let ObjectMeta { location: path, size, .. } = &objects[0];
+    if *size > 0 || path.extension().is_none() || !url.has_host() {
+        return Ok(*size == 0 && path.extension().is_none());
+    }
+    let inside = format!("{path}/");
+    let next = objects.get(objects.partition_point(|object| object.location.as_ref() < inside.as_str()));
+    // An empty file of text has no rows, so it does not matter which this is.
+    if format != Format::Parquet || next.is_some_and(|next| next.location.as_ref().starts_with(&inside)) {
+        return Ok(true);
+    }
+    match store.head(path).await {
+        Err(object_store::Error::NotFound { .. }) => Ok(true),
+        found => found.map(|_| false).map_err(|error| Error::caused(url, &error)),
+    }
 }
 
 /// The error for reading a Delta table as plain files. Its folder also holds the rows of replaced versions and of unfinished jobs.
@@ -153,14 +229,32 @@ pub(crate) async fn objects_at(
     }
 }
 
-pub(crate) fn is_hidden(name: &str) -> bool {
-    name.starts_with('.') || name.starts_with('_') && !name.contains('=')
+/// For each number of the patterns, whether the names can match just so many. What is below a match matches too.
+fn patterns_reached(patterns: &[Option<Pattern>], names: &[&str]) -> Vec<bool> {
+    let mut reached = vec![false; patterns.len() + 1];
+    reached[0] = true;
+    for name in names {
+        let before = std::mem::replace(&mut reached, vec![false; patterns.len() + 1]);
+        let mut is_reached = false;
+        for (at, pattern) in patterns.iter().enumerate() {
+            // A `**` may stand for no folder at all.
+            is_reached = before[at] || is_reached && patterns[at - 1].is_none();
+            match pattern {
+                Some(pattern) => reached[at + 1] |= is_reached && pattern.matches_with(name, MatchOptions::new()),
+                None if is_reached => reached[at..=at + 1].fill(true),
+                None => {}
+            }
+        }
+        reached[patterns.len()] |= before[patterns.len()];
+    }
+    reached
 }
 
-fn wildcard(name: &str) -> Pattern {
+/// Returns `None` for `**`.
+fn wildcard(name: &str) -> Option<Pattern> {
     let mut pattern = name.split('*').map(Pattern::escape).collect::<Vec<_>>().join("*");
     while pattern.contains("**") {
         pattern = pattern.replace("**", "*");
     }
-    Pattern::new(&pattern).expect("all else is escaped")
+    (name != "**").then(|| Pattern::new(&pattern).expect("all else is escaped"))
 }

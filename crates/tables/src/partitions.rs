@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, NullArray, RecordBatch, StringArray};
 use arrow::compute::cast_with_options;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Schema};
 use arrow::error::ArrowError;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExpr, split_conjunction};
@@ -61,7 +61,7 @@ pub(crate) fn may_match(layout: &Layout, files: &[File], predicate: &Arc<dyn Phy
     let mut verdicts = vec![true; files.len()];
     for condition in split_conjunction(predicate) {
         let is_known = collect_columns(condition).iter().all(|column| partition_columns.contains(&column.index()));
-        if is_known && !is_volatile(condition) {
+        if is_known && !is_volatile(condition) && !has_floats(condition, &layout.schema) {
             let passed = condition.evaluate(&batch).ok()?.into_array(batch.num_rows()).ok()?;
             for (verdict, passed) in verdicts.iter_mut().zip(passed.as_boolean_opt()?) {
                 *verdict &= passed == Some(true);
@@ -69,4 +69,9 @@ pub(crate) fn may_match(layout: &Layout, files: &[File], predicate: &Arc<dyn Phy
         }
     }
     Some(verdicts)
+}
+
+/// A scan's predicate compares floats by their bits, which places -0.0 and some NaNs otherwise than SQL does.
+fn has_floats(expr: &Arc<dyn PhysicalExpr>, schema: &Schema) -> bool {
+    expr.data_type(schema).is_ok_and(|it| it.is_floating()) || expr.children().iter().any(|it| has_floats(it, schema))
 }

@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
+use datafusion::common::exec_err;
 use datafusion::error::DataFusionError;
 use futures::FutureExt;
 use futures::channel::mpsc;
@@ -73,6 +74,10 @@ fn assemble(scan: &Scan, schema: &SchemaRef, file: &File, decoded: Decoded) -> R
             let value = partitions::parse([value], scan.layout.schema.field(column).data_type())?;
             columns[column] = Some(datafusion::scalar::ScalarValue::try_from_array(&value, 0)?.to_array_of_size(rows)?);
         }
+    }
+    let has_null = |column: &&usize| columns[**column].as_ref().is_some_and(|values| values.logical_null_count() > 0);
+    if let Some(&column) = scan.layout.not_null.iter().find(has_null) {
+        return exec_err!("column {} holds a NULL, but is declared NOT NULL", scan.layout.schema.field(column).name());
     }
     let projected = scan.projection.iter().filter_map(|&column| columns[column].clone()).collect();
     Ok(crate::encoded::batch_with_encodings(schema, projected, rows)?)

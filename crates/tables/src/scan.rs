@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::physical_expr::PhysicalExpr;
 use futures::stream::BoxStream;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::column_mapping::ColumnMapping;
@@ -23,6 +24,9 @@ pub struct Layout {
     pub(crate) location: String,
     pub format: Format,
     pub schema: SchemaRef,
+    /// Indexes into `schema` of the columns that are declared NOT NULL.
+    #[serde(default)]
+    pub(crate) not_null: Vec<usize>,
     /// Indexes into `schema` of the columns that are not in the files.
     pub partition_columns: Vec<usize>,
     pub(crate) options: TextOptions,
@@ -30,6 +34,14 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// A schema in which every column may be NULL, and the columns that are declared otherwise. The readers check those.
+    /// The optimizer is not told of them, since it would answer `IS NULL` without reading the files.
+    pub(crate) fn schema_of(fields: Vec<Field>) -> (SchemaRef, Vec<usize>) {
+        let not_null = fields.iter().positions(|field| !field.is_nullable()).collect();
+        let fields = fields.into_iter().map(|field| field.with_nullable(true)).collect_vec();
+        (Arc::new(Schema::new(fields)), not_null)
+    }
+
     /// The indexes of the columns that are in the files.
     pub(crate) fn stored_columns(&self) -> impl Iterator<Item = usize> {
         (0..self.schema.fields().len()).filter(|column| !self.partition_columns.contains(column))

@@ -12,11 +12,17 @@ pub(crate) struct TextOptions {
     pub has_header: bool,
     /// Whether the columns were inferred from a sample. Then every header must be the same, and no value may be cut to fit its type.
     pub is_inferred: bool,
+    /// The header of the first file that was sampled, which the others are compared with.
+    #[serde(default)]
+    pub header: Vec<String>,
     pub delimiter: u8,
     pub quote: u8,
     pub escape: Option<u8>,
     pub comment: Option<u8>,
     pub newlines_in_values: bool,
+    /// Whether the script itself says that no value spans lines.
+    #[serde(default)]
+    pub forbids_newlines: bool,
     pub truncated_rows: bool,
     /// What stands for null, besides an empty field.
     pub null_regex: Option<String>,
@@ -30,11 +36,13 @@ impl TextOptions {
             compression: None,
             has_header: format == Format::Csv,
             is_inferred: false,
+            header: Vec::new(),
             delimiter: b',',
             quote: b'"',
             escape: None,
             comment: None,
             newlines_in_values: false,
+            forbids_newlines: false,
             truncated_rows: false,
             null_regex: None,
             inference_records: 10_000,
@@ -70,7 +78,7 @@ impl TextOptions {
             (Csv, "quote") => self.quote = character()?,
             (Csv, "escape") => self.escape = Some(character()?),
             (Csv, "comment") => self.comment = Some(character()?),
-            (Csv, "newlines_in_values") => self.newlines_in_values = flag()?,
+            (Csv, "newlines_in_values") => (self.newlines_in_values, self.forbids_newlines) = (flag()?, !flag()?),
             (Csv, "truncated_rows") => self.truncated_rows = flag()?,
             (Csv, "null_value") => self.null_regex = Some(format!("^{}$", regex::escape(value))),
             (Csv, "null_regex") => {

@@ -70,6 +70,32 @@ pub(crate) fn merge(fields: &mut Vec<Field>, more: &Fields) -> Result<(), String
     Ok(())
 }
 
+/// The name of a column of a file, or of a field within one, that the table has no place for.
+pub(crate) fn unknown_field(stored: &Fields, known: &Fields) -> Option<String> {
+    fn within(stored: &DataType, known: &DataType) -> Option<String> {
+        use DataType::*;
+        match (stored, known) {
+            (Struct(stored), Struct(known)) => unknown_field(stored, known),
+            (List(stored), List(known)) | (Map(stored, _), Map(known, _)) => {
+                within(stored.data_type(), known.data_type())
+            }
+            _ => None,
+        }
+    }
+    let mut places = vec![None; stored.len()];
+    for (at, field) in known.iter().enumerate() {
+        // Files mostly have the table's order, and a search for each of thousands of columns would be slow.
+        let is_in_order = stored.get(at).is_some_and(|stored| stored.name() == field.name());
+        if let Some(at) = if is_in_order { Some(at) } else { find(stored, field.name()) } {
+            places[at] = Some(field.data_type());
+        }
+    }
+    stored.iter().zip(places).find_map(|(field, known)| match known {
+        Some(known) => within(&plain(field.data_type()), known).map(|inner| format!("{}.{inner}", field.name())),
+        None => Some(field.name().clone()),
+    })
+}
+
 fn widen(old: &DataType, new: &DataType) -> Option<DataType> {
     use DataType::*;
     match (old, new) {
@@ -130,7 +156,8 @@ pub(crate) fn adapt(column: &ArrayRef, to: &DataType, is_inferred: bool) -> Resu
             if to.is_integer() && from.is_numeric() && !from.is_integer() && is_changed() {
                 return exec_err!("its {from} values are not whole numbers, but the table has {to}");
             }
-            if is_inferred && widen(to, &plain(from)).as_ref() != Some(to) && is_changed() {
+            // Some casts can be undone and still change the meaning, as that of a number to a date does.
+            if is_inferred && *from != Null && (widen(to, &plain(from)).is_none() || is_changed()) {
                 return exec_err!("its {from} values do not fit in {to}, which other files have: declare the columns");
             }
             adapted

@@ -11,7 +11,9 @@ use parquet::arrow::async_reader::MetadataFetch;
 use parquet::arrow::{FieldLevels, ProjectionMask, parquet_to_arrow_field_levels, parquet_to_arrow_schema};
 use parquet::basic::{ConvertedType, Type as Physical};
 use parquet::errors::{ParquetError, Result};
-use parquet::file::metadata::{ColumnChunkMetaData, PageIndexPolicy, ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::metadata::{
+    ColumnChunkMetaData, PageIndexPolicy, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
+};
 use parquet::file::statistics::Statistics;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
 
@@ -83,6 +85,7 @@ impl Footer {
         let no_footer = || ParquetError::General("it does not end in a footer, or is encrypted".into());
         let range = tail.footer_start().ok_or_else(no_footer)?..tail.source.file.size - ENDING_BYTES as u64;
         let metadata = ParquetMetaDataReader::decode_metadata(&tail.fetch(range).await?)?;
+        check_row_counts(&metadata)?;
         let schema = metadata.file_metadata().schema_descr_ptr();
         let mut leaves = schema.columns().iter();
         let fields: Fields =
@@ -171,6 +174,20 @@ impl Footer {
             };
         }
         bytes
+    }
+}
+
+/// A footer has no checksum, but it gives the number of rows three times. Some writers leave the total at zero.
+fn check_row_counts(metadata: &ParquetMetaData) -> Result<()> {
+    let agrees_with_columns = |group: &RowGroupMetaData| {
+        let mut flat = group.columns().iter().filter(|chunk| chunk.column_descr().max_rep_level() == 0).peekable();
+        group.num_rows() >= 0 && (flat.peek().is_none() || flat.any(|chunk| chunk.num_values() == group.num_rows()))
+    };
+    let (groups, total) = (metadata.row_groups(), i128::from(metadata.file_metadata().num_rows()));
+    let sum: i128 = groups.iter().map(|group| i128::from(group.num_rows())).sum();
+    match (total == 0 || total == sum) && groups.iter().all(agrees_with_columns) {
+        true => Ok(()),
+        false => Err(ParquetError::General("the numbers of rows in its footer disagree".into())),
     }
 }
 

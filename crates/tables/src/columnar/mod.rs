@@ -28,7 +28,7 @@ use crate::fetch::{REQUESTS_AHEAD, ReadAhead, Source, without_small_gaps};
 use crate::pruning::Pruner;
 use crate::sample::{Inferred, MAX_COLUMNS, sample, too_many_columns};
 use crate::scan::{DecodedStream, Sections};
-use crate::types::{find, merge};
+use crate::types::{find, merge, unknown_field};
 use crate::{Error, File, FilePart, Result, Scan, ValueRange};
 use footer::{Footer, Tail};
 use pages::FetchedFile;
@@ -56,6 +56,14 @@ pub(crate) fn read(
         let tail = tail.await?;
         let file = tail.source.file.clone();
         let (footer, groups) = select(&scan, &tail, &part).await.map_err(|error| explain(&file, error))?;
+        if scan.layout.options.is_inferred
+            && let Some(name) = unknown_field(&footer.fields, scan.layout.schema.fields())
+        {
+            return Err(Error::about(
+                &file.url,
+                format!("it has {name}, which the sampled files lack: declare the columns"),
+            ));
+        }
         let footer = Arc::new(if scan.keeps_encodings { footer.with_encodings() } else { footer });
         let deleted = match &file.deletion_vector {
             Some(vector) => Some(Arc::new(vector.read(&stores).await?)),

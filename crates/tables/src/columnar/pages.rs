@@ -1,4 +1,6 @@
 //! Hands a row group's bytes to the Parquet reader, from what has been fetched ahead or else from the store.
+//!
+//! A page that has a checksum is checked on the way.
 
 use std::io::{self, BufReader, Read};
 use std::ops::Range;
@@ -57,24 +59,59 @@ impl FetchedFile {
     }
 }
 
-impl Length for FetchedFile {
+/// The bytes of one column chunk, for one reader of its pages.
+struct ChunkBytes {
+    stored: FetchedFile,
+    /// Where the reader began its last two reads of a header. With the pages' offsets it makes none, and asks for each
+    /// page with its header. Otherwise it asks for the page alone, and may first begin a read there that it does not use.
+    header_starts: Mutex<[Option<u64>; 2]>,
+}
+
+impl Length for ChunkBytes {
     fn len(&self) -> u64 {
-        self.source.file.size
+        self.stored.source.file.size
     }
 }
 
-impl ChunkReader for FetchedFile {
+impl ChunkReader for ChunkBytes {
     type T = BufReader<Cursor>;
 
     fn get_read(&self, offset: u64) -> Result<Self::T> {
+        let mut starts = self.header_starts.lock().expect("nothing panics with the lock");
+        *starts = [starts[1], Some(offset)];
         // What is at hand costs no request, so it is taken in small steps.
-        let step = if self.fetched.is_empty() { HEADER_BYTES } else { 256 };
-        Ok(BufReader::with_capacity(step, Cursor { stored: self.clone(), offset }))
+        let step = if self.stored.fetched.is_empty() { HEADER_BYTES } else { 256 };
+        Ok(BufReader::with_capacity(step, Cursor { stored: self.stored.clone(), offset }))
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes> {
-        self.get(start..start + length as u64, length)
+        let starts = *self.header_starts.lock().expect("nothing panics with the lock");
+        let first = starts.into_iter().flatten().rfind(|&header| header < start).unwrap_or(start);
+        let end = start + length as u64;
+        let page = self.stored.get(first..end, (end - first) as usize)?;
+        if has_right_checksum(&page) == Some(false) {
+            return Err(ParquetError::General(format!("the page at byte {first} fails its checksum")));
+        }
+        Ok(page.slice((start - first) as usize..))
     }
+}
+
+/// Returns `None` if this page, which is given with its header, has no checksum. A header begins with the page's type, its
+/// two sizes and its checksum, each as Thrift writes the next field if that is a 32-bit integer.
+fn has_right_checksum(page: &[u8]) -> Option<bool> {
+    const NEXT_INTEGER: u8 = 0x15;
+    let mut rest = page;
+    let mut integer = || {
+        let bytes = rest.strip_prefix(&[NEXT_INTEGER])?;
+        let (digits, after) = bytes.split_at(bytes.iter().take(10).position(|byte| byte & 0x80 == 0)? + 1);
+        let zigzag = digits.iter().rev().fold(0, |sum: u64, byte| sum << 7 | u64::from(byte & 0x7f));
+        rest = after;
+        Some(((zigzag >> 1) ^ (zigzag & 1).wrapping_neg()) as u32)
+    };
+    let (_, _, stored_bytes, expected) = (integer()?, integer()?, integer()?, integer()?);
+    let mut checksum = flate2::Crc::new();
+    checksum.update(&page[page.len().saturating_sub(stored_bytes as usize)..]);
+    Some(checksum.sum() == expected)
 }
 
 /// Reads a page's header, whose length is not known beforehand.
@@ -85,7 +122,7 @@ pub(super) struct Cursor {
 
 impl Read for Cursor {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        let end = (self.offset + HEADER_BYTES as u64).min(self.stored.len()).max(self.offset);
+        let end = (self.offset + HEADER_BYTES as u64).min(self.stored.source.file.size).max(self.offset);
         let read = self.stored.get(self.offset..end, 1)?.as_ref().read(into)?;
         self.offset += read as u64;
         Ok(read)
@@ -111,7 +148,8 @@ impl RowGroups for Pages<'_> {
     fn column_chunks(&self, leaf: usize) -> Result<Box<dyn PageIterator>> {
         let chunk = self.metadata().row_group(self.group).column(leaf);
         let locations = page_locations(self.footer, self.group, leaf).map(<[_]>::to_vec);
-        let pages = SerializedPageReader::new(Arc::new(self.stored.clone()), chunk, self.num_rows(), locations)?;
+        let bytes = ChunkBytes { stored: self.stored.clone(), header_starts: Mutex::default() };
+        let pages = SerializedPageReader::new(Arc::new(bytes), chunk, self.num_rows(), locations)?;
         Ok(Box::new(OneChunk(Some(Box::new(pages)))))
     }
 

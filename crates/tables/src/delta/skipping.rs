@@ -61,7 +61,7 @@ impl FileStatistics {
     pub fn max(&self, column: &str) -> Option<ArrayRef> {
         let bounds = self.bounds("maxValues", column)?;
         // Older versions of Spark end a cut text with U+FFFD, which is less than an emoji that it may stand for.
-        let raised = |text: &str| match text.len() >= CUT_TEXT_BYTES {
+        let raised = |text: &str| match text.len() >= CUT_TEXT_BYTES || text.ends_with(char::REPLACEMENT_CHARACTER) {
             true => format!("{}{}", text.trim_end_matches(char::REPLACEMENT_CHARACTER), char::MAX),
             false => text.to_owned(),
         };

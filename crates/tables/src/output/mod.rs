@@ -19,7 +19,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 use object_store::{ObjectMeta, ObjectStoreExt};
-use reweave_storage::{Access, Stores, show_location};
+use reweave_storage::{Access, Stores, is_hidden, show_location};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
@@ -29,7 +29,7 @@ pub use search::{FoundCommit, find_commit};
 pub use write::write;
 
 use crate::delta::{LOG_FOLDER, Log, PinnedVersion};
-use crate::listing::{enclosing_table, is_hidden, objects_at};
+use crate::listing::{enclosing_table, objects_at};
 use crate::types::find;
 use crate::{Error, Result, Table};
 use condition::Condition;

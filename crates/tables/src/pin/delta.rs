@@ -1,10 +1,9 @@
 //! Pins one version of a Delta table. Its log gives the columns and the files, so no data file is opened yet.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use arrow::compute::kernels::cast_utils::string_to_datetime;
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::Field;
 use chrono::Utc;
 use delta_kernel::history_manager::{HistoryCommitType, latest_version_as_of};
 use reweave_storage::{Access, Stores};
@@ -80,10 +79,12 @@ pub(super) async fn pin(
     }
     // The sizes are sampled later, from only the files that the query needs.
     let unsampled = Inferred { weights: vec![1.0; fields.len()], fields: fields.clone(), ..Inferred::default() };
+    let (schema, not_null) = Layout::schema_of(fields);
     let layout = Layout {
         location: definition.locations.join(", "),
         format: Format::Delta,
-        schema: Arc::new(Schema::new(fields)),
+        schema,
+        not_null,
         partition_columns,
         options: TextOptions::parse(Format::Delta, &BTreeMap::new())?,
         column_mapping: version.header.column_mapping(),

@@ -5,11 +5,9 @@
 mod cache;
 mod delta;
 
-use std::sync::Arc;
-
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Field};
 use datafusion::physical_expr::PhysicalExprRef;
 use itertools::Itertools;
 use reweave_storage::{Stores, show_location};
@@ -20,7 +18,7 @@ use crate::listing::{self, Listed};
 use crate::pruning::Pruner;
 use crate::text::InferredType;
 use crate::text_options::TextOptions;
-use crate::types::plain;
+use crate::types::{find, plain};
 use crate::{Definition, Error, File, Format, Layout, Result, Table, columnar, partitions, text};
 
 impl Table {
@@ -39,13 +37,15 @@ impl Table {
         }
 
         let options = TextOptions::parse(format, &definition.options)?;
-        let (found, partition_names) = list(definition, &locations, &fields, stores).await?;
+        let (mut found, notices) = listing::list(&locations, format, stores).await?;
+        let partition_names = partition_names(definition, &fields, &mut found);
         let listing = Listing { definition: definition.clone(), fields, partition_names, found };
-        if let Some(table) = cache::recall(&listing) {
-            return Ok(table);
-        }
-        let table = infer(&listing, options, location, stores).await?;
+        let mut table = match cache::recall(&listing) {
+            Some(table) => table,
+            None => infer(&listing, options, location, stores).await?,
+        };
         cache::remember(listing, &table);
+        table.notices.extend(notices);
         Ok(table)
     }
 
@@ -108,15 +108,11 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
         return Err(Error::about(location, problem));
     }
     if options.is_inferred {
-        // A column that is in the files as well as in the folders' names is there once.
-        fields = inferred
-            .fields
-            .iter()
-            .filter(|field| !fields.iter().any(|other| other.name() == field.name()))
-            .cloned()
-            .chain(fields.clone())
-            .collect();
-        partition_names.retain(|name| !inferred.fields.iter().any(|field| field.name() == name));
+        // A column that is in the files as well as in the folders' names is there once. Every file of a CSV table has it,
+        // but of other formats only some may, so there the folders give its values.
+        let is_new = |field: &&Field| find(&fields, field.name()).is_none();
+        fields = inferred.fields.iter().filter(is_new).chain(&fields).cloned().collect();
+        partition_names.retain(|name| format != Format::Csv || find(&inferred.fields, name).is_none());
     }
 
     let partition_columns = partition_names
@@ -124,37 +120,26 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
         .map(|name| add_partition_column(name, &mut fields, found, &mut files))
         .collect::<Result<_>>()?;
     let notices = inferred.notices.iter().map(|notice| format!("{}: {notice}", show_location(location))).collect();
-    let (location, schema) = (listing.definition.locations.join(", "), Arc::new(Schema::new(fields)));
-    let layout = Layout { location, format, schema, partition_columns, options, column_mapping: None };
+    let (location, (schema, not_null)) = (listing.definition.locations.join(", "), Layout::schema_of(fields));
+    let layout = Layout { location, format, schema, not_null, partition_columns, options, column_mapping: None };
     Ok(Table { notices, ..Table::new(layout, files, &inferred) })
 }
 
-/// The files and the names of the partition columns. Unless those are given, they are the columns that the
-/// folders of every file name, below the location.
-async fn list(
-    definition: &Definition,
-    locations: &[Url],
-    declared: &[Field],
-    stores: &Stores,
-) -> Result<(Vec<Listed>, Vec<String>)> {
-    let is_given = !definition.partition_columns.is_empty();
-    let mut found = listing::list(locations, definition.format, stores).await?;
-    if !is_given {
-        found.iter_mut().for_each(|file| drop(file.labels.drain(..file.labels_in_location)));
+/// Unless the partition columns are given, they are those that any folder below the location names. A file that lacks
+/// such a folder is then refused, since leaving the column out would lose the values of all the others.
+fn partition_names(definition: &Definition, declared: &[Field], found: &mut [Listed]) -> Vec<String> {
+    if !definition.partition_columns.is_empty() {
+        return definition.partition_columns.clone();
     }
-    // The declared columns of a CSV file are its fields, by position.
-    if is_given || definition.format == Format::Csv && !declared.is_empty() {
-        return Ok((found, definition.partition_columns.clone()));
+    found.iter_mut().for_each(|file| drop(file.labels.drain(..file.labels_in_location)));
+    let labels = found.iter().flat_map(|file| &file.labels).map(|(name, _)| name);
+    let labels = labels.unique_by(|name| name.to_ascii_lowercase());
+    match definition.format {
+        _ if declared.is_empty() => labels.cloned().collect(),
+        // The declared columns of a CSV file are its fields, by position.
+        Format::Csv => Vec::new(),
+        _ => labels.filter_map(|name| Some(declared[find(declared, name)?].name().clone())).collect(),
     }
-    let mut names = Vec::new();
-    for (name, _) in found.first().iter().flat_map(|first| &first.labels) {
-        let column = declared.iter().map(Field::name).find(|column| column.eq_ignore_ascii_case(name));
-        let column = if declared.is_empty() { Some(name) } else { column };
-        if found.iter().all(|file| file.label(name).is_some()) {
-            names.extend(column.filter(|column| !names.contains(*column)).cloned());
-        }
-    }
-    Ok((found, names))
 }
 
 /// Gives each file its value, and returns the column's index.
@@ -164,7 +149,7 @@ fn add_partition_column(name: &str, fields: &mut Vec<Field>, found: &[Listed], f
         file.partition_values.push(found.label(name).ok_or_else(missing)?.clone());
     }
     let values = || files.iter().filter_map(|file| file.partition_values.last());
-    let column = fields.iter().position(|field| field.name() == name).unwrap_or_else(|| {
+    let column = find(fields, name).unwrap_or_else(|| {
         let values = values().flatten().filter(|value| !value.is_empty());
         let guess = values.fold(InferredType::Unknown, |guess, value| guess.or(InferredType::of_text(value)));
         let data_type = Some(guess.data_type()).filter(|guess| matches!(guess, DataType::Int64 | DataType::Date32));

@@ -12,8 +12,8 @@ use arrow::array::{
 };
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::compute::cast_with_options;
-use arrow::compute::kernels::cast_utils::{Parser, parse_decimal, string_to_datetime, string_to_time_nanoseconds};
-use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Field, TimeUnit};
+use arrow::compute::kernels::cast_utils::{Parser, string_to_datetime, string_to_time_nanoseconds};
+use arrow::datatypes::{DataType, Date32Type, Field, TimeUnit};
 use arrow::error::ArrowError;
 use chrono::{DateTime, NaiveTime, TimeZone, Utc};
 
@@ -57,6 +57,7 @@ pub(super) struct Column {
     pub kind: Kind,
     /// The values of other columns are checked all the same, and thrown away.
     pub is_wanted: bool,
+    pub is_inferred: bool,
     /// It holds numbers or Booleans only because a sample did. So it takes no value that would have made it text.
     pub is_guessed_non_text: bool,
     pub words: Vec<i64>,
@@ -114,6 +115,7 @@ impl Column {
             field: field.clone(),
             kind,
             is_wanted,
+            is_inferred,
             is_guessed_non_text: is_inferred && (field.data_type().is_numeric() || kind == Kind::Boolean),
             words: Vec::new(),
             bytes: Vec::new(),
@@ -181,7 +183,7 @@ impl Column {
             }
             Kind::Integer { least, most } => integer(trimmed).filter(|value| (least..=most).contains(value))?,
             Kind::Unsigned64 => trimmed.parse::<u64>().ok().or_else(|| integer(trimmed)?.try_into().ok())? as i64,
-            Kind::Float => trimmed.parse::<f64>().ok()?.to_bits() as i64,
+            Kind::Float => float(trimmed, self.field.data_type())?.to_bits() as i64,
             Kind::Boolean => match trimmed {
                 "true" | "True" | "TRUE" | "t" | "1" => 1,
                 "false" | "False" | "FALSE" | "f" | "0" => 0,
@@ -208,6 +210,7 @@ impl Column {
             // These are codes, such as postcodes and telephone numbers.
             _ if matches!(unsigned, [b'0', b'0'..=b'9', ..] | [b'+', ..]) => false,
             Kind::Decimal { .. } => unsigned.iter().all(u8::is_ascii_digit),
+            Kind::Float => !is_rounded_integer(text.strip_prefix('-').unwrap_or(text)),
             _ => true,
         }
     }
@@ -308,15 +311,34 @@ fn integer(text: &str) -> Option<i64> {
     text.parse().ok().or_else(|| text.parse().ok().filter(is_whole).map(|float| float as i64))
 }
 
-/// Rounds half away from zero, as a cast does. Arrow's parser truncates, so it is asked for one more digit.
+/// Parses a float. A number that is too large for its type does not become infinity.
+fn float(text: &str, data_type: &DataType) -> Option<f64> {
+    let value: f64 = text.parse().ok()?;
+    let is_infinite = if *data_type == DataType::Float32 { (value as f32).is_infinite() } else { value.is_infinite() };
+    (!is_infinite || !text.contains(|it: char| it.is_ascii_digit())).then_some(value)
+}
+
+/// Whether this is an integer that a double would round, and so merge with its neighbours. Some programs write a large
+/// double as its shortest digits and then zeros, which loses nothing.
+fn is_rounded_integer(text: &str) -> bool {
+    let is_exact = |value: f64| format!("{value:.0}") == text || value.to_string() == text;
+    text.len() > 15 && text.bytes().all(|byte| byte.is_ascii_digit()) && !text.parse().is_ok_and(is_exact)
+}
+
+/// Rounds half away from zero, as a cast does.
 fn decimal(text: &str, precision: u8, scale: i8) -> Option<i128> {
-    // With an exponent, it lets a large one, or a long run of digits, wrap around.
-    if text.split_once(['e', 'E']).is_some_and(|(digits, power)| digits.len() > 38 || power.parse::<i8>().is_err()) {
-        return None;
-    }
-    let value = match parse_decimal::<Decimal128Type>(text, (precision + 1).min(38), (scale + 1).min(38)) {
-        Ok(tenths) if scale < 38 => (tenths + 5 * tenths.signum()) / 10,
-        _ => parse_decimal::<Decimal128Type>(text, precision, scale).ok()?,
+    let unsigned = text.strip_prefix(['-', '+']).unwrap_or(text);
+    let (number, power) = match unsigned.split_once(['e', 'E']) {
+        Some((number, power)) => (Some(number).filter(|it| it.len() <= 38)?, power.parse::<i8>().ok()?),
+        None => (unsigned, 0),
     };
-    (value.unsigned_abs() < 10_u128.pow(precision.into())).then_some(value)
+    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+    let digits = || whole.bytes().chain(fraction.bytes());
+    (digits().next().is_some() && digits().all(|byte| byte.is_ascii_digit())).then_some(())?;
+    let Ok(kept) = usize::try_from(whole.len() as i64 + i64::from(power) + i64::from(scale)) else { return Some(0) };
+    let mut digits = digits().map(|byte| i128::from(byte - b'0')).chain(std::iter::repeat(0));
+    let size = digits.by_ref().take(kept).try_fold(0_i128, |size, digit| size.checked_mul(10)?.checked_add(digit))?;
+    let size =
+        size.checked_add(i128::from(digits.next()? >= 5)).filter(|&size| size < 10_i128.pow(precision.into()))?;
+    Some(if text.starts_with('-') { -size } else { size })
 }

@@ -87,7 +87,7 @@ impl LineGroup {
         let examples = lines & !self.misfits & !self.values[index].nulls;
         let has_patterns = column.map_or(step.then == Then::Unknown, |column| match column.kind {
             Kind::Integer { .. } | Kind::Text | Kind::Timestamp { .. } => true,
-            kind => kind == Kind::Float && !column.is_wanted,
+            kind => kind == Kind::Float && !column.is_wanted && !column.is_inferred,
         });
         if examples.count_ones() > matched.count_ones() {
             *pattern = None;

@@ -1,7 +1,8 @@
 //! CSV, as RFC 4180 has it, with fields matched to columns by position. An empty field is null; `""` is empty text.
 //!
 //! Unless `newlines_in_values` is set, a record is a line, so a quote that is not closed spoils that line alone
-//! and a file reads the same however it is split.
+//! and a file reads the same however it is split. But if a later line closes that quote, the lines between are no records
+//! at all, and the file is refused.
 
 use std::ops::Range;
 
@@ -12,10 +13,14 @@ use super::column::{Column, Kind};
 use super::{Record, TextOptions};
 use crate::sample::MAX_COLUMNS;
 
+pub(super) const SPANS_LINES: &str = "a quoted value spans lines: set 'format.newlines_in_values' 'true'";
+
 pub(super) struct Csv {
     options: TextOptions,
     null: Option<Regex>,
     pub awaits_header: bool,
+    /// Whether a line left a quote open, and no quote has come since.
+    pub has_open_quote: bool,
     /// The fields of the latest record, without their quotes, end to end.
     unquoted: Vec<u8>,
     fields: Vec<(Range<usize>, bool)>,
@@ -24,10 +29,20 @@ pub(super) struct Csv {
 impl Csv {
     pub fn new(options: &TextOptions, awaits_header: bool) -> Csv {
         let null = options.null_regex.as_ref().and_then(|pattern| Regex::new(pattern).ok());
-        Csv { options: options.clone(), null, awaits_header, unquoted: Vec::new(), fields: Vec::new() }
+        Csv {
+            options: options.clone(),
+            null,
+            awaits_header,
+            has_open_quote: false,
+            unquoted: Vec::new(),
+            fields: Vec::new(),
+        }
     }
 
     pub fn parse(&mut self, text: &[u8], is_last: bool, columns: &mut [Column]) -> Record {
+        if self.has_open_quote && self.closes_quote(&text[..=memchr(b'\n', text).expect("a block is whole lines")]) {
+            return Record::Fatal(SPANS_LINES.into());
+        }
         let length = match self.split(text, is_last) {
             Record::Row(length) => length,
             Record::Malformed(_, problem) if self.awaits_header => return Record::Fatal(problem),
@@ -49,33 +64,52 @@ impl Csv {
         }
     }
 
-    /// Declared columns may rename the header's. But the same names in another order are a mistake.
+    /// Whether the open quote ends in these lines as the quote of a value would. Any other end shows that its line was cut.
+    pub fn closes_quote(&mut self, lines: &[u8]) -> bool {
+        self.unquoted.clear();
+        let Some(length) = self.unquote(lines) else { return false };
+        self.has_open_quote = false;
+        matches!(lines[length..], [b'\n', ..] | [b'\r', b'\n', ..]) || lines[length] == self.options.delimiter
+    }
+
+    /// Declared columns may rename the header's. But nothing in it may suggest that its columns are in another order.
     fn check_header(&self, columns: &[Column]) -> Result<(), String> {
         let header = self.column_names();
-        let expected: Vec<String> = columns.iter().map(|column| column.field.name().clone()).collect();
-        if self.options.is_inferred && header != expected {
+        let declared: Vec<String> = columns.iter().map(|column| column.field.name().clone()).collect();
+        let differs = |usual: &[String]| {
             let remedy = "leave this file out, or give it a table of its own";
-            return Err(format!("the header differs from the table's, which is {}; {remedy}", expected.join(", ")));
+            Err(format!("the header differs from the table's, which is {}; {remedy}", usual.join(", ")))
+        };
+        if self.options.is_inferred {
+            return if header == declared { Ok(()) } else { differs(&declared) };
         }
-        let [mut ours, mut theirs] =
-            [&expected, &header].map(|it| it.iter().map(|name| name.to_lowercase()).collect::<Vec<_>>());
-        let differs = ours != theirs;
-        ours.sort();
-        theirs.sort();
-        if differs && ours == theirs {
-            return Err(format!(
-                "columns are matched by position, so declare them in the header's order: {}",
-                header.join(", ")
-            ));
+        let simplified = |names: &[String]| -> Vec<String> {
+            let letters = |name: &String| name.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "");
+            names.iter().take(columns.len()).map(letters).collect()
+        };
+        let [found, declared, usual] = [&header, &declared, &self.options.header].map(|names| simplified(names));
+        let renamed = || found.iter().enumerate().filter(|&(at, name)| declared[at] != *name);
+        if renamed().any(|(_, name)| declared.contains(name)) {
+            let header = header.join(", ");
+            return Err(format!("columns are matched by position, so declare them in the header's order: {header}"));
         }
-        Ok(())
+        // One new name among known ones has only one place to be in.
+        match renamed().filter(|&(at, name)| !usual.is_empty() && usual.get(at) != Some(name)).collect::<Vec<_>>()[..] {
+            [] => Ok(()),
+            [(_, name)] if found.len() > 1 && !usual.contains(name) => Ok(()),
+            _ => differs(&self.options.header),
+        }
+    }
+
+    /// Whether the latest record has this many fields. Some programs end every line with a delimiter.
+    pub fn has_width(&self, width: usize) -> bool {
+        self.fields.len() == width
+            || matches!(&self.fields[..], [first @ .., (last, false)] if first.len() == width && last.is_empty())
     }
 
     fn push(&self, columns: &mut [Column]) -> Result<(), String> {
         let (found, wanted) = (self.fields.len(), columns.len());
-        // Some programs end every line with a delimiter.
-        let ends_in_delimiter = found == wanted + 1 && self.fields[wanted].0.is_empty() && !self.fields[wanted].1;
-        if found > wanted && !ends_in_delimiter || found < wanted && !self.options.truncated_rows {
+        if !(self.has_width(wanted) || found < wanted && self.options.truncated_rows) {
             return Err(match found {
                 1 => format!("there is 1 field, but the table has {wanted} columns (is the option 'delimiter' right?)"),
                 _ => format!("there are {found} fields, but the table has {wanted} columns"),
@@ -129,16 +163,23 @@ impl Csv {
             return Record::Ignored(line_length);
         }
         let text = if newlines_in_values { text } else { &text[..line_length] };
-        let malformed = |problem: &str| Record::Malformed(line_length, problem.to_owned());
         self.unquoted.clear();
         self.fields.clear();
         let mut at = 0;
         loop {
             let (start, is_quoted) = (self.unquoted.len(), text[at] == quote);
+            // The lines of the record's earlier values go with it.
+            let malformed = move |problem: &str| {
+                Record::Malformed(
+                    at + memchr(b'\n', &text[at..]).expect("a block is whole lines") + 1,
+                    problem.to_owned(),
+                )
+            };
             if is_quoted {
                 match self.unquote(&text[at + 1..]) {
                     Some(length) => at += 1 + length,
                     None if !newlines_in_values => {
+                        self.has_open_quote = !self.options.forbids_newlines;
                         return malformed(
                             "a quote is not closed; if a value may span lines, set 'format.newlines_in_values' 'true'",
                         );

@@ -101,8 +101,11 @@ pub(crate) async fn infer(
     let matters = |head: &Result<Head>| fields.is_empty() || !matches!(head, Err(Error::Data(_) | Error::Access(_)));
     let heads: Vec<Head> = heads.into_iter().filter(matters).collect::<Result<_>>()?;
 
-    if format == Format::Csv {
+    if format == Format::Csv && !options.forbids_newlines {
         options.newlines_in_values |= heads.iter().any(|head| has_values_that_span_lines(head, options));
+    }
+    if format == Format::Csv && options.has_header && !fields.is_empty() {
+        options.header = heads.iter().find_map(|head| header_of(head, options)).unwrap_or_default();
     }
     let mut notices = Vec::new();
     if fields.is_empty() {
@@ -165,6 +168,12 @@ fn each_csv_record(head: &Head, options: &TextOptions, mut visit: impl FnMut(&Cs
     }
 }
 
+fn header_of(head: &Head, options: &TextOptions) -> Option<Vec<String>> {
+    let mut header = None;
+    each_csv_record(head, options, |csv, record| _ = header.get_or_insert_with(|| record.map(|_| csv.column_names())));
+    header?
+}
+
 /// Whether some value spans lines, and the text is flawless if that is allowed.
 fn has_values_that_span_lines(head: &Head, options: &TextOptions) -> bool {
     let (mut width, mut is_flawless, mut spans_lines) = (None, true, false);
@@ -192,7 +201,7 @@ fn infer_csv(heads: &[Head], options: &TextOptions, notices: &mut Vec<String>) -
                 columns = names.into_iter().map(|name| (name, InferredType::Unknown)).collect();
             }
             records += 1;
-            let is_whole = width == columns.len() || options.truncated_rows;
+            let is_whole = csv.has_width(columns.len()) || options.truncated_rows;
             if is_whole && (records > 1 || !options.has_header) && records <= options.inference_records {
                 for (index, ((_, guess), value)) in columns.iter_mut().zip(csv.values()).enumerate() {
                     let Some(value) = value.filter(|value| !value.is_empty()) else { continue };
@@ -272,7 +281,8 @@ impl InferredType {
                     InferredType::Text
                 }
             }
-            [b'0'..=b'9' | b'.', ..] | b"NaN" | b"nan" | b"inf" if text.parse::<f64>().is_ok() => InferredType::Float,
+            [b'0'..=b'9' | b'.', ..] if text.parse().is_ok_and(f64::is_finite) => InferredType::Float,
+            b"NaN" | b"nan" | b"inf" => InferredType::Float,
             _ if matches!(text, "true" | "True" | "TRUE" | "false" | "False" | "FALSE") => InferredType::Boolean,
             _ => InferredType::of_string(text),
         }
@@ -338,11 +348,16 @@ impl InferredType {
         match (self, other) {
             (Unknown, guess) | (guess, Unknown) => guess,
             (List(a), List(b)) => List(Box::new(a.or(*b))),
-            (Object(mut fields), Object(more)) => {
-                for (name, guess) in more {
-                    match fields.iter_mut().find(|(known, _)| *known == name) {
-                        Some((_, known)) => *known = std::mem::take(known).or(guess),
-                        None => fields.push((name, guess)),
+            (Object(mut fields), Object(mut more)) => {
+                for at in 0..more.len() {
+                    let (guess, name) = (std::mem::take(&mut more[at].1), &more[at].0);
+                    // Keys that differ only in case are one column, unless an object has both.
+                    let is_variant =
+                        |known: &String| known.eq_ignore_ascii_case(name) && more.iter().all(|it| it.0 != *known);
+                    let exact = fields.iter().position(|(known, _)| known == name);
+                    match exact.or_else(|| fields.iter().position(|(known, _)| is_variant(known))) {
+                        Some(known) => fields[known].1 = std::mem::take(&mut fields[known].1).or(guess),
+                        None => fields.push((name.clone(), guess)),
                     }
                 }
                 if fields.len() > MAX_COLUMNS { Text } else { Object(fields) }

@@ -12,7 +12,7 @@ use crate::text_options::Compression;
 use crate::{Error, File, FilePart, Result};
 
 const BLOCK_BYTES: usize = 128 << 10;
-const LONGEST_RECORD_BYTES: usize = 64 << 20;
+pub(super) const LONGEST_RECORD_BYTES: usize = 64 << 20;
 /// How far past its range a piece fetches ahead, to finish its last line.
 const OVERHANG_BYTES: u64 = 16 << 10;
 const MAGIC_BYTES: u64 = 8;
@@ -103,6 +103,11 @@ impl Lines {
         self.start += foreign;
         self.offset += foreign as u64;
         Block { text: &text[foreign..], offset: self.offset, is_last: piece_end.is_some() || self.is_exhausted }
+    }
+
+    /// Lets [`Lines::next`] go on into the later pieces.
+    pub fn extend_to_end_of_file(&mut self) {
+        self.limit = u64::MAX;
     }
 
     pub fn consume(&mut self, bytes: usize) {

@@ -18,6 +18,7 @@ mod value;
 use std::sync::{Arc, Mutex};
 
 use arrow::array::ArrayRef;
+use arrow::datatypes::{DataType, Field};
 use arrow::error::ArrowError;
 use futures::{FutureExt, StreamExt, stream};
 use memchr::memchr_iter;
@@ -31,7 +32,7 @@ use crate::skipped::{MAX_EXAMPLES, Piece, SkippedLines};
 use crate::text_options::TextOptions;
 use crate::{Error, File, FilePart, Format, Result, Scan};
 use column::Column;
-use lines::Lines;
+use lines::{LONGEST_RECORD_BYTES, Lines};
 
 const NOT_UTF8: &str = "not valid UTF-8 (`iconv -f latin1`, or `-f utf16`, converts a file)";
 /// A short line can stand for a null in each of thousands of columns, so a batch also ends at about this many values.
@@ -166,11 +167,18 @@ pub(crate) fn read(
     let (mut columns, mut places) = (Vec::new(), vec![None; layout.schema.fields().len()]);
     for column in layout.stored_columns() {
         places[column] = Some(columns.len());
-        columns.push(Column::new(
-            layout.schema.field(column),
-            scan.projection.contains(&column),
-            layout.options.is_inferred,
-        )?);
+        let field = layout.schema.field(column).clone().with_nullable(!layout.not_null.contains(&column));
+        columns.push(Column::new(&field, scan.projection.contains(&column), layout.options.is_inferred)?);
+    }
+    if layout.format == Format::Json && layout.options.is_inferred {
+        // A key that repeats a partition column is not unknown.
+        for &column in &layout.partition_columns {
+            columns.push(Column::new(
+                &Field::new(layout.schema.field(column).name(), DataType::Utf8, true),
+                false,
+                true,
+            )?);
+        }
     }
     let range = part.range_of(part.file.size);
     let mut reader = Reader {
@@ -224,6 +232,9 @@ impl Reader {
             // The next piece would take the header for a row.
             return Err(Error::about(&self.file.url, "it starts with too many blank lines"));
         }
+        if self.is_done {
+            self.check_open_quote().await?;
+        }
         let rows = self.rows.count;
         if self.rows.skip_malformed {
             self.good_lines += rows as u64;
@@ -236,5 +247,23 @@ impl Reader {
         let stored = self.rows.finish().map_err(|error| Error::about(&self.file.url, error))?;
         let columns = self.places.iter().map(|place| stored[(*place)?].clone()).collect();
         Ok((rows > 0).then_some(Decoded { rows, columns }))
+    }
+
+    /// A later piece cannot know that it starts inside a quoted value, so the piece that has the quote follows it to its end.
+    async fn check_open_quote(&mut self) -> Result<()> {
+        let Syntax::Csv(csv) = &mut self.rows.syntax else { return Ok(()) };
+        self.lines.extend_to_end_of_file();
+        let mut bytes = 0;
+        while csv.has_open_quote {
+            let block = self.lines.next().await?;
+            if csv.closes_quote(block.text) {
+                return Err(Error::about(&self.file.url, csv::SPANS_LINES));
+            }
+            let length = block.text.len();
+            bytes += length;
+            csv.has_open_quote &= !block.is_last && bytes < LONGEST_RECORD_BYTES;
+            self.lines.consume(length);
+        }
+        Ok(())
     }
 }

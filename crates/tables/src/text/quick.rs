@@ -114,7 +114,8 @@ pub(super) fn float(window: &Window, is_wanted: bool) -> Option<(f64, usize)> {
     let (is_negative, whole, point) = whole_part(window)?;
     let (fraction, places) = if *window.get(point)? == b'.' { digits(window, point + 1)? } else { (0, 0) };
     let length = point + usize::from(places > 0) + places;
-    if *window.get(length)? | 0x20 == b'e' {
+    // The full parser judges whether a long integer may be rounded.
+    if *window.get(length)? | 0x20 == b'e' || point > 15 {
         return None;
     }
     let value = if !is_wanted {

@@ -1,8 +1,8 @@
 //! The full parser of a JSON line, which puts each value into its column.
 //!
 //! Whether a line is malformed does not depend on the query: the whole line must be valid JSON, and every column of
-//! the table must have a value of its type, once. A missing field is null and an unknown one is ignored. As in
-//! DuckDB, a number may be in quotes if its column is declared, and a text column takes any value, as it is written.
+//! the table must have a value of its type, once. A missing field is null. An unknown one is ignored only if the
+//! columns are declared. As in DuckDB, a number may be in quotes if its column is declared, and a text column takes any value, as it is written.
 //! A key may differ from its column's name in case, since SQL lowers names, unless the object has the exact one too.
 
 use std::ops::Range;
@@ -48,12 +48,18 @@ fn read_object(parser: &mut Jiter, columns: &mut [Column], mut gaps: Option<&mut
         if found.is_some_and(|at| !seen.insert(at)) {
             return Err(Problem::Other(format!("{name} is there twice")));
         }
-        if found.is_none()
-            && let Some(at) = columns.iter().position(|column| column.field.name().eq_ignore_ascii_case(name))
-            && !has_later_key(parser.clone(), columns[at].field.name())?
-            && seen.insert(at)
-        {
-            found = Some(at);
+        if found.is_none() {
+            let variant = columns.iter().position(|column| column.field.name().eq_ignore_ascii_case(name));
+            let is_inferred = columns.first().is_some_and(|column| column.is_inferred);
+            let unknown = is_inferred.then(|| name[..name.floor_char_boundary(40)].to_owned());
+            if let Some(at) = variant
+                && !has_later_key(parser.clone(), columns[at].field.name())?
+                && seen.insert(at)
+            {
+                found = Some(at);
+            } else if let Some(name) = unknown {
+                return Err(Problem::Other(format!("it has the key {name}, which the sampled lines lack")));
+            }
         }
         parser.peek()?;
         let start = parser.current_index();

@@ -1,0 +1,192 @@
+//! Lists and opens files on the local disk.
+//!
+//! The library's own store leaves out of a listing whatever it cannot look at, and a short listing is a wrong answer.
+//!
+//! Invariant: a listing has every name that was there throughout, or it ends in an error. A name that is neither a file
+//! nor a folder, such as a pipe or a broken link, is listed without an ETag, and opening it fails.
+
+use std::fs::{self, File, Metadata, ReadDir};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{Error, GetOptions, GetResult, GetResultPayload, ListResult, ObjectMeta, Result};
+
+use crate::location::on_disk;
+
+pub const NOT_A_FILE: &str = "it is no regular file, but a pipe, a device, or a link that is broken or circular";
+const FILES_AT_ONCE: usize = 1024;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {source}", path.display())]
+struct DiskError {
+    path: PathBuf,
+    source: io::Error,
+}
+
+pub(crate) fn failure(path: impl Into<PathBuf>, source: io::Error) -> Error {
+    Error::Generic { store: "Storage", source: Box::new(DiskError { path: path.into(), source }) }
+}
+
+/// Whether a file system may stop giving this error by itself, as one on a network does when its server is back.
+pub(crate) fn may_pass(error: &io::Error) -> bool {
+    use ErrorKind::*;
+    // EIO, ENFILE and EMFILE have no kinds of their own.
+    matches!(error.raw_os_error(), Some(5 | 23 | 24))
+        || matches!(error.kind(), StaleNetworkFileHandle | TimedOut | Interrupted | WouldBlock | ResourceBusy)
+        || matches!(error.kind(), NotConnected | ConnectionAborted | ConnectionReset | ConnectionRefused)
+        || matches!(error.kind(), HostUnreachable | NetworkUnreachable | NetworkDown | OutOfMemory)
+}
+
+/// A file's ETag. It holds the time of the last change, which unlike the time of modification cannot be set back.
+pub fn version_on_disk(file: &Metadata) -> String {
+    let (modified, changed) = ((file.mtime(), file.mtime_nsec()), (file.ctime(), file.ctime_nsec()));
+    format!("{:x}-{:x}-{:x}.{:x}-{:x}.{:x}", file.ino(), file.len(), modified.0, modified.1, changed.0, changed.1)
+}
+
+/// Whether the name ends like `#1`, as the unfinished uploads of `deltalake` and Polars do.
+pub fn is_named_as_upload(name: &str) -> bool {
+    name.split_once('#').is_some_and(|(_, end)| !end.is_empty() && end.bytes().all(|byte| byte.is_ascii_digit()))
+}
+
+fn describe(location: Path, metadata: &Metadata) -> ObjectMeta {
+    let last_modified = metadata.modified().unwrap_or(std::time::UNIX_EPOCH).into();
+    let e_tag = metadata.is_file().then(|| version_on_disk(metadata));
+    ObjectMeta { location, last_modified, size: if e_tag.is_some() { metadata.len() } else { 0 }, e_tag, version: None }
+}
+
+/// What has this name, if anything. A link stands for its target, or for itself if that cannot be reached.
+fn look_at(path: &std::path::Path) -> Result<Option<Metadata>> {
+    let own = match fs::symlink_metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        own => own.map_err(|error| failure(path, error))?,
+    };
+    match own.is_symlink().then(|| fs::metadata(path)) {
+        Some(Ok(target)) => Ok(Some(target)),
+        Some(Err(error)) if may_pass(&error) => Err(failure(path, error)),
+        Some(Err(_)) | None => Ok(Some(own)),
+    }
+}
+
+pub(crate) fn get(location: Path, options: &GetOptions) -> Result<GetResult> {
+    let path = on_disk(&location);
+    let missing = || Error::NotFound { path: path.display().to_string(), source: "no such file".into() };
+    // Opening a pipe would wait for its writer.
+    if !look_at(&path)?.filter(|found| !found.is_dir()).ok_or_else(missing)?.is_file() {
+        return Err(failure(&path, io::Error::other(NOT_A_FILE)));
+    }
+    let file = match File::open(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Err(missing()),
+        file => file.map_err(|error| failure(&path, error))?,
+    };
+    let meta = describe(location, &file.metadata().map_err(|error| failure(&path, error))?);
+    options.check_preconditions(&meta)?;
+    let range = options.range.as_ref().map_or(Ok(0..meta.size), |range| range.as_range(meta.size));
+    let range = range.map_err(|error| failure(&path, io::Error::other(error)))?;
+    Ok(GetResult { payload: GetResultPayload::File(file, path), meta, range, attributes: Default::default() })
+}
+
+/// All that is in and below a folder. Links are followed.
+pub(crate) struct Walk {
+    /// It is taken when the walk begins.
+    root: Option<PathBuf>,
+    /// Files up to this name are left out, without a look at them.
+    after: Option<Path>,
+    /// Whether these are the files of a script's input, rather than of a log or an output that others tidy meanwhile.
+    is_input: bool,
+    /// The folders from the root to the current one, each with its device and inode.
+    open: Vec<(PathBuf, ReadDir, (u64, u64))>,
+    /// If it is there, the folders in the root are put here and not entered.
+    folders: Option<Vec<Path>>,
+}
+
+impl Walk {
+    pub fn new(root: &Path, after: Option<&Path>, is_input: bool) -> Walk {
+        Walk { root: Some(on_disk(root)), after: after.cloned(), is_input, open: Vec::new(), folders: None }
+    }
+
+    pub fn into_stream(self) -> BoxStream<'static, Result<ObjectMeta>> {
+        let step = async |mut walk: Walk| {
+            let (files, walk) = tokio::task::spawn_blocking(move || (walk.take(FILES_AT_ONCE), walk)).await?;
+            let files = files?;
+            Ok::<_, Error>((!files.is_empty()).then(|| (stream::iter(files).map(Ok), walk)))
+        };
+        stream::try_unfold(self, step).try_flatten().boxed()
+    }
+
+    pub fn one_level(mut self) -> Result<ListResult> {
+        self.folders = Some(Vec::new());
+        let objects = self.take(usize::MAX)?;
+        Ok(ListResult { objects, common_prefixes: self.folders.unwrap_or_default() })
+    }
+
+    fn take(&mut self, count: usize) -> Result<Vec<ObjectMeta>> {
+        if let Some(root) = self.root.take() {
+            self.begin(root)?;
+        }
+        let mut files = Vec::new();
+        while files.len() < count
+            && let Some((folder, entries, _)) = self.open.last_mut()
+        {
+            match entries.next().transpose().map_err(|error| failure(&*folder, error))? {
+                Some(entry) => files.extend(self.visit(&entry)?),
+                None => drop(self.open.pop()),
+            }
+        }
+        Ok(files)
+    }
+
+    fn begin(&mut self, root: PathBuf) -> Result<()> {
+        // As in a bucket, there is nothing below a file.
+        if root.parent().is_some_and(|parent| fs::metadata(parent).is_ok_and(|parent| !parent.is_dir())) {
+            return Ok(());
+        }
+        match look_at(&root)? {
+            Some(found) if found.is_dir() => self.enter(root, &found),
+            Some(found) if found.is_symlink() => Err(failure(root, io::Error::other(NOT_A_FILE))),
+            _ => Ok(()),
+        }
+    }
+
+    fn visit(&mut self, entry: &fs::DirEntry) -> Result<Option<ObjectMeta>> {
+        let path = entry.path();
+        let name = path.to_str().ok_or_else(|| failure(&path, io::Error::other("its name is not valid UTF-8")))?;
+        let location = Path::parse(name)?;
+        let is_passed = self.after.as_ref().is_some_and(|after| location <= *after);
+        if is_passed && entry.file_type().is_ok_and(|kind| kind.is_file()) {
+            return Ok(None);
+        }
+        let Some(mut found) = look_at(&path)? else { return self.vanished(path).map(|()| None) };
+        if found.is_dir() && self.open.iter().any(|(.., id)| *id == (found.dev(), found.ino())) {
+            found = fs::symlink_metadata(&path).map_err(|error| failure(&path, error))?;
+        } else if found.is_dir() {
+            match &mut self.folders {
+                Some(folders) => folders.push(location),
+                None => self.enter(path, &found)?,
+            }
+            return Ok(None);
+        }
+        let is_upload = !self.is_input && location.filename().is_some_and(is_named_as_upload);
+        Ok((!is_passed && !is_upload).then(|| describe(location, &found)))
+    }
+
+    fn enter(&mut self, path: PathBuf, folder: &Metadata) -> Result<()> {
+        match fs::read_dir(&path) {
+            Ok(entries) => self.open.push((path, entries, (folder.dev(), folder.ino()))),
+            Err(error) if error.kind() == ErrorKind::NotFound => self.vanished(path)?,
+            Err(error) => return Err(failure(path, error)),
+        }
+        Ok(())
+    }
+
+    /// The rows of an input's file that vanishes may have moved to a name that the walk has passed, so it must be repeated.
+    fn vanished(&self, path: PathBuf) -> Result<()> {
+        let below = self.open.first().and_then(|(root, ..)| path.strip_prefix(root).ok()).unwrap_or(&path);
+        if !self.is_input || below.iter().any(|name| crate::is_hidden(&name.to_string_lossy())) {
+            return Ok(());
+        }
+        Err(failure(path, io::Error::new(ErrorKind::Interrupted, "it vanished while its folder was listed")))
+    }
+}

@@ -1,0 +1,234 @@
+"""A file is read as what it holds, or the job fails and names it. No value is dropped, moved or bent to fit."""
+
+import math
+from datetime import date, datetime
+from decimal import Decimal
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+FAILED = 1
+SKIP = {"on_malformed": "skip"}
+
+
+def write(path, text):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(text)
+
+
+def write_parquet(path, **columns):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    pq.write_table(pa.table(columns), path)
+
+
+@pytest.fixture
+def rows(cluster, tmp_path):
+    def run(script, **options):
+        return [tuple(row.values()) for row in cluster.query(script, cwd=tmp_path, options=options).rows.to_pylist()]
+
+    return run
+
+
+@pytest.fixture
+def error(cluster, tmp_path):
+    return lambda script, **options: cluster.run(script, cwd=tmp_path, options=options, code=FAILED).stderr
+
+
+def declared(columns, format, location="t/", more=""):
+    return f"CREATE EXTERNAL TABLE t {columns and f'({columns})'} STORED AS {format} LOCATION '{location}' {more};"
+
+
+@pytest.mark.parametrize("name", ["day", "Day"])
+@pytest.mark.parametrize("format", ["PARQUET", "JSON"])
+def test_a_partition_column_that_only_some_files_repeat_comes_from_the_folders(rows, tmp_path, format, name):
+    """Polars writes the partition column into the files too, and pyarrow, DuckDB and Spark do not."""
+    if format == "PARQUET":
+        write_parquet(tmp_path / f"t/{name}=1/a.parquet", day=[1], v=[10])
+        write_parquet(tmp_path / f"t/{name}=2/a.parquet", v=[20])
+    else:
+        write(tmp_path / f"t/{name}=1/a.json", '{"day": 1, "v": 10}\n')
+        write(tmp_path / f"t/{name}=2/a.json", '{"v": 20}\n')
+    assert rows("SELECT * FROM 't/' ORDER BY v") == [(1, 10), (2, 20)]
+    assert rows(declared("", format, more="PARTITIONED BY (day)") + "SELECT v FROM t WHERE day = 2") == [(20,)]
+
+
+@pytest.mark.parametrize("stray", ["a.json", "late.json"])
+@pytest.mark.parametrize("columns", ["v INT, day INT", ""])
+def test_one_file_outside_the_partitions_does_not_blank_the_column_for_all(rows, error, tmp_path, columns, stray):
+    script = declared(columns, "JSON") + "SELECT v FROM t WHERE day = 1"
+    write(tmp_path / "t/day=1/a.json", '{"v": 10}\n')
+    assert rows(script) == [(10,)]
+    write(tmp_path / "t" / stray, '{"v": 30}\n')
+    assert f"t/{stray}: none of its folders" in error(script)
+
+
+def test_a_partition_of_floats_is_compared_as_sql_does(rows, tmp_path):
+    for number, value in enumerate(["-0.0", "-NaN", "1"]):
+        write(tmp_path / f"t/x={value}/a.json", f'{{"n": {number}}}\n')
+    table = declared("n INT, x DOUBLE", "JSON")
+    assert rows(table + "SELECT n FROM t WHERE x > 5") == [(1,)]
+    assert rows(table + "SELECT n FROM t WHERE x IN (0, 7, 8, 9, 10)") == [(0,)]
+
+
+@pytest.mark.parametrize(
+    "columns, first, second",
+    [
+        ("hub INT, parcels INT", "Hub Id,Parcel Count\n1,100\n", "Parcel Count,Hub Id\n200,2\n"),
+        ("hub INT, parcels INT, note VARCHAR", "hub,parcels,note\n1,100,x\n", "parcels,hub,comment\n200,2,y\n"),
+        ("hub INT, parcels INT", "Hub Id,Parcel Count\n1,100\n", "count,depot\n200,2\n"),
+        ("hub INT, parcels INT", "hub,parcels\n1,100\n", "2,200\n3,300\n"),
+        ("hub_id INT, parcels INT", "", "Parcel Count,Hub Id\n200,2\n"),
+    ],
+    ids=["renamed", "one other name", "all other names", "no header", "another spelling"],
+)
+def test_a_header_in_another_order_is_not_read_by_position(error, tmp_path, columns, first, second):
+    write(tmp_path / "t/1.csv", first)
+    write(tmp_path / "t/2.csv", second)
+    assert "2.csv, line 1" in error(declared(columns, "CSV") + "SELECT * FROM t")
+
+
+def test_headers_may_differ_where_the_order_is_plain(rows, tmp_path):
+    for number, header in enumerate(["Hub Id,Parcel Count", "hub_id,PARCEL COUNT,", "hub,parcels", "Hub Id,Total"]):
+        write(tmp_path / f"t/{number}.csv", f"{header}\n1,100\n")
+    assert rows(declared("hub INT, parcels INT", "CSV") + "SELECT sum(hub), sum(parcels) FROM t") == [(4, 400)]
+
+
+@pytest.mark.parametrize("middle, task_bytes", [(1, "64MiB"), (100_000, 500_000)], ids=["one task", "across tasks"])
+def test_skipping_makes_no_rows_of_the_lines_inside_a_quoted_value(rows, error, tmp_path, middle, task_bytes):
+    value = '"dear sir\n' + "please, deliver\n" * middle + 'thanks, bye"'
+    write(tmp_path / "t.csv", "id,note\n" + "k1,fine\n" * 300_000 + f"k2,{value}\n")
+    query = "SELECT DISTINCT id FROM t ORDER BY id"
+    assert "spans lines" in error(declared("", "CSV", "t.csv") + query, task_bytes=task_bytes, **SKIP)
+    allowed = declared("", "CSV", "t.csv", "OPTIONS ('newlines_in_values' 'true')")
+    assert rows(allowed + query, **SKIP) == [("k1",), ("k2",)]
+
+
+def test_a_line_that_is_cut_inside_a_quote_is_still_skipped_alone(rows, tmp_path):
+    write(tmp_path / "t.csv", 'id,note\n1,"cut\n2,plain\n3,"whole"\n4,"cut\n5,plain\n')
+    for task_bytes in (10, 1000):
+        assert rows("SELECT id FROM 't.csv' ORDER BY id", task_bytes=task_bytes, **SKIP) == [(2,), (3,), (5,)]
+
+
+def test_a_malformed_record_is_skipped_with_all_the_lines_of_its_values(rows, tmp_path):
+    write(tmp_path / "t.csv", 'a,b\nx,y\n"one\np,q\ntwo","bad"!\n')
+    table = declared("a VARCHAR, b VARCHAR", "CSV", "t.csv", "OPTIONS ('newlines_in_values' 'true')")
+    assert rows(table + "SELECT * FROM t", **SKIP) == [("x", "y")]
+
+
+def test_numbers_are_inferred_from_lines_that_end_in_a_delimiter(rows, tmp_path):
+    write(tmp_path / "t.csv", "a,b\n9,1,\n10,2,\n")
+    assert rows("SELECT max(a) FROM 't.csv'") == [(10,)]
+
+
+def test_a_decimal_of_38_digits_is_rounded_as_a_cast_rounds_it(rows, error, tmp_path):
+    long = "1" * 36
+    cases = {f"{long}.129": f"{long}.13", f"-{long}.125": f"-{long}.13", "0e0": "0", "5e-3": "0.01", ".5e-9": "0"}
+    write(tmp_path / "t.csv", "n,v\n" + "".join(f"{number},{text}\n" for number, text in enumerate(cases)))
+    script = declared("n INT, v DECIMAL(38, 2)", "CSV", "t.csv") + "SELECT v FROM t ORDER BY n"
+    assert rows(script) == [(Decimal(value),) for value in cases.values()]
+    for bad in ("9" * 36 + ".995", ".", "-", "1.2.3", "1e"):
+        write(tmp_path / "t.csv", f"n,v\n1,{bad}\n")
+        assert "line 2" in error(script)
+
+
+@pytest.mark.parametrize(
+    "late",
+    ['{"id": 0, "price": {"net": 1, "refund": 5}}', '{"id": 0, "price": {"net": 1}, "refund": 5}'],
+    ids=["inside a value", "as a column"],
+)
+def test_a_json_key_that_the_sample_lacks_is_not_dropped_in_silence(rows, error, tmp_path, late):
+    write(tmp_path / "t.json", '{"id": 1, "price": {"net": 1}}\n' * 100_000 + late + "\n")
+    assert "refund" in error("SELECT * FROM 't.json' WHERE id = 0")
+    table = declared("id INT, price STRUCT<net INT>", "JSON", "t.json")
+    assert rows(table + "SELECT * FROM t WHERE id = 0") == [(0, {"net": 1})]
+
+
+def test_json_keys_that_differ_in_case_are_one_inferred_column(rows, tmp_path):
+    write(tmp_path / "t/a.json", '{"userid": 1, "s": {"a": 1}}\n')
+    write(tmp_path / "t/b.json", '{"userId": 2, "s": {"A": 2}}\n')
+    assert rows("SELECT sum(userid), sum(s['a']) FROM 't/'") == [(3, 3)]
+    write(tmp_path / "both.json", '{"a": 1, "A": 2}\n')
+    assert rows("SELECT * FROM 'both.json'") == [(1, 2)]
+
+
+@pytest.mark.parametrize(
+    "name, text",
+    [
+        ("t.csv", "id\n1234567890123456789\nNaN\n1234567890123456790\n"),
+        ("t.json", '{"id": 0.5}\n' * 20_000 + '{"id": 9007199254740993}\n' + '{"id": 0.5}\n' * 100),
+        ("t.csv", "id\n" + "0.5\n" * 20_000 + "12e4567\n"),
+    ],
+    ids=["beside NaN", "after the sample", "too large"],
+)
+def test_ids_are_not_merged_because_their_column_is_inferred_as_doubles(error, tmp_path, name, text):
+    write(tmp_path / name, text)
+    assert "id should be Float64" in error(f"SELECT count(DISTINCT id) FROM '{name}'")
+
+
+def test_large_doubles_may_be_written_without_a_point(rows, tmp_path):
+    write(tmp_path / "t.csv", "x\n0.5\n9007199254740992\n12345678901234567000\n-inf\n")
+    assert rows("SELECT x FROM 't.csv' ORDER BY x") == [(-math.inf,), (0.5,), (2.0**53,), (1.2345678901234567e19,)]
+
+
+def test_large_integers_are_not_rounded_because_another_parquet_file_has_doubles(error, tmp_path):
+    """pandas writes a column of integers as doubles on a day when one is missing."""
+    write_parquet(tmp_path / "t/a.parquet", id=[1234567890123456789, 1234567890123456790])
+    write_parquet(tmp_path / "t/b.parquet", id=[7.0, None])
+    assert "a.parquet: column id" in error("SELECT count(DISTINCT id) FROM 't/'")
+
+
+@pytest.mark.parametrize(
+    "usual, odd",
+    [
+        ({"day": [date(2027, 1, 4)]}, {"day": pa.array([20270104], "int32")}),
+        ({"day": [datetime(2027, 1, 4)]}, {"day": [1799020800]}),
+        ({"day": [7]}, {"day": [datetime(2027, 1, 4)]}),
+        ({"day": [7]}, {"day": [True]}),
+        ({"day": [7]}, {"day": [7], "refund": [5]}),
+        ({"day": [[{"a": 1}]]}, {"day": [[{"a": 1, "refund": 5}]]}),
+    ],
+    ids=["number as date", "number as time", "time as number", "boolean as number", "new column", "new field"],
+)
+def test_an_unsampled_parquet_file_is_not_reinterpreted_or_cut(error, tmp_path, usual, odd):
+    for number in range(100):
+        write_parquet(tmp_path / f"t/{number:03}.parquet", **(odd if number == 2 else usual))
+    assert "002.parquet" in error("SELECT * FROM 't/'")
+
+
+@pytest.mark.parametrize("has_index", [False, True])
+@pytest.mark.parametrize("how", [{"use_dictionary": False}, {}, {"data_page_version": "2.0"}], ids=str)
+def test_a_parquet_page_that_fails_its_checksum_is_refused(rows, error, tmp_path, how, has_index):
+    path, how = tmp_path / "t.parquet", how | {"data_page_size": 100, "write_batch_size": 100}
+    table = pa.table({"v": range(1000), "l": [[1, 2]] * 1000})
+    pq.write_table(table, path, compression="none", write_page_checksum=True, write_page_index=has_index, **how)
+    query, sizes = "SELECT sum(v), count(l) FROM 't.parquet'", (5000, "64MiB")
+    assert all(rows(query, task_bytes=size) == [(499500, 1000)] for size in sizes)
+    damaged = bytearray(path.read_bytes())
+    damaged[damaged.index((550).to_bytes(8, "little")) + 2] ^= 1
+    path.write_bytes(damaged)
+    assert all("fails its checksum" in error(query, task_bytes=size) for size in sizes)
+
+
+def test_a_flipped_bit_in_a_footers_count_of_rows_is_noticed(cluster, tmp_path):
+    pq.write_table(pa.table({"v": [7] * 1000}), path := tmp_path / "t.parquet")
+    whole, thousand = path.read_bytes(), b"\x16\xd0\x0f"
+    places = [at + 1 for at in range(len(whole)) if whole.startswith(thousand, at)]
+    assert len(places) >= 3
+    for at in places:
+        path.write_bytes(whole[:at] + bytes([whole[at] ^ 0x10]) + whole[at + 1 :])
+        result = cluster.run(f"SELECT count(*) AS n FROM '{path}'", code=None)
+        assert "t.parquet" in result.stderr if result.code else result.rows["n"].to_pylist() == [1000]
+
+
+@pytest.mark.parametrize("format", ["PARQUET", "JSON"])
+@pytest.mark.parametrize(
+    "query", ["count(*) FROM t WHERE customer IS NULL", "sum(total) FROM t WHERE customer IS NOT NULL"]
+)
+def test_a_null_in_a_column_that_was_declared_not_null_is_refused(error, tmp_path, format, query):
+    """The optimizer must not trust the declaration, or a check for NULLs would find none."""
+    if format == "PARQUET":
+        write_parquet(tmp_path / "t/a", customer=[1, None], total=[10, 5])
+    else:
+        write(tmp_path / "t/a", '{"customer": 1, "total": 10}\n{"total": 5}\n')
+    assert "customer" in error(declared("customer BIGINT NOT NULL, total BIGINT", format) + f"SELECT {query}")

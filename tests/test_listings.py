@@ -1,0 +1,262 @@
+"""A table is all of its files, each once. What cannot be listed or read as a file fails the job, and is named."""
+
+import errno
+import hashlib
+import http.server
+import os
+import re
+import subprocess
+import threading
+import urllib.parse
+from contextlib import contextmanager
+
+import deltalake
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from faults import FailingCalls
+from harness import REWEAVE, Cluster, read_delta, reweave, run_local
+
+FAILED, BAD_SCRIPT = 1, 2
+
+
+def write(path, text):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(text)
+
+
+def values(result):
+    return sorted(result.rows.column(0).to_pylist())
+
+
+@pytest.mark.parametrize(
+    "pattern, expected",
+    [
+        ("**/*.csv", [0, 1, 2]),
+        ("**/**/*.csv", [0, 1, 2]),
+        ("**/01/*.csv", [2]),
+        ("2*/**/*.csv", [1, 2]),
+        ("*/*.csv", [1]),
+        ("**.csv", [0]),
+    ],
+)
+def test_two_stars_match_files_at_every_depth(cluster, tmp_path, pattern, expected):
+    for number, name in enumerate(["a.csv", "2027/b.csv", "2027/01/c.csv", "2027/01/d.txt"]):
+        write(tmp_path / "logs" / name, f"n\n{number}\n")
+    assert values(cluster.query(f"SELECT n FROM 'logs/{pattern}'", cwd=tmp_path)) == expected
+
+
+def test_rows_from_a_pipe_are_not_taken_for_an_empty_file(tmp_path):
+    """A pipe's size is 0, and a COPY of no rows would empty its table."""
+    script = "CREATE EXTERNAL TABLE t (a INT) STORED AS CSV LOCATION '/dev/stdin'; SELECT count(*) FROM t"
+    done = reweave("sql", "--workers", 1, "-c", script, input="a\n1\n2\n", cwd=tmp_path, check=False)
+    assert done.returncode == FAILED and "/dev/stdin" in done.stderr
+
+
+@pytest.mark.parametrize("location", ["in", "in/odd.csv", "in/*.csv"])
+@pytest.mark.parametrize("kind", ["pipe", "broken link", "link to itself", "link to a device", "link to its folder"])
+def test_what_is_no_file_is_not_passed_over(cluster, tmp_path, kind, location):
+    write(tmp_path / "in/monday.csv", "n\n1\n")
+    odd = tmp_path / "in/odd.csv"
+    if kind == "pipe":
+        os.mkfifo(odd)
+    else:
+        targets = {"link to itself": odd, "link to a device": "/dev/zero", "link to its folder": "."}
+        odd.symlink_to(targets.get(kind, tmp_path / "unmounted/odd.csv"))
+    script = f"CREATE EXTERNAL TABLE t (n INT) STORED AS CSV LOCATION '{tmp_path}/{location}'; SELECT n FROM t"
+    assert "odd.csv" in cluster.run(script, code=FAILED).stderr
+
+
+def test_a_broken_link_matters_only_where_it_could_hold_rows(cluster, tmp_path):
+    write(tmp_path / "in/monday/a.csv", "n\n1\n")
+    (tmp_path / "in/.#lock").symlink_to("nowhere")
+    (tmp_path / "in/monday/notes").symlink_to("nowhere")
+    assert values(cluster.query(f"SELECT n FROM '{tmp_path}/in/*/*.csv'")) == [1]
+    (tmp_path / "in/tuesday").symlink_to("nowhere")
+    for location in ("in/*/*.csv", "in/"):
+        error = cluster.run(f"SELECT n FROM '{tmp_path}/{location}'", code=FAILED).stderr
+        assert "tuesday" in error or "notes" in error
+
+
+def test_a_file_is_read_once_although_a_link_leads_to_it_too(cluster, tmp_path):
+    for day in (1, 2):
+        write(tmp_path / f"in/day={day}/a.csv", f"n\n{day}\n")
+    (tmp_path / "in/latest").symlink_to("day=2")
+    (tmp_path / "in/a.csv").symlink_to("day=1/a.csv")
+    assert values(cluster.query(f"SELECT n * day FROM '{tmp_path}/in/'")) == [1, 4]
+    assert values(cluster.query(f"SELECT n FROM '{tmp_path}/in/latest/'")) == [2]
+
+    os.link(tmp_path / "in/day=1/a.csv", tmp_path / "in/day=1/same.csv")
+    assert values(cluster.query(f"SELECT n FROM '{tmp_path}/in/'")) == [1, 1, 2]
+    (tmp_path / "in/day=3").symlink_to("day=2")
+    assert "the same file" in cluster.run(f"SELECT n FROM '{tmp_path}/in/'", code=FAILED).stderr
+
+
+def test_a_file_that_is_named_like_an_unfinished_upload_is_not_passed_over(cluster, tmp_path):
+    write(tmp_path / "in/a.csv", "n\n1\n")
+    write(tmp_path / "in/x#1", "n\n2\n")
+    assert "x#1" in cluster.run(f"SELECT n FROM '{tmp_path}/in/'", code=FAILED).stderr
+    script = f"CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{tmp_path}/in/{{*.csv,x#*}}'; SELECT n FROM t"
+    assert values(cluster.query(script)) == [1, 2]
+
+
+def test_a_bucket_without_the_file_or_the_folder_is_named(tmp_path, s3):
+    """A table that is spread over buckets may have no file in one of them, so a missing folder is only a note."""
+    write(s3.bucket("east") / "2027-01-04/scans.csv", "n\n1\n")
+    write(s3.bucket("west") / "2027-01-03/scans.csv", "n\n2\n")
+    with Cluster(tmp_path, workers=1, env=s3.env) as cluster:
+        for name, code in (("scans.csv", FAILED), ("", 0), ("*.csv", 0)):
+            script = f"SELECT n FROM 's3://{{east,west}}/2027-01-04/{name}'"
+            assert "s3://west" in cluster.run(script, code=code).stderr
+
+
+@contextmanager
+def bucket_of(objects):
+    """A read-only S3 server whose keys may end in a slash, which those of test-s3 cannot. It yields the variables."""
+
+    def tag(key):
+        return f'"{hashlib.md5(objects[key]).hexdigest()}"'
+
+    def entry(key):
+        details = f"<Size>{len(objects[key])}</Size><ETag>{tag(key)}</ETag>"
+        return f"<Contents><Key>{key}</Key>{details}<LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def reply(self, code, body=b"", headers=()):
+            self.send_response(code)
+            for name, value in (dict(headers) | {"Content-Length": len(body)}).items():
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(body if self.command == "GET" else b"")
+
+        def do_GET(self):
+            url = urllib.parse.urlsplit(self.path)
+            query, key = dict(urllib.parse.parse_qsl(url.query)), urllib.parse.unquote(url.path[1:]).partition("/")[2]
+            if "list-type" in query:
+                entries = "".join(entry(key) for key in sorted(objects) if key.startswith(query.get("prefix", "")))
+                return self.reply(200, f"<ListBucketResult>{entries}</ListBucketResult>".encode())
+            if key not in objects:
+                return self.reply(404)
+            body, headers = objects[key], {"ETag": tag(key), "Last-Modified": "Fri, 01 Jan 2027 00:00:00 GMT"}
+            if wanted := re.match(r"bytes=(\d+)-(\d+)", self.headers.get("Range", "")):
+                first, last = map(int, wanted.groups())
+                headers["Content-Range"] = f"bytes {first}-{last}/{len(body)}"
+                return self.reply(206, body[first : last + 1], headers)
+            return self.reply(200, body, headers)
+
+        do_HEAD = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            keys = {"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_REGION": "us-east-1"}
+            yield keys | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.server_port}", "AWS_ALLOW_HTTP": "true"}
+        finally:
+            server.shutdown()
+
+
+def test_the_marker_of_a_folder_is_no_file(tmp_path):
+    """Hadoop's S3A and Amazon's console mark a folder with an empty object whose key ends in a slash."""
+    pq.write_table(pa.table({"a": [1]}), tmp_path / "part.parquet")
+    part = (tmp_path / "part.parquet").read_bytes()
+    empty = ["out.parquet/", "out.parquet/_SUCCESS", "out.parquet/v1.0/", "cut/b.parquet", "delta/d=1/"]
+    objects = dict.fromkeys(empty, b"") | {"delta/_delta_log/00000000000000000000.json": b"{}"}
+    objects |= dict.fromkeys(["out.parquet/part-0.parquet", "cut/a.parquet", "delta/d=1/a.parquet"], part)
+    with bucket_of(objects) as env, Cluster(tmp_path, workers=1, env=env) as cluster:
+        assert values(cluster.query("SELECT a FROM 's3://bucket/out.parquet/'")) == [1]
+        assert "b.parquet" in cluster.run("SELECT a FROM 's3://bucket/cut/'", code=FAILED).stderr
+        assert "Delta table" in cluster.run("SELECT a FROM 's3://bucket/delta/d=1/'", code=FAILED).stderr
+
+
+@pytest.mark.parametrize(
+    "event, error",
+    [
+        ("stat */in/deep/b.csv", errno.EIO),
+        ("stat */in/deep/b.csv", errno.EACCES),
+        ("stat */in/deep/b.csv", errno.ENOENT),
+        ("stat */in/deep", errno.ESTALE),
+        ("list */in/deep", errno.EIO),
+        ("list */in/deep", errno.ENOENT),
+    ],
+)
+def test_an_input_file_that_cannot_be_looked_at_is_not_left_out(tmp_path, event, error):
+    for name in ("a", "deep/b", "c"):
+        write(tmp_path / f"in/{name}.csv", "v\n1\n")
+    # An error that may pass is tried again for a long time, so those end.
+    faults = FailingCalls(tmp_path, fail=event, error=error, times=None if error == errno.EACCES else 3)
+    result = run_local(tmp_path, "SELECT count(*) FROM 'in/'", workers=1, code=None, env=faults.env, cwd=tmp_path)
+    assert faults.struck and (values(result) == [3] if result.code == 0 else "in/deep" in result.stderr)
+
+
+def test_a_folder_that_may_be_listed_but_not_entered_is_not_taken_for_empty(tmp_path):
+    """`chmod -R 644` leaves a folder so."""
+    for day in (1, 2, 3):
+        write(tmp_path / f"in/day={day}/part.csv", "v\n1\n")
+    (tmp_path / "in/day=2").chmod(0o644)
+    as_a_user = ["setpriv", "--bounding-set", "-dac_override,-dac_read_search"] * (os.geteuid() == 0)
+    command = [*as_a_user, REWEAVE, "sql", "--workers", "1", "-c", "SELECT count(*) FROM 'in/'"]
+    done = subprocess.run(command, capture_output=True, text=True, cwd=tmp_path, check=False)
+    (tmp_path / "in/day=2").chmod(0o755)
+    assert done.returncode == FAILED and "day=2" in done.stderr
+
+
+@pytest.mark.parametrize(
+    "node, event",
+    [
+        ("coordinator", "open */t/reweave.*"),
+        ("coordinator", "stat */in/a.csv"),
+        ("coordinator", "read */in/a.csv"),
+        ("coordinator", "stat */delta/_delta_log/*.json"),
+        ("coordinator", "read */delta/_delta_log/*.json"),
+        ("worker", "sync */t/.reweave.*"),
+        ("worker", "read */in/a.csv"),
+        ("worker", "open */delta/*.parquet"),
+    ],
+)
+def test_one_error_of_a_folder_does_not_fail_a_job(tmp_path, node, event):
+    """A shared file system gives EIO for a moment, and on a small cluster every worker meets it."""
+    write(tmp_path / "in/a.csv", "n\n1\n")
+    deltalake.write_deltalake(tmp_path / "delta", pa.table({"n": [2]}))
+    faults = FailingCalls(tmp_path, fail=event, times=1)
+    env = {node: faults.env}
+    with Cluster(tmp_path, workers=0, coordinator_env=env.get("coordinator")) as cluster:
+        cluster.add_worker(start=False).start(env.get("worker"))
+        query = "SELECT n FROM 'in/' UNION ALL SELECT n FROM 'delta/'"
+        cluster.run(f"COPY ({query}) TO 't' STORED AS DELTA OPTIONS ('mode' 'append')", cwd=tmp_path)
+    assert faults.struck and sorted(read_delta(tmp_path / "t")["n"].to_pylist()) == [1, 2]
+
+
+@pytest.mark.parametrize("name", ["2027*", "{2027,2027-old}"])
+def test_the_name_of_the_current_folder_is_no_pattern(cluster, tmp_path, name):
+    for folder, amount in ((name, 1), ("2027", 10), ("2027-old", 100)):
+        write(tmp_path / folder / "orders.csv", f"amount\n{amount}\n")
+    declared = "CREATE EXTERNAL TABLE t STORED AS CSV LOCATION 'orders.csv'; SELECT * FROM t"
+    for script in ("SELECT sum(amount) FROM 'orders.csv'", declared):
+        assert "read as a pattern" in cluster.run(script, cwd=tmp_path / name, code=BAD_SCRIPT).stderr
+    assert values(cluster.query(f"SELECT amount FROM '{tmp_path}/2027/orders.csv'", cwd=tmp_path / name)) == [10]
+
+
+def test_braces_before_a_long_name_do_not_kill_the_coordinator(tmp_path):
+    """A script of 100 KB stands for 10 GB of names. The limit on the coordinator protects this machine."""
+    with Cluster(tmp_path, workers=1) as cluster:
+        job = cluster.submit("SELECT * FROM '{0..99999}" + "a" * 100_000 + ".csv'")
+
+        def has_ended():
+            assert cluster.coordinator.process.resident_bytes() < 1536 << 20
+            return not job.client.running
+
+        cluster.coordinator.process.wait_until(has_ended, "the job to end")
+        assert "MiB of names" in job.wait(BAD_SCRIPT).stderr
+
+
+def test_an_input_that_is_rewritten_with_the_same_size_and_time_is_noticed(tmp_path):
+    write(file := tmp_path / "a.csv", "n\n1\n")
+    before = file.stat()
+    with Cluster(tmp_path, workers=0) as cluster:
+        job = cluster.submit(f"SELECT n FROM '{file}'")
+        job.client.wait_until(lambda: cluster.events(job).of("job_submitted"), "the job to be accepted")
+        file.write_text("m\n2\n")
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+        cluster.add_worker()
+        assert "a.csv: the file has changed" in job.wait(FAILED).stderr
+        assert cluster.query(f"SELECT * FROM '{file}'").rows.to_pylist() == [{"m": 2}]
