@@ -78,7 +78,7 @@ def test_a_partition_of_floats_is_compared_as_sql_does(rows, tmp_path):
         ("hub INT, parcels INT, note VARCHAR", "hub,parcels,note\n1,100,x\n", "parcels,hub,comment\n200,2,y\n"),
         ("hub INT, parcels INT", "Hub Id,Parcel Count\n1,100\n", "count,depot\n200,2\n"),
         ("hub INT, parcels INT", "hub,parcels\n1,100\n", "2,200\n3,300\n"),
-        ("hub_id INT, parcels INT", "", "Parcel Count,Hub Id\n200,2\n"),
+        ("hub_id INT, parcels INT", "Parcel Count,Hub Id\n100,1\n", "hub_id,parcels\n2,200\n"),
     ],
     ids=["renamed", "one other name", "all other names", "no header", "another spelling"],
 )

@@ -183,7 +183,7 @@ impl Column {
             }
             Kind::Integer { least, most } => integer(trimmed).filter(|value| (least..=most).contains(value))?,
             Kind::Unsigned64 => trimmed.parse::<u64>().ok().or_else(|| integer(trimmed)?.try_into().ok())? as i64,
-            Kind::Float => float(trimmed, self.field.data_type())?.to_bits() as i64,
+            Kind::Float => trimmed.parse::<f64>().ok()?.to_bits() as i64,
             Kind::Boolean => match trimmed {
                 "true" | "True" | "TRUE" | "t" | "1" => 1,
                 "false" | "False" | "FALSE" | "f" | "0" => 0,
@@ -210,7 +210,7 @@ impl Column {
             // These are codes, such as postcodes and telephone numbers.
             _ if matches!(unsigned, [b'0', b'0'..=b'9', ..] | [b'+', ..]) => false,
             Kind::Decimal { .. } => unsigned.iter().all(u8::is_ascii_digit),
-            Kind::Float => !is_rounded_integer(text.strip_prefix('-').unwrap_or(text)),
+            Kind::Float => !is_beyond_doubles(text.strip_prefix('-').unwrap_or(text)),
             _ => true,
         }
     }
@@ -311,18 +311,14 @@ fn integer(text: &str) -> Option<i64> {
     text.parse().ok().or_else(|| text.parse().ok().filter(is_whole).map(|float| float as i64))
 }
 
-/// Parses a float. A number that is too large for its type does not become infinity.
-fn float(text: &str, data_type: &DataType) -> Option<f64> {
-    let value: f64 = text.parse().ok()?;
-    let is_infinite = if *data_type == DataType::Float32 { (value as f32).is_infinite() } else { value.is_infinite() };
-    (!is_infinite || !text.contains(|it: char| it.is_ascii_digit())).then_some(value)
-}
-
-/// Whether this is an integer that a double would round, and so merge with its neighbours. Some programs write a large
-/// double as its shortest digits and then zeros, which loses nothing.
-fn is_rounded_integer(text: &str) -> bool {
-    let is_exact = |value: f64| format!("{value:.0}") == text || value.to_string() == text;
-    text.len() > 15 && text.bytes().all(|byte| byte.is_ascii_digit()) && !text.parse().is_ok_and(is_exact)
+/// Whether a double would make infinity of this number, or round this integer and so merge it with its neighbours. Some
+/// programs write a large double as its shortest digits and then zeros, which loses nothing.
+fn is_beyond_doubles(text: &str) -> bool {
+    let is_long_integer = text.len() > 15 && text.bytes().all(|byte| byte.is_ascii_digit());
+    if is_long_integer {
+        return !text.parse().is_ok_and(|value: f64| format!("{value:.0}") == text || value.to_string() == text);
+    }
+    text.contains(['e', 'E']) && text.parse().is_ok_and(f64::is_infinite)
 }
 
 /// Rounds half away from zero, as a cast does.

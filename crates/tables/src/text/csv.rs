@@ -89,14 +89,16 @@ impl Csv {
         };
         let [found, declared, usual] = [&header, &declared, &self.options.header].map(|names| simplified(names));
         let renamed = || found.iter().enumerate().filter(|&(at, name)| declared[at] != *name);
-        if renamed().any(|(_, name)| declared.contains(name)) {
+        // One declared name in another place may be a renaming.
+        if renamed().filter(|(_, name)| declared.contains(name)).count() > 1 {
             let header = header.join(", ");
             return Err(format!("columns are matched by position, so declare them in the header's order: {header}"));
         }
+        let has_moved = found.iter().enumerate().any(|(at, name)| usual.get(at) != Some(name) && usual.contains(name));
         // One new name among known ones has only one place to be in.
         match renamed().filter(|&(at, name)| !usual.is_empty() && usual.get(at) != Some(name)).collect::<Vec<_>>()[..] {
-            [] => Ok(()),
-            [(_, name)] if found.len() > 1 && !usual.contains(name) => Ok(()),
+            [] if !has_moved => Ok(()),
+            [(_, name)] if !has_moved && found.len() > 1 && !declared.contains(name) => Ok(()),
             _ => differs(&self.options.header),
         }
     }
