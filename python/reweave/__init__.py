@@ -25,11 +25,14 @@ __version__ = _DISTRIBUTION.version
 
 
 class Error(Exception):
-    """A script was refused, or its job failed. `exit_code` is that of `reweave run`: 75 means to try again."""
+    """A script was refused, its job failed, or its outcome is unknown.
 
-    def __init__(self, message, exit_code=1):
+    `exit_code` is that of `reweave run`. After 75 the job may have committed, so try again only with this `job_id`.
+    """
+
+    def __init__(self, message, exit_code=1, job_id=None):
         super().__init__(message)
-        self.exit_code = exit_code
+        self.exit_code, self.job_id = exit_code, job_id
 
 
 def sql(script, *, workers=None, memory=None, **how):
@@ -76,7 +79,7 @@ def _run(command, progress, **how):
     # The program gets a session of its own, or it would hear each Ctrl-C twice, and leave without cancelling.
     with subprocess.Popen(command, stderr=subprocess.PIPE, start_new_session=True, **how) as program:
         try:
-            error = _follow(program, progress)
+            error, told = _follow(program, progress)
         except BaseException:
             program.send_signal(signal.SIGINT)
             try:
@@ -85,19 +88,26 @@ def _run(command, progress, **how):
                 # After a second Ctrl-C, this stops the program waiting for the job to end.
                 program.send_signal(signal.SIGINT)
             raise
-    if program.returncode != 0:
-        raise Error(error or f"reweave ended with status {program.returncode}", program.returncode)
+    # The program tells its exit code itself, because `returncode` is always 0 in a process that ignores SIGCHLD.
+    job_id, exit_code = told.get("job_id"), told.get("exit_code")
+    if exit_code is None and job_id:
+        raise Error(f"reweave died, and the outcome is unknown: try again with job_id={job_id!r}", 75, job_id)
+    if exit_code != 0:
+        exit_code = exit_code or program.returncode or 2
+        raise Error(error or f"reweave ended with status {exit_code}", exit_code, job_id)
 
 
 def _follow(program, progress):
-    """Shows progress and passes notices on until the program ends. Returns the message of its error, if any."""
-    error = ""
+    """Shows progress and passes notices on until the program ends. Returns its error's message, and what it told us."""
+    error, told = "", {}
     for line in (line.decode(errors="replace") for line in program.stderr):
         if error or line.startswith("error: "):
             error += line
         elif line.startswith('{"stages":'):
             progress.show(**json.loads(line))
+        elif line.startswith(('{"job_id":', '{"exit_code":')):
+            told |= json.loads(line)
         elif not re.match(r"job \S+ (succeeded|failed) ", line):
             progress.keep()
             sys.stderr.write(line)
-    return error.removeprefix("error: ").rstrip()
+    return error.removeprefix("error: ").rstrip(), told

@@ -67,7 +67,7 @@ async fn show(scans: u64, cluster: &mut LocalCluster, client: &Client, interrupt
         std::future::pending::<Result<()>>().await
     };
     let status = tokio::select! {
-        status = follow(client, &nightly, interrupts, Progress::new()) => status?,
+        status = follow(client, &nightly, interrupts, Progress::new(), "run the demo again") => status?,
         Err(error) = kill => return Err(error).context("cannot kill a worker"),
     };
     conclude(&status)?;

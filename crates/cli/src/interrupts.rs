@@ -3,18 +3,22 @@
 use anyhow::Result;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-pub struct Interrupts([Signal; 2]);
+pub struct Interrupts {
+    signals: [Signal; 2],
+    pub has_come: bool,
+}
 
 impl Interrupts {
     pub fn listen() -> Result<Self> {
-        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+        Ok(Self { signals: [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?], has_come: false })
     }
 
     pub async fn next(&mut self) {
-        let [interrupt, terminate] = &mut self.0;
+        let [interrupt, terminate] = &mut self.signals;
         tokio::select! {
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }
+        self.has_come = true;
     }
 }

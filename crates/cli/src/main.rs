@@ -57,7 +57,7 @@ enum Command {
     Generate(generate::Arguments),
     /// Run a script and wait for it
     #[command(after_help = "Exit codes: 0 done and committed; 1 failed or cancelled, nothing committed; \
-        2 bad script or usage; 75 refused, or no coordinator answers: try again with the same --job-id.")]
+        2 bad script or usage; 75 refused, or the outcome is unknown: try again with the same --job-id.")]
     Run(run::Arguments),
     /// Run statements one at a time: a shell, or -c QUERY
     Sql(shell::Arguments),
@@ -134,6 +134,9 @@ fn main() -> ExitCode {
     let Arguments { command, log, log_json } = Arguments::parse();
     start_logging(log.as_deref().unwrap_or(command.default_log()), log_json);
     raise_open_file_limit();
+    // If SIGCHLD is ignored, as it may be by inheritance, no child of ours can be waited for.
+    // SAFETY: it installs no handler.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(command.io_threads())
         .enable_all()
@@ -183,6 +186,8 @@ fn start_logging(filter: &str, json: bool) {
     // Delta's kernel logs each error that it also returns, even that a table which is about to be made does not exist.
     let filter = format!("buoyant_kernel=off,{filter}");
     let logger = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter)).with_writer(std::io::stderr);
+    // Its complaint about a closed stderr would go to stderr, and panic.
+    let logger = logger.log_internal_errors(false);
     match json {
         true => logger.json().flatten_event(true).init(),
         false => logger.with_target(false).with_ansi(std::io::stderr().is_terminal()).init(),

@@ -1,14 +1,17 @@
-//! Prints a query's rows as they arrive, in bounded memory.
+//! Prints a query's rows as they arrive, in bounded memory. What is printed reads back as the same value.
 
+use std::borrow::Cow;
 use std::io::{BufWriter, Stdout, Write};
 use std::sync::Arc;
 
 use anyhow::Result;
-use arrow::array::{Array, ArrayRef, RecordBatch, StringArray};
-use arrow::datatypes::SchemaRef;
+use arrow::array::{Array, RecordBatch};
+use arrow::datatypes::{FieldRef, SchemaRef};
+use arrow::error::ArrowError;
+use arrow::json::writer::NullableEncoder;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use arrow::util::pretty::pretty_format_batches_with_options;
-use arrow::{csv, ipc, json};
+use arrow::{ipc, json};
 
 /// A table's columns are sized from its rows, so a long result is printed as several tables.
 const ROWS_PER_TABLE: usize = 10_000;
@@ -33,34 +36,21 @@ pub enum Printer {
     Arrow(ipc::writer::StreamWriter<Out>),
 }
 
-/// CSV has no lists or structs, so they become text.
-fn flattened(batch: &RecordBatch) -> Result<RecordBatch> {
-    let mut columns = Vec::new();
-    for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
-        let column: ArrayRef = if column.data_type().is_nested() {
-            let shown = ArrayFormatter::try_new(column, &FormatOptions::new().with_null("NULL"))?;
-            let texts = (0..column.len()).map(|row| column.is_valid(row).then(|| shown.value(row).to_string()));
-            Arc::new(texts.collect::<StringArray>())
-        } else {
-            column.clone()
-        };
-        columns.push((field.name(), column));
-    }
-    Ok(if columns.is_empty() { batch.clone() } else { RecordBatch::try_from_iter(columns)? })
-}
-
 impl Printer {
     pub fn new(format: Format, schema: SchemaRef) -> Result<Self> {
         let out = BufWriter::with_capacity(1 << 16, std::io::stdout());
-        // An empty batch brings out the header, even if no rows follow.
-        let header = RecordBatch::new_empty(schema.clone());
         Ok(match format {
-            Format::Table => Self::Table { waiting: vec![header], rows: 0 },
+            // An empty batch brings out the header, even if no rows follow.
+            Format::Table => Self::Table { waiting: vec![RecordBatch::new_empty(schema)], rows: 0 },
             Format::Csv => {
-                print_csv(&header, true)?;
+                let names: Vec<_> = schema.fields().iter().map(|field| csv_field(field.name())).collect();
+                writeln!(std::io::stdout(), "{}", names.join(","))?;
                 Self::Csv
             }
-            Format::Json => Self::Json(json::WriterBuilder::new().with_explicit_nulls(true).build(out)),
+            Format::Json => {
+                let writer = json::WriterBuilder::new().with_encoder_factory(Arc::new(ExactJson));
+                Self::Json(writer.with_explicit_nulls(true).build(out))
+            }
             Format::Arrow => Self::Arrow(ipc::writer::StreamWriter::try_new(out, &schema)?),
         })
     }
@@ -75,7 +65,7 @@ impl Printer {
                 *rows += batch.num_rows();
                 waiting.push(batch);
             }
-            Self::Csv => print_csv(&batch, false)?,
+            Self::Csv => print_csv(&batch)?,
             Self::Json(writer) => writer.write(&batch)?,
             Self::Arrow(writer) => writer.write(&batch)?,
         }
@@ -93,14 +83,75 @@ impl Printer {
     }
 }
 
-/// The text goes through a buffer, because the CSV writer's error would hide that the pipe has closed.
-fn print_csv(batch: &RecordBatch, with_header: bool) -> Result<()> {
-    let mut text = Vec::new();
-    csv::WriterBuilder::new().with_header(with_header).build(&mut text).write(&flattened(batch)?)?;
-    Ok(std::io::stdout().write_all(&text)?)
+/// A value that cannot be written must be an error, and not have the error's text in its place.
+const AS_TEXT: FormatOptions = FormatOptions::new().with_null("NULL").with_display_error(false);
+
+/// NULL is nothing and empty text is `""`, as our reader takes them. Arrow's writer cannot tell the two apart.
+fn print_csv(batch: &RecordBatch) -> Result<()> {
+    let formatters = batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &AS_TEXT));
+    let formatters = formatters.collect::<Result<Vec<_>, _>>()?;
+    let nulls: Vec<_> = batch.columns().iter().map(|column| column.logical_nulls()).collect();
+    let (mut lines, mut value) = (String::new(), String::new());
+    for row in 0..batch.num_rows() {
+        for (column, (formatter, nulls)) in formatters.iter().zip(&nulls).enumerate() {
+            lines.extend((column > 0).then_some(','));
+            if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
+                value.clear();
+                formatter.value(row).write(&mut value)?;
+                lines += &csv_field(&value);
+            }
+        }
+        lines.push('\n');
+    }
+    Ok(std::io::stdout().write_all(lines.as_bytes())?)
+}
+
+fn csv_field(text: &str) -> Cow<'_, str> {
+    match text.is_empty() || text.contains([',', '"', '\n', '\r']) {
+        true => format!("\"{}\"", text.replace('"', "\"\"")).into(),
+        false => text.into(),
+    }
+}
+
+/// Arrow's JSON writer puts null for NaN and the infinities, and an error's text for a time that it cannot write.
+#[derive(Debug)]
+struct ExactJson;
+
+impl json::EncoderFactory for ExactJson {
+    fn make_default_encoder<'a>(
+        &self,
+        _: &'a FieldRef,
+        array: &'a dyn Array,
+        _: &'a json::EncoderOptions,
+    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        if array.data_type().is_temporal() {
+            let times = ArrayFormatter::try_new(array, &AS_TEXT)?;
+            (0..array.len()).try_for_each(|row| times.value(row).try_to_string().map(drop))?;
+        } else if array.data_type().is_floating() {
+            let floats = JsonFloats(ArrayFormatter::try_new(array, &AS_TEXT)?);
+            return Ok(Some(NullableEncoder::new(Box::new(floats), array.nulls().cloned())));
+        }
+        Ok(None)
+    }
+}
+
+/// JSON has no number for NaN or an infinity, so those are text.
+struct JsonFloats<'a>(ArrayFormatter<'a>);
+
+impl json::Encoder for JsonFloats<'_> {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        let number = self.0.value(row).to_string();
+        let written = match number.as_str() {
+            "NaN" => "\"NaN\"",
+            "inf" => "\"Infinity\"",
+            "-inf" => "\"-Infinity\"",
+            finite => finite,
+        };
+        out.extend_from_slice(written.as_bytes());
+    }
 }
 
 fn print_table(batches: &[RecordBatch]) -> Result<()> {
-    let table = pretty_format_batches_with_options(batches, &FormatOptions::default().with_null("NULL"))?;
+    let table = pretty_format_batches_with_options(batches, &AS_TEXT)?;
     Ok(writeln!(std::io::stdout(), "{table}")?)
 }

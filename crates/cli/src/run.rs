@@ -1,11 +1,14 @@
 //! `reweave run`: submits a script, follows the job to its end, and prints its rows.
 //!
 //! The job's id is chosen before anything is sent, so every request can be repeated on the next coordinator.
+//!
+//! Invariant: once a job may have been accepted, only its own outcome gives exit code 1 or 2. Whatever keeps that outcome
+//! from us gives 75, and nothing that happens after a commit changes its 0.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use arrow::ipc::reader::StreamReader;
 use futures::{StreamExt, TryStreamExt, stream};
 use reweave_protocol::Client;
@@ -17,7 +20,7 @@ use crate::progress::{Progress, summary};
 use crate::rows::{Format, Printer};
 use crate::script::Script;
 use crate::target::Target;
-use crate::usage;
+use crate::{exit_code, is_closed_pipe, usage};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -43,6 +46,16 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
+    let is_embedded = arguments.embedded;
+    let outcome = run_script(arguments).await;
+    // A parent that ignores SIGCHLD cannot learn the exit code in any other way.
+    if is_embedded {
+        say!("{{\"exit_code\":{}}}", outcome.as_ref().map_or_else(exit_code, |()| 0));
+    }
+    outcome
+}
+
+async fn run_script(arguments: Arguments) -> Result<()> {
     let Arguments { script, job_id, events, format, patience, embedded, target } = arguments;
     let (mut submission, note) = script.read()?;
     submission.id = job_id.unwrap_or(submission.id);
@@ -53,18 +66,29 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     };
     let events = events.map(create).transpose()?;
     let mut interrupts = Interrupts::listen()?;
+    if embedded {
+        say!("{}", serde_json::json!({ "job_id": submission.id }));
+    }
+    let advice = format!("try again with `reweave run --job-id {}`", submission.id);
     let run_on = async |client: &Client| {
         let progress = if embedded { Progress::embedded() } else { Progress::new() };
-        let mut status = follow(client, &submission, &mut interrupts, progress).await?;
+        let mut status = follow(client, &submission, &mut interrupts, progress, &advice).await?;
         if let (true, Some(error), Some(note)) = (status.bad_script, &mut status.error, note) {
             *error += &format!("\n{note}");
         }
         if let Some(mut file) = events {
             let save = async { anyhow::Ok(std::io::Write::write_all(&mut file, &client.events(&status.id).await?)?) };
+            let saved = tokio::select! {
+                saved = save => saved,
+                () = interrupts.next() => Err(anyhow!("interrupted")),
+            };
             // The exit code must go on telling whether the job committed.
-            let _ = save.await.inspect_err(|error| say!("warning: cannot save the events: {error:#}"));
+            let _ = saved.inspect_err(|error| say!("warning: cannot save the events: {error:#}"));
         }
         conclude(&status)?;
+        if status.row_parts == 0 {
+            return Ok(());
+        }
         tokio::select! {
             printed = print_rows(client, &status, format, None) => printed,
             () = interrupts.next() => bail!("interrupted"),
@@ -89,15 +113,18 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     outcome
 }
 
-/// Shows the job's progress until it ends. The first interrupt cancels it, and the second stops waiting.
+/// Shows the job's progress until it ends. The first interrupt cancels it, and the second stops waiting. `advice` says
+/// how to learn an outcome that is unknown.
 pub async fn follow(
     client: &Client,
     submission: &Submission,
     interrupts: &mut Interrupts,
     mut progress: Progress,
+    advice: &str,
 ) -> Result<JobStatus> {
     let id = &submission.id;
-    let unknown = format!("the outcome of job {id} is unknown: try again with `reweave run --job-id {id}`");
+    // Such as a token that has been changed: it refuses us, and says nothing of the job.
+    let as_unknown = |problem: Problem| Problem::new(ProblemKind::Unavailable, problem.message);
     let outcome = async {
         let submit = async {
             let status = client.submit(submission).await?;
@@ -105,7 +132,7 @@ pub async fn follow(
             if status.is_repeat && !api::is_generated_id(id) {
                 progress.say(&already_submitted(&status));
             }
-            wait(client, submission, status, &mut progress).await
+            wait(client, submission, status, &mut progress).await.map_err(as_unknown)
         };
         tokio::select! {
             status = submit => return status,
@@ -128,14 +155,14 @@ pub async fn follow(
             }
         };
         tokio::select! {
-            status = cancel => status,
+            status = cancel => status.map_err(as_unknown),
             () = interrupts.next() => Err(Problem::new(ProblemKind::Unavailable, "interrupted")),
         }
     };
     // The outcome is in doubt unless the id is a random one that never reached a coordinator.
     outcome.await.map_err(|problem| match problem.kind {
         ProblemKind::Unavailable if client.has_connected() || !api::is_generated_id(id) => {
-            anyhow::Error::from(problem).context(unknown)
+            anyhow::Error::from(problem).context(format!("the outcome of job {id} is unknown: {advice}"))
         }
         _ => problem.into(),
     })
@@ -143,7 +170,7 @@ pub async fn follow(
 
 fn already_submitted(status: &JobStatus) -> String {
     let (id, age) = (&status.id, api::duration(api::unix_ms().saturating_sub(status.submitted_ms)));
-    format!("note: job {id} was already submitted {age} ago, and this is its outcome. To run anew, use a new --job-id")
+    format!("note: job {id} was already submitted {age} ago, and this is its outcome. A new --job-id would run it anew")
 }
 
 async fn wait(
@@ -190,8 +217,15 @@ pub fn conclude(status: &JobStatus) -> Result<()> {
     Ok(())
 }
 
-/// Stops after `most` rows, and says so if there were more.
+/// Stops after `most` rows, and says so if there were more. It also stops once nobody reads them.
 pub async fn print_rows(client: &Client, status: &JobStatus, format: Format, most: Option<usize>) -> Result<()> {
+    match fetch_and_print(client, status, format, most).await {
+        Err(error) if is_closed_pipe(&error) => Ok(()),
+        printed => printed,
+    }
+}
+
+async fn fetch_and_print(client: &Client, status: &JobStatus, format: Format, most: Option<usize>) -> Result<()> {
     let mut parts = stream::iter(0..status.row_parts).map(|part| client.rows(&status.id, part)).buffered(4);
     let (mut printer, mut room, mut is_cut) = (None, most.unwrap_or(usize::MAX), false);
     while !is_cut && let Some(part) = parts.try_next().await? {

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::active::Active;
 use crate::driver;
 use crate::event::Event;
+use crate::history::DamagedRows;
 use crate::holder::Holder;
 use crate::ledger::{Job, Waiters, wait_for};
 use crate::log::{Fenced, Log, TAKEOVER_AFTER, Unreadable};
@@ -188,7 +189,11 @@ impl Coordinator {
         } else {
             return Ok(JobStatus { is_repeat, ..status });
         };
-        Err(Problem::new(ProblemKind::BadRequest, format!("{conflict}, so nothing was run: use a new --job-id")))
+        let advice = match status.state {
+            JobState::Failed | JobState::Cancelled => "It committed nothing: use a new --job-id".into(),
+            state => format!("Its state is {}, and a job under another id would be a second one", state.name()),
+        };
+        Err(Problem::new(ProblemKind::BadRequest, format!("{conflict}, so nothing new was run. {advice}")))
     }
 
     /// Fails unless the user owns the job, or is an admin.
@@ -291,13 +296,17 @@ impl Coordinator {
             Found::Live(_, job) => job.borrow().status.clone(),
             Found::Past => active.history.summary(name).await.map_err(unavailable)?,
         };
-        if part >= owned_by(user, status)?.row_parts {
+        let count = owned_by(user, status)?.row_parts;
+        if part >= count {
             return Err(Problem::new(ProblemKind::NotFound, format!("job {name} has no part {part} of rows")));
         }
         let (id, rows) = match found {
             Found::Live(id, job) => (id, job.borrow().rows[part as usize].clone()),
             Found::Past => {
                 let past = active.history.parts(name).await.map_err(unavailable)?;
+                if past.parts.len() != count as usize {
+                    return Err(unavailable(DamagedRows.into()));
+                }
                 (past.job, past.parts[part as usize].clone())
             }
         };
@@ -358,6 +367,9 @@ fn standby() -> Problem {
 }
 
 pub(crate) fn unavailable(error: anyhow::Error) -> Problem {
+    if error.is::<DamagedRows>() {
+        return Problem::new(ProblemKind::Failed, DamagedRows);
+    }
     let is_missing = matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }));
     Problem::new(if is_missing { ProblemKind::NotFound } else { ProblemKind::Unavailable }, format!("{error:#}"))
 }

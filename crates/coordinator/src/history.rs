@@ -7,6 +7,8 @@
 //! | `results/NAME` | The list of a query's parts, with the small ones in it |
 //! | `rows/ID-PART` | A large part, stored by a worker while the job ran |
 //!
+//! The last two end in a checksum, since an Arrow stream has none, and takes zeros for its end.
+//!
 //! `--state` may name a folder that is also in other use. So a file is replaced or deleted only if it is provably ours.
 
 use std::collections::{HashMap, VecDeque};
@@ -24,6 +26,7 @@ use reweave_operators::Rows;
 use reweave_protocol::api::{JobStatus, unix_ms};
 use reweave_scheduler::JobId;
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
 use crate::event::{self, Event};
 use crate::ledger::Job;
@@ -51,6 +54,11 @@ impl Folder {
         Ok(())
     }
 
+    async fn get_checked(&self, kind: &str, name: &str) -> Result<Bytes> {
+        let stored = self.get(kind, name).await?;
+        Ok(stored.slice_ref(checked(name, &stored).ok_or(DamagedRows)?))
+    }
+
     async fn delete(&self, kind: &str, name: &str) -> Result<()> {
         match self.store.delete(&self.path(kind, name)).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
@@ -69,7 +77,7 @@ impl Folder {
         Ok(match kind {
             "jobs" => serde_json::from_slice::<JobStatus>(&bytes).is_ok_and(|status| status.id == name),
             "events" => matches!(first_event(), Some(Ok(Event { .. }))),
-            _ => matches!(postcard::take_from_bytes(&bytes), Ok((Parts { parts, .. }, [])) if !parts.is_empty()),
+            _ => checked(name, &bytes).is_some(),
         })
     }
 
@@ -93,6 +101,23 @@ impl Folder {
         Ok(self.store.list(Some(&self.root.clone().join(kind))).map_ok(entry).try_collect().await?)
     }
 }
+
+/// It covers the name too, so that one file cannot pass for another.
+fn checksum(name: &str, bytes: &[u8]) -> [u8; 8] {
+    XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(name.as_bytes()), bytes).to_le_bytes()
+}
+
+fn with_checksum(name: &str, bytes: &[u8]) -> Vec<u8> {
+    [bytes, &checksum(name, bytes)].concat()
+}
+
+fn checked<'a>(name: &str, stored: &'a [u8]) -> Option<&'a [u8]> {
+    stored.split_last_chunk().filter(|(bytes, sum)| **sum == checksum(name, bytes)).map(|(bytes, _)| bytes)
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the query's stored rows are damaged: run it again, under a new id")]
+pub struct DamagedRows;
 
 /// Where a finished query's rows are.
 #[derive(Clone, Serialize, Deserialize)]
@@ -137,9 +162,8 @@ impl History {
         });
         self.state.put_unless_foreign("events", &status.id, events.await??).await?;
         if !parts.is_empty() {
-            self.state
-                .put_unless_foreign("results", &status.id, postcard::to_stdvec(&Parts { job: id, parts })?)
-                .await?;
+            let parts = postcard::to_stdvec(&Parts { job: id, parts })?;
+            self.state.put_unless_foreign("results", &status.id, with_checksum(&status.id, &parts)).await?;
         }
         self.state.put_unless_foreign("jobs", &status.id, serde_json::to_vec(&status)?).await?;
         self.known.lock().insert(status.id, Entry { archived_ms: unix_ms(), summary: None });
@@ -185,7 +209,7 @@ impl History {
         let known = self.recent_parts.lock().iter().find(|(job, _)| job == name).map(|(_, parts)| parts.clone());
         let parts = match known {
             Some(parts) => parts,
-            None => postcard::from_bytes(&self.state.get("results", name).await?)?,
+            None => postcard::from_bytes(&self.state.get_checked("results", name).await?)?,
         };
         let mut recent = self.recent_parts.lock();
         recent.retain(|(job, _)| job != name);
@@ -195,13 +219,14 @@ impl History {
     }
 
     pub async fn store_rows(&self, job: JobId, part: &str, rows: Bytes) -> Result<()> {
-        self.rows.put("rows", &format!("{job}-{part}"), rows).await
+        let name = format!("{job}-{part}");
+self.rows.put("rows", &name, with_checksum(&name, &rows)).await
     }
 
     pub async fn rows(&self, job: JobId, part: &Rows) -> Result<Bytes> {
         match part {
             Rows::Inline(bytes) => Ok(bytes.clone()),
-            Rows::Stored(part) => self.rows.get("rows", &format!("{job}-{part}")).await.context("cannot read the rows"),
+            Rows::Stored(part) => self.rows.get_checked("rows", &format!("{job}-{part}")).await.context("cannot read the rows"),
         }
     }
 

@@ -143,7 +143,15 @@ impl Call {
     }
 
     async fn wait_for_success(&self, id: &str) -> Result<JobStatus> {
-        let mut job = self.coordinator.own_status(id, &self.user).await.map_err(status)?;
+        // Drivers and their users take UNAVAILABLE as leave to send a statement again, which would repeat a COPY.
+        let unknown = |problem: Problem| match problem.kind {
+            ProblemKind::Forbidden => status(problem),
+            _ => Status::unknown(format!(
+                "the outcome of job {id:.128} is unknown: see `reweave status` before you run a COPY again: {:.1000}",
+                problem.message
+            )),
+        };
+        let mut job = self.coordinator.own_status(id, &self.user).await.map_err(unknown)?;
         // Drivers cancel by abandoning the call, which drops this future, and with it the sender.
         let (outlasted, abandoned) = oneshot::channel();
         let (coordinator, user, name) = (self.coordinator.clone(), self.user.clone(), job.id.clone());
@@ -161,7 +169,7 @@ impl Call {
         };
         let waited = waited.await;
         let _ = outlasted.send(());
-        waited.map_err(status)?;
+        waited.map_err(unknown)?;
         let error = job.error.clone().unwrap_or_default();
         match job.state {
             JobState::Succeeded => Ok(job),

@@ -44,6 +44,12 @@ struct NoAnswer {
     is_mismatch: bool,
 }
 
+impl NoAnswer {
+    fn because(reason: impl Into<String>) -> Self {
+        Self { reason: reason.into(), is_mismatch: false }
+    }
+}
+
 impl Client {
     /// A request fails as [`ProblemKind::Unavailable`] once no coordinator has answered it for `patience`.
     pub fn new(addresses: Vec<String>, gate: Gate, token: Option<String>, patience: Duration) -> Self {
@@ -118,6 +124,8 @@ impl Client {
     async fn request(&self, method: Method, path: &str, wait: Duration, body: Bytes) -> Result<Vec<u8>, Problem> {
         let began = Instant::now();
         let mut has_notified = false;
+        // A try that got no answer may have taken effect all the same, so a later refusal does not prove that none did.
+        let mut is_in_doubt = false;
         loop {
             let mut reasons = Vec::new();
             // Once a job may be running, its outcome is unknown rather than the usage wrong.
@@ -133,7 +141,11 @@ impl Client {
                 match self.exchange(address, request, wait).await {
                     Err(NoAnswer { reason, is_mismatch }) => {
                         is_hopeless &= is_mismatch;
+                        is_in_doubt |= !is_mismatch && self.has_connected();
                         reasons.push(format!("{address}: {reason}"))
+                    }
+                    Ok(Err(Problem { kind: ProblemKind::Unauthenticated, message })) if is_in_doubt => {
+                        return Err(Problem::new(ProblemKind::Unavailable, message));
                     }
                     Ok(answer) => {
                         self.was_answered.store(true, Relaxed);
@@ -143,7 +155,7 @@ impl Client {
                 }
             }
             let reasons = reasons.join("; ");
-            if is_hopeless {
+            if is_hopeless && !is_in_doubt {
                 return Err(Problem::new(ProblemKind::BadRequest, format!("cannot talk to {reasons}")));
             }
             if began.elapsed() >= self.patience {
@@ -181,14 +193,15 @@ impl Client {
         if status == StatusCode::OK {
             return Ok(Ok(body));
         }
-        let problem = serde_json::from_slice(&body).unwrap_or_else(|_| {
-            // It comes from a proxy, or from something that is not a coordinator.
-            let kind = if status.is_client_error() { ProblemKind::BadRequest } else { ProblemKind::Unavailable };
-            Problem::new(kind, format!("{address} answered {status}"))
-        });
-        match problem.kind {
-            ProblemKind::Unavailable => Err(NoAnswer { reason: problem.message, is_mismatch: false }),
-            _ => Ok(Err(problem)),
+        match serde_json::from_slice(&body) {
+            Ok(Problem { kind: ProblemKind::Unavailable, message }) => Err(NoAnswer::because(message)),
+            Ok(problem) => Ok(Err(problem)),
+            // No server reads a request that it finds too large.
+            Err(_) if status == StatusCode::PAYLOAD_TOO_LARGE => {
+                Ok(Err(Problem::new(ProblemKind::BadRequest, format!("{address} answered {status}"))))
+            }
+            // It comes from a proxy, which may have passed the request on, or from something that is no coordinator.
+            Err(_) => Err(NoAnswer::because(format!("it answered {status}"))),
         }
     }
 }
@@ -198,7 +211,7 @@ async fn within<T>(
     step: impl Future<Output = Result<T, impl Into<http::Error>>>,
 ) -> Result<T, NoAnswer> {
     let outcome =
-        timeout(limit, step).await.map_err(|_| NoAnswer { reason: "timed out".into(), is_mismatch: false })?;
+        timeout(limit, step).await.map_err(|_| NoAnswer::because("timed out"))?;
     outcome
         .map_err(Into::into)
         .map_err(|error| NoAnswer { reason: error.to_string(), is_mismatch: error.is_mismatch() })

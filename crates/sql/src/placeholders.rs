@@ -7,7 +7,7 @@ use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::common::{Result as DataFusionResult, ScalarValue, plan_err};
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use reweave_storage::Stores;
 use serde::{Deserialize, Serialize};
 
@@ -30,12 +30,29 @@ pub async fn describe(script: &str, catalog: &Catalog, stores: &Stores) -> Resul
     let state = reweave_functions::session_state();
     let scope = Scope::new(&catalog.script, &script, &state);
     let tables = scope.pin(None, stores).await?;
-    let description = describe_plan(scope.plan_query(&tables)?, &scope).map_err(|error| scope.diagnose(&error))?;
+    let planned = scope.plan_query(&tables);
+    let description = match planned.and_then(|plan| describe_plan(plan, &scope).map_err(|error| scope.diagnose(&error))) {
+        Ok(description) => description,
+        Err(error) => undescribed(&script.source).ok_or(error)?,
+    };
     Ok(match script.query()? {
         Query { explain: Some(how), .. } => Description { rows: how.schema(), ..description },
         Query { output: Some(_), .. } => Description { rows: Arc::new(Schema::empty()), ..description },
         _ => description,
     })
+}
+
+/// Without its values a statement may have no plan, since the parameters' types are only guessed from their neighbours.
+/// It is then taken on trust, and checked when it runs. Its one column tells drivers that it gives rows.
+fn undescribed(source: &Source) -> Option<Description> {
+    let number = |token: &TokenWithSpan| match &token.token {
+        Token::Placeholder(name) => name[1..].parse::<u16>().ok(),
+        _ => None,
+    };
+    let count = source.tokens().ok()?.iter().filter_map(number).max()?;
+    let parameters: Vec<_> = (1..=count).map(|number| Field::new(format!("${number}"), DataType::Null, true)).collect();
+    let rows = vec![Field::new("unknown", DataType::Null, true)];
+    Some(Description { parameters: Arc::new(Schema::new(parameters)), rows: Arc::new(Schema::new(rows)) })
 }
 
 fn describe_plan(plan: LogicalPlan, scope: &Scope) -> DataFusionResult<Description> {
@@ -66,7 +83,7 @@ pub fn bind(script: &str, values: &[ScalarValue]) -> Result<String> {
         length += literal.len();
         check_length(length)?;
         let start = place.column - 1;
-        lines[place.line - 1].splice(start..start + place.width, format!("({literal})").chars());
+        lines[place.line - 1].splice(start..start + place.width, literal.chars());
     }
     Ok(lines.into_iter().map(String::from_iter).collect::<Vec<_>>().join("\n"))
 }
@@ -75,15 +92,25 @@ pub fn refuse_unbound(plan: LogicalPlan) -> DataFusionResult<LogicalPlan> {
     plan.get_parameter_names()?.into_iter().min().map_or(Ok(plan), |name| plan_err!("no value was given for {name}"))
 }
 
+/// Text stands without brackets, as a written constant does, since formats and paths are understood only so.
 fn literal(value: &ScalarValue) -> DataFusionResult<String> {
-    // A `${` would be taken for a script's parameter.
-    let quoted = |text: &str| format!("'{}'", text.replace('\'', "''").replace("${", "$' || '{"));
+    let quoted = |text: &str| format!("'{}'", text.replace('\'', "''"));
+    let value = match value.data_type() {
+        DataType::Dictionary(_, values) => return literal(&value.cast_to(&values)?),
+        // The session's zone is UTC. A time in another would make its neighbours local times there.
+        DataType::Timestamp(unit, Some(_)) => value.cast_to(&DataType::Timestamp(unit, Some("+00:00".into())))?,
+        _ => value.clone(),
+    };
     let text = array_value_to_string(&value.to_array()?, 0)?;
     Ok(match value.data_type() {
-        _ if value.is_null() => "NULL".into(),
-        DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => quoted(&text),
-        DataType::Binary | DataType::LargeBinary | DataType::BinaryView => format!("X{}", quoted(&text)),
-        DataType::Int64 => text,
-        other => format!("arrow_cast({}, {})", quoted(&text), quoted(&other.to_string())),
+        _ if value.is_null() => "(NULL)".into(),
+        // A `${` would be taken for a script's parameter.
+        DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View if text.contains("${") => {
+            format!("({})", quoted(&text).replace("${", "$' || '{"))
+        }
+        DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => format!(" {} ", quoted(&text)),
+        DataType::Binary | DataType::LargeBinary | DataType::BinaryView => format!("(X{})", quoted(&text)),
+        DataType::Int64 => format!("({text})"),
+        other => format!("(arrow_cast({}, {}))", quoted(&text), quoted(&other.to_string())),
     })
 }

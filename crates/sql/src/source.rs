@@ -8,8 +8,9 @@ use std::sync::LazyLock;
 
 use chrono::NaiveDate;
 use datafusion::sql::sqlparser::dialect::GenericDialect;
-use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer};
-use regex::Regex;
+use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer};
+use itertools::{Itertools, Position};
+use regex::{Captures, Regex};
 use serde::{Deserialize, Serialize};
 
 use crate::error::suggest;
@@ -23,6 +24,8 @@ pub static SECRET: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = r#"(?i)(?:secret|token|password|access_key)\w*['"]?\s+'([^']+)'|://[^/'\s:]*:([^'\s]+)@"#;
     Regex::new(pattern).expect("a valid pattern")
 });
+
+static PARAMETER: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"\$\{([\w.-]+)\}").expect("a valid pattern"));
 
 pub fn check_length(bytes: usize) -> Result<()> {
     let too_long =
@@ -64,55 +67,70 @@ impl From<Span> for SourceSpan {
 
 impl Source {
     pub fn new(text: String) -> Source {
-        Source { text, added_lines: Vec::new() }
+        Source { text, ..Source::default() }
     }
 
     /// Fills each `${name}` outside comments. A value cannot end the quotes that it is put in.
+    ///
+    /// The tokenizer says where the quotes and comments are, since any rules of our own would differ from its.
     pub fn fill(script: &str, parameters: &BTreeMap<String, String>) -> Result<Source> {
+        check_length(script.len())?;
+        let written = Source::new(script.trim_start_matches('\u{feff}').to_owned());
+        if !PARAMETER.is_match(&written.text) {
+            return Ok(written);
+        }
         let mut source = Source::default();
-        let mut quote = None;
-        let mut rest = script.trim_start_matches('\u{feff}');
-        while let Some(next) = rest.chars().next() {
+        let (mut is_condition, mut follows_value) = (false, false);
+        for (token, text, start) in written.pieces()? {
+            let problem = |(before, width, message): (usize, usize, String)| {
+                written.error_at(SourceSpan::after(&written.text[..start + before], width), message)
+            };
+            let filled = fill_token(&token, text, is_condition, parameters, &written.text).map_err(problem)?;
+            source.push(&filled, text, std::mem::replace(&mut follows_value, filled != text));
             check_length(source.text.len())?;
-            if let Some((name, after)) = split_parameter(rest) {
-                let Some(value) = parameters.get(name) else {
-                    let place = SourceSpan::after(&source.text, name.len() + "${}".len());
-                    let hint = suggest(
-                        name,
-                        parameters.keys().map(String::as_str).filter(|set| !script.contains(&format!("${{{set}}}"))),
-                    );
-                    source.text.push_str(rest);
-                    return Err(
-                        source.error_at(place, format!("${{{name}}} is not set (use --set {name}=VALUE){hint}"))
-                    );
-                };
-                source.push_value(value, quote);
-                rest = after;
-                continue;
+            if !matches!(token, Token::Whitespace(_)) {
+                is_condition = filled.trim_end_matches(['\'', '"']).to_lowercase().ends_with("replace_where");
             }
-            let through = |end: &str| rest[2..].find(end).map_or(rest.len(), |at| 2 + at + end.len());
-            let length = match quote {
-                None if rest.starts_with("--") => through("\n"),
-                None if rest.starts_with("/*") => through("*/"),
-                _ => next.len_utf8(),
-            };
-            quote = match (quote, next) {
-                (None, '\'' | '"') => Some(next),
-                _ => quote.filter(|&open| open != next),
-            };
-            source.text.push_str(&rest[..length]);
-            rest = &rest[length..];
         }
         Ok(source)
     }
 
-    fn push_value(&mut self, value: &str, quote: Option<char>) {
-        let line = SourceSpan::after(&self.text, 0).line;
-        self.added_lines.extend((1..=value.matches('\n').count()).map(|added| line + added));
-        match quote {
-            Some(quote) => self.text.push_str(&value.replace(quote, &format!("{quote}{quote}"))),
-            None => self.text.push_str(value),
+    /// Each token with its text and the byte at which that starts. A `${name}` counts as a word, or a part of one.
+    fn pieces(&self) -> Result<Vec<(Token, &str, usize)>> {
+        let masked = PARAMETER.replace_all(&self.text, |found: &Captures| "_".repeat(found[0].chars().count()));
+        let tokens = Tokenizer::new(&GenericDialect, &masked)
+            .tokenize_with_location()
+            .map_err(|error| self.error_at(Span::new(error.location, error.location).into(), error.message))?;
+        let (mut characters, mut at, mut start) = (self.text.chars(), Location::new(1, 1), 0);
+        let mut pieces = Vec::new();
+        for (position, TokenWithSpan { token, span }) in tokens.into_iter().with_position() {
+            let is_last = matches!(position, Position::Last | Position::Only);
+            while (at < span.end || is_last)
+                && let Some(next) = characters.next()
+            {
+                at = if next == '\n' { Location::new(at.line + 1, 1) } else { Location::new(at.line, at.column + 1) };
+            }
+            let end = self.text.len() - characters.as_str().len();
+            pieces.push((token, &self.text[start..end], start));
+            start = end;
         }
+        Ok(pieces)
+    }
+
+    /// Appends a token that was `written` before it was filled.
+    fn push(&mut self, filled: &str, written: &str, follows_value: bool) {
+        // `2-${n}` with -1 must not become a comment, nor any other two signs a third.
+        let is_sign = |character: char| "-+*/<>=|&~!^%#@".contains(character);
+        let (last, first) = (self.text.chars().next_back(), filled.chars().next());
+        if last.is_some_and(is_sign) && first.is_some_and(is_sign) && (follows_value || filled != written) {
+            self.text.push(' ');
+        }
+        let added = filled.matches('\n').count().saturating_sub(written.matches('\n').count());
+        if added > 0 {
+            let line = SourceSpan::after(&self.text, 0).line;
+            self.added_lines.extend((1..=added).map(|added| line + added));
+        }
+        self.text.push_str(filled);
     }
 
     /// Each `?` has become `$1`, `$2` and so on.
@@ -185,8 +203,47 @@ fn join_digits(next: &mut TokenWithSpan, first: &mut TokenWithSpan) -> bool {
     }
 }
 
-fn split_parameter(text: &str) -> Option<(&str, &str)> {
-    let text = text.strip_prefix("${")?;
-    let length = text.find(|character: char| !character.is_alphanumeric() && !"_-.".contains(character))?;
-    Some((&text[..length], text[length..].strip_prefix('}')?)).filter(|_| length > 0)
+/// An error has the byte of `text` at which it starts, its width and its message.
+fn fill_token(
+    token: &Token,
+    text: &str,
+    is_condition: bool,
+    parameters: &BTreeMap<String, String>,
+    script: &str,
+) -> std::result::Result<String, (usize, usize, String)> {
+    if matches!(token, Token::Whitespace(_)) || !PARAMETER.is_match(text) {
+        return Ok(text.to_owned());
+    }
+    // The value of `replace_where` is SQL in its turn, with quotes of its own.
+    if is_condition && matches!(token, Token::SingleQuotedString(_)) {
+        let condition = Source::fill(&text[1..text.len() - 1].replace("''", "'"), parameters);
+        let reason = |error: Error| (0, 1, error.to_string().lines().next().unwrap_or_default().to_owned());
+        return Ok(format!("'{}'", condition.map_err(reason)?.text.replace('\'', "''")));
+    }
+    let quote = text.chars().next_back().filter(|last| "'\"`$".contains(*last));
+    let escape = |value: &str| match (token, quote) {
+        (Token::EscapedStringLiteral(_) | Token::UnicodeStringLiteral(_), _) => {
+            value.replace('\\', "\\\\").replace('\'', "''")
+        }
+        (_, None | Some('$')) => value.to_owned(),
+        (_, Some(quote)) => value.replace(quote, &format!("{quote}{quote}")),
+    };
+    let (mut filled, mut done) = (String::new(), 0);
+    for found in PARAMETER.captures_iter(text) {
+        let (whole, name) = (found.get_match(), &found[1]);
+        let problem = |message| (whole.start(), whole.as_str().chars().count(), message);
+        let value = parameters.get(name).ok_or_else(|| {
+            let unused = parameters.keys().map(String::as_str).filter(|set| !script.contains(&format!("${{{set}}}")));
+            problem(format!("${{{name}}} is not set (use --set {name}=VALUE){}", suggest(name, unused)))
+        })?;
+        filled.extend([&text[done..whole.start()], &escape(value)]);
+        check_length(filled.len()).map_err(|error| problem(error.to_string()))?;
+        done = whole.end();
+    }
+    filled.push_str(&text[done..]);
+    let is_one_token = || Tokenizer::new(&GenericDialect, &filled).tokenize().is_ok_and(|tokens| tokens.len() == 1);
+    match quote.is_none() || is_one_token() {
+        true => Ok(filled),
+        false => Err((0, 1, "a parameter's value would end these quotes: put the parameter in '...'".into())),
+    }
 }

@@ -5,14 +5,15 @@
 mod editor;
 mod names;
 
+use std::cell::Cell;
 use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use reweave_protocol::Client;
-use reweave_protocol::api::{JobState, JobStatus, Submission};
+use reweave_protocol::api::{JobState, JobStatus, Problem, ProblemKind, Submission, plural};
 
 use crate::inspect::print_lines;
 use crate::interrupts::Interrupts;
@@ -61,9 +62,10 @@ pub async fn sql(arguments: Arguments) -> Result<()> {
     if let Some(command) = &command {
         settings.warn_of_unused(&(texts.concat() + command));
     }
-    let converse = async |client| {
-        let mut session =
-            Session { client, settings, format, declarations: String::new(), known_names: Default::default() };
+    let commits = Cell::new(0);
+    let converse = async |client: &Client| {
+        let (declarations, known_names) = Default::default();
+        let mut session = Session { client, settings, format, declarations, known_names, commits: &commits };
         for text in &texts {
             session.run_all(text).await?;
         }
@@ -73,27 +75,56 @@ pub async fn sql(arguments: Arguments) -> Result<()> {
             None => session.run_all(&std::io::read_to_string(std::io::stdin())?).await,
         }
     };
-    if let Some(client) = target.remote(PATIENCE)? {
-        return converse(client).await;
-    }
-    let (mut cluster, client) = LocalCluster::private(&target.local, target.storage).await?;
-    let outcome = tokio::select! {
-        outcome = converse(client) => outcome,
-        () = cluster.all_workers_exited() => Err(anyhow!("every local worker has exited")),
+    let outcome = match target.remote(PATIENCE)? {
+        Some(client) => converse(&client).await,
+        None => {
+            let (mut cluster, client) = LocalCluster::private(&target.local, target.storage).await?;
+            let outcome = tokio::select! {
+                outcome = converse(&client) => outcome,
+                () = cluster.all_workers_exited() => give_up(&client).await,
+            };
+            cluster.stop().await;
+            outcome
+        }
     };
-    cluster.stop().await;
-    outcome
+    // Exit codes 1 and 2 would say that nothing was committed.
+    outcome.map_err(|error| match commits.get() {
+        0 => error,
+        commits => {
+            let note = format!("note: this command has already made {}: leave those out", plural(commits, "commit"));
+            Problem::new(ProblemKind::Unavailable, format!("{error:#}\n{note} if you run it again")).into()
+        }
+    })
 }
 
-struct Session {
-    client: Client,
+/// No new workers will come. Jobs are cancelled, and not just left, so that a commit that has begun can finish.
+async fn give_up(client: &Client) -> Result<()> {
+    let reason = "every local worker has exited";
+    for mut job in client.jobs().await? {
+        let _ = client.cancel(&job.id).await;
+        while !job.state.has_ended() {
+            job = client.status(&job.id, PATIENCE).await?;
+            job.check_outcome_is_knowable()?;
+        }
+        if let Some(commit) = job.commit {
+            let message = format!("{reason}, but job {} has committed to {}", job.id, commit.location);
+            return Err(Problem::new(ProblemKind::Unavailable, message).into());
+        }
+    }
+    bail!(reason)
+}
+
+struct Session<'a> {
+    client: &'a Client,
     settings: Settings,
     format: Format,
     declarations: String,
     known_names: names::Known,
+    /// How many of its statements have committed.
+    commits: &'a Cell<u64>,
 }
 
-impl Session {
+impl Session<'_> {
     async fn interact(&mut self) -> Result<()> {
         println!("Reweave {}. Type .help for help.", reweave_protocol::VERSION);
         let mut editor = editor::Editor::open();
@@ -115,20 +146,22 @@ impl Session {
     /// Stops at the first statement that fails. The last one needs no semicolon.
     async fn run_all(&mut self, text: &str) -> Result<()> {
         let (statements, last) = reweave_sql::split(text.trim_start_matches('\u{feff}'));
+        // The listener is new, so that a Ctrl-C that was meant for earlier text cannot cancel this.
+        let mut interrupts = Interrupts::listen()?;
         for statement in statements.into_iter().chain([last]).filter(|statement| !statement.is_empty()) {
-            self.run(statement).await?;
+            // It came too late to cancel the statement before.
+            ensure!(!interrupts.has_come, "interrupted");
+            self.run(statement, &mut interrupts).await?;
         }
         Ok(())
     }
 
-    async fn run(&mut self, statement: &str) -> Result<()> {
-        // The listener is new, so that a Ctrl-C that was meant for an earlier statement cannot cancel this one.
-        let mut interrupts = Interrupts::listen()?;
+    async fn run(&mut self, statement: &str, interrupts: &mut Interrupts) -> Result<()> {
         let parameters = self.settings.parameters.iter().cloned().collect();
         if let Some(declared) = reweave_sql::declared_by(statement, &parameters).map_err(usage)? {
             // Describing it finds a wrong path or column now, rather than in every later query.
             let check = self.submission(&format!("{statement}\n;{}", declared.check));
-            let status = self.follow(&check, &mut interrupts).await?;
+            let status = self.follow(&check, interrupts).await?;
             if status.state != JobState::Succeeded {
                 return conclude(&status);
             }
@@ -137,17 +170,23 @@ impl Session {
             self.declarations += if declared.text.ends_with(';') { "\n" } else { "\n;" };
             return Ok(());
         }
-        let status = self.follow(&self.submission(statement), &mut interrupts).await?;
+        let status = self.follow(&self.submission(statement), interrupts).await?;
+        self.commits.set(self.commits.get() + u64::from(status.commit.is_some()));
+        if status.row_parts == 0 {
+            return conclude(&status);
+        }
         let is_watched = matches!(self.format, Format::Table) && std::io::stdout().is_terminal();
         tokio::select! {
-            printed = print_rows(&self.client, &status, self.format, is_watched.then_some(MAX_ROWS_SHOWN)) => printed?,
+            printed = print_rows(self.client, &status, self.format, is_watched.then_some(MAX_ROWS_SHOWN)) => printed?,
             () = interrupts.next() => bail!("interrupted"),
         }
         conclude(&status)
     }
 
     async fn follow(&self, submission: &Submission, interrupts: &mut Interrupts) -> Result<JobStatus> {
-        follow(&self.client, submission, interrupts, Progress::after(QUIET_TIME)).await
+        // `reweave run --job-id` could not attach, since the job's script has the declarations in it.
+        let advice = format!("see `reweave status {}`, or the table, before you run a COPY again", submission.id);
+        follow(self.client, submission, interrupts, Progress::after(QUIET_TIME), &advice).await
     }
 
     /// The declarations go in as a parameter, so that an error counts only the statement's own lines.

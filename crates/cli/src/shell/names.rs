@@ -17,7 +17,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// The names that each query gave.
 pub type Known = HashMap<String, Vec<String>>;
 
-impl Session {
+impl Session<'_> {
     /// Every table's name, and the columns of the tables that `text` or an earlier completion has mentioned. Describing
     /// all tables would list all their files.
     pub(super) async fn names(&mut self, text: &str) -> Vec<String> {
