@@ -32,14 +32,20 @@ def build_wheel(folder):
         "package_id": package["id"],
         "manifest_path": package["manifest_path"],
         "target": next(it for it in package["targets"] if it["kind"] == ["bin"]),
-        "profile": {"opt_level": "3", "debuginfo": 0, "debug_assertions": False, "overflow_checks": False, "test": False},
+        "profile": {
+            "opt_level": "3",
+            "debuginfo": 0,
+            "debug_assertions": False,
+            "overflow_checks": False,
+            "test": False,
+        },
         "features": [],
         "filenames": [str(program)],
         "executable": str(program),
         "fresh": True,
     }
     stand_in = folder / "cargo"
-    stand_in.write_text(f"#!/bin/sh\n[ \"$1\" = rustc ] || exec {cargo} \"$@\"\necho '{json.dumps(artifact)}'\n")
+    stand_in.write_text(f'#!/bin/sh\n[ "$1" = rustc ] || exec {cargo} "$@"\necho \'{json.dumps(artifact)}\'\n')
     stand_in.chmod(0o755)
     command = [sys.executable, "-m", "maturin", "build", "--release", "--compression-level=1", "--target-dir", folder]
     path = f"{folder}:{os.environ['PATH']}"
@@ -115,6 +121,33 @@ def test_results_errors_and_credentials(home, tmp_path):
         """
         python(home, program, tmp_path)
         assert [job["user"] for job in cluster.records("jobs")] == ["bob"]
+
+
+def test_outcomes_are_told_where_sigchld_is_ignored(home, tmp_path):
+    """There `subprocess` reports 0 for any exit."""
+    program = """if True:
+        import pytest, reweave, signal
+
+        signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+        assert reweave.sql("SELECT 1 AS one").to_pylist() == [{"one": 1}]
+        with pytest.raises(reweave.Error, match="(?i)divide by zero") as failure:
+            reweave.sql("SELECT 1 / value FROM range(3)")
+        assert failure.value.exit_code == 1
+    """
+    python(home, program, tmp_path)
+
+
+def test_a_call_whose_program_is_killed_has_an_unknown_outcome_and_names_its_job(home, cluster, tmp_path):
+    program = f"""if True:
+        import psutil, pytest, reweave, reweave._progress
+
+        reweave._progress.Progress.show = lambda *_, **__: [child.kill() for child in psutil.Process().children()]
+        with pytest.raises(reweave.Error, match="unknown") as failure:
+            reweave.connect({cluster.address!r}).sql({ENDLESS!r})
+        assert failure.value.exit_code == 75
+        print(failure.value.job_id)
+    """
+    cluster.command("cancel", python(home, program, tmp_path).stdout.strip())
 
 
 @pytest.mark.parametrize("how", ["ctrl-c", "killed"])

@@ -86,6 +86,11 @@ impl Printer {
 /// A value that cannot be written must be an error, and not have the error's text in its place.
 const AS_TEXT: FormatOptions = FormatOptions::new().with_null("NULL").with_display_error(false);
 
+fn check_can_be_written(values: &dyn Array) -> Result<(), ArrowError> {
+    let formatter = ArrayFormatter::try_new(values, &AS_TEXT)?;
+    (0..values.len()).try_for_each(|row| formatter.value(row).try_to_string().map(drop))
+}
+
 /// NULL is nothing and empty text is `""`, as our reader takes them. Arrow's writer cannot tell the two apart.
 fn print_csv(batch: &RecordBatch) -> Result<()> {
     let formatters = batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &AS_TEXT));
@@ -125,8 +130,7 @@ impl json::EncoderFactory for ExactJson {
         _: &'a json::EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
         if array.data_type().is_temporal() {
-            let times = ArrayFormatter::try_new(array, &AS_TEXT)?;
-            (0..array.len()).try_for_each(|row| times.value(row).try_to_string().map(drop))?;
+            check_can_be_written(array)?;
         } else if array.data_type().is_floating() {
             let floats = JsonFloats(ArrayFormatter::try_new(array, &AS_TEXT)?);
             return Ok(Some(NullableEncoder::new(Box::new(floats), array.nulls().cloned())));
@@ -152,6 +156,8 @@ impl json::Encoder for JsonFloats<'_> {
 }
 
 fn print_table(batches: &[RecordBatch]) -> Result<()> {
+    // Arrow's table would panic at such a value.
+    batches.iter().flat_map(RecordBatch::columns).try_for_each(|column| check_can_be_written(column))?;
     let table = pretty_format_batches_with_options(batches, &AS_TEXT)?;
     Ok(writeln!(std::io::stdout(), "{table}")?)
 }

@@ -37,6 +37,21 @@ pub fn is_algebraic(function: &AggregateUDF) -> bool {
     !matches!(function.name(), "array_agg" | "string_agg" | "median" | "percentile_cont" | "nth_value")
 }
 
+/// Where a key is kept whole, DISTINCT is left to the function's accumulator, and most of DataFusion's ignore it.
+pub fn check_distinct(function: &Function) -> Result<()> {
+    const OBEYING: [&str; 7] = ["count", "sum", "avg", "array_agg", "string_agg", "median", "percentile_cont"];
+    const UNAFFECTED: [&str; 9] =
+        ["min", "max", "bit_and", "bit_or", "bool_and", "bool_or", "first_value", "last_value", "approx_distinct"];
+    let name = function.name.as_str();
+    if function.distinct && !OBEYING.contains(&name) && !UNAFFECTED.contains(&name) {
+        return not_impl_err!(
+            "{name} takes no DISTINCT in a moving frame, or beside an aggregate such as string_agg; \
+             compute it in a query of its own"
+        );
+    }
+    Ok(())
+}
+
 /// An aggregate call whose arguments and filter are columns of its input.
 struct Term {
     function: Function,
@@ -218,6 +233,7 @@ impl Planner<'_> {
         calls: &[&AggregateFunction],
         terms: &[Term],
     ) -> Result<Fragment> {
+        terms.iter().try_for_each(|term| check_distinct(&term.function))?;
         // `string_agg` asks for sorted rows, but sorts them by itself.
         let needs_order =
             |function: &AggregateUDF| function.order_sensitivity().hard_requires() && function.name() != "string_agg";

@@ -22,7 +22,7 @@ use itertools::Itertools;
 use reweave_operators::{Bound, Expression, Frame, Function, Operator, Units, Window, WindowCall, WindowFunction};
 
 use crate::Planner;
-use crate::aggregate::is_algebraic;
+use crate::aggregate::{check_distinct, is_algebraic};
 use crate::columns::{Columns, name_of};
 use crate::cuts::Distribution;
 use crate::exchange::task_of;
@@ -54,9 +54,9 @@ impl Planner<'_> {
             rows = rows.map(|rows| extend(rows, rank_limit.clone(), &[]));
         }
 
-        let whole_keys_for = window.calls.iter().find_map(|call| match &call.function {
-            WindowFunction::WholeKey(function) => Some(format!("this use of {} as a window function", function.name)),
-            _ => None,
+        let whole_keys_for = calls.iter().zip(&window.calls).find_map(|(call, lowered)| {
+            let is_whole = matches!(lowered.function, WindowFunction::WholeKey(_)) || steps_by_months(call);
+            is_whole.then(|| format!("this use of {} as a window function", call.fun.name()))
         });
         let key_names = sorting_call.partition_by.iter().map(name_of).collect();
         let working = Operator::Window(window.clone()).working_bytes_per_row();
@@ -125,6 +125,9 @@ fn top_rows(filter: &Expr, window: &Window, schema: &DFSchema) -> Option<(usize,
 /// calls.
 pub fn sharing_a_sort(plan: &logical_expr::Window) -> Result<(&LogicalPlan, Vec<&LogicalCall>)> {
     let mut calls: Vec<&LogicalCall> = plan.window_expr.iter().map(call_in).try_collect()?;
+    if !calls.iter().map(|call| (&call.params.partition_by, &call.params.order_by)).all_equal() {
+        return internal_err!("the calls of one window differ in their keys or their order");
+    }
     let mut input = &*plan.input;
     while let LogicalPlan::Window(below) = input {
         let all: Vec<&LogicalCall> =
@@ -155,18 +158,11 @@ fn lower_call(call: &LogicalCall, columns: &mut Columns) -> Result<WindowCall> {
     let params = &call.params;
     let ignore_nulls = params.null_treatment == Some(NullTreatment::IgnoreNulls);
     let frame = &params.window_frame;
-    let steps_by_months =
-        [&frame.start_bound, &frame.end_bound].into_iter().filter_map(offset_of).any(|offset| match offset {
-            ScalarValue::IntervalMonthDayNano(Some(interval)) => interval.months != 0,
-            other => other.data_type() == DataType::Interval(IntervalUnit::YearMonth),
-        });
-
     let own = match &call.fun {
         WindowFunctionDefinition::WindowUDF(function) => own_function(function.name(), &params.args, ignore_nulls)?,
         WindowFunctionDefinition::AggregateUDF(_) => None,
     };
-    // Months differ in length, so a summary could not tell how far such a frame reaches, and the key must stay whole.
-    let (function, arguments) = match own.filter(|_| !steps_by_months) {
+    let (function, arguments) = match own.filter(|_| !steps_by_months(call)) {
         Some(function) => {
             let takes_values = matches!(function, WindowFunction::Shift { .. } | WindowFunction::Edge { .. });
             (function, columns.add_all(params.args.iter().take(takes_values.into()))?)
@@ -177,9 +173,9 @@ fn lower_call(call: &LogicalCall, columns: &mut Columns) -> Result<WindowCall> {
             let function = Function { name, arguments, order: Vec::new(), distinct: params.distinct, ignore_nulls };
             let algebraic =
                 matches!(&call.fun, WindowFunctionDefinition::AggregateUDF(function) if is_algebraic(function));
-            match algebraic && !params.distinct && !steps_by_months {
+            match algebraic && !params.distinct {
                 true => (WindowFunction::Aggregate(function), positions),
-                false => (WindowFunction::WholeKey(function), positions),
+                false => (WindowFunction::WholeKey(check_distinct(&function).map(|()| function)?), positions),
             }
         }
     };
@@ -194,6 +190,15 @@ fn lower_call(call: &LogicalCall, columns: &mut Columns) -> Result<WindowCall> {
         filter: params.filter.as_ref().map(|filter| columns.add(filter)).transpose()?,
         frame: Frame { units, start: lower_bound(&frame.start_bound)?, end: lower_bound(&frame.end_bound)? },
         ordered: !params.order_by.is_empty(),
+    })
+}
+
+/// Months differ in length, so a summary could not tell how far such a frame reaches, and the key must stay whole.
+fn steps_by_months(call: &LogicalCall) -> bool {
+    let frame = &call.params.window_frame;
+    [&frame.start_bound, &frame.end_bound].into_iter().filter_map(offset_of).any(|offset| match offset {
+        ScalarValue::IntervalMonthDayNano(Some(interval)) => interval.months != 0,
+        other => other.data_type() == DataType::Interval(IntervalUnit::YearMonth),
     })
 }
 

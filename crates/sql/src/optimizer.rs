@@ -72,9 +72,11 @@ const BEFORE_OPTIMIZER: &[Pass] = &[
 /// These want filters pushed down and constants folded.
 const AFTER_OPTIMIZER: &[Pass] = &[
     Expressions(fixes::window_arguments::refuse_variables),
+    Operators(fixes::nested_sort_keys::encode_in_aggregates),
     Operators(splitting::whole_partitions::aggregate_and_join),
     Operators(splitting::percentiles::by_position),
     Operators(splitting::modes::by_counting),
+    Operators(splitting::shared_sorts::take_apart),
     Operators(fixes::eager_evaluation::guard_conditions),
     Expressions(fixes::constant_in_lists::seal_varying_items),
 ];

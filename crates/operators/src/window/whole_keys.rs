@@ -50,7 +50,9 @@ impl WindowCall {
         }
         let aggregate = function.aggregate()?;
         let mut mover = SlidingAccumulator {
-            slides: self.frame.start != Bound::Unbounded && aggregate.create_sliding_accumulator().is_ok(),
+            slides: self.frame.start != Bound::Unbounded
+                && retracts_exactly(function)
+                && aggregate.create_sliding_accumulator().is_ok(),
             aggregate,
             arguments,
             filter: self.filter.as_ref().map(in_order).transpose()?.as_ref().map(true_rows),
@@ -102,6 +104,15 @@ fn position_in_frame(function: &Function) -> Result<Option<i64>> {
         _ => None,
     }
     .filter(|&nth| nth != 0))
+}
+
+/// Whether a row that is taken out leaves no trace. Subtracting a double does leave one, and after a NaN it is for good.
+fn retracts_exactly(function: &Function) -> bool {
+    match function.name.as_str() {
+        "count" | "min" | "max" | "median" | "percentile_cont" => true,
+        "sum" => function.arguments.iter().all(|argument| !argument.data_type.is_floating()),
+        _ => false,
+    }
 }
 
 /// Moves an accumulator from each frame to the next.

@@ -43,6 +43,13 @@ pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result
         }
         LogicalPlan::Sort(sort) => sort.expr.iter_mut().try_for_each(|order| wrap(&mut order.expr, &schema))?,
         LogicalPlan::Aggregate(aggregate) => wrap_groups(aggregate, &schema)?,
+        LogicalPlan::RecursiveQuery(query) if query.is_distinct => {
+            for term in [&mut query.static_term, &mut query.recursive_term] {
+                let mut columns: Vec<_> = columns_of(term.schema()).collect();
+                columns.iter_mut().try_for_each(|column| wrap(column, term.schema()))?;
+                *term = Arc::new(project_as(term.clone().into(), columns, term.schema())?.data);
+            }
+        }
         _ => {}
     }
     Ok(Transformed::yes(node))

@@ -8,10 +8,17 @@
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions_aggregate::first_last::first_value_udaf;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator};
+use datafusion::optimizer::OptimizerConfig;
+use datafusion::common::tree_node::Transformed;
 use reweave_functions::nested::SORT_KEY;
 
-use crate::plans::compared_parts;
+use crate::plans::{compared_parts, edit_expressions};
+
+/// The optimizer makes an ordered aggregate of DISTINCT ON, after [`encode_keys`] has run.
+pub fn encode_in_aggregates(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    if matches!(node, LogicalPlan::Aggregate(_)) { edit_expressions(node, encode_keys) } else { Ok(Transformed::no(node)) }
+}
 
 pub fn encode_keys(part: &mut Expr, schema: &DFSchema) -> Result<()> {
     refuse_unencodable(part, schema)?;
@@ -42,6 +49,15 @@ fn refuse_unencodable(part: &Expr, schema: &DFSchema) -> Result<()> {
             if matches!(call.fun.name(), "min" | "max") && matches!(part.get_type(schema)?, DataType::Struct(_)) =>
         {
             plan_err!("min and max of a struct cannot be windows; write first_value(s) OVER (... ORDER BY ...)")
+        }
+        // With DISTINCT the key must stay the value itself, so the NULLs inside it go where a NULL key would.
+        Expr::AggregateFunction(call)
+            if call.params.distinct
+                && let [key] = &call.params.order_by[..]
+                && key.asc == key.nulls_first
+                && key.expr.get_type(schema)?.is_nested() =>
+        {
+            plan_err!("to order structs or lists in this way, take the DISTINCT in a subquery")
         }
         Expr::ScalarFunction(call)
             if matches!(call.name(), "greatest" | "least") && part.get_type(schema)?.is_nested() =>

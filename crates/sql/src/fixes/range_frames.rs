@@ -1,12 +1,14 @@
 //! DataFusion rounds the offsets of a RANGE frame to the type of its key, so that 12 hours over dates are no days. It
-//! also refuses to order a window by a time of day or by a duration.
+//! takes an offset that does not fit that type for UNBOUNDED, and a bare number over timestamps for months. It also
+//! refuses to order a window by a time of day or by a duration.
 //!
-//! Offsets that would be rounded are refused, and those keys become numbers. This must come before coercion, while the
+//! Offsets that would be changed are refused, unless a wider key holds them, and those keys become numbers. This must come before coercion, while the
 //! offsets are still text.
 
 use datafusion::arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
-use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::arrow::datatypes::{DataType, IntervalMonthDayNano, TimeUnit};
+use datafusion::arrow::temporal_conversions::NANOSECONDS_IN_DAY;
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{Expr, ExprSchemable, WindowFrame, WindowFrameBound, WindowFrameUnits, cast};
 use reweave_functions::intervals::INTERVAL_LENGTH;
 
@@ -23,9 +25,12 @@ pub fn check_keys(part: &mut Expr, schema: &DFSchema) -> Result<()> {
 }
 
 fn checked_key(key: &Expr, given: &DataType, offsets: &[&str]) -> Result<Option<Expr>> {
-    let is_whole_days = |offset: &&str| {
-        offset.parse::<f64>().is_err() && parse_interval_month_day_nano(offset).is_ok_and(|span| span.nanoseconds == 0)
+    let is_number = |offset: &&str| offset.trim().parse::<f64>().is_ok();
+    let are_multiples_of = |nanoseconds: i64| {
+        let is_multiple = |span: IntervalMonthDayNano| span.nanoseconds % nanoseconds == 0;
+        offsets.iter().all(|offset| !is_number(offset) && parse_interval_month_day_nano(offset).is_ok_and(is_multiple))
     };
+    let fit = |kind: &DataType| offsets.iter().all(|&offset| ScalarValue::try_from_string(offset.into(), kind).is_ok());
     let digits = offsets.iter().filter_map(|offset| Some(offset.split_once('.')?.1.len())).max().unwrap_or(0);
     Ok(match given {
         // DataFusion refuses these keys, since it cannot add an offset to one. Without offsets, a number will do.
@@ -34,7 +39,7 @@ fn checked_key(key: &Expr, given: &DataType, offsets: &[&str]) -> Result<Option<
         }
         DataType::Time64(_) if offsets.is_empty() => Some(cast(key.clone(), DataType::Int64)),
         DataType::Time32(_) if offsets.is_empty() => Some(cast(key.clone(), DataType::Int32)),
-        DataType::Date32 if !offsets.iter().all(is_whole_days) => {
+        DataType::Date32 | DataType::Date64 if !are_multiples_of(NANOSECONDS_IN_DAY) => {
             return plan_err!(
                 "a RANGE over dates takes whole days, as in INTERVAL '7 days'; for hours, cast to TIMESTAMP"
             );
@@ -42,8 +47,36 @@ fn checked_key(key: &Expr, given: &DataType, offsets: &[&str]) -> Result<Option<
         &DataType::Decimal128(_, scale) if digits > scale.max(0) as usize => {
             return plan_err!("a RANGE has more digits after the point than its key; cast the key to DOUBLE");
         }
+        DataType::Decimal128(..) if offsets.iter().any(|offset| offset.contains(['e', 'E'])) => {
+            return plan_err!("a RANGE over decimals takes a number without an exponent");
+        }
+        DataType::Timestamp(..) if offsets.iter().any(is_number) => {
+            return plan_err!("a RANGE over timestamps takes an interval, as in INTERVAL '7 days'");
+        }
+        DataType::Timestamp(unit, _) if !are_multiples_of(nanoseconds_in(*unit)) && are_multiples_of(1) => {
+            return plan_err!("a RANGE is finer than its timestamps; cast them to TIMESTAMP(9)");
+        }
+        number if number.is_numeric() && offsets.iter().all(is_number) && !fit(number) => {
+            let wide = match *number {
+                DataType::Decimal128(_, scale) => DataType::Decimal128(38, scale),
+                _ => DataType::Int64,
+            };
+            if !fit(&wide) {
+                return plan_err!("a RANGE does not fit the type of its key; cast the key to DOUBLE");
+            }
+            Some(cast(key.clone(), wide))
+        }
         _ => None,
     })
+}
+
+fn nanoseconds_in(unit: TimeUnit) -> i64 {
+    match unit {
+        TimeUnit::Second => 1_000_000_000,
+        TimeUnit::Millisecond => 1_000_000,
+        TimeUnit::Microsecond => 1_000,
+        TimeUnit::Nanosecond => 1,
+    }
 }
 
 fn offsets(frame: &WindowFrame) -> Vec<&str> {

@@ -2,4 +2,5 @@
 
 pub mod modes;
 pub mod percentiles;
+pub mod shared_sorts;
 pub mod whole_partitions;

@@ -1,0 +1,13 @@
+# CSV and JSON output changed values
+
+**Showed.** In CSV, empty text and NULL were each read back as the other. In JSON, NaN and the infinities were null, and
+a time out of range was the text of an error.
+
+**Cause.** Arrow's writers do so by default.
+
+**Fix.** We write CSV ourselves: NULL is nothing, and empty text is `""`. JSON has `"NaN"`, `"Infinity"` and
+`"-Infinity"` as text. A value that cannot be written is an error, in every format.
+
+**Cost.** A NULL that is alone in its row is now an empty line, which some other readers skip.
+
+**Tests.** `tests/test_results.py`.

@@ -1,0 +1,137 @@
+"""Exit codes 1 and 2 say that a job has committed nothing and never will, and no advice may double an append."""
+
+import contextlib
+import http.server
+import os
+import re
+import signal
+import subprocess
+import threading
+import time
+import urllib.request
+
+import adbc_driver_manager as adbc
+import pytest
+from harness import REWEAVE, Cluster, Process, read_delta, reweave, wait_for
+from harness.clients import TOKENS, flight, guarded_cluster
+from harness.processes import PATIENCE_S, environment
+
+
+def append_to(table):
+    return f"COPY (SELECT 1 AS a) TO '{table}' STORED AS DELTA OPTIONS ('mode' 'append')"
+
+
+def job_in(cluster, *states):
+    def find():
+        return next((job for job in cluster.records("jobs", "--patience=60s") if job["state"] in states), None)
+
+    return wait_for(find, f"a job that is {states}")
+
+
+def test_a_client_whose_token_is_changed_while_it_waits_says_that_the_outcome_is_unknown(tmp_path):
+    with guarded_cluster(tmp_path, workers=0) as cluster:
+        job = cluster.submit(append_to(tmp_path / "output/t"))
+        job_in(cluster, "queued", "running")
+        cluster.coordinator.process.kill()
+        (tmp_path / "users").write_text(f"admin {TOKENS['bob']} admin\n")
+        cluster.env["REWEAVE_TOKEN"] = TOKENS["bob"]
+        cluster.coordinator.start()
+        assert f"--job-id {job.id}" in job.wait(75).stderr
+        cluster.add_worker()
+        job_in(cluster, "succeeded")
+
+
+@pytest.mark.parametrize("code", [403, 404, 408])
+@pytest.mark.parametrize("answered", [0, 1], ids=["submission", "status"])
+def test_an_error_of_a_proxy_leaves_the_outcome_unknown(cluster, tmp_path, code, answered):
+    """The proxy passes each request on, and then spoils all answers but the first few."""
+    answers = []
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
+            request = urllib.request.Request(
+                f"http://{cluster.address}{self.path}", body, {"Content-Type": "application/json"}
+            )
+            answers.append(urllib.request.urlopen(request).read())
+            is_spoiled = len(answers) > answered
+            self.send_response(code if is_spoiled else 200)
+            self.end_headers()
+            self.wfile.write(b"no" if is_spoiled else answers[-1].replace(b'"succeeded"', b'"running"'))
+
+        do_POST = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        flags = ["--coordinator", f"127.0.0.1:{proxy.server_port}", "--patience=1s"]
+        done = reweave("run", "-", *flags, input=append_to(tmp_path / "t"), check=False)
+        proxy.shutdown()
+    assert done.returncode == 75 and "is unknown" in done.stderr, done.stderr
+
+
+def test_a_signal_after_the_commit_does_not_make_the_exit_code_1(cluster, tmp_path):
+    """A full pipe holds the client while it saves the events. The signal used to win every second time."""
+    os.mkfifo(events := tmp_path / "events")
+    (script := tmp_path / "script.sql").write_text(append_to(tmp_path / "t"))
+    pipe = os.open(events, os.O_RDWR | os.O_NONBLOCK)
+    for number in range(12):
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                os.write(pipe, bytes(4096))
+        command = [REWEAVE, "run", script, "--coordinator", cluster.address, "--events", events]
+        with Process(command, tmp_path / f"{number}.log") as client:
+            commit = tmp_path / f"t/_delta_log/{number:020}.json"
+            client.wait_until(commit.exists, "the commit")
+            time.sleep(0.3)
+            client.signal(signal.SIGTERM)
+            time.sleep(0.2)
+            os.read(pipe, 1 << 20)
+            assert client.wait() == 0, client.output()
+    os.close(pipe)
+
+
+def test_the_shells_advice_leads_to_its_job(tmp_path):
+    """It takes 30 s, the shell's patience."""
+    with Cluster(tmp_path, workers=0) as cluster:
+        command = [REWEAVE, "sql", "--coordinator", cluster.address, "-c", append_to(tmp_path / "t")]
+        with Process(command, tmp_path / "shell.log") as shell:
+            job_in(cluster, "queued", "running")
+            cluster.coordinator.process.kill()
+            assert shell.wait() == 75
+        cluster.coordinator.start()
+        cluster.add_worker()
+        job_in(cluster, "succeeded")
+        advice = re.search(r"`reweave (.*?)`", shell.output())[1]
+        assert "committed 1 row" in cluster.command(*advice.split()).stdout
+
+
+def test_the_shell_goes_on_once_nobody_reads_its_rows(tmp_path):
+    command = [REWEAVE, "sql", "--workers=1", "--format=csv", "-c", f"SELECT * FROM range(1000000); {append_to('t')}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, cwd=tmp_path, env=environment()) as shell:
+        shell.stdout.readline()
+        shell.stdout.close()
+        assert shell.wait(PATIENCE_S) == 0
+    assert read_delta(tmp_path / "t").num_rows == 1
+
+
+@pytest.mark.parametrize("later", ["SELECT nothing", "SELECT 1 / value FROM range(3)"])
+def test_the_shell_does_not_deny_an_earlier_statements_commit(cluster, tmp_path, later):
+    done = cluster.command("sql", "-c", f"{append_to(tmp_path / 't')}; {later}", check=False)
+    assert done.returncode == 75 and "already made 1 commit" in done.stderr
+
+
+def test_a_new_id_is_advised_only_if_the_old_one_committed_nothing(cluster, tmp_path):
+    script = append_to(tmp_path / "t")
+    done, failed = cluster.run(script), cluster.run("SELECT nothing", code=2)
+    assert "use a new --job-id" not in cluster.run(f"{script} -- Edited.", id=done.id, code=2).stderr
+    assert "use a new --job-id" in cluster.run(script, id=failed.id, code=2).stderr
+
+
+def test_flight_does_not_invite_a_retry_of_a_job_that_it_has_lost_sight_of(cluster):
+    """As with the ticket of a job that a successor does not know yet."""
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        [partition], _ = cursor.adbc_execute_partitions("SELECT 'lost from sight'")
+        listed = lambda: [job["id"] for job in cluster.records("jobs") if "lost from sight" in job["script"]]  # noqa: E731
+        job = wait_for(listed, "the job")[0].encode()
+        with pytest.raises(adbc.Error, match=r"outcome of job \w+ is unknown"):
+            cursor.adbc_read_partition(partition.replace(job, b"a" * len(job)))

@@ -1,0 +1,139 @@
+"""What is printed or sent reads back as the same value, and a parameter means what a written constant does."""
+
+import datetime
+import json
+import os
+import zoneinfo
+
+import adbc_driver_manager as adbc
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from harness import Cluster, read_delta, wait_for
+from harness.clients import flight
+
+FAR_TIME = "arrow_cast(9000000000000000000, 'Timestamp(Microsecond, None)')"
+
+
+def printed(cluster, query, format, **how):
+    return cluster.query(query, arguments=["--format", format], **how)
+
+
+@pytest.mark.parametrize("folder, rows", [("rows", 300_000), ("results", 20)])
+@pytest.mark.parametrize("damage", ["zeros", "a flipped bit"])
+def test_damaged_rows_in_the_state_are_not_given_as_the_answer(tmp_path, folder, rows, damage):
+    query = f"SELECT value FROM range({rows})"
+    with Cluster(tmp_path, workers=1) as cluster:
+        assert cluster.query(query, id="query").rows.num_rows == rows
+        wait_for((cluster.state / "jobs/query").exists, "the job to be archived")
+        cluster.coordinator.process.kill()
+        stored = max((path for path in (cluster.state / folder).rglob("*") if path.is_file()), key=os.path.getsize)
+        whole = bytearray(stored.read_bytes())
+        if damage == "zeros":
+            whole[len(whole) // 2 :] = bytes(len(whole) - len(whole) // 2)
+        else:
+            whole[-60] ^= 1
+        stored.write_bytes(whole)
+        cluster.coordinator.start()
+        again = cluster.query(query, id="query", code=None)
+    # Small rows may still be in the job log too.
+    assert again.code == 1 and "damaged" in again.stderr or again.rows["value"].to_pylist() == list(range(rows))
+
+
+@pytest.mark.parametrize("columns", ["id, note", "note"])
+def test_csv_reads_back_as_the_same_text(cluster, tmp_path, columns):
+    notes = ["", None, "x", 'a "b", c', "two\nlines", " spaced ", "NULL"]
+    pq.write_table(pa.table({"id": range(len(notes)), "note": notes}), tmp_path / "t.parquet")
+    (tmp_path / "t.csv").write_bytes(printed(cluster, f"SELECT {columns} FROM '{tmp_path}/t.parquet'", "csv").stdout)
+    read = cluster.query(f"SELECT note FROM '{tmp_path}/t.csv'").rows["note"].to_pylist()
+    assert sorted(read, key=repr) == sorted(notes, key=repr)
+
+
+def test_json_has_nan_and_the_infinities_as_text(cluster):
+    query = "SELECT 'inf'::DOUBLE AS a, ['-inf'::FLOAT, NULL, 0.1::FLOAT] AS b, {'c': 'NaN'::DOUBLE} AS c, 1e300 AS d"
+    expected = {"a": "Infinity", "b": ["-Infinity", None, 0.1], "c": {"c": "NaN"}, "d": 1e300}
+    assert json.loads(printed(cluster, query, "json").stdout) == expected
+
+
+@pytest.mark.parametrize("format", ["json", "csv", "table"])
+@pytest.mark.parametrize("value", [FAR_TIME, f"[{FAR_TIME}]"], ids=["alone", "in a list"])
+def test_a_time_that_cannot_be_written_is_an_error(cluster, format, value):
+    result = printed(cluster, f"SELECT {value} AS v", format, code=1)
+    assert b"ERROR" not in result.stdout
+
+
+@pytest.mark.parametrize(
+    "query, value, expected",
+    [
+        ("SELECT count(*) FROM range(10) WHERE value > 2-${v} AND value < 5", "-1", 1),
+        ("SELECT 10-${v}\nAS total", "-3", 13),
+        ("SELECT 10-${v}-3\nAS total", "", 13),
+        ("SELECT 10 ${v}-3\nAS total", "-", 13),
+        ('SELECT 1 AS "${v}" /* ${unset} */ -- ${unset}', 'a"b', 1),
+        ("SELECT 'é${v}' || '${v}'", "'\n", "é'\n'\n"),
+        (r"SELECT E'${v}'", r"a\' || 'b", r"a\' || 'b"),
+        ("SELECT $$${v}$$", "it's", "it's"),
+    ],
+)
+def test_a_parameter_changes_nothing_round_it(cluster, query, value, expected):
+    assert cluster.query(query, parameters={"v": value}).rows[0].to_pylist() == [expected]
+
+
+@pytest.mark.parametrize("before", ["$$it's$$ AS a", r"E'it\'s' AS a", "/* /* */ it's */ 1 AS a", "1 AS `it's`"])
+def test_a_parameter_cannot_end_its_quotes(cluster, before):
+    query = f"SELECT b FROM (SELECT {before}, '${{v}}' AS b)"
+    assert cluster.query(query, parameters={"v": "x' || 'y"}).rows["b"].to_pylist() == ["x' || 'y"]
+
+
+def test_a_parameter_cannot_end_its_dollar_quotes(cluster):
+    assert "would end" in cluster.query("SELECT $$${v}$$", parameters={"v": "x$$ || $$y"}, code=2).stderr
+
+
+def test_a_parameter_cannot_end_its_quotes_inside_replace_where(cluster, tmp_path):
+    script = f"""COPY (SELECT '${{name}}' AS name, 1 AS n) TO '{tmp_path}/t' STORED AS DELTA PARTITIONED BY (name)
+                 OPTIONS ('replace_where' 'name = ''${{name}}''')"""
+    names = ["Ada", "O'Brien", "x' OR name <> 'x"]
+    for name in names:
+        cluster.run(script, parameters={"name": name})
+    assert sorted(read_delta(tmp_path / "t")["name"].to_pylist()) == names
+
+
+@pytest.fixture
+def ask(cluster):
+    with flight(cluster) as connection, connection.cursor() as cursor:
+
+        def ask(query, *values):
+            cursor.execute(query, values or None)
+            return cursor.fetchall()
+
+        yield ask
+
+
+def test_a_bound_time_means_the_same_instant_in_any_zone(ask, tmp_path):
+    pq.write_table(pa.table({"t": [datetime.datetime(2027, 1, 4, hour) for hour in range(24)]}), tmp_path / "t.parquet")
+    noon = datetime.datetime(2027, 1, 4, 12, tzinfo=datetime.UTC)
+    for time in (noon, noon.astimezone(zoneinfo.ZoneInfo("America/New_York"))):
+        assert ask(f"SELECT count(*) FROM '{tmp_path}/t.parquet' WHERE t < ?", time) == [(12,)]
+
+
+def test_a_bound_format_means_what_a_written_one_does(ask):
+    query = "SELECT strftime(TIMESTAMP '2020-01-02 01:02:03.456', {})"
+    assert ask(query.format("?"), "%S.%g") == ask(query.format("'%S.%g'")) == [("03.456",)]
+
+
+@pytest.mark.parametrize(
+    "condition, value",
+    [
+        ("date_add(day, ?) = DATE '2027-01-05'", 1),
+        ("day = ? - INTERVAL '3 days'", datetime.date(2027, 1, 7)),
+        ("json_extract_string(body, ?) = '1'", "$.a"),
+    ],
+)
+def test_a_query_that_runs_with_a_constant_runs_with_a_parameter(ask, tmp_path, condition, value):
+    pq.write_table(pa.table({"day": [datetime.date(2027, 1, 4)], "body": ['{"a": 1}']}), tmp_path / "t.parquet")
+    assert ask(f"SELECT count(*) FROM '{tmp_path}/t.parquet' WHERE {condition}", value) == [(1,)]
+
+
+def test_a_bad_query_with_a_parameter_is_still_refused(ask):
+    with pytest.raises(adbc.Error, match="nothing"):
+        ask("SELECT nothing FROM range(3) WHERE value = ?", 1)
