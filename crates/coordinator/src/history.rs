@@ -220,13 +220,15 @@ impl History {
 
     pub async fn store_rows(&self, job: JobId, part: &str, rows: Bytes) -> Result<()> {
         let name = format!("{job}-{part}");
-self.rows.put("rows", &name, with_checksum(&name, &rows)).await
+        self.rows.put("rows", &name, with_checksum(&name, &rows)).await
     }
 
     pub async fn rows(&self, job: JobId, part: &Rows) -> Result<Bytes> {
         match part {
             Rows::Inline(bytes) => Ok(bytes.clone()),
-            Rows::Stored(part) => self.rows.get_checked("rows", &format!("{job}-{part}")).await.context("cannot read the rows"),
+            Rows::Stored(part) => {
+                self.rows.get_checked("rows", &format!("{job}-{part}")).await.context("cannot read the rows")
+            }
         }
     }
 

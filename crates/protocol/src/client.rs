@@ -210,8 +210,7 @@ async fn within<T>(
     limit: Duration,
     step: impl Future<Output = Result<T, impl Into<http::Error>>>,
 ) -> Result<T, NoAnswer> {
-    let outcome =
-        timeout(limit, step).await.map_err(|_| NoAnswer::because("timed out"))?;
+    let outcome = timeout(limit, step).await.map_err(|_| NoAnswer::because("timed out"))?;
     outcome
         .map_err(Into::into)
         .map_err(|error| NoAnswer { reason: error.to_string(), is_mismatch: error.is_mismatch() })

@@ -31,7 +31,8 @@ pub async fn describe(script: &str, catalog: &Catalog, stores: &Stores) -> Resul
     let scope = Scope::new(&catalog.script, &script, &state);
     let tables = scope.pin(None, stores).await?;
     let planned = scope.plan_query(&tables);
-    let description = match planned.and_then(|plan| describe_plan(plan, &scope).map_err(|error| scope.diagnose(&error))) {
+    let description = match planned.and_then(|plan| describe_plan(plan, &scope).map_err(|error| scope.diagnose(&error)))
+    {
         Ok(description) => description,
         Err(error) => undescribed(&script.source).ok_or(error)?,
     };

@@ -6,18 +6,22 @@
 //! `first_value`. As windows over structs they are refused, and so are `greatest` and `least`.
 
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator};
 use datafusion::optimizer::OptimizerConfig;
-use datafusion::common::tree_node::Transformed;
 use reweave_functions::nested::SORT_KEY;
 
 use crate::plans::{compared_parts, edit_expressions};
 
 /// The optimizer makes an ordered aggregate of DISTINCT ON, after [`encode_keys`] has run.
 pub fn encode_in_aggregates(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    if matches!(node, LogicalPlan::Aggregate(_)) { edit_expressions(node, encode_keys) } else { Ok(Transformed::no(node)) }
+    if matches!(node, LogicalPlan::Aggregate(_)) {
+        edit_expressions(node, encode_keys)
+    } else {
+        Ok(Transformed::no(node))
+    }
 }
 
 pub fn encode_keys(part: &mut Expr, schema: &DFSchema) -> Result<()> {

@@ -6,8 +6,8 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::Transformed;
 use datafusion::common::Result;
+use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, Window};
 use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
