@@ -236,6 +236,7 @@ impl StandIn {
         let inventory = Inventory { running: self.unlogged.keys().copied().collect(), outputs, draining: false };
         let (version, name, address) = (VERSION.into(), self.name.clone(), self.address.clone());
         let hello = Hello {
+            newest_entry: 0,
             version,
             name,
             incarnation: 1,

@@ -6,6 +6,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -26,7 +27,7 @@ use crate::options::CommitStep;
 use crate::process::Process;
 use crate::record::{self, Outcome, Record, StoredBatch};
 use crate::snapshot::Snapshot;
-use crate::state::{BrokenInvariant, CoordinatorState, Outbox};
+use crate::state::{BrokenInvariant, CoordinatorState, Outbox, first_job_of};
 use crate::{probe, replay};
 
 const LINGER: Duration = Duration::from_millis(20);
@@ -42,6 +43,8 @@ pub struct Active {
     has_outbox_work: Notify,
     is_awaited: Notify,
     last_write: Mutex<Instant>,
+    /// The newest entry that this term has made durable.
+    pub newest_entry: AtomicU64,
 }
 
 impl Active {
@@ -67,6 +70,7 @@ impl Active {
                 has_outbox_work,
                 is_awaited,
                 last_write,
+                newest_entry: term.epoch.into(),
             }))
         });
         let mut restoring = AbortOnDropHandle::new(restoring);
@@ -99,7 +103,7 @@ impl Active {
             if timeout_at(lease_due, self.has_outbox_work.notified()).await.is_ok() {
                 let _ = timeout(LINGER, self.is_awaited.notified()).await;
             }
-            let Outbox { records, messages, .. } = {
+            let Outbox { records, messages, is_outdated, .. } = {
                 let mut state = self.state.lock();
                 if let Some(panic) = state.broken {
                     self.process.panics.lock().push((Instant::now(), panic));
@@ -107,6 +111,10 @@ impl Active {
                 }
                 std::mem::take(&mut state.outbox)
             };
+            if is_outdated {
+                self.set_inherited_jobs_aside(log).await?;
+                anyhow::bail!("--state is older than it has been, so the jobs that it held are set aside");
+            }
             if !records.is_empty() || Instant::now() >= lease_due {
                 compaction.adopt_finished(self, log);
                 let (began, batch) = (Instant::now(), record::encode(&records)?);
@@ -114,6 +122,7 @@ impl Active {
                 let entry = log.append(batch, oldest_needed).await?;
                 self.process.counters.lock().count(&records, bytes, began.elapsed());
                 *self.last_write.lock() = Instant::now();
+                self.newest_entry.store(entry, Ordering::Relaxed);
 
                 let mut ledger = self.ledger.lock();
                 for (time_ms, record) in records {
@@ -128,6 +137,24 @@ impl Active {
                 let _ = connection.send(message);
             }
         }
+    }
+
+    /// A log that has lost its end may show jobs as live that have long been committed or cancelled. So they run no
+    /// more, and their tables settle them. The log becomes another, in which the workers start afresh.
+    ///
+    /// A coordinator that has merely been replaced gets here too, and is fenced by the write.
+    async fn set_inherited_jobs_aside(&self, log: &mut Log) -> Result<()> {
+        let (records, oldest_needed) = {
+            let ledger = self.ledger.lock();
+            let records = ledger.jobs.range(..first_job_of(log.term())).filter_map(|(&id, job)| {
+                let progress = job.borrow();
+                let record = Record::SetAside(id, progress.request(), progress.target());
+                (!progress.status.state.has_ended()).then(|| (unix_ms(), record))
+            });
+            (records.collect(), ledger.oldest_needed_entry())
+        };
+        log.change_identity();
+        log.append(record::encode(&records)?, oldest_needed).await.map(drop)
     }
 
     /// Whether the last write is so recent that no standby can have taken over for lack of one. Safety never rests on
@@ -151,7 +178,8 @@ impl Active {
             self.has_outbox_work.notify_one();
             resume_unwind(panic)
         });
-        if !state.outbox.records.is_empty() || !state.outbox.messages.is_empty() || state.broken.is_some() {
+        let Outbox { records, messages, is_outdated, .. } = &state.outbox;
+        if !records.is_empty() || !messages.is_empty() || *is_outdated || state.broken.is_some() {
             self.has_outbox_work.notify_one();
         }
         if state.outbox.is_awaited {
@@ -191,7 +219,7 @@ impl Active {
             if let Err(error) = self.history.expire(cutoff_ms, &live).await {
                 tracing::warn!("cannot expire old jobs: {error:#}");
             }
-            for kind in ["log", "snapshots", "jobs", "events", "results", "rows"] {
+            for kind in ["log", "log-copy", "snapshots", "snapshots-copy", "jobs", "events", "results", "rows"] {
                 let folder =
                     reweave_storage::url_of(&self.process.location, &self.process.rows.root.clone().join(kind));
                 let _ = self.process.stores.sweep(&folder, reweave_storage::Access::Internal).await;
@@ -246,7 +274,7 @@ impl Compaction {
         let jobs = active.ledger.lock().jobs.clone();
         for (id, job) in jobs {
             let progress = job.borrow();
-            let may_commit = !progress.status.state.has_ended() && (progress.intent.is_some() || progress.is_damaged);
+            let may_commit = !progress.status.state.has_ended() && (progress.has_intent || progress.is_damaged);
             let target = may_commit.then(|| progress.target()).flatten().map(|it| (progress.request(), it));
             drop(progress);
             target.into_iter().for_each(|(request, it)| active.decide(|state| state.record_target(id, request, it)));

@@ -1,123 +1,217 @@
 //! Makes a job's files the next version of its table, exactly once.
 //!
-//! The table's log cannot be fenced, so a late commit is made harmless instead. A coordinator only ever tries the
-//! version named by a logged intent, and logs another only after seeing that somebody else has that version. So every
-//! coordinator that tries at all tries the same commit, or one that is bound to fail.
+//! The table is the witness. A commit names its job, and is tried only on top of a version that does not, so no two
+//! tries can both count, whichever coordinators make them and whatever the job log remembers.
 //!
-//! Every check is made before an intent is logged, so nothing but the storage can hold a job up after one.
+//! The table's log cannot be fenced. So a coordinator tries only after an *intent* is in the job log, and a successor
+//! that inherits one cannot simply fail the job, since its predecessor may yet wake. It first *aborts* the job in the
+//! table, by a commit that changes no row and bars every later try.
 
+use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
+use futures::FutureExt;
 use reweave_protocol::api::{Commit, JobState};
 use reweave_scheduler::JobId;
 use reweave_storage::show_location;
-use reweave_tables::{self as tables, Destination, PendingCommit, WrittenFile};
-use tokio::time::{sleep, timeout};
+use reweave_tables::{self as tables, CommitCheck, FoundCommit, JobIdentity, PendingCommit, Verdict, WrittenFile};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::active::Active;
 use crate::ledger::{DAMAGED, Job, wait_for};
 use crate::options::CommitStep;
-use crate::record::{CommitTarget, Outcome, Record};
+use crate::record::Outcome;
 
 /// How long an aborted attempt is given to stop writing. Files that it writes later are left to a VACUUM.
 const ORPHAN_WAIT: Duration = Duration::from_secs(10);
-/// How often the table of a job with an unknown outcome is looked at.
-const SETTLE_INTERVAL: Duration = Duration::from_secs(2);
+/// An error that does not look like an outage may still pass, as when another writer cleans the log that is being read.
+const ERROR_PATIENCE: Duration = Duration::from_secs(10);
+/// How long clients wait for a job with an intent through an outage. The job itself goes on waiting.
+const OUTAGE_PATIENCE: Duration = Duration::from_secs(90);
+/// A job gives up once other writers have won every race for this long, and through this many readings of the table.
+const RACE_PATIENCE: Duration = Duration::from_secs(30);
+const RACE_READINGS: u32 = 4;
 
-pub async fn commit(active: &Active, id: JobId, job: &Job, destination: &Destination, tag: &str) -> Outcome {
+pub async fn commit(active: &Active, id: JobId, job: &Job) -> Outcome {
+    decide_in_table(active, id, job, None).await
+}
+
+/// Fails a job that may have an intent, unless its table has its commit.
+pub async fn abort(active: &Active, id: JobId, job: &Job, reason: &str) -> Outcome {
+    decide_in_table(active, id, job, Some(reason.to_owned())).await
+}
+
+/// Tries until the job's outcome is certain. Once it has a `failure`, what it tries for is the job's abort.
+async fn decide_in_table(active: &Active, id: JobId, job: &Job, mut failure: Option<String>) -> Outcome {
     let (options, stores) = (&active.process.options, &active.process.stores);
-    let files = &files(job);
-    let on_error = |error: tables::Error| {
-        tracing::warn!(job = job.borrow().status.id, "cannot commit yet: {error}");
-        job.send_modify(|progress| progress.status.waiting_for = Some(format!("the output's storage: {error}")));
+    let (request, destination, mut has_intent, is_damaged) = {
+        let progress = job.borrow();
+        (progress.request(), progress.target(), progress.has_intent || failure.is_some(), progress.is_damaged)
     };
-    // After the intent the commit may have happened, or may yet, so reporting a failure could be a lie.
-    let settle = |version| retry_forever(move || destination.commit_at(version, tag, files, stores), on_error);
-    let inherited = job.borrow().intent;
-    let mut settled = match inherited {
-        Some(version) => Some((version, settle(version).await)),
-        None => None,
-    };
-    let mut pending = PendingCommit::new(destination, tag, files, stores);
-    let mut pause = Backoff::default();
-    loop {
-        match settled.take() {
-            Some((version, tables::Commit::Ours)) => {
-                options.crash_if_at(CommitStep::AfterCommit);
-                let (location, rows) = (show_location(&destination.location), files.iter().map(|it| it.rows).sum());
-                return Outcome::Succeeded(Some(Commit { location, version, files: files.len() as u64, rows }));
-            }
-            Some((_, tables::Commit::Taken)) => active.decide(|state| state.withdraw_intent(id)),
-            None => {}
+    let Some(destination) = destination else { return Outcome::failure(failure.unwrap_or_default()) };
+    let (identity, files) = (request.identity(), if is_damaged { Vec::new() } else { files(job) });
+    let mut pending = PendingCommit::new(&destination, &identity, &files, stores);
+    pending.may_have_landed = has_intent;
+    let mut delays = Delays { active, id, job, errors: None, races: None, pause: Backoff::default() };
+    let outcome = loop {
+        if failure.is_some() {
+            pending.abort();
         }
-        let version = match pending.update().await {
-            // Versions only grow, so this is another table. The ledger would also mistake the old intent for this one.
-            Ok(version) if job.borrow().intent.is_some_and(|taken| version <= taken) => {
-                return Outcome::failure("the output table was deleted while the job was committing");
+        let obstacle = match without_panics(pending.read_table()).await {
+            Ok(CommitCheck::Decided(verdict)) => {
+                options.crash_if_at(CommitStep::AfterCommit);
+                break match (outcome_of(verdict, &identity, show_location(&destination.location)), verdict) {
+                    (Outcome::FoundCommitted(commit), Verdict::Committed(found))
+                        if has_intent && !is_damaged && pending.has_our_files(found).await =>
+                    {
+                        Outcome::Succeeded(Some(commit))
+                    }
+                    (outcome, Verdict::Aborted) => failure.map_or(outcome, Outcome::failure),
+                    (outcome, _) => outcome,
+                };
             }
-            Ok(version) => version,
-            Err(error) if error.is_transient() => {
-                on_error(error);
-                pause.wait().await;
+            Ok(CommitCheck::TableMissing) => {
+                let table = show_location(&destination.location);
+                delays.leave_unknown(format!("its table {table}, which is deleted, replaced or not mounted"));
+                delays.pause.wait().await;
                 continue;
             }
-            Err(error) => return Outcome::failure(error),
+            // Only a protocol that Reweave cannot write refuses an abort, and that stops every other try as well.
+            Ok(CommitCheck::Refused(error)) if failure.is_some() => {
+                break Outcome::failure(failure.unwrap_or(error.to_string()));
+            }
+            Ok(CommitCheck::Refused(error)) => Some(error.to_string()),
+            Ok(CommitCheck::Open) if failure.is_none() && delays.is_starved() => {
+                delays.races = None;
+                Some("other writers of the table took every version that the job tried for".into())
+            }
+            Ok(CommitCheck::Open) => {
+                if !std::mem::replace(&mut has_intent, true) {
+                    options.crash_if_at(CommitStep::BeforeIntent);
+                    active.decide(|state| {
+                        state.record_target(id, request.clone(), destination.clone());
+                        state.record_intent(id)
+                    });
+                    wait_for(job, |progress| progress.has_intent.then_some(())).await;
+                    options.crash_if_at(CommitStep::AfterIntent);
+                }
+                if delays.is_starved() && failure.is_some() {
+                    delays.leave_unknown("other writers to leave a version of its table free".into());
+                }
+                match without_panics(pending.try_commit()).await {
+                    Ok(()) => delays.note_try(),
+                    Err(error) => delays.wait_out(error, has_intent, pending.may_have_landed).await,
+                }
+            }
+            Err(error) => delays.wait_out(error, has_intent, pending.may_have_landed).await,
         };
-        options.crash_if_at(CommitStep::BeforeIntent);
-        let target = CommitTarget { table: destination.location.to_string(), job_tag: tag.to_owned() };
-        let request = job.borrow().request();
-        active.decide(|state| {
-            state.record_target(id, request, target);
-            state.record_intent(id, version)
-        });
-        wait_for(job, |progress| progress.intent.filter(|&logged| logged == version)).await;
-        options.crash_if_at(CommitStep::AfterIntent);
-        settled = Some(match pending.commit().await {
-            Ok(owner) => (version, owner),
-            Err(_) => (version, settle(version).await),
-        });
+        match obstacle {
+            Some(obstacle) if !pending.may_have_landed => break Outcome::failure(obstacle),
+            obstacle => failure = failure.or(obstacle),
+        }
+    };
+    if let Outcome::Failed { .. } = outcome {
+        active.decide(|state| state.withdraw_intent(id));
+    }
+    outcome
+}
+
+/// What has been holding a commit up, and since when.
+struct Delays<'a> {
+    active: &'a Active,
+    id: JobId,
+    job: &'a Job,
+    /// When the present run of errors began, and whether they are those of an outage.
+    errors: Option<(Instant, bool)>,
+    /// When the first try without an error ended, and how many there have been.
+    races: Option<(Instant, u32)>,
+    pause: Backoff,
+}
+
+impl Delays<'_> {
+    fn note_try(&mut self) -> Option<String> {
+        self.races.get_or_insert((Instant::now(), 0)).1 += 1;
+        (self.errors, self.pause) = (None, Backoff::default());
+        None
+    }
+
+    fn is_starved(&self) -> bool {
+        self.races.is_some_and(|(since, tries)| tries >= RACE_READINGS && since.elapsed() >= RACE_PATIENCE)
+    }
+
+    /// Pauses after an error. Returns the error instead if it has lasted, is no outage, and the job is free to fail.
+    async fn wait_out(&mut self, error: tables::Error, has_intent: bool, may_have_landed: bool) -> Option<String> {
+        tracing::warn!(job = self.job.borrow().status.id, "cannot commit yet: {error}");
+        let is_outage = error.is_transient();
+        let since = self.errors.filter(|(_, was_outage)| is_outage || !was_outage).map_or(Instant::now(), |it| it.0);
+        (self.errors, self.races) = (Some((since, is_outage)), self.races.filter(|_| !is_outage));
+        let has_lasted = since.elapsed() >= if is_outage { OUTAGE_PATIENCE } else { ERROR_PATIENCE };
+        if has_lasted && !is_outage && !may_have_landed {
+            return Some(error.to_string());
+        }
+        let awaited = format!("the output's storage: {error}");
+        if has_lasted && has_intent {
+            self.leave_unknown(awaited);
+        } else {
+            self.job.send_modify(|progress| progress.status.waiting_for = Some(awaited));
+        }
+        self.pause.wait().await;
+        None
+    }
+
+    /// Lets the job's clients go, and another job have its place.
+    fn leave_unknown(&self, awaited: String) {
+        self.active.decide(|state| state.free_place(self.id));
+        self.job.send_modify(|it| (it.status.state, it.status.waiting_for) = (JobState::Unknown, Some(awaited)));
+    }
+}
+
+/// A table's log is anybody's to write, and a panic while reading it says as little about the commit as an error does.
+async fn without_panics<T>(step: impl Future<Output = tables::Result<T>>) -> tables::Result<T> {
+    let outcome = AssertUnwindSafe(step).catch_unwind().await;
+    outcome.unwrap_or_else(|_| Err(tables::Error::Data("reading the table's log panicked".into())))
+}
+
+pub fn outcome_of(verdict: Verdict, job: &JobIdentity, location: String) -> Outcome {
+    match verdict {
+        Verdict::Committed(FoundCommit { version, files, rows }) => {
+            Outcome::FoundCommitted(Commit { location, version, files, rows })
+        }
+        Verdict::IdTaken => {
+            let other = "another script, other --set values or another user";
+            let error =
+                format!("job {} has already committed to {location} with {other}, so this one was not run", job.id);
+            Outcome::Failed { error, bad_script: true }
+        }
+        Verdict::Aborted => Outcome::failure("an earlier coordinator found that it could not commit, and aborted it"),
     }
 }
 
 /// The outcome of a resumed job, unless it is to be carried on.
 ///
-/// A log that has lost its last slots looks whole, so the table is asked about every job that has no intent.
+/// A log that has lost its end looks whole, so the table is asked even about a job that has no intent.
 pub async fn settle(active: &Active, id: JobId, job: &Job) -> Option<Outcome> {
-    let (is_damaged, has_intent, request, target) = {
+    let (is_damaged, has_intent, identity, target) = {
         let progress = job.borrow();
-        (progress.is_damaged, progress.intent.is_some(), progress.request(), progress.target())
+        (progress.is_damaged, progress.has_intent, progress.request().identity(), progress.target())
     };
-    let Some((table, tag)) = target.clone().and_then(|it| Some((it.table.parse().ok()?, it.job_tag))) else {
-        return is_damaged.then(|| Outcome::failure(DAMAGED));
-    };
-    if has_intent && !is_damaged {
-        return None;
+    if is_damaged {
+        return Some(abort(active, id, job, DAMAGED).await);
     }
+    let table = &target.filter(|_| !has_intent)?.location;
     let look = || async {
-        match tables::find_commit(&table, &tag, request.submitted_ms, &active.process.stores).await {
-            Err(error) if is_damaged || error.is_transient() => Err(error),
+        match without_panics(tables::find_commit(table, &identity, &active.process.stores)).await {
+            Err(error) if error.is_transient() => Err(error),
+            // The commit looks again, and says what is wrong with the table.
             found => Ok(found.unwrap_or_default()),
         }
     };
     let on_error = |error| {
         job.send_modify(|progress| progress.status.waiting_for = Some(format!("the output's storage: {error}")));
     };
-    let mut first_free = None;
-    loop {
-        let (next_version, found) = retry_forever(look, on_error).await;
-        job.send_modify(|progress| progress.status.waiting_for = None);
-        if let Some(tables::FoundCommit { version, files, rows }) = found {
-            // The committed files may not be those that the log knows of, and must not be deleted.
-            active.decide(|state| state.record(Record::SetAside(id, request, target)));
-            return Some(Outcome::Succeeded(Some(Commit { location: show_location(&table), version, files, rows })));
-        }
-        // An intent names a version that was free then, so none can name a later one than is free now.
-        if !is_damaged || next_version > *first_free.get_or_insert(next_version) {
-            return is_damaged.then(|| Outcome::failure(DAMAGED));
-        }
-        job.send_modify(|progress| progress.status.state = JobState::Unknown);
-        sleep(SETTLE_INTERVAL).await;
-    }
+    let verdict = retry_forever(look, on_error).await;
+    job.send_modify(|progress| progress.status.waiting_for = None);
+    Some(outcome_of(verdict?, &identity, show_location(table)))
 }
 
 /// Deletes what an ended job wrote and did not commit. Anything that this misses is invisible to readers, and is left to
@@ -130,7 +224,15 @@ pub async fn clean_up(active: &Active, job: &Job) {
     let has_reruns = job.borrow().full_status().stages.iter().any(|stage| stage.rerun > 0);
     let may_have_orphans = job.borrow().may_have_orphans;
     let keep = if committed.is_some() { files(job) } else { Vec::new() };
+    let identity = job.borrow().request().identity();
     let clean_up = async {
+        // A log that was rolled back may have ended a job that the table knows better about.
+        if committed.is_none()
+            && let Some(Verdict::Committed(_)) =
+                without_panics(tables::find_commit(&destination.location, &identity, &process.stores)).await?
+        {
+            return Ok(());
+        }
         // Each of these lists the whole table, which a job that adds one day of a thousand should seldom pay for.
         if may_have_orphans || has_reruns {
             destination.clean_up(&tag, &keep, &process.stores).await?;
@@ -165,10 +267,10 @@ pub async fn retry_forever<T, E, F: Future<Output = Result<T, E>>>(attempt: impl
 
 /// Exponential backoff with jitter, up to a few seconds.
 #[derive(Default)]
-struct Backoff(Duration);
+pub struct Backoff(Duration);
 
 impl Backoff {
-    async fn wait(&mut self) {
+    pub async fn wait(&mut self) {
         self.0 = (self.0 * 2).clamp(Duration::from_millis(100), Duration::from_secs(5));
         sleep(self.0.mul_f64(rand::random_range(0.5..1.0))).await;
     }

@@ -7,11 +7,15 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use reweave_planner::Settings;
 use reweave_protocol::api::{Problem, ProblemKind, Submission};
 use reweave_scheduler::{JobId, StageId};
+use reweave_tables::Verdict;
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 use crate::active::Active;
 use crate::ledger::{self, Job, wait_for};
@@ -23,6 +27,10 @@ use crate::{commit, time_left};
 
 /// How long a job that was submitted with `needs_waiter` may run while no client waits for it.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
+/// Errors of storage fail a job that is being prepared only once they are this many, over this long, as they do a task.
+const STORAGE_ERRORS: u32 = 8;
+const STORAGE_PATIENCE: Duration = Duration::from_secs(60);
+const PANICKED: &str = "the job's driver panicked; please report this bug";
 
 struct Driver {
     active: Arc<Active>,
@@ -37,9 +45,11 @@ pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<Submi
         let run = async {
             // Without its driver the job would never end, so a broken invariant here fails this job, and no other.
             let outcome = AssertUnwindSafe(driver.run(submission)).catch_unwind().await;
-            let outcome =
-                outcome.unwrap_or_else(|_| Outcome::failure("the job's driver panicked; please report this bug"));
-            driver.active.decide(|state| state.end(id, outcome));
+            let outcome = outcome.unwrap_or_else(|_| Outcome::failure(PANICKED));
+            if !driver.active.decide(|state| state.end(id, outcome)) {
+                let outcome = commit::abort(&driver.active, id, &driver.job, PANICKED).await;
+                driver.active.decide(|state| state.end(id, outcome));
+            }
             std::future::pending().await
         };
         // The scheduler or a user may end the job first.
@@ -60,23 +70,28 @@ impl Driver {
     }
 
     async fn run(&self, submission: Option<Submission>) -> Outcome {
-        if submission.is_none()
-            && let Some(outcome) = commit::settle(&self.active, self.id, &self.job).await
-        {
-            return outcome;
-        }
         let computing = async {
+            let known = match &submission {
+                Some(submission) => self.find_commit(submission).await?,
+                None => commit::settle(&self.active, self.id, &self.job).await,
+            };
+            if let Some(outcome) = known {
+                return Ok(outcome);
+            }
+            self.job.send_modify(|progress| progress.has_asked_table = true);
             if let Some(submission) = submission {
                 self.enqueue(submission).await?;
             }
             let (script, settings) =
                 wait_for(&self.job, |progress| progress.script.clone().zip(progress.settings.clone())).await;
             self.compute(&script, &settings).await?;
-            Ok((script.destination.clone(), settings.job_tag))
+            Ok(match &script.destination {
+                Some(_) => commit::commit(&self.active, self.id, &self.job).await,
+                None => Outcome::Succeeded(None),
+            })
         };
         match computing.await {
-            Ok((Some(destination), tag)) => commit::commit(&self.active, self.id, &self.job, &destination, &tag).await,
-            Ok((None, _)) => Outcome::Succeeded(None),
+            Ok(outcome) => outcome,
             Err(Problem { kind, message: error }) => {
                 Outcome::Failed { error, bad_script: kind == ProblemKind::BadRequest }
             }
@@ -92,18 +107,57 @@ impl Driver {
         std::future::pending().await
     }
 
-    /// Prepares the script, and puts the job in the queue.
-    async fn enqueue(&self, submission: Submission) -> Result<(), Problem> {
-        let (process, (priority, options)) = (&self.active.process, read_options(&submission)?);
-        // An urgent job never waits for others' scripts, which may be slow to prepare.
-        let _turn = if priority > 0 { None } else { Some(process.preparing.acquire().await) };
-        let (catalog, fault) = process.catalog.current(&process.planners).await;
-        self.job.send_modify(|progress| progress.status.notices.extend(fault));
+    /// The outcome that the script's table already has for this id. The log may have forgotten it, or never have known.
+    ///
+    /// This comes before all else, and outlasts any outage, since a failure would say that the id has not committed.
+    async fn find_commit(&self, submission: &Submission) -> Result<Option<Outcome>, Problem> {
+        // This spares a query the second parsing.
+        let mut texts = std::iter::once(&submission.script).chain(submission.parameters.values());
+        if !texts.any(|text| text.to_ascii_lowercase().contains("copy")) {
+            return Ok(None);
+        }
+        let job = self.job.borrow().request().identity();
+        let question = Question::FindCommit(submission.clone(), job.clone());
+        let (found, _): (Option<(String, Verdict)>, _) = self.ask(question, submission, Duration::MAX).await?;
+        Ok(found.map(|(table, verdict)| commit::outcome_of(verdict, &job, table)))
+    }
+
+    /// Asks a planner process, and asks again while the storage fails.
+    async fn ask<T: DeserializeOwned + Send>(
+        &self,
+        question: Question,
+        submission: &Submission,
+        patience: Duration,
+    ) -> Result<(T, Bytes), Problem> {
+        let (process, (priority, _)) = (&self.active.process, read_options(submission)?);
+        let (mut errors, mut first_error, mut pause) = (0, None, commit::Backoff::default());
         let waiting_for =
             |server| ledger::update_without_waking(&self.job, |progress| progress.status.waiting_for = server);
+        loop {
+            // An urgent job never waits for others' scripts, which may be slow to prepare.
+            let turn = if priority > 0 { None } else { Some(process.preparing.acquire().await) };
+            let (catalog, fault) = process.catalog.current(&process.planners).await;
+            self.job.send_modify(|progress| progress.status.notices = Vec::from_iter(fault));
+            let problem = match process.planners.ask(question.clone(), catalog, Some(self.id), waiting_for).await {
+                Err(problem) if problem.kind == ProblemKind::Unavailable => problem,
+                answer => return answer,
+            };
+            drop(turn);
+            errors += 1;
+            if first_error.get_or_insert_with(Instant::now).elapsed() >= patience && errors >= STORAGE_ERRORS {
+                return Err(problem);
+            }
+            waiting_for(Some(format!("the storage: {problem}")));
+            pause.wait().await;
+        }
+    }
+
+    /// Prepares the script, and puts the job in the queue.
+    async fn enqueue(&self, submission: Submission) -> Result<(), Problem> {
+        let (_, options) = read_options(&submission)?;
         let (PreparedScript { text, notices, destination }, prepared) =
-            process.planners.ask(Question::Prepare(submission), catalog, Some(self.id), waiting_for).await?;
-        let script = Arc::new(Script { text, options, notices, destination, prepared });
+            self.ask(Question::Prepare(submission.clone()), &submission, STORAGE_PATIENCE).await?;
+        let script = Arc::new(Script { text, options, notices, destination: destination.map(Arc::new), prepared });
         self.decide(|state| state.enqueue(self.id, script));
         Ok(())
     }
@@ -192,7 +246,8 @@ impl Driver {
         let status = self.job.borrow().status.clone();
         tracing::info!(job = status.id, user = status.user, error = status.error, "job {}", status.state.name());
         // Nobody knows which of a damaged job's files were committed, so none is deleted.
-        if !self.job.borrow().is_damaged {
+        let has_unknown_files = self.job.borrow().may_have_unknown_files;
+        if !has_unknown_files && !self.job.borrow().is_damaged {
             commit::clean_up(&self.active, &self.job).await;
         }
         let on_error = |error| tracing::warn!(job = status.id, "cannot archive the job: {error:#}");

@@ -10,7 +10,7 @@ use reweave_protocol::User;
 use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus};
 use reweave_scheduler::JobId;
 use reweave_sql::{Description, Listing};
-use reweave_storage::{NumberedFiles, Stores};
+use reweave_storage::{Stores, probe_create_if_absent};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -22,6 +22,7 @@ use crate::history::DamagedRows;
 use crate::holder::Holder;
 use crate::ledger::{Job, Waiters, wait_for};
 use crate::log::{Fenced, Log, TAKEOVER_AFTER, Unreadable};
+use crate::mirror::Mirrored;
 use crate::planning::Question;
 use crate::process::Process;
 use crate::record::{JobRequest, Outcome};
@@ -31,6 +32,8 @@ use crate::submission::{read_options, script_hash};
 const LISTED_JOBS: usize = 200;
 /// Users are not told why a job waits until it has waited this long.
 const NOTICEABLE_WAIT_MS: u64 = 900;
+/// A job whose table is slower than this to answer can be cancelled all the same.
+const CANCEL_WAITS_FOR_TABLE: Duration = Duration::from_secs(3);
 
 /// A handle to a coordinator, which is cheap to clone. While the coordinator is a standby, every request fails as
 /// [`ProblemKind::Unavailable`].
@@ -72,11 +75,14 @@ impl Coordinator {
     /// Stands by, serves until the log is lost, and stands by again.
     async fn run_terms(self) {
         let Process { state, address, .. } = &*self.process;
-        let entries = Arc::new(NumberedFiles::new(state.store.clone(), state.root.clone().join("log")));
+        let entries = Arc::new(Mirrored::new(state.store.clone(), &state.root, "log"));
         let me = Holder::here(*address);
         let (mut has_served, mut was_fenced, started) = (false, false, Instant::now());
         loop {
             let term = async {
+                if !has_served {
+                    probe_create_if_absent(&*state.store, &state.root.clone().join("log")).await?;
+                }
                 let mut log = Log::acquire(entries.clone(), me.clone(), was_fenced).await?;
                 let active = Active::resume(self.process.clone(), &mut log).await?;
                 let _end_of_term = active.term_ended.clone().drop_guard();
@@ -91,7 +97,8 @@ impl Coordinator {
             // Once the log has a holder the flags were right, and a store that is full, say, may be mended.
             let is_new = async || !entries.list().await.is_ok_and(|stored| !stored.is_empty());
             let is_misconfigured = is_denied && started.elapsed() < TAKEOVER_AFTER && is_new().await;
-            if !has_served && (is_misconfigured || error.is::<Unreadable>()) {
+            let is_unfit = matches!(error.downcast_ref(), Some(reweave_storage::Error::Invalid(_)));
+            if !has_served && (is_misconfigured || is_unfit || error.is::<Unreadable>()) {
                 let reason = format!("cannot use --state: {}", reweave_storage::describe(&*error));
                 self.role.send_replace(Role::Failed(reason));
                 return;
@@ -228,10 +235,13 @@ impl Coordinator {
     pub async fn cancel(&self, name: &str, user: &User) -> Result<JobStatus, Problem> {
         let active = self.active()?;
         self.own_status(name, user).await?.check_outcome_is_knowable()?;
-        if let Found::Live(id, _) = find(&active, name)?
-            && !active.decide(|state| state.end(id, Outcome::Cancelled { by: user.name.clone() }))
-        {
-            return Err(Problem::new(ProblemKind::Failed, format!("too late to cancel: job {name} is committing")));
+        if let Found::Live(id, job) = find(&active, name)? {
+            // A job that the log has forgotten may have committed, which its table is about to show.
+            let is_checked = wait_for(&job, |it| (it.has_asked_table || it.status.state.has_ended()).then_some(()));
+            let _ = timeout(CANCEL_WAITS_FOR_TABLE, is_checked).await;
+            if !active.decide(|state| state.end(id, Outcome::Cancelled { by: user.name.clone() })) {
+                return Err(Problem::new(ProblemKind::Failed, format!("too late to cancel: job {name} is committing")));
+            }
         }
         match self.wait(name, Duration::from_secs(3600)).await? {
             JobStatus { state: JobState::Succeeded, .. } => {

@@ -17,10 +17,11 @@ use reweave_operators::{Report, Rows};
 use reweave_planner::{CostModel, Finished, Settings, Split};
 use reweave_protocol::api::{JobState, JobStatus, OperatorStatus, StageStatus};
 use reweave_scheduler::{self as scheduler, Ending, Evidence, Failure, JobId, StageId, WorkerId};
+use reweave_tables::Destination;
 use tokio::sync::watch;
 
 use crate::event::{Event, EventKind};
-use crate::record::{CommitTarget, JobRequest, Outcome, PlannedStage, Record, Script, WorkerIdentity, workers_in};
+use crate::record::{JobRequest, Outcome, PlannedStage, Record, Script, WorkerIdentity, workers_in};
 
 pub const DAMAGED: &str = "some of its records in the job log were damaged or missing; run it again with a new id";
 
@@ -66,14 +67,18 @@ pub struct JobProgress {
     pub costs: Option<Arc<CostModel>>,
     /// The stage that holds the result, and the result's schema.
     pub computed: Option<(StageId, Bytes)>,
-    pub intent: Option<u64>,
+    pub has_intent: bool,
+    /// Whether this coordinator knows that the job's table, if it writes one, did not have its commit already.
+    pub has_asked_table: bool,
+    /// Whether its table may hold files of this run that the log does not know as its result. None may then be deleted.
+    pub may_have_unknown_files: bool,
     /// How many [`Record::Replan`]s it has had.
     pub replans: u32,
     /// Whether some of its records are lost or made no sense. Its stages and files are then unknown, and only its end
     /// still applies.
     pub is_damaged: bool,
     /// The commit target that was logged with an intent. It outlasts damage to the job's first records.
-    target: Option<CommitTarget>,
+    target: Option<Arc<Destination>>,
     /// The parts of a finished query's result. The first holds only the schema.
     pub rows: Vec<Rows>,
     pub events: Vec<Event>,
@@ -224,11 +229,9 @@ impl Ledger {
                 assert!(last.finished.is_some() && last.planned.durable, "a result is a finished, durable stage");
                 assert!(progress.computed.replace((stage, schema)).is_none(), "a job has only one result");
             }),
-            Record::Intent(job, version) => self.change(job, |progress| {
+            Record::Intent(job) => self.change(job, |progress| {
                 assert!(progress.computed.is_some(), "a job intends to commit only once its result is fixed");
-                assert!(progress.intent < Some(version), "each intent is for a later version than the one before");
-                progress.status.state = JobState::Committing;
-                progress.intent = Some(version);
+                (progress.status.state, progress.has_intent) = (JobState::Committing, true);
             }),
             Record::TimeLeft(job, remaining_ms) => {
                 self.change(job, |progress| progress.add_event(time_ms, EventKind::TimeEstimated { remaining_ms }))
@@ -294,12 +297,9 @@ impl JobProgress {
         JobRequest { name, user, script_hash, priority, submitted_ms, needs_waiter: false }
     }
 
-    /// Where its commit would be, if it writes a table and has started.
-    pub fn target(&self) -> Option<CommitTarget> {
-        self.target.clone().or_else(|| {
-            let table = self.script.as_ref()?.destination.as_ref()?.location.to_string();
-            Some(CommitTarget { table, job_tag: self.settings.as_ref()?.job_tag.clone() })
-        })
+    /// Where its commit would be, if it writes a table and has been prepared.
+    pub fn target(&self) -> Option<Arc<Destination>> {
+        self.target.clone().or_else(|| self.script.as_ref()?.destination.clone())
     }
 
     /// The reports that hold the job's files or rows, in task order.
@@ -384,15 +384,24 @@ impl JobProgress {
         let job = self.status.id.clone();
         let (state, error) = match outcome {
             Outcome::Succeeded(commit) => {
-                // The commit of a damaged job is one that was found in its table.
-                let is_due = self.computed.is_some() && self.intent == commit.as_ref().map(|commit| commit.version);
-                assert!(is_due || self.is_damaged, "a job succeeds only with its result, and the version it intended");
+                let is_due = self.computed.is_some() && self.has_intent == commit.is_some();
+                assert!(
+                    is_due || self.is_damaged,
+                    "a job succeeds only with its result, and commits only after its intent"
+                );
                 if let (None, Some((_, schema))) = (&commit, &self.computed) {
                     let parts = self.results().flat_map(|report| report.rows.iter().cloned());
                     self.rows = std::iter::once(Rows::Inline(schema.clone())).chain(parts).collect();
                     self.status.row_parts = self.rows.len() as u32;
                 }
                 self.status.commit = commit;
+                (JobState::Succeeded, None)
+            }
+            Outcome::FoundCommitted(commit) => {
+                if !self.has_intent {
+                    self.status.notices.push(format!("job {job} had already committed, and was not committed again"));
+                }
+                (self.status.commit, self.may_have_unknown_files) = (Some(commit), true);
                 (JobState::Succeeded, None)
             }
             Outcome::Failed { error, bad_script } => {
@@ -469,7 +478,7 @@ mod tests {
         for record in [
             Record::Stage(1, 2, stage()),
             Record::Computed(1, 0, Bytes::new()),
-            Record::Intent(1, 3),
+            Record::Intent(1),
             Record::Ended(1, Outcome::Succeeded(None)),
             Record::Ended(1, Outcome::Succeeded(Some(commit))),
         ] {
@@ -480,7 +489,7 @@ mod tests {
             }
             assert!(ledger.apply(1, 0, record).is_err());
             let (own, other) = (ledger.jobs[&1].borrow(), ledger.jobs[&2].borrow());
-            assert!(own.is_damaged && !own.status.state.has_ended() && own.intent.is_none() && !other.is_damaged);
+            assert!(own.is_damaged && !own.status.state.has_ended() && !own.has_intent && !other.is_damaged);
         }
     }
 

@@ -26,7 +26,7 @@
 //! | In the state or the scheduler | All jobs are resumed from the log. If it happens again, [`replay`] fails one |
 //!
 //! Each file uses only those after it: `server`, `routes`, `handle`, `driver`, `time_left`, `commit`, `link`, `active`,
-//! `replay`, `process`, `catalog`, `planning`, `state`, `history`, `ledger`, `log`, `snapshot`, `record`, and the rest.
+//! `replay`, `process`, `catalog`, `planning`, `state`, `history`, `ledger`, `log`, `snapshot`, `mirror`, `record`, and the rest.
 
 mod active;
 mod catalog;
@@ -40,6 +40,7 @@ mod ledger;
 mod link;
 mod log;
 mod metrics;
+mod mirror;
 mod options;
 mod planning;
 mod probe;

@@ -5,6 +5,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -98,6 +99,7 @@ impl Outgoing<'_> {
     async fn write(mut self, mut receiver: UnboundedReceiver<ToWorker>) -> Result<()> {
         // The first message is the welcome, and not even a heartbeat may precede it.
         self.sink.send(receiver.recv().await.context("closed")?).await?;
+        let mut told_entry = 0;
         loop {
             match timeout(Duration::from_millis(HEARTBEAT_MS), receiver.recv()).await {
                 Ok(message) => self.feed(message.context("closed")?).await?,
@@ -106,6 +108,10 @@ impl Outgoing<'_> {
                 Err(_) => {}
             }
             if receiver.is_empty() {
+                let newest = self.active.newest_entry.load(Ordering::Relaxed);
+                if std::mem::replace(&mut told_entry, newest) != newest {
+                    self.sink.feed(ToWorker::LogReached(newest)).await?;
+                }
                 self.sink.flush().await?;
             }
         }

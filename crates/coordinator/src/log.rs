@@ -6,7 +6,8 @@
 //! [`Snapshot`] has them. Entries below the floor are deleted, except claims: a holder may sleep for any length of
 //! time, and must still hit its fence.
 //!
-//! An entry that is missing or fails its checksum is a *gap*. It does not stop the entries after it from being read.
+//! Every entry is [stored twice](crate::mirror). One that has no intact copy left is a *gap*, which does not stop the
+//! entries after it from being read.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -17,12 +18,12 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use reweave_protocol::control::Term;
-use reweave_storage::NumberedFiles;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use twox_hash::XxHash3_64;
 
 use crate::holder::Holder;
+use crate::mirror::Mirrored;
 use crate::record::StoredBatch;
 use crate::snapshot::Snapshot;
 
@@ -39,7 +40,7 @@ const ENTRY_BYTES: usize = 4 << 20;
 const ENTRIES_SPARED: u64 = 32;
 const PARALLEL_REQUESTS: usize = 64;
 /// This must be raised whenever an older coordinator's records can no longer be read.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Entry {
@@ -70,10 +71,12 @@ pub struct Fenced;
 
 /// The right to append, until somebody else claims it.
 pub struct Log {
-    entries: Arc<NumberedFiles>,
+    entries: Arc<Mirrored>,
     header: Entry,
     epoch: u64,
     next: u64,
+    /// When the last write that succeeded began.
+    last_write: Instant,
     /// The entries that are still to be discarded. Those below `epoch` were left by earlier holders.
     stored: BTreeSet<u64>,
 }
@@ -82,7 +85,7 @@ impl Log {
     /// Waits as a standby until the holder is gone or silent, then takes its place. A coordinator that has just been
     /// fenced passes `patient`, and believes a refusal only after it has seen that port open: two that each think the
     /// other gone must not take turns for ever.
-    pub async fn acquire(entries: Arc<NumberedFiles>, me: Holder, mut patient: bool) -> Result<Log> {
+    pub async fn acquire(entries: Arc<Mirrored>, me: Holder, mut patient: bool) -> Result<Log> {
         loop {
             let stored = entries.list().await?;
             let (mut last, mut newest) = (stored.last().copied(), None);
@@ -101,7 +104,7 @@ impl Log {
             };
             // A long job leaves too many entries to list them each time. Listing again mends any wrong turn from here.
             let mut since = Instant::now();
-            while let Some(bytes) = entries.get(*last).await? {
+            while let Some(bytes) = entries.get(*last, is_intact).await? {
                 // The holder and the floor of an earlier entry can stand in for those of a damaged one.
                 if let Some(newer) = decode(*last, &bytes)? {
                     *entry = newer;
@@ -109,6 +112,9 @@ impl Log {
                 let listens = entry.holder.listens(&me).await;
                 patient &= listens != Some(true);
                 if since.elapsed() >= TAKEOVER_AFTER || (!patient && listens == Some(false)) {
+                    if is_intact(&bytes) {
+                        entries.complete(*last, bytes).await?;
+                    }
                     match Self::claim(&entries, *last + 1, &me, entry.log, entry.floor, entry.snapshot).await? {
                         Some(log) => return Ok(log),
                         None => break,
@@ -124,7 +130,7 @@ impl Log {
     }
 
     async fn claim(
-        entries: &Arc<NumberedFiles>,
+        entries: &Arc<Mirrored>,
         number: u64,
         me: &Holder,
         log: u64,
@@ -133,6 +139,7 @@ impl Log {
     ) -> Result<Option<Log>> {
         let header =
             Entry { format: FORMAT, log, holder: me.clone(), floor, snapshot, content: Content::Claim(rand::random()) };
+        let last_write = Instant::now();
         if !entries.create(number, encode(&header)?).await? {
             return Ok(None);
         }
@@ -140,11 +147,23 @@ impl Log {
         // ones.
         let mut stored: BTreeSet<u64> = entries.list().await?.into_iter().collect();
         let is_last = stored.pop_last() == Some(number);
-        Ok(is_last.then_some(Log { entries: entries.clone(), header, epoch: number, next: number + 1, stored }))
+        Ok(is_last.then_some(Log {
+            entries: entries.clone(),
+            header,
+            epoch: number,
+            next: number + 1,
+            last_write,
+            stored,
+        }))
     }
 
     pub fn term(&self) -> Term {
         Term { log: self.header.log, epoch: self.epoch }
+    }
+
+    /// From the next append on this is another log, to which no worker has belonged.
+    pub fn change_identity(&mut self) {
+        self.header.log = rand::random();
     }
 
     /// The entries that a successor would read, after the snapshot.
@@ -200,9 +219,16 @@ impl Log {
         loop {
             let bytes = batch.split_to(batch.len().min(ENTRY_BYTES));
             let entry = Entry { content: Content::Part { bytes, last: batch.is_empty() }, ..self.header.clone() };
-            let write = self.entries.create(self.next, encode(&entry)?);
+            let began = Instant::now();
+            let write = async {
+                let is_ours = self.entries.create(self.next, encode(&entry)?).await?;
+                // A holder that was away for long may have been replaced, and must not rest on the claim being intact.
+                let was_away = self.last_write.elapsed() >= TAKEOVER_AFTER;
+                anyhow::Ok(is_ours && (!was_away || self.entries.list().await?.last() == Some(&self.next)))
+            };
             let ours = timeout(WRITE_TIMEOUT, write).await.context("the job log's storage does not answer")??;
             ensure!(ours, Fenced);
+            self.last_write = began;
             self.stored.insert(self.next);
             self.next += 1;
             if batch.is_empty() {
@@ -231,14 +257,14 @@ impl Log {
 }
 
 /// The last of the taken entries that follow `taken`, found by doubling the step and then halving it.
-async fn skip_ahead(entries: &NumberedFiles, mut taken: u64) -> Result<u64> {
+async fn skip_ahead(entries: &Mirrored, mut taken: u64) -> Result<u64> {
     let mut step = 1;
-    while entries.get(taken + step).await?.is_some() {
+    while entries.is_taken(taken + step).await? {
         (taken, step) = (taken + step, step * 2);
     }
     while step > 1 {
         step /= 2;
-        if entries.get(taken + step).await?.is_some() {
+        if entries.is_taken(taken + step).await? {
             taken += step;
         }
     }
@@ -246,8 +272,8 @@ async fn skip_ahead(entries: &NumberedFiles, mut taken: u64) -> Result<u64> {
 }
 
 /// Gives `None` if the entry is missing or damaged.
-async fn read(entries: &NumberedFiles, number: u64) -> Result<Option<Entry>> {
-    entries.get(number).await?.map_or(Ok(None), |bytes| decode(number, &bytes))
+async fn read(entries: &Mirrored, number: u64) -> Result<Option<Entry>> {
+    entries.get(number, is_intact).await?.map_or(Ok(None), |bytes| decode(number, &bytes))
 }
 
 fn encode(entry: &Entry) -> Result<Bytes> {
@@ -256,12 +282,15 @@ fn encode(entry: &Entry) -> Result<Bytes> {
     Ok(bytes.into())
 }
 
+fn is_intact(bytes: &[u8]) -> bool {
+    bytes.split_last_chunk().is_some_and(|(body, sum)| XxHash3_64::oneshot(body).to_le_bytes() == *sum)
+}
+
 /// Another version's entries are an error, since taking them for damage would forget every live job.
 fn decode(number: u64, bytes: &[u8]) -> Result<Option<Entry>> {
-    let intact = bytes.split_last_chunk().filter(|(body, sum)| XxHash3_64::oneshot(body).to_le_bytes() == **sum);
     // Format 2 had no checksum, and this layout.
     let is_format_2 = || matches!(postcard::from_bytes::<(u32, u64, Holder, u64, Content)>(bytes), Ok((2, ..)));
-    match intact.map(|(body, _)| postcard::from_bytes::<Entry>(body)) {
+    match is_intact(bytes).then(|| postcard::from_bytes::<Entry>(bytes)) {
         Some(Ok(entry)) if entry.format == FORMAT => Ok(Some(entry)),
         None if !is_format_2() => Ok(None),
         _ => Err(Unreadable(number).into()),

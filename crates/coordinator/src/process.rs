@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use reweave_protocol::Gate;
-use reweave_storage::{Access, NumberedFiles, Stores, parse_location};
+use reweave_storage::{Access, Stores, parse_location};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -18,6 +18,7 @@ use url::Url;
 use crate::catalog::CatalogFile;
 use crate::history::Folder;
 use crate::metrics::Counters;
+use crate::mirror::Mirrored;
 use crate::options::{Options, PlannerOptions};
 use crate::planning::Planners;
 use crate::state::BrokenInvariant;
@@ -33,7 +34,7 @@ pub struct Process {
     pub location: Url,
     pub state: Folder,
     pub rows: Folder,
-    pub snapshots: Arc<NumberedFiles>,
+    pub snapshots: Arc<Mirrored>,
     pub counters: Mutex<Counters>,
     /// The recent times at which an invariant was broken, by which a repeat is recognized.
     pub panics: Mutex<Vec<(Instant, BrokenInvariant)>>,
@@ -83,7 +84,7 @@ impl Process {
             stores,
             catalog,
             location,
-            snapshots: Arc::new(NumberedFiles::new(state.store.clone(), state.root.clone().join("snapshots"))),
+            snapshots: Arc::new(Mirrored::new(state.store.clone(), &state.root, "snapshots")),
             state,
             rows,
             counters: Mutex::default(),

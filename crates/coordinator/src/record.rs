@@ -8,6 +8,7 @@ use reweave_operators::Sink;
 use reweave_planner::{OperatorTrees, Settings, Split, Stage};
 use reweave_protocol::api::Commit;
 use reweave_scheduler::{self as scheduler, Dependency, JobId, StageId, StageShape, TaskShape, WorkerId};
+use reweave_tables::{Destination, JobIdentity};
 use serde::{Deserialize, Serialize};
 
 use crate::event::{PlannedRead, PlannedTask};
@@ -25,8 +26,8 @@ pub enum Record {
     /// The latest reports of this stage are the job's result, and can no longer change. The bytes are an Arrow IPC
     /// stream with the result's schema and no rows.
     Computed(JobId, StageId, Bytes),
-    /// The result is to be this version of the table. The job cannot fail until that version proves to be another's.
-    Intent(JobId, u64),
+    /// Any coordinator may now commit the result. The job cannot fail until it is certain that none has, or ever can.
+    Intent(JobId),
     Ended(JobId, Outcome),
     /// The history has the job, so the log need not keep it.
     Archived(JobId),
@@ -39,10 +40,10 @@ pub enum Record {
     Priority(JobId, i32),
     /// A differing rerun has voided the rows of this stage, which the planner may have used. The job is planned again.
     Replan(JobId, StageId),
-    /// This comes with each intent, so that the job can be settled even if its first records are damaged.
-    Target(JobId, JobRequest, CommitTarget),
+    /// This comes with the intent, so that the job can be settled even if its first records are damaged.
+    Target(JobId, JobRequest, Arc<Destination>),
     /// Some of the job's records are lost or unusable, so it runs nothing more. Its earlier records are not needed.
-    SetAside(JobId, JobRequest, Option<CommitTarget>),
+    SetAside(JobId, JobRequest, Option<Arc<Destination>>),
     /// The milliseconds that the job was said to have left. It is logged only so that estimates can be judged later.
     TimeLeft(JobId, u64),
 }
@@ -55,7 +56,7 @@ impl Record {
             Submitted(job, _) | Prepared(job, _) | Started(job, _) | Stage(job, ..) | StageFinished(job, _) => {
                 Some(*job)
             }
-            Computed(job, ..) | Intent(job, ..) | Ended(job, _) | Archived(job) | Priority(job, _) => Some(*job),
+            Computed(job, ..) | Intent(job) | Ended(job, _) | Archived(job) | Priority(job, _) => Some(*job),
             Replan(job, _) | Target(job, ..) | SetAside(job, ..) | TimeLeft(job, _) => Some(*job),
             Decision(decision, _) => decision.job(),
             Worker(..) | Resumed => None,
@@ -87,11 +88,12 @@ pub struct JobRequest {
     pub needs_waiter: bool,
 }
 
-/// Where a job's commit would be found.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct CommitTarget {
-    pub table: String,
-    pub job_tag: String,
+impl JobRequest {
+    /// Tables keep this for ever, so it must not change between versions.
+    pub fn identity(&self) -> JobIdentity {
+        let hash = twox_hash::XxHash3_64::oneshot(format!("{} {}", self.script_hash, self.user).as_bytes());
+        JobIdentity { id: self.name.clone(), fingerprint: (hash >> 1) as i64, submission: self.submitted_ms }
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -99,7 +101,7 @@ pub struct Script {
     pub text: String,
     pub options: reweave_planner::Options,
     pub notices: Vec<String>,
-    pub destination: Option<reweave_tables::Destination>,
+    pub destination: Option<Arc<Destination>>,
     /// An encoded `reweave_sql::Prepared`, which only planner processes decode.
     pub prepared: Bytes,
 }
@@ -107,8 +109,15 @@ pub struct Script {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Outcome {
     Succeeded(Option<Commit>),
-    Failed { error: String, bad_script: bool },
-    Cancelled { by: String },
+    /// The table has the commit of this id, but not provably with the files that this log knows of.
+    FoundCommitted(Commit),
+    Failed {
+        error: String,
+        bad_script: bool,
+    },
+    Cancelled {
+        by: String,
+    },
 }
 
 impl Outcome {

@@ -78,8 +78,8 @@ pub fn restore_state(
     let mut suspect = if panics.len() > 1 { panics.pop().and_then(|(_, panic)| culprit(panic.job)) } else { None };
     let mut state = loop {
         if let Some(job) = suspect {
-            // It was still computing, so it had no intent. Without its settings it has no table to be settled by.
-            ledger.jobs[&job].send_modify(|progress| (progress.is_damaged, progress.settings) = (true, None));
+            // It was still computing, so it had no intent. Without its script it has no table to be settled by.
+            ledger.jobs[&job].send_modify(|progress| (progress.is_damaged, progress.script) = (true, None));
             blamed.push(job);
         }
         match catch_unwind(AssertUnwindSafe(|| {

@@ -10,10 +10,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use reweave_scheduler::JobId;
-use reweave_storage::NumberedFiles;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
+use crate::mirror::Mirrored;
 use crate::record::{self, Batch, Record, StoredBatch};
 
 /// How much of the log is filtered into one part.
@@ -32,7 +32,7 @@ pub struct Snapshot {
 impl Snapshot {
     /// Keeps the records of the `live` jobs, and those about workers. It fails if the log has a gap.
     pub async fn write(
-        store: Arc<NumberedFiles>,
+        store: Arc<Mirrored>,
         end: u64,
         history: impl Stream<Item = Result<StoredBatch>>,
         live: HashSet<JobId>,
@@ -58,11 +58,11 @@ impl Snapshot {
     }
 
     /// Reads the snapshot's parts, as if they had all been in the last entry that it stands for.
-    pub fn read(self, store: Arc<NumberedFiles>) -> impl Stream<Item = Result<StoredBatch>> {
+    pub fn read(self, store: Arc<Mirrored>) -> impl Stream<Item = Result<StoredBatch>> {
         let read = move |part| {
             let store = store.clone();
             async move {
-                let bytes = store.get(self.end * MAX_PARTS + part).await?;
+                let bytes = store.get(self.end * MAX_PARTS + part, is_intact).await?;
                 Ok((self.end - 1, bytes.filter(|bytes| !bytes.is_empty()).map(Vec::from)))
             }
         };
@@ -70,12 +70,16 @@ impl Snapshot {
     }
 
     /// Deletes the snapshots that end before `entry`, finished or not.
-    pub async fn delete_before(store: Arc<NumberedFiles>, entry: u64) -> Result<()> {
+    pub async fn delete_before(store: Arc<Mirrored>, entry: u64) -> Result<()> {
         for number in store.list().await?.into_iter().filter(|number| number / MAX_PARTS < entry) {
             store.delete(number).await?;
         }
         Ok(())
     }
+}
+
+fn is_intact(part: &[u8]) -> bool {
+    !part.is_empty() && zstd::stream::copy_decode(part, std::io::sink()).is_ok()
 }
 
 struct Filter {

@@ -18,15 +18,14 @@ use reweave_protocol::control::{Hello, Peer, Term, ToWorker};
 use reweave_scheduler::{
     self as scheduler, Command, Event, Failure, Inventory, JobId, Millis, News, Probe, Scheduler, StageId, WorkerId,
 };
+use reweave_tables::Destination;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::ledger::Ledger;
 use crate::options::Options;
-use crate::record::{
-    Batch, CommitTarget, JobRequest, Outcome, PlannedStage, Record, Script, WorkerIdentity, workers_in,
-};
+use crate::record::{Batch, JobRequest, Outcome, PlannedStage, Record, Script, WorkerIdentity, workers_in};
 use crate::submission;
 
 /// How long jobs wait for the rest of the expected workers, once the first has joined.
@@ -39,6 +38,8 @@ pub struct Outbox {
     pub messages: Vec<(UnboundedSender<ToWorker>, ToWorker)>,
     /// Whether anybody is held up by what is here.
     pub is_awaited: bool,
+    /// Whether a worker has heard of more of the log than this term inherited. Nothing here may then be acted on.
+    pub is_outdated: bool,
 }
 
 pub struct CoordinatorState {
@@ -102,7 +103,7 @@ enum Phase {
     },
     Computed,
     Committing,
-    /// See [`Record::SetAside`].
+    /// Only its table can tell its outcome, which may take any time. So it counts against no limit.
     SetAside,
 }
 
@@ -149,9 +150,7 @@ impl CoordinatorState {
             outbox: Outbox::default(),
             broken: None,
             jobs,
-            // The epoch is the number of a log entry, and no entry holds a million submissions, so no id is ever
-            // reused.
-            next_job: term.epoch << 20,
+            next_job: first_job_of(term),
             workers: ledger.workers.iter().map(|(&id, identity)| (id, worker(identity))).collect(),
             next_worker: ledger.workers.keys().max().map_or(0, |last| last + 1),
             logged_workers: HashSet::new(),
@@ -247,12 +246,13 @@ impl CoordinatorState {
     pub fn submit(&mut self, request: &JobRequest, user: &User) -> Result<JobId, Problem> {
         user.check_priority(request.priority)?;
         let (User { name, admin, .. }, priority) = (user, request.priority);
-        if !admin && self.jobs.values().filter(|job| job.user == *name).count() >= self.options.max_per_user {
+        let jobs = || self.jobs.values().filter(|job| !matches!(job.phase, Phase::SetAside));
+        if !admin && jobs().filter(|job| job.user == *name).count() >= self.options.max_per_user {
             let reason = format!("the queue of jobs is full for {name}: try again later");
             return Err(Problem::new(ProblemKind::Busy, reason));
         }
-        let waiting = self.jobs.len().saturating_sub(self.options.max_running.max(self.running().count()));
-        let can_start = self.jobs.values().filter(|job| job.priority >= priority).count() < self.options.max_running;
+        let waiting = jobs().count().saturating_sub(self.options.max_running.max(self.running().count()));
+        let can_start = jobs().filter(|job| job.priority >= priority).count() < self.options.max_running;
         if waiting >= self.options.max_queued && !can_start {
             return Err(Problem::new(ProblemKind::Busy, "the queue of jobs is full: try again later"));
         }
@@ -374,26 +374,35 @@ impl CoordinatorState {
     }
 
     /// Does nothing if the job has ended, since a record after its last would bring it back.
-    pub fn record_target(&mut self, id: JobId, request: JobRequest, target: CommitTarget) {
+    pub fn record_target(&mut self, id: JobId, request: JobRequest, target: Arc<Destination>) {
         if self.jobs.contains_key(&id) {
             self.record(Record::Target(id, request, target));
         }
     }
 
     /// Does nothing if the job was cancelled first.
-    pub fn record_intent(&mut self, id: JobId, version: u64) {
+    pub fn record_intent(&mut self, id: JobId) {
         if let Some(job) = self.jobs.get_mut(&id) {
-            let is_computed = matches!(job.phase, Phase::Computed | Phase::Committing);
+            let is_computed = matches!(job.phase, Phase::Computed);
             assert!(is_computed, "a job intends to commit only once its result is fixed");
             job.phase = Phase::Committing;
-            self.record(Record::Intent(id, version));
+            self.record(Record::Intent(id));
         }
     }
 
-    /// Lets the job fail or be cancelled again. The version that it intended must be known to be another's, so that no
-    /// coordinator can commit it without logging a new intent.
+    /// Lets the job fail. It must be certain that no coordinator has committed it, and that none ever can.
     pub fn withdraw_intent(&mut self, id: JobId) {
-        self.jobs.entry(id).and_modify(|job| job.phase = Phase::Computed);
+        if let Some(job) = self.jobs.get_mut(&id).filter(|job| matches!(job.phase, Phase::Committing)) {
+            job.phase = Phase::Computed;
+        }
+    }
+
+    /// Gives the place of a committing job to the next in the queue.
+    pub fn free_place(&mut self, id: JobId) {
+        if let Some(job) = self.jobs.get_mut(&id).filter(|job| matches!(job.phase, Phase::Committing)) {
+            job.phase = Phase::SetAside;
+            self.admit();
+        }
     }
 
     /// The first outcome stands. While an intent holds only success is possible, and anything else returns false.
@@ -421,8 +430,11 @@ impl CoordinatorState {
     /// Registers a worker's new connection, or says why the worker must try again later.
     pub fn connect(&mut self, hello: Hello, link: Link) -> Result<WorkerId, String> {
         let same_log = hello.term.filter(|term| term.log == self.term.log);
-        if same_log.is_some_and(|term| term.epoch > self.term.epoch) {
-            return Err("it has obeyed a newer coordinator".into());
+        // This term's claim follows every entry of an earlier term, unless some have been lost.
+        let epoch = self.term.epoch;
+        if same_log.is_some_and(|term| term.epoch != epoch && hello.newest_entry.max(term.epoch) >= epoch) {
+            (self.outbox.is_outdated, self.outbox.is_awaited) = (true, true);
+            return Err("it knows of later entries of the job log than this coordinator does".into());
         }
         let (mut known, mut replaced) = (None, Vec::new());
         for (&id, Worker { identity, probe, .. }) in &self.workers {
@@ -528,6 +540,11 @@ impl CoordinatorState {
         };
         self.scheduler.workers().into_iter().map(describe).collect()
     }
+}
+
+/// The epoch is the number of a log entry, and no entry holds a million submissions, so no id is ever reused.
+pub fn first_job_of(term: Term) -> JobId {
+    term.epoch << 20
 }
 
 fn job_of(event: &Event) -> Option<JobId> {

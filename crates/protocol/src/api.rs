@@ -36,14 +36,15 @@ pub struct Submission {
     pub needs_waiter: bool,
 }
 
-/// A job id that nobody has used. It starts with a letter, since users choose ids such as 202701040230.
+/// A job id that nobody has used. A table remembers ids for ever, so it has 78 random bits. It starts with a letter,
+/// since users choose ids such as 202701040230.
 pub fn new_job_id() -> String {
-    format!("{:x}", rand::random_range(0xa000_0000_0000..=0xffff_ffff_ffff_u64))
+    format!("{:x}", rand::random_range(0xa << 76..1_u128 << 80))
 }
 
 /// Whether the id looks like one of [`new_job_id`]'s, rather than one that a user chose.
 pub fn is_generated_id(id: &str) -> bool {
-    id.len() == 12 && id.starts_with(char::is_alphabetic) && id.bytes().all(|byte| byte.is_ascii_hexdigit())
+    id.len() == 20 && id.starts_with(char::is_alphabetic) && id.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
 
 /// Checks that an id is fit for file names and addresses.
@@ -67,8 +68,8 @@ pub enum JobState {
     Running,
     /// It has logged its intent to commit, so it cannot be cancelled.
     Committing,
-    /// The job log is damaged where this job may have decided to commit. It runs nothing more, and ends once its table
-    /// shows that it has committed or that it never can.
+    /// It may have committed, and its table cannot be asked or is missing. It takes no place among the running jobs, and
+    /// ends once its table shows that it has committed or that it never can.
     Unknown,
     Succeeded,
     Failed,
@@ -151,8 +152,8 @@ impl JobStatus {
         if self.state != JobState::Unknown {
             return Ok(());
         }
-        let reason = "the job log is damaged, and the job's table does not have its commit. The next commit to that \
-                      table settles it, such as one of the same script under a new id";
+        let awaited = self.waiting_for.as_deref().unwrap_or("its table");
+        let reason = format!("the job may have committed, and to find out it is waiting for {awaited}");
         Err(Problem::new(ProblemKind::Unavailable, reason))
     }
 }

@@ -25,6 +25,8 @@ pub struct Hello {
     pub slot_memory: u64,
     /// Which job log its inventory belongs to, and the newest coordinator of that log that it has obeyed.
     pub term: Option<Term>,
+    /// The newest entry of that log that it has heard of. A coordinator whose log lacks it has an old `--state`.
+    pub newest_entry: u64,
     pub inventory: Inventory,
 }
 
@@ -75,6 +77,8 @@ pub enum ToWorker {
     Order(Order),
     Logged(AttemptId),
     Heartbeat,
+    /// The job log has durably reached this entry.
+    LogReached(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

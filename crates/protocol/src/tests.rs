@@ -70,6 +70,7 @@ fn control_messages_survive_fuzzing() {
             slots: 1,
             slot_memory: 1 << 30,
             term: Some(term),
+            newest_entry: 0,
             inventory: Inventory { running: vec![ATTEMPT], outputs: vec![(TASK, 5)], draining: true },
         }),
         FromWorker::Report { attempt: ATTEMPT, report: Bytes::from_static(b"report") },

@@ -111,6 +111,22 @@ pub async fn prepare(
     })
 }
 
+/// What the table that the script commits to, if any, has on record of the job. No input is touched.
+pub async fn find_commit(
+    script: &str,
+    parameters: &BTreeMap<String, String>,
+    folder: Option<&Path>,
+    job: &reweave_tables::JobIdentity,
+    stores: &Stores,
+) -> Result<Option<(String, reweave_tables::Verdict)>> {
+    let script = Script::parse(Source::fill(script, parameters)?)?;
+    let query = script.query()?;
+    let Some(output) = query.output.as_ref().filter(|_| query.explain.is_none()) else { return Ok(None) };
+    let table = parse_location(&scope::locate(&output.location, folder))?;
+    let verdict = limits::lifted_for(reweave_tables::find_commit(&table, job, stores)).await?;
+    Ok(verdict.map(|verdict| (reweave_storage::show_location(&table), verdict)))
+}
+
 /// The script's query as it was written, with no types coerced and no rule applied. Tests judge the optimizer by it.
 pub async fn unoptimized_plan(script: &str, stores: &Arc<Stores>) -> Result<LogicalPlan> {
     let (catalog, script, state) =

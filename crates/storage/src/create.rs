@@ -37,6 +37,25 @@ pub async fn create_if_absent(store: &dyn ObjectStore, path: &Path, bytes: Bytes
     }
 }
 
+/// Fails as [`crate::Error::Invalid`] if the store would let a file be created twice, as some S3 servers do.
+pub async fn probe_create_if_absent(store: &dyn ObjectStore, folder: &Path) -> Result<()> {
+    let probe = folder.clone().join(format!(".probe-{:032x}", rand::random::<u128>()));
+    store.put(&probe, "".into()).await?;
+    let second = store.put_opts(&probe, "".into(), PutMode::Create.into()).await;
+    // A policy may allow writing but not deleting, and a commit needs no more than that.
+    let _ = store.delete(&probe).await;
+    let flaw = match second {
+        Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => return Ok(()),
+        Ok(_) => "ignores",
+        Err(Error::NotImplemented { .. }) => "does not implement",
+        Err(error) if error.to_string().contains("status code: 501") => "does not implement",
+        Err(error) => return Err(error.into()),
+    };
+    Err(crate::Error::Invalid(format!(
+        "the store {flaw} `If-None-Match: *`, so it cannot create a file only if absent"
+    )))
+}
+
 async fn create_with_retries(store: &dyn ObjectStore, path: &Path, bytes: &Bytes) -> Result<bool> {
     let mut tries = 0;
     loop {

@@ -5,8 +5,10 @@
 //!
 //! A put writes a temporary file and then links or renames it. [`sweep`] deletes those that killed writers leave.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -164,11 +166,45 @@ pub(crate) fn sweep(folder: &std::path::Path) {
     }
 }
 
+/// Makes the folder if need be, and syncs its name and those of its parents.
+///
+/// That a folder exists proves nothing, since its maker may have failed or died before the sync. So each process syncs
+/// each name itself, once.
 fn create_folder_durably(folder: &std::path::Path) -> io::Result<()> {
-    let Some(parent) = folder.parent().filter(|_| !folder.exists()) else { return Ok(()) };
-    create_folder_durably(parent)?;
-    match fs::create_dir(folder) {
-        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
-        _ => File::open(parent)?.sync_all(),
+    type Identity = (std::path::PathBuf, u64, Option<std::time::SystemTime>);
+    static SYNCED: parking_lot::Mutex<BTreeSet<Identity>> = parking_lot::Mutex::new(BTreeSet::new());
+    const MAX_REMEMBERED: usize = 10_000;
+
+    let Some(parent) = folder.parent() else { return Ok(()) };
+    let identify = |found: &fs::Metadata| (folder.to_owned(), found.ino(), found.created().ok());
+    let found = fs::metadata(folder).ok();
+    if found.as_ref().is_some_and(|found| SYNCED.lock().contains(&identify(found))) {
+        return Ok(());
     }
+    // Nobody who writes here has made a mount point, or anything above it.
+    let is_mount = found.as_ref().is_some_and(|found| fs::metadata(parent).is_ok_and(|it| it.dev() != found.dev()));
+    if !is_mount {
+        create_folder_durably(parent)?;
+        if found.is_none() {
+            fs::create_dir(folder)
+                .or_else(|it| if it.kind() == io::ErrorKind::AlreadyExists { Ok(()) } else { Err(it) })?;
+        }
+        match File::open(parent).and_then(|parent| parent.sync_all()) {
+            // A folder far above may be closed to this user, or on a file system that has nothing to sync.
+            Err(error) if found.is_some() && is_never_synced(&error) => {}
+            synced => synced?,
+        }
+    }
+    let identity = identify(&fs::metadata(folder)?);
+    let mut synced = SYNCED.lock();
+    if synced.len() >= MAX_REMEMBERED {
+        synced.clear();
+    }
+    synced.insert(identity);
+    Ok(())
+}
+
+fn is_never_synced(error: &io::Error) -> bool {
+    use io::ErrorKind::*;
+    matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem | InvalidInput | Unsupported)
 }

@@ -78,8 +78,19 @@ pub fn is_inaccessible(error: &DataFusionError) -> bool {
     has_access_cause(error)
 }
 
+/// The error and all that led to it. Delta's kernel does not give a store's error as the source of its own.
+fn causes<'a>(
+    error: &'a (dyn std::error::Error + 'static),
+) -> impl Iterator<Item = &'a (dyn std::error::Error + 'static)> {
+    std::iter::successors(Some(error), |error| match error.downcast_ref() {
+        Some(delta_kernel::Error::ObjectStore(cause)) => Some(cause),
+        Some(delta_kernel::Error::Backtraced { source, .. }) => Some(&**source),
+        _ => error.source(),
+    })
+}
+
 fn has_access_cause(error: &(dyn std::error::Error + 'static)) -> bool {
-    std::iter::successors(Some(error), |error| error.source()).any(|cause| {
+    causes(error).any(|cause| {
         matches!(cause.downcast_ref(), Some(Error::Access(_)))
             || cause.is::<reweave_storage::Error>()
             || cause.is::<object_store::Error>()
@@ -87,7 +98,7 @@ fn has_access_cause(error: &(dyn std::error::Error + 'static)) -> bool {
 }
 
 fn has_transient_cause(error: &(dyn std::error::Error + 'static)) -> bool {
-    std::iter::successors(Some(error), |error| error.source()).any(|cause| {
+    causes(error).any(|cause| {
         cause.downcast_ref().is_some_and(Error::is_transient)
             || cause.downcast_ref().is_some_and(reweave_storage::Error::is_transient)
             || cause.downcast_ref().is_some_and(reweave_storage::is_transient)

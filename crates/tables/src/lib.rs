@@ -42,7 +42,10 @@ mod types;
 
 pub use error::{Error, Result, is_inaccessible, is_transient};
 pub use file::{File, FilePart, Format};
-pub use output::{Commit, Destination, FoundCommit, PendingCommit, WriteOptions, WrittenFile, find_commit, write};
+pub use output::{
+    CommitCheck, Destination, FoundCommit, JobIdentity, PendingCommit, Verdict, WriteOptions, WrittenFile, find_commit,
+    write,
+};
 pub use read::{Reading, read};
 pub use sample::ValueRange;
 pub use scan::{Layout, Scan};

@@ -85,6 +85,8 @@ pub struct Session {
     copies: HashMap<TaskId, AbortOnDropHandle<()>>,
     /// These are not part of the connection, so that a source's failures are remembered across a change of coordinator.
     sources: HashMap<Incarnation, Arc<Source>>,
+    /// See [`Hello::newest_entry`].
+    newest_entry: u64,
     draining_since: Option<Instant>,
     last_measured: Instant,
 }
@@ -99,6 +101,7 @@ impl Session {
             attempts: BTreeMap::new(),
             copies: HashMap::new(),
             sources: HashMap::new(),
+            newest_entry: 0,
             draining_since: None,
             last_measured: Instant::now(),
         }
@@ -213,6 +216,7 @@ impl Session {
             slots: self.worker.budget.slots,
             slot_memory: self.worker.budget.slot_memory,
             term: self.term(),
+            newest_entry: self.newest_entry,
             inventory: Inventory {
                 running: self.attempts.keys().copied().collect(),
                 outputs: self.worker.block_store.inventory(),
@@ -223,6 +227,7 @@ impl Session {
 
     fn join(&mut self, link: Link, term: Term, id: WorkerId, live_jobs: &[JobId]) {
         tracing::info!("{} joined the coordinator at {}", self.identity.name, link.address);
+        self.newest_entry = term.epoch;
         let is_same_log = self.term().is_some_and(|known| known.log == term.log);
         self.retain_jobs(|job| is_same_log && live_jobs.contains(&job));
         self.worker.coordinator.send_replace(Coordinator { term: Some(term), address: link.address.clone() });
@@ -263,6 +268,7 @@ impl Session {
         self.dialling = None;
         match message {
             ToWorker::Heartbeat | ToWorker::Welcome { .. } => {}
+            ToWorker::LogReached(entry) => self.newest_entry = entry,
             ToWorker::Refused(reason) => bail!("the coordinator dismissed this worker: {reason}"),
             ToWorker::Peers(peers) => peers.into_iter().for_each(|peer| self.meet(peer)),
             ToWorker::Stage { job, stage, plan } => drop(connection.plans.insert((job, stage), plan)),

@@ -4,8 +4,8 @@ use object_store::memory::InMemory;
 
 use super::*;
 
-fn store() -> Arc<NumberedFiles> {
-    Arc::new(NumberedFiles::new(Arc::new(InMemory::new()), "log".into()))
+fn store() -> Arc<Mirrored> {
+    Arc::new(Mirrored::new(Arc::new(InMemory::new()), &"state".into(), "log"))
 }
 
 /// Each is on another machine's loopback, so nobody can tell that it is gone.
@@ -13,7 +13,7 @@ fn holder(host: &str) -> Holder {
     Holder { host: host.into(), addresses: "127.0.0.1:1".into() }
 }
 
-async fn acquire(entries: &Arc<NumberedFiles>, host: &str) -> Log {
+async fn acquire(entries: &Arc<Mirrored>, host: &str) -> Log {
     Log::acquire(entries.clone(), holder(host), false).await.unwrap()
 }
 
@@ -88,7 +88,7 @@ async fn a_claim_on_a_entry_that_was_written_and_deleted_is_void() {
     let entries = store();
     let mut active = acquire(&entries, "a").await;
     write_and_forget(&mut active, 100).await;
-    assert!(entries.get(1).await.unwrap().is_none());
+    assert!(entries.get(1, is_intact).await.unwrap().is_none());
     assert!(Log::claim(&entries, 1, &holder("b"), active.term().log, 0, None).await.unwrap().is_none());
     active.append("still active".into(), None).await.unwrap();
 }

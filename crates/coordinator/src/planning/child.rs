@@ -99,12 +99,12 @@ impl Server {
         }
         let (catalog, stores) = (&self.catalog.1, &self.stores);
         let prepare = async |Submission { script, parameters, folder, .. }: &Submission| {
-            reweave_sql::prepare(script, parameters, folder.as_deref(), catalog, stores).await.map_err(rejected)
+            reweave_sql::prepare(script, parameters, folder.as_deref(), catalog, stores).await
         };
         let mut payload = Vec::new();
         let answer = match question {
             Question::Prepare(submission) => {
-                let prepared = prepare(&submission).await?;
+                let prepared = prepare(&submission).await.map_err(rejected_for_now)?;
                 let (text, destination) = (prepared.text().to_owned(), prepared.destination().cloned());
                 let answer = json(PreparedScript { text, notices: prepared.notices(), destination });
                 let encoded = Bytes::from(postcard::to_stdvec(&prepared).map_err(failed)?);
@@ -112,9 +112,13 @@ impl Server {
                 self.last_prepared = Some((encoded, prepared));
                 answer
             }
+            Question::FindCommit(Submission { script, parameters, folder, .. }, job) => {
+                let found = reweave_sql::find_commit(&script, &parameters, folder.as_deref(), &job, stores).await;
+                json(found.map_err(rejected_for_now)?)
+            }
             Question::Explain(submission, cluster) => {
                 let settings = Settings { options: read_options(&submission)?.1, ..cluster };
-                let prepared = prepare(&submission).await?;
+                let prepared = prepare(&submission).await.map_err(rejected)?;
                 self.limit_stages(postcard::to_stdvec(&prepared).map_err(failed)?.len());
                 json(reweave_planner::explain(&prepared, &settings).await.map_err(failed)?)
             }
@@ -179,6 +183,11 @@ fn json(answer: impl Serialize) -> String {
 
 fn rejected(error: reweave_sql::Error) -> Problem {
     Problem::new(if error.is_bad_script() { ProblemKind::BadRequest } else { ProblemKind::Failed }, error)
+}
+
+/// A job's driver asks again if only the storage has failed.
+fn rejected_for_now(error: reweave_sql::Error) -> Problem {
+    if error.is_transient() { Problem::new(ProblemKind::Unavailable, error) } else { rejected(error) }
 }
 
 /// Has the coordinator run the stages.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use reweave_planner::{CostModel, Settings};
 use reweave_protocol::api::{Problem, Submission};
-use reweave_tables::Destination;
+use reweave_tables::{Destination, JobIdentity};
 use serde::{Deserialize, Serialize};
 
 use crate::record::PlannedStage;
@@ -24,6 +24,8 @@ pub enum Request {
 pub enum Question {
     /// The answer is a [`PreparedScript`], and its payload is the encoded [`reweave_sql::Prepared`].
     Prepare(Submission),
+    /// The answer is the table that the script commits to and its verdict on the job, if it has one.
+    FindCommit(Submission, JobIdentity),
     Explain(Submission, Settings),
     Describe(String),
     ListTables {

@@ -24,6 +24,7 @@ fn hello(name: &str, incarnation: u64, address: &str) -> Hello {
         slots: 1,
         slot_memory: 1 << 30,
         term: None,
+        newest_entry: 0,
         inventory: Inventory::default(),
     }
 }
@@ -44,7 +45,7 @@ fn submit(state: &mut CoordinatorState, user: &str, priority: i32) -> Result<Job
 fn transcript(state: &mut CoordinatorState) -> Vec<String> {
     let words = |(_, record)| match record {
         Record::Started(job, _) => Some(format!("start {job}")),
-        Record::Intent(job, version) => Some(format!("intend {job} as version {version}")),
+        Record::Intent(job) => Some(format!("intend {job}")),
         Record::Ended(job, Outcome::Succeeded(_)) => Some(format!("succeed {job}")),
         Record::Ended(job, _) => Some(format!("stop {job}")),
         Record::Worker(id, identity) => Some(format!("{id} is {}", identity.name)),
@@ -208,12 +209,12 @@ fn of_a_cancel_and_an_intent_the_first_wins() {
     let [early, late] = [(); 2].map(|()| submit(&mut state, "ann", 0).unwrap());
     state.jobs.values_mut().for_each(|job| job.phase = Phase::Computed);
     assert!(cancel(&mut state, early));
-    state.record_intent(early, 4);
+    state.record_intent(early);
     state.end(early, Outcome::Succeeded(None));
-    state.record_intent(late, 4);
+    state.record_intent(late);
     assert!(!cancel(&mut state, late));
     state.end(late, Outcome::Succeeded(None));
-    assert_eq!(transcript(&mut state), ["stop 0", "intend 1 as version 4", "succeed 1"]);
+    assert_eq!(transcript(&mut state), ["stop 0", "intend 1", "succeed 1"]);
 }
 
 #[test]
@@ -221,7 +222,7 @@ fn of_a_cancel_and_an_intent_the_first_wins() {
 fn a_job_cannot_intend_to_commit_before_it_has_a_result() {
     let mut state = state(1, 0);
     let job = submit(&mut state, "ann", 0).unwrap();
-    state.record_intent(job, 4);
+    state.record_intent(job);
 }
 
 #[test]

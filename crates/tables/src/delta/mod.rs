@@ -175,6 +175,14 @@ impl Log {
         Ok(files)
     }
 
+    /// The version of the newest `txn` action with this id, as of that version of the table.
+    pub async fn transaction(&self, version: &Version, app_id: String) -> Result<Option<i64>> {
+        let snapshot = version.snapshot.scan_builder().build().map_err(|error| self.explain(error))?.snapshot().clone();
+        let engine = self.log_store(version.cache.clone()).engine(None);
+        let found = tokio::task::spawn_blocking(move || snapshot.get_app_id_version(&app_id, &*engine)).await;
+        found.map_err(|error| self.explain(error))?.map_err(|error| self.explain(error))
+    }
+
     /// Spares later readers the replay of all commits up to this one.
     pub async fn write_checkpoint(&self) -> deltalake_core::DeltaResult<()> {
         let mut table = DeltaTable::new(self.log_store(self.new_cache()));

@@ -1,11 +1,14 @@
-//! The one commit of a job: at exactly version N, it adds the job's files and removes those of N - 1 that they replace.
+//! The one commit of a job: it adds the job's files, and removes those of the version before it that they replace.
 //!
-//! The commit is created if absent and never moved to a later version, and it holds the job's tag. So any number
-//! of coordinators, late ones included, may attempt the same commit, and all learn the same outcome. If N proves to
-//! be another's, the job reads that commit, checks everything again, and may then try N + 1.
+//! A version is tried only on top of a table that has no [verdict](super::witness) on the job, and is created only if
+//! absent. So any number of coordinators, late ones included, may try at once, and at most one commit counts.
+//!
+//! A name that was free proves nothing, since other writers delete the commits below their checkpoints. Only a fresh
+//! reading of the table decides.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
@@ -22,8 +25,9 @@ use tokio::task::spawn_blocking;
 
 use super::condition::Condition;
 use super::options::Mode;
+use super::witness::{FoundCommit, JobIdentity, Verdict};
 use super::{Destination, WrittenFile, check_log_folder, header};
-use crate::delta::{Header, LOG_FOLDER, LiveFile, Log, Protocol};
+use crate::delta::{Header, LOG_FOLDER, LiveFile, Log, Protocol, Version};
 use crate::types::find;
 use crate::{Error, Result, partitions};
 
@@ -31,24 +35,42 @@ const VERSIONS_BETWEEN_CHECKPOINTS: u64 = 32;
 /// A commit of this size gets a checkpoint at once, so that our own commits never add up to a log too heavy to replay.
 const LARGE_COMMIT_BYTES: usize = 8 << 20;
 const FILES_CHECKED_AT_ONCE: usize = 64;
-pub(super) const JOB_TAG: &str = "reweaveJob";
+/// A check of the job's files that is older than this is repeated, so that a VACUUM has little time to go unnoticed.
+const FILE_CHECK_LASTS: Duration = Duration::from_secs(2);
+const COMMITS_READ_AT_ONCE: u64 = 32;
+/// How many times others' new commits are read before a try, which is then made even if it is likely to lose.
+const CATCH_UP_ROUNDS: u32 = 12;
+/// How long lost races are repeated on the strength of one reading of the table.
+const RACE_TIME: Duration = Duration::from_secs(5);
+const JOB_TAG: &str = "reweaveJob";
 const ENGINE: &str = concat!("Reweave ", env!("CARGO_PKG_VERSION"));
 
-/// Whether a version of the table was made by this job or by another writer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Commit {
-    Ours,
-    Taken,
+/// What a fresh reading of the table means for a commit.
+#[derive(Debug)]
+pub enum CommitCheck {
+    /// [`PendingCommit::try_commit`] may follow.
+    Open,
+    Decided(Verdict),
+    /// The table has no verdict on the job, and the commit cannot be made.
+    Refused(Error),
+    /// The commit may have been made, and this is not the table that could tell. Its storage may not be mounted.
+    TableMissing,
 }
 
-/// A commit that is not yet made, and what it knows of the table.
+/// A commit that is not yet known to be made, and what it knows of the table.
 pub struct PendingCommit<'a> {
     to: &'a Destination,
-    job_tag: &'a str,
+    job: &'a JobIdentity,
     files: &'a [WrittenFile],
     stores: &'a Stores,
+    is_abort: bool,
+    /// Whether some try, here or by another coordinator, may have reached the table or may yet.
+    pub may_have_landed: bool,
+    /// What the next try builds on. There is none while the table must be read again.
     base: Option<TableState>,
-    actions: Vec<Value>,
+    files_checked: Instant,
+    /// The version that was last created here, and whether it is large.
+    created: Option<(u64, bool)>,
 }
 
 /// The table as it is just before `next_version`.
@@ -61,40 +83,6 @@ struct TableState {
 }
 
 impl Destination {
-    /// Completes an intent: finds out who has that version, and takes it if nobody has. After an error the outcome is
-    /// unknown, and the same call must be repeated.
-    pub async fn commit_at(&self, version: u64, tag: &str, files: &[WrittenFile], stores: &Stores) -> Result<Commit> {
-        let log = Log::open(&self.location, Access::Write, stores)?;
-        if let Some(owner) = owner_of(&log, version, tag).await? {
-            // Whoever wrote it may have died between naming the file and syncing its folder.
-            if let Some(table) = log.folder() {
-                let sync = move || std::fs::File::open(table.join(LOG_FOLDER))?.sync_all();
-                spawn_blocking(sync).await.map_err(|error| log.explain(error))?.map_err(|error| log.explain(error))?;
-            }
-            return Ok(owner);
-        }
-        let base = match version.checked_sub(1) {
-            Some(previous) => self.load_base(&log, Some(previous)).await?,
-            None => TableState::default(),
-        };
-        let mut actions = self.actions(&base, tag, files)?;
-        if missing_file(&log, files).await?.is_some() {
-            // They were deleted after the intent. A commit that changes no row and lacks the job's tag makes the version
-            // another's for every coordinator, so the job is free to fail.
-            actions.retain(|action| version == 0 && (action["protocol"].is_object() || action["metaData"].is_object()));
-            let now = chrono::Utc::now().timestamp_millis();
-            actions.insert(0, json!({"commitInfo": {"timestamp": now, "operation": "ABORT", "engineInfo": ENGINE}}));
-        }
-        create(&log, version, tag, &actions).await
-    }
-
-    async fn load_base(&self, log: &Log, version: Option<u64>) -> Result<TableState> {
-        let Some(version) = log.load(version).await? else { return Ok(TableState::default()) };
-        let files = if self.is_blind_append() { Vec::new() } else { log.files(&version).await? };
-        let files = files.into_iter().map(|file| (file.path.clone(), file)).collect();
-        Ok(TableState { next_version: version.snapshot.version() + 1, header: Some(version.header), files })
-    }
-
     fn is_blind_append(&self) -> bool {
         self.options.mode == Mode::Append && self.read_version.is_none()
     }
@@ -122,7 +110,7 @@ impl Destination {
         }
     }
 
-    fn actions(&self, base: &TableState, job_tag: &str, files: &[WrittenFile]) -> Result<Vec<Value>> {
+    fn actions(&self, base: &TableState, job: &JobIdentity, files: &[WrittenFile]) -> Result<Vec<Value>> {
         let header = self.header_after(base).map_err(|problem| {
             Error::about(&self.location, format!("the table was changed while the job ran: {problem}"))
         })?;
@@ -133,7 +121,7 @@ impl Destination {
             "operationParameters": {"mode": if self.options.mode == Mode::Append { "Append" } else { "Overwrite" }},
             "isBlindAppend": self.is_blind_append(),
             "engineInfo": ENGINE,
-            JOB_TAG: job_tag,
+            JOB_TAG: job.id,
         });
         if let Some(condition) = &self.options.replace_where {
             info["operationParameters"]["predicate"] = json!(condition);
@@ -146,6 +134,7 @@ impl Destination {
         if base.header.as_ref().is_none_or(|old| old.metadata != header.metadata) {
             actions.push(json!({"metaData": header.metadata}));
         }
+        actions.extend(job.commit_actions(&header, base.next_version, files));
         let live = base.files.values().collect_vec();
         actions.extend(self.replaces(&live, files)?.set_indices().map(|index| live[index]).map(|file| {
             json!({"remove": {
@@ -170,6 +159,26 @@ impl Destination {
                 "stats": file.statistics,
             }})
         }));
+        Ok(actions)
+    }
+
+    /// A commit that changes no row, and bars the job from committing. If there is no table yet, it makes an empty one.
+    fn abort_actions(&self, base: &TableState, job: &JobIdentity) -> Result<Vec<Value>> {
+        let now = chrono::Utc::now().timestamp_millis();
+        let info = json!({"timestamp": now, "operation": "ABORT", "isBlindAppend": true, "engineInfo": ENGINE});
+        let mut actions = vec![json!({"commitInfo": info})];
+        let header = match &base.header {
+            Some(header) => header.clone(),
+            None => {
+                let header = self.header_after(base).map_err(|problem| Error::about(&self.location, problem))?;
+                actions.extend([json!({"protocol": header.protocol}), json!({"metaData": header.metadata})]);
+                header
+            }
+        };
+        if let Some(feature) = header.unknown_feature() {
+            return Err(Error::about(&self.location, format!("this Delta table now uses {feature}")));
+        }
+        actions.push(job.abort_action(&header, base.next_version));
         Ok(actions)
     }
 
@@ -226,33 +235,150 @@ impl Destination {
 }
 
 impl<'a> PendingCommit<'a> {
-    pub fn new(to: &'a Destination, job_tag: &'a str, files: &'a [WrittenFile], stores: &'a Stores) -> Self {
-        PendingCommit { to, job_tag, files, stores, base: None, actions: Vec::new() }
+    pub fn new(to: &'a Destination, job: &'a JobIdentity, files: &'a [WrittenFile], stores: &'a Stores) -> Self {
+        let (is_abort, may_have_landed, files_checked) = (false, false, Instant::now());
+        PendingCommit { to, job, files, stores, is_abort, may_have_landed, base: None, files_checked, created: None }
     }
 
-    /// Catches up with the table and makes every check. Returns the version that [`PendingCommit::commit`] will try.
-    pub async fn update(&mut self) -> Result<u64> {
+    /// From now on it tries for a commit that changes no row, and bars every coordinator from committing the job.
+    pub fn abort(&mut self) {
+        (self.is_abort, self.base) = (true, None);
+    }
+
+    /// Reads the table afresh, and makes every check. An error decides nothing, and the call may be repeated.
+    pub async fn read_table(&mut self) -> Result<CommitCheck> {
+        self.base = None;
         let log = Log::open(&self.to.location, Access::Write, self.stores)?;
-        let mut base = match self.base.take() {
-            Some(base) => base,
-            None => self.to.load_base(&log, self.to.read_version.as_ref().map(|read| read.number)).await?,
-        };
-        if let (Some(read), Some(header)) = (&self.to.read_version, &base.header)
-            && header.metadata["id"] != read.table_id
+        let refuse = |problem: String| Ok(CommitCheck::Refused(Error::about(&log.location, problem)));
+        let newest = log.load(None).await?;
+        if let Some(newest) = &newest
+            && let Some(verdict) = self.job.verdict(&log, newest).await?
         {
-            return Err(Error::about(&log.location, "the table was deleted and made again after the job read it"));
+            self.finish(&log, verdict).await?;
+            return Ok(CommitCheck::Decided(verdict));
+        }
+
+        let table_id = newest.as_ref().map(|newest| newest.snapshot.metadata().id());
+        let is_gone = table_id.is_none() && self.to.table_id.is_some();
+        let is_same_table = table_id.is_some() && table_id == self.to.table_id.as_deref();
+        let missing = if self.is_abort && is_same_table { None } else { missing_file(&log, self.files).await? };
+        self.files_checked = Instant::now();
+        // The job's own files show that this is the place where it ran, even if the table is new.
+        let is_same_place = if self.files.is_empty() { self.to.table_id.is_none() } else { missing.is_none() };
+        if self.may_have_landed && (is_gone || !(is_same_table || is_same_place)) {
+            return Ok(CommitCheck::TableMissing);
+        }
+        if is_gone {
+            return refuse("the table was deleted while the job ran, or its storage is not mounted".into());
+        }
+        if let Some(path) = missing.filter(|_| !self.is_abort) {
+            return refuse(format!(
+                "the job's new file {path} was deleted or changed before the commit, as by a VACUUM"
+            ));
+        }
+        let read = self.to.read_version.as_ref().filter(|_| !self.is_abort);
+        if read.is_some_and(|read| Some(read.table_id.as_str()) != table_id) {
+            return refuse("the table was deleted and made again after the job read it".into());
         }
         log.folder().map_or(Ok(()), |folder| check_log_folder(&log, &folder))?;
-        if let Some(path) = missing_file(&log, self.files).await? {
-            let problem = format!("the job's new file {path} was deleted or changed before the commit, as by a VACUUM");
-            return Err(Error::about(&log.location, problem));
+
+        let end = newest.as_ref().map_or(0, |newest| newest.snapshot.version() + 1);
+        let start = match read {
+            Some(read) if read.number + 1 != end => log.load(Some(read.number)).await?,
+            _ => newest,
+        };
+        let mut base = self.state_at(&log, start).await?;
+        while base.next_version < end {
+            // The table has no verdict, so a commit that names the job only stands in for one that was cleaned away.
+            let Some(actions) = log.actions_at(base.next_version).await?.filter(|it| !self.job.is_named_in(it)) else {
+                let version = base.next_version;
+                return refuse(format!(
+                    "its log no longer has version {version}, which may have changed what the job read"
+                ));
+            };
+            if let Err(conflict) = self.apply(&mut base, &actions) {
+                return Ok(CommitCheck::Refused(conflict));
+            }
         }
-        // This comes last and reads only new commits, so that a busy writer has little time to take the version first.
-        while let Some(actions) = log.actions_at(base.next_version).await? {
-            self.apply(&mut base, &actions)?;
+        if let Err(unsuitable) = self.actions(&base) {
+            return Ok(CommitCheck::Refused(unsuitable));
         }
-        self.actions = self.to.actions(&base, self.job_tag, self.files)?;
-        Ok(self.base.insert(base).next_version)
+        self.base = Some(base);
+        Ok(CommitCheck::Open)
+    }
+
+    async fn state_at(&self, log: &Log, version: Option<Version>) -> Result<TableState> {
+        let Some(version) = version else { return Ok(TableState::default()) };
+        let files = if self.is_abort || self.to.is_blind_append() { Vec::new() } else { log.files(&version).await? };
+        let files = files.into_iter().map(|file| (file.path.clone(), file)).collect();
+        Ok(TableState { next_version: version.snapshot.version() + 1, header: Some(version.header), files })
+    }
+
+    fn actions(&self, base: &TableState) -> Result<Vec<Value>> {
+        if self.is_abort { self.to.abort_actions(base, self.job) } else { self.to.actions(base, self.job, self.files) }
+    }
+
+    /// Tries for the table's next version, a few times if others get there first. Whatever comes of it,
+    /// [`PendingCommit::read_table`] must follow, which also finds again any obstacle that was met here.
+    pub async fn try_commit(&mut self) -> Result<()> {
+        let Some(mut base) = self.base.take() else { return Ok(()) };
+        let log = Log::open(&self.to.location, Access::Write, self.stores)?;
+        let is_stale = !self.is_abort && self.files_checked.elapsed() > FILE_CHECK_LASTS;
+        if is_stale && missing_file(&log, self.files).await?.is_some() {
+            return Ok(());
+        }
+        let (began, mut lost) = (Instant::now(), None);
+        while self.catch_up(&log, &mut base).await? && lost != Some(base.next_version) {
+            let Ok(actions) = self.actions(&base) else { break };
+            let lines: String = actions.iter().map(|action| format!("{action}\n")).collect();
+            let (version, is_large) = (base.next_version, lines.len() >= LARGE_COMMIT_BYTES);
+            let earlier = std::mem::replace(&mut self.may_have_landed, true);
+            if create_if_absent(&*log.store, &log.commit_path(version), lines.into()).await? {
+                self.created = Some((version, is_large));
+                break;
+            }
+            (self.may_have_landed, lost) = (earlier, Some(version));
+            if began.elapsed() > RACE_TIME {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Follows the commits that have been made since `base`, unless one of them stands in the job's way. It reads
+    /// several at once, or a busy writer would outrun it on a slow store.
+    async fn catch_up(&self, log: &Log, base: &mut TableState) -> Result<bool> {
+        for round in 0..CATCH_UP_ROUNDS {
+            let versions = base.next_version..base.next_version + COMMITS_READ_AT_ONCE.min(4_u64.pow(round));
+            for actions in futures::future::try_join_all(versions.map(|version| log.actions_at(version))).await? {
+                let Some(actions) = actions else { return Ok(true) };
+                if self.job.is_named_in(&actions) || self.apply(base, &actions).is_err() {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Makes the verdict durable, and writes a checkpoint if the commit was made here and one is due.
+    async fn finish(&mut self, log: &Log, verdict: Verdict) -> Result<()> {
+        sync_log_folder(log).await?;
+        if let (Verdict::Committed(found), Some((version, is_large))) = (verdict, self.created.take())
+            && found.version == version
+            && (is_large || (version > 0 && version.is_multiple_of(VERSIONS_BETWEEN_CHECKPOINTS)))
+        {
+            // The commit is valid whether or not the checkpoint is written.
+            let _ = log.write_checkpoint().await;
+        }
+        Ok(())
+    }
+
+    /// Whether the job's commit is proved to hold these very files, and not those of another run of its id.
+    pub async fn has_our_files(&self, found: FoundCommit) -> bool {
+        let Ok(log) = Log::open(&self.to.location, Access::Write, self.stores) else { return false };
+        let Ok(Some(actions)) = log.actions_at(found.version).await else { return false };
+        let added = actions.iter().filter_map(|action| action["add"]["path"].as_str());
+        self.job.is_named_in(&actions) && added.eq(self.files.iter().map(|file| file.path.replace('%', "%25")))
     }
 
     /// Follows another writer's commit, unless the job's result depends on rows that it changed. A compaction changes
@@ -272,7 +398,7 @@ impl<'a> PendingCommit<'a> {
             changed.extend(changes_rows(add).then(|| file.clone()));
             base.files.insert(file.path.clone(), file);
         }
-        if self.to.conflicts_with(&changed.iter().collect_vec(), self.files) {
+        if !self.is_abort && self.to.conflicts_with(&changed.iter().collect_vec(), self.files) {
             let operation = all("commitInfo").find_map(|info| info["operation"].as_str()).unwrap_or("a commit");
             let problem = format!(
                 "the table was changed while the job ran: version {} ({operation}) conflicts with the rows that the job \
@@ -288,35 +414,14 @@ impl<'a> PendingCommit<'a> {
         base.next_version += 1;
         Ok(())
     }
-
-    /// After an error the outcome is unknown, and [`Destination::commit_at`] must settle it.
-    pub async fn commit(&self) -> Result<Commit> {
-        let version = self.base.as_ref().expect("a commit is updated before it is committed").next_version;
-        create(&Log::open(&self.to.location, Access::Write, self.stores)?, version, self.job_tag, &self.actions).await
-    }
 }
 
-async fn create(log: &Log, version: u64, job_tag: &str, actions: &[Value]) -> Result<Commit> {
-    let lines: String = actions.iter().map(|action| format!("{action}\n")).collect();
-    let is_large = lines.len() >= LARGE_COMMIT_BYTES;
-    if !create_if_absent(&*log.store, &log.commit_path(version), lines.into()).await? {
-        // The version may still be ours. Another coordinator of this job writes other bytes, since they hold the time.
-        let owner = owner_of(log, version, job_tag).await?;
-        return owner.ok_or_else(|| Error::Transient(format!("version {version} of the output came and went")));
-    }
-    if is_large || (version > 0 && version.is_multiple_of(VERSIONS_BETWEEN_CHECKPOINTS)) {
-        // The commit is valid whether or not the checkpoint is written.
-        let _ = log.write_checkpoint().await;
-    }
-    Ok(owner(actions, job_tag))
-}
-
-fn owner(actions: &[Value], job_tag: &str) -> Commit {
-    if actions.iter().any(|action| action["commitInfo"][JOB_TAG] == job_tag) { Commit::Ours } else { Commit::Taken }
-}
-
-async fn owner_of(log: &Log, version: u64, job_tag: &str) -> Result<Option<Commit>> {
-    Ok(log.actions_at(version).await?.map(|actions| owner(&actions, job_tag)))
+/// Whoever wrote a commit may have died between naming the file and syncing its folder.
+pub(super) async fn sync_log_folder(log: &Log) -> Result<()> {
+    let Some(table) = log.folder() else { return Ok(()) };
+    let sync = move || std::fs::File::open(table.join(LOG_FOLDER))?.sync_all();
+    let synced = spawn_blocking(sync).await.map_err(|error| log.explain(error))?;
+    synced.map_err(|error| Error::Transient(log.explain(error).to_string()))
 }
 
 /// The path of one of the job's files that is no longer as it was written.

@@ -139,14 +139,22 @@ impl Header {
         Ok(())
     }
 
-    /// Names a rule of the table that our commit would break.
-    fn unsupported_feature(&self, mode: Mode) -> Option<&str> {
+    /// Names a feature that may ask something of every commit, even of one that changes no row.
+    pub(super) fn unknown_feature(&self) -> Option<&str> {
         let is_known =
             |name: &&str| HARMLESS_FEATURES.contains(name) || LEGACY_FEATURES.iter().any(|(_, old)| old == name);
+        (self.protocol.writer_features.iter().flatten().map(String::as_str).find(|name| !is_known(name))).or((self
+            .protocol
+            .min_writer_version
+            > 7)
+        .then_some("a newer protocol"))
+    }
+
+    /// Names a rule of the table that our commit would break.
+    fn unsupported_feature(&self, mode: Mode) -> Option<&str> {
         let is_append_only = self.property("delta.appendOnly").is_some_and(|it| it.eq_ignore_ascii_case("true"));
         let of_a_column = COLUMN_FEATURES.iter().find(|(key, _)| self.schema_text().contains(&format!("\"{key}\"")));
-        (self.protocol.writer_features.iter().flatten().map(String::as_str).find(|name| !is_known(name)))
-            .or((self.protocol.min_writer_version > 7).then_some("a newer protocol"))
+        self.unknown_feature()
             .or(self.column_mapping().map(|_| "column mapping"))
             .or((is_append_only && mode != Mode::Append).then_some("delta.appendOnly"))
             .or(of_a_column.map(|(_, feature)| *feature))

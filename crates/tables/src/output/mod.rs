@@ -9,8 +9,8 @@ mod condition;
 mod header;
 mod options;
 mod schema;
-mod search;
 mod statistics;
+mod witness;
 mod write;
 
 use std::sync::Arc;
@@ -18,14 +18,14 @@ use std::sync::Arc;
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
-use object_store::{ObjectMeta, ObjectStoreExt};
+use object_store::ObjectMeta;
 use reweave_storage::{Access, Stores, is_hidden, show_location};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-pub use commit::{Commit, PendingCommit};
+pub use commit::{CommitCheck, PendingCommit};
 pub use options::WriteOptions;
-pub use search::{FoundCommit, find_commit};
+pub use witness::{FoundCommit, JobIdentity, Verdict, find_commit};
 pub use write::write;
 
 use crate::delta::{LOG_FOLDER, Log, PinnedVersion};
@@ -42,6 +42,8 @@ pub struct Destination {
     pub schema: SchemaRef,
     pub partition_by: Vec<String>,
     options: WriteOptions,
+    /// The id of the table that was there when the job was prepared.
+    table_id: Option<String>,
     replace_where: Option<Condition>,
     /// The table's CHECK constraints, which the workers enforce.
     constraints: Vec<Condition>,
@@ -109,6 +111,7 @@ impl Destination {
             schema: Arc::new(schema),
             partition_by,
             options: options.clone(),
+            table_id: table.and_then(|table| Some(table.metadata["id"].as_str()?.to_owned())),
             constraints,
             read_version: None,
             read_partitions: Vec::new(),
@@ -152,21 +155,44 @@ async fn check_empty(log: &Log) -> Result<()> {
     Err(Error::about(&log.location, problem))
 }
 
+/// Tries the kind of write that a commit needs, so that a store which lacks it is refused before any work.
 async fn check_writable(log: &Log) -> Result<()> {
+    let refuse = |why: String| Error::about(&log.location, format!("it cannot take a Delta table's commits: {why}"));
     let Some(folder) = log.folder() else {
-        let probe = log.root.clone().join(format!(".probe-{}", uuid::Uuid::new_v4()));
-        log.store.put(&probe, "".into()).await.map_err(|error| log.explain(error))?;
-        // A policy may allow writing but not deleting, and a commit needs no more than that.
-        let _ = log.store.delete(&probe).await;
-        return Ok(());
+        return match reweave_storage::probe_create_if_absent(&*log.store, &log.root).await {
+            Err(reweave_storage::Error::Invalid(why)) => Err(refuse(why)),
+            probed => probed.map_err(|error| log.explain(error)),
+        };
     };
-    check_log_folder(log, &folder)
+    // The probe must not make the table's folder, so it takes the nearest one that exists.
+    let existing = nearest_existing(&folder);
+    let probe = tempfile::Builder::new().prefix(".probe-").tempfile_in(&existing).map_err(|it| unwritable(log, it))?;
+    let link = existing.join(format!(".probe-{}", uuid::Uuid::new_v4()));
+    match std::fs::hard_link(&probe, &link) {
+        Ok(()) => std::fs::remove_file(link).or(Ok(())),
+        Err(error) if may_pass(&error) => Err(unwritable(log, error)),
+        Err(error) => Err(refuse(format!("its file system has no hard links ({error})"))),
+    }
 }
 
 fn check_log_folder(log: &Log, table: &std::path::Path) -> Result<()> {
+    tempfile::tempfile_in(nearest_existing(table)).map(drop).map_err(|error| unwritable(log, error))
+}
+
+fn nearest_existing(table: &std::path::Path) -> std::path::PathBuf {
     let folder = table.join(LOG_FOLDER);
-    let existing = folder.ancestors().find(|ancestor| ancestor.exists()).unwrap_or(&folder);
-    let unwritable =
-        |error: std::io::Error| Error::about(&log.location, format!("it is not writable: {}", error.kind()));
-    tempfile::tempfile_in(existing).map(drop).map_err(unwritable)
+    folder.ancestors().find(|ancestor| ancestor.exists()).unwrap_or(&folder).to_owned()
+}
+
+fn unwritable(log: &Log, error: std::io::Error) -> Error {
+    let refusal = Error::about(&log.location, format!("it is not writable: {}", error.kind()));
+    if may_pass(&error) { Error::Transient(format!("{}: {error}", show_location(&log.location))) } else { refusal }
+}
+
+/// Whether the error is one of a disk that is failing or full, and no refusal.
+fn may_pass(error: &std::io::Error) -> bool {
+    use std::io::ErrorKind::*;
+    let refusals =
+        [PermissionDenied, ReadOnlyFilesystem, NotADirectory, NotFound, Unsupported, InvalidInput, InvalidFilename];
+    !refusals.contains(&error.kind())
 }

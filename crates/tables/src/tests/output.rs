@@ -4,6 +4,20 @@ use serde_json::{Value, json};
 
 use super::*;
 
+fn identity(job: &str) -> JobIdentity {
+    JobIdentity { id: job.into(), ..Default::default() }
+}
+
+async fn decide(mut pending: PendingCommit<'_>) -> Verdict {
+    loop {
+        match pending.read_table().await.unwrap() {
+            CommitCheck::Open => pending.try_commit().await.unwrap(),
+            CommitCheck::Decided(verdict) => return verdict,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
 impl Place {
     pub(super) async fn destination(
         &self,
@@ -22,10 +36,17 @@ impl Place {
     async fn replace(&self, job: &str, rows: RecordBatch, partition_by: &[&str]) -> Destination {
         let to = self.destination("t", &rows, partition_by).await.unwrap();
         let files = self.write(&to, job, "1", &[rows]).await;
-        let mut pending = PendingCommit::new(&to, job, &files, &self.stores);
-        pending.update().await.unwrap();
-        assert_eq!(pending.commit().await.unwrap(), Commit::Ours);
+        self.commit(&to, job, &files).await;
         to
+    }
+
+    /// Commits as a coordinator does, and returns the job's version.
+    pub(super) async fn commit(&self, to: &Destination, job: &str, files: &[WrittenFile]) -> u64 {
+        let job = identity(job);
+        match decide(PendingCommit::new(to, &job, files, &self.stores)).await {
+            Verdict::Committed(found) => found.version,
+            other => panic!("{other:?}"),
+        }
     }
 
     pub(super) async fn contents(&self, location: &str) -> Vec<String> {
@@ -61,7 +82,7 @@ async fn a_committed_file_is_spared_however_its_path_is_spelled() {
     let rows = [batch("n Int64; hub Utf8", r#"{"n":1,"hub":"a"}"#)];
     let to = place.destination("t", &rows[0], &["hub"]).await.unwrap();
     let [winner, loser] = [place.write(&to, "job", "1", &rows).await, place.write(&to, "job", "2", &rows).await];
-    to.commit_at(0, "job", &winner, &place.stores).await.unwrap();
+    place.commit(&to, "job", &winner).await;
     // This is how a mount that ignores case lists a partition whose folder was first made in capitals.
     std::fs::rename(place.path("t/hub=a"), place.path("t/hub=A")).unwrap();
     std::os::unix::fs::symlink("hub=A", place.path("t/hub=a")).unwrap();
@@ -74,7 +95,7 @@ async fn a_committed_file_is_spared_however_its_path_is_spelled() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_version_has_one_owner_who_may_ask_again() {
+async fn a_job_has_one_version_however_many_try_at_once() {
     let place = Place::new();
     let to = place.destination("t", &numbers(0..1), &[]).await.unwrap();
     let files =
@@ -82,17 +103,33 @@ async fn a_version_has_one_owner_who_may_ask_again() {
     // Neither job has committed, and the folder is still fit for a third.
     place.destination("t", &numbers(0..1), &[]).await.unwrap();
 
-    for version in 0..40 {
-        let commit =
-            async |job: usize| to.commit_at(version, &job.to_string(), &files[job], &place.stores).await.unwrap();
-        let outcomes = futures::future::join_all([0, 1, 0, 1].map(commit)).await;
-        assert!(outcomes[0] != outcomes[1] && outcomes[..2] == outcomes[2..], "{outcomes:?}");
-        assert_eq!(commit(0).await, outcomes[0]);
-        assert_eq!(PendingCommit::new(&to, "next", &[], &place.stores).update().await.unwrap(), version + 1);
-        if version == 0 {
-            assert_eq!(place.contents("t").await, [if outcomes[0] == Commit::Ours { "0" } else { "1" }]);
-        }
+    for round in 0..20 {
+        let commit = async |job: usize| place.commit(&to, &format!("{round}-{job}"), &files[job]).await;
+        let versions = futures::future::join_all([0, 1, 0, 1].map(commit)).await;
+        assert!(versions[0] != versions[1] && versions[..2] == versions[2..], "{versions:?}");
+        assert_eq!(versions.iter().max(), Some(&(2 * round + 1)));
+        assert_eq!(commit(0).await, versions[0]);
+        assert_eq!(place.contents("t").await, [if versions[0] > versions[1] { "0" } else { "1" }]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_abort_bars_a_try_that_was_ready_but_not_a_new_submission() {
+    let place = Place::new();
+    let to = place.replace("first", numbers(0..1), &[]).await;
+    let (job, files) = (identity("job"), place.write(&to, "job", "1", &[numbers(1..2)]).await);
+    let [mut late, mut successor] = [(); 2].map(|()| PendingCommit::new(&to, &job, &files, &place.stores));
+    assert!(matches!(late.read_table().await, Ok(CommitCheck::Open)));
+    successor.abort();
+    assert_eq!(decide(successor).await, Verdict::Aborted);
+
+    late.try_commit().await.unwrap();
+    assert_eq!(decide(late).await, Verdict::Aborted);
+    assert_eq!(place.contents("t").await, ["0"]);
+
+    let again = JobIdentity { submission: 1, ..job };
+    decide(PendingCommit::new(&to, &again, &files, &place.stores)).await;
+    assert_eq!(place.contents("t").await, ["1"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -103,6 +140,12 @@ async fn a_table_outlives_its_early_commits() {
     }
     (0..32).for_each(|version| std::fs::remove_file(place.path(&format!("t/_delta_log/{version:020}.json"))).unwrap());
     assert_eq!(place.contents("t").await, ["34"]);
+
+    let table = place.destination("t", &numbers(0..1), &[]).await.unwrap().location;
+    let verdict = async |job| find_commit(&table, &job, &place.stores).await.unwrap();
+    assert_eq!(verdict(identity("3")).await, Some(Verdict::Committed(FoundCommit { version: 3, files: 1, rows: 1 })));
+    assert_eq!(verdict(JobIdentity { fingerprint: 1, ..identity("3") }).await, Some(Verdict::IdTaken));
+    assert_eq!(verdict(identity("35")).await, None);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -120,7 +163,7 @@ async fn a_large_commit_is_never_replayed() {
             statistics: "{}".into(),
         }
     };
-    to.commit_at(0, "large", &(0..9000).map(file).collect::<Vec<_>>(), &place.stores).await.unwrap();
+    place.commit(&to, "large", &(0..9000).map(file).collect::<Vec<_>>()).await;
     place.replace("small", numbers(0..1), &[]).await;
     place.put("t/_delta_log/00000000000000000000.json", "a replay would fail here");
     assert_eq!(place.contents("t").await, ["0"]);
@@ -134,7 +177,7 @@ async fn cleaning_up_takes_only_the_jobs_losing_files() {
     let loser = place.write(&to, "job", "2", &[numbers(0..1)]).await;
     let other = place.write(&to, "job.2", "1", &[numbers(0..1)]).await;
     place.put(&format!("t/.{}.0123.tmp", loser[0].path), "the temporary file of a killed worker");
-    to.commit_at(0, "job", &winner, &place.stores).await.unwrap();
+    place.commit(&to, "job", &winner).await;
 
     assert_eq!(to.clean_up("job", &winner, &place.stores).await.unwrap(), 2);
     assert_eq!([&loser, &other].map(|files| place.path("t").join(&files[0].path).exists()), [false, true]);
@@ -152,7 +195,7 @@ async fn no_file_of_another_table_is_deleted() {
     let rows = batch("n Int64; day Int64", r#"{"n":3,"day":3}"#);
     let other = place.destination("other", &rows, &["day"]).await.unwrap();
     let files = place.write(&other, "linked", "1", &[rows]).await;
-    other.commit_at(0, "linked", &files, &place.stores).await.unwrap();
+    place.commit(&other, "linked", &files).await;
     std::os::unix::fs::symlink(place.path("other/day=3"), place.path("t/day=3")).unwrap();
 
     for job in ["outer", "moved", "linked"] {

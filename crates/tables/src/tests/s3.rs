@@ -84,8 +84,7 @@ async fn a_write_that_succeeds_but_errs_is_still_ours() {
     for (version, job) in [(0, "first"), (1, "second")] {
         let files = place.write(&to, job, "1", std::slice::from_ref(&rows)).await;
         server.faults("fail-after-write=1&only=_delta_log&times=1");
-        assert_eq!(to.commit_at(version, job, &files, &place.stores).await.unwrap(), Commit::Ours);
-        assert_eq!(to.commit_at(version, "other", &[], &place.stores).await.unwrap(), Commit::Taken);
+        assert_eq!(place.commit(&to, job, &files).await, version);
     }
     place.write(&to, "failed", "1", std::slice::from_ref(&rows)).await;
     assert_eq!(to.clean_up("failed", &[], &place.stores).await.unwrap(), 1);

@@ -1,0 +1,110 @@
+//! The table as the witness of which jobs have committed to it.
+//!
+//! A commit names its job in `txn` actions, which every checkpoint carries on. So a table can tell whether an id has
+//! committed long after that commit's own file is gone, to a coordinator that remembers nothing, and without a clock.
+//!
+//! | `appId` | `version` |
+//! |---|---|
+//! | `reweave/ID` | A hash of the job's script, values and user |
+//! | `reweave/ID/version`, `reweave/ID/files`, `reweave/ID/rows` | What it committed |
+//! | `reweave/ID/aborted/SUBMISSION` | The version that bars this submission of the id from committing |
+
+use reweave_storage::{Access, Stores};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use url::Url;
+
+use super::WrittenFile;
+use crate::Result;
+use crate::delta::{Header, Log, Version};
+
+const RETENTION: &str = "delta.setTransactionRetentionDuration";
+/// The last day of the year 9999.
+const NEVER_EXPIRES_MS: i64 = 253_402_214_400_000;
+
+/// What a table knows a job by.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct JobIdentity {
+    /// The id that users know it by. It holds no slash.
+    pub id: String,
+    /// A hash of its script, its values and its user. It is not negative.
+    pub fingerprint: i64,
+    /// Tells this submission from others of the same id, which stay free to commit if this one is aborted.
+    pub submission: u64,
+}
+
+/// What a table has on record of a job. None of these is ever taken back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    Committed(FoundCommit),
+    /// A job with this id has committed, but it had another script, other values or another user.
+    IdTaken,
+    /// This submission has not committed, and never can.
+    Aborted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FoundCommit {
+    pub version: u64,
+    pub files: u64,
+    pub rows: u64,
+}
+
+/// What the newest version of the table says of the job. A table that does not exist says nothing.
+pub async fn find_commit(table: &Url, job: &JobIdentity, stores: &Stores) -> Result<Option<Verdict>> {
+    let log = Log::open(table, Access::Write, stores)?;
+    let Some(newest) = log.load(None).await? else { return Ok(None) };
+    let verdict = job.verdict(&log, &newest).await?;
+    if verdict.is_some() {
+        super::commit::sync_log_folder(&log).await?;
+    }
+    Ok(verdict)
+}
+
+impl JobIdentity {
+    fn app_id(&self, detail: &str) -> String {
+        format!("reweave/{}{detail}", self.id)
+    }
+
+    fn abort_id(&self) -> String {
+        self.app_id(&format!("/aborted/{}", self.submission))
+    }
+
+    pub(super) async fn verdict(&self, log: &Log, table: &Version) -> Result<Option<Verdict>> {
+        let detail = async |name| log.transaction(table, self.app_id(name)).await.map(|it| it.unwrap_or(0) as u64);
+        Ok(match log.transaction(table, self.app_id("")).await? {
+            None => log.transaction(table, self.abort_id()).await?.map(|_| Verdict::Aborted),
+            Some(fingerprint) if fingerprint != self.fingerprint => Some(Verdict::IdTaken),
+            Some(_) => {
+                let (version, files, rows) =
+                    (detail("/version").await?, detail("/files").await?, detail("/rows").await?);
+                Some(Verdict::Committed(FoundCommit { version, files, rows }))
+            }
+        })
+    }
+
+    /// Whether a commit with these actions gives the job a verdict.
+    pub(super) fn is_named_in(&self, actions: &[Value]) -> bool {
+        let names = [self.app_id(""), self.abort_id()];
+        actions.iter().any(|action| names.iter().any(|name| action["txn"]["appId"] == *name))
+    }
+
+    pub(super) fn commit_actions(&self, header: &Header, version: u64, files: &[WrittenFile]) -> [Value; 4] {
+        let (rows, files) = (files.iter().map(|file| file.rows).sum::<u64>(), files.len() as u64);
+        [("", self.fingerprint), ("/version", version as i64), ("/files", files as i64), ("/rows", rows as i64)]
+            .map(|(detail, value)| transaction(header, self.app_id(detail), value))
+    }
+
+    pub(super) fn abort_action(&self, header: &Header, version: u64) -> Value {
+        transaction(header, self.abort_id(), version as i64)
+    }
+}
+
+/// An action without a time never expires, except that Spark drops it at once from a table that lets them expire.
+fn transaction(header: &Header, app_id: String, version: i64) -> Value {
+    let mut action = json!({"txn": {"appId": app_id, "version": version}});
+    if header.property(RETENTION).is_some() {
+        action["txn"]["lastUpdated"] = json!(NEVER_EXPIRES_MS);
+    }
+    action
+}
