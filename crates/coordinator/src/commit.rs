@@ -14,7 +14,7 @@ use futures::FutureExt;
 use reweave_protocol::api::{Commit, JobState};
 use reweave_scheduler::JobId;
 use reweave_storage::show_location;
-use reweave_tables::{self as tables, CommitCheck, FoundCommit, JobIdentity, PendingCommit, Verdict, WrittenFile};
+use reweave_tables::{self as tables, CommitCheck, FoundCommit, PendingCommit, Verdict, WrittenFile};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::active::Active;
@@ -60,7 +60,7 @@ async fn decide_in_table(active: &Active, id: JobId, job: &Job, mut failure: Opt
         let obstacle = match without_panics(pending.read_table()).await {
             Ok(CommitCheck::Decided(verdict)) => {
                 options.crash_if_at(CommitStep::AfterCommit);
-                break match (outcome_of(verdict, &identity, show_location(&destination.location)), verdict) {
+                break match (outcome_of(verdict, show_location(&destination.location)), verdict) {
                     (Outcome::FoundCommitted(commit), Verdict::Committed(found))
                         if has_intent && !is_damaged && pending.has_our_files(found).await =>
                     {
@@ -172,17 +172,12 @@ async fn without_panics<T>(step: impl Future<Output = tables::Result<T>>) -> tab
     outcome.unwrap_or_else(|_| Err(tables::Error::Data("reading the table's log panicked".into())))
 }
 
-pub fn outcome_of(verdict: Verdict, job: &JobIdentity, location: String) -> Outcome {
+pub fn outcome_of(verdict: Verdict, location: String) -> Outcome {
     match verdict {
         Verdict::Committed(FoundCommit { version, files, rows }) => {
             Outcome::FoundCommitted(Commit { location, version, files, rows })
         }
-        Verdict::IdTaken => {
-            let other = "another script, other --set values or another user";
-            let error =
-                format!("job {} has already committed to {location} with {other}, so this one was not run", job.id);
-            Outcome::Failed { error, bad_script: true }
-        }
+        Verdict::IdTaken => Outcome::IdTaken { table: location },
         Verdict::Aborted => Outcome::failure("an earlier coordinator found that it could not commit, and aborted it"),
     }
 }
@@ -211,7 +206,7 @@ pub async fn settle(active: &Active, id: JobId, job: &Job) -> Option<Outcome> {
     };
     let verdict = retry_forever(look, on_error).await;
     job.send_modify(|progress| progress.status.waiting_for = None);
-    Some(outcome_of(verdict?, &identity, show_location(table)))
+    Some(outcome_of(verdict?, show_location(table)))
 }
 
 /// Deletes what an ended job wrote and did not commit. Anything that this misses is invisible to readers, and is left to

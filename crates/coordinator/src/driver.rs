@@ -117,9 +117,9 @@ impl Driver {
             return Ok(None);
         }
         let job = self.job.borrow().request().identity();
-        let question = Question::FindCommit(submission.clone(), job.clone());
+        let question = Question::FindCommit(submission.clone(), job);
         let (found, _): (Option<(String, Verdict)>, _) = self.ask(question, submission, Duration::MAX).await?;
-        Ok(found.map(|(table, verdict)| commit::outcome_of(verdict, &job, table)))
+        Ok(found.map(|(table, verdict)| commit::outcome_of(verdict, table)))
     }
 
     /// Asks a planner process, and asks again while the storage fails.

@@ -176,11 +176,15 @@ impl Coordinator {
             submitted_ms,
             needs_waiter,
         };
-        let opened = active.decide(|state| match find(&active, &name) {
-            Ok(_) => Ok(None),
-            Err(_) => {
-                state.submit(&request, user).map(|id| Some((id, active.ledger.lock().open(id, &request).clone())))
-            }
+        // A job that its table has refused for using another's id must not keep that id from its owner.
+        let is_impostor = |known: JobStatus| {
+            known.id_was_taken && (&known.user, &known.script_hash) != (&request.user, &request.script_hash)
+        };
+        let replaces = self.status(&name).await.is_ok_and(is_impostor);
+        let opened = active.decide(|state| match (find(&active, &name), replaces) {
+            (Ok(Found::Live(..)), true) => Err(Problem::new(ProblemKind::Unavailable, "the id is being freed")),
+            (Ok(_), false) => Ok(None),
+            _ => state.submit(&request, user).map(|id| Some((id, active.ledger.lock().open(id, &request).clone()))),
         });
         let is_repeat = matches!(opened, Ok(None));
         if let Some((id, job)) = opened? {

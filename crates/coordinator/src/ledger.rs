@@ -408,6 +408,11 @@ impl JobProgress {
                 self.status.bad_script = bad_script;
                 (JobState::Failed, Some(error))
             }
+            Outcome::IdTaken { table } => {
+                (self.status.bad_script, self.status.id_was_taken) = (true, true);
+                let other = "another script, other --set values or another user";
+                (JobState::Failed, Some(format!("job {job} has already committed to {table} with {other}")))
+            }
             Outcome::Cancelled { by } => (JobState::Cancelled, Some(format!("cancelled by {by}"))),
         };
         self.may_have_orphans |= error.is_some();

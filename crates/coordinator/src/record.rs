@@ -115,6 +115,10 @@ pub enum Outcome {
         error: String,
         bad_script: bool,
     },
+    /// This table has the commit of another job with the same id.
+    IdTaken {
+        table: String,
+    },
     Cancelled {
         by: String,
     },

@@ -120,6 +120,8 @@ pub struct JobStatus {
     pub error: Option<String>,
     /// Whether the error is in the script, rather than in the data or the cluster.
     pub bad_script: bool,
+    /// Whether the error is that its table has the commit of another job with this id.
+    pub id_was_taken: bool,
     /// What a `COPY` committed.
     pub commit: Option<Commit>,
     /// How many parts the rows of a finished `SELECT` come in. The first has the schema, even if there are no rows.
