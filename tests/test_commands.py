@@ -219,7 +219,10 @@ def test_old_jobs_and_their_rows_expire_but_replaced_files_stay(tmp_path):
             return [file for kind in ("jobs", "events", "results", "rows") for file in cluster.state.glob(f"{kind}/*")]
 
         wait_for(lambda: not cluster.records("jobs") and not kept(), "the jobs to expire")
-        cluster.run(copy("SELECT 3 AS n", output), id="reused")
+        # The table remembers the id, although the cluster does not.
+        cluster.run(copy("SELECT 3 AS n", output), id="reused", code=2)
+        assert cluster.run(copy("SELECT 1 AS n", output), id="reused").events.of("job_committed", version=0)
+        cluster.run(copy("SELECT 3 AS n", output))
         wait_for(lambda: cluster.get("/api/jobs") == "[]", "the job to be put away")
         assert replaced.exists()
         assert read_delta(output)["n"].to_pylist() == [3]

@@ -20,14 +20,21 @@ def slots(cluster):
     return sorted((cluster.state / "log").glob("[0-9]" * 20))
 
 
+def copies(file):
+    """Each file of the job log and of its snapshots is stored twice."""
+    return [file, file.parent.with_name(f"{file.parent.name}-copy") / file.name]
+
+
 def versions(table):
     count = deltalake.DeltaTable(table).version() + 1
     return [deltalake.DeltaTable(table, version=v).to_pyarrow_table()["who"].to_pylist() for v in range(count)]
 
 
 @pytest.mark.parametrize("damage", DAMAGES)
+@pytest.mark.parametrize("which", [[0], [1], [0, 1]], ids=["first", "second", "both"])
 @pytest.mark.parametrize("step", ["after_intent", "after_commit"])
-def test_whichever_slot_is_damaged_no_outcome_is_wrong(tmp_path, step, damage):
+def test_whichever_slot_is_damaged_the_job_ends_rightly(tmp_path, step, which, damage):
+    """One damaged copy costs nothing. With both gone the job may fail, by a commit that changes no row."""
     output = tmp_path / "out"
     deltalake.write_deltalake(output, pa.table({"who": ["first"]}))
     script = f"COPY (SELECT 'job' AS who) TO '{output}' STORED AS DELTA"
@@ -43,7 +50,9 @@ def test_whichever_slot_is_damaged_no_outcome_is_wrong(tmp_path, step, damage):
             for folder in (cluster.state, output):
                 shutil.rmtree(folder)
                 shutil.copytree(f"{folder}.saved", folder)
-            DAMAGES[damage](slot)
+            for index in which:
+                if copies(slot)[index].exists():
+                    DAMAGES[damage](copies(slot)[index])
             cluster.workers["w1"].process.kill()
             cluster.coordinator.start()
             cluster.workers["w1"].start()
@@ -51,14 +60,9 @@ def test_whichever_slot_is_damaged_no_outcome_is_wrong(tmp_path, step, damage):
 
             code = cluster.run(script, id=job.id, code=None).code
             codes.add(code)
-            assert (code, versions(output)) in [(0, [["first"], ["job"]]), (75, [["first"]])], slot
-            if code == 75:
-                assert cluster.command("cancel", job.id, check=False).returncode == 75
-                cluster.run(script.replace("'job'", "'other'"))
-                wait_for(lambda: cluster.records("status", job.id)[0]["state"] == "failed", "the table to settle it")
-                assert versions(output) == [["first"], ["other"]]
+            assert (code, versions(output)) in [(0, [["first"], ["job"]]), (1, [["first"], ["first"]])], slot
             cluster.coordinator.process.kill()
-    assert codes == ({0} if step == "after_commit" else {0, 75})
+    assert codes == ({0, 1} if (step, which) == ("after_intent", [0, 1]) else {0})
 
 
 def test_a_query_fails_if_its_records_may_be_lost_and_a_later_one_is_resumed(tmp_path):
@@ -66,8 +70,9 @@ def test_a_query_fails_if_its_records_may_be_lost_and_a_later_one_is_resumed(tmp
         earlier = cluster.submit("SELECT 1 AS n")
         wait_for(lambda: cluster.events(earlier), "the job to be logged")
         count = len(slots(cluster))
-        wait_for(lambda: len(slots(cluster)) > count, "the next slot")
-        slots(cluster)[count].write_bytes(b"garbage")
+        wait_for(lambda: len(slots(cluster)) > count and copies(slots(cluster)[count])[1].exists(), "the next slot")
+        for file in copies(slots(cluster)[count]):
+            file.write_bytes(b"garbage")
         later = cluster.submit("SELECT 2 AS n")
         wait_for(lambda: cluster.events(later), "the job to be logged")
         cluster.coordinator.process.kill()
@@ -106,10 +111,10 @@ def test_coordinators_wait_for_room_in_a_full_state(tmp_path):
         subprocess.run(["umount", "--lazy", disk], check=True)
 
 
-@pytest.mark.parametrize("is_damaged", [False, True])
-def test_a_long_job_is_resumed_from_a_snapshot(tmp_path, is_damaged):
+@pytest.mark.parametrize("damaged_copies", [0, 1, 2])
+def test_a_long_job_is_resumed_from_a_snapshot(tmp_path, damaged_copies):
     """The log stays short while a job waits and others come and go, and snapshots last only while they are needed."""
-    snapshots = tmp_path / "state/snapshots"
+    snapshots, is_damaged = tmp_path / "state/snapshots", damaged_copies == 2
     with Cluster(tmp_path, workers=0, env={"REWEAVE_SNAPSHOT_ENTRIES": "16"}) as cluster:
         job = cluster.submit("SELECT 7 AS n")
         wait_for(lambda: cluster.events(job), "the job to be logged")
@@ -120,8 +125,9 @@ def test_a_long_job_is_resumed_from_a_snapshot(tmp_path, is_damaged):
         assert int(slots(cluster)[1].name) > 40
 
         cluster.coordinator.process.kill()
-        for part in snapshots.glob("0*") if is_damaged else []:
-            part.write_bytes(b"")
+        for part in snapshots.glob("0*"):
+            for file in copies(part)[::-1][:damaged_copies]:
+                file.write_bytes(b"")
         cluster.coordinator.start()
         cluster.add_worker()
         result = job.wait(75 if is_damaged else 0)

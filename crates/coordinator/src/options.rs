@@ -99,6 +99,8 @@ pub enum CommitStep {
     AfterIntent,
     AfterCommit,
     AfterLog,
+    /// The job's driver panics, and the process lives on.
+    PanicAfterIntent,
 }
 
 impl Default for Options {
@@ -116,6 +118,8 @@ impl Options {
     }
 
     pub(crate) fn crash_if_at(&self, step: CommitStep) {
+        let panics = step == CommitStep::AfterIntent && self.crash_at == Some(CommitStep::PanicAfterIntent);
+        assert!(!panics, "panicking, as --crash-at asks");
         if self.crash_at == Some(step) {
             tracing::error!("crashing, as --crash-at asks");
             // SAFETY: the call takes no pointers. Unlike an abort, it leaves no core file.
