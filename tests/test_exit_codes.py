@@ -131,7 +131,7 @@ def test_flight_does_not_invite_a_retry_of_a_job_that_it_has_lost_sight_of(clust
     """As with the ticket of a job that a successor does not know yet."""
     with flight(cluster) as connection, connection.cursor() as cursor:
         [partition], _ = cursor.adbc_execute_partitions("SELECT 'lost from sight'")
-        listed = lambda: [job["id"] for job in cluster.records("jobs") if "lost from sight" in job["script"]]  # noqa: E731
-        job = wait_for(listed, "the job")[0].encode()
+        jobs = wait_for(lambda: [it for it in cluster.records("jobs") if "lost from sight" in it["script"]], "the job")
+        job = jobs[0]["id"].encode()
         with pytest.raises(adbc.Error, match=r"outcome of job \w+ is unknown"):
             cursor.adbc_read_partition(partition.replace(job, b"a" * len(job)))

@@ -4,6 +4,7 @@ import datetime
 import json
 import os
 import zoneinfo
+from urllib.request import Request, urlopen
 
 import adbc_driver_manager as adbc
 import pyarrow as pa
@@ -24,9 +25,10 @@ def printed(cluster, query, format, **how):
 def test_damaged_rows_in_the_state_are_not_given_as_the_answer(tmp_path, folder, rows, damage):
     query = f"SELECT value FROM range({rows})"
     with Cluster(tmp_path, workers=1) as cluster:
-        assert cluster.query(query, id="query").rows.num_rows == rows
+        # No client fetches the rows yet, since the coordinator would then remember the small ones.
+        submission = json.dumps({"id": "query", "script": query}).encode()
+        urlopen(Request(f"http://{cluster.address}/api/jobs", submission, {"Content-Type": "application/json"})).close()
         wait_for((cluster.state / "jobs/query").exists, "the job to be archived")
-        cluster.coordinator.process.kill()
         stored = max((path for path in (cluster.state / folder).rglob("*") if path.is_file()), key=os.path.getsize)
         whole = bytearray(stored.read_bytes())
         if damage == "zeros":
@@ -34,10 +36,14 @@ def test_damaged_rows_in_the_state_are_not_given_as_the_answer(tmp_path, folder,
         else:
             whole[-60] ^= 1
         stored.write_bytes(whole)
-        cluster.coordinator.start()
-        again = cluster.query(query, id="query", code=None)
-    # Small rows may still be in the job log too.
-    assert again.code == 1 and "damaged" in again.stderr or again.rows["value"].to_pylist() == list(range(rows))
+
+        def is_refused():
+            # For a moment after it is archived, the job's small rows still come from memory.
+            again = cluster.query(query, id="query", code=None)
+            assert again.code != 0 or again.rows["value"].to_pylist() == list(range(rows))
+            return again.code == 1 and "damaged" in again.stderr
+
+        wait_for(is_refused, "the damage to be noticed", patience_s=60)
 
 
 @pytest.mark.parametrize("columns", ["id, note", "note"])

@@ -1,6 +1,6 @@
 # Some window frames remembered rows that had left them
 
-**Showed.** In a frame of months, or one with DISTINCT, one NaN made all later sums NaN, and a large value left them off
+**Showed.** In a frame of months, one NaN made all later sums NaN, and a large value left them off
 for good.
 
 **Cause.** DataFusion's sliding accumulators subtract the doubles that leave a frame.
