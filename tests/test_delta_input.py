@@ -14,6 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 from harness import assert_same_rows, connect, read_delta
+from harness.delta import actions, commit, set_property
 
 SPARK = Path(__file__).parent / "spark"
 FAILED, BAD_SCRIPT = 1, 2
@@ -25,8 +26,8 @@ def tables(tmp_path):
     folder = shutil.copytree(SPARK / "tables", tmp_path / "spark tables")
     for checkpoint in folder.glob("shallow_clone/_delta_log/*checkpoint*"):
         checkpoint.unlink()
-    for commit in folder.glob("shallow_clone/_delta_log/*.json"):
-        commit.write_text(commit.read_text().replace("/tmp/reweave-spark-tables", str(folder).replace(" ", "%20")))
+    for file in folder.glob("shallow_clone/_delta_log/*.json"):
+        file.write_text(file.read_text().replace("/tmp/reweave-spark-tables", str(folder).replace(" ", "%20")))
     return folder
 
 
@@ -187,3 +188,64 @@ def test_a_filter_that_keeps_few_rows_of_many_makes_one_file(cluster, tmp_path):
     cluster.run(f"COPY (SELECT * FROM '{tmp_path}/rows.parquet' WHERE key = 7) TO '{tmp_path}/t' STORED AS DELTA")
     assert len(deltalake.DeltaTable(tmp_path / "t").file_uris()) == 1
     assert read_delta(tmp_path / "t")["i"].to_pylist() == list(range(7, 12_000_000, 1000))
+
+
+def map_by_name(table, mode, **physical_names):
+    """What Spark's ALTER TABLE leaves: only these columns, each with the physical name that it had before."""
+    (metadata,) = actions(table, 0, "metaData")
+    fields = [
+        {
+            "name": name,
+            "type": "long",
+            "nullable": True,
+            "metadata": {"delta.columnMapping.id": number, "delta.columnMapping.physicalName": physical},
+        }
+        for number, (name, physical) in enumerate(physical_names.items(), 1)
+    ]
+    logical_names = {physical: name for name, physical in physical_names.items()}
+    metadata["schemaString"] = json.dumps({"type": "struct", "fields": fields})
+    metadata["partitionColumns"] = [logical_names[name] for name in metadata["partitionColumns"]]
+    metadata["configuration"] = {"delta.columnMapping.mode": mode, "delta.columnMapping.maxColumnId": "2"}
+    commit(table, {"protocol": {"minReaderVersion": 2, "minWriterVersion": 5}}, {"metaData": metadata})
+
+
+def test_a_column_mapping_mode_of_none_is_known_in_any_case(cluster, tmp_path):
+    """Spark keeps a property's value as it was typed."""
+    deltalake.write_deltalake(tmp_path, pa.table({"a": [1], "b": [2]}))
+    set_property(tmp_path, "delta.columnMapping.mode", "None")
+    assert cluster.query(select(tmp_path)).rows.to_pylist() == [{"a": 1, "b": 2}]
+
+
+@pytest.mark.parametrize("partition_by", [None, ["b"]])
+def test_files_are_skipped_by_physical_names_when_the_mode_is_in_capitals(cluster, tmp_path, partition_by):
+    """Column a was dropped, and b was renamed to a."""
+    deltalake.write_deltalake(tmp_path, pa.table({"a": [1], "b": [100], "n": [7]}), partition_by=partition_by)
+    map_by_name(tmp_path, "NAME", a="b", n="n")
+    assert cluster.query(select(tmp_path, "SELECT * FROM t WHERE a = 100")).rows.to_pylist() == [{"a": 100, "n": 7}]
+
+
+def test_a_physical_name_is_matched_in_any_case(cluster, tmp_path):
+    """A table that was converted from Parquet keeps its files, however they spell its columns."""
+    deltalake.write_deltalake(tmp_path, pa.table({"id": [7], "n": [1]}))
+    (added,) = actions(tmp_path, 0, "add")
+    pa.parquet.write_table(pa.table({"Id": [7], "n": [1]}), tmp_path / added["path"])
+    commit(tmp_path, {"add": added | {"size": (tmp_path / added["path"]).stat().st_size}})
+    assert cluster.query(select(tmp_path)).rows.to_pylist() == [{"id": 7, "n": 1}]
+    map_by_name(tmp_path, "name", id="id", n="n")
+    assert cluster.query(select(tmp_path)).rows.to_pylist() == [{"id": 7, "n": 1}]
+
+
+def test_a_partition_value_is_matched_to_its_column_in_any_case(cluster, tmp_path):
+    deltalake.write_deltalake(tmp_path, pa.table({"hub": [7], "n": [1]}), partition_by=["hub"])
+    commit(tmp_path, {"add": actions(tmp_path, 0, "add")[0] | {"partitionValues": {"HUB": "7"}}})
+    assert cluster.query(select(tmp_path)).rows.to_pylist() == [{"hub": 7, "n": 1}]
+
+
+@pytest.mark.parametrize("size", [1 << 45, 1 << 62])
+def test_one_wrong_size_in_the_log_fails_the_job_before_any_task(cluster, tmp_path, size):
+    """The file is not among those whose footers are sampled."""
+    deltalake.write_deltalake(tmp_path, pa.table({"p": range(300), "n": range(300)}), partition_by=["p"])
+    wrong = sorted(actions(tmp_path, 0, "add"), key=lambda added: added["path"])[1]
+    commit(tmp_path, {"add": wrong | {"size": size}})
+    result = cluster.query(select(tmp_path), code=FAILED)
+    assert wrong["path"] in result.stderr and not result.events.of("task_started")

@@ -20,7 +20,7 @@ use crate::history::Folder;
 use crate::metrics::Counters;
 use crate::mirror::Mirrored;
 use crate::options::{Options, PlannerOptions};
-use crate::planning::Planners;
+use crate::planning::{Planners, guard_checkpoints};
 use crate::state::BrokenInvariant;
 
 pub struct Process {
@@ -76,8 +76,10 @@ impl Process {
         let rows = Folder { store, root };
         let state =
             if options.throwaway { Folder { store: Arc::new(InMemory::new()), ..rows.clone() } } else { rows.clone() };
+        let planner_options = || PlannerOptions { limits: options.planning, storage: options.storage.clone() };
+        guard_checkpoints(planner_options());
         Ok(Self {
-            planners: Planners::new(PlannerOptions { limits: options.planning, storage: options.storage.clone() }),
+            planners: Planners::new(planner_options()),
             options: Arc::new(options),
             address,
             gate,

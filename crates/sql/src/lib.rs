@@ -8,6 +8,7 @@
 //! plan to whichever coordinator reads it, however the files have changed since.
 
 mod catalog;
+mod conditions;
 mod desugar;
 mod diagnostics;
 mod dialect;
@@ -91,8 +92,10 @@ pub async fn prepare(
         Some(output) => {
             let location = parse_location(&scope::locate(&output.location, folder))?;
             let (rows, Output { partition_by, options, .. }) = (plan.schema().as_arrow(), output);
-            let mut destination =
-                limits::lifted_for(Destination::prepare(&location, rows, partition_by, options, stores)).await?;
+            let plan_condition =
+                |text: &str, kind, schema: &_| limits::restored_for(|| conditions::plan(text, kind, schema, &state));
+            let destination = Destination::prepare(&location, rows, partition_by, options, plan_condition, stores);
+            let mut destination = limits::lifted_for(destination).await?;
             scan::for_each_scan(&plan, |table, filters| destination.add_scan(table, filters));
             Some(destination)
         }

@@ -20,9 +20,22 @@ pub fn enforce(bytes: u64, cpu_time: Option<Duration>) {
 
 pub(crate) async fn lifted_for<T>(reading: impl Future<Output = T>) -> T {
     let Some((bytes, cpu_time)) = *LIMITS.lock().expect("nobody panics with this lock") else { return reading.await };
-    limit_this_process(u64::MAX);
-    limit_cpu_time(None);
+    lift();
     let read = reading.await;
     enforce(bytes, cpu_time);
     read
+}
+
+/// For a step of planning in the midst of reading, while the limits are lifted.
+pub(crate) fn restored_for<T>(planning: impl FnOnce() -> T) -> T {
+    let Some((bytes, cpu_time)) = *LIMITS.lock().expect("nobody panics with this lock") else { return planning() };
+    enforce(bytes, cpu_time);
+    let planned = planning();
+    lift();
+    planned
+}
+
+fn lift() {
+    limit_this_process(u64::MAX);
+    limit_cpu_time(None);
 }

@@ -3,6 +3,7 @@
 //!
 //! We give a file's fields their logical names as soon as its footer is read. All that follows matches by name as usual.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayData, ArrayRef, make_array};
@@ -28,14 +29,27 @@ impl ColumnMapping {
         Ok(self.rename(stored, &serde_json::from_str(&self.schema).map_err(|error| error.to_string())?))
     }
 
+    /// By its logical name, the name that each column has in partition values and statistics.
+    pub fn physical_names(&self) -> HashMap<String, String> {
+        let schema: Value = serde_json::from_str(&self.schema).unwrap_or_default();
+        let columns = schema["fields"].as_array().into_iter().flatten();
+        columns.filter_map(|it| Some((it["name"].as_str()?.to_owned(), physical_name(it).to_owned()))).collect()
+    }
+
     fn rename(&self, stored: &Fields, logical: &Value) -> Fields {
         let renamed = |field: &FieldRef| {
             let id = field.metadata().get(PARQUET_FIELD_ID_META_KEY).and_then(|id| id.parse::<i64>().ok());
             let is_field = |column: &&Value| match self.is_by_id {
                 true => id.is_some_and(|id| column["metadata"]["delta.columnMapping.id"] == id),
-                false => column["metadata"]["delta.columnMapping.physicalName"] == *field.name(),
+                false => physical_name(column) == field.name(),
             };
-            match logical["fields"].as_array().into_iter().flatten().find(is_field) {
+            // A table that was converted from Parquet keeps files that spell a name in another case.
+            let is_in_other_case = |column: &&Value| {
+                let name = physical_name(column);
+                !self.is_by_id && name.eq_ignore_ascii_case(field.name()) && stored.find(name).is_none()
+            };
+            let columns = || logical["fields"].as_array().into_iter().flatten();
+            match columns().find(is_field).or_else(|| columns().find(is_in_other_case)) {
                 Some(column) => {
                     self.retype(field, &column["type"]).with_name(column["name"].as_str().unwrap_or_default())
                 }
@@ -61,6 +75,10 @@ impl ColumnMapping {
             other => other.clone(),
         })
     }
+}
+
+fn physical_name(column: &Value) -> &str {
+    column["metadata"]["delta.columnMapping.physicalName"].as_str().or(column["name"].as_str()).unwrap_or_default()
 }
 
 /// The same values with the names of a mapped field's own fields, if there is one. The types differ in nothing else.

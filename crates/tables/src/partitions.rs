@@ -1,10 +1,11 @@
 //! Columns whose values are in folder names, as Hive writes them: `day=2027-01-04/hub=7/part-0.parquet`.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, NullArray, RecordBatch, StringArray};
 use arrow::compute::cast_with_options;
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Decimal128Type, DecimalType, Schema};
 use arrow::error::ArrowError;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExpr, split_conjunction};
@@ -12,7 +13,7 @@ use datafusion::physical_expr_common::physical_expr::is_volatile;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
 use crate::types::strictly;
-use crate::{File, Layout};
+use crate::{File, Layout, decimals};
 
 const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
@@ -42,7 +43,13 @@ pub(crate) fn parse<'a>(
 ) -> Result<ArrayRef, ArrowError> {
     let texts =
         values.into_iter().map(|value| value.as_deref().filter(|text| !text.is_empty() || data_type.is_string()));
-    cast_with_options(&texts.collect::<StringArray>(), data_type, &strictly())
+    // Spark writes a small decimal with an exponent, such as `0E-18`, which Arrow's cast does not take.
+    let without_exponent = |text: &'a str| match data_type {
+        &DataType::Decimal128(_, scale) if text.contains(['e', 'E']) => decimals::parse_exactly(text, scale)
+            .map_or(Cow::from(text), |digits| Decimal128Type::format_decimal(digits, u8::MAX, scale).into()),
+        _ => text.into(),
+    };
+    cast_with_options(&texts.map(|text| text.map(without_exponent)).collect::<StringArray>(), data_type, &strictly())
 }
 
 /// For each file, whether it passes the conditions that are about partition columns alone. If one of them

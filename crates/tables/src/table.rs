@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::physical_expr::PhysicalExpr;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::delta::{FileStatistics, PinnedVersion};
 use crate::pruning::{ColumnStatistics, Pruner};
 use crate::sample::{Inferred, ValueRange};
+use crate::text_options::TextOptions;
 use crate::{File, FilePart, Format, Layout, partitions};
 
 /// A task's files are limited, because opening one costs a round trip however small it is.
@@ -72,6 +73,21 @@ impl Table {
             skipped_files: 0,
             notices: Vec::new(),
         }
+    }
+
+    /// A table to plan an expression against.
+    pub fn without_rows(fields: Vec<Field>) -> Table {
+        let inferred = Inferred { weights: vec![1.0; fields.len()], fields: fields.clone(), ..Inferred::default() };
+        let layout = Layout {
+            location: String::new(),
+            format: Format::Delta,
+            schema: Arc::new(Schema::new(fields)),
+            not_null: Default::default(),
+            partition_columns: Vec::new(),
+            options: TextOptions::parse(Format::Delta, &BTreeMap::new()).expect("the defaults are valid"),
+            column_mapping: None,
+        };
+        Table::new(layout, Vec::new(), &inferred)
     }
 
     /// The files whose partition values and bounds may satisfy `predicate`, which is over `schema`.

@@ -14,10 +14,12 @@
 //!
 //! Invariant: the coordinator's own process never parses a user's SQL, and never decodes a plan.
 
+mod checkpoints;
 mod child;
 mod messages;
 mod pool;
 
+pub use checkpoints::guard_checkpoints;
 pub use child::serve_as_planner;
 pub use messages::{PreparedScript, Question, Reply, Request, ResultKind};
 pub use pool::{Planner, PlannerError, Planners, explain_alone};

@@ -141,7 +141,7 @@ impl Planners {
         }
     }
 
-    async fn start(&self) -> std::io::Result<Planner> {
+    pub(super) async fn start(&self) -> std::io::Result<Planner> {
         let arguments = self.options.to_args();
         let arguments: Vec<_> = ["planner"].into_iter().chain(arguments.iter().map(String::as_str)).collect();
         Child::start(&arguments, self.options.limits.planning_memory.as_u64() * MAX_MEMORY_FACTOR).await

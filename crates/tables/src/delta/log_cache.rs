@@ -14,7 +14,7 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, UploadPart,
 };
 use url::Url;
 
@@ -53,6 +53,9 @@ impl LogCache {
         let size = found.meta.size;
         self.add(size).map_err(refusal)?;
         let bytes = found.bytes().await?;
+        if bytes.ends_with(b"PAR1") {
+            super::checkpoint::check(bytes.clone()).await.map_err(refusal)?;
+        }
         self.files.put(path, bytes.into()).await.map(drop)
     }
 }
@@ -82,9 +85,9 @@ impl ObjectStore for LogCache {
     async fn put_multipart_opts(
         &self,
         path: &Path,
-        options: PutMultipartOptions,
+        _: PutMultipartOptions,
     ) -> object_store::Result<Box<dyn MultipartUpload>> {
-        self.store.put_multipart_opts(path, options).await
+        Ok(Box::new(WholeUpload { store: self.store.clone(), path: path.clone(), parts: Vec::new() }))
     }
 
     fn delete_stream(
@@ -113,5 +116,29 @@ impl ObjectStore for LogCache {
 
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> object_store::Result<()> {
         self.store.copy_opts(from, to, options).await
+    }
+}
+
+/// Collects the parts in which the library uploads a large checkpoint, and puts them at once, which every store can do.
+#[derive(Debug)]
+struct WholeUpload {
+    store: Arc<dyn ObjectStore>,
+    path: Path,
+    parts: Vec<PutPayload>,
+}
+
+#[async_trait]
+impl MultipartUpload for WholeUpload {
+    fn put_part(&mut self, part: PutPayload) -> UploadPart {
+        self.parts.push(part);
+        Box::pin(std::future::ready(Ok(())))
+    }
+
+    async fn complete(&mut self) -> object_store::Result<PutResult> {
+        self.store.put(&self.path, self.parts.drain(..).flatten().collect()).await
+    }
+
+    async fn abort(&mut self) -> object_store::Result<()> {
+        Ok(())
     }
 }

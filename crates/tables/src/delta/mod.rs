@@ -1,5 +1,6 @@
 //! The log of a Delta table. The library replays it, and we read the Parquet files ourselves.
 
+mod checkpoint;
 mod deletion_vector;
 mod log_cache;
 mod skipping;
@@ -10,9 +11,10 @@ use std::sync::Arc;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::error::ArrowError;
 use arrow::json::writer::{JsonArray, WriterBuilder};
+use delta_kernel::engine::arrow_data::EngineDataArrowExt;
+use deltalake_core::DeltaTableError;
 use deltalake_core::kernel::Snapshot;
 use deltalake_core::logstore::{LogStoreRef, StorageConfig, default_logstore};
-use deltalake_core::{DeltaTable, DeltaTableError};
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -24,6 +26,7 @@ use url::Url;
 
 use crate::column_mapping::ColumnMapping;
 use crate::{Error, Result};
+pub use checkpoint::{guard_checkpoints, try_decoding};
 pub(crate) use deletion_vector::DeletedRows;
 use log_cache::LogCache;
 pub(crate) use skipping::FileStatistics;
@@ -91,7 +94,9 @@ pub(crate) struct LiveFile {
 impl LiveFile {
     /// Delta reads an empty text as NULL.
     pub fn partition_value(&self, column: &str) -> Option<String> {
-        self.partition_values.as_ref()?.get(column)?.clone().filter(|value| !value.is_empty())
+        let values = self.partition_values.as_ref()?;
+        let in_any_case = || values.iter().find(|(name, _)| name.eq_ignore_ascii_case(column)).map(|(_, value)| value);
+        values.get(column).or_else(in_any_case)?.clone().filter(|value| !value.is_empty())
     }
 }
 
@@ -159,20 +164,32 @@ impl Log {
     }
 
     pub async fn files(&self, Version { snapshot, cache, .. }: &Version) -> Result<Vec<LiveFile>> {
-        let mut batches = snapshot.files(&*self.log_store(cache.clone()), None);
-        let (mut files, mut statistics_bytes) = (Vec::new(), 0);
-        while let Some(batch) = batches.try_next().await.map_err(|error| self.explain(error))? {
-            let entries = entries_as_json(&batch).map_err(|error| self.explain(error))?;
-            cache.add((batch.num_rows() * FILE_BYTES + entries.len()) as u64)?;
-            let mut more: Vec<LiveFile> = serde_json::from_slice(&entries).map_err(|error| self.explain(error))?;
-            let statistics = batch.column_by_name("stats").and_then(|column| column.as_string_opt::<i32>());
-            for (file, text) in more.iter_mut().zip(statistics.into_iter().flatten()) {
-                statistics_bytes += text.map_or(0, str::len);
-                file.statistics = text.filter(|_| statistics_bytes <= MAX_STATISTICS_BYTES).map(str::to_owned);
+        let snapshot = snapshot.scan_builder().build().map_err(|error| self.explain(error))?.snapshot().clone();
+        let (engine, cache, location) =
+            (self.log_store(cache.clone()).engine(None), cache.clone(), self.location.clone());
+        let replay = move || {
+            let explain = |error: delta_kernel::Error| Error::caused(&location, &error);
+            // The libraries would otherwise parse the partition values, and they refuse some that Spark writes.
+            let scan = snapshot.scan_builder().without_row_transforms().build().map_err(explain)?;
+            let (mut files, mut statistics_bytes) = (Vec::new(), 0);
+            for found in scan.scan_metadata(&*engine).map_err(explain)? {
+                let live = found.and_then(|found| found.scan_files.apply_selection_vector());
+                let batch = live.and_then(|live| live.try_into_record_batch()).map_err(explain)?;
+                let entries = entries_as_json(&batch).map_err(|error| explain(error.into()))?;
+                cache.add((batch.num_rows() * FILE_BYTES + entries.len()) as u64)?;
+                let mut more: Vec<LiveFile> =
+                    serde_json::from_slice(&entries).map_err(|error| explain(error.into()))?;
+                let statistics = batch.column_by_name("stats").and_then(|column| column.as_string_opt::<i32>());
+                for (file, text) in more.iter_mut().zip(statistics.into_iter().flatten()) {
+                    statistics_bytes += text.map_or(0, str::len);
+                    file.statistics = text.filter(|_| statistics_bytes <= MAX_STATISTICS_BYTES).map(str::to_owned);
+                }
+                files.append(&mut more);
             }
-            files.append(&mut more);
-        }
-        Ok(files)
+            Ok(files)
+        };
+        // A panic is the log's fault, and so is no reason to try again.
+        tokio::task::spawn_blocking(replay).await.map_err(|error| Error::about(&self.location, error))?
     }
 
     /// The version of the newest `txn` action with this id, as of that version of the table.
@@ -181,13 +198,6 @@ impl Log {
         let engine = self.log_store(version.cache.clone()).engine(None);
         let found = tokio::task::spawn_blocking(move || snapshot.get_app_id_version(&app_id, &*engine)).await;
         found.map_err(|error| self.explain(error))?.map_err(|error| self.explain(error))
-    }
-
-    /// Spares later readers the replay of all commits up to this one.
-    pub async fn write_checkpoint(&self) -> deltalake_core::DeltaResult<()> {
-        let mut table = DeltaTable::new(self.log_store(self.new_cache()));
-        table.load().await?;
-        deltalake_core::checkpoints::create_checkpoint(&table, None).await
     }
 
     /// Where a path in the log points. It is relative, or a URL of its own.
@@ -246,7 +256,8 @@ impl Header {
     }
 
     pub fn column_mapping(&self) -> Option<ColumnMapping> {
-        let mode = self.property("delta.columnMapping.mode").filter(|mode| *mode != "none")?;
-        Some(ColumnMapping { is_by_id: mode == "id", schema: self.schema_text().to_owned() })
+        // Spark keeps the mode in the case in which it was typed.
+        let mode = self.property("delta.columnMapping.mode").filter(|mode| !mode.eq_ignore_ascii_case("none"))?;
+        Some(ColumnMapping { is_by_id: mode.eq_ignore_ascii_case("id"), schema: self.schema_text().to_owned() })
     }
 }

@@ -3,14 +3,14 @@
 //! Invariant: an existing table keeps its columns, types, partitioning, comments and protocol, unless `merge_schema`
 //! or `overwrite_schema` says otherwise. The same function decides this before the job runs and again at its commit.
 
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use deltalake_core::kernel::StructType;
 use deltalake_core::kernel::engine::arrow_conversion::{TryIntoArrow, TryIntoKernel};
 use itertools::Itertools;
 use serde_json::{Value, json};
 
 use super::options::{Mode, WriteOptions};
-use super::schema::{for_delta, has_timestamps_without_zone, is_same_kind, nearest};
+use super::schema::{check_partitioning, contains, for_delta, is_same_kind, nearest};
 use crate::delta::{Header, Protocol};
 use crate::types::{find, plain};
 
@@ -85,16 +85,29 @@ impl Header {
         let schema: StructType = serde_json::from_str(self.schema_text()).map_err(|error| error.to_string())?;
         let schema: Schema = (&schema).try_into_arrow().map_err(|error| error.to_string())?;
         let fields = schema.fields().iter().map(|field| match nearest(field.data_type()) {
-            Some(data_type) => Ok(Field::new(field.name(), data_type, field.is_nullable())),
-            None => Err(format!("Reweave cannot write the column {}, which is {}", field.name(), field.data_type())),
+            _ if field.data_type().is_null() => Ok(Field::new(field.name(), DataType::Null, true)),
+            Some(data_type) if !contains(field.data_type(), DataType::is_null) => {
+                Ok(Field::new(field.name(), data_type, field.is_nullable()))
+            }
+            _ => Err(format!("Reweave cannot write the column {}, which is {}", field.name(), field.data_type())),
         });
         Ok(Schema::new(fields.collect::<Result<Vec<_>, _>>()?))
     }
 
-    /// The name and the condition of each CHECK constraint.
-    pub(super) fn constraints(&self) -> impl Iterator<Item = (&str, &str)> {
+    /// The name and the condition of each CHECK constraint, and of those that Spark's CHAR(n) and VARCHAR(n) stand for.
+    pub(super) fn constraints(&self) -> impl Iterator<Item = (String, String)> {
         let properties = self.metadata["configuration"].as_object().into_iter().flatten();
-        properties.filter_map(|(key, value)| Some((key.strip_prefix("delta.constraints.")?, value.as_str()?)))
+        let checks = properties.filter_map(|(key, value)| {
+            Some((key.strip_prefix("delta.constraints.")?.to_owned(), value.as_str()?.to_owned()))
+        });
+        let limit_of = |column: &Value| {
+            let declared = column["metadata"]["__CHAR_VARCHAR_TYPE_STRING"].as_str()?;
+            let length = declared.trim_start_matches("var").strip_prefix("char(")?.strip_suffix(')')?;
+            let name = column["name"].as_str()?.replace('`', "``");
+            Some((declared.to_owned(), format!("`{name}` IS NULL OR length(`{name}`) <= {length}")))
+        };
+        let schema: Value = serde_json::from_str(self.schema_text()).unwrap_or_default();
+        checks.chain(schema["fields"].as_array().into_iter().flatten().filter_map(limit_of).collect_vec())
     }
 
     fn extended_for(&self, rows: &Schema, partition_by: &[String], may_add: bool) -> Result<Header, String> {
@@ -112,6 +125,7 @@ impl Header {
                 None => added.push(field.clone()),
             }
         }
+        check_partitioning(&schema, &self.partition_columns())?;
         let mut header = self.clone();
         if !added.is_empty() {
             if !may_add {
@@ -133,7 +147,11 @@ impl Header {
             added.try_into_kernel().map_err(|error| format!("a Delta table cannot hold this: {error}"))?;
         kept.extend(columns.fields().map(|column| json!(column)));
         self.metadata["schemaString"] = json!({"type": "struct", "fields": kept}).to_string().into();
-        if added.fields().iter().any(|field| has_timestamps_without_zone(field.data_type())) {
+        if added
+            .fields()
+            .iter()
+            .any(|field| contains(field.data_type(), |it| matches!(it, DataType::Timestamp(_, None))))
+        {
             require(&mut self.protocol, WITHOUT_ZONE);
         }
         Ok(())

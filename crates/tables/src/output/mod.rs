@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use url::Url;
 
 pub use commit::{CommitCheck, PendingCommit};
+pub use condition::ConditionKind;
 pub use options::WriteOptions;
 pub use witness::{FoundCommit, JobIdentity, Verdict, find_commit};
 pub use write::write;
@@ -66,11 +67,14 @@ pub struct WrittenFile {
 
 impl Destination {
     /// Checks, before any work is done, that a commit could succeed. It leaves nothing behind.
+    ///
+    /// `plan` turns a condition's text into an expression over a schema, whose columns it names in lower case.
     pub async fn prepare(
         location: &Url,
         rows: &Schema,
         partition_by: &[String],
         options: &WriteOptions,
+        plan: impl Fn(&str, ConditionKind, &Schema) -> datafusion::error::Result<Expr>,
         stores: &Stores,
     ) -> Result<Self> {
         schema::for_delta(rows, partition_by).map_err(Error::Script)?;
@@ -101,10 +105,14 @@ impl Destination {
             return Err(Error::Script("overwrite_partitions needs a table that is PARTITIONED BY some column".into()));
         }
 
-        let constraints = header.constraints().map(|(name, text)| Condition::of_constraint(name, text, &schema));
+        let constraints = header.constraints().map(|(name, text)| {
+            Condition::of_constraint(&name, &text, plan(&text, ConditionKind::Constraint, &schema))
+        });
         let constraints = constraints.collect::<Result<_, _>>().map_err(refuse)?;
         let replace_where = options.replace_where.as_ref();
-        let replace_where = replace_where.map(|text| Condition::of_replace_where(text, &schema, &partition_by));
+        let replace_where = replace_where.map(|text| {
+            Condition::of_replace_where(text, plan(text, ConditionKind::ReplaceWhere, &schema), &partition_by)
+        });
         Ok(Destination {
             location: location.clone(),
             replace_where: replace_where.transpose().map_err(Error::Script)?,

@@ -1,18 +1,22 @@
 //! Delta has fewer types than Arrow. Each column is written as the nearest one, or refused before the job runs.
 //!
-//! Timestamps keep microseconds, and stay without a zone if they had none. Unsigned integers widen; a 64-bit one
-//! cannot, and fails the job if it passes 2^63. A table that exists keeps its own types: a column of the same kind is
-//! cast to them, and a value that the cast would change fails the job.
+//! Timestamps are in microseconds, and stay without a zone if they had none. Unsigned integers widen, but a 64-bit one
+//! cannot. A table that exists keeps its own types, to which a column of the same kind is cast.
+//!
+//! Invariant: a value is stored exactly, or it fails the job. Beside a decimal, a float stands for its shortest digits.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, make_array, new_null_array};
-use arrow::compute::cast_with_options;
-use arrow::datatypes::{DataType, Decimal128Type, Field, Schema, TimeUnit};
-use arrow::error::ArrowError;
-use datafusion::common::{Result, exec_err};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Decimal128Array, ListArray, MapArray, StructArray, UInt64Array, new_null_array,
+};
+use arrow::compute::{cast_with_options, is_null, nullif, take};
+use arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Float64Type, Schema, TimeUnit};
+use datafusion::common::{Result, exec_datafusion_err, exec_err};
+use itertools::Itertools;
 
+use crate::decimals::parse_exactly;
 use crate::types::{adapt, find, plain, strictly};
 
 /// The columns of a new table for these rows, and the partition columns as it spells them.
@@ -32,17 +36,26 @@ pub(super) fn for_delta(schema: &Schema, partition_by: &[String]) -> Result<(Sch
     for name in partition_by {
         match fields.iter().find(|field| field.name().eq_ignore_ascii_case(name)) {
             None => return Err(format!("the output has no column {name} to be partitioned by")),
-            Some(field) if field.data_type().is_nested() || *field.data_type() == DataType::Binary => {
-                return Err(format!("the output cannot be partitioned by {name}, which is {}", field.data_type()));
-            }
             Some(field) if partition_columns.contains(field.name()) => return Err(format!("{name} is listed twice")),
             Some(field) => partition_columns.push(field.name().clone()),
         }
     }
-    if partition_columns.len() == fields.len() {
-        return Err("the output needs a column that it is not partitioned by".into());
+    let schema = Schema::new(fields);
+    check_partitioning(&schema, &partition_columns)?;
+    Ok((schema, partition_columns))
+}
+
+/// Writers do not agree on how to spell bytes as a partition value, and a file needs a column to hold its rows.
+pub(super) fn check_partitioning(schema: &Schema, partition_columns: &[String]) -> Result<(), String> {
+    let (keys, stored): (Vec<_>, Vec<_>) = schema.fields().iter().partition(|it| partition_columns.contains(it.name()));
+    let has_no_text = |it: &DataType| it.is_nested() || matches!(it, DataType::Binary | DataType::Null);
+    match keys.iter().find(|key| has_no_text(key.data_type())) {
+        Some(key) => Err(format!("the output cannot be partitioned by {}, which is {}", key.name(), key.data_type())),
+        None if stored.iter().all(|field| field.data_type().is_null()) => {
+            Err("the output needs a column that it is not partitioned by, and that has a type".into())
+        }
+        None => Ok(()),
     }
-    Ok((Schema::new(fields), partition_columns))
 }
 
 pub(super) fn nearest(data_type: &DataType) -> Option<DataType> {
@@ -89,35 +102,98 @@ pub(super) fn is_same_kind(from: &DataType, to: &DataType) -> bool {
 }
 
 pub(super) fn cast_exactly(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    use DataType::*;
     if column.logical_null_count() == column.len() {
         return Ok(new_null_array(to, column.len()));
     }
-    let from = nearest(&plain(column.data_type())).expect("the column was accepted before the job ran");
-    let column = cast_with_options(column, &from, &strictly())?;
-    let cast = adapt(&column, to, false)?;
-    if from != *to && *adapt(&cast, &from, false)? != *column {
-        return exec_err!("a value would change if it were cast from {from} to {to}; cast it in the query");
+    let mut column = adapt(column, &plain(column.data_type()), false)?;
+    if matches!(to, List(_) | Map(..)) {
+        // This drops the items that no row has, such as those beyond a slice, which must not fail the job.
+        column = take(&column, &UInt64Array::from_iter_values(0..column.len() as u64), None)?;
     }
-    check_precision(&cast)?;
-    Ok(cast)
-}
-
-/// A cast to the same type looks at no value, and Parquet would cut a decimal that is longer than its type.
-fn check_precision(column: &dyn Array) -> Result<(), ArrowError> {
-    match column.data_type() {
-        DataType::Decimal128(digits, _) => column.as_primitive::<Decimal128Type>().validate_decimal_precision(*digits),
-        nested if nested.is_nested() => {
-            column.to_data().child_data().iter().try_for_each(|child| check_precision(&make_array(child.clone())))
+    let nulls = column.nulls().cloned();
+    Ok(match to {
+        Struct(fields) => {
+            let (stored, is_hidden) = (column.as_struct(), is_null(&column)?);
+            let child = |field: &FieldRef| match find(stored.fields(), field.name()).map(|at| stored.column(at)) {
+                Some(child) if child.data_type().is_null() => cast_exactly(child, field.data_type()),
+                // What lies under a NULL must not fail the job.
+                Some(child) => cast_exactly(&nullif(child, &is_hidden)?, field.data_type()),
+                None => exec_err!("it has no field {}", field.name()),
+            };
+            Arc::new(StructArray::try_new(fields.clone(), fields.iter().map(child).try_collect()?, nulls)?)
         }
-        _ => Ok(()),
-    }
+        List(item) => {
+            let list = column.as_list::<i32>();
+            let items = cast_exactly(list.values(), item.data_type())?;
+            Arc::new(ListArray::try_new(item.clone(), list.offsets().clone(), items, nulls)?)
+        }
+        Map(entries, _) if let Struct(pair) = entries.data_type() => {
+            let map = column.as_map();
+            let children = [map.keys(), map.values()].into_iter().zip(pair);
+            let children = children.map(|(child, field)| cast_exactly(child, field.data_type())).try_collect()?;
+            let pairs = StructArray::try_new(pair.clone(), children, None)?;
+            Arc::new(MapArray::try_new(entries.clone(), map.offsets().clone(), pairs, nulls, false)?)
+        }
+        _ => {
+            let cast = cast_values(column, to)?;
+            // A cast to the same type looks at no value, and Parquet would cut a decimal that is longer than its type.
+            if let &Decimal128(precision, _) = to {
+                cast.as_primitive::<Decimal128Type>().validate_decimal_precision(precision)?;
+            }
+            cast
+        }
+    })
 }
 
-pub(super) fn has_timestamps_without_zone(data_type: &DataType) -> bool {
+/// Casts a column that is not nested, and checks each value by casting it back.
+fn cast_values(column: ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    use DataType::*;
+    let cast = |column: &ArrayRef, to: &DataType| cast_with_options(column, to, &strictly());
+    let column = match column.data_type() {
+        from if from == to => return Ok(column),
+        Timestamp(unit, Some(_)) => cast(&column, &Timestamp(*unit, Some("UTC".into())))?,
+        from @ (Float16 | Decimal256(..) | Decimal128(_, ..0)) => cast(&column, &nearest(from).unwrap_or(Null))?,
+        _ => column,
+    };
+    let from = column.data_type();
+    let changed =
+        || exec_datafusion_err!("a value would change if it were cast from {from} to {to}; cast it in the query");
+    // Arrow converts between floats and decimals in floating point, which makes 1.100000000000000128 of 1.1.
+    let as_decimals = |floats: &ArrayRef, decimal: &DataType, scale: i8| -> Result<ArrayRef> {
+        let texts = cast(floats, &Utf8)?;
+        let digits = |text: Option<&str>| text.map(|it| parse_exactly(it, scale).ok_or_else(changed)).transpose();
+        let digits: Decimal128Array = texts.as_string::<i32>().iter().map(digits).try_collect()?;
+        Ok(Arc::new(digits.with_data_type(decimal.clone())))
+    };
+    let (result, back) = match (from, to) {
+        (Float32 | Float64, &Decimal128(_, scale)) => return as_decimals(&column, to, scale),
+        (&Decimal128(_, scale), Float32 | Float64) => {
+            let floats = cast(&cast(&column, &Utf8)?, to)?;
+            (floats.clone(), as_decimals(&floats, from, scale)?)
+        }
+        _ => {
+            let result = cast(&column, to)?;
+            (result.clone(), cast(&result, from)?)
+        }
+    };
+    let is_same = match from.is_floating() {
+        // Arrow compares floats by their bits, by which -0.0 is not 0.
+        true => {
+            let (before, after) = (cast(&column, &Float64)?, cast(&back, &Float64)?);
+            let mut pairs = before.as_primitive::<Float64Type>().iter().zip(after.as_primitive::<Float64Type>());
+            pairs.all(|(before, after)| before == after || [before, after].iter().all(|it| it.is_some_and(f64::is_nan)))
+        }
+        false => *back == *column,
+    };
+    if is_same { Ok(result) } else { Err(changed()) }
+}
+
+/// Whether this type, or any within it, is one that `is_wanted`.
+pub(super) fn contains(data_type: &DataType, is_wanted: fn(&DataType) -> bool) -> bool {
     match data_type {
-        DataType::Timestamp(_, zone) => zone.is_none(),
-        DataType::List(child) | DataType::Map(child, _) => has_timestamps_without_zone(child.data_type()),
-        DataType::Struct(fields) => fields.iter().any(|field| has_timestamps_without_zone(field.data_type())),
-        _ => false,
+        DataType::List(child) | DataType::Map(child, _) => contains(child.data_type(), is_wanted),
+        DataType::Struct(fields) => fields.iter().any(|field| contains(field.data_type(), is_wanted)),
+        other => is_wanted(other),
     }
 }

@@ -61,7 +61,9 @@ pub async fn write(
     memory: usize,
 ) -> Result<Vec<WrittenFile>> {
     let keys = to.partition_by.iter().map(|name| to.schema.index_of(name)).collect::<Result<Vec<_>, _>>()?;
-    let stored: Vec<usize> = (0..to.schema.fields().len()).filter(|column| !keys.contains(column)).collect();
+    // No file holds a column of the type void. Spark cannot read one that does.
+    let is_stored = |column: &usize| !keys.contains(column) && !to.schema.field(*column).data_type().is_null();
+    let stored: Vec<usize> = (0..to.schema.fields().len()).filter(is_stored).collect();
     let schema = Arc::new(to.schema.project(&stored)?);
     // Held rows get a third of the memory. The rest is for the rows once encoded, and for the encoder.
     let room = (memory / 3).min(MAX_HELD_BYTES);
@@ -263,12 +265,14 @@ impl Writer<'_> {
 
 /// A value as the Delta protocol spells it.
 fn partition_value(batch: &RecordBatch, column: usize, row: usize) -> Result<Option<String>> {
-    const TIMESTAMP: Option<&str> = Some("%Y-%m-%d %H:%M:%S%.6f");
     let values = batch.column(column);
     if values.is_null(row) {
         return Ok(None);
     }
-    let options = FormatOptions::new().with_timestamp_format(TIMESTAMP).with_timestamp_tz_format(TIMESTAMP);
+    // Without its Z, an instant would be read in each reader's own time zone.
+    let options = FormatOptions::new()
+        .with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.6f"))
+        .with_timestamp_tz_format(Some("%Y-%m-%dT%H:%M:%S%.6fZ"));
     let text = ArrayFormatter::try_new(values, &options)?.value(row).try_to_string()?;
     let name = batch.schema_ref().field(column).name();
     if text.len() > LONGEST_NAME_BYTES {
@@ -280,5 +284,9 @@ fn partition_value(batch: &RecordBatch, column: usize, row: usize) -> Result<Opt
         );
         return Err(Error::Data(problem).into());
     }
-    Ok(Some(text))
+    let text = Some(text);
+    if let Err(error) = partitions::parse([&text], values.data_type()) {
+        return Err(Error::Data(format!("the partition column {name} could not be read back: {error}")).into());
+    }
+    Ok(text)
 }

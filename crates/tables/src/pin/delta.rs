@@ -6,11 +6,13 @@ use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::datatypes::Field;
 use chrono::Utc;
 use delta_kernel::history_manager::{HistoryCommitType, latest_version_as_of};
+use futures::{StreamExt, TryStreamExt, stream};
 use reweave_storage::{Access, Stores};
 use tokio::task::spawn_blocking;
 use url::Url;
 
 use crate::delta::{FileStatistics, Log, PinnedVersion, Version};
+use crate::fetch::Source;
 use crate::file::DeletionVector;
 use crate::sample::Inferred;
 use crate::text_options::TextOptions;
@@ -28,6 +30,9 @@ const READABLE: [&str; 8] = [
     "vacuumProtocolCheck",
     "variantType",
 ];
+
+const LARGE_FILE_BYTES: u64 = 2 << 30;
+const FILES_CHECKED_AT_ONCE: usize = 64;
 
 /// Without declared `fields`, the table has those of its log.
 pub(super) async fn pin(
@@ -49,18 +54,18 @@ pub(super) async fn pin(
         return Err(Error::about(location, format!("this Delta table uses {feature}, which Reweave cannot read")));
     }
 
-    let (columns, logged) = (version.snapshot.arrow_schema(), version.snapshot.schema());
+    let (columns, partition_by) = (version.snapshot.arrow_schema(), version.header.partition_columns());
     if fields.is_empty() {
         fields.extend(columns.fields().iter().map(|field| Field::new(field.name(), plain(field.data_type()), true)));
     }
     // Partition values and statistics go by physical names.
-    let mode = version.snapshot.table_configuration().column_mapping_mode();
+    let physical_names = version.header.column_mapping().map(|it| it.physical_names()).unwrap_or_default();
     let (mut partition_columns, mut partition_keys, mut statistics) =
         (Vec::new(), Vec::new(), FileStatistics::default());
     for (index, field) in fields.iter().enumerate() {
         let Some(column) = find(columns.fields(), field.name()).map(|at| columns.field(at)) else { continue };
-        let key = logged.field(column.name()).expect("both are the same schema").physical_name(mode);
-        if version.snapshot.metadata().partition_columns().contains(column.name()) {
+        let key = physical_names.get(column.name()).unwrap_or(column.name());
+        if partition_by.iter().any(|name| name.eq_ignore_ascii_case(column.name())) {
             partition_columns.push(index);
             partition_keys.push(key);
         } else if column.data_type() == field.data_type() {
@@ -91,6 +96,14 @@ pub(super) async fn pin(
     };
     let delta_version = Some(PinnedVersion { location: location.clone(), table_id, number });
     Ok(Table { delta_version, statistics, ..Table::new(layout, files, &unsampled) })
+}
+
+/// Fails unless each large file has the size that the log gives it. A file is divided into tasks by that size, and one wrong
+/// digit would make millions of them. A smaller file is checked when it is read.
+pub(super) async fn check_large_sizes(files: &[File], stores: &Stores) -> Result<()> {
+    let check = async |index: usize| Source::open(&files[index], stores)?.fetch(0..1).await.map(drop);
+    let checks: Vec<_> = (0..files.len()).filter(|&index| files[index].size > LARGE_FILE_BYTES).map(check).collect();
+    stream::iter(checks).buffer_unordered(FILES_CHECKED_AT_ONCE).try_collect().await
 }
 
 /// The version that the table's OPTIONS ask for, if any. A time without a zone is in UTC.

@@ -79,6 +79,7 @@ impl Table {
         let bounds = bounds.collect();
 
         let mut files = needed.iter().map(|&file| self.files[file].clone()).collect_vec();
+        delta::check_large_sizes(&files, stores).await?;
         let stored = self.layout.stored_columns().map(|column| self.schema.field(column).clone()).collect();
         let inferred = columnar::infer(stored, self.layout.column_mapping.as_ref(), &mut files, stores).await?;
         let (skipped_files, delta_version) = (self.files.len() - files.len(), self.delta_version.clone());

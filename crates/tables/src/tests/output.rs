@@ -29,7 +29,8 @@ impl Place {
             reweave_storage::parse_location(&reweave_storage::absolute_location(location, self.folder.path()))?;
         let partition_by: Vec<_> = partition_by.iter().map(|name| name.to_string()).collect();
         let options = WriteOptions::parse([("overwrite_schema", "true".into())]).unwrap();
-        Destination::prepare(&location, &rows.schema(), &partition_by, &options, &self.stores).await
+        Destination::prepare(&location, &rows.schema(), &partition_by, &options, |_, _, _| unreachable!(), &self.stores)
+            .await
     }
 
     /// Runs a job of one task into `t`.
@@ -64,7 +65,7 @@ async fn a_commit_replaces_rows_and_schema_and_spares_readers() {
 
     let columns =
         r#"u UInt64; at Timestamp(ns); zoned Timestamp(s, "+01:00"); nothing Null; l LargeList(UInt8); v Utf8View"#;
-    let json = r#"{"u":7,"at":"2027-01-04T11:06:50.123456789","zoned":"2027-01-04T12:00:00","l":[255],"v":"text"}"#;
+    let json = r#"{"u":7,"at":"2027-01-04T11:06:50.123456000","zoned":"2027-01-04T12:00:00","l":[255],"v":"text"}"#;
     let to = place.replace("second", batch(columns, json), &[]).await;
     assert_eq!(place.contents("t").await, ["7|2027-01-04T11:06:50.123456|2027-01-04T11:00:00Z|NULL|[255]|text"]);
 

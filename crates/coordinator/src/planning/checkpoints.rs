@@ -1,0 +1,75 @@
+//! Keeps a forged checkpoint from ending the coordinator, which replays the log of each table that it commits to.
+
+use std::collections::VecDeque;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use reweave_child::Exit;
+use reweave_tables::{Error, Result};
+use tokio::sync::Semaphore;
+
+use super::messages::{Reply, Request};
+use super::pool::Planners;
+use crate::options::PlannerOptions;
+
+/// What decoding a checkpoint may take, besides the file itself.
+const MAX_BYTES: u64 = 512 << 20;
+const MAX_CPU_TIME: Duration = Duration::from_secs(120);
+/// This is well under what the coordinator's own threads have, so that a schema which nests too deeply shows here.
+const STACK_BYTES: usize = 512 << 10;
+const TRIALS_AT_ONCE: usize = 2;
+const REMEMBERED: usize = 1024;
+
+struct Guard {
+    planners: Planners,
+    turns: Semaphore,
+    /// Its key is random, so that nobody can forge a file with the hash of one that has passed.
+    hasher: RandomState,
+    passed: Mutex<VecDeque<u64>>,
+}
+
+/// From now on, each checkpoint is decoded in a process of its own before it is decoded in this one.
+pub fn guard_checkpoints(options: PlannerOptions) {
+    let (planners, turns) = (Planners::new(options), Semaphore::new(TRIALS_AT_ONCE));
+    let guard = Arc::new(Guard { planners, turns, hasher: RandomState::new(), passed: Mutex::default() });
+    reweave_tables::guard_checkpoints(move |checkpoint| guard.clone().check(checkpoint).boxed());
+}
+
+impl Guard {
+    async fn check(self: Arc<Self>, checkpoint: Bytes) -> Result<()> {
+        let hash = self.hasher.hash_one(&checkpoint);
+        if self.passed.lock().contains(&hash) {
+            return Ok(());
+        }
+        let _turn = self.turns.acquire().await;
+        let unavailable = |why: String| Error::Transient(format!("no process could try its checkpoint: {why}"));
+        let mut planner = self.planners.start().await.map_err(|error| unavailable(error.to_string()))?;
+        planner.sender.send_with(&Request::TryCheckpoint, vec![checkpoint]);
+        let reply = planner.receive().await;
+        planner.kill().await;
+        let problem = match reply {
+            Ok((Reply::Failed(problem), _)) => problem.message,
+            Ok(_) => {
+                let mut passed = self.passed.lock();
+                passed.push_front(hash);
+                passed.truncate(REMEMBERED);
+                return Ok(());
+            }
+            Err(Exit::Killed) => return Err(unavailable("it was killed".into())),
+            Err(exit) => format!("the process that tried {exit}"),
+        };
+        Err(Error::Data(format!("its checkpoint cannot be decoded: {problem}")))
+    }
+}
+
+/// The planner process's part.
+pub fn try_checkpoint(checkpoint: Bytes) -> Result<()> {
+    reweave_sql::limits::enforce(MAX_BYTES, Some(MAX_CPU_TIME));
+    let decode = move || reweave_tables::try_decoding(checkpoint);
+    let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(decode).expect("a thread can be started");
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

@@ -1,0 +1,196 @@
+//! Plans a COPY's `replace_where` and its table's CHECK constraints, by the same steps as any query.
+//!
+//! `replace_where` means what it would after WHERE. A constraint is Spark's SQL, and is translated where ours differs.
+//! Only a few forms are accepted: those that can mean nothing else in Spark, and that cost little to evaluate, since the
+//! coordinator does that for `replace_where`. Columns are matched in any case, as Delta matches them.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, DataFusionError, Result, plan_datafusion_err, plan_err};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::expr_rewriter::unnormalize_col;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection};
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast::{self, AccessExpr, BinaryOperator, Subscript, UnaryOperator, Value, VisitMut};
+use datafusion::sql::sqlparser::{dialect::GenericDialect, parser::Parser, tokenizer::Token};
+use reweave_tables::{ConditionKind, Table};
+
+use crate::optimizer;
+use crate::scan::Pinned;
+use crate::scope::Scope;
+use crate::script::{QueryKind, Script};
+use crate::source::Source;
+use crate::syntax::{each_expression, fill, name_of_call, plain_arguments, text_of};
+
+const FUNCTIONS: [&str; 8] =
+    ["abs", "btrim", "char_length", "character_length", "date_part", "length", "lower", "upper"];
+/// The parts of a date that Spark numbers as we do.
+const DATE_PARTS: [&str; 8] = ["year", "quarter", "month", "week", "day", "doy", "hour", "minute"];
+/// Planning and evaluating an expression recurse as deeply as it nests.
+const LONGEST_TEXT: usize = 16 << 10;
+/// The name that the condition's rows have while it is planned.
+const ROWS: &str = "./rows";
+
+/// The condition as an expression over `schema`, whose columns it names in lower case.
+pub fn plan(text: &str, kind: ConditionKind, schema: &Schema, state: &SessionState) -> Result<Expr> {
+    let (catalog, script) = (Script::default(), as_query(text, kind)?);
+    let fields = schema.fields().iter().map(|it| Field::new(it.name().to_lowercase(), it.data_type().clone(), true));
+    let tables = Pinned::from([(ROWS.to_owned(), Arc::new(Table::without_rows(fields.collect())))]);
+    let plan = Scope::new(&catalog, &script, state).plan_query(&tables).map_err(without_position)?;
+
+    let typed = optimizer::analyze(plan.clone(), state)?;
+    if *typed.schema().field(0).data_type() != DataType::Boolean {
+        return plan_err!("it is not a condition");
+    }
+    typed.apply(|node| {
+        node.apply_expressions(|expression| {
+            expression.apply(|part| {
+                check_cast(part, node.inputs()[0].schema(), kind)?;
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    })?;
+    first_column(&optimizer::optimize(plan, state)?)
+}
+
+fn as_query(text: &str, kind: ConditionKind) -> Result<Script> {
+    if text.len() > LONGEST_TEXT {
+        return plan_err!("it is longer than {LONGEST_TEXT} bytes");
+    }
+    if kind == ConditionKind::Constraint && text.contains(['"', '\\']) {
+        return plan_err!("Spark reads double quotes and backslashes in its own way");
+    }
+    // The text is put into a query, so it must be one expression, which cannot close the brackets round it.
+    let mut parser = Parser::new(&GenericDialect).try_with_sql(text)?;
+    parser.parse_expr()?;
+    parser.expect_token(&Token::EOF)?;
+    let query = Source::new(format!("SELECT ({text}\n) FROM '{ROWS}'"));
+    let mut script = Script::parse(query).map_err(without_position)?;
+    let Some(QueryKind::Rows(Statement::Statement(query))) = script.query.as_mut().map(|it| &mut it.kind) else {
+        unreachable!("it is a SELECT")
+    };
+    try_each(query, check_form)?;
+    if kind == ConditionKind::Constraint {
+        try_each(query, translate_from_spark)?;
+    }
+    each_expression(query, |part| {
+        if let ast::Expr::Identifier(name) = part {
+            name.value = name.value.to_lowercase();
+        }
+    });
+    Ok(script)
+}
+
+/// The rest of a message points into a query that the user never wrote.
+fn without_position(error: crate::Error) -> DataFusionError {
+    plan_datafusion_err!("{}", error.to_string().lines().next().unwrap_or_default())
+}
+
+fn try_each(tree: &mut impl VisitMut, step: fn(&mut ast::Expr) -> Result<()>) -> Result<()> {
+    let mut outcome = Ok(());
+    each_expression(tree, |part| {
+        if outcome.is_ok() {
+            outcome = step(part);
+        }
+    });
+    outcome
+}
+
+fn check_form(part: &mut ast::Expr) -> Result<()> {
+    use BinaryOperator::*;
+    use ast::Expr::*;
+    let is_field = |access: &AccessExpr| match access {
+        AccessExpr::Dot(_) => true,
+        AccessExpr::Subscript(Subscript::Index { index: Value(key) }) => key.clone().into_string().is_some(),
+        AccessExpr::Subscript(_) => false,
+    };
+    let is_accepted = match &*part {
+        Function(call) if !FUNCTIONS.contains(&&*name_of_call(call)) => {
+            return plan_err!("it calls {}", name_of_call(call));
+        }
+        BinaryOp { op: Divide, .. } => return plan_err!("it divides"),
+        BinaryOp { op, .. } => {
+            matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship | And | Or | Plus | Minus | Multiply | Modulo)
+        }
+        UnaryOp { op, .. } => matches!(op, UnaryOperator::Not | UnaryOperator::Minus | UnaryOperator::Plus),
+        Cast { data_type, .. } => !matches!(data_type, ast::DataType::Array(_) | ast::DataType::Struct(..)),
+        CompoundFieldAccess { access_chain, .. } => access_chain.iter().all(is_field),
+        Identifier(_) | CompoundIdentifier(_) | Value(_) | TypedString(_) | Interval(_) | Nested(_) => true,
+        IsNull(_) | IsNotNull(_) | IsTrue(_) | IsNotTrue(_) | IsFalse(_) | IsNotFalse(_) => true,
+        IsUnknown(_) | IsNotUnknown(_) | IsDistinctFrom(..) | IsNotDistinctFrom(..) => true,
+        InList { .. } | Between { .. } | Like { .. } | ILike { .. } | Case { .. } => true,
+        Function(_) | Extract { .. } | Trim { .. } => true,
+        _ => false,
+    };
+    if is_accepted { Ok(()) } else { plan_err!("it uses {part}") }
+}
+
+fn translate_from_spark(part: &mut ast::Expr) -> Result<()> {
+    let date_part = match part {
+        ast::Expr::Value(value) if let Value::Number(digits, _) = &value.value => {
+            // Spark takes 0.7 for a decimal, and only 7E-1 for a double, which then stays one beside a FLOAT.
+            let data_type = match digits.split_once('.') {
+                _ if digits.contains(['e', 'E']) => "DOUBLE".to_owned(),
+                Some((whole, fraction)) => {
+                    let precision = whole.trim_start_matches('0').len() + fraction.len();
+                    format!("DECIMAL({}, {})", precision.max(1), fraction.len())
+                }
+                None => return Ok(()),
+            };
+            *part = fill(&format!("CAST('{digits}' AS {data_type})"), []);
+            return Ok(());
+        }
+        ast::Expr::Trim { trim_characters: Some(_), .. } => return plan_err!("Spark swaps the arguments of {part}"),
+        ast::Expr::Extract { field, .. } => field.to_string(),
+        ast::Expr::Function(call) => match (&*name_of_call(call), &mut plain_arguments(&mut call.args)[..]) {
+            ("date_part", [field, _]) => text_of(field).cloned().unwrap_or_default(),
+            _ => return Ok(()),
+        },
+        _ => return Ok(()),
+    };
+    match &*date_part.to_lowercase() {
+        // Spark counts from Sunday = 1, and we from Sunday = 0.
+        "dow" => *part = fill("($1 + 1)", [&mut *part]),
+        name if DATE_PARTS.contains(&name) => {}
+        _ => return plan_err!("Spark may mean something else by {part}"),
+    }
+    Ok(())
+}
+
+/// Refuses the casts, written or implied, that are probably a mistake, or that Spark makes in another way.
+fn check_cast(part: &Expr, schema: &DFSchema, kind: ConditionKind) -> Result<()> {
+    let (value, to) = match part {
+        Expr::Cast(cast) => (&*cast.expr, cast.field.data_type()),
+        Expr::TryCast(cast) => (&*cast.expr, cast.field.data_type()),
+        _ => return Ok(()),
+    };
+    let from = value.get_type(schema)?;
+    let has_fraction = from.is_floating() || matches!(from, DataType::Decimal128(_, 1..));
+    match value {
+        Expr::Literal(..) if !from.is_numeric() => Ok(()),
+        // Without quotes, `day >= 2027-01-04` is a subtraction, whose cast to a date would select every day.
+        _ if from.is_numeric() != to.is_numeric() => {
+            plan_err!("it treats {from} as {to}; put dates and texts in quotes")
+        }
+        _ if kind == ConditionKind::Constraint && has_fraction && to.is_integer() => {
+            plan_err!("Spark cuts off the fraction where it casts {from} to {to}")
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The plan's first column as one expression. The optimizer may have computed its common parts in earlier projections.
+fn first_column(plan: &LogicalPlan) -> Result<Expr> {
+    let (mut expression, mut node) = (Expr::Column(plan.schema().columns().remove(0)), plan);
+    while let LogicalPlan::Projection(Projection { expr, input, schema, .. }) = node {
+        let inline = |part| match part {
+            Expr::Column(column) => Ok(Transformed::yes(expr[schema.index_of_column(&column)?].clone())),
+            other => Ok(Transformed::no(other)),
+        };
+        (expression, node) = (expression.transform_up(inline).data()?, input);
+    }
+    let LogicalPlan::TableScan(_) = node else { return plan_err!("it is not a condition on one row") };
+    Ok(unnormalize_col(expression.unalias_nested().data))
+}

@@ -1,0 +1,104 @@
+//! Writes checkpoints, and guards a process against those that others wrote.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use delta_kernel::snapshot::Snapshot;
+use delta_kernel::table_configuration::TableConfiguration;
+use deltalake_core::table::normalize_table_url;
+use futures::future::BoxFuture;
+use itertools::Itertools;
+use object_store::ObjectStoreExt;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use serde_json::json;
+use tokio::task::spawn_blocking;
+
+use super::Log;
+use crate::types::bytes_of;
+use crate::{Error, Result};
+
+const TOMBSTONE_RETENTION: &str = "delta.deletedFileRetentionDuration";
+const TRANSACTION_RETENTION: &str = "delta.setTransactionRetentionDuration";
+const DAY_SECONDS: u64 = 86_400;
+/// A time of a thousand years stands for one without end.
+const ENDLESS_SECONDS: u64 = 365_000 * DAY_SECONDS;
+/// The library decodes a checkpoint this many rows at a time.
+const ROWS_AT_ONCE: usize = 1000;
+const MAX_DECODED_BYTES: usize = 4 << 30;
+
+type Guard = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+static GUARD: OnceLock<Guard> = OnceLock::new();
+
+impl Log {
+    /// Spares later readers the replay of all commits so far. A commit is valid without it, so a failure is only logged.
+    pub async fn write_checkpoint(&self) -> Result<()> {
+        self.try_checkpoint().await.inspect_err(|error| tracing::warn!("cannot write a checkpoint: {error}"))
+    }
+
+    async fn try_checkpoint(&self) -> Result<()> {
+        let (engine, root) = (self.engine(), normalize_table_url(&self.location));
+        let load = {
+            let (engine, root) = (engine.clone(), root.clone());
+            spawn_blocking(move || Snapshot::builder_for(root).build(&*engine))
+        };
+        let snapshot = load.await.map_err(|error| self.explain(error))?.map_err(|error| self.explain(error))?;
+        let commit = self.store.head(&self.commit_path(snapshot.version())).await.map_err(|it| self.explain(it))?;
+        let clock_lead = SystemTime::from(commit.last_modified).elapsed().unwrap_or_default();
+
+        // The kernel drops the tombstones and transactions that it takes to be old, but it misreads most of Spark's ways
+        // to spell a time, and trusts this machine's clock. So it is shown other properties than those that it copies.
+        let mut metadata = json!(snapshot.table_configuration().metadata());
+        let kept_for = metadata["configuration"][TOMBSTONE_RETENTION].as_str().unwrap_or("7 days");
+        let seconds = seconds_in(kept_for).unwrap_or(u64::MAX).min(ENDLESS_SECONDS);
+        let seconds = (Duration::from_secs(seconds) + clock_lead).as_secs();
+        metadata["configuration"][TOMBSTONE_RETENTION] = json!(format!("interval {seconds} seconds"));
+        metadata["configuration"][TRANSACTION_RETENTION] = json!(format!("interval {ENDLESS_SECONDS} seconds"));
+        let write = move || {
+            let (metadata, protocol) = (serde_json::from_value(metadata)?, snapshot.table_configuration().protocol());
+            let table = TableConfiguration::try_new(metadata, protocol.clone(), root, snapshot.version())?;
+            Arc::new(Snapshot::new(snapshot.log_segment().clone(), table)).checkpoint(&*engine, None).map(drop)
+        };
+        spawn_blocking(write).await.map_err(|error| self.explain(error))?.map_err(|error| self.explain(error))
+    }
+}
+
+/// Reads a time such as `30 days` or `INTERVAL 1 WEEK 2 HOURS`.
+fn seconds_in(interval: &str) -> Option<u64> {
+    let interval = interval.trim().to_lowercase();
+    let words = interval.strip_prefix("interval").unwrap_or(&interval).split_whitespace().collect_vec();
+    let (pairs @ [_, ..], []) = words.as_chunks::<2>() else { return None };
+    pairs.iter().try_fold(0_u64, |total, [number, unit]| {
+        let units = [("second", 1), ("minute", 60), ("hour", 3600), ("day", DAY_SECONDS), ("week", 7 * DAY_SECONDS)];
+        let (_, seconds) = units.into_iter().find(|(name, _)| *name == unit.trim_end_matches('s'))?;
+        total.checked_add(number.parse::<u64>().ok()?.checked_mul(seconds)?)
+    })
+}
+
+/// From now on, this process decodes no checkpoint that `guard` has not passed.
+///
+/// A Parquet file of a few bytes can ask for any amount of memory or stack, and only decoding it tells. So a process that
+/// must not die has another one [try](try_decoding) each checkpoint first.
+pub fn guard_checkpoints(guard: impl Fn(Bytes) -> BoxFuture<'static, Result<()>> + Send + Sync + 'static) {
+    GUARD.get_or_init(|| Box::new(guard));
+}
+
+pub(super) async fn check(checkpoint: Bytes) -> Result<()> {
+    match GUARD.get() {
+        Some(guard) => guard(checkpoint).await,
+        None => Ok(()),
+    }
+}
+
+/// Decodes a whole checkpoint as the library would, and keeps nothing.
+pub fn try_decoding(checkpoint: Bytes) -> Result<()> {
+    let invalid = |error: &dyn std::error::Error| Error::Data(error.to_string());
+    let mut bytes = 0;
+    for batch in ParquetRecordBatchReader::try_new(checkpoint, ROWS_AT_ONCE).map_err(|error| invalid(&error))? {
+        bytes += batch.map_err(|error| invalid(&error))?.columns().iter().map(|it| bytes_of(it)).sum::<usize>();
+        if bytes > MAX_DECODED_BYTES {
+            return Err(Error::Data("it is too large once decoded".into()));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,16 @@
+# `replace_where` and constraints were planned by a bare DataFusion
+
+**Showed** as `replace_where` removing partitions that the same text after `WHERE` does not select, as rows committed against a
+CHECK constraint (`a * b` wrapped round, `0.7` was a double, Sunday was 0), as `valid_to <= '9999-12-31'` refusing every row,
+and as one huge type in `replace_where` ending the process that planned it without a limit. Spark's `VARCHAR(n)` was not enforced.
+
+**Cause.** The tables crate had a small SQL front end of its own, without our fixes, our functions or the limits on planning.
+
+**Fix.** That front end is gone. `sql/conditions.rs` plans the text as a query over an empty table, within the limits, and takes
+the expression out of the optimized plan. The accepted forms are checked on the syntax, before anything is folded. A constraint is
+first translated where Spark differs: fractions are decimals, and `dow` starts at 1.
+
+**Cost.** Forms that the guide never promised, such as `||` and `&`, are now refused, as are constraints that cut a fraction off
+by a cast or ask for `second`. A constraint with `dow` that `deltalake` wrote is read as Spark would read it, one day apart.
+
+**Tests.** The sections on partitions and constraints in `tests/test_delta_output.py`.

@@ -1,0 +1,334 @@
+"""A COPY stores each value exactly or refuses it, obeys a table's rules as Spark reads them, and leaves its log sound."""
+
+import time
+from datetime import date, datetime, timezone
+from decimal import Decimal
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable, write_deltalake
+from faults import FailingCalls, make_older
+from harness import Cluster, run_local
+from harness.delta import actions, commit, commit_file, copy, set_property
+from test_forged_files import INT64, column, group, parquet
+
+FAILED, BAD_SCRIPT = 1, 2
+DAY_S = 86400
+WIDE = pa.decimal128(38, 18)
+
+
+def values(cluster, query):
+    return cluster.query(query).rows.column(0).to_pylist()
+
+
+def constrain(table, condition):
+    set_property(table, "delta.constraints.rule", condition)
+    commit(table, {"protocol": {"minReaderVersion": 1, "minWriterVersion": 3}})
+
+
+# Values
+
+
+@pytest.mark.parametrize(
+    ("data_type", "value", "stored"),
+    [
+        (WIDE, "1.1", Decimal("1.1")),
+        (WIDE, "CAST(123456789 AS DOUBLE)", 123456789),
+        (WIDE, "CAST(100000 AS DOUBLE)", 100000),
+        (WIDE, "CAST(-1.1 AS FLOAT)", Decimal("-1.1")),
+        (WIDE, "CAST('1.5e-10' AS DOUBLE)", Decimal("1.5e-10")),
+        (pa.decimal128(38, 0), "CAST('1e30' AS DOUBLE)", 10**30),
+        (pa.decimal128(20, 0), "arrow_cast('18446744073709551615', 'UInt64')", 2**64 - 1),
+        (pa.list_(WIDE), "[1.1, NULL]", [Decimal("1.1"), None]),
+        (pa.struct([("a", WIDE)]), "{'a': 0.3}", {"a": Decimal("0.3")}),
+        (pa.map_(pa.string(), WIDE), "MAP {'a': 1.1}", [("a", Decimal("1.1"))]),
+        (pa.float64(), "CAST('123456789.1' AS DECIMAL(38, 18))", 123456789.1),
+        (pa.decimal128(10, 2), "round(CAST(-0.001 AS DOUBLE), 2)", 0),
+        (pa.int32(), "round(CAST(-0.2 AS DOUBLE))", 0),
+        (pa.list_(pa.struct([("a", pa.int32())])), "[]", []),
+        (pa.struct([("a", pa.int32()), ("b", pa.list_(pa.int32()))]), "{'a': 1, 'b': NULL}", {"a": 1, "b": None}),
+        (pa.timestamp("us"), "arrow_cast(2000, 'Timestamp(ns)')", datetime(1970, 1, 1, 0, 0, 0, 2)),
+    ],
+)
+def test_a_value_that_fits_its_column_is_stored_exactly(cluster, tmp_path, data_type, value, stored):
+    DeltaTable.create(tmp_path, pa.schema([("x", data_type)]))
+    cluster.run(copy(f"SELECT {value} AS x", tmp_path))
+    assert DeltaTable(tmp_path).to_pyarrow_table()["x"].to_pylist() == [stored]
+
+
+@pytest.mark.parametrize(
+    ("data_type", "value"),
+    [
+        (pa.decimal128(10, 2), "1.005"),
+        (pa.decimal128(10, 2), "CAST(100000000 AS DOUBLE)"),
+        (WIDE, "CAST('1e-19' AS DOUBLE)"),
+        (WIDE, "CAST('NaN' AS DOUBLE)"),
+        (WIDE, "CAST('inf' AS DOUBLE)"),
+        (pa.float64(), "CAST('0.123456789012345678' AS DECIMAL(38, 18))"),
+        (pa.float64(), "9007199254740993"),
+        (pa.float32(), "CAST('1e300' AS DOUBLE)"),
+        (pa.list_(pa.int32()), "[1.5]"),
+        (pa.list_(pa.timestamp("us")), "[arrow_cast(1, 'Timestamp(ns)')]"),
+    ],
+)
+def test_a_value_that_does_not_fit_its_column_fails_the_job(cluster, tmp_path, data_type, value):
+    DeltaTable.create(tmp_path, pa.schema([("x", data_type)]))
+    assert "does not fit" in cluster.run(copy(f"SELECT {value} AS x", tmp_path), code=FAILED).stderr
+
+
+@pytest.mark.parametrize("exists", [True, False])
+def test_nanoseconds_are_cut_only_by_the_query(cluster, tmp_path, exists):
+    table, file, start = tmp_path / "t", tmp_path / "in.parquet", 1_798_761_600 * 10**9
+    if exists:
+        DeltaTable.create(table, pa.schema([("seen", pa.timestamp("us"))]))
+    pq.write_table(pa.table({"seen": pa.array([start + 1, start + 2], pa.timestamp("ns"))}), file)
+    assert "does not fit" in cluster.run(copy(f"SELECT * FROM '{file}'", table, mode="append"), code=FAILED).stderr
+    cluster.run(copy(f"SELECT CAST(seen AS TIMESTAMP) AS seen FROM '{file}'", table, mode="append"))
+
+
+def test_the_current_time_can_be_stored(cluster, tmp_path):
+    for _ in range(2):
+        cluster.run(copy("SELECT now() AS at, current_timestamp AS also, current_date AS day", tmp_path, mode="append"))
+
+
+def test_values_that_no_row_has_do_not_fail_the_job(cluster, tmp_path):
+    """They lie beyond a slice of a list, or under a struct that is NULL."""
+    table, file = tmp_path / "t", tmp_path / "in.parquet"
+    DeltaTable.create(
+        table, pa.schema([("l", pa.list_(pa.int32())), ("s", pa.struct([("a", pa.int32()), ("b", pa.int32())]))])
+    )
+    pq.write_table(
+        pa.table({"l": [[1.0], [2.0], [2.5]], "s": [{"a": 1.0, "b": None}, None, {"a": 2.5, "b": None}]}), file
+    )
+    cluster.run(copy(f"SELECT * FROM '{file}' LIMIT 2", table))
+    assert values(cluster, f"SELECT l FROM '{table}'") == [[1], [2]]
+
+
+def test_a_void_column_takes_only_null_and_is_not_stored(cluster, tmp_path):
+    """That is the type of Spark's `NULL AS note`. Spark cannot read a file that holds such a column."""
+    write_deltalake(tmp_path, pa.table({"n": [1], "note": [None]}))
+    cluster.run(copy("SELECT 2 AS n, 'late' AS note", tmp_path, mode="append"), code=FAILED)
+    cluster.run(copy("SELECT 3 AS n, NULL AS note", tmp_path, mode="append"))
+    expected = [{"n": 1, "note": None}, {"n": 3, "note": None}]
+    assert cluster.query(f"SELECT * FROM '{tmp_path}' ORDER BY n").rows.to_pylist() == expected
+    assert sorted(DeltaTable(tmp_path).to_pyarrow_table().to_pylist(), key=str) == expected
+    assert pq.read_schema(tmp_path / actions(tmp_path, 1, "add")[0]["path"]).names == ["n"]
+
+
+def test_a_table_with_void_inside_a_column_is_refused(cluster, tmp_path):
+    write_deltalake(tmp_path, pa.table({"s": [{"n": 1, "note": None}]}))
+    script = copy("SELECT {'n': 2, 'note': 'late'} AS s", tmp_path, mode="append")
+    assert "cannot write the column s" in cluster.run(script, code=FAILED).stderr
+
+
+# Partitions
+
+
+def test_a_timestamp_partition_value_says_that_it_is_in_utc(cluster, tmp_path):
+    """Spark reads a value without a zone in its session's."""
+    cluster.run(copy("SELECT TIMESTAMPTZ '2027-07-01 02:00:00+02' AS hour, 1 AS n", tmp_path, "hour"))
+    (added,) = actions(tmp_path, 0, "add")
+    midnight = datetime(2027, 7, 1, tzinfo=timezone.utc)
+    assert datetime.fromisoformat(added["partitionValues"]["hour"]) == midnight
+    assert DeltaTable(tmp_path).to_pyarrow_table()["hour"].to_pylist() == [midnight]
+    assert values(cluster, f"SELECT hour FROM '{tmp_path}'") == [midnight]
+
+
+def test_a_table_that_is_partitioned_by_bytes_is_refused(cluster, tmp_path):
+    DeltaTable.create(tmp_path, pa.schema([("k", pa.binary()), ("n", pa.int64())]), partition_by=["k"])
+    script = copy("SELECT CAST('ab' AS BYTEA) AS k, 1 AS n", tmp_path, mode="append")
+    assert "cannot be partitioned by k" in cluster.run(script, code=FAILED).stderr
+
+
+def test_a_partition_value_that_could_not_be_read_back_is_refused(cluster, tmp_path):
+    query = "SELECT TIMESTAMP '9999-12-31 00:00:00' + INTERVAL '2 days' AS at, 1 AS n"
+    assert "could not be read back" in cluster.run(copy(query, tmp_path, "at"), code=FAILED).stderr
+
+
+@pytest.mark.parametrize("text", ["0E-18", "0e0", "1.5E-7", "-1E-18", "1E+3"])
+def test_a_decimal_partition_value_with_an_exponent_is_read_and_replaced(cluster, tmp_path, text):
+    write_deltalake(tmp_path, pa.table({"rate": pa.array([Decimal(0)], WIDE), "n": [1]}), partition_by=["rate"])
+    (added,) = actions(tmp_path, 0, "add")
+    commit(tmp_path, {"add": added | {"partitionValues": {"rate": text}}})
+    rate = f"CAST('{Decimal(text):f}' AS DECIMAL(38, 18))"
+    assert values(cluster, f"SELECT n FROM '{tmp_path}' WHERE rate = {rate}") == [1]
+    cluster.run(copy(f"SELECT {rate} AS rate, 2 AS n", tmp_path, mode="overwrite_partitions"))
+    assert values(cluster, f"SELECT n FROM '{tmp_path}'") == [2]
+
+
+@pytest.mark.parametrize(
+    ("condition", "replaced"),
+    [
+        ("late IS NOT DISTINCT FROM true AND hub = 1", [1]),
+        ("NOT (hub IN (1, 2) AND hub IN (3, 4))", [1, 2, 3]),
+        ("hub IN (1, 2) AND hub NOT IN (2, NULL)", []),
+        ("CAST(rate AS DECIMAL(5, 1)) = 1.2", [1, 2]),
+        ("CAST(rate + 0.3 AS INT) = 2", [1, 2, 3]),
+        ("abs(hub - 3) * 2 > 1 AND abs(hub - 3) * 2 < 3", [2, 3]),
+        ("weight = 0.7", [1]),
+        ("weight = 0", [2, 3]),
+        ("name LIKE '%'", [1, 2, 3]),
+        ("name = 'it''s' -- a comment", [2]),
+        ("false", []),
+    ],
+)
+def test_replace_where_replaces_the_rows_that_the_same_where_selects(cluster, tmp_path, condition, replaced):
+    keys = {
+        "hub": [1, 2, 2, None],
+        "late": [True, False, True, True],
+        "rate": pa.array(map(Decimal, ["1.20", "1.24", "2.00", "3.00"]), pa.decimal128(5, 2)),
+        "weight": pa.array([0.7, -0.0, 0.0, None], pa.float32()),
+        "name": ["a", "it's", "b", None],
+    }
+    write_deltalake(tmp_path, pa.table(keys | {"n": [1, 2, 3, 4]}), partition_by=list(keys))
+    everything = f"(SELECT * FROM '{tmp_path}' LIMIT 9)"
+    assert values(cluster, f"SELECT n FROM {everything} WHERE {condition}\nORDER BY n") == replaced
+    cluster.run(copy(f"SELECT * FROM '{tmp_path}' WHERE false", tmp_path, replace_where=condition))
+    assert sorted(DeltaTable(tmp_path).to_pyarrow_table()["n"].to_pylist()) == sorted({1, 2, 3, 4} - set(replaced))
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "NULL::BIGINT[100000000][100000000] IS NULL",
+        "length(repeat('x', 2000000000)) > p",
+        "p IN (SELECT 1)",
+        "true) FROM range(9) UNION SELECT (true",
+        "p" + " + 1" * 4000 + " IS NULL OR " + "(" * 9 + "p",
+    ],
+    ids=["huge-type", "huge-text", "subquery", "brackets", "long"],
+)
+def test_replace_where_cannot_harm_the_coordinator(cluster, tmp_path, condition):
+    script = copy("SELECT 1 AS a, 1 AS p", tmp_path, "p", replace_where=condition)
+    assert "replace_where" in cluster.run(script, code=BAD_SCRIPT).stderr
+    assert cluster.coordinator.running
+
+
+def test_a_deep_replace_where_cannot_harm_the_coordinator(cluster, tmp_path):
+    for condition in ("p" + "+1" * 200 + ">0", " OR ".join(f"p>{n}" for n in range(700))):
+        cluster.run(copy("SELECT 1 AS a, 1 AS p", tmp_path, "p", replace_where=condition), code=None)
+        assert cluster.coordinator.running
+
+
+# Constraints
+
+
+@pytest.mark.parametrize(
+    ("condition", "good", "bad"),
+    [
+        ("date_part('dow', day) BETWEEN 2 AND 6", {"day": "'2027-01-04'"}, {"day": "'2027-01-09'"}),
+        ("EXTRACT(DOW FROM day) <> 1", {"day": "'2027-01-04'"}, {"day": "'2027-01-03'"}),
+        ("date_part('YEAR', day) = 2027", {"day": "'2027-01-04'"}, {"day": "'2026-12-31'"}),
+        ("a * b <= 1000000", {"a": 1000, "b": 1000}, {"a": 50000, "b": 50000}),
+        ("b > a * 0.7", {"a": 90, "b": 64}, {"a": 90, "b": 63}),
+        ("b >= a * 1.1 + .5", {"a": 5, "b": 6}, {"a": 6, "b": 7}),
+        ("f < 0.7", {"f": "CAST(0.7 AS FLOAT)"}, {"f": 0.75}),
+        ("f < 7E-1", {"f": "CAST(0.7 AS FLOAT)"}, {"f": 0.75}),
+        ("d <= 0.1", {"d": 0.1}, {"d": 0.10000000000000002}),
+        ("d >= 0", {"d": "-0.0"}, {"d": -1}),
+        ("a IS NOT DISTINCT FROM 1 AND `B` = 2", {"a": 1, "b": 2}, {"a": 1, "b": 3}),
+        ("length(trim(name)) > 0 AND name LIKE '%'", {"name": "' a'"}, {"name": "' '"}),
+        ("at <= '9999-12-31'", {"at": "TIMESTAMP '2027-01-04 00:00:00'"}, {"at": "TIMESTAMP '9999-12-31 01:00:00'"}),
+    ],
+)
+def test_a_constraint_means_what_it_does_in_spark(cluster, tmp_path, condition, good, bad):
+    numbers = {"a": pa.int32(), "b": pa.int32(), "f": pa.float32(), "d": pa.float64()}
+    columns = numbers | {"day": pa.date32(), "at": pa.timestamp("us", "UTC"), "name": pa.string()}
+    DeltaTable.create(tmp_path, pa.schema(columns))
+    constrain(tmp_path, condition)
+    for row, code in ((good, 0), (bad, FAILED)):
+        query = "SELECT " + ", ".join(f"{row.get(name, 'NULL')} AS {name}" for name in columns)
+        cluster.run(copy(query, tmp_path, mode="append"), code=code)
+
+
+@pytest.mark.parametrize(
+    "condition", ["CAST(d AS INT) < 2", "date_part('second', day) = 0", "a ^ 1 = 0", "trim('x', name) = 'a'"]
+)
+def test_a_constraint_that_spark_reads_otherwise_is_refused(cluster, tmp_path, condition):
+    write_deltalake(tmp_path, pa.table({"a": [1], "d": [1.0], "day": [date(2027, 1, 4)], "name": ["a"]}))
+    constrain(tmp_path, condition)
+    assert "cannot enforce" in cluster.run(copy(f"SELECT * FROM '{tmp_path}'", tmp_path), code=FAILED).stderr
+
+
+def test_the_length_of_a_varchar_is_enforced(cluster, tmp_path):
+    """Spark logs the column as text, and notes its length beside that."""
+    code = pa.field("Code", pa.string(), metadata={"__CHAR_VARCHAR_TYPE_STRING": "varchar(3)"})
+    DeltaTable.create(tmp_path, pa.schema([code]))
+    cluster.run(copy("SELECT * FROM (VALUES ('äöü'), (NULL)) v(code)", tmp_path))
+    assert "varchar(3)" in cluster.run(copy("SELECT 'four' AS code", tmp_path), code=FAILED).stderr
+
+
+# Checkpoints
+
+
+def with_a_tombstone(table, days_old, **properties):
+    """Makes a table whose next commit gets a checkpoint."""
+    write_deltalake(table, pa.table({"n": [1]}))
+    (old,) = actions(table, 0, "add")
+    make_older(table, days=40)
+    for name, value in properties.items():
+        set_property(table, f"delta.{name}", value)
+    then = int(time.time() - days_old * DAY_S) * 1000
+    removal = {"remove": {"path": old["path"], "dataChange": True, "deletionTimestamp": then}}
+    commit(table, removal, {"txn": {"appId": "stream", "version": 1, "lastUpdated": then}})
+    for version in range(DeltaTable(table).version() + 1, 32):
+        commit_file(table, version).write_text('{"commitInfo": {}}')
+
+
+def in_checkpoint(table, kind):
+    return pq.read_table(table / "_delta_log" / f"{32:020}.checkpoint.parquet")[kind].drop_null().to_pylist()
+
+
+@pytest.mark.parametrize("kept_for", ["30 days", "INTERVAL 30 DAYS", "interval 1 week 23 days", "720 hours", "a month"])
+def test_a_checkpoint_keeps_the_tombstones_of_the_tables_own_retention(cluster, tmp_path, kept_for):
+    """Without its tombstone, a VACUUM would delete a file as soon as the file itself is old."""
+    with_a_tombstone(tmp_path, days_old=10, deletedFileRetentionDuration=kept_for)
+    cluster.run(copy("SELECT 2 AS n", tmp_path, mode="append"))
+    assert DeltaTable(tmp_path).vacuum(retention_hours=30 * 24, full=True, dry_run=True) == []
+    (metadata,) = in_checkpoint(tmp_path, "metaData")
+    assert metadata["configuration"] == [("delta.deletedFileRetentionDuration", kept_for)]
+
+
+def test_a_checkpoint_drops_old_tombstones_but_no_transaction(cluster, tmp_path):
+    with_a_tombstone(tmp_path, days_old=10, setTransactionRetentionDuration="interval 1 week 23 days")
+    cluster.run(copy("SELECT 2 AS n", tmp_path, mode="append"))
+    assert not in_checkpoint(tmp_path, "remove") and "stream" in str(in_checkpoint(tmp_path, "txn"))
+
+
+def test_a_clock_that_is_ahead_drops_no_tombstone(tmp_path):
+    with_a_tombstone(table := tmp_path / "t", days_old=1)
+    run_local(tmp_path, copy("SELECT 2 AS n", table, mode="append"), env=FailingCalls(tmp_path, days_ahead=8).env)
+    assert in_checkpoint(table, "remove")
+
+
+def test_a_large_table_in_a_folder_gets_its_checkpoint(cluster, tmp_path):
+    """The library uploads a file of over 10 MB in parts."""
+    columns = ", ".join(f"encode(sha256(CAST(value AS TEXT) || ' {n}'), 'hex') AS c{n}" for n in range(32))
+    cluster.run(copy(f"SELECT value AS p, {columns} FROM range(4000)", tmp_path, "p"))
+    assert commit_file(tmp_path, 0).stat().st_size > 16 << 20
+    (checkpoint,) = (tmp_path / "_delta_log").glob("*.checkpoint.*")
+    assert checkpoint.stat().st_size > 10 << 20 and len(DeltaTable(tmp_path).file_uris()) == 4000
+
+
+def long_paths():
+    """A few kilobytes, which repeat one long word to make 1.2 GiB."""
+    paths = pa.DictionaryArray.from_arrays(pa.array([0] * 600, pa.int32()), ["x" * (2 << 20)])
+    rows, file = pa.table({"metaData": pa.StructArray.from_arrays([paths], ["id"])}), pa.BufferOutputStream()
+    pq.write_table(rows, file, store_schema=False, compression="zstd", dictionary_pagesize_limit=1 << 30)
+    return file.getvalue().to_pybytes()
+
+
+@pytest.mark.parametrize(
+    "forge", [long_paths, lambda: parquet([group(1)] * 20_000 + [column(INT64)])], ids=["wide", "deep"]
+)
+def test_a_forged_checkpoint_fails_only_the_job_that_writes_its_table(tmp_path, forge):
+    """It appears once the job has been planned, so that the coordinator is the first to read it."""
+    write_deltalake(table := tmp_path / "t", pa.table({"n": [1]}))
+    with Cluster(tmp_path, workers=0) as cluster:
+        job = cluster.submit(copy("SELECT 2 AS n", table))
+        job.client.wait_until(lambda: cluster.events(job), "the job to be accepted")
+        (table / "_delta_log" / f"{0:020}.checkpoint.parquet").write_bytes(forge())
+        cluster.add_worker()
+        assert "its checkpoint cannot be decoded" in job.wait(FAILED).stderr
+        assert values(cluster, "SELECT 1") == [1]
