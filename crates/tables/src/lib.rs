@@ -44,7 +44,10 @@ mod types;
 pub use delta::{guard_checkpoints, try_decoding};
 pub use error::{Error, Result, is_inaccessible, is_transient};
 pub use file::{File, FilePart, Format};
-pub use output::{CommitCheck, ConditionKind, Destination, FoundCommit, JobIdentity, PendingCommit, Verdict, WriteOptions, WrittenFile, find_commit, write};
+pub use output::{
+    CommitCheck, ConditionKind, Destination, FoundCommit, JobIdentity, PendingCommit, Verdict, WriteOptions,
+    WrittenFile, find_commit, write,
+};
 pub use read::{Reading, read};
 pub use sample::ValueRange;
 pub use scan::{Layout, Scan};
