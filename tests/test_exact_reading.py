@@ -53,6 +53,20 @@ def test_a_partition_column_that_only_some_files_repeat_comes_from_the_folders(r
     assert rows(declared("", format, more="PARTITIONED BY (day)") + "SELECT v FROM t WHERE day = 2") == [(20,)]
 
 
+def test_a_column_of_the_files_is_not_cut_to_the_folder_of_its_name(rows, tmp_path):
+    ten = datetime(2027, 1, 4, 10)
+    write_parquet(tmp_path / "t/day=2027-01-04/a.parquet", day=[ten], v=["a"])
+    write_parquet(tmp_path / "t/b.parquet", day=[ten], v=["b"])
+    write_parquet(tmp_path / "t/day=2027-01-05/a.parquet", v=["c" * 100])
+    assert rows("SELECT day FROM 't/' ORDER BY v") == [(ten,), (ten,), (datetime(2027, 1, 5),)]
+    assert rows("SELECT v FROM 't/' WHERE day = TIMESTAMP '2027-01-05'") == [("c" * 100,)]
+
+
+def test_a_column_that_is_empty_in_the_sample_is_pointed_out(cluster, tmp_path):
+    write(tmp_path / "t.csv", "n,refund\n" + "1,\n" * 20_000 + "1,9\n1,10\n")
+    assert "no value of refund" in cluster.query("SELECT max(refund) FROM 't.csv'", cwd=tmp_path).stderr
+
+
 @pytest.mark.parametrize("stray", ["a.json", "late.json"])
 @pytest.mark.parametrize("columns", ["v INT, day INT", ""])
 def test_one_file_outside_the_partitions_does_not_blank_the_column_for_all(rows, error, tmp_path, columns, stray):
@@ -219,6 +233,17 @@ def test_a_flipped_bit_in_a_footers_count_of_rows_is_noticed(cluster, tmp_path):
         path.write_bytes(whole[:at] + bytes([whole[at] ^ 0x10]) + whole[at + 1 :])
         result = cluster.run(f"SELECT count(*) AS n FROM '{path}'", code=None)
         assert "t.parquet" in result.stderr if result.code else result.rows["n"].to_pylist() == [1000]
+
+
+@pytest.mark.xfail(reason="a Parquet footer has no checksum", strict=True)
+def test_damaged_statistics_in_a_footer_cost_no_rows(cluster, tmp_path):
+    pq.write_table(pa.table({"v": range(1000)}), path := tmp_path / "t.parquet")
+    whole = path.read_bytes()
+    footer = len(whole) - 8 - int.from_bytes(whole[-8:-4], "little")
+    greatest, flipped = ((999 ^ bit).to_bytes(8, "little") for bit in (0, 512))
+    path.write_bytes(whole[:footer] + whole[footer:].replace(greatest, flipped))
+    result = cluster.run(f"SELECT count(*) AS n FROM '{path}' WHERE v >= 900", code=None)
+    assert "t.parquet" in result.stderr if result.code else result.rows["n"].to_pylist() == [100]
 
 
 @pytest.mark.parametrize("format", ["PARQUET", "JSON"])

@@ -110,6 +110,12 @@ def test_a_bucket_without_the_file_or_the_folder_is_named(tmp_path, s3):
             assert "s3://west" in cluster.run(script, code=code).stderr
 
 
+def test_an_empty_folder_is_pointed_out(cluster, tmp_path):
+    """It may be a disk that is not mounted."""
+    result = cluster.query(f"CREATE EXTERNAL TABLE t (n INT) STORED AS CSV LOCATION '{tmp_path}'; SELECT n FROM t")
+    assert values(result) == [] and f"no files at {tmp_path}" in result.stderr
+
+
 @contextmanager
 def bucket_of(objects):
     """A read-only S3 server whose keys may end in a slash, which those of test-s3 cannot. It yields the variables."""
@@ -204,6 +210,9 @@ def test_a_folder_that_may_be_listed_but_not_entered_is_not_taken_for_empty(tmp_
     "node, event",
     [
         ("coordinator", "open */t/reweave.*"),
+        ("coordinator", "stat */in/a.csv"),
+        ("coordinator", "read */in/a.csv"),
+        ("coordinator", "stat */delta/_delta_log/*.json"),
         ("coordinator", "read */delta/_delta_log/*.json"),
         ("worker", "sync */t/.reweave.*"),
         ("worker", "read */in/a.csv"),
@@ -257,3 +266,18 @@ def test_an_input_that_is_rewritten_with_the_same_size_and_time_is_noticed(tmp_p
         cluster.add_worker()
         assert "a.csv: the file has changed" in job.wait(FAILED).stderr
         assert cluster.query(f"SELECT * FROM '{file}'").rows.to_pylist() == [{"m": 2}]
+
+
+@pytest.mark.parametrize(
+    "store", ["folder", pytest.param("s3", marks=pytest.mark.xfail(reason="a Delta log has no ETags", strict=True))]
+)
+def test_a_file_of_a_delta_table_that_is_overwritten_is_noticed(tmp_path, s3, store):
+    table = s3.bucket("lake") / "t"
+    deltalake.write_deltalake(table, pa.table({"n": [0x1122334455]}))
+    (file,) = table.glob("*.parquet")
+    with Cluster(tmp_path, workers=0, env=s3.env) as cluster:
+        job = cluster.submit(f"SELECT n FROM '{'s3://lake/t' if store == 's3' else table}/'")
+        job.client.wait_until(lambda: cluster.events(job).of("job_submitted"), "the job to be accepted")
+        file.write_bytes(file.read_bytes().replace(b"\x55\x44\x33", b"\x56\x44\x33"))
+        cluster.add_worker()
+        assert "the file has changed" in job.wait(FAILED).stderr

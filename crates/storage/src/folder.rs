@@ -54,7 +54,12 @@ impl Folders {
     fn checked(&self, walk: Result<Walk>) -> Listing {
         let this = self.clone();
         let files = walk.map_or_else(|error| stream::iter([Err(error)]).boxed(), Walk::into_stream);
-        files.map(move |file| file.and_then(|file| this.check(&file.location).map(|()| file))).boxed()
+        // A broken link leads nowhere that can be checked, and cannot be opened. So only its name needs to be allowed.
+        let check = move |file: ObjectMeta| match file.location.parent().filter(|_| file.e_tag.is_none()) {
+            Some(folder) => this.check(&folder).map(|()| file),
+            None => this.check(&file.location).map(|()| file),
+        };
+        files.map(move |file| file.and_then(&check)).boxed()
     }
 
     fn unsupported<T>(&self, operation: &str) -> Result<T> {

@@ -37,9 +37,9 @@ impl FromStr for Format {
 pub struct File {
     pub url: Url,
     pub size: u64,
-    /// The ETag when the table was pinned. A Delta log gives none, but its files never change.
+    /// The ETag when the table was pinned. A Delta table's files in a bucket have none, and are trusted not to change.
     pub(crate) version: Option<String>,
-    /// The value of each partition column, as text.
+    /// The value of each partition column, as text, and then the folder's value for each of the layout's repeated columns.
     pub(crate) partition_values: Vec<Option<String>>,
     /// An estimate of its size once it is decompressed, which is taken for the cost of reading it.
     pub(crate) scan_bytes: u64,

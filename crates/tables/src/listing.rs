@@ -62,6 +62,8 @@ pub(crate) async fn list(locations: &[Url], format: Format, stores: &Stores) -> 
     let mut listings =
         stream::iter(0..locations.len()).map(|at| list_one(&locations[at], format, stores)).buffered(LISTINGS_AT_ONCE);
     let (mut files, mut missing, mut folders_in_buckets) = (Vec::new(), Vec::new(), HashSet::new());
+    // An empty folder may be a disk that is not mounted.
+    let mut empty = Vec::new();
     for location in locations {
         let Some(found) = listings.next().await.expect("each location has one")? else {
             missing.push(location);
@@ -70,6 +72,7 @@ pub(crate) async fn list(locations: &[Url], format: Format, stores: &Stores) -> 
         if location.has_host() && found.iter().all(|listed| listed.file.url != *location) {
             folders_in_buckets.insert(location.path());
         }
+        empty.extend(found.is_empty().then_some(location));
         files.extend(found);
         if files.len() > MAX_FILES {
             return Err(Error::about(location, format!("its table has more than {MAX_FILES} files")));
@@ -79,8 +82,9 @@ pub(crate) async fn list(locations: &[Url], format: Format, stores: &Stores) -> 
     if let Some(missing) = missing.iter().find(|url| !(url.has_host() && folders_in_buckets.contains(url.path()))) {
         return Err(Error::about(missing, "no such file or folder"));
     }
-    let notice = format!("there are no files at {}", missing.iter().map(|url| show_location(url)).join(", "));
-    Ok((each_once(files)?, Vec::from_iter((!missing.is_empty()).then_some(notice))))
+    let without_files = missing.into_iter().chain(empty).map(show_location).join(", ");
+    let notice = (!without_files.is_empty()).then(|| format!("there are no files at {without_files}"));
+    Ok((each_once(files)?, Vec::from_iter(notice)))
 }
 
 /// Drops the second mention of a file, whether by the same name or through a link such as `latest`. Hard links are

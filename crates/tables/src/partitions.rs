@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, NullArray, RecordBatch, StringArray};
-use arrow::compute::cast_with_options;
+use arrow::array::{ArrayRef, AsArray, NullArray, RecordBatch, StringArray, UInt32Array, new_null_array};
+use arrow::compute::{cast_with_options, take};
 use arrow::datatypes::{DataType, Decimal128Type, DecimalType, Schema};
 use arrow::error::ArrowError;
 use datafusion::physical_expr::utils::collect_columns;
@@ -50,6 +50,16 @@ pub(crate) fn parse<'a>(
         _ => text.into(),
     };
     cast_with_options(&texts.map(|text| text.map(without_exponent)).collect::<StringArray>(), data_type, &strictly())
+}
+
+/// What stands for a stored column in rows that lack it: their folder's value if that repeats the column, and else NULL.
+pub(crate) fn stand_in(layout: &Layout, file: &File, column: usize, rows: usize) -> Result<ArrayRef, ArrowError> {
+    let data_type = layout.schema.field(column).data_type();
+    let Some(at) = layout.repeated_columns.iter().position(|&repeated| repeated == column) else {
+        return Ok(new_null_array(data_type, rows));
+    };
+    let value = parse([&file.partition_values[layout.partition_columns.len() + at]], data_type)?;
+    take(&value, &UInt32Array::from_value(0, rows), None)
 }
 
 /// For each file, whether it passes the conditions that are about partition columns alone. If one of them

@@ -5,6 +5,8 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
 use arrow::array::RecordBatch;
+use arrow::compute::is_null;
+use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::exec_err;
 use datafusion::error::DataFusionError;
@@ -73,6 +75,11 @@ fn assemble(scan: &Scan, schema: &SchemaRef, file: &File, decoded: Decoded) -> R
         if scan.projection.contains(&column) {
             let value = partitions::parse([value], scan.layout.schema.field(column).data_type())?;
             columns[column] = Some(datafusion::scalar::ScalarValue::try_from_array(&value, 0)?.to_array_of_size(rows)?);
+        }
+    }
+    for &column in scan.layout.repeated_columns.iter().filter(|_| scan.layout.format == Format::Json) {
+        if let Some(stored) = columns[column].as_mut().filter(|stored| stored.null_count() > 0) {
+            *stored = zip(&is_null(stored)?, &partitions::stand_in(&scan.layout, file, column, rows)?, stored)?;
         }
     }
     let has_null = |column: &&usize| columns[**column].as_ref().is_some_and(|values| values.logical_null_count() > 0);

@@ -29,6 +29,9 @@ pub struct Layout {
     pub(crate) not_null: Vec<usize>,
     /// Indexes into `schema` of the columns that are not in the files.
     pub partition_columns: Vec<usize>,
+    /// Indexes into `schema` of the stored columns that folders name too. The folder stands in where a file lacks one.
+    #[serde(default)]
+    pub(crate) repeated_columns: Vec<usize>,
     pub(crate) options: TextOptions,
     pub(crate) column_mapping: Option<ColumnMapping>,
 }

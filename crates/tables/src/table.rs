@@ -79,6 +79,7 @@ impl Table {
     pub fn without_rows(fields: Vec<Field>) -> Table {
         let inferred = Inferred { weights: vec![1.0; fields.len()], fields: fields.clone(), ..Inferred::default() };
         let layout = Layout {
+            repeated_columns: Vec::new(),
             location: String::new(),
             format: Format::Delta,
             schema: Arc::new(Schema::new(fields)),

@@ -3,13 +3,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, new_null_array};
+use arrow::array::RecordBatch;
 
 use super::footer::Footer;
 use super::row_group::RowGroup;
 use super::{explain, null_bytes};
 use crate::column_mapping::with_names_of;
 use crate::encoded::is_encoded;
+use crate::partitions::stand_in;
 use crate::scan::Decoded;
 use crate::types::{adapt, find, has_infinite_time};
 use crate::{Error, File, Result, Scan};
@@ -57,7 +58,8 @@ impl Projection {
         for &(column, root) in &self.places {
             let field = layout.schema.field(column);
             columns[column] = Some(match root.and_then(|root| self.roots.binary_search(&root).ok()) {
-                None => new_null_array(field.data_type(), batch.num_rows()),
+                None => stand_in(layout, &self.file, column, batch.num_rows())
+                    .map_err(|error| Error::about(&self.file.url, format!("column {}: {error}", field.name())))?,
                 Some(at) if is_encoded(batch.column(at), field.data_type()) => batch.column(at).clone(),
                 Some(at) if has_infinite_time(batch.column(at)) => {
                     let problem = "holds infinity, which Reweave's dates and times lack: write NULL or a far date";

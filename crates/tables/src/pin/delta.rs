@@ -90,6 +90,7 @@ pub(super) async fn pin(
         format: Format::Delta,
         schema,
         not_null,
+        repeated_columns: Vec::new(),
         partition_columns,
         options: TextOptions::parse(Format::Delta, &BTreeMap::new())?,
         column_mapping: version.header.column_mapping(),

@@ -9,8 +9,10 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field};
 use datafusion::physical_expr::PhysicalExprRef;
+use futures::future::try_join_all;
 use itertools::Itertools;
-use reweave_storage::{Stores, show_location};
+use object_store::ObjectStoreExt;
+use reweave_storage::{Access, Stores, is_transient, show_location};
 use url::Url;
 
 use self::cache::Listing;
@@ -20,6 +22,8 @@ use crate::text::InferredType;
 use crate::text_options::TextOptions;
 use crate::types::{find, plain};
 use crate::{Definition, Error, File, Format, Layout, Result, Table, columnar, partitions, text};
+
+const FILES_AT_ONCE: usize = 32;
 
 impl Table {
     /// Lists the files and notes their versions, and samples a few for the schema and for sizes.
@@ -80,11 +84,31 @@ impl Table {
 
         let mut files = needed.iter().map(|&file| self.files[file].clone()).collect_vec();
         delta::check_large_sizes(&files, stores).await?;
+        note_versions(&mut files, stores).await?;
         let stored = self.layout.stored_columns().map(|column| self.schema.field(column).clone()).collect();
         let inferred = columnar::infer(stored, self.layout.column_mapping.as_ref(), &mut files, stores).await?;
         let (skipped_files, delta_version) = (self.files.len() - files.len(), self.delta_version.clone());
         Ok(Table { skipped_files, delta_version, bounds, ..Table::new(self.layout.clone(), files, &inferred) })
     }
+}
+
+/// Gives a Delta table's files on a disk their versions, which its log lacks. In a bucket that would cost a request for each.
+async fn note_versions(files: &mut [File], stores: &Stores) -> Result<()> {
+    for files in files.chunks_mut(FILES_AT_ONCE) {
+        let note = async |file: &mut File| {
+            let (store, path) = stores.open(&file.url, Access::Read)?;
+            match store.head(&path).await {
+                Ok(found) => file.version = found.e_tag,
+                Err(error) if is_transient(&error) => return Err(Error::caused(&file.url, &error)),
+                // A missing file is the business of the task that reads it.
+                Err(_) => {}
+            }
+            Ok(())
+        };
+        let notes: Vec<_> = files.iter_mut().filter(|file| !file.url.has_host()).map(note).collect();
+        try_join_all(notes).await?;
+    }
+    Ok(())
 }
 
 async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stores: &Stores) -> Result<Table> {
@@ -108,21 +132,38 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
         let problem = format!("there are no rows to learn the table's columns from: declare them{hint}");
         return Err(Error::about(location, problem));
     }
+    let mut repeated_names = Vec::new();
     if options.is_inferred {
-        // A column that is in the files as well as in the folders' names is there once. Every file of a CSV table has it,
-        // but of other formats only some may, so there the folders give its values.
+        // A column that is in the files as well as in the folders' names is there once. Unless the script says that it comes
+        // from the folders, it is read from the files, whose values may be finer.
         let is_new = |field: &&Field| find(&fields, field.name()).is_none();
         fields = inferred.fields.iter().filter(is_new).chain(&fields).cloned().collect();
-        partition_names.retain(|name| format != Format::Csv || find(&inferred.fields, name).is_none());
+        if format == Format::Csv || listing.definition.partition_columns.is_empty() {
+            (repeated_names, partition_names) =
+                partition_names.into_iter().partition(|name| find(&inferred.fields, name).is_some());
+        }
     }
 
     let partition_columns = partition_names
         .iter()
         .map(|name| add_partition_column(name, &mut fields, found, &mut files))
         .collect::<Result<_>>()?;
+    for (found, file) in found.iter().zip(&mut files) {
+        file.partition_values.extend(repeated_names.iter().map(|name| found.label(name).cloned().flatten()));
+    }
+    let repeated_columns = repeated_names.iter().filter_map(|name| find(&fields, name)).collect();
     let notices = inferred.notices.iter().map(|notice| format!("{}: {notice}", show_location(location))).collect();
     let (location, (schema, not_null)) = (listing.definition.locations.join(", "), Layout::schema_of(fields));
-    let layout = Layout { location, format, schema, not_null, partition_columns, options, column_mapping: None };
+    let layout = Layout {
+        location,
+        format,
+        schema,
+        not_null,
+        partition_columns,
+        repeated_columns,
+        options,
+        column_mapping: None,
+    };
     Ok(Table { notices, ..Table::new(layout, files, &inferred) })
 }
 

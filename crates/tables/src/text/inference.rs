@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use arrow::compute::kernels::cast_utils::Parser;
 use arrow::datatypes::{DataType, Date32Type, Field, TimeUnit};
 use futures::future::join_all;
+use itertools::Itertools;
 use jiter::{Jiter, JiterResult, Peek};
+use memchr::memchr_iter;
 use reweave_storage::Stores;
 
 use super::column::{Column, timestamp};
@@ -113,7 +115,20 @@ pub(crate) async fn infer(
             Format::Csv => Some(infer_csv(&heads, options, &mut notices)),
             _ => infer_json(&heads, options),
         };
-        fields = InferredType::fields(&guesses.ok_or_else(|| Error::about(&files[0].url, too_many_columns()))?);
+        let guesses = guesses.ok_or_else(|| Error::about(&files[0].url, too_many_columns()))?;
+        fields = InferredType::fields(&guesses);
+
+        let is_all_seen =
+            |head: &Head| head.is_whole && memchr_iter(b'\n', &head.text).count() <= options.inference_records;
+        let is_partial =
+            heads.len() < files.iter().filter(|file| file.size > 0).count() || !heads.iter().all(is_all_seen);
+        let unseen =
+            guesses.iter().filter(|(_, guess)| *guess == InferredType::Unknown).map(|(name, _)| name).join(", ");
+        if is_partial && !unseen.is_empty() {
+            notices.push(format!(
+                "the sample has no value of {unseen}; any is read as text, unless the columns are declared"
+            ));
+        }
     }
 
     let (stored, text) = heads.iter().filter_map(|head| head.expansion).fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));

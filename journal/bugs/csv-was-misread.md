@@ -1,0 +1,16 @@
+# CSV files gave swapped columns, made-up rows and numbers as text
+
+**Showed.** Under declared columns, a file whose header was in another order was read by position. With `on_malformed=skip`, the
+lines inside a quoted value became rows. Lines that end in a delimiter made every column text. A decimal of 38 digits was cut.
+
+**Cause.** A header was compared only with the exact declared names. A line that left a quote open was skipped alone, whatever
+followed. Inference had its own idea of a whole line. Arrow's parser was asked for one more digit than there is room for.
+
+**Fix.** Each header is compared with the declared names and with the first file's, and is refused unless its order is plain.
+A skipped quote is followed to its end, into later pieces if need be, and fails the job if it ends as a value's quote does.
+`'newlines_in_values' 'false'` turns that off. Inference and the reader share one rule. Decimals have a parser of their own.
+
+**Cost.** Files whose headers differ in two names or more need tables of their own. A piece with a skipped quote may read up
+to 64 MiB past its end. A table's options have two new fields.
+
+**Tests.** In `tests/test_exact_reading.py`, those of headers, skipping, delimiters and decimals.

@@ -1,0 +1,17 @@
+# An input that was rewritten with the same size and time was read as the pinned one
+
+**Showed.** A file that was overwritten in place, with its time set back as `cp -p` does, was read with its new contents, and
+under the columns that had been inferred from the old.
+
+**Cause.** A local file's version was its inode, size and time of modification. It was also checked only before each read.
+
+**Fix.** The version holds the time of the last change too, which nobody can set. It is checked after each read as well.
+A Delta table's files on a disk get versions too. Those in a bucket do not: the log has no ETags, and asking for each of 400,000
+would take minutes. That is left open.
+
+**Cost.** `chmod` or a new hard link, between a job's submission and its read, now fails the job as a change does. Each
+local Delta file that a query needs is looked at while it is planned, and all machines must see the same inode and times for it,
+as they must for plain files. Versions
+have another format, so a job that an older build pinned to local files fails if a newer one resumes it.
+
+**Tests.** The last two of `tests/test_listings.py`.
