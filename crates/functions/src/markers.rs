@@ -29,10 +29,7 @@ pub const OF_ONE_ROW: Simple = Simple {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Marker {
-    /// The simplifier works on its argument, but cannot combine it with anything outside.
-    Opaque,
-    /// This is like `Opaque`, but stays in the plan, so that pruning cannot see through it either. It never passes for
-    /// a constant.
+    /// It never passes for a constant.
     Sealed,
     /// A call is named by its argument in full, with casts and brackets. The simplifier removes it.
     SpelledOut,
@@ -92,7 +89,6 @@ struct Marked(Marker, Signature);
 impl ScalarUDFImpl for Marked {
     fn name(&self) -> &str {
         match self.0 {
-            Marker::Opaque => "opaque",
             Marker::Sealed => "sealed",
             Marker::SpelledOut => "spelled_out",
             Marker::Nullable => "nullable",
@@ -101,7 +97,7 @@ impl ScalarUDFImpl for Marked {
 
     fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
         Ok(match self.0 {
-            Marker::Opaque | Marker::Sealed | Marker::Nullable => arguments[0].schema_name().to_string(),
+            Marker::Sealed | Marker::Nullable => arguments[0].schema_name().to_string(),
             Marker::SpelledOut => in_full(arguments[0].clone())?,
         })
     }
@@ -121,7 +117,7 @@ impl ScalarUDFImpl for Marked {
 
     fn simplify(&self, mut arguments: Vec<Expr>, _: &SimplifyContext) -> Result<ExprSimplifyResult> {
         Ok(match self.0 {
-            Marker::Opaque | Marker::Sealed | Marker::Nullable => ExprSimplifyResult::Original(arguments),
+            Marker::Sealed | Marker::Nullable => ExprSimplifyResult::Original(arguments),
             Marker::SpelledOut => ExprSimplifyResult::Simplified(arguments.remove(0)),
         })
     }

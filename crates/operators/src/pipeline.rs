@@ -161,7 +161,14 @@ fn project(mut input: Pace, lists: &[Vec<Expression>], schema: &SchemaRef, outpu
     let lists = lists.iter().map(bind).collect::<Result<Vec<_>>>()?;
     let schema = schema.clone();
     let projections = move |rows: &RecordBatch| {
-        let of = |list: &Vec<_>| output.build(rows.num_rows(), |index| evaluate_on_values(&list[index], rows, &schema));
+        let of = |list: &Vec<_>| {
+            // A column may be chosen twice, and `uuid()` must give both the same values.
+            let mut computed: Vec<Option<ArrayRef>> = vec![None; list.len()];
+            output.build(rows.num_rows(), |index| match &mut computed[index] {
+                Some(values) => Ok(values.clone()),
+                place => Ok(place.insert(evaluate_on_values(&list[index], rows, &schema)?).clone()),
+            })
+        };
         let batches = lists.iter().map(of).collect::<Result<Vec<_>>>()?;
         let bytes = batches.iter().map(bytes_of).sum();
         Ok((batches, bytes))

@@ -14,6 +14,7 @@ use datafusion::physical_expr_common::physical_expr::is_volatile;
 use itertools::Itertools;
 use reweave_operators::{Argument, Expression, schema_of};
 use reweave_shuffle::SortKey;
+use reweave_sql::guarded;
 
 use crate::Planner;
 
@@ -63,6 +64,15 @@ pub fn name_of(expression: &Expr) -> String {
 
 impl Planner<'_> {
     pub(crate) fn compile(&self, expression: &Expr, input: &DFSchema) -> Result<PhysicalExprRef> {
+        self.compile_guarded(&guarded(expression.clone(), false, input)?, input)
+    }
+
+    /// Compiles a condition for which NULL is as good as FALSE.
+    pub(crate) fn compile_condition(&self, condition: &Expr, input: &DFSchema) -> Result<PhysicalExprRef> {
+        self.compile_guarded(&guarded(condition.clone(), true, input)?, input)
+    }
+
+    fn compile_guarded(&self, expression: &Expr, input: &DFSchema) -> Result<PhysicalExprRef> {
         let context = PhysicalPlanningContext::default();
         renumbered(&create_physical_expr(expression, input, self.state.execution_props(), &context)?, |index| index)
     }

@@ -106,7 +106,7 @@ impl Planner<'_> {
             let plan = LogicalPlan::Filter(filter.clone());
             let (bound, rows) =
                 try_join!(self.with_subquery_values(&plan), self.lower_filtered(&filter.input, runtime_filters))?;
-            return rows.filter(&self.compile(&bound.expressions()[0], filter.input.schema())?);
+            return rows.filter(&self.compile_condition(&bound.expressions()[0], filter.input.schema())?);
         }
         let below = match &*filter.input {
             LogicalPlan::Projection(only) if only.expr.iter().all(|it| it.try_as_col().is_some()) => &only.input,
@@ -123,7 +123,7 @@ impl Planner<'_> {
         } else {
             self.lower_filtered(&filter.input, runtime_filters).await?
         };
-        rows.filter(&self.compile(&filter.predicate, filter.input.schema())?)
+        rows.filter(&self.compile_condition(&filter.predicate, filter.input.schema())?)
     }
 
     async fn lower_scan(&self, scan: &TableScan) -> Result<Fragment> {

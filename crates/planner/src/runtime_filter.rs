@@ -12,15 +12,17 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{JoinType, Result, ScalarValue};
+use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, TableScan, lit};
 use futures::future::try_join_all;
 use itertools::Itertools;
 use reweave_operators::{BloomFilter, Node, Operator};
 use reweave_shuffle::{Read, SortKey};
-use reweave_sql::{scanned_table, scans_text};
+use reweave_sql::{may_fail, scanned_table, scans_text};
 
 use crate::Planner;
+use crate::aggregate::aggregate_in;
 use crate::columns::column;
 use crate::estimate::{Domain, Estimate};
 use crate::exchange::{Exchange, coalesce, task_of};
@@ -59,6 +61,8 @@ const SCAN_BYTES_PER_SOURCE_BYTE: u64 = 64;
 pub struct RuntimeFilter {
     pub keys: Vec<usize>,
     source: Arc<Source>,
+    /// Whether an operator that may fail lies between here and the join.
+    is_below_risk: bool,
 }
 
 struct Source {
@@ -104,7 +108,7 @@ impl Planner<'_> {
         let matched = (first.rows as f64 / domains[1 - side].distinct).min(MAX_SELECTIVITY);
         let selectivity = if bloom.is_some() { selectivity.max(matched) } else { 1.0 };
         let source = Source { side: first.clone(), null_equals_null: join.null_equals_null, selectivity, bloom };
-        Ok(RuntimeFilter { keys: join.keys[1 - side].clone(), source: Arc::new(source) })
+        Ok(RuntimeFilter { keys: join.keys[1 - side].clone(), source: Arc::new(source), is_below_risk: false })
     }
 
     /// `range` is about how many integers the keys of both sides span.
@@ -152,7 +156,7 @@ impl Planner<'_> {
         let for_each_slot = bytes / u64::from(self.settings.slots.max(1));
 
         let mut conditions = Vec::new();
-        for RuntimeFilter { keys, source } in filters {
+        for RuntimeFilter { keys, source, .. } in filters {
             let side = &source.side;
             let is_cheap = source.bloom.is_some() && side.bytes * SCAN_BYTES_PER_SOURCE_BYTE <= for_each_slot;
             for (&key, &own_key) in keys.iter().zip(&side.routing.keys) {
@@ -225,7 +229,7 @@ fn is_partition_column(scan: &TableScan, column: usize) -> bool {
 
 impl RuntimeFilter {
     pub fn on(&self, keys: Vec<usize>) -> Self {
-        Self { keys, source: self.source.clone() }
+        Self { keys, ..self.clone() }
     }
 
     pub fn selectivity(&self) -> f64 {
@@ -237,8 +241,28 @@ impl RuntimeFilter {
     }
 
     /// The same test on one of the plan's inputs, if dropping rows there changes no row that passes.
+    ///
+    /// A filter need not drop all the rows of a key. So below some operators it makes up rows, such as the total of half
+    /// a group. The join drops those, but nothing that may fail must see them first.
     pub fn below(&self, plan: &LogicalPlan, input: usize) -> Option<Self> {
-        Some(self.on(columns_below(plan, input, &self.keys)?))
+        let keys = columns_below(plan, input, &self.keys)?;
+        let makes_up_rows = match plan {
+            LogicalPlan::Join(join) => match join.join_type {
+                JoinType::Left | JoinType::LeftAnti | JoinType::LeftMark => input == 1,
+                JoinType::Right | JoinType::RightAnti | JoinType::RightMark => input == 0,
+                _ => false,
+            },
+            other => matches!(other, LogicalPlan::Aggregate(total) if !total.aggr_expr.is_empty()),
+        };
+        if makes_up_rows && self.is_below_risk {
+            return None;
+        }
+        let schema = merge_schema(&plan.inputs());
+        let is_risky = plan.expressions().iter().any(|expression| match aggregate_in(expression) {
+            Ok(call) => call.params.args.iter().chain(call.params.filter.as_deref()).any(|it| may_fail(it, &schema)),
+            Err(_) => may_fail(expression, &schema),
+        });
+        Some(Self { is_below_risk: self.is_below_risk || is_risky, ..self.on(keys) })
     }
 }
 
@@ -247,7 +271,7 @@ impl Fragment {
     /// passes may be most of the rows.
     pub fn with_runtime_filters<'a>(mut self, filters: impl IntoIterator<Item = &'a RuntimeFilter>) -> Result<Self> {
         let (width, bytes) = (self.types().len(), self.bytes);
-        for RuntimeFilter { keys, source } in
+        for RuntimeFilter { keys, source, .. } in
             filters.into_iter().sorted_by(|a, b| a.selectivity().total_cmp(&b.selectivity()))
         {
             let Some(bloom) = &source.bloom else { continue };

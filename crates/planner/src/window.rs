@@ -134,7 +134,9 @@ pub fn sharing_a_sort(plan: &logical_expr::Window) -> Result<(&LogicalPlan, Vec<
             below.window_expr.iter().map(call_in).chain(calls.iter().copied().map(Ok)).try_collect()?;
         let same_keys = all.iter().map(|call| &call.params.partition_by).all_equal();
         let same_order = all.iter().map(|call| &call.params.order_by).filter(|order| !order.is_empty()).all_equal();
-        if !(same_keys && same_order && calls.iter().all(|call| needs_only(call, below.input.schema()))) {
+        // The values of subqueries are put in one operator at a time.
+        let is_bound = !below.window_expr.iter().any(Expr::contains_scalar_subquery);
+        if !(is_bound && same_keys && same_order && calls.iter().all(|call| needs_only(call, below.input.schema()))) {
             break;
         }
         (input, calls) = (&below.input, all);

@@ -77,7 +77,7 @@ fn expand_in(tree: &mut impl VisitMut, macros: &[&Macro]) -> Result<()> {
 
 fn expand_call(call: &mut Function, called: &Macro, earlier: &[&Macro]) -> Result<Expr> {
     let Macro { name, parameters, .. } = called;
-    let arguments = plain_arguments(&mut call.args).into_iter().map(take).collect_vec();
+    let mut arguments = plain_arguments(&mut call.args).into_iter().map(take).collect_vec();
     let is_plain = call.over.is_none()
         && call.filter.is_none()
         && matches!(&call.args, FunctionArguments::List(list)
@@ -87,6 +87,21 @@ fn expand_call(call: &mut Function, called: &Macro, earlier: &[&Macro]) -> Resul
     }
     let mut body = called.body.clone();
     expand_in(&mut body, earlier)?;
+    for ((parameter, _), argument) in parameters.iter().zip(&mut arguments) {
+        let (mut uses, mut draws) = (0, false);
+        each_expression(&mut body, |part| {
+            uses += usize::from(matches!(part, Expr::Identifier(used) if normalized(used) == *parameter))
+        });
+        each_expression(argument, |part| {
+            draws |= matches!(part, Expr::Function(call) if matches!(&*name_of_call(call), "random" | "rand" | "uuid"))
+        });
+        if draws && uses > 1 {
+            return plan_err!(
+                "{name} uses {parameter} more than once, so it cannot be given random() or uuid(); select that in a \
+                 subquery, and pass its column"
+            );
+        }
+    }
     each_expression(&mut body, |part| {
         if let Expr::Identifier(used) = part
             && let Some(index) = parameters.iter().position(|(name, _)| *name == normalized(used))

@@ -1,6 +1,8 @@
 //! The order in which a plan goes through DataFusion's analyzer and optimizer, and through our own rewrites.
 //!
-//! Ours are in four modules: [`fixes`] for DataFusion's bugs, [`dialect`] where we choose another meaning,
+//! Of DataFusion's rules, only those run that are listed here, which we have read and found sound.
+//!
+//! Ours are in five modules: [`rules`] in place of DataFusion's unsound ones, [`fixes`] for DataFusion's bugs, [`dialect`] where we choose another meaning,
 //! [`subqueries`], and [`splitting`] for operators that could not otherwise be divided between machines. None of them
 //! changes the name or the type of a column.
 
@@ -13,12 +15,10 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::ApplyOrder::{self, BottomUp, TopDown};
 use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
-use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
-use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::{AnalyzerRule, Optimizer, OptimizerConfig, OptimizerRule};
 
 use crate::plans::edit_expressions;
-use crate::{dialect, fixes, splitting, subqueries};
+use crate::{dialect, fixes, rules, splitting, subqueries};
 
 /// Rewrites one operator of a plan.
 type Rewrite = fn(LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
@@ -62,11 +62,8 @@ const BEFORE_OPTIMIZER: &[Pass] = &[
     Expressions(fixes::overflow_in_round::keep_finite),
     Expressions(fixes::format_without_fields::check),
     Expressions(fixes::eager_evaluation::guard_arguments),
-    Expressions(fixes::match_all_pattern::keep_nulls),
-    Expressions(fixes::unwrapped_casts::seal_lossy_casts),
-    Operators(fixes::unwrapped_casts::seal_coarse_timestamps),
+    Expressions(fixes::null_lists::keep_nulls),
     Expressions(fixes::interval_comparison::in_expression),
-    Expressions(fixes::nan_comparison::make_constants_canonical),
 ];
 
 /// These want filters pushed down and constants folded.
@@ -77,7 +74,6 @@ const AFTER_OPTIMIZER: &[Pass] = &[
     Operators(splitting::percentiles::by_position),
     Operators(splitting::modes::by_counting),
     Operators(splitting::shared_sorts::take_apart),
-    Operators(fixes::eager_evaluation::guard_conditions),
     Expressions(fixes::constant_in_lists::seal_varying_items),
 ];
 
@@ -89,42 +85,40 @@ const LAST: &[Pass] = &[
     Operators(dialect::error_context::name_columns),
 ];
 
-enum Change {
-    SwitchOff,
-    RunBefore(ApplyOrder, Rewrite),
-    Replace(ApplyOrder, Rewrite),
+/// A rule of the optimizer, which repeats a list of them until the plan settles.
+enum Step {
+    /// One of DataFusion's, by its name.
+    Theirs(&'static str),
+    Ours(&'static str, ApplyOrder, Rewrite),
 }
 
-use Change::*;
+use Step::*;
 
-/// What we do to the rules of DataFusion's optimizer, by their names.
-const RULE_CHANGES: &[(&str, Change)] = &[
-    // See `fixes::decorrelation`.
-    ("rewrite_set_comparison", SwitchOff),
-    ("decorrelate_predicate_subquery", SwitchOff),
-    ("scalar_subquery_to_join", SwitchOff),
-    ("decorrelate_lateral_join", SwitchOff),
-    // This is no bug: the stage planner splits any number of DISTINCT aggregates by itself.
-    ("single_distinct_aggregation_to_group_by", SwitchOff),
-    // These move the fields of structs towards the scans, which read whole structs anyway.
-    ("extract_leaf_expressions", SwitchOff),
-    ("push_down_leaf_projections", SwitchOff),
-    ("simplify_expressions", Replace(BottomUp, fixes::merged_in_lists::simplify)),
-    ("push_down_filter", Replace(TopDown, push_down_filter)),
-    ("eliminate_cross_join", RunBefore(TopDown, fixes::null_safe_joins::before_reordering)),
-    ("extract_equijoin_predicate", RunBefore(TopDown, fixes::null_safe_joins::before_adding_keys)),
-    ("optimize_projections", RunBefore(BottomUp, fixes::equal_projections::tell_apart)),
-    ("replace_distinct_aggregate", Replace(BottomUp, fixes::unique_keys::replace_distinct)),
-    ("eliminate_join", RunBefore(TopDown, fixes::unique_keys::forget_in_rule)),
-    ("eliminate_duplicated_expr", RunBefore(TopDown, fixes::unique_keys::forget_in_rule)),
-    ("optimize_projections", RunBefore(TopDown, fixes::unique_keys::forget_in_rule)),
+const FORGET_KEYS: Step = Ours("forget_unique_keys", TopDown, fixes::unique_keys::forget_in_rule);
+
+/// These come before filters move.
+const FOLD: &[Step] = &[
+    Ours("flatten_unions", BottomUp, rules::flatten_unions),
+    Ours("simplify", BottomUp, rules::simplify::in_operator),
+    Ours("replace_distinct", BottomUp, fixes::unique_keys::replace_distinct),
+    FORGET_KEYS,
+    Theirs("eliminate_duplicated_expr"),
+    Theirs("eliminate_filter"),
+    Theirs("eliminate_limit"),
+    Theirs("propagate_empty_relation"),
 ];
 
-/// DataFusion's rule with its two fixes. Comparisons must be turned round each time that a filter moves, so that fix
-/// cannot be a rule of its own.
-fn push_down_filter(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    fixes::filters_below_totals::push_down_filter(fixes::reversed_comparisons::put_columns_first(node)?, config)
-}
+/// These come after filters have moved.
+const PRUNE: &[Step] = &[Theirs("propagate_empty_relation"), Theirs("push_down_limit")];
+
+/// These find the keys of joins, and drop the columns that nothing uses.
+const TIDY: &[Step] = &[
+    Ours("null_safe_joins", TopDown, fixes::null_safe_joins::before_adding_keys),
+    Theirs("extract_equijoin_predicate"),
+    Ours("equal_projections", BottomUp, fixes::equal_projections::tell_apart),
+    FORGET_KEYS,
+    Theirs("optimize_projections"),
+];
 
 /// Coerces types, after which they are final.
 pub fn analyze(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
@@ -140,26 +134,27 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
     // The copies of a WITH query are found by comparing them, so they must not differ in their unique keys.
     let plan = apply(&[Operators(fixes::unique_keys::forget_in_rule)], plan, state)?;
     if let Some(part) = fixes::copied_ctes::varying_and_used_twice(&plan)? {
-        return fixes::copied_ctes::optimize_apart(&part, plan, state, optimize);
+        let analyzed = analyze(part.clone(), state)?;
+        return fixes::copied_ctes::optimize_apart(&part, analyzed.schema(), plan, state, optimize);
     }
     optimize_analyzed(analyze(plan, state)?, state)
 }
 
 fn optimize_analyzed(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     if let Some(part) = subqueries::varying_outer_rows(&plan)? {
-        return fixes::copied_ctes::optimize_apart(&part, plan, state, optimize_analyzed);
+        return fixes::copied_ctes::optimize_apart(&part, part.schema(), plan, state, optimize_analyzed);
     }
     let plan = apply(BEFORE_OPTIMIZER, plan, state)?;
-    let plan = with_changes(Optimizer::new().rules).optimize(plan, state, |_, _| {})?;
-    finish(plan, state)
+    let plan = apply(&[Operators(rules::simplify::refuse_bad_literals)], repeat(FOLD, plan, state)?, state)?;
+    let plan = repeat(PRUNE, rules::filters::push_down(plan, state)?, state)?;
+    finish(repeat(TIDY, plan, state)?, state)
 }
 
 fn finish(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     if let Some(part) = splitting::whole_partitions::varying_input(&plan)? {
-        return fixes::copied_ctes::optimize_apart(&part, plan, state, finish);
+        return fixes::copied_ctes::optimize_apart(&part, part.schema(), plan, state, finish);
     }
-    let tidy = with_changes(vec![Arc::new(ExtractEquijoinPredicate::new()), Arc::new(OptimizeProjections::new())]);
-    apply(LAST, tidy.optimize(apply(AFTER_OPTIMIZER, plan, state)?, state, |_, _| {})?, state)
+    apply(LAST, repeat(TIDY, apply(AFTER_OPTIMIZER, plan, state)?, state)?, state)
 }
 
 fn apply(passes: &[Pass], plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
@@ -172,19 +167,13 @@ fn apply(passes: &[Pass], plan: LogicalPlan, state: &SessionState) -> Result<Log
     })
 }
 
-fn with_changes(rules: Vec<Arc<dyn OptimizerRule + Send + Sync>>) -> Optimizer {
-    let mut changed: Vec<Arc<dyn OptimizerRule + Send + Sync>> = Vec::new();
-    for rule in rules {
-        let mut is_kept = true;
-        for (name, change) in RULE_CHANGES.iter().filter(|(name, _)| *name == rule.name()) {
-            if let &(RunBefore(order, rewrite) | Replace(order, rewrite)) = change {
-                changed.push(Arc::new(Rule { name, order, rewrite }));
-            }
-            is_kept &= matches!(change, RunBefore(..));
-        }
-        changed.extend(is_kept.then_some(rule));
-    }
-    Optimizer::with_rules(changed)
+fn repeat(steps: &[Step], plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+    let theirs = Optimizer::new().rules;
+    let rule = |step: &Step| match *step {
+        Theirs(name) => theirs.iter().find(|rule| rule.name() == name).expect("DataFusion has the rule").clone(),
+        Ours(name, order, rewrite) => Arc::new(Rule { name, order, rewrite }),
+    };
+    Optimizer::with_rules(steps.iter().map(rule).collect()).optimize(plan, state, |_, _| {})
 }
 
 #[derive(Debug)]
@@ -205,23 +194,5 @@ impl OptimizerRule for Rule {
 
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         (self.rewrite)(plan, config)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use itertools::Itertools;
-
-    use super::*;
-
-    /// A change to a rule that has been renamed would do nothing, and a new rule may have bugs of its own.
-    #[test]
-    fn every_rule_that_we_change_exists_and_no_rule_is_new() {
-        const UNCHANGED: &str = "common_sub_expression_eliminate eliminate_filter eliminate_group_by_constant \
-            eliminate_limit eliminate_outer_join filter_null_join_keys optimize_unions \
-            propagate_empty_relation push_down_limit unions_to_filter";
-        let known = RULE_CHANGES.iter().map(|(name, _)| *name).chain(UNCHANGED.split(' '));
-        let rules = Optimizer::new().rules;
-        assert_eq!(rules.iter().map(|rule| rule.name()).sorted().collect_vec(), known.sorted().dedup().collect_vec());
     }
 }

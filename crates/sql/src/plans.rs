@@ -6,7 +6,8 @@ use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, merge_schema};
 use datafusion::logical_expr::{
-    BinaryExpr, Case, Distinct, Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr,
+    BinaryExpr, Case, Distinct, Expr, ExprFunctionExt, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator,
+    SortExpr, WindowFrameUnits,
 };
 use datafusion::optimizer::OptimizerConfig;
 
@@ -75,20 +76,43 @@ pub fn row_number(partition_by: Vec<Expr>, order_by: Vec<SortExpr>) -> Result<Ex
     if order_by.is_empty() { call.build() } else { call.order_by(order_by).build() }
 }
 
-/// Whether two runs of the plan could give different rows, because it calls `random()` or chooses among tied rows.
+/// Whether two runs of the plan could give different rows if it were divided differently, as each use of a query may be.
+/// It may call `random()`, choose among tied rows, add floats or gather values in the order that they come.
 pub fn may_vary(plan: &LogicalPlan) -> Result<bool> {
-    let chooses =
-        |function: &str| matches!(function, "row_number" | "ntile" | "lag" | "lead") || function.ends_with("_value");
-    let varies = |part: &Expr| match part {
-        Expr::WindowFunction(call) => Ok(chooses(call.fun.name())),
-        Expr::AggregateFunction(call) => Ok(chooses(call.func.name())),
-        _ => Ok(part.is_volatile_node()),
-    };
     let step_varies = |step: &LogicalPlan| {
-        let cuts_off = matches!(step, LogicalPlan::Limit(_) | LogicalPlan::Distinct(Distinct::On(_)));
+        let schema = merge_schema(&step.inputs());
+        let varies = |part: &Expr| match part {
+            Expr::WindowFunction(call)
+                if matches!(call.fun.name(), "rank" | "dense_rank" | "percent_rank" | "cume_dist") =>
+            {
+                Ok(false)
+            }
+            Expr::WindowFunction(call) => {
+                let frame = &call.params.window_frame;
+                let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
+                let splits_ties = frame.units == WindowFrameUnits::Rows && !is_whole;
+                Ok(splits_ties || !ignores_order(call.fun.name(), &call.params.args, &schema))
+            }
+            Expr::AggregateFunction(call) => Ok(!ignores_order(call.func.name(), &call.params.args, &schema)),
+            _ => Ok(part.is_volatile_node()),
+        };
+        let cuts_off = matches!(step, LogicalPlan::Limit(_) | LogicalPlan::Distinct(Distinct::On(_)))
+            || matches!(step, LogicalPlan::Sort(sort) if sort.fetch.is_some());
         step.expressions().iter().try_fold(cuts_off, |found, expression| Ok(found || expression.exists(varies)?))
     };
     Ok(find_node(plan, step_varies)?.is_some())
+}
+
+/// Whether the aggregate is known to give the very same result for the same values in any order and any grouping.
+fn ignores_order(function: &str, arguments: &[Expr], schema: &DFSchema) -> bool {
+    match function {
+        "count" | "min" | "max" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "bit_xor" | "grouping" => true,
+        "median" | "percentile_cont" | "percentile_disc" => true,
+        "sum" | "avg" => {
+            arguments.iter().all(|it| it.get_type(schema).is_ok_and(|it| it.is_integer() || it.is_decimal()))
+        }
+        _ => false,
+    }
 }
 
 /// The first operator that passes `test`, in the plan or in its subqueries.

@@ -123,8 +123,22 @@ fn keeps_order(operand: &PhysicalExprRef, schema: &Schema) -> bool {
     let Some(cast) = operand.downcast_ref::<CastExpr>() else {
         return operand.is::<expressions::Column>();
     };
-    keeps_order(cast.expr(), schema)
-        && cast.expr().data_type(schema).is_ok_and(|from| cast_keeps_order(&from, cast.cast_type()))
+    let is_usable = |from: DataType| cast_keeps_order(&from, cast.cast_type()) && !is_misread(&from, cast.cast_type());
+    keeps_order(cast.expr(), schema) && cast.expr().data_type(schema).is_ok_and(is_usable)
+}
+
+/// DataFusion moves such a cast to the constant beside it, although one of the two then loses digits. Where nothing is
+/// lost, the optimizer has moved it already.
+fn is_misread(from: &DataType, to: &DataType) -> bool {
+    let scale = |data_type: &DataType| match *data_type {
+        DataType::Decimal32(_, scale)
+        | DataType::Decimal64(_, scale)
+        | DataType::Decimal128(_, scale)
+        | DataType::Decimal256(_, scale) => Some(scale),
+        _ => data_type.is_integer().then_some(0),
+    };
+    matches!((from, to), (DataType::Timestamp(from, _), DataType::Timestamp(to, _)) if from != to)
+        || scale(from).zip(scale(to)).is_some_and(|(from, to)| from > to)
 }
 
 pub(crate) fn cast_keeps_order(from: &DataType, to: &DataType) -> bool {

@@ -148,7 +148,7 @@ impl Planner<'_> {
     }
 
     fn condition(&self, filter: &Expr, [left, right]: [&LogicalPlan; 2]) -> Result<Condition> {
-        let predicate = self.compile(filter, &left.schema().join(right.schema())?)?;
+        let predicate = self.compile_condition(filter, &left.schema().join(right.schema())?)?;
         let (used, width) = (columns_in([&predicate]), left.schema().fields().len());
         let (left, right) = used.split_at(used.partition_point(|&index| index < width));
         let columns = [left.to_vec(), right.iter().map(|index| index - width).collect()];

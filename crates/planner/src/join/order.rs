@@ -5,7 +5,7 @@
 //! other form an equivalence *class*, which is assumed to have as many values as its smallest table has rows. The order
 //! is greedy: the join that gives the fewest rows comes next.
 //!
-//! Outer joins and joins with volatile conditions are never moved.
+//! Outer joins are never moved, and nor are joins whose conditions are volatile or may fail.
 
 use std::sync::Arc;
 
@@ -15,6 +15,7 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, Projection};
 use itertools::Itertools;
+use reweave_sql::may_fail;
 
 use crate::estimate::{Estimate, estimate};
 
@@ -231,5 +232,5 @@ impl<'a> Graph<'a> {
 fn is_movable(join: &Join) -> bool {
     let mut expressions = join.on.iter().flat_map(|(left, right)| [left, right]).chain(&join.filter);
     let is_plain = join.join_type == JoinType::Inner && join.null_equality == NullEquality::NullEqualsNothing;
-    is_plain && !expressions.any(Expr::is_volatile)
+    is_plain && !expressions.any(|part| part.is_volatile() || may_fail(part, &join.schema))
 }

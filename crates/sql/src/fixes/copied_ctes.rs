@@ -1,5 +1,5 @@
 //! DataFusion plans a WITH query by copying it, and fits each copy to its use. Two copies of a random sample are then
-//! two samples, and two of a top ten can settle a tie differently.
+//! two samples, two of a top ten can settle a tie differently, and two sums of doubles differ in their last digits.
 //!
 //! A part that could give other rows each time, and is used more than once, is optimized alone while an empty table
 //! stands in for it. Its copies are then equal, and the stage planner runs equal plans once.
@@ -7,40 +7,70 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::Schema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DataFusionError, Result};
+use datafusion::common::{DFSchema, DataFusionError, Result};
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::utils::{conjunction, disjunction};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection};
+use itertools::Itertools;
 
 use crate::plans::{columns_of, find_node, fresh_column, is_materialized, may_vary, project_as};
+use crate::rules::failures::may_fail;
 
-/// Runs `optimize` on `part`, and on the rest of the plan.
+/// Runs `optimize` on `part`, and on the rest of the plan. `types` has the types that the part's columns will have.
+///
+/// The part gives only the columns and the rows that some use of it wants, so that its scans can still skip the others.
 pub fn optimize_apart(
     part: &LogicalPlan,
+    types: &DFSchema,
     plan: LogicalPlan,
     state: &SessionState,
     optimize: fn(LogicalPlan, &SessionState) -> Result<LogicalPlan>,
 ) -> Result<LogicalPlan> {
     let name = fresh_column("once", state).name;
-    let result = optimize(part.clone(), state)?;
     // A table's columns need names that differ without their qualifiers.
-    let numbered =
-        columns_of(result.schema()).zip(0..).map(|(column, position)| column.alias(format!("{name}_{position}")));
-    let result = LogicalPlanBuilder::new(result.clone()).project(numbered)?.alias(name.as_str())?;
-    let table = provider_as_source(Arc::new(EmptyTable::new(result.schema().inner().clone())));
+    let numbered = |position: usize| format!("{name}_{position}");
+    let fields = types
+        .fields()
+        .iter()
+        .zip(0..)
+        .map(|(field, position)| field.as_ref().clone().with_name(numbered(position)).with_nullable(true));
+    let table = provider_as_source(Arc::new(EmptyTable::new(Schema::new(fields.collect_vec()).into())));
     let table = LogicalPlanBuilder::scan(name.as_str(), table, None)?;
-    let stand_in = project_as(table, columns_of(result.schema()).collect(), part.schema())?.data;
+    let stand_in = project_as(table.clone(), columns_of(table.schema()).collect(), part.schema())?.data;
 
     let hide = |node| Ok(if node == *part { Transformed::yes(stand_in.clone()) } else { Transformed::no(node) });
+    let rest = optimize(plan.transform_up_with_subqueries(hide).data()?, state)?;
+    let (mut wanted_columns, mut wanted_rows) = (HashSet::new(), Vec::new());
+    rest.apply_with_subqueries(|node| {
+        if let LogicalPlan::TableScan(scan) = node
+            && scan.table_name.table() == name
+        {
+            wanted_columns.extend(scan.projected_schema.columns());
+            let safe = scan.filters.iter().filter(|filter| !may_fail(filter, table.schema()));
+            wanted_rows.push(conjunction(safe.cloned()));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+
+    let columns = columns_of(part.schema()).zip(0..).map(|(column, position)| column.alias(numbered(position)));
+    let mut result = LogicalPlanBuilder::new(part.clone()).project(columns)?.alias(name.as_str())?;
+    if let Some(any) = wanted_rows.into_iter().unique().collect::<Option<Vec<_>>>().and_then(disjunction) {
+        result = result.filter(any)?;
+    }
+    let wanted = table.schema().columns().into_iter().filter(|column| wanted_columns.contains(column));
+    let result = optimize(result.project(wanted.map(Expr::Column))?.build()?, state)?;
     let restore = |node| match node {
         LogicalPlan::TableScan(scan) if scan.table_name.table() == name => {
-            result.clone().project(columns_of(&scan.projected_schema))?.build().map(Transformed::yes)
+            let columns = columns_of(&scan.projected_schema).collect();
+            Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(columns, result.clone().into())?)))
         }
         other => Ok(Transformed::no(other)),
     };
-    optimize(plan.transform_up_with_subqueries(hide).data()?, state)?.transform_up_with_subqueries(restore).data()
+    rest.transform_up_with_subqueries(restore).data()
 }
 
 /// A WITH query that may vary or is MATERIALIZED, and is used twice, with no other inside it. What is repeated only because a larger one

@@ -6,7 +6,6 @@
 //! each fix runs. Where a fix needs workers to call a function of ours, that function is in `reweave-functions`.
 
 pub mod ambiguous_call_names;
-pub mod array_has_as_in_list;
 pub mod constant_in_lists;
 pub mod copied_ctes;
 pub mod copied_random_calls;
@@ -17,7 +16,6 @@ pub mod eager_evaluation;
 pub mod empty_scalar_subqueries;
 pub mod equal_projections;
 pub mod except_all;
-pub mod filters_below_totals;
 pub mod format_without_fields;
 pub mod group_by_keys;
 pub mod huge_constants;
@@ -26,25 +24,22 @@ pub mod ignored_clauses;
 pub mod imprecise_corr;
 pub mod interval_comparison;
 pub mod lists_as_text;
-pub mod match_all_pattern;
-pub mod merged_in_lists;
 pub mod min_max_of_floats;
 pub mod named_windows;
 pub mod nan_comparison;
 pub mod nested_sort_keys;
+pub mod null_lists;
 pub mod null_safe_joins;
 pub mod numbers_as_dates;
 pub mod operator_precedence;
 pub mod order_by_names;
 pub mod overflow_in_round;
 pub mod range_frames;
-pub mod reversed_comparisons;
 pub mod star_options;
 pub mod text_beside_times;
 pub mod type_of_round;
 pub mod unique_keys;
 pub mod unnamed_subqueries;
-pub mod unwrapped_casts;
 pub mod using_joins;
 pub mod values_under_nulls;
 pub mod window_arguments;
@@ -60,7 +55,7 @@ use datafusion::logical_expr::{
 
 /// The function as DataFusion's planner should see it. Workers look it up by its name, and so run the original.
 pub fn for_planning(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
-    let fixes = [array_has_as_in_list::applies_to, huge_constants::applies_to, text_beside_times::applies_to];
+    let fixes = [huge_constants::applies_to, text_beside_times::applies_to];
     if fixes.iter().any(|applies_to| applies_to(function.name())) { Arc::new(Fixed(function).into()) } else { function }
 }
 
@@ -76,10 +71,7 @@ impl ScalarUDFImpl for Fixed {
     }
 
     fn simplify(&self, arguments: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {
-        match array_has_as_in_list::applies_to(self.name()) {
-            true => Ok(ExprSimplifyResult::Original(arguments)),
-            false => self.0.simplify(arguments, context),
-        }
+        self.0.simplify(arguments, context)
     }
 
     fn name(&self) -> &str {

@@ -13,13 +13,24 @@ use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, Logi
 use datafusion::optimizer::OptimizerConfig;
 use reweave_functions::numbers::CANONICAL_FLOAT;
 
-use crate::plans::{columns_of, compared_parts, edit_expressions, fresh_column, is_constant, project_as};
+use crate::plans::{columns_of, compared_parts, edit_expressions, fresh_column, project_as};
 
-/// Constants are made canonical before the optimizer runs, since it compares them. Otherwise it would drop
-/// `x > -0.0` beside `x >= 0`.
-pub fn make_constants_canonical(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
-    let Expr::BinaryExpr(_) = expr else { return Ok(()) };
-    compared_parts(expr).into_iter().filter(|part| is_constant(part)).try_for_each(|part| wrap(part, schema))
+/// The simplifier calls this for each part, since it compares constants itself and hands them to scans.
+pub fn make_constants_canonical(expr: &mut Expr) {
+    compared_arguments(expr).iter_mut().for_each(make_literal_canonical);
+    compared_parts(expr).into_iter().for_each(make_literal_canonical);
+}
+
+fn make_literal_canonical(value: &mut Expr) {
+    match value {
+        Expr::Literal(ScalarValue::Float64(Some(float)), _) => {
+            *float = if float.is_nan() { f64::NAN } else { *float + 0.0 }
+        }
+        Expr::Literal(ScalarValue::Float32(Some(float)), _) => {
+            *float = if float.is_nan() { f32::NAN } else { *float + 0.0 }
+        }
+        _ => {}
+    }
 }
 
 pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
@@ -80,12 +91,7 @@ fn wrap(value: &mut Expr, schema: &DFSchema) -> Result<()> {
     match value {
         Expr::Alias(alias) => wrap(&mut alias.expr, schema)?,
         // Functions look for constants among their arguments, so one stays a constant.
-        Expr::Literal(ScalarValue::Float64(Some(float)), _) => {
-            *float = if float.is_nan() { f64::NAN } else { *float + 0.0 }
-        }
-        Expr::Literal(ScalarValue::Float32(Some(float)), _) => {
-            *float = if float.is_nan() { f32::NAN } else { *float + 0.0 }
-        }
+        Expr::Literal(..) => make_literal_canonical(value),
         _ => *value = CANONICAL_FLOAT.call([std::mem::take(value)]),
     }
     Ok(())

@@ -26,7 +26,7 @@ use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuant
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Expr, FetchType, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
-    Subquery, binary_expr, lit, when,
+    Subquery, binary_expr, case, lit, when,
 };
 use datafusion::optimizer::OptimizerConfig;
 use decorrelate::OuterQuery;
@@ -34,6 +34,7 @@ pub use decorrelate::varying_outer_rows;
 use reweave_functions::OF_ONE_ROW;
 
 use crate::plans::{columns_of, filtered, find_node, fresh_column, project_as, rewrite_expressions};
+use crate::rules::failures::may_fail;
 
 /// This must be applied from the leaves up, so that a subquery's own subqueries are joins already. Types must be
 /// coerced.
@@ -105,8 +106,14 @@ fn lateral_join(join: &Join, subquery: &LogicalPlan, config: &dyn OptimizerConfi
 }
 
 fn in_filter(condition: Expr, input: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
-    let (with_subqueries, plain): (Vec<_>, Vec<_>) =
-        split_conjunction_owned(condition).into_iter().partition(needs_join);
+    let (mut plain, mut with_subqueries) = (Vec::new(), Vec::new());
+    for part in split_conjunction_owned(condition) {
+        // A subquery may guard a later condition that can fail. But the tables of a FROM need what joins them.
+        let may_join = matches!(&part, Expr::BinaryExpr(it) if it.left.any_column_refs() && it.right.any_column_refs())
+            && matches!(input, LogicalPlan::Join(_));
+        let must_wait = !with_subqueries.is_empty() && !may_join && may_fail(&part, input.schema());
+        if needs_join(&part) || must_wait { with_subqueries.push(part) } else { plain.push(part) }
+    }
     let outer = filtered(input, plain)?;
     let (mut joins, mut remaining) = (Joins { rows: outer.clone(), outer, config }, Vec::new());
     for condition in with_subqueries {
@@ -231,14 +238,14 @@ impl Joins<'_> {
     fn compares_with_null(&mut self, test: &Test) -> Result<Option<Expr>> {
         let Some((value, _)) = &test.comparison else { return Ok(None) };
         let is_null = first_column(&test.rows).is_null();
-        let (has_null, has_rows) = if is_correlated(&test.rows) {
-            (self.has_match(&filtered(test.rows.clone(), vec![is_null])?, None)?, self.has_match(&test.rows, None)?)
-        } else {
-            let has_null = total_of(test.rows.clone().into(), bool_or(is_null))?;
-            (has_null.clone().is_true(), has_null.is_not_null())
-        };
         let value = value.clone().transform_up(|part| self.replace(part))?.data;
-        Ok(Some(has_null.or(value.is_null().and(has_rows))))
+        if is_correlated(&test.rows) {
+            let has_null = self.has_match(&filtered(test.rows.clone(), vec![is_null])?, None)?;
+            return Ok(Some(has_null.or(value.is_null().and(self.has_match(&test.rows, None)?))));
+        }
+        // This is NULL if there is no row. It is used only once, since each copy of the rows has copies of its own.
+        let has_null = total_of(test.rows.clone().into(), bool_or(is_null))?;
+        case(has_null).when(lit(true), lit(true)).when(lit(false), value.is_null()).otherwise(lit(false)).map(Some)
     }
 
     fn join_matches(

@@ -1,0 +1,368 @@
+//! Moves each condition as far towards the scans as it can go, and orders inner joins so that each has a key.
+//!
+//! Columns are traced by their positions. A condition that [may fail](super::failures) passes only the operators that
+//! drop no rows, and never overtakes another condition. Where it must stay, a copy goes on as a *hint*. A hint ends among
+//! a scan's filters, which skip what they can and ignore their own failures.
+//!
+//! The one exception is a condition that makes a join feasible, such as `a.day + 1 = b.day`. Like any key, each of its
+//! sides is computed for all rows of its table that the table's own conditions leave.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, HashMap, NullEquality, Result};
+use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction, split_conjunction_owned};
+use datafusion::logical_expr::{
+    BinaryExpr, EmptyRelation, Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Operator, Projection,
+    binary_expr, lit,
+};
+use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
+use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
+use itertools::Itertools;
+
+use super::failures::may_fail;
+use super::simplify::Simplifier;
+
+/// A condition that uses a computed column several times gets a copy of the computation for each. It may grow by this
+/// many parts at one operator, or else a chain of projections would make it grow exponentially.
+const MAX_GROWTH: usize = 256;
+
+/// The conditions on the rows of an operator.
+#[derive(Clone, Default)]
+struct Conditions {
+    /// These must be applied, and those that may fail in this order.
+    required: Vec<Expr>,
+    /// Rows that fail these are dropped further up, or change nothing.
+    hints: Vec<Expr>,
+}
+
+pub fn push_down(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+    let from_top = |plan| Pusher { config }.push(plan, Conditions::default());
+    let in_subquery = |node| match node {
+        LogicalPlan::Subquery(_) => node.map_children(|rows| from_top(rows).map(Transformed::yes)),
+        other => Ok(Transformed::no(other)),
+    };
+    from_top(plan.transform_up_with_subqueries(in_subquery).data()?)
+}
+
+struct Pusher<'a> {
+    config: &'a dyn OptimizerConfig,
+}
+
+impl Pusher<'_> {
+    fn push(&self, plan: LogicalPlan, mut conditions: Conditions) -> Result<LogicalPlan> {
+        let schema = plan.schema().clone();
+        let parts = conditions.required.into_iter().flat_map(split_conjunction_owned);
+        conditions.required = parts.filter(|part| *part != lit(true)).unique().collect();
+        if conditions.required.iter().any(|part| part.as_literal().is_some()) {
+            return Ok(LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema }));
+        }
+        conditions.required.sort_by_cached_key(|part| may_fail(part, &schema));
+        match plan {
+            LogicalPlan::Filter(filter) if !filter.predicate.is_volatile() => {
+                conditions.required.insert(0, filter.predicate);
+                self.push(Arc::unwrap_or_clone(filter.input), conditions)
+            }
+            LogicalPlan::TableScan(mut scan) => {
+                let hints = conditions.hints.iter().flat_map(split_conjunction);
+                let usable = conditions.required.iter().chain(hints).filter(|part| !part.contains_scalar_subquery());
+                scan.filters = scan.filters.iter().chain(usable).unique().cloned().collect();
+                filtered(LogicalPlan::TableScan(scan), conditions.required)
+            }
+            LogicalPlan::Join(join) => {
+                let join = self.without_useless_padding(join, &conditions.required)?;
+                if is_plain(&join) {
+                    self.through_inner_joins(join, conditions)
+                } else {
+                    self.through_join(join, conditions)
+                }
+            }
+            other => self.through(other, conditions),
+        }
+    }
+
+    /// Passes conditions through an operator whose columns come from the same places in each of its inputs.
+    fn through(&self, plan: LogicalPlan, conditions: Conditions) -> Result<LogicalPlan> {
+        let schema = plan.schema();
+        let sources = plan.inputs().into_iter().map(|input| sources_of_columns(&plan, input)).collect_vec();
+        let can_pass = |part: &Expr| {
+            !sources.is_empty() && sources.iter().all(|it| it.as_ref().is_some_and(|it| can_trace(part, schema, it)))
+        };
+        let (mut passing, mut staying) = (Conditions::default(), Vec::new());
+        let mut hints = conditions.hints;
+        for part in conditions.required {
+            // A row with an empty list leaves no row behind.
+            let keeps_rows = staying.is_empty() && !matches!(plan, LogicalPlan::Unnest(_));
+            if can_pass(&part) && (keeps_rows || !may_fail(&part, schema)) {
+                passing.required.push(part);
+            } else {
+                hints.push(part.clone());
+                staying.push(part);
+            }
+        }
+        // A hint may drop only some rows of a group, and what is computed from the others might then fail.
+        if !matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
+            passing.hints = hints.into_iter().filter(can_pass).collect();
+        }
+        let (schema, mut sources) = (schema.clone(), sources.into_iter());
+        let plan = plan.map_children(|input| {
+            let (sources, simplifier) =
+                (sources.next().flatten().unwrap_or_default(), Simplifier::new(input.schema().clone(), self.config));
+            let traced = |parts: &[Expr]| {
+                let source = |column: &Column| sources[schema.maybe_index_of_column(column)?].clone();
+                parts.iter().map(|part| simplifier.simplify(substituted(part, source)?)).collect::<Result<_>>()
+            };
+            let below = Conditions { required: traced(&passing.required)?, hints: traced(&passing.hints)? };
+            self.push(input, below).map(Transformed::yes)
+        });
+        filtered(plan?.data, staying)
+    }
+
+    /// An outer join need not pad rows with NULLs that a condition then drops.
+    fn without_useless_padding(&self, join: Join, conditions: &[Expr]) -> Result<Join> {
+        if !join.join_type.is_outer() || conditions.is_empty() {
+            return Ok(join);
+        }
+        let filter = filtered(LogicalPlan::Join(join.clone()), conditions.to_vec())?;
+        match EliminateOuterJoin::new().rewrite(filter, self.config)?.data.inputs()[..] {
+            [LogicalPlan::Join(simpler)] => Ok(simpler.clone()),
+            _ => Ok(join),
+        }
+    }
+
+    /// Joins the tables of a tree of inner joins from left to right, except that one with a key goes before one without.
+    fn through_inner_joins(&self, join: Join, conditions: Conditions) -> Result<LogicalPlan> {
+        let schema = join.schema.clone();
+        let (mut risky, mut safe): (Vec<_>, Vec<_>) =
+            conditions.required.into_iter().partition(|part| may_fail(part, &schema));
+        let (mut open, mut tables, mut has_comma) = (vec![Arc::new(LogicalPlan::Join(join))], Vec::new(), false);
+        while let Some(plan) = open.pop() {
+            match &*plan {
+                LogicalPlan::Join(join) if is_plain(join) => {
+                    let own = conditions_of(join);
+                    has_comma |= own.is_empty();
+                    safe.splice(0..0, own);
+                    open.extend([join.right.clone(), join.left.clone()]);
+                }
+                _ => tables.push(plan),
+            }
+        }
+        let mut joined = tables.remove(0);
+        loop {
+            let has_key = |table: &LogicalPlan, among: &[Expr]| {
+                among.iter().any(|part| is_key(part, [joined.schema(), table.schema()]))
+            };
+            let with_key = |among: &[Expr]| tables.iter().position(|table| has_key(table, among));
+            let next = with_key(&safe).or_else(|| with_key(&risky).filter(|_| has_comma)).unwrap_or(0);
+            let table = tables.remove(next);
+            // The WHERE of tables that are listed with commas is their ON.
+            let (sides, lacks_key) = ([&**joined.schema(), &**table.schema()], !has_key(&table, &safe));
+            let is_needed = |part: &mut Expr| match is_key(part, sides) {
+                true => has_comma,
+                false => lacks_key && (has_comma || tables.is_empty()) && spans(part, sides),
+            };
+            let needed = conjunction(risky.extract_if(.., is_needed).collect_vec());
+            let (kind, nulls) = (JoinType::Inner, NullEquality::NullEqualsNothing);
+            let join = Join::try_new(joined, table, Vec::new(), needed, kind, JoinConstraint::On, nulls, false)?;
+            if tables.is_empty() {
+                let plan = self.through_join(join, Conditions { required: [safe, risky].concat(), ..conditions })?;
+                return Ok(match plan.schema().columns() == schema.columns() {
+                    true => plan,
+                    false => LogicalPlan::Projection(Projection::new_from_schema(plan.into(), schema)),
+                });
+            }
+            joined = LogicalPlan::Join(join).into();
+        }
+    }
+
+    fn through_join(&self, mut join: Join, conditions: Conditions) -> Result<LogicalPlan> {
+        use JoinType::*;
+        let schemas = [join.left.schema().clone(), join.right.schema().clone()];
+        let both = merge_schema(&[&join.left, &join.right]);
+        // For each side: whether the result has its columns unpadded, and whether its rows without a match are dropped.
+        let (is_unpadded, needs_match) = match join.join_type {
+            Inner => ([true, true], [true, true]),
+            Left | LeftAnti | LeftMark => ([true, false], [false, true]),
+            Right | RightAnti | RightMark => ([false, true], [true, false]),
+            LeftSemi => ([true, false], [true, true]),
+            RightSemi => ([false, true], [true, true]),
+            Full => ([false, false], [false, false]),
+        };
+        let keeps_rows = matches!(join.join_type, Left | Right | LeftMark | RightMark);
+        let side_of = |part: &Expr, among: [bool; 2]| (0..2).find(|&side| among[side] && reads(part, &schemas[side]));
+
+        let (mut below, mut staying) = ([Conditions::default(), Conditions::default()], Vec::new());
+        let mut on = join.filter.take().map(split_conjunction_owned).unwrap_or_default();
+        // What is known of every pair that matters.
+        let mut known = on.clone();
+        let mut hints = conditions.hints;
+        for part in conditions.required {
+            let is_safe = !may_fail(&part, &join.schema);
+            match side_of(&part, is_unpadded) {
+                Some(side) if is_safe || keeps_rows && staying.is_empty() => {
+                    known.push(part.clone());
+                    below[side].required.push(part);
+                }
+                None if is_safe && join.join_type == Inner && !part.contains_scalar_subquery() => on.push(part),
+                _ => {
+                    for side in (0..2).filter(|&side| is_unpadded[side]) {
+                        below[side].required.extend(implied(&part, &schemas[side]));
+                    }
+                    hints.push(part.clone());
+                    staying.push(part);
+                }
+            }
+        }
+        for hint in hints {
+            side_of(&hint, is_unpadded).into_iter().for_each(|side| below[side].hints.push(hint.clone()));
+        }
+
+        let equalities = on.iter().filter_map(|part| match part {
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => Some((&**left, &**right)),
+            _ => None,
+        });
+        for (a, b) in equalities.chain(join.on.iter().map(|(left, right)| (left, right))) {
+            for (from, to) in [(a, b), (b, a)] {
+                let (Some(from), Some(side)) = (from.try_as_col(), side_of(to, needs_match)) else { continue };
+                let Ok((_, field)) = schemas[1 - side].qualified_field_from_column(from) else { continue };
+                if to.try_as_col().is_none() || !equal_means_identical(field.data_type()) {
+                    continue;
+                }
+                let is_of_key = |part: &&Expr| part.column_refs().into_iter().eq([from]) && !may_fail(part, &both);
+                for part in known.iter().filter(is_of_key) {
+                    below[side].required.push(substituted(part, |_| Some(to.clone()))?);
+                }
+            }
+        }
+
+        on.retain(|part| match side_of(part, needs_match) {
+            _ if *part == lit(true) => false,
+            Some(side) if !part.is_volatile() && !may_fail(part, &both) => {
+                below[side].required.push(part.clone());
+                false
+            }
+            own => {
+                for side in (0..2).filter(|&side| needs_match[side]) {
+                    below[side].required.extend(implied(part, &schemas[side]));
+                }
+                own.filter(|_| !part.is_volatile()).into_iter().for_each(|side| below[side].hints.push(part.clone()));
+                true
+            }
+        });
+        join.filter = conjunction(on.into_iter().unique());
+        let mut below = below.into_iter();
+        let plan = LogicalPlan::Join(join)
+            .map_children(|side| self.push(side, below.next().unwrap_or_default()).map(Transformed::yes))?;
+        filtered(plan.data, staying)
+    }
+}
+
+fn filtered(rows: LogicalPlan, conditions: Vec<Expr>) -> Result<LogicalPlan> {
+    match conjunction(conditions) {
+        Some(condition) => Filter::try_new(condition, rows.into()).map(LogicalPlan::Filter),
+        None => Ok(rows),
+    }
+}
+
+/// What each column of the operator is in terms of `input`, where dropping the input's rows by it drops just the
+/// operator's rows that have that value. Returns `None` if no condition at all may pass.
+fn sources_of_columns(plan: &LogicalPlan, input: &LogicalPlan) -> Option<Vec<Option<Expr>>> {
+    let fields = plan.schema().fields();
+    let own = |index: usize| Expr::from(input.schema().qualified_field(index));
+    let computed = |value: &Expr| Some(value.clone().unalias_nested().data).filter(|it| !it.is_volatile());
+    let is_exact = |index: usize| equal_means_identical(fields[index].data_type());
+    let each = |source: &dyn Fn(usize) -> Option<Expr>| Some((0..fields.len()).map(source).collect());
+    match plan {
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => each(&|index| Some(own(index))),
+        LogicalPlan::Sort(sort) if sort.fetch.is_none() => each(&|index| Some(own(index))),
+        LogicalPlan::Projection(projection) => each(&|index| computed(&projection.expr[index])),
+        // An aggregate without keys has a row even if its input has none, and so may a grouping set.
+        LogicalPlan::Aggregate(total) if !matches!(total.group_expr[..], [] | [Expr::GroupingSet(_), ..]) => {
+            each(&|index| computed(total.group_expr.get(index).filter(|_| is_exact(index))?))
+        }
+        LogicalPlan::Window(window) => each(&|index| {
+            let key = (index < input.schema().fields().len() && is_exact(index)).then(|| own(index))?;
+            let is_partitioned = |call: &Expr| matches!(call.clone().unalias_nested().data, Expr::WindowFunction(it) if it.params.partition_by.contains(&key));
+            window.window_expr.iter().all(is_partitioned).then_some(key)
+        }),
+        LogicalPlan::Unnest(unnest) => each(&|index| {
+            let source = input.schema().maybe_index_of_column(&plan.schema().qualified_field(index).into())?;
+            let mut unnested = unnest.list_type_columns.iter().map(|(it, _)| it).chain(&unnest.struct_type_columns);
+            (!unnested.contains(&source)).then(|| own(source))
+        }),
+        _ => None,
+    }
+}
+
+/// Equal floats may differ in the sign of zero, and equal intervals in their units. A function can tell those apart.
+fn equal_means_identical(data_type: &DataType) -> bool {
+    !(data_type.is_floating() || data_type.is_nested() || matches!(data_type, DataType::Interval(_)))
+}
+
+fn can_trace(condition: &Expr, schema: &DFSchema, sources: &[Option<Expr>]) -> bool {
+    let mut uses = HashMap::new();
+    condition.add_column_ref_counts(&mut uses);
+    let growth = uses.into_iter().map(|(column, uses)| {
+        let mut parts = 0;
+        let count = |_: &Expr| {
+            parts += 1;
+            Ok(TreeNodeRecursion::Continue)
+        };
+        sources[schema.maybe_index_of_column(column)?].as_ref()?.apply(count).ok()?;
+        Some((uses - 1) * (parts - 1))
+    });
+    growth.sum::<Option<usize>>().is_some_and(|growth| growth <= MAX_GROWTH)
+}
+
+fn substituted(condition: &Expr, source: impl Fn(&Column) -> Option<Expr>) -> Result<Expr> {
+    let replace = |part: Expr| Ok(part.try_as_col().and_then(&source).map_or(Transformed::no(part), Transformed::yes));
+    condition.clone().transform_up(replace).data()
+}
+
+/// Whether it is an inner join that may be taken apart and made again in another order.
+fn is_plain(join: &Join) -> bool {
+    let is_safe = |part: &Expr| !part.is_volatile() && !may_fail(part, &join.schema);
+    join.join_type == JoinType::Inner && conditions_of(join).iter().all(is_safe)
+}
+
+fn conditions_of(join: &Join) -> Vec<Expr> {
+    let equality = match join.null_equality {
+        NullEquality::NullEqualsNull => Operator::IsNotDistinctFrom,
+        NullEquality::NullEqualsNothing => Operator::Eq,
+    };
+    let keys = join.on.iter().map(|(left, right)| binary_expr(left.clone(), equality, right.clone()));
+    let others = join.filter.iter().flat_map(split_conjunction).filter(|part| **part != lit(true));
+    keys.chain(others.cloned()).collect()
+}
+
+fn reads(value: &Expr, schema: &DFSchema) -> bool {
+    value.column_refs().into_iter().all(|column| schema.maybe_index_of_column(column).is_some())
+}
+
+/// Whether the condition needs both sides, and nothing else.
+fn spans(condition: &Expr, sides: [&DFSchema; 2]) -> bool {
+    let is_known = |column: &Column| sides.iter().any(|side| side.maybe_index_of_column(column).is_some());
+    condition.column_refs().into_iter().all(is_known) && !sides.iter().any(|side| reads(condition, side))
+}
+
+fn is_key(condition: &Expr, [one, other]: [&DFSchema; 2]) -> bool {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq | Operator::IsNotDistinctFrom, right }) = condition else {
+        return false;
+    };
+    let is_pair = |a: &Expr, b: &Expr| reads(a, one) && reads(b, other);
+    (is_pair(left, right) || is_pair(right, left)) && left.any_column_refs() && right.any_column_refs()
+}
+
+/// What an OR of conditions on several tables says of one of them, in parts that cannot fail.
+fn implied(condition: &Expr, schema: &DFSchema) -> Option<Expr> {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            Some(implied(left, schema)?.or(implied(right, schema)?))
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
+            conjunction([left, right].into_iter().filter_map(|part| implied(part, schema)))
+        }
+        part => (reads(part, schema) && !part.is_volatile() && !may_fail(part, schema)).then(|| part.clone()),
+    }
+}

@@ -1,0 +1,37 @@
+//! The optimizer's rules that are our own, because DataFusion's change answers.
+//!
+//! Each rule is a short list of rewrites that hold for every input, NULLs and NaNs included. Whatever is not on a list
+//! is left as it was written. [`failures`] says which expressions may be moved at all.
+
+pub mod failures;
+pub mod filters;
+pub mod simplify;
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::Transformed;
+use datafusion::logical_expr::{Distinct, LogicalPlan, Union};
+use datafusion::optimizer::OptimizerConfig;
+
+/// Makes one union of a union of unions. Under a DISTINCT, the branches need no DISTINCT of their own.
+pub fn flatten_unions(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    fn flattened(union: &Union, is_distinct: bool) -> LogicalPlan {
+        let (mut open, mut inputs) = (union.inputs.iter().rev().collect::<Vec<_>>(), Vec::new());
+        while let Some(branch) = open.pop() {
+            match &**branch {
+                LogicalPlan::Union(inner) => open.extend(inner.inputs.iter().rev()),
+                LogicalPlan::Distinct(Distinct::All(rows)) if is_distinct => open.push(rows),
+                _ => inputs.push(branch.clone()),
+            }
+        }
+        LogicalPlan::Union(Union { inputs, schema: union.schema.clone() })
+    }
+    Ok(match &node {
+        LogicalPlan::Union(union) => Transformed::yes(flattened(union, false)),
+        LogicalPlan::Distinct(Distinct::All(rows)) if let LogicalPlan::Union(union) = &**rows => {
+            Transformed::yes(LogicalPlan::Distinct(Distinct::All(Arc::new(flattened(union, true)))))
+        }
+        _ => Transformed::no(node),
+    })
+}

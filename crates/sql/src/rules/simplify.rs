@@ -1,0 +1,281 @@
+//! Folds constants, and puts conditions into the forms that scans and joins can use.
+//!
+//! DataFusion's simplifier has some hundred identities, and many fail for a NULL, a NaN, a decimal or a backslash. Ours
+//! has no algebra. It evaluates constants with the code that evaluates columns, uses the laws of three-valued logic,
+//! and moves a cast to a constant only if nothing is lost. It never trusts a column to be without NULLs.
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::arrow::array::{NullArray, RecordBatch};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, DFSchemaRef, Result, ScalarValue};
+use datafusion::logical_expr::execution_props::ExecutionProps;
+use datafusion::logical_expr::expr::InList;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
+use datafusion::logical_expr::utils::{conjunction, disjunction, merge_schema, split_binary, split_conjunction};
+use datafusion::logical_expr::{
+    Between, BinaryExpr, Case, Expr, ExprSchemable, Like, LogicalPlan, Operator, binary_expr, lit,
+};
+use datafusion::optimizer::OptimizerConfig;
+use datafusion::physical_expr::create_physical_expr;
+use itertools::Itertools;
+use reweave_functions::precision::digits_and_scale;
+use reweave_functions::times::UTC;
+
+use super::failures::may_fail;
+use crate::fixes::nan_comparison::make_constants_canonical;
+use crate::plans::compares;
+
+/// These cannot be evaluated, and say for themselves what they stand for. No other function may rewrite its calls.
+const SHORTHANDS: &str = "arrow_cast arrow_try_cast cast_to_type coalesce current_date current_time now nvl nvl2 \
+    spelled_out try_cast_to_type";
+/// Up to this many comparisons are quicker than a lookup in a list.
+const SHORT_LIST: usize = 3;
+
+pub fn in_operator(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    // A scan's filters were simplified on their way to it.
+    if matches!(node, LogicalPlan::TableScan(_)) {
+        return Ok(Transformed::no(node));
+    }
+    let (simplifier, names) = (Simplifier::new(merge_schema(&node.inputs()).into(), config), NamePreserver::new(&node));
+    let simplify = |expr: Expr| {
+        let name = names.save(&expr);
+        Ok(expr.transform_up(|part| simplifier.step(part))?.update_data(|expr| name.restore(expr)))
+    };
+    node.map_expressions(|expr| match expr {
+        Expr::GroupingSet(_) => expr.map_children(simplify),
+        _ => simplify(expr),
+    })
+}
+
+/// A constant that fails is left for a task, since no row may reach it. But a cast of a literal outside any CASE is most
+/// likely a mistake, such as a date that does not exist, and is reported before the job starts.
+pub fn refuse_bad_literals(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let simplifier = Simplifier::new(DFSchema::empty().into(), config);
+    node.apply_expressions(|expr| {
+        expr.apply(|part| match part {
+            Expr::Case(_) => Ok(TreeNodeRecursion::Jump),
+            Expr::Cast(cast) if cast.expr.as_literal().is_some() => {
+                simplifier.evaluate(part).map(|_| TreeNodeRecursion::Jump)
+            }
+            _ => Ok(TreeNodeRecursion::Continue),
+        })
+    })?;
+    Ok(Transformed::no(node))
+}
+
+pub struct Simplifier {
+    context: SimplifyContext,
+    properties: ExecutionProps,
+}
+
+impl Simplifier {
+    pub fn new(schema: DFSchemaRef, config: &dyn OptimizerConfig) -> Self {
+        let context = SimplifyContext::builder()
+            .with_schema(schema)
+            .with_config_options(config.options())
+            .with_query_execution_start_time(config.query_execution_start_time());
+        let mut properties = ExecutionProps::new();
+        properties.config_options = Some(config.options());
+        Self { context: context.build(), properties }
+    }
+
+    pub fn simplify(&self, expr: Expr) -> Result<Expr> {
+        expr.transform_up(|part| self.step(part)).data()
+    }
+
+    /// Simplifies a part whose operands are simple already.
+    fn step(&self, mut part: Expr) -> Result<Transformed<Expr>> {
+        let schema = self.context.schema();
+        make_constants_canonical(&mut part);
+        let simpler = match &part {
+            Expr::ScalarFunction(call) if SHORTHANDS.split(' ').contains(&call.name()) => {
+                match call.func.simplify(call.args.clone(), &self.context)? {
+                    ExprSimplifyResult::Simplified(meaning) => Some(meaning),
+                    ExprSimplifyResult::Original(_) => None,
+                }
+            }
+            _ if has_constant_operands(&part)?
+                && let Ok(value) = self.evaluate(&part) =>
+            {
+                return Ok(Transformed::yes(lit(value)));
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) => {
+                let settles = lit(*op == Operator::Or);
+                let is_neutral = lit(*op == Operator::And);
+                if **left == settles || **right == settles {
+                    Some(settles)
+                } else if **left == is_neutral || **right == is_neutral {
+                    Some((**if **left == is_neutral { right } else { left }).clone())
+                } else {
+                    factored(&part, schema)
+                }
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) if compares(*op) => {
+                match (left.as_literal(), right.as_literal(), op.swap()) {
+                    (Some(_), None, Some(swapped)) => Some(binary_expr((**right).clone(), swapped, (**left).clone())),
+                    _ => self.without_cast(left, [&**right]).map(|(left, mut it)| binary_expr(left, *op, it.remove(0))),
+                }
+            }
+            Expr::Between(Between { expr, negated, low, high }) if !expr.is_volatile() => {
+                let within = expr.clone().gt_eq((**low).clone()).and(expr.clone().lt_eq((**high).clone()));
+                Some(if *negated { Expr::Not(within.into()) } else { within })
+            }
+            Expr::InList(InList { expr, list, negated }) => {
+                if list.len() == 1 || list.len() <= SHORT_LIST && expr.try_as_col().is_some() {
+                    let any = disjunction(list.iter().map(|item| (**expr).clone().eq(item.clone())));
+                    any.map(|any| if *negated { Expr::Not(any.into()) } else { any })
+                } else {
+                    self.without_cast(expr, list).map(|(value, list)| value.in_list(list, *negated))
+                }
+            }
+            Expr::Not(test) => negated(test),
+            Expr::Case(case) => without_settled_branches(case, schema)?,
+            Expr::Cast(cast) if cast.expr.get_type(schema)? == *cast.field.data_type() => Some((*cast.expr).clone()),
+            _ => None,
+        };
+        match simpler {
+            // The result is checked only where an operand may have another type than the whole.
+            Some(simpler)
+                if !matches!(part, Expr::Case(_)) || simpler.get_type(schema)? == part.get_type(schema)? =>
+            {
+                self.simplify(simpler).map(Transformed::yes)
+            }
+            _ => Ok(Transformed::no(part)),
+        }
+    }
+
+    fn evaluate(&self, constant: &Expr) -> Result<ScalarValue> {
+        static ROW: LazyLock<RecordBatch> = LazyLock::new(|| {
+            RecordBatch::try_from_iter([("none", Arc::new(NullArray::new(1)) as _)]).expect("one column is a batch")
+        });
+        let context = PhysicalPlanningContext::default();
+        let value = create_physical_expr(constant, &DFSchema::empty(), &self.properties, &context)?.evaluate(&ROW)?;
+        ScalarValue::try_from_array(&value.into_array(1)?, 0)
+    }
+
+    /// Turns `CAST(value)`, beside constants, into `value` beside the same constants in its own type. A scan can then
+    /// compare them with its statistics.
+    fn without_cast<'a>(
+        &self,
+        value: &Expr,
+        constants: impl IntoIterator<Item = &'a Expr>,
+    ) -> Option<(Expr, Vec<Expr>)> {
+        let Expr::Cast(cast) = value else { return None };
+        let (narrow, wide) = (cast.expr.get_type(self.context.schema()).ok()?, cast.field.data_type());
+        let narrowed = |constant: &Expr| {
+            let constant = constant.as_literal().filter(|_| keeps_every_value(&narrow, wide))?;
+            let narrowed = constant.cast_to(&narrow).ok()?;
+            (narrowed.cast_to(wide).ok()? == *constant).then(|| lit(narrowed))
+        };
+        let constants = constants.into_iter().map(narrowed).collect::<Option<_>>()?;
+        Some(((*cast.expr).clone(), constants))
+    }
+}
+
+/// Whether a cast keeps different values different, and in their order.
+pub fn keeps_every_value(from: &DataType, to: &DataType) -> bool {
+    let is_utc = |zone: &Option<Arc<str>>| zone.as_deref().is_none_or(|zone| zone == UTC || zone == "+00:00");
+    match (from, to) {
+        (DataType::Timestamp(coarse, from), DataType::Timestamp(fine, to)) => {
+            coarse <= fine && (from.is_some() == to.is_some() || is_utc(from) && is_utc(to))
+        }
+        (DataType::Date32, DataType::Timestamp(_, zone)) => is_utc(zone),
+        _ if from.is_integer() && to.is_integer() => {
+            from == to
+                || from.primitive_width() < to.primitive_width()
+                    && (to.is_signed_integer() || from.is_unsigned_integer())
+        }
+        (_, DataType::Decimal128(digits, scale)) => {
+            let of_integer = from.primitive_width().filter(|_| from.is_integer()).map(|bytes| match bytes {
+                8 => (19 + u8::from(from.is_unsigned_integer()), 0),
+                4 => (10, 0),
+                _ => (5, 0),
+            });
+            of_integer.or(digits_and_scale(from)).is_some_and(|(own_digits, own_scale)| {
+                let whole = |digits: u8, scale: i8| i16::from(digits) - i16::from(scale);
+                own_scale <= *scale && whole(own_digits, own_scale) <= whole(*digits, *scale)
+            })
+        }
+        _ => from.is_string() && to.is_string(),
+    }
+}
+
+fn has_constant_operands(part: &Expr) -> Result<bool> {
+    let is_computed = match part {
+        Expr::ScalarFunction(_) => !part.is_volatile_node(),
+        Expr::Alias(_) | Expr::BinaryExpr(_) | Expr::Negative(_) | Expr::Case(_) => true,
+        Expr::Cast(_) | Expr::TryCast(_) | Expr::Between(_) | Expr::InList(_) | Expr::Like(_) => true,
+        Expr::SimilarTo(_) | Expr::Not(_) | Expr::IsNull(_) | Expr::IsTrue(_) | Expr::IsFalse(_) => true,
+        Expr::IsUnknown(_) | Expr::IsNotNull(_) | Expr::IsNotTrue(_) | Expr::IsNotFalse(_) => true,
+        other => matches!(other, Expr::IsNotUnknown(_)),
+    };
+    let go_on = |operand: &Expr| match operand {
+        Expr::Literal(..) => Ok(TreeNodeRecursion::Continue),
+        _ => Ok(TreeNodeRecursion::Stop),
+    };
+    Ok(is_computed && part.apply_children(go_on)? != TreeNodeRecursion::Stop)
+}
+
+/// `NOT test` without the NOT at its top, if there is such a form.
+fn negated(test: &Expr) -> Option<Expr> {
+    Some(match test.clone() {
+        Expr::Not(inner) => *inner,
+        Expr::IsNull(value) => Expr::IsNotNull(value),
+        Expr::IsNotNull(value) => Expr::IsNull(value),
+        Expr::InList(test) => Expr::InList(InList { negated: !test.negated, ..test }),
+        Expr::Like(test) => Expr::Like(Like { negated: !test.negated, ..test }),
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
+            Operator::And => Expr::Not(left).or(Expr::Not(right)),
+            Operator::Or => Expr::Not(left).and(Expr::Not(right)),
+            _ => binary_expr(*left, op.negate().filter(|_| compares(op))?, *right),
+        },
+        _ => return None,
+    })
+}
+
+/// Turns `(a AND b) OR (a AND c)` into `a AND (b OR c)`, so that `a` can be the key of a join.
+fn factored(test: &Expr, schema: &DFSchema) -> Option<Expr> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) = test else { return None };
+    let sides = [left, right].map(|side| split_binary(side, Operator::And));
+    let is_common = |part: &&Expr| sides[1].contains(part) && !part.is_volatile() && !may_fail(part, schema);
+    let common = conjunction(sides[0].iter().copied().filter(is_common).cloned())?;
+    let rest = |side: &Vec<&Expr>| {
+        let factors = split_conjunction(&common);
+        conjunction(side.iter().copied().filter(|part| !factors.contains(part)).cloned())
+    };
+    Some(match (rest(&sides[0]), rest(&sides[1])) {
+        (Some(left), Some(right)) => common.clone().and(left.or(right)),
+        _ => common.clone(),
+    })
+}
+
+/// Drops the branches that no row can reach, if there are any.
+fn without_settled_branches(case: &Case, schema: &DFSchema) -> Result<Option<Expr>> {
+    let outcome = |when: &Expr| match (&case.expr, when.as_literal()) {
+        (None, Some(test)) => Some(*test == ScalarValue::Boolean(Some(true))),
+        _ => None,
+    };
+    if case.when_then_expr.iter().all(|(when, _)| outcome(when).is_none()) {
+        return Ok(None);
+    }
+    let (mut branches, mut otherwise) = (Vec::new(), case.else_expr.clone());
+    for (when, then) in &case.when_then_expr {
+        match outcome(when) {
+            None => branches.push((when.clone(), then.clone())),
+            Some(false) => {}
+            Some(true) => {
+                otherwise = Some(then.clone());
+                break;
+            }
+        }
+    }
+    Ok(Some(match otherwise {
+        _ if !branches.is_empty() => Expr::Case(Case::new(None, branches, otherwise)),
+        Some(value) => *value,
+        None => lit(ScalarValue::try_new_null(&case.when_then_expr[0].1.get_type(schema)?)?),
+    }))
+}
