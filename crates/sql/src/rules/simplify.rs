@@ -111,7 +111,7 @@ impl Simplifier {
                 } else if **left == is_neutral || **right == is_neutral {
                     Some((**if **left == is_neutral { right } else { left }).clone())
                 } else {
-                    factored(&part, schema)
+                    as_long_list(&part).or_else(|| factored(&part, schema))
                 }
             }
             Expr::BinaryExpr(BinaryExpr { left, op, right }) if compares(*op) => {
@@ -235,6 +235,23 @@ fn negated(test: &Expr) -> Option<Expr> {
         },
         _ => return None,
     })
+}
+
+/// Turns `x = 1 OR x = 2 OR ...` into one IN, which SQL defines as just that.
+fn as_long_list(test: &Expr) -> Option<Expr> {
+    let (mut values, mut items) = (Vec::new(), Vec::new());
+    for part in split_binary(test, Operator::Or) {
+        let (value, own) = match part {
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => (left, std::slice::from_ref(&**right)),
+            Expr::InList(InList { expr, list, negated: false }) => (expr, &list[..]),
+            _ => return None,
+        };
+        values.push(value.try_as_col()?);
+        items.extend(own);
+    }
+    let is_list = items.len() > SHORT_LIST && items.iter().all(|item| item.as_literal().is_some());
+    let value = values.into_iter().all_equal_value().ok().filter(|_| is_list)?;
+    Some(Expr::Column(value.clone()).in_list(items.into_iter().cloned().collect(), false))
 }
 
 /// Turns `(a AND b) OR (a AND c)` into `a AND (b OR c)`, so that `a` can be the key of a join.

@@ -10,13 +10,14 @@ use std::sync::Arc;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::common::tree_node::Transformed;
+use datafusion::logical_expr::{Filter, LogicalPlan};
 use datafusion::physical_plan::collect;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use itertools::Itertools;
 use reweave_storage::{StorageOptions, Stores};
 
-use crate::{Catalog, Prepared, Result, bind, describe, prepare};
+use crate::{Catalog, Prepared, Result, bind, describe, guarded, prepare};
 
 pub const TABLES: &str = "
     CREATE VIEW t (k, x) AS VALUES (1, 1), (1, 2), (1, NULL), (2, 1), (2, 5), (3, 7), (3, NULL), (NULL, 1);
@@ -38,6 +39,15 @@ fn prepare_in(folder: Option<&Path>, catalog: &Catalog, script: &str) -> Result<
 fn run(prepared: &Prepared) -> Vec<String> {
     lines(&block_on(|_| async {
         let (state, plan) = prepared.plan().await.unwrap();
+        // The stage planner guards conditions as it compiles them.
+        let guard = |node| match node {
+            LogicalPlan::Filter(Filter { predicate, input, .. }) => {
+                let filter = Filter::try_new(guarded(predicate, true, input.schema())?, input)?;
+                Ok(Transformed::yes(LogicalPlan::Filter(filter)))
+            }
+            other => Ok(Transformed::no(other)),
+        };
+        let plan = plan.transform_up_with_subqueries(guard).unwrap().data;
         let physical = state.query_planner().create_physical_plan(&plan, &state).await.unwrap();
         collect(physical, state.task_ctx()).await.unwrap()
     }))

@@ -1,0 +1,96 @@
+"""A value that might not come out the same a second time is computed once."""
+
+import pytest
+from answers.small import answer, rows_scanned
+from harness import connect
+
+SHOPS = "SELECT shop, sum(amount) AS total, count(DISTINCT customer) AS customers FROM sales GROUP BY shop"
+
+
+@pytest.fixture(scope="module")
+def sales(tmp_path_factory):
+    """400,000 sales of 500 shops in four files, with amounts that are doubles, and 50 tiers that begin at 0."""
+    folder, db = tmp_path_factory.mktemp("shops"), connect()
+    (folder / "sales").mkdir()
+    for part in range(4):
+        db.execute(f"""COPY (
+            SELECT i AS id, (i * 7919 % 500)::INT AS shop, (hash(i) % 200000)::INT AS customer,
+                   (hash(i * 5) % 100000)::DOUBLE / 100 AS amount, md5(i::VARCHAR) AS note, (hash(i * 7) % 5)::INT AS day
+            FROM range({part * 100_000}, {(part + 1) * 100_000}) r(i)) TO '{folder}/sales/{part}.parquet'""")
+    db.execute(f"COPY (SELECT i AS tier, i * 10000::DOUBLE AS least FROM range(50) r(i)) TO '{folder}/tiers.parquet'")
+    return f"""CREATE EXTERNAL TABLE sales STORED AS PARQUET LOCATION '{folder}/sales/';
+               CREATE EXTERNAL TABLE tiers STORED AS PARQUET LOCATION '{folder}/tiers.parquet';"""
+
+
+@pytest.mark.parametrize("total", ["sum(amount)", "avg(amount)", "stddev(customer)", "md5(string_agg(note, ''))"])
+@pytest.mark.parametrize("named", ["WITH shops AS ({})", "CREATE VIEW shops AS {};"], ids=["with", "view"])
+def test_a_with_query_has_the_same_sums_at_each_use(cluster, sales, named, total):
+    """One use needs no `customers`. Computed apart, it would add the doubles in another order."""
+    query = """
+        SELECT count(*) FILTER (WHERE total IN (SELECT total FROM shops)),
+               count(*) FILTER (WHERE total = (SELECT max(total) FROM shops) OR total = (SELECT min(total) FROM shops)),
+               max(customers) > 0
+        FROM shops"""
+    assert answer(cluster, sales + named.format(SHOPS.replace("sum(amount)", total)) + query) == [(500, 2, True)]
+
+
+def test_a_subquery_finds_its_rows_for_an_outer_sum_of_doubles(cluster, sales):
+    """The outer rows are read twice and joined on `total`, and every total is above the least tier."""
+    query = f"""SELECT count(*), count(tier), max(customers) > 0 FROM (
+                    SELECT customers, (SELECT max(tier) FROM tiers WHERE least <= total) AS tier FROM ({SHOPS}) shops)"""
+    assert answer(cluster, sales + query) == [(500, 500, True)]
+
+
+def test_a_query_that_is_computed_once_reads_only_what_its_uses_want(cluster, tmp_path):
+    """That is two days of the three, and not the column that cannot be computed."""
+    connect().execute(f"""COPY (SELECT i % 3 AS day, i::DOUBLE AS amount FROM range(9) r(i))
+                          TO '{tmp_path}/sales' (FORMAT parquet, PARTITION_BY day)""")
+    script = f"""
+        CREATE EXTERNAL TABLE sales (amount DOUBLE) STORED AS PARQUET PARTITIONED BY (day INT) LOCATION '{tmp_path}/sales/';
+        WITH daily AS (SELECT day, sum(amount) AS total, 1 / day AS broken FROM sales GROUP BY day)
+        SELECT a.total, b.total AS next FROM daily a, daily b WHERE a.day = 0 AND b.day = 1"""
+    result = cluster.query(script)
+    assert result.rows.to_pylist() == [{"total": 9.0, "next": 12.0}] and rows_scanned(result) == 6
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "WITH keyed AS (SELECT id, uuid() AS key FROM range(3) r(id)) SELECT key AS row_key, key AS root_key FROM keyed",
+        "SELECT key AS a, key AS b FROM (SELECT random() AS key FROM range(3)) ORDER BY 1",
+        "SELECT key, coalesce(key, '') AS again FROM (SELECT uuid() AS key FROM range(3)) WHERE key <> ''",
+    ],
+)
+def test_a_uuid_that_is_selected_twice_is_one_uuid(cluster, query):
+    pairs = answer(cluster, query)
+    assert len(set(pairs)) == 3 and all(one == other for one, other in pairs)
+
+
+def test_the_rows_of_equal_branches_of_a_union_draw_their_own_values(cluster):
+    twice = "SELECT * FROM range(5) UNION ALL SELECT * FROM range(5)"
+    assert answer(
+        cluster, f"SELECT count(DISTINCT k) FROM (SELECT uuid() AS k FROM ({twice}) UNION ALL SELECT '')"
+    ) == [(11,)]
+
+
+IS_ITSELF = "CREATE FUNCTION is_itself(x DOUBLE) RETURNS BOOLEAN RETURN x = x;"
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "SELECT bool_and(is_itself(random())) FROM range(10)",
+        "CREATE FUNCTION draw(n DOUBLE) RETURNS DOUBLE RETURN n * random(); SELECT is_itself(draw(2))",
+        "CREATE FUNCTION passed_on(y DOUBLE) RETURNS BOOLEAN RETURN is_itself(y); SELECT passed_on(random())",
+    ],
+    ids=["directly", "from_a_macro", "through_a_macro"],
+)
+def test_a_macro_does_not_draw_its_argument_twice(cluster, script):
+    """A parameter has one value. A macro would copy the call, so it is refused, with the way out."""
+    assert "select that in a subquery" in cluster.run(IS_ITSELF + script, code=2).stderr
+
+
+def test_a_macro_takes_a_drawn_column_or_a_call_that_it_uses_once(cluster):
+    script = """CREATE FUNCTION is_small(x DOUBLE) RETURNS BOOLEAN RETURN x BETWEEN 0 AND 1;
+                SELECT bool_and(is_itself(r) AND is_small(random())) FROM (SELECT random() AS r FROM range(10))"""
+    assert answer(cluster, IS_ITSELF + script) == [(True,)]

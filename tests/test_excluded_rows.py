@@ -1,0 +1,132 @@
+"""A row that the query has excluded does not fail the job."""
+
+import pytest
+from answers.small import answer, csv_table, rows_scanned
+from harness import connect
+
+cases = pytest.mark.parametrize
+RAW = ["id,amount,day", "1,12,2027-01-05", "2,n/a,unknown", "3,70,2027-01-06"]
+QUERIES = {
+    "between": "SELECT id FROM raw WHERE amount ~ '^[0-9]+$' AND amount::DOUBLE BETWEEN 1 AND 50",
+    "between_after_a_cleaning_step": """
+        WITH clean AS (SELECT id, amount::DECIMAL(9, 2) AS amount FROM raw WHERE TRY_CAST(amount AS DOUBLE) IS NOT NULL)
+        SELECT id FROM clean WHERE amount BETWEEN 1 AND 50""",
+    "to_date_after_a_cleaning_step": """
+        WITH clean AS (SELECT id, to_date(day, '%Y-%m-%d') AS day FROM raw WHERE day <> 'unknown')
+        SELECT id FROM clean WHERE day < '2027-01-06'""",
+    "to_date_in_a_case": """
+        SELECT id FROM raw WHERE CASE WHEN day LIKE '20%' THEN to_date(day) < '2027-01-06' ELSE false END""",
+    "guard_that_may_fail_too": "SELECT id FROM raw WHERE id * 2 <> 4 AND amount::INT < 50",
+    "guard_that_is_null": "SELECT id FROM raw WHERE TRY_CAST(amount AS INT) > 0 AND amount::INT < 50",
+    "or": "SELECT id FROM raw WHERE NOT (amount = 'n/a' OR amount::INT > 50)",
+    "overflow": "SELECT id FROM raw WHERE id < 2 AND id * 9000000000000000000 > 0",
+    "after_a_join": """
+        SELECT id FROM raw JOIN (VALUES (1), (3)) good (id) USING (id) WHERE amount::INT < 50""",
+    "in_the_condition_of_a_join": """
+        SELECT raw.id FROM raw JOIN (VALUES (1), (3)) good (id) ON raw.id = good.id AND amount::INT < 50""",
+    "in_the_condition_of_a_left_join": """
+        SELECT max(raw.id) FROM (VALUES (1), (3)) good (id) LEFT JOIN raw ON raw.id = good.id AND amount::INT < 50""",
+    "equality_after_a_join": """
+        SELECT raw.id FROM raw JOIN (VALUES (1, 12), (3, 0)) good (id, n) ON raw.id = good.id WHERE amount::INT = n""",
+    "after_a_subquery": """
+        SELECT id FROM raw WHERE id NOT IN (SELECT id FROM raw WHERE day = 'unknown') AND amount::INT < 50""",
+    "after_having": "SELECT min(id) FROM raw GROUP BY amount HAVING min(day) <> 'unknown' AND amount::INT < 50",
+    "after_a_window": """
+        SELECT id FROM (SELECT *, min(day) OVER (PARTITION BY amount) AS first FROM raw)
+        WHERE first <> 'unknown' AND amount::INT < 50""",
+    "after_unnest": """
+        SELECT id FROM (SELECT id, amount, unnest(CASE WHEN id <> 2 THEN [1] ELSE [] END) FROM raw)
+        WHERE amount::INT < 50""",
+    "filter_of_an_aggregate": """
+        SELECT count(*) FILTER (WHERE TRY_CAST(amount AS INT) > 0 AND amount::INT < 50) FROM raw""",
+    "order_of_an_aggregate": "SELECT first_value(id ORDER BY amount::INT) FILTER (WHERE amount <> 'n/a') FROM raw",
+    "and_as_a_value": "SELECT sum((amount <> 'n/a' AND amount::INT < 50)::INT) FROM raw",
+}
+
+
+@cases("query", QUERIES.values(), ids=QUERIES)
+def test_a_row_that_was_filtered_out_does_not_fail_the_job(cluster, tmp_path, query):
+    assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(1,)]
+
+
+def test_a_row_that_is_not_excluded_still_fails_the_job(cluster, tmp_path):
+    query = "SELECT id FROM raw JOIN (VALUES (1), (2)) good (id) USING (id) WHERE id > 0 AND amount::INT < 50"
+    assert "n/a" in cluster.run(csv_table(tmp_path, "raw", RAW) + query, code=1).stderr
+
+
+@pytest.mark.xfail(reason="a correlated subquery is computed for all its keys, and then joined", strict=True)
+def test_a_subquery_does_not_fail_on_rows_that_no_outer_row_looks_up(cluster, tmp_path):
+    query = "SELECT (SELECT sum(amount::INT) FROM raw WHERE raw.id = good.id) FROM (VALUES (1)) good (id)"
+    assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(12,)]
+
+
+def test_a_guarded_and_or_or_is_null_where_it_should_be(cluster):
+    values = "(VALUES (true), (false), (NULL)) a (a), (VALUES ('true'), ('false'), (NULL)) b (b)"
+    query = f"SELECT a, b, a AND b::BOOLEAN AS both_hold, a OR b::BOOLEAN AS one_holds FROM {values}"
+    assert answer(cluster, query) == sorted(connect().sql(query).fetchall(), key=repr)
+
+
+@cases(
+    "query",
+    [
+        "SELECT CASE WHEN '${size}' = 'auto' THEN 10 ELSE '${size}'::INT END",
+        """SELECT size FROM (
+               SELECT CASE WHEN kind = 'number' THEN text::INT END AS size
+               FROM (SELECT 'word' AS kind, 'auto' AS text UNION ALL SELECT 'number', '10')
+           ) WHERE size > 0""",
+        "SELECT n FROM (VALUES (10)) v (n) WHERE '${size}' = 'auto' OR n < '${size}'::INT",
+        "SELECT CASE WHEN n > 0 THEN n ELSE '${size}'::INT END FROM (VALUES (10)) v (n)",
+    ],
+    ids=["parameter", "branch_of_a_union", "or", "no_row_takes_it"],
+)
+def test_a_cast_of_a_constant_in_a_branch_that_is_not_taken_does_not_fail(cluster, query):
+    assert answer(cluster, query, parameters={"size": "auto"} if "${size}" in query else None) == [(10,)]
+
+
+@cases(
+    "query, expected",
+    [
+        ("SELECT CASE WHEN n <> 0 THEN 10 / n > 1 ELSE false END FROM t", [False, True]),
+        ("SELECT count_if(CASE WHEN s ~ '^[0-9]+$' THEN s::INT > 1 END) FROM t", [1]),
+    ],
+    ids=["division", "cast"],
+)
+def test_a_case_that_gives_a_boolean_guards_its_branches(cluster, query, expected):
+    script = f"WITH t AS (SELECT * FROM (VALUES (0, 'none'), (2, '2')) v(n, s)) {query}"
+    assert answer(cluster, script) == [(value,) for value in expected]
+
+
+def test_a_filter_on_one_table_is_not_evaluated_on_the_rows_of_another(cluster, tmp_path):
+    """Only `hubs` has "n/a", which matches nothing, and the query casts only `scans.code`."""
+    script = csv_table(tmp_path, "scans", ["code", "1", "2", "3"], "(code VARCHAR)")
+    script += csv_table(tmp_path, "hubs", ["code", "2", "3", "n/a"], "(code VARCHAR)")
+    script += "SELECT count(*) FROM scans JOIN hubs ON scans.code = hubs.code WHERE scans.code::INT > 2"
+    assert answer(cluster, script) == [(1,)]
+
+
+@pytest.fixture
+def days(tmp_path):
+    """A cost for each of 30 days, and 100 scans on each, partitioned by the day."""
+    connect().execute(f"""
+        COPY (SELECT DATE '2027-01-01' + i::INT AS day, 1000 AS cost FROM range(30) r(i)) TO '{tmp_path}/costs.parquet';
+        COPY (SELECT i AS id, DATE '2027-01-01' + (i % 30)::INT AS day FROM range(3000) r(i))
+        TO '{tmp_path}/scans' (FORMAT parquet, PARTITION_BY day)""")
+    return f"""CREATE EXTERNAL TABLE costs STORED AS PARQUET LOCATION '{tmp_path}/costs.parquet';
+               CREATE EXTERNAL TABLE scans STORED AS PARQUET PARTITIONED BY (day DATE) LOCATION '{tmp_path}/scans/';"""
+
+
+def test_a_runtime_filter_makes_up_no_rows_that_fail_the_job(cluster, days):
+    """Every day has scans. If the list of days skipped partitions of `scans` alone, the other days would have none."""
+    script = """
+        CREATE VIEW per_scan AS
+            SELECT costs.day, cost / count(id) AS cost FROM costs LEFT JOIN scans ON scans.day = costs.day
+            GROUP BY costs.day, cost;
+        SELECT day::TEXT, cost FROM per_scan
+        JOIN (VALUES (DATE '2027-01-04'), (DATE '2027-01-11')) mondays (day) USING (day)"""
+    assert answer(cluster, days + script) == [("2027-01-04", 10), ("2027-01-11", 10)]
+
+
+@cases("condition", ["scans.day + 1 = '2027-01-05'", "to_char(scans.day, '%d')::INT = 4"])
+def test_a_condition_that_waits_for_a_join_still_skips_partitions(cluster, days, condition):
+    result = cluster.query(f"{days} SELECT count(*) AS n FROM scans JOIN costs ON id % 2 < cost WHERE {condition}")
+    assert result.rows["n"].to_pylist() == [3000] and rows_scanned(result) <= 130
