@@ -230,7 +230,9 @@ impl Pusher<'_> {
                     continue;
                 }
                 let is_of_key = |part: &&Expr| part.column_refs().into_iter().eq([from]) && !may_fail(part, &both);
-                for part in known.iter().filter(is_of_key) {
+                // A copy of a subquery pays only where it bounds the key. NOT IN's would multiply with each level.
+                let pays = |part: &&Expr| matches!(part, Expr::BinaryExpr(_)) || !part.contains_scalar_subquery();
+                for part in known.iter().filter(is_of_key).filter(pays) {
                     below[side].required.push(substituted(part, |_| Some(to.clone()))?);
                 }
             }
