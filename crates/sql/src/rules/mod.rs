@@ -11,26 +11,35 @@ use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
-use datafusion::logical_expr::{Distinct, LogicalPlan, Union};
+use datafusion::logical_expr::{Distinct, LogicalPlan, Projection, Union};
 use datafusion::optimizer::OptimizerConfig;
 
+use crate::plans::{columns_of, named_as};
+
 /// Makes one union of a union of unions. Under a DISTINCT, the branches need no DISTINCT of their own.
+///
+/// Each branch gets the union's very names, since it takes the union's place if the others turn out to be empty.
 pub fn flatten_unions(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    fn flattened(union: &Union, is_distinct: bool) -> LogicalPlan {
+    fn flattened(union: &Union, is_distinct: bool) -> Result<LogicalPlan> {
         let (mut open, mut inputs) = (union.inputs.iter().rev().collect::<Vec<_>>(), Vec::new());
+        let named = |values, rows: &Arc<LogicalPlan>| {
+            Projection::try_new(named_as(values, &union.schema), rows.clone()).map(LogicalPlan::Projection).map(Arc::new)
+        };
         while let Some(branch) = open.pop() {
             match &**branch {
                 LogicalPlan::Union(inner) => open.extend(inner.inputs.iter().rev()),
                 LogicalPlan::Distinct(Distinct::All(rows)) if is_distinct => open.push(rows),
-                _ => inputs.push(branch.clone()),
+                LogicalPlan::Projection(own) => inputs.push(named(own.expr.clone(), &own.input)?),
+                other if other.schema().columns() == union.schema.columns() => inputs.push(branch.clone()),
+                other => inputs.push(named(columns_of(other.schema()).collect(), branch)?),
             }
         }
-        LogicalPlan::Union(Union { inputs, schema: union.schema.clone() })
+        Ok(LogicalPlan::Union(Union { inputs, schema: union.schema.clone() }))
     }
     Ok(match &node {
-        LogicalPlan::Union(union) => Transformed::yes(flattened(union, false)),
+        LogicalPlan::Union(union) => Transformed::yes(flattened(union, false)?),
         LogicalPlan::Distinct(Distinct::All(rows)) if let LogicalPlan::Union(union) = &**rows => {
-            Transformed::yes(LogicalPlan::Distinct(Distinct::All(Arc::new(flattened(union, true)))))
+            Transformed::yes(LogicalPlan::Distinct(Distinct::All(Arc::new(flattened(union, true)?))))
         }
         _ => Transformed::no(node),
     })
