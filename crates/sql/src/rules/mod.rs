@@ -23,7 +23,9 @@ pub fn flatten_unions(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Tran
     fn flattened(union: &Union, is_distinct: bool) -> Result<LogicalPlan> {
         let (mut open, mut inputs) = (union.inputs.iter().rev().collect::<Vec<_>>(), Vec::new());
         let named = |values, rows: &Arc<LogicalPlan>| {
-            Projection::try_new(named_as(values, &union.schema), rows.clone()).map(LogicalPlan::Projection).map(Arc::new)
+            Projection::try_new(named_as(values, &union.schema), rows.clone())
+                .map(LogicalPlan::Projection)
+                .map(Arc::new)
         };
         while let Some(branch) = open.pop() {
             match &**branch {
