@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use reweave_planner::Settings;
-use reweave_protocol::api::{Problem, ProblemKind, Submission};
+use reweave_protocol::api::{JobState, Problem, ProblemKind, Submission};
 use reweave_scheduler::{JobId, StageId};
 use reweave_tables::Verdict;
 use serde::de::DeserializeOwned;
@@ -245,6 +245,18 @@ impl Driver {
     async fn archive(&self) {
         let status = self.job.borrow().status.clone();
         tracing::info!(job = status.id, user = status.user, error = status.error, "job {}", status.state.name());
+        self.active.process.room.forget(self.id);
+        // This comes first, since the history may need the room.
+        let has_run_as_query = {
+            let progress = self.job.borrow();
+            !progress.stages.is_empty() && progress.script.as_ref().is_some_and(|script| script.destination.is_none())
+        };
+        if has_run_as_query
+            && status.state != JobState::Succeeded
+            && let Err(error) = self.active.history.discard_rows(self.id).await
+        {
+            tracing::warn!(job = status.id, "cannot delete the job's rows, so they are left to expire: {error:#}");
+        }
         // Nobody knows which of a damaged job's files were committed, so none is deleted.
         let has_unknown_files = self.job.borrow().may_have_unknown_files;
         if !has_unknown_files && !self.job.borrow().is_damaged {

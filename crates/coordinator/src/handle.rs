@@ -327,24 +327,29 @@ impl Coordinator {
         active.history.rows(id, &rows).await.map_err(unavailable)
     }
 
-    pub async fn explain(&self, submission: Submission) -> Result<Vec<StageOutline>, Problem> {
+    pub async fn explain(&self, submission: Submission, user: &User) -> Result<Vec<StageOutline>, Problem> {
         let cluster = self.active()?.decide(|state| state.settings(Default::default()));
-        self.preview(Question::Explain(submission, cluster)).await
+        self.preview(Question::Explain(submission, cluster), user).await
     }
 
     /// What a script would take and give, without running it.
-    pub async fn describe(&self, script: String) -> Result<Description, Problem> {
-        self.preview(Question::Describe(script)).await
+    pub async fn describe(&self, script: String, user: &User) -> Result<Description, Problem> {
+        self.preview(Question::Describe(script), user).await
+    }
+
+    /// The script with a literal in place of each placeholder. `values` is an Arrow IPC stream of one row, or empty.
+    pub async fn bind(&self, script: String, values: Bytes, user: &User) -> Result<String, Problem> {
+        self.preview(Question::Bind(script, values), user).await
     }
 
     /// The catalog's tables and views, in order of name. Only finding their schemas touches the storage.
-    pub async fn tables(&self, with_schemas: bool) -> Result<Vec<Listing>, Problem> {
-        self.preview(Question::ListTables { with_schemas }).await
+    pub async fn tables(&self, with_schemas: bool, user: &User) -> Result<Vec<Listing>, Problem> {
+        self.preview(Question::ListTables { with_schemas }, user).await
     }
 
-    async fn preview<T: DeserializeOwned + Send>(&self, question: Question) -> Result<T, Problem> {
+    async fn preview<T: DeserializeOwned + Send>(&self, question: Question, user: &User) -> Result<T, Problem> {
         let Process { previews, catalog, planners, .. } = &*self.process;
-        let _turn = previews.acquire().await;
+        let _turn = previews.take(&user.name, matches!(question, Question::Explain(..))).await;
         Ok(planners.ask(question, catalog.current(planners).await.0, None, drop).await?.0)
     }
 }

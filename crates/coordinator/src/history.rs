@@ -5,7 +5,7 @@
 //! | `jobs/NAME` | The status, as JSON. It is written last and deleted first, so a job is known only while it is whole |
 //! | `events/NAME` | The events, as zstd JSON lines |
 //! | `results/NAME` | The list of a query's parts, with the small ones in it |
-//! | `rows/ID-PART` | A large part, stored by a worker while the job ran |
+//! | `rows/ID-PART` | A large part, stored by a worker while the job ran. It is deleted at once if the job fails |
 //!
 //! The last two end in a checksum, since an Arrow stream has none, and takes zeros for its end.
 //!
@@ -221,6 +221,14 @@ impl History {
     pub async fn store_rows(&self, job: JobId, part: &str, rows: Bytes) -> Result<()> {
         let name = format!("{job}-{part}");
         self.rows.put("rows", &name, with_checksum(&name, &rows)).await
+    }
+
+    /// Deletes all that a job has stored.
+    pub async fn discard_rows(&self, job: JobId) -> Result<()> {
+        let names = self.rows.list("rows").await?;
+        let deletions: Vec<_> =
+            names.keys().filter(|name| job_of_rows(name) == Some(job)).map(|name| self.rows.delete("rows", name)).collect();
+        stream::iter(deletions).buffer_unordered(32).try_collect().await
     }
 
     pub async fn rows(&self, job: JobId, part: &Rows) -> Result<Bytes> {

@@ -23,7 +23,7 @@
 //! |---|---|
 //! | In a planner process, or in a job's driver | That job fails |
 //! | In the ledger | That job is set aside, and the others are resumed from the log |
-//! | In the state or the scheduler | All jobs are resumed from the log. If it happens again, [`replay`] fails one |
+//! | In the state or the scheduler | All jobs are resumed from the log. If one job keeps causing it, [`replay`] fails that |
 //!
 //! Each file uses only those after it: `server`, `routes`, `handle`, `driver`, `time_left`, `commit`, `link`, `active`,
 //! `replay`, `process`, `catalog`, `planning`, `state`, `history`, `ledger`, `log`, `snapshot`, `mirror`, `record`, and the rest.
@@ -31,6 +31,7 @@
 mod active;
 mod catalog;
 mod commit;
+mod descriptors;
 mod driver;
 mod event;
 mod handle;
@@ -47,12 +48,14 @@ mod probe;
 mod process;
 mod record;
 mod replay;
+mod room;
 mod routes;
 mod server;
 mod snapshot;
 mod state;
 mod submission;
 mod time_left;
+mod turns;
 
 pub use event::{Event, EventKind, PlannedRead, PlannedTask};
 pub use handle::Coordinator;

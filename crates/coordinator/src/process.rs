@@ -1,7 +1,10 @@
 //! What a coordinator process keeps whether it is active or a standby.
 
+use std::fs::{self, DirBuilder, Permissions};
+use std::io;
 use std::net::SocketAddr;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -21,7 +24,9 @@ use crate::metrics::Counters;
 use crate::mirror::Mirrored;
 use crate::options::{Options, PlannerOptions};
 use crate::planning::{Planners, guard_checkpoints};
+use crate::room::Room;
 use crate::state::BrokenInvariant;
+use crate::turns::Turns;
 
 pub struct Process {
     pub options: Arc<Options>,
@@ -34,13 +39,14 @@ pub struct Process {
     pub location: Url,
     pub state: Folder,
     pub rows: Folder,
+    pub room: Room,
     pub snapshots: Arc<Mirrored>,
     pub counters: Mutex<Counters>,
     /// The recent times at which an invariant was broken, by which a repeat is recognized.
     pub panics: Mutex<Vec<(Instant, BrokenInvariant)>>,
     pub drivers: TaskTracker,
-    /// Limits the planner processes that explain, describe or list, since the queue of jobs does not count those.
-    pub previews: Semaphore,
+    pub connected_workers: TaskTracker,
+    pub previews: Turns,
     /// Limits the planner processes that prepare jobs, so that a burst of submissions does not start hundreds.
     pub preparing: Semaphore,
     /// This is cancelled when no worker is left to write anything, so that ended jobs are cleaned up without a wait.
@@ -63,8 +69,11 @@ impl Process {
             && let Ok(folder) = location.to_file_path()
         {
             // It holds everybody's rows. If it cannot be made, the first write will say why.
-            let _ = std::fs::create_dir_all(folder.parent().unwrap_or(&folder));
-            let _ = std::fs::DirBuilder::new().mode(0o700).create(folder);
+            if let Err(error) = make_private(&folder)
+                && folder.is_dir()
+            {
+                tracing::warn!("other users of the machine may be able to read --state: {error}");
+            }
         }
         let users_file = options.security.users.iter().filter_map(|file| parse_location(file.to_str()?).ok());
         for private in users_file.chain([location.clone()]).filter(|_| gate.has_plain_users()) {
@@ -85,6 +94,7 @@ impl Process {
             gate,
             stores,
             catalog,
+            room: Room::new(location.to_file_path().ok().filter(|_| !location.has_host())),
             location,
             snapshots: Arc::new(Mirrored::new(state.store.clone(), &state.root, "snapshots")),
             state,
@@ -92,10 +102,31 @@ impl Process {
             counters: Mutex::default(),
             panics: Mutex::default(),
             drivers: TaskTracker::new(),
-            previews: Semaphore::new(64),
+            connected_workers: TaskTracker::new(),
+            previews: Turns::new(),
             preparing: Semaphore::new(64),
             closing: CancellationToken::new(),
             stopped: CancellationToken::new(),
         })
     }
+}
+
+/// Closes `--state` to the machine's other users. If it is in other use too, only our folders in it are closed.
+fn make_private(state: &Path) -> io::Result<()> {
+    const OURS: [&str; 6] = ["log", "snapshots", "jobs", "events", "results", "rows"];
+    let mode = |folder: &Path| folder.metadata().map(|it| it.permissions().mode());
+    let close = |folder: &Path| {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        match mode(folder)? {
+            mode if mode & 0o077 == 0 => Ok(()),
+            mode => fs::set_permissions(folder, Permissions::from_mode(mode & !0o077)),
+        }
+    };
+    fs::create_dir_all(state.parent().unwrap_or(state))?;
+    let has_others = fs::read_dir(state).into_iter().flatten().flatten().any(|it| OURS.iter().all(|ours| it.file_name() != *ours));
+    let is_for_all = mode(state).is_ok_and(|mode| mode & libc::S_ISVTX != 0);
+    if mode(state).is_ok_and(|mode| mode & 0o077 == 0) || !has_others && !is_for_all && close(state).is_ok() {
+        return Ok(());
+    }
+    OURS.iter().try_for_each(|name| close(&state.join(name)))
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::{Stream, TryStreamExt};
+use itertools::Itertools;
 use reweave_protocol::api::JobState;
 use reweave_protocol::control::Term;
 use reweave_scheduler::{self as scheduler, JobId};
@@ -48,7 +49,7 @@ pub async fn replay(batches: impl Stream<Item = Result<StoredBatch>>) -> Result<
     Ok((ledger, decisions))
 }
 
-/// Restores the state without the damaged jobs, and fails one job for each panic of the scheduler that is a repeat.
+/// Restores the state without the damaged jobs, and fails those that keep making the scheduler panic.
 pub fn restore_state(
     process: &Process,
     term: Term,
@@ -66,16 +67,21 @@ pub fn restore_state(
         let restore = || scheduler::Scheduler::restore(config.clone(), 0, own).step(0, scheduler::Event::Tick);
         catch_unwind(AssertUnwindSafe(restore)).is_err()
     };
-    // Without better evidence the newest of the least urgent jobs is blamed, since all was well before that came.
-    let least_urgent = || running().rev().min_by_key(|job| ledger.jobs[job].borrow().status.priority);
-    let culprit = |named: Option<JobId>| {
-        running().find(|&job| Some(job) == named).or_else(|| running().find(panics_alone)).or_else(least_urgent)
+    let restores_without = |&job: &JobId| {
+        let others = decisions.iter().filter(|it| it.job().is_none_or(|it| it != job && running().contains(&it)));
+        catch_unwind(AssertUnwindSafe(|| scheduler::Scheduler::restore(config.clone(), 0, others.cloned()))).is_ok()
     };
 
     let mut panics = process.panics.lock();
     panics.retain(|(time, _)| time.elapsed() < PANIC_MEMORY);
+    // A job is blamed only on evidence, and never for having run beside the cause. Without any, all jobs go on.
+    let named_twice = |&job: &JobId| panics.iter().filter(|(_, panic)| panic.job == Some(job)).count() > 1;
+    let queued = ledger.jobs.iter().filter(|(_, job)| job.borrow().status.state == JobState::Queued).map(|(&id, _)| id);
+    let mut suspect = running().chain(queued).find(named_twice);
+    if suspect.is_none() && panics.len() > 1 {
+        suspect = running().find(panics_alone);
+    }
     let mut blamed = Vec::new();
-    let mut suspect = if panics.len() > 1 { panics.pop().and_then(|(_, panic)| culprit(panic.job)) } else { None };
     let mut state = loop {
         if let Some(job) = suspect {
             // It was still computing, so it had no intent. Without its script it has no table to be settled by.
@@ -86,7 +92,12 @@ pub fn restore_state(
             CoordinatorState::restore(process.options.clone(), term, ledger, decisions)
         })) {
             Ok(state) => break state,
-            Err(_) => suspect = Some(culprit(None).expect("a scheduler without jobs can be restored")),
+            Err(_) => {
+                // No job can go on until the scheduler is restored, so here one must go even if it takes several to
+                // cause the panic.
+                let guilty = running().find(panics_alone).or_else(|| running().rev().find(restores_without));
+                suspect = Some(guilty.or(running().next_back()).expect("a scheduler without jobs can be restored"));
+            }
         }
     };
     for (&id, job) in &ledger.jobs {

@@ -1,6 +1,7 @@
 //! The HTTP routes of [`reweave_protocol::api`] and of workers, behind one check of who is asking.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -13,13 +14,16 @@ use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use bytes::Bytes;
-use reweave_protocol::api::{JobStatus, Problem, ProblemKind};
+use reweave_protocol::api::{JobState, JobStatus, Problem, ProblemKind};
 use reweave_protocol::http::{accept_control, token};
-use reweave_protocol::{User, control};
+use reweave_protocol::{Stranger, User, control};
 use reweave_scheduler::JobId;
 use serde::Deserialize;
 
+use crate::descriptors::Descriptors;
 use crate::handle::{Coordinator, unavailable};
+use crate::record::Outcome;
+use crate::submission::failed;
 use crate::{event, link, metrics};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
@@ -33,12 +37,19 @@ type Asker = Extension<User>;
 
 struct ErrorResponse(Problem);
 
+/// The other end of a connection. Each of its requests has this among its extensions.
+pub struct Peer {
+    pub stranger: Stranger,
+    /// See [`reweave_protocol::Gate::trusts_without_token`].
+    pub is_trusted: bool,
+}
+
 pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
     let jobs = async |here: Here| json(here.jobs().await);
     let submit = async |here: Here, user: Asker, Json(submission)| json(here.submit(submission, &user).await);
     let cancel = async |here: Here, user: Asker, job: Path<String>| json(here.cancel(&job, &user).await);
     let workers = async |here: Here| json(here.workers());
-    let explain = async |here: Here, Json(submission)| json(here.explain(submission).await);
+    let explain = async |here: Here, user: Asker, Json(submission)| json(here.explain(submission, &user).await);
     let rows_path = format!("{}/{{job}}/{{part}}", control::ROWS_PATH);
     Router::new()
         .route("/health", get(health))
@@ -60,22 +71,35 @@ pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
 }
 
 /// Every request passes here. Only `/health` is open to all, for probes that cannot bear a token.
-async fn check(here: Here, mut request: Request, next: Next) -> Answer<Response> {
+async fn check(here: Here, peer: Extension<Arc<Peer>>, mut request: Request, next: Next) -> Answer<Response> {
     let (gate, path, token) = (&here.process.gate, request.uri().path(), token(request.headers()));
     let token = token.as_deref();
     if is_from_another_site(&here, &request) {
         return Err(Problem::new(ProblemKind::Forbidden, "requests from other web sites are refused").into());
     }
+    let security = &here.process.options.security;
+    let another_user = |flag: &str| {
+        let reason = format!("without {flag} or --insecure, this cluster serves only the user who started it");
+        Err(Problem::new(ProblemKind::Forbidden, reason).into())
+    };
     if path.strip_prefix(control::PATH).is_some_and(|rest| rest.is_empty() || rest.starts_with('/')) {
+        if security.worker_token.is_none() && !peer.is_trusted {
+            return another_user("--worker-token");
+        }
         if !gate.admits_worker(token) {
             return Err(Problem::new(ProblemKind::Unauthenticated, "this needs the worker token").into());
         }
+        peer.stranger.recognize();
     } else if path != "/health" {
+        if security.users.is_none() && !peer.is_trusted {
+            return another_user("--users");
+        }
         let reason = match token {
             Some(_) => "no user has this token: yours follows your name in the coordinator's --users file",
             None => "this needs a user's token: give --token, or give it to a driver or a browser as the password",
         };
         let user = gate.identify(token).ok_or_else(|| Problem::new(ProblemKind::Unauthenticated, reason))?;
+        peer.stranger.recognize();
         request.extensions_mut().insert(user);
     }
     Ok(next.run(request).await)
@@ -142,8 +166,16 @@ async fn rows(here: Here, user: Asker, Path((job, part)): Path<(String, u32)>) -
 
 async fn connect_worker(here: Here, mut request: Request) -> Answer<Response> {
     let active = here.active()?;
+    let (descriptors, counted) = (Descriptors::now(), here.process.connected_workers.token());
+    if here.process.connected_workers.len() > descriptors.workers() {
+        let (limit, workers) = (descriptors.limit, descriptors.workers());
+        let reason = format!("a limit of {limit} open files is enough for {workers} workers: raise `ulimit -n`");
+        tracing::warn!("turned a worker away: {reason}");
+        return Err(Problem::new(ProblemKind::Busy, reason).into());
+    }
     let (response, connection) = accept_control(&mut request);
     active.clone().spawn(async move {
+        let _counted = counted;
         if let Err(error) = async { link::serve(active, connection.await?).await }.await {
             tracing::warn!("turned a worker away: {error:#}");
         }
@@ -153,10 +185,26 @@ async fn connect_worker(here: Here, mut request: Request) -> Answer<Response> {
 
 async fn store_rows(here: Here, Path((job, part)): Path<(JobId, String)>, rows: Bytes) -> Answer<()> {
     let active = here.active()?;
-    if !active.ledger.lock().jobs.contains_key(&job) {
-        return Err(Problem::new(ProblemKind::NotFound, "the job has ended").into());
+    let progress = active.ledger.lock().jobs.get(&job).filter(|it| !it.borrow().status.state.has_ended()).cloned();
+    let progress = progress.ok_or_else(|| Problem::new(ProblemKind::NotFound, "the job has ended"))?;
+    if let Err(reason) = active.process.room.take(job, rows.len() as u64).await {
+        active.decide(|state| state.end(job, Outcome::failure(&reason)));
+        return Err(failed(reason).into());
     }
-    Ok(active.history.store_rows(job, &part, rows).await.map_err(unavailable)?)
+    // A cancel makes the worker hang up, which would drop this in the middle and leave the file behind.
+    let storing = tokio::spawn(async move {
+        if let Err(error) = active.history.store_rows(job, &part, rows).await {
+            tracing::warn!("cannot store a query's rows: {error:#}");
+            // A standby's worker tries again and keeps its slot. That is right only if the log is held up as well.
+            return Err(if active.has_lease() { failed(error) } else { unavailable(error) });
+        }
+        let state = progress.borrow().status.state;
+        if matches!(state, JobState::Failed | JobState::Cancelled) {
+            let _ = active.history.discard_rows(job).await;
+        }
+        Ok(())
+    });
+    Ok(storing.await.map_err(failed)??)
 }
 
 impl From<Problem> for ErrorResponse {

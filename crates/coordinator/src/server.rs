@@ -1,23 +1,30 @@
 //! The one port: TLS if configured, then HTTP/1 with upgrades, or HTTP/2.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use axum::Router;
+use axum::extract::Request;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use reweave_protocol::Listener;
+use reweave_protocol::Strangers;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::time::timeout;
+use tower::ServiceExt;
 
+use crate::descriptors::Descriptors;
 use crate::handle::Coordinator;
 use crate::options::Options;
 use crate::process::Process;
-use crate::routes;
+use crate::routes::{self, Peer};
 
 const KEEPALIVE: Duration = Duration::from_secs(10);
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+/// A request's headers are read before its sender is known, so they may be only this long.
+const BUFFER_BYTES: usize = 64 << 10;
 
 /// Starts serving, as a standby until it gets the job log.
 ///
@@ -36,19 +43,39 @@ pub async fn start(options: Options, more_routes: impl FnOnce(&Coordinator) -> R
 }
 
 async fn serve(listener: Listener, coordinator: Coordinator, router: Router) {
+    let (strangers, security) = (Strangers::default(), &coordinator.process.options.security);
+    let lacks_tokens = security.users.is_none() || security.worker_token.is_none();
     loop {
-        let tcp = listener.accept().await;
+        let (tcp, descriptors) = (listener.accept().await, Descriptors::now());
+        if !descriptors.has_room_for(&tcp) {
+            tracing::warn!("turned a connection away: the limit of {} open files is near", descriptors.limit);
+            continue;
+        }
+        let stranger = strangers.enter(descriptors.strangers()).await;
         // Without keepalives, a client whose machine vanished would keep its connection, and the query that it waits
         // for.
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE).with_retries(5);
         let _ = SockRef::from(&tcp).set_tcp_keepalive(&keepalive);
-        let (gate, service) = (coordinator.process.gate.clone(), TowerToHyperService::new(router.clone()));
+        let (gate, router) = (coordinator.process.gate.clone(), router.clone());
         coordinator.spawn(async move {
-            let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, gate.accept(tcp)).await else { return };
-            let mut builder = Builder::new(TokioExecutor::new());
-            builder.http1().timer(TokioTimer::new());
-            if let Err(error) = builder.serve_connection_with_upgrades(TokioIo::new(stream), service).await {
-                tracing::debug!("a client's connection broke: {error}");
+            let peer = Arc::new(Peer { stranger, is_trusted: lacks_tokens && gate.trusts_without_token(&tcp) });
+            let sender = peer.clone();
+            let service = TowerToHyperService::new(router.map_request(move |mut request: Request<_>| {
+                request.extensions_mut().insert(sender.clone());
+                request
+            }));
+            let serving = async {
+                let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, gate.accept(tcp)).await else { return };
+                let mut builder = Builder::new(TokioExecutor::new());
+                builder.http1().timer(TokioTimer::new()).max_buf_size(BUFFER_BYTES);
+                if let Err(error) = builder.serve_connection_with_upgrades(TokioIo::new(stream), service).await {
+                    tracing::debug!("a client's connection broke: {error}");
+                }
+            };
+            tokio::select! {
+                biased;
+                () = serving => {}
+                () = peer.stranger.must_leave() => {}
             }
         });
     }

@@ -9,11 +9,15 @@ use arrow::array::{ArrayRef, BinaryArray, RecordBatch, StringArray};
 use arrow::compute::like;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UnionMode};
 use reweave_coordinator::Coordinator;
+use reweave_protocol::User;
 use reweave_sql::{DEFAULT_CATALOG, DEFAULT_SCHEMA, Listing};
 
 use crate::messages::{Any, GetSqlInfo, GetTables};
-use crate::replies::{Result, decode, internal, status, unsupported};
+use crate::replies::{Result, decode, internal, invalid, status, unsupported};
 use crate::{info, ipc};
+
+/// A pattern is compiled for each name, into some hundred times its size.
+const LONGEST_PATTERN: usize = 1024;
 
 pub fn schema(command: &Any) -> Result<SchemaRef> {
     let text = |name: &str| Field::new(name, DataType::Utf8, false);
@@ -49,9 +53,9 @@ pub fn schema(command: &Any) -> Result<SchemaRef> {
     Ok(Arc::new(Schema::new(fields)))
 }
 
-pub async fn answer(command: &Any, coordinator: &Coordinator) -> Result<RecordBatch> {
+pub async fn answer(command: &Any, coordinator: &Coordinator, user: &User) -> Result<RecordBatch> {
     let schema = schema(command)?;
-    let list = async |with_schemas| coordinator.tables(with_schemas).await.map_err(status);
+    let list = async |with_schemas| coordinator.tables(with_schemas, user).await.map_err(status);
     let schemas = async || -> Result<BTreeSet<_>> {
         let declared = list(false).await?.into_iter().map(|listing| (listing.name.catalog, listing.name.schema));
         Ok(declared.chain([(DEFAULT_CATALOG.into(), DEFAULT_SCHEMA.into())]).collect())
@@ -61,14 +65,14 @@ pub async fn answer(command: &Any, coordinator: &Coordinator) -> Result<RecordBa
             vec![texts(schemas().await?.into_iter().map(|(name, _)| name).collect::<BTreeSet<_>>())]
         }
         "CommandGetDbSchemas" => {
-            let wanted: GetTables = decode(&command.value)?;
+            let wanted = GetTables::of(command)?;
             let (catalogs, schemas): (Vec<_>, Vec<_>) =
                 schemas().await?.into_iter().filter(|(catalog, schema)| wanted.has_schema(catalog, schema)).unzip();
             vec![texts(catalogs), texts(schemas)]
         }
         "CommandGetTableTypes" => vec![texts(["TABLE", "VIEW"])],
         "CommandGetTables" => {
-            let wanted: GetTables = decode(&command.value)?;
+            let wanted = GetTables::of(command)?;
             tables(&wanted, list(wanted.include_schema).await?)?
         }
         "CommandGetSqlInfo" => info::columns(&decode::<GetSqlInfo>(&command.value)?.codes).map_err(internal)?,
@@ -100,6 +104,14 @@ fn tables(wanted: &GetTables, mut tables: Vec<Listing>) -> Result<Vec<ArrayRef>>
 }
 
 impl GetTables {
+    fn of(command: &Any) -> Result<Self> {
+        let wanted: Self = decode(&command.value)?;
+        if [&wanted.schema_pattern, &wanted.table_pattern].into_iter().flatten().any(|it| it.len() > LONGEST_PATTERN) {
+            return Err(invalid(format!("a pattern for names may be {LONGEST_PATTERN} bytes long")));
+        }
+        Ok(wanted)
+    }
+
     fn has_schema(&self, catalog: &str, schema: &str) -> bool {
         self.catalog.as_deref().is_none_or(|wanted| wanted == catalog) && matches(schema, &self.schema_pattern)
     }

@@ -1,15 +1,13 @@
 //! Between record batches and Flight's messages, each of which is one message of an Arrow IPC stream.
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, FieldRef, Schema};
 use arrow::error::ArrowError;
-use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::{
     DictionaryTracker, EncodedData, IpcDataGenerator, IpcWriteContext, IpcWriteOptions, write_message,
 };
 use bytes::Bytes;
-use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 use tonic::Streaming;
 
@@ -96,8 +94,8 @@ pub fn schema_bytes(schema: &Schema) -> Result<Bytes> {
     Ok(bytes.into())
 }
 
-/// The values that a client binds: one row, or none.
-pub async fn read_parameters(first: FlightData, rest: Streaming<FlightData>) -> Result<Vec<ScalarValue>> {
+/// The values that a client binds, as an IPC stream, which only a planner process decodes.
+pub async fn read_parameters(first: FlightData, rest: Streaming<FlightData>) -> Result<Bytes> {
     let (mut messages, mut stream) = (stream::iter([Ok(first)]).chain(rest), Vec::new());
     while let Some(FlightData { header, body, .. }) = messages.try_next().await? {
         if !header.is_empty() {
@@ -108,23 +106,7 @@ pub async fn read_parameters(first: FlightData, rest: Streaming<FlightData>) -> 
             return Err(invalid("the parameters are too large"));
         }
     }
-    if stream.is_empty() {
-        return Ok(Vec::new());
-    }
-    let batches =
-        StreamReader::try_new(stream.as_slice(), None).and_then(Iterator::collect::<std::result::Result<Vec<_>, _>>);
-    let batches: Vec<_> = batches.map_err(invalid)?.into_iter().filter(|batch| batch.num_rows() > 0).collect();
-    match batches.as_slice() {
-        [] => Ok(Vec::new()),
-        [row] if row.num_rows() == 1 => {
-            let flat = |column: &ArrayRef| match column.data_type().is_nested() {
-                true => Err(invalid("a parameter cannot be a list or a struct")),
-                false => ScalarValue::try_from_array(column, 0).map_err(invalid),
-            };
-            row.columns().iter().map(flat).collect()
-        }
-        _ => Err(invalid("a statement takes one row of parameters at a time")),
-    }
+    Ok(stream.into())
 }
 
 /// Arrow's reader allocates whatever size a message claims, and a failed allocation would end the process.

@@ -102,7 +102,7 @@ impl Call {
     async fn schema(&self, descriptor: Descriptor) -> Result<Replies<Blob>> {
         let command: Any = decode(&descriptor.command)?;
         let schema = match query::script_of(&command)? {
-            Some(script) => self.coordinator.describe(script).await.map_err(status)?.rows,
+            Some(script) => self.coordinator.describe(script, &self.user).await.map_err(status)?.rows,
             None => browse::schema(&command)?,
         };
         Ok(one(Blob { bytes: ipc::schema_bytes(&schema)? }))
@@ -112,7 +112,7 @@ impl Call {
         let ticket: Any = decode(&ticket.bytes)?;
         Ok(ipc::encode(match ticket.name() {
             "TicketStatementQuery" => self.rows(&decode::<Text>(&ticket.value)?.text).await?,
-            _ => one(browse::answer(&ticket, &self.coordinator).await?),
+            _ => one(browse::answer(&ticket, &self.coordinator, &self.user).await?),
         }))
     }
 
@@ -121,10 +121,10 @@ impl Call {
         let values = ipc::read_parameters(first, rest).await?;
         let reply = match command.name() {
             "CommandPreparedStatementQuery" => {
-                Blob { bytes: query::bind(&command, values).await?.encode_to_vec().into() }.encode_to_vec()
+                Blob { bytes: self.bind(&command, values).await?.encode_to_vec().into() }.encode_to_vec()
             }
             "CommandPreparedStatementUpdate" => {
-                self.update(query::bind(&command, values).await?.into_script()).await?.encode_to_vec()
+                self.update(self.bind(&command, values).await?.into_script()).await?.encode_to_vec()
             }
             "CommandStatementUpdate" => self.update(decode::<Text>(&command.value)?.text).await?.encode_to_vec(),
             other => return Err(unsupported(other)),

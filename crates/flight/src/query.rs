@@ -8,7 +8,6 @@ use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::ipc::reader::StreamReader;
 use bytes::Bytes;
-use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use reweave_coordinator::Coordinator;
@@ -19,7 +18,7 @@ use tonic::Status;
 
 use crate::ipc;
 use crate::messages::{Any, Blob, FlightInfo, Number, PreparedStatement, Text};
-use crate::replies::{Replies, Result, decode, internal, invalid, one, status};
+use crate::replies::{Replies, Result, decode, internal, one, status};
 
 /// The protocol has no warnings, so a job's notices are in the metadata of its result's schema, under this key.
 const NOTICES_KEY: &str = "reweave.notices";
@@ -55,12 +54,6 @@ pub fn script_of(command: &Any) -> Result<Option<String>> {
     })
 }
 
-pub async fn bind(command: &Any, values: Vec<ScalarValue>) -> Result<Handle> {
-    let Handle { script, .. } = Handle::of(command)?;
-    let bind = move || Ok(Handle { bound: Some(reweave_sql::bind(&script, &values).map_err(invalid)?), script });
-    tokio::task::spawn_blocking(bind).await.map_err(internal)?
-}
-
 /// One call, and who makes it.
 pub struct Call {
     pub coordinator: Coordinator,
@@ -70,7 +63,7 @@ pub struct Call {
 
 impl Call {
     pub async fn prepare(&self, script: String) -> Result<PreparedStatement> {
-        let description = self.coordinator.describe(script.clone()).await.map_err(status)?;
+        let description = self.coordinator.describe(script.clone(), &self.user).await.map_err(status)?;
         // JDBC converts each value to its parameter's type, and could give only NULL for an unknown one.
         let or_text = |field: &Arc<Field>| match field.data_type() {
             DataType::Null => Arc::new(Field::new(field.name(), DataType::Utf8, true)),
@@ -82,6 +75,12 @@ impl Call {
             rows_schema: ipc::schema_bytes(&description.rows)?,
             parameters_schema: ipc::schema_bytes(&parameters)?,
         })
+    }
+
+    pub async fn bind(&self, command: &Any, values: Bytes) -> Result<Handle> {
+        let Handle { script, .. } = Handle::of(command)?;
+        let bound = self.coordinator.bind(script.clone(), values, &self.user).await.map_err(status)?;
+        Ok(Handle { script, bound: Some(bound) })
     }
 
     /// Returns the job's id.

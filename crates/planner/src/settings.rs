@@ -46,6 +46,10 @@ const INLINE_RESULT_BYTES: u64 = 8 * MIB;
 const INLINE_PART_BYTES: u64 = 64 * KIB;
 const BROADCAST_LIMIT: u64 = 32 * MIB;
 
+/// The `task_bytes` option makes a stage no more tasks than this, unless they are large enough to be worth starting.
+/// Without its unit, it would otherwise make a task of every few bytes.
+const MAX_TINY_TASKS: u64 = 20_000;
+
 /// Buckets are finer than tasks, so that a wrong estimate is mended by merging more or fewer of them.
 pub(crate) const BUCKETS_PER_TASK: u64 = 4;
 
@@ -146,7 +150,12 @@ impl Settings {
     pub(crate) fn task_bytes(&self, total: u64) -> u64 {
         let least = MIN_TASK_BYTES.max(MIN_BYTES_PER_SOURCE * u64::from(self.slots));
         let chosen = || self.whole_waves(total, good_task_bytes(total), TASKS_PER_SLOT).max(least);
-        self.options.task_bytes.unwrap_or_else(chosen).min(self.max_task_bytes()).max(1)
+        self.forced_task_bytes(total).unwrap_or_else(chosen).min(self.max_task_bytes()).max(1)
+    }
+
+    /// The `task_bytes` option, as it applies to a stage that reads `total` bytes.
+    fn forced_task_bytes(&self, total: u64) -> Option<u64> {
+        self.options.task_bytes.map(|bytes| bytes.max((total / MAX_TINY_TASKS).min(MIN_TASK_BYTES)))
     }
 
     /// The size to which neighbouring buckets are coalesced. It is the usual size of a task, except that a small stage
@@ -192,7 +201,7 @@ impl Settings {
         // Each task reads footers and builds the broadcast tables anew, which must be weighed against an uneven end.
         let waves = |bytes: u64| (bytes / u64::from(self.slots.max(1)) / DECODED_BYTES_IN_ONE_WAVE).isqrt();
         let even = self.whole_waves(total, larger, decoded.map_or(TASKS_PER_SLOT, waves).clamp(1, TASKS_PER_SLOT));
-        self.options.task_bytes.unwrap_or(even.max(MIN_TASK_BYTES).max(row_group_bytes.min(most.min(larger) / 2)))
+        self.forced_task_bytes(total).unwrap_or(even.max(MIN_TASK_BYTES).max(row_group_bytes.min(most.min(larger) / 2)))
     }
 
     /// A task size of at most `most` at which `total` bytes make a whole number of waves, so that all slots finish

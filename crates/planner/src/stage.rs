@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytesize::ByteSize;
-use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::common::{Result, exec_err, internal_datafusion_err};
 use reweave_operators::{Branch, Report, Sink, StagePlan, Task};
 use reweave_protocol::api::OperatorStatus;
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,9 @@ use twox_hash::XxHash3_128;
 
 use crate::fragment::Fragment;
 use crate::{CostModel, OperatorTrees, Planner};
+
+/// The coordinator holds about a kilobyte for each task.
+const MAX_TASKS: usize = 1_000_000;
 
 #[async_trait]
 pub trait Runner: Send + Sync {
@@ -125,6 +128,10 @@ impl Planner<'_> {
         }
         if tasks.is_empty() {
             return Err(internal_datafusion_err!("planned a stage with no tasks: {title}"));
+        }
+        if tasks.len() > MAX_TASKS {
+            let advice = "raise the option task_bytes, or read or join fewer rows";
+            return exec_err!("the stage '{title}' would have more than {MAX_TASKS} tasks; {advice}");
         }
         let plan = StagePlan { branches, seed: self.settings.seed, memory: self.slot_memory };
         let Fragment { mut splits, bucket_bytes, bytes: expected_bytes, last_operator, is_preliminary, .. } = fragment;

@@ -31,6 +31,10 @@ const BYTES_OF_ALL_VALUES: u64 = 32 << 20;
 /// A repeated aggregate is computed for one use alone if a runtime filter leaves at most this much of it.
 const MAX_SELECTIVITY_TO_REGROUP: f64 = 0.1;
 
+/// With UNION, each round of a recursion reads the rows of all before it. Once those are in this many places they are
+/// stored together, or the plans would grow with the square of the rounds.
+const MAX_ROUNDS_APART: usize = 16;
+
 /// How many bytes the value of each scalar subquery may take. The limit is divided beforehand, since they all run at
 /// once. Numbers and times are too small to count.
 pub fn bytes_for_each_value(plan: &LogicalPlan) -> Result<u64> {
@@ -230,7 +234,10 @@ impl Planner<'_> {
             if count == 0 && self.is_empty(&round).await? {
                 return Ok(so_far);
             }
-            all = Some(so_far);
+            all = Some(match plan.is_distinct && so_far.groups.len() >= MAX_ROUNDS_APART {
+                true => self.materialize(so_far).await?.0,
+                false => so_far,
+            });
             let mut inner = self.clone();
             inner.work_tables.push((plan.name.clone(), round));
             added = inner.lower(&plan.recursive_term).await?;

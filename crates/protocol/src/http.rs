@@ -37,6 +37,8 @@ pub enum Error {
     Standby,
     #[error("it does not accept this worker token: give the coordinator's --worker-token")]
     Unauthorized,
+    #[error("its limit on open files leaves no room for more workers")]
+    Full,
     #[error("it answered {0}")]
     Status(StatusCode),
     #[error("{}", if .0.is_parse() { NOT_HTTP.to_owned() } else { .0.to_string() })]
@@ -110,6 +112,7 @@ async fn send(gate: &Gate, address: &str, mut request: Builder, body: Bytes) -> 
     };
     match response.status() {
         StatusCode::SERVICE_UNAVAILABLE => Err(Error::Standby),
+        StatusCode::TOO_MANY_REQUESTS => Err(Error::Full),
         StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Err(Error::Unauthorized),
         _ => Ok(response),
     }

@@ -8,13 +8,16 @@ pub mod frames;
 pub mod http;
 mod listener;
 pub mod outline;
+mod peer;
 mod security;
+mod strangers;
 #[cfg(test)]
 mod tests;
 
 pub use client::Client;
 pub use listener::Listener;
 pub use security::{Gate, Security, Stream, User};
+pub use strangers::{Stranger, Strangers};
 
 /// Checks a flag's `host:port`, which would otherwise be retried as if its server were down.
 pub fn parse_address(text: &str) -> Result<String, &'static str> {

@@ -7,7 +7,8 @@ use std::fmt;
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use clap::builder::FalseyValueParser;
@@ -20,6 +21,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
 use crate::api::{Problem, ProblemKind};
+
+/// How often the certificates are read again, while connections are being made.
+const TLS_READ_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A connection, in the clear or under TLS.
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
@@ -45,7 +49,7 @@ pub struct Security {
     /// Expect this name in certificates, so that one serves a whole cluster [default: the host connected to]
     #[arg(long, env = "REWEAVE_TLS_NAME", value_name = "NAME")]
     pub tls_name: Option<String>,
-    /// Listen beyond loopback even without credentials
+    /// Even without credentials, listen beyond loopback and serve the other users of this machine
     #[arg(long, env = "REWEAVE_INSECURE", value_parser = FalseyValueParser::new())]
     pub insecure: bool,
 }
@@ -72,14 +76,26 @@ impl Security {
             self.worker_token.as_deref().is_none_or(is_token),
             "the worker token must be printable ASCII, unspaced"
         );
+        let tls = Arc::new(Mutex::new(self.load_tls()?));
+        let users = self.users.as_deref().map(read_users).transpose()?;
+        Ok(Gate { settings: Arc::new(self.clone()), users: users.map(Arc::from), tls })
+    }
+
+    fn tls_files(&self) -> Vec<Option<Vec<u8>>> {
+        // A pipe can be read only once, so it is left for `load_tls`.
+        let read = |path: &Option<PathBuf>| std::fs::read(path.as_ref().filter(|path| path.is_file())?).ok();
+        [&self.tls_cert, &self.tls_key, &self.tls_ca].map(read).into()
+    }
+
+    fn load_tls(&self) -> anyhow::Result<Tls> {
+        let files = self.tls_files();
         let acceptor = match (&self.tls_cert, &self.tls_key) {
             (Some(certificate), Some(key)) => Some(acceptor(certificate, key)?),
             (None, None) => None,
             _ => bail!("--tls-cert and --tls-key go together"),
         };
         let connector = self.tls_ca.as_deref().or(self.tls_cert.as_deref()).map(connector).transpose()?;
-        let users = self.users.as_deref().map(read_users).transpose()?;
-        Ok(Gate { settings: Arc::new(self.clone()), users: users.map(Arc::from), acceptor, connector })
+        Ok(Tls { acceptor, connector, files, read_at: Some(Instant::now()) })
     }
 }
 
@@ -127,11 +143,39 @@ impl User {
 pub struct Gate {
     settings: Arc<Security>,
     users: Option<Arc<[(User, String)]>>,
+    tls: Arc<Mutex<Tls>>,
+}
+
+#[derive(Clone, Default)]
+struct Tls {
     acceptor: Option<TlsAcceptor>,
     connector: Option<TlsConnector>,
+    /// What the files held just before these were made from them.
+    files: Vec<Option<Vec<u8>>>,
+    read_at: Option<Instant>,
 }
 
 impl Gate {
+    /// Follows the files, so that a certificate can be replaced without restarting the cluster. While they are faulty,
+    /// as when the key has been replaced but not yet the certificate, the last sound ones stay in force.
+    fn tls(&self) -> (Option<TlsAcceptor>, Option<TlsConnector>) {
+        let mut tls = self.tls.lock().expect("nobody panics with this lock");
+        if tls.connector.is_some() && tls.read_at.is_none_or(|time| time.elapsed() > TLS_READ_INTERVAL) {
+            let files = self.settings.tls_files();
+            if files != tls.files {
+                match self.settings.load_tls() {
+                    Ok(new) => *tls = new,
+                    Err(error) => {
+                        tracing::warn!("the previous certificates stay in force: {error:#}");
+                        tls.files = files;
+                    }
+                }
+            }
+            tls.read_at = Some(Instant::now());
+        }
+        (tls.acceptor.clone(), tls.connector.clone())
+    }
+
     /// Refuses a worker's listener that strangers could use.
     pub fn check_worker_listener(&self, address: SocketAddr) -> anyhow::Result<()> {
         self.check_listener(address, self.worker_token().is_none().then_some("--worker-token"))
@@ -153,7 +197,7 @@ impl Gate {
             bail!("anyone who can reach {address} could use it: give {flags}, or --insecure if you trust the network");
         }
         ensure!(
-            self.acceptor.is_some() || self.connector.is_none(),
+            self.settings.tls_cert.is_some() || !self.uses_tls(),
             "to listen with TLS, give --tls-cert and --tls-key"
         );
         Ok(())
@@ -161,6 +205,12 @@ impl Gate {
 
     pub fn worker_token(&self) -> Option<&str> {
         self.settings.worker_token.as_deref()
+    }
+
+    /// Whether the peer may do what the operator has set no token for. Such a port is on loopback, which keeps out
+    /// other machines, but not the other users of this one.
+    pub fn trusts_without_token(&self, tcp: &TcpStream) -> bool {
+        self.settings.insecure || crate::peer::is_own_user(tcp)
     }
 
     /// Whether the bearer of `token` is a worker. Without a worker token, anyone is.
@@ -184,7 +234,7 @@ impl Gate {
     }
 
     pub fn uses_tls(&self) -> bool {
-        self.connector.is_some()
+        self.settings.tls_ca.is_some() || self.settings.tls_cert.is_some()
     }
 
     /// Connects to `host:port`. The caller sets the deadline.
@@ -195,7 +245,7 @@ impl Gate {
     /// The second half of [`Gate::connect`], for callers that set socket options.
     pub async fn secure(&self, tcp: TcpStream, address: &str) -> io::Result<Stream> {
         tcp.set_nodelay(true)?;
-        let Some(connector) = &self.connector else { return Ok(Either::Left(tcp)) };
+        let (_, Some(connector)) = self.tls() else { return Ok(Either::Left(tcp)) };
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
         let name = self.settings.tls_name.as_deref().unwrap_or(host).to_owned();
         let name = ServerName::try_from(name).map_err(io::Error::other)?;
@@ -205,7 +255,7 @@ impl Gate {
     /// Waits for the peer's TLS handshake, if there is to be one. The caller sets the deadline.
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<Stream> {
         tcp.set_nodelay(true)?;
-        let Some(acceptor) = &self.acceptor else { return Ok(Either::Left(tcp)) };
+        let (Some(acceptor), _) = self.tls() else { return Ok(Either::Left(tcp)) };
         Ok(Either::Right(Box::new(acceptor.accept(tcp).await?.into())))
     }
 }

@@ -90,6 +90,10 @@ impl Script {
             let mut words = tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_)));
             let Some(first) = words.next().filter(|first| first.token != Token::SemiColon) else { continue };
             let place = first.span.into();
+            // An error of the parser would quote the value, which is often a key to a store.
+            if matches!(&first.token, Token::Word(word) if word.keyword == Keyword::SET) {
+                refuse().map_err(|error| diagnose(&error, &script.source, place))?
+            }
             let last = words.next_back().unwrap_or(first).span.into();
             // The parser names no place when it runs out of tokens.
             let statement = parse_one(tokens).map_err(|error| diagnose(&error, &script.source, last))?;

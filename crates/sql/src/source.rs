@@ -27,6 +27,12 @@ pub static SECRET: LazyLock<Regex> = LazyLock::new(|| {
 
 static PARAMETER: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"\$\{([\w.-]+)\}").expect("a valid pattern"));
 
+/// The value that a SET gives. No such statement is allowed, but other engines take their keys that way.
+static SETTING: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r#"(?i)\bSET(?:\s+[-\w.:@'"`]+){1,2}?(?:\s*=|\s+TO\b)\s*((?:'[^']*'|[^;])+)"#;
+    Regex::new(pattern).expect("a valid pattern")
+});
+
 pub fn check_length(bytes: usize) -> Result<()> {
     let too_long =
         || Error::BadScript("a script may be 1 MiB long, with its parameters: put long lists in a file".into());
@@ -175,7 +181,13 @@ impl Source {
 
     /// Makes an error that shows the message, the line of the script, and carets under the place.
     pub fn error_at(&self, place: SourceSpan, message: impl Display) -> Error {
-        let line = self.text.lines().nth(place.line.saturating_sub(1)).unwrap_or_default();
+        let mut text = self.text.clone();
+        let values: Vec<_> = SETTING.captures_iter(&self.text).filter_map(|found| found.get(1)).collect();
+        for value in values.into_iter().rev() {
+            let hidden: String = value.as_str().chars().map(|it| if it == '\n' { it } else { '*' }).collect();
+            text.replace_range(value.range(), &hidden);
+        }
+        let line = text.lines().nth(place.line.saturating_sub(1)).unwrap_or_default();
         let number = (place.line - self.added_lines.partition_point(|&added| added <= place.line)).to_string();
         let margin = " ".repeat(number.len());
         let before = line.chars().take(place.column.saturating_sub(1));

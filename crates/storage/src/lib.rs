@@ -5,6 +5,7 @@
 
 mod braces;
 mod buckets;
+mod confined;
 mod create;
 mod disk;
 mod folder;
@@ -33,6 +34,7 @@ pub use options::StorageOptions;
 pub use waiting::{observe_waits, wait_for};
 
 use buckets::Buckets;
+use confined::Confined;
 use folder::Folders;
 use location::Allowed;
 
@@ -103,7 +105,7 @@ impl Stores {
         Ok(Arc::new(Stores { readable: Arc::new(readable), writable: Arc::new(writable), buckets, runtime }))
     }
 
-    /// The store that holds `url`, and the path within it. Only that path and those below it may be used.
+    /// The store that holds `url`, and the path within it. It refuses every request outside the allowed prefixes.
     pub fn open(&self, url: &Url, access: Access) -> Result<(Arc<dyn ObjectStore>, Path)> {
         let path = location::path_of(url)?;
         let allowed = match access {
@@ -112,8 +114,10 @@ impl Stores {
             Access::Internal => Arc::new(Allowed::Everything),
         };
         allowed.check(location::bucket_of(url), &path)?;
-        let store = match url.host_str() {
-            Some(bucket) => self.buckets.open(url.scheme(), bucket)?,
+        let store: Arc<dyn ObjectStore> = match url.host_str().zip(location::bucket_of(url)) {
+            Some((name, bucket)) => {
+                Arc::new(Confined { store: self.buckets.open(url.scheme(), name)?, bucket: bucket.into(), allowed })
+            }
             None => Arc::new(Folders::new(allowed, access == Access::Read)),
         };
         Ok((store, path))

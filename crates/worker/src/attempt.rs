@@ -100,7 +100,8 @@ async fn store_rows(worker: Arc<Worker>, job: JobId, name: String, rows: Bytes) 
             outcome = put => match outcome {
                 Ok(Ok(())) => return Ok(()),
                 Ok(Err(error @ (http::Error::Status(_) | http::Error::Unauthorized))) => {
-                    return Err(io::Error::other(format!("the coordinator did not store the rows: {error}")));
+                    let problem = "the coordinator did not store the rows in its --state, and its log says why";
+                    return Err(io::Error::other(format!("{problem}: {error}")));
                 }
                 _ => {}
             }

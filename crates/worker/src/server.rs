@@ -1,7 +1,7 @@
 //! Serves the block store to peers.
 //!
 //! Every connection is in one of three bounded sets, so neither a large cluster nor a stranger can use up descriptors:
-//! - *active*: it is new, or has a request;
+//! - *active*: it has a request, or is new. The new ones are [`Strangers`], and cannot take all the places;
 //! - *idle*: a peer keeps it for its next request;
 //! - *silent*: it has never sent a byte, as the coordinator's probe never does. It stays until newer ones push it out,
 //!   and a probe that is pushed out just connects again.
@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reweave_protocol::Listener;
 use reweave_protocol::fetch::{self, Answer, Connection, Request, within};
+use reweave_protocol::{Listener, Stranger, Strangers};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::JoinSet;
@@ -23,6 +23,7 @@ use crate::Worker;
 use crate::block_store::Reading;
 
 const ACTIVE: usize = 256;
+pub const STRANGERS: usize = 192;
 pub const SILENT: usize = 16;
 
 /// A new connection that sends nothing for this long is silent.
@@ -38,6 +39,7 @@ struct Server {
     worker: Arc<Worker>,
     answers: Semaphore,
     idle: Semaphore,
+    strangers: Strangers,
     /// The silent connections, oldest first. Dropping a sender closes its connection.
     silent: Mutex<VecDeque<oneshot::Sender<()>>>,
 }
@@ -46,36 +48,57 @@ struct Server {
 pub async fn serve(worker: Arc<Worker>, listener: Listener) {
     let answers = Semaphore::new(worker.budget.answers);
     let idle = Semaphore::new(worker.budget.idle);
-    let server = Arc::new(Server { worker, answers, idle, silent: Mutex::default() });
+    let server = Arc::new(Server { worker, answers, idle, strangers: Strangers::default(), silent: Mutex::default() });
     let active = Arc::new(Semaphore::new(ACTIVE));
     let mut connections = JoinSet::new();
     loop {
         let permit = active.clone().acquire_owned().await.expect("it is never closed");
         while connections.try_join_next().is_some() {}
-        connections.spawn(server.clone().handle_connection(listener.accept().await, permit));
+        let tcp = listener.accept().await;
+        connections.spawn(server.clone().handle_connection(tcp, server.strangers.enter(STRANGERS).await, permit));
     }
 }
 
 impl Server {
     /// Answers one connection's requests. An error only ends the connection, and it is for the reader to report it.
-    async fn handle_connection(self: Arc<Self>, tcp: TcpStream, permit: OwnedSemaphorePermit) -> io::Result<()> {
+    async fn handle_connection(
+        self: Arc<Self>,
+        tcp: TcpStream,
+        mut stranger: Stranger,
+        permit: OwnedSemaphorePermit,
+    ) -> io::Result<()> {
         let active = permit.semaphore().clone();
         let mut permit = Some(permit);
         // Tokio calls a new connection readable before it has looked, so only a peek tells.
         let speaks = async || tcp.peek(&mut [0]).await;
-        if timeout(FIRST_BYTE, speaks()).await.is_err() {
-            drop(permit);
+        let is_silent = tokio::select! {
+            biased;
+            spoke = timeout(FIRST_BYTE, speaks()) => spoke.is_err(),
+            () = stranger.must_leave() => true,
+        };
+        if is_silent {
+            drop((permit, stranger));
             tokio::select! {
                 _ = self.add_silent() => return Ok(()),
                 _ = speaks() => permit = Some(active.clone().try_acquire_owned().map_err(io::Error::other)?),
             }
+            stranger = self.strangers.enter(STRANGERS).await;
+        }
+        if self.worker.gate.worker_token().is_none() && !self.worker.gate.trusts_without_token(&tcp) {
+            return Ok(());
         }
 
         let introduce = async {
             let mut connection = Connection::new(self.worker.gate.accept(tcp).await?, TIMEOUT);
             Ok((connection.receive().await?, connection))
         };
-        let (mut request, mut connection) = within(HANDSHAKE_TIMEOUT, introduce).await?;
+        let (mut request, mut connection) = tokio::select! {
+            biased;
+            introduced = within(HANDSHAKE_TIMEOUT, introduce) => introduced?,
+            () = stranger.must_leave() => return Ok(()),
+        };
+        // A request without the token is refused at once, and its connection closed.
+        drop(stranger);
         loop {
             self.answer(request, &mut connection).await?;
             let Ok(_idle) = self.idle.try_acquire() else { return Ok(()) };

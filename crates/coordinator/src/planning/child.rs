@@ -5,10 +5,13 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{bail, ensure};
+use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use async_trait::async_trait;
 use bytes::Bytes;
 use bytesize::ByteSize;
+use datafusion::common::ScalarValue;
 use futures::{FutureExt, StreamExt};
 use reweave_child::{Receiver, Sender};
 use reweave_operators::Sink;
@@ -31,6 +34,8 @@ const STACK_BYTES: usize = 128 << 20;
 const MEMORY_PER_INPUT_BYTE: u64 = 64;
 /// A stage's plan holds the query's constants. It goes into the job log, and to every worker.
 const MAX_PLAN_BYTES: ByteSize = ByteSize::mib(64);
+/// The coordinator and the workers keep the plans of all a job's stages until it ends.
+const MAX_BYTES_OF_ALL_PLANS: ByteSize = ByteSize::mib(160);
 /// An error may quote a huge constant, and goes into the job log too.
 const MAX_MESSAGE_BYTES: usize = 64 << 10;
 const WAIT_REPORT_INTERVAL: Duration = Duration::from_millis(500);
@@ -130,6 +135,10 @@ impl Server {
             Question::Describe(script) => {
                 json(reweave_sql::describe(&script, catalog, stores).await.map_err(rejected)?)
             }
+            Question::Bind(script, values) => {
+                let values = read_values(&values).map_err(|error| Problem::new(ProblemKind::BadRequest, error))?;
+                json(reweave_sql::bind(&script, &values).map_err(rejected)?)
+            }
             Question::ListTables { with_schemas } => json(catalog.list(with_schemas.then_some(stores)).await),
             Question::CheckCatalog => json(()),
         };
@@ -156,9 +165,8 @@ impl Server {
             tokio::select! {
                 biased;
                 outcome = &mut planning => return outcome.map(drop).map_err(failed),
-                _ = stages.wait_for(|stages| stages.has_oversized_plan) => {
-                    let advice = "put long lists and texts in a file";
-                    return Err(failed(format!("the query's constants would take over {MAX_PLAN_BYTES}; {advice}")));
+                refusal = async { stages.wait_for(|it| it.refusal.is_some()).await.ok()?.refusal.clone() } => {
+                    return Err(failed(refusal.expect("it was waited for")));
                 }
                 request = self.requests.next() => {
                     let Some((Request::Finished(fingerprint), payload)) = request else {
@@ -180,6 +188,22 @@ async fn report_waits(stores: Arc<Stores>, sender: Sender<Reply>) {
         tokio::time::sleep(WAIT_REPORT_INTERVAL).await;
         sender.send(&Reply::WaitingFor(stores.awaited()));
     }
+}
+
+/// The values that a client binds: one row, or none.
+fn read_values(stream: &[u8]) -> anyhow::Result<Vec<ScalarValue>> {
+    if stream.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut batches = StreamReader::try_new(stream, None)?.collect::<Result<Vec<_>, _>>()?;
+    batches.retain(|batch| batch.num_rows() > 0);
+    let row = match batches.as_slice() {
+        [] => return Ok(Vec::new()),
+        [row] if row.num_rows() == 1 => row,
+        _ => bail!("a statement takes one row of parameters at a time"),
+    };
+    ensure!(row.columns().iter().all(|it| !it.data_type().is_nested()), "a parameter cannot be a list or a struct");
+    row.columns().iter().map(|column| Ok(ScalarValue::try_from_array(column, 0)?)).collect()
 }
 
 fn json(answer: impl Serialize) -> String {
@@ -205,21 +229,38 @@ struct RemoteRunner {
 struct Stages {
     /// Each stage that was asked for, by its fingerprint, with its statistics once it has finished.
     asked: HashMap<u128, Option<Arc<Finished>>>,
-    has_oversized_plan: bool,
+    /// The size of those stages' plans.
+    plan_bytes: u64,
+    /// Why the last stage that was planned will not be run.
+    refusal: Option<String>,
+}
+
+impl Stages {
+    fn add(&mut self, fingerprint: u128, plan_bytes: u64) {
+        self.asked.insert(fingerprint, None);
+        self.plan_bytes += plan_bytes;
+        if plan_bytes > MAX_PLAN_BYTES.as_u64() {
+            let advice = "put long lists and texts in a file";
+            self.refusal = Some(format!("the query's constants would take over {MAX_PLAN_BYTES}; {advice}"));
+        } else if self.plan_bytes > MAX_BYTES_OF_ALL_PLANS.as_u64() {
+            let (stages, advice) = (self.asked.len(), "simplify it, and see that each recursion in it ends");
+            let size = format!("would take over {MAX_BYTES_OF_ALL_PLANS}");
+            self.refusal = Some(format!("the plans of the query's first {stages} stages {size}; {advice}"));
+        }
+    }
 }
 
 #[async_trait]
 impl Runner for RemoteRunner {
     async fn run(&self, stage: Stage) -> Arc<Finished> {
         let plan_bytes = postcard::experimental::serialized_size(&stage.plan).expect("plain data always encodes");
-        if plan_bytes as u64 > MAX_PLAN_BYTES.as_u64() {
-            self.stages.send_modify(|stages| stages.has_oversized_plan = true);
-            return std::future::pending().await;
-        }
         let (fingerprint, tasks, result) = (stage.fingerprint(), stage.tasks.len(), result_of(&stage));
         let is_last = result.is_some();
         if !self.stages.borrow().asked.contains_key(&fingerprint) {
-            self.stages.send_modify(|stages| drop(stages.asked.insert(fingerprint, None)));
+            self.stages.send_modify(|stages| stages.add(fingerprint, plan_bytes as u64));
+            if self.stages.borrow().refusal.is_some() {
+                return std::future::pending().await;
+            }
             self.sender.send(&Reply::Stage(PlannedStage::new(fingerprint, stage).into(), result));
         }
         // Nothing is planned from the last stage's output, so this process is free before that stage has run.

@@ -30,6 +30,8 @@ pub enum Question {
     FindCommit(Submission, JobIdentity),
     Explain(Submission, Settings),
     Describe(String),
+    /// A script, and its values as an Arrow IPC stream.
+    Bind(String, Bytes),
     ListTables {
         with_schemas: bool,
     },

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use bytesize::ByteSize;
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, StreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
@@ -60,6 +60,18 @@ impl LogCache {
     }
 }
 
+/// The library puts each listed name into a URL as it is, and decodes that URL to read the file. It would read `a b`
+/// for `a%20b`, and the folder above for `%2e%2e`. So it is given names that come out right.
+fn escape_names(
+    listing: BoxStream<'static, object_store::Result<ObjectMeta>>,
+) -> BoxStream<'static, object_store::Result<ObjectMeta>> {
+    let escape = |file: ObjectMeta| {
+        let location = Path::parse(file.location.as_ref().replace('%', "%25").replace('\\', "%5C"))?;
+        Ok(ObjectMeta { location, ..file })
+    };
+    listing.map(move |file| escape(file?)).boxed()
+}
+
 impl std::fmt::Display for LogCache {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.store.fmt(formatter)
@@ -98,7 +110,7 @@ impl ObjectStore for LogCache {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, object_store::Result<ObjectMeta>> {
-        self.store.list(prefix)
+        escape_names(self.store.list(prefix))
     }
 
     /// Without this, a store that can start a listing in the middle would list all and skip.
@@ -107,7 +119,7 @@ impl ObjectStore for LogCache {
         prefix: Option<&Path>,
         offset: &Path,
     ) -> BoxStream<'static, object_store::Result<ObjectMeta>> {
-        self.store.list_with_offset(prefix, offset)
+        escape_names(self.store.list_with_offset(prefix, offset))
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> object_store::Result<ListResult> {

@@ -3,6 +3,7 @@
 mod checkpoint;
 mod deletion_vector;
 mod log_cache;
+mod no_http;
 mod skipping;
 
 use std::collections::BTreeMap;
@@ -29,6 +30,7 @@ use crate::{Error, Result};
 pub use checkpoint::{guard_checkpoints, try_decoding};
 pub(crate) use deletion_vector::DeletedRows;
 use log_cache::LogCache;
+use no_http::NoHttp;
 pub(crate) use skipping::FileStatistics;
 
 pub(crate) const LOG_FOLDER: &str = "_delta_log";
@@ -225,8 +227,8 @@ impl Log {
     }
 
     fn log_store(&self, store: Arc<dyn ObjectStore>) -> LogStoreRef {
-        let within = Arc::new(PrefixStore::new(store.clone(), self.root.clone()));
-        default_logstore(within, store, &self.location, &StorageConfig::default())
+        let within = Arc::new(PrefixStore::new(self.store.clone(), self.root.clone()));
+        Arc::new(NoHttp(default_logstore(within, store, &self.location, &StorageConfig::default())))
     }
 }
 
