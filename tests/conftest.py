@@ -1,5 +1,6 @@
 """Fixtures that every suite may use. Those with the scope of a session are made once in each pytest process."""
 
+import fcntl
 import itertools
 import os
 
@@ -50,3 +51,11 @@ def cluster(tmp_path_factory):
 def s3(tmp_path):
     with S3(tmp_path / "s3") as s3:
         yield s3
+
+
+@pytest.fixture
+def much_memory(tmp_path_factory):
+    """For a test that lets a process grow large. Only one such test runs at a time, in all of pytest's processes."""
+    with open(tmp_path_factory.getbasetemp().parent / f"much-memory-{os.getuid()}.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield

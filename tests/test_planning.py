@@ -15,11 +15,11 @@ NO_TIME_LIMIT = ["--planning-time", "1h"]
 
 
 def doubling(levels):
-    """Pushing the filter down doubles it at each level."""
-    query = "SELECT value AS x FROM range(3)"
-    for _ in range(levels):
-        query = f"SELECT x+x AS x FROM ({query})"
-    return f"SELECT * FROM ({query}) WHERE x > 0"
+    """Writing the macros out doubles the query at each level."""
+    macro = "CREATE FUNCTION f{1}(x BIGINT) RETURNS BIGINT RETURN f{0}(x) + f{0}(x);"
+    macros = "".join(macro.format(level, level + 1) for level in range(levels))
+    first = "CREATE FUNCTION f0(x BIGINT) RETURNS BIGINT RETURN x;"
+    return f"{first} {macros} SELECT f{levels}(value) AS x FROM range(1, 3)"
 
 
 def planners(cluster):
@@ -52,7 +52,7 @@ def assert_serves(cluster):
     assert cluster.query("SELECT sum(value) AS n FROM range(100)").rows["n"].to_pylist() == [4950]
 
 
-def test_a_plan_that_is_given_up_leaves_nothing_behind(tmp_path):
+def test_a_plan_that_is_given_up_leaves_nothing_behind(tmp_path, much_memory):
     with Cluster(tmp_path, workers=1, coordinator_arguments=NO_TIME_LIMIT) as cluster:
         coordinator = psutil.Process(cluster.coordinator.process.pid)
         assert cluster.query(doubling(5)).rows["x"].to_pylist() == [32, 64]

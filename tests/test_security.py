@@ -335,6 +335,10 @@ def test_secrets_appear_nowhere(tmp_path):
                         f"{table} 's3://data/in.csv' OPTIONS ('aws.secret_access_key' '{key}' mistake); SELECT 1",
                         f"{table} 's3://me:{key}@data/in.csv'; SELECT 1",
                         f"SELECT * FROM 's3://me:{key}@data/in.csv'",
+                        f"SET s3_secret_access_key = '{key}'; SELECT 1",
+                        f"set global s3.key to '{key}'",
+                        f"SET fs.s3a.secret.key={key} {key}; SELECT 1",
+                        f"SELEC 1; SET s3_secret_access_key='a;{key}'",
                     )
                 ),
             ]

@@ -6,6 +6,7 @@ import random
 import signal
 import socket
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -152,6 +153,18 @@ class Process:
         """It includes the children. The pages of the program's file, which they all share, count once."""
         sizes = self.of_each_process(psutil.Process.memory_info)
         return sum(size.rss - size.shared for size in sizes) + max((size.shared for size in sizes), default=0)
+
+    def confine(self, mib):
+        """Kills the program once it is larger than this without its children, as its container would."""
+
+        def watch(process):
+            with contextlib.suppress(psutil.Error):
+                while process.is_running() and process.memory_info().rss <= mib << 20:
+                    time.sleep(0.02)
+                process.kill()
+
+        threading.Thread(target=watch, args=[psutil.Process(self.pid)], daemon=True).start()
+        return self
 
     def pause(self):
         self.signal(signal.SIGSTOP)

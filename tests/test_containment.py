@@ -1,0 +1,324 @@
+"""One user's script ends no shared process, and keeps no slot, turn or disk from the others."""
+
+import contextlib
+import random
+import shutil
+import socket
+import string
+import subprocess
+import time
+
+import adbc_driver_manager as adbc
+import psutil
+import pyarrow as pa
+import pytest
+from harness import Cluster, assert_same_rows, job_files, read_delta, wait_for
+from harness.clients import TOKENS, flight, guarded_cluster
+
+NO_TIME_LIMIT = ["--planning-time", "1h"]
+APPEND = "COPY (SELECT 1 AS n) TO '{}' STORED AS DELTA OPTIONS ('mode' 'append')"
+HASHES = "SELECT value, md5(value::text) AS hash FROM range({})"
+LONG_CALL = "SELECT levenshtein(repeat('a', 1000000 + value), repeat('b', 1000000)) FROM range(1)"
+
+
+def many(template, count):
+    return ", ".join(template.replace("#", str(number)) for number in range(count))
+
+
+def too_large_to_plan(rows):
+    return f"""SELECT greatest({many("value + #", 5000)}) AS x FROM range({rows})
+               GROUP BY 1 HAVING greatest({many("x", 5000)}) > 0"""
+
+
+def deep_type(depth):
+    return f"SELECT arrow_cast(NULL, '{'List(' * depth}Int8{')' * depth}') AS x"
+
+
+def endless_recursion(columns):
+    return f"""WITH RECURSIVE t AS (SELECT 1 AS n, {many("1 AS c#", columns)} UNION SELECT n + 1, {many("c#", columns)} FROM t)
+               SELECT count(*) FROM t"""
+
+
+def cleaning_steps(file, last_value):
+    """Six steps that each correct ten spellings, and a filter at the end."""
+
+    def case(step):
+        return "CASE " + " ".join(f"WHEN c = 'x{step}{n}' THEN 'y{step}{n}'" for n in range(10)) + " ELSE c END"
+
+    steps = "".join(f", s{step + 1} AS (SELECT {case(step)} AS c, d FROM s{step})" for step in range(6))
+    return f"WITH s0 AS (SELECT c, d FROM '{file}'){steps} SELECT count(*) AS n FROM s6 WHERE c <> '{last_value}'"
+
+
+def assert_serves(cluster):
+    assert all(node.running for node in (*cluster.coordinators, *cluster.workers.values()))
+    assert cluster.query("SELECT 7 AS n").rows["n"].to_pylist() == [7]
+
+
+@contextlib.contextmanager
+def confined_cluster(folder, coordinator_mib=1536, worker_mib=1024, memory="512MiB", **how):
+    """Its nodes are killed once they pass these sizes, as by their containers. They must all outlast the test."""
+    with Cluster(folder, workers=1, coordinators=2, memory=memory, **how) as cluster:
+        for node in cluster.coordinators:
+            node.process.confine(coordinator_mib)
+        cluster.workers["w1"].process.confine(worker_mib)
+        yield cluster
+        assert_serves(cluster)
+
+
+# Crashes
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    "line, lines, task_bytes",
+    [("12345,abcdefghijklmnopqrstuvwxyz", 1_500_000, 1), ("123456789,abcdefghij", 5_000_000, 8)],
+)
+def test_a_task_bytes_without_its_unit_makes_a_bounded_number_of_tasks(tmp_path, line, lines, task_bytes):
+    (tmp_path / "t.csv").write_text("a,b\n" + f"{line}\n" * lines)
+    with confined_cluster(tmp_path, coordinator_mib=512) as cluster:
+        job = cluster.submit(f"SELECT count(*) AS n FROM '{tmp_path}/t.csv'", options={"task_bytes": task_bytes})
+        result = job.wait()
+        assert result.rows["n"].to_pylist() == [lines] and len(result.events.of("task_finished")) < 25_000
+
+
+def test_many_distinct_counts_kill_no_coordinator(tmp_path, much_memory):
+    (tmp_path / "t.csv").write_text("a\n1\n2\n")
+    with confined_cluster(tmp_path) as cluster:
+        cluster.run(f"SELECT {many('count(DISTINCT a + #) AS c#', 4000)} FROM '{tmp_path}/t.csv'", code=None)
+
+
+def test_many_distinct_counts_kill_no_worker(tmp_path, much_memory):
+    (tmp_path / "t.csv").write_text(f"{many('c#', 900)}\n{many('#', 900)}\n{many('1#', 900)}\n".replace(" ", ""))
+    with confined_cluster(tmp_path) as cluster:
+        cluster.run(f"SELECT {many('count(DISTINCT c#)', 900)} FROM '{tmp_path}/t.csv'", code=None)
+
+
+@pytest.mark.long
+def test_a_wide_recursion_without_an_end_fails_before_its_plans_fill_a_process(tmp_path, much_memory):
+    with confined_cluster(tmp_path, worker_mib=512, memory="256MiB") as cluster:
+        assert cluster.run(endless_recursion(1500), code=None).code in (1, 2)
+
+
+def test_the_rounds_of_a_recursive_union_do_not_grow(cluster):
+    script = (
+        "WITH RECURSIVE t AS (SELECT 0 AS n UNION SELECT (n + 1) % 100 FROM t) SELECT count(*) AS n, sum(n) AS s FROM t"
+    )
+    result = cluster.query(script)
+    assert result.rows.to_pylist() == [{"n": 100, "s": 4950}]
+    assert max(len(stage["tasks"]) for stage in result.events.of("stage_planned")) <= 20
+    assert (
+        "has not ended after 100 rounds"
+        in cluster.run(endless_recursion(1), options={"max_recursion": 100}, code=1).stderr
+    )
+
+
+def test_a_deep_type_kills_no_coordinator(tmp_path, much_memory):
+    with confined_cluster(tmp_path) as cluster:
+        for depth in (50, 200, 3000, 150_000):
+            cluster.run(deep_type(depth), code=None)
+            cluster.run(f"COPY ({deep_type(depth)}) TO '{tmp_path}/out{depth}' STORED AS DELTA", code=None)
+            cluster.command("explain", "-", input=deep_type(depth), check=False)
+            with flight(cluster) as connection, connection.cursor() as cursor:
+                with contextlib.suppress(adbc.Error, pa.ArrowException, OSError):
+                    cursor.execute(deep_type(depth))
+                    cursor.fetch_arrow_table()
+
+
+def test_a_tool_can_list_a_catalog_of_stacked_views(tmp_path):
+    views = "".join(f"CREATE VIEW v{n + 1} AS SELECT * FROM v{n} WHERE a > 0;\n" for n in range(40))
+    (catalog := tmp_path / "catalog.sql").write_text(f"CREATE VIEW v0 AS SELECT 7 AS a;\n{views}")
+    with Cluster(tmp_path, workers=1, coordinator_arguments=["--catalog", catalog]) as cluster:
+        assert cluster.query("SELECT a FROM v40").rows["a"].to_pylist() == [7]
+        with flight(cluster) as connection:
+            assert "v40" in str(connection.adbc_get_objects(depth="tables").read_all().to_pylist())
+        assert_serves(cluster)
+
+
+@pytest.mark.parametrize("kind", ["table_name_filter", "db_schema_filter"])
+def test_a_long_pattern_for_names_is_refused(tmp_path, much_memory, kind):
+    (catalog := tmp_path / "catalog.sql").write_text("CREATE VIEW v AS SELECT 7 AS a;")
+    with confined_cluster(tmp_path, coordinator_arguments=["--catalog", catalog]) as cluster:
+        with flight(cluster) as connection, pytest.raises(adbc.Error, match="a pattern for names may be"):
+            connection.adbc_get_objects(depth="tables", **{kind: "_%" * 3_900_000}).read_all()
+
+
+def test_scripts_that_were_given_up_do_not_add_up(tmp_path, much_memory):
+    with confined_cluster(tmp_path, coordinator_mib=512) as cluster:
+        for rows in range(2, 8):
+            assert "too much memory to plan" in cluster.run(too_large_to_plan(rows), code=2).stderr
+        assert cluster.coordinator.process.resident_bytes() < 500 << 20
+
+
+def test_a_script_that_was_given_up_runs_once_its_view_is_mended(tmp_path):
+    (catalog := tmp_path / "catalog.sql").write_text("CREATE VIEW v AS SELECT NULL::BIGINT[1000000000] IS NULL AS a;")
+    with Cluster(tmp_path, workers=1, coordinator_arguments=["--catalog", catalog]) as cluster:
+        cluster.run("SELECT a FROM v", code=None)
+        catalog.write_text("CREATE VIEW v AS SELECT 7 AS a;")
+        assert cluster.query("SELECT a + 1 AS a FROM v").rows["a"].to_pylist() == [8]
+        assert cluster.query("SELECT a FROM v").rows["a"].to_pylist() == [7]
+
+
+@pytest.mark.long
+def test_the_nightly_job_commits_while_hostile_scripts_are_thrown_at_its_cluster(tmp_path, data, much_memory):
+    (tmp_path / "t.csv").write_text("a\n1\n2\n")
+    scripts = [
+        too_large_to_plan(2),
+        deep_type(150_000),
+        endless_recursion(100),
+        LONG_CALL,
+        f"SELECT {many('count(DISTINCT a + #) AS c#', 4000)} FROM '{tmp_path}/t.csv'",
+        "SELECT NULL::BIGINT[1000000000]",
+        "SELECT levenshtein(repeat('a', 1000000), repeat('b', 1000000))",
+    ]
+    with Cluster(tmp_path, workers=3, coordinators=2) as cluster:
+        hostile = [cluster.submit(script) for script in scripts]
+        hostile.append(cluster.submit(f"SELECT count(*) FROM '{data.folder}/scans/'", options={"task_bytes": 8}))
+        parameters = {"input": data.folder, "output": tmp_path / "report"}
+        nightly = cluster.run(job_files("nightly"), parameters=parameters, options={"priority": 1})
+        assert_same_rows(data.answer("nightly"), read_delta(parameters["output"]))
+        for job in hostile:
+            cluster.command("cancel", job.id, check=False)
+            job.wait(None)
+        assert not nightly.events.of("worker_lost") and not nightly.events.of("job_resumed")
+        assert_serves(cluster)
+
+
+# Cancels and turns
+
+
+def test_a_cancel_ends_planning(tmp_path):
+    with Cluster(tmp_path, workers=1, coordinator_arguments=NO_TIME_LIMIT) as cluster:
+        cpu_s = cluster.coordinator.process.cpu_s
+
+        def is_idle():
+            before = cpu_s()
+            time.sleep(1)
+            children = psutil.Process(cluster.coordinator.process.pid).children()
+            return cpu_s() - before < 0.15 and all(it.cpu_times().user < 1 for it in children)
+
+        job = cluster.submit("SELECT levenshtein(repeat('a', 1000000), repeat('b', 1000000))")
+        wait_for(lambda: cpu_s() > 2, "planning to be under way")
+        cluster.command("cancel", job.id)
+        wait_for(is_idle, "planning to end", patience_s=30)
+
+
+def assert_a_cancel_frees_the_only_slot(folder, script):
+    with Cluster(folder, workers=1) as cluster:
+        job = cluster.submit(script)
+        wait_for(lambda: cluster.workers["w1"].process.cpu_s() > 2, "the task to be under way")
+        cluster.command("cancel", job.id)
+        cluster.submit("SELECT 7", options={"priority": 1}).wait(patience_s=30)
+
+
+def test_a_cancelled_join_gives_its_slot_back(tmp_path):
+    """On a key of one value, with a condition that seldom holds, the join gives no batch for many minutes."""
+    choices = random.Random(1).choices
+    for table in "ab":
+        names = ("".join(choices(string.ascii_lowercase, k=20)) for _ in range(100_000))
+        (tmp_path / f"{table}.csv").write_text("city,name\n" + "".join(f"Leeds,{name}\n" for name in names))
+    script = f"""SELECT count(*) FROM '{tmp_path}/a.csv' a JOIN '{tmp_path}/b.csv' b
+                 ON a.city = b.city AND levenshtein(a.name, b.name) < 3"""
+    assert_a_cancel_frees_the_only_slot(tmp_path, script)
+
+
+def test_a_cancelled_long_call_gives_its_slot_back(tmp_path):
+    assert_a_cancel_frees_the_only_slot(tmp_path, LONG_CALL)
+
+
+def test_one_users_explains_hold_up_nobody_else(tmp_path):
+    """ADBC has each query described before it runs it, which takes a planner process as an EXPLAIN does."""
+    body = f'{{"script": "SELECT {"cast(" * 45}"}}'
+    headers = f"Authorization: Bearer {TOKENS['bob']}\r\nContent-Type: application/json\r\nContent-Length: {len(body)}"
+    with (
+        guarded_cluster(tmp_path, workers=1, coordinator_arguments=NO_TIME_LIMIT) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        for _ in range(70):
+            explain = stack.enter_context(socket.create_connection(cluster.address.split(":")))
+            explain.sendall(f"POST /api/explain HTTP/1.1\r\nHost: localhost\r\n{headers}\r\n\r\n{body}".encode())
+        planners = psutil.Process(cluster.coordinator.process.pid).children
+        wait_for(lambda: sum(it.cpu_times().user > 0.2 for it in planners()) >= 8, "the EXPLAINs to be under way")
+        timeouts = {f"adbc.flight.sql.rpc.timeout_seconds.{call}": "60" for call in ("query", "update", "fetch")}
+        for user in ("alice", "bob"):
+            with flight(cluster, user, **timeouts) as connection, connection.cursor() as cursor:
+                cursor.execute("SELECT 7")
+                assert cursor.fetchall() == [(7,)]
+        cluster.command("explain", "-", "--token", TOKENS["alice"], input="SELECT 7")
+
+
+# Rows that fill --state
+
+
+@pytest.fixture
+def small_disk(tmp_path):
+    (disk := tmp_path / "disk").mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=100m", "tmpfs", disk], capture_output=True).returncode:
+        pytest.skip("mounting a small disk needs root")
+    yield disk
+    subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+def stored_rows(cluster):
+    return list(cluster.state.glob("rows/[0-9]*"))
+
+
+def test_a_select_whose_rows_do_not_fit_in_the_state_fails_alone(tmp_path, small_disk):
+    with Cluster(tmp_path, workers=2, state=small_disk / "state") as cluster:
+        jobs = [cluster.submit("SELECT * FROM range(100000000)"), cluster.submit(HASHES.format(20_000_000))]
+        while any(job.client.running for job in jobs):
+            assert shutil.disk_usage(small_disk).free > 10e6, "the job log has no room"
+            time.sleep(0.01)
+        assert all("do not fit in the coordinator's --state" in job.wait(1).stderr for job in jobs)
+        wait_for(lambda: not stored_rows(cluster), "their rows to be deleted", patience_s=60)
+        assert len(cluster.query("SELECT * FROM range(1000000)").rows) == 1_000_000
+        assert len(cluster.query(HASHES.format(300_000)).rows) == 300_000
+        assert "standing by" not in cluster.coordinator.process.output()
+
+
+def test_the_rows_of_a_cancelled_query_are_deleted_and_no_others(tmp_path):
+    slow = "SELECT value, levenshtein(repeat('a', 100 + value % 2), repeat('b', 100)) FROM range(100000000)"
+    with Cluster(tmp_path, workers=1) as cluster:
+        done = cluster.query(HASHES.format(300_000))
+        kept = set(stored_rows(cluster))
+        job = cluster.submit(slow)
+        wait_for(lambda: set(stored_rows(cluster)) > kept, "some rows to be stored")
+        cluster.command("cancel", job.id)
+        job.wait(1)
+        wait_for(lambda: set(stored_rows(cluster)) == kept, "its rows to be deleted", patience_s=60)
+        assert len(cluster.query(HASHES.format(300_000), id=done.id).rows) == 300_000
+
+
+@pytest.mark.long
+def test_a_query_whose_rows_the_state_refuses_fails_and_stops_no_other_job(tmp_path):
+    """A limit on the size of files lets the job log be written, but no part of the rows."""
+    cluster = Cluster(tmp_path, workers=1)
+    cluster.coordinator.prefix = ["bash", "-c", 'trap "" XFSZ; ulimit -f 1024; exec "$@"', "-"]
+    with cluster:
+        cluster.run(APPEND.format(tmp_path / "t"))
+        large = cluster.submit(HASHES.format(1_000_000))
+        wait_for(lambda: cluster.events(large).of("task_started"), "the query to start")
+        cluster.submit(APPEND.format(tmp_path / "t")).wait(patience_s=75)
+        assert "did not store the rows in its --state" in large.wait(1).stderr
+
+
+# Honest scripts
+
+
+def test_five_views_of_three_with_queries_each_are_not_too_large(cluster):
+    view = """CREATE VIEW v{1} AS WITH source AS (SELECT a FROM v{0}), cleaned AS (SELECT a + 1 AS a FROM source),
+              final AS (SELECT a FROM cleaned) SELECT a FROM final;"""
+    views = "".join(view.format(n, n + 1) for n in range(5))
+    assert cluster.query(f"CREATE VIEW v0 AS SELECT 0 AS a; {views} SELECT a FROM v5").rows["a"].to_pylist() == [5]
+
+
+def test_a_long_list_is_not_refused(cluster):
+    script = "SELECT count(*) AS n FROM (SELECT unnest(generate_series(1, 200000)))"
+    assert cluster.query(script).rows["n"].to_pylist() == [200_000]
+
+
+def test_six_steps_of_case_are_planned_in_little_memory(cluster, tmp_path):
+    (file := tmp_path / "in.csv").write_text("c,d\na,1\nb,2\nx03,2\nx51,2\n")
+    for last_value, count in [("0", 4), ("a", 3), ("y03", 3), ("y51", 3), ("x03", 4)]:
+        assert cluster.query(cleaning_steps(file, last_value)).rows["n"].to_pylist() == [count]
+    assert cluster.query(cleaning_steps(file, "y03") + " AND d = 2").rows["n"].to_pylist() == [2]
+    assert cluster.coordinator.process.resident_bytes() < 500 << 20
