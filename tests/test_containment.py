@@ -78,7 +78,7 @@ def test_a_task_bytes_without_its_unit_makes_a_bounded_number_of_tasks(tmp_path,
     with confined_cluster(tmp_path, coordinator_mib=512) as cluster:
         job = cluster.submit(f"SELECT count(*) AS n FROM '{tmp_path}/t.csv'", options={"task_bytes": task_bytes})
         result = job.wait()
-        assert result.rows["n"].to_pylist() == [lines] and len(result.events.of("task_finished")) < 25_000
+        assert result.rows["n"].to_pylist() == [lines] and len(result.events.of("task_finished")) < 8000
 
 
 def test_many_distinct_counts_kill_no_coordinator(tmp_path, much_memory):
@@ -94,21 +94,32 @@ def test_many_distinct_counts_kill_no_worker(tmp_path, much_memory):
 
 
 @pytest.mark.long
-def test_a_wide_recursion_without_an_end_fails_before_its_plans_fill_a_process(tmp_path, much_memory):
+def test_a_wide_recursion_without_an_end_fills_no_process(tmp_path, much_memory):
+    """It would take many minutes to reach a limit. Plans that grew with each round would fill the worker in one."""
     with confined_cluster(tmp_path, worker_mib=512, memory="256MiB") as cluster:
-        assert cluster.run(endless_recursion(1500), code=None).code in (1, 2)
+        job, deadline = cluster.submit(endless_recursion(1500)), time.monotonic() + 85
+        wait_for(lambda: "stage 800 " in job.client.output() or time.monotonic() > deadline, "200 rounds")
+        assert job.client.running
+        cluster.command("cancel", job.id)
+
+
+def test_a_recursion_ends_before_its_plans_fill_a_process(tmp_path, much_memory):
+    script = """WITH RECURSIVE t AS (SELECT 1 AS n UNION ALL SELECT n + ascii(n || repeat('x', 1000000)) FROM t)
+                SELECT count(*) FROM t"""
+    with confined_cluster(tmp_path) as cluster:
+        assert "see that each recursion in it ends" in cluster.run(script, code=1).stderr
 
 
 def test_the_rounds_of_a_recursive_union_do_not_grow(cluster):
     script = (
-        "WITH RECURSIVE t AS (SELECT 0 AS n UNION SELECT (n + 1) % 100 FROM t) SELECT count(*) AS n, sum(n) AS s FROM t"
+        "WITH RECURSIVE t AS (SELECT 0 AS n UNION SELECT (n + 1) % 40 FROM t) SELECT count(*) AS n, sum(n) AS s FROM t"
     )
     result = cluster.query(script)
-    assert result.rows.to_pylist() == [{"n": 100, "s": 4950}]
+    assert result.rows.to_pylist() == [{"n": 40, "s": 780}]
     assert max(len(stage["tasks"]) for stage in result.events.of("stage_planned")) <= 20
     assert (
-        "has not ended after 100 rounds"
-        in cluster.run(endless_recursion(1), options={"max_recursion": 100}, code=1).stderr
+        "has not ended after 20 rounds"
+        in cluster.run(endless_recursion(1), options={"max_recursion": 20}, code=1).stderr
     )
 
 

@@ -46,9 +46,9 @@ const INLINE_RESULT_BYTES: u64 = 8 * MIB;
 const INLINE_PART_BYTES: u64 = 64 * KIB;
 const BROADCAST_LIMIT: u64 = 32 * MIB;
 
-/// The `task_bytes` option makes a stage no more tasks than this, unless they are large enough to be worth starting.
-/// Without its unit, it would otherwise make a task of every few bytes.
-const MAX_TINY_TASKS: u64 = 20_000;
+/// The `task_bytes` option gives a stage no more than so many tasks that are smaller than so many bytes. Without its
+/// unit, it would otherwise make a task of every few bytes.
+const MAX_SMALL_TASKS: [(u64, u64); 2] = [(1000, 64 * KIB), (20_000, MIN_TASK_BYTES)];
 
 /// Buckets are finer than tasks, so that a wrong estimate is mended by merging more or fewer of them.
 pub(crate) const BUCKETS_PER_TASK: u64 = 4;
@@ -155,7 +155,8 @@ impl Settings {
 
     /// The `task_bytes` option, as it applies to a stage that reads `total` bytes.
     fn forced_task_bytes(&self, total: u64) -> Option<u64> {
-        self.options.task_bytes.map(|bytes| bytes.max((total / MAX_TINY_TASKS).min(MIN_TASK_BYTES)))
+        let least = MAX_SMALL_TASKS.map(|(tasks, bytes)| (total / tasks).min(bytes));
+        self.options.task_bytes.map(|bytes| least.into_iter().fold(bytes, u64::max))
     }
 
     /// The size to which neighbouring buckets are coalesced. It is the usual size of a task, except that a small stage
