@@ -113,7 +113,7 @@ impl Process {
 
 /// Closes `--state` to the machine's other users. If it is in other use too, only our folders in it are closed.
 fn make_private(state: &Path) -> io::Result<()> {
-    const OURS: [&str; 6] = ["log", "snapshots", "jobs", "events", "results", "rows"];
+    const OURS: [&str; 8] = ["log", "log-copy", "snapshots", "snapshots-copy", "jobs", "events", "results", "rows"];
     let mode = |folder: &Path| folder.metadata().map(|it| it.permissions().mode());
     let close = |folder: &Path| {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
