@@ -111,3 +111,34 @@ pub fn restore_state(
     }
     state
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::options::Options;
+    use crate::state::BrokenInvariant;
+
+    /// Which of the running jobs 1 and 2 fail, after panics with these jobs in hand.
+    fn failed_after(panics: &[Option<JobId>]) -> Vec<JobId> {
+        let options = Options { state: Some("s3://unused/state".into()), ..Options::default() };
+        let process = Process::new(options, Default::default(), ([127, 0, 0, 1], 0).into()).unwrap();
+        process.panics.lock().extend(panics.iter().map(|&job| (Instant::now(), BrokenInvariant { job })));
+        let mut ledger = Ledger::default();
+        for id in [1, 2] {
+            ledger.open(id, &Default::default()).send_modify(|progress| progress.status.state = JobState::Running);
+        }
+        let state = restore_state(&process, Term { log: 1, epoch: 1 }, &ledger, &[]);
+        let ended = |(_, record): &(u64, Record)| record.job().filter(|_| matches!(record, Record::Ended(..)));
+        state.outbox.records.iter().filter_map(ended).collect()
+    }
+
+    #[tokio::test]
+    async fn a_job_fails_only_for_panics_that_name_it_twice() {
+        for panics in [&[None, None, None][..], &[Some(1), Some(2)], &[None, Some(2)], &[Some(3), Some(3)]] {
+            assert!(failed_after(panics).is_empty(), "{panics:?}");
+        }
+        assert_eq!(failed_after(&[Some(1), Some(2), Some(1)]), [1]);
+    }
+}

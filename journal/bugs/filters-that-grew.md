@@ -1,0 +1,13 @@
+# Six steps of CASE were too large to plan
+
+**Showed.** Six WITH queries that each corrected ten spellings, with a filter at the end, ran out of memory in planning.
+
+**Cause.** DataFusion pushes a filter below a projection by writing each column's expression out, so the filter grew
+elevenfold at each step.
+
+**Fix.** A condition stays above a projection that would add more than 1,000 parts to it (`fixes/growing_filters.rs`).
+The other conditions still move.
+
+**Cost.** Such a condition skips no files.
+
+**Tests.** `test_six_steps_of_case_are_planned_in_little_memory` in `tests/test_containment.py`.
