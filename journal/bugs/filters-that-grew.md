@@ -5,8 +5,8 @@
 **Cause.** DataFusion pushes a filter below a projection by writing each column's expression out, so the filter grew
 elevenfold at each step.
 
-**Fix.** A condition stays above a projection that would add more than 1,000 parts to it (`fixes/growing_filters.rs`).
-The other conditions still move.
+**Fix.** Our own pushdown (`sql/src/rules/filters.rs`) leaves a condition above a projection whose copies would add more
+than 256 parts to it. The other conditions still move.
 
 **Cost.** Such a condition skips no files.
 
