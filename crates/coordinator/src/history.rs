@@ -226,8 +226,11 @@ impl History {
     /// Deletes all that a job has stored.
     pub async fn discard_rows(&self, job: JobId) -> Result<()> {
         let names = self.rows.list("rows").await?;
-        let deletions: Vec<_> =
-            names.keys().filter(|name| job_of_rows(name) == Some(job)).map(|name| self.rows.delete("rows", name)).collect();
+        let deletions: Vec<_> = names
+            .keys()
+            .filter(|name| job_of_rows(name) == Some(job))
+            .map(|name| self.rows.delete("rows", name))
+            .collect();
         stream::iter(deletions).buffer_unordered(32).try_collect().await
     }
 

@@ -123,7 +123,8 @@ fn make_private(state: &Path) -> io::Result<()> {
         }
     };
     fs::create_dir_all(state.parent().unwrap_or(state))?;
-    let has_others = fs::read_dir(state).into_iter().flatten().flatten().any(|it| OURS.iter().all(|ours| it.file_name() != *ours));
+    let has_others =
+        fs::read_dir(state).into_iter().flatten().flatten().any(|it| OURS.iter().all(|ours| it.file_name() != *ours));
     let is_for_all = mode(state).is_ok_and(|mode| mode & libc::S_ISVTX != 0);
     if mode(state).is_ok_and(|mode| mode & 0o077 == 0) || !has_others && !is_for_all && close(state).is_ok() {
         return Ok(());
