@@ -246,7 +246,6 @@ def test_columns_that_a_join_shares(cluster, tables, query):
         "SELECT (SELECT max(t.k) FROM u WHERE u.half = t.id) FROM t",
         "SELECT * FROM t POSITIONAL JOIN u",
         "SELECT concat([k], [id]) FROM t",
-        "SELECT -k AS k, count(*) FROM t GROUP BY ROLLUP (1)",
         "SELECT nth_value(k, -1) OVER (ORDER BY id) FROM t",
         "FROM t |> FULL JOIN u USING (id)",
         "SELECT s SIMILAR TO '1%' FROM t",

@@ -31,7 +31,8 @@ pub const OF_ONE_ROW: Simple = Simple {
 pub enum Marker {
     /// It never passes for a constant.
     Sealed,
-    /// A call is named by its argument in full, with casts and brackets. The simplifier removes it.
+    /// A call is named by its argument in full, with casts and brackets. A second argument is a number that makes the
+    /// name unique, and a third is the name once it is settled. The simplifier removes the call.
     SpelledOut,
     /// The call's type says that it may be NULL, whatever its argument's says.
     Nullable,
@@ -43,7 +44,11 @@ impl Marker {
     }
 
     pub(crate) fn function(self) -> Arc<ScalarUDF> {
-        Arc::new(Marked(self, Signature::any(1, Volatility::Immutable)).into())
+        let signature = match self {
+            Marker::SpelledOut => Signature::variadic_any(Volatility::Immutable),
+            _ => Signature::any(1, Volatility::Immutable),
+        };
+        Arc::new(Marked(self, signature).into())
     }
 
     /// Takes this marker off `expr`, if it is around it.
@@ -72,7 +77,8 @@ pub fn has_unwritten_brackets(expr: &Expr) -> bool {
 
 /// A call whose name is then struck out leaves its brackets.
 fn in_full(value: Expr) -> Result<String> {
-    let bracket = |mut part: Expr| {
+    let bracket = |part: Expr| {
+        let mut part = Marker::SpelledOut.remove(part).data;
         if has_unwritten_brackets(&part)
             && let Expr::BinaryExpr(BinaryExpr { right: operand, .. }) | Expr::Not(operand) = &mut part
         {
@@ -98,7 +104,11 @@ impl ScalarUDFImpl for Marked {
     fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
         Ok(match self.0 {
             Marker::Sealed | Marker::Nullable => arguments[0].schema_name().to_string(),
-            Marker::SpelledOut => in_full(arguments[0].clone())?,
+            Marker::SpelledOut => match arguments {
+                [_, _, Expr::Literal(name, _)] => name.to_string(),
+                [value, Expr::Literal(number, _)] => format!("{}__unique_{number}", in_full(value.clone())?),
+                _ => in_full(arguments[0].clone())?,
+            },
         })
     }
 

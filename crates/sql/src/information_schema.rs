@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
-use datafusion::common::{ResolvedTableReference, Result, plan_err};
+use datafusion::common::{ResolvedTableReference, Result, TableReference, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,11 @@ pub const SCHEMA: &str = "public";
 
 /// The one table that needs every other table's files to be looked at.
 pub const COLUMNS: &str = "columns";
+
+/// The name with the default catalog and schema filled in.
+pub fn in_full(name: &TableReference) -> ResolvedTableReference {
+    name.clone().resolve(CATALOG, SCHEMA)
+}
 
 pub fn table(name: &str, listings: &[Listing]) -> Result<LogicalPlan> {
     let text = || lit("");

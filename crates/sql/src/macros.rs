@@ -66,6 +66,7 @@ fn expand_in(tree: &mut impl VisitMut, macros: &[&Macro]) -> Result<()> {
     let mut outcome = Ok(());
     each_expression(tree, |part| {
         if let (Ok(()), Expr::Function(call)) = (&outcome, &mut *part)
+            && call.name.0.len() == 1
             && let Some(index) = macros.iter().rposition(|known| known.name == name_of_call(call))
         {
             // A macro sees only those before it, so none can call itself.

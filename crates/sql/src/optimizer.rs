@@ -34,6 +34,8 @@ use Pass::*;
 
 /// These see the query as it was written, without the casts that coercion adds.
 const BEFORE_COERCION: &[Pass] = &[
+    Expressions(fixes::duplicate_names::settle_name),
+    Operators(dialect::subquery_order::hand_to_calls),
     Operators(dialect::subquery_order::drop_unseen),
     Operators(subqueries::unnest::apply_to_rows),
     Expressions(fixes::range_frames::check_keys),

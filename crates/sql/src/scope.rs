@@ -18,7 +18,8 @@ use datafusion::execution::context::SQLOptions;
 use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{
-    AggregateUDF, DdlStatement, Expr, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, WindowUDF, lit,
+    AggregateUDF, DdlStatement, Expr, HigherOrderUDF, LogicalPlan, LogicalPlanBuilder, ScalarUDF, TableSource,
+    WindowUDF, lit,
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::parser::Statement;
@@ -27,6 +28,7 @@ use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::ObjectName;
 use futures::FutureExt;
 use futures::future::{join_all, ready};
+use itertools::Itertools;
 use reweave_storage::{Stores, absolute_location, expand_braces};
 use reweave_tables::{Definition, Table};
 
@@ -34,7 +36,7 @@ use crate::diagnostics::diagnose;
 use crate::dialect::typing::Typing;
 use crate::error::suggest;
 use crate::fixes::{self, ambiguous_call_names, unique_keys, unnamed_subqueries};
-use crate::information_schema::Listing;
+use crate::information_schema::{Listing, in_full};
 use crate::limits::lifted_for;
 use crate::macros::{self, Macro};
 use crate::scan::{Pinned, PinnedTable};
@@ -59,6 +61,8 @@ enum Resolved {
     View(usize),
     /// A file or folder, named by its location.
     Path(String),
+    /// The same in one of the catalog's views, where it does not depend on the client's folder.
+    CatalogPath(String),
     InformationSchema(String),
 }
 
@@ -67,6 +71,7 @@ impl Resolved {
         match self {
             Resolved::Table(index) | Resolved::View(index) => index.to_string(),
             Resolved::Path(name) | Resolved::InformationSchema(name) => name.clone(),
+            Resolved::CatalogPath(name) => format!("{name} of the catalog"),
         }
     }
 }
@@ -84,6 +89,16 @@ fn locate_input(location: &str, folder: Option<&Path>) -> Result<String> {
         return Err(crate::Error::BadScript(format!("{problem}: rename that folder")));
     }
     Ok(located)
+}
+
+fn is_path(name: &str) -> bool {
+    name.contains(['/', '.'])
+}
+
+/// The table as a view of a scan that has this name.
+fn scanned_as(name: String, table: Arc<dyn TableSource>) -> DataFusionResult<Arc<dyn TableSource>> {
+    let scan = LogicalPlanBuilder::scan(TableReference::bare(name), table, None)?.build()?;
+    Ok(provider_as_source(Arc::new(ViewTable::new(scan, None))))
 }
 
 impl<'a> Scope<'a> {
@@ -124,7 +139,8 @@ impl<'a> Scope<'a> {
             // A declaration is planned here, before the limits are lifted.
             let definition = match meaning {
                 Resolved::Table(index) => ready(self.definition(*index, folder)).left_future(),
-                Resolved::Path(location) => {
+                Resolved::Path(location) | Resolved::CatalogPath(location) => {
+                    let folder = folder.filter(|_| matches!(meaning, Resolved::Path(_)));
                     async move { path_table::define(locate_input(location, folder)?, stores).await }.right_future()
                 }
                 Resolved::View(_) | Resolved::InformationSchema(_) => return None,
@@ -148,16 +164,52 @@ impl<'a> Scope<'a> {
     }
 
     fn resolve_name(&self, name: &TableReference, visible: usize) -> Option<Resolved> {
-        let in_full =
-            |name: &TableReference| name.clone().resolve(information_schema::CATALOG, information_schema::SCHEMA);
-        let wanted = in_full(name);
-        match self.declarations[..visible].iter().rposition(|declaration| in_full(&declaration.name) == wanted) {
+        match self.declaration_of(name, visible) {
             Some(index) => Some(self.declared(index)),
             None if name.schema() == Some("information_schema") => {
                 Some(Resolved::InformationSchema(name.table().into()))
             }
-            None if name.table().contains(['/', '.']) => Some(Resolved::Path(name.table().into())),
-            None => None,
+            None if name.schema().is_some() || !is_path(name.table()) => None,
+            None if self.is_in_catalog(visible) => Some(Resolved::CatalogPath(name.table().into())),
+            None => Some(Resolved::Path(name.table().into())),
+        }
+    }
+
+    /// The latest declaration of a name among the first `visible`. One with IF NOT EXISTS hides no other.
+    fn declaration_of(&self, name: &TableReference, visible: usize) -> Option<usize> {
+        let wanted = in_full(name);
+        let namesakes = (0..visible).filter(|&index| in_full(&self.declarations[index].name) == wanted);
+        namesakes.reduce(|earlier, later| match &self.declarations[later].statement {
+            Statement::CreateExternalTable(table) if table.if_not_exists => earlier,
+            _ => later,
+        })
+    }
+
+    /// Other engines would give a view the new table when the one that it reads is replaced. Here it would keep the old
+    /// one, so it is refused. A view may still be built on an earlier one of its own name.
+    fn refuse_replaced(&self, name: &TableReference, view: usize) -> DataFusionResult<()> {
+        let Some(Declaration { name: view_name, .. }) = self.declarations.get(view) else { return Ok(()) };
+        let end = if self.is_in_catalog(view) { self.catalog.declarations.len() } else { self.declarations.len() };
+        let (then, now) = (self.declaration_of(name, view), self.declaration_of(name, end));
+        if then.is_some() && then != now && in_full(name) != in_full(view_name) {
+            return plan_err!(
+                "{name} was replaced after the view {view_name}, which reads it; declare that view again"
+            );
+        }
+        Ok(())
+    }
+
+    /// DataFusion takes two scans for equal if their tables have one name. So a table whose name may also mean another
+    /// is scanned under a name of its own.
+    fn unique_name(&self, name: &TableReference, meaning: &Resolved) -> Option<String> {
+        match *meaning {
+            Resolved::Table(index) => {
+                let is_namesake = |other: &&&Declaration| in_full(&other.name) == in_full(name);
+                let earlier = self.declarations[..index].iter().filter(is_namesake).count();
+                (earlier > 0 || is_path(name.table())).then(|| format!("{name} ({})", earlier + 1))
+            }
+            Resolved::CatalogPath(_) => Some(meaning.key()),
+            _ => None,
         }
     }
 
@@ -287,13 +339,16 @@ impl StatementScope<'_> {
     fn list(&self) -> Vec<Listing> {
         let mut listings = BTreeMap::new();
         for (index, declaration) in self.scope.declarations[..self.visible].iter().enumerate() {
+            if self.scope.declaration_of(&declaration.name, self.visible) != Some(index) {
+                continue;
+            }
             let meaning = self.scope.declared(index);
             let is_view = meaning == Resolved::View(index);
             let schema = match is_view {
                 true => self.plan_view(index).and_then(|plan| self.scope.schema_of(plan)).ok(),
                 false => self.tables.get(&meaning.key()).map(|table| table.schema.clone()),
             };
-            let name = declaration.name.clone().resolve(information_schema::CATALOG, information_schema::SCHEMA);
+            let name = in_full(&declaration.name);
             listings.insert(name.clone(), Listing { name, is_view, schema });
         }
         listings.into_values().collect()
@@ -302,12 +357,19 @@ impl StatementScope<'_> {
 
 impl ContextProvider for StatementScope<'_> {
     fn get_table_source(&self, name: TableReference) -> DataFusionResult<Arc<dyn TableSource>> {
+        self.scope.refuse_replaced(&name, self.visible)?;
         let meaning = self.scope.resolve_name(&name, self.visible);
         let plan = match &meaning {
             Some(Resolved::View(index)) => self.plan_view(*index)?,
             Some(Resolved::InformationSchema(table)) => information_schema::table(table, &self.list())?,
-            _ => match meaning.and_then(|meaning| self.tables.get(&meaning.key())) {
-                Some(table) => return Ok(Arc::new(PinnedTable(table.clone()))),
+            _ => match meaning.as_ref().and_then(|meaning| Some((meaning, self.tables.get(&meaning.key())?))) {
+                Some((meaning, table)) => {
+                    let table = Arc::new(PinnedTable(table.clone()));
+                    return match self.scope.unique_name(&name, meaning) {
+                        Some(unique) => scanned_as(unique, table),
+                        None => Ok(table),
+                    };
+                }
                 None => {
                     let known = self.scope.declarations[..self.visible].iter().map(|known| known.name.table());
                     let hint = match suggest(name.table(), known) {
@@ -337,7 +399,9 @@ impl ContextProvider for StatementScope<'_> {
             other => Ok(other),
         };
         let arguments = arguments.into_iter().map(fold).collect::<DataFusionResult<Vec<_>>>()?;
-        Ok(provider_as_source(function.create_table_provider_with_args(TableFunctionArgs::new(&arguments, state))?))
+        let rows = function.create_table_provider_with_args(TableFunctionArgs::new(&arguments, state))?;
+        // The name must differ wherever the rows do: see `unique_name`.
+        scanned_as(format!("{name}({})", arguments.iter().join(", ")), provider_as_source(rows))
     }
 
     fn create_cte_work_table(&self, name: &str, schema: SchemaRef) -> DataFusionResult<Arc<dyn TableSource>> {

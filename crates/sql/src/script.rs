@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::diagnostics::diagnose;
+use crate::fixes::ignored_clauses;
+use crate::information_schema::in_full;
 use crate::macros::Macro;
 use crate::plans::MATERIALIZED;
 use crate::source::{SECRET, Source, SourceSpan};
@@ -120,12 +122,17 @@ impl Script {
                 return Ok(());
             }
             Statement::CreateExternalTable(table) => {
+                ignored_clauses::in_external_table(table)?;
                 return self.declare(table.name.clone(), table.or_replace, statement, place);
             }
             Statement::CopyTo(copy) => (QueryKind::Rows(copied_rows(copy)?), Some(output_of(copy)?)),
             Statement::Statement(sql) => match &**sql {
-                Sql::CreateView(view) => return self.declare(view.name.clone(), view.or_replace, statement, place),
+                Sql::CreateView(view) => {
+                    ignored_clauses::in_view(view)?;
+                    return self.declare(view.name.clone(), view.or_replace, statement, place);
+                }
                 Sql::CreateFunction(function) => {
+                    ignored_clauses::in_function(function)?;
                     let new = Macro::new(function, self.declarations.len())?;
                     if !function.or_replace && self.macros.iter().any(|known| known.name == new.name) {
                         return plan_err!("{} already exists; say CREATE OR REPLACE to hide the earlier one", new.name);
@@ -167,7 +174,7 @@ impl Script {
 
     fn declares(&self, name: &ObjectName) -> DataFusionResult<bool> {
         let name = object_name_to_table_reference(name.clone(), true)?;
-        Ok(self.declarations.iter().any(|declaration| declaration.name == name))
+        Ok(self.declarations.iter().any(|declaration| in_full(&declaration.name) == in_full(&name)))
     }
 
     fn declare(
@@ -209,8 +216,35 @@ fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
         }
         starts_item = matches!(token, Token::LParen | Token::Comma);
     }
+    interval_as_column(&mut tokens);
     let mut statements = DFParserBuilder::new(tokens).build()?.parse_statements()?;
     statements.pop_front().map_or_else(refuse, Ok)
+}
+
+/// The parser takes `interval - 1` for a literal. Before an operator the word is a column's name, unless that is a sign
+/// with a quote or a unit after it.
+fn interval_as_column(tokens: &mut [TokenWithSpan]) {
+    use Keyword::{AND, AS, ASC, BETWEEN, DESC, ELSE, END, FROM, IN, IS, LIKE, OR, THEN, WHEN};
+    const UNITS: &str = "year quarter month week day hour minute second millisecond microsecond nanosecond";
+    let is_unit = |word: &str| UNITS.split(' ').any(|unit| unit == word.to_lowercase().trim_end_matches('s'));
+    let mut tokens: Vec<_> =
+        tokens.iter_mut().map(|it| &mut it.token).filter(|it| !matches!(it, Token::Whitespace(_))).collect();
+    for index in 1..tokens.len() {
+        let is_column = match &tokens[index + 1..] {
+            _ if *tokens[index - 1] == Token::DoubleColon => false,
+            [Token::Minus | Token::Plus, Token::SingleQuotedString(_), ..] => false,
+            [Token::Minus | Token::Plus, _, Token::Word(unit), ..] if is_unit(&unit.value) => false,
+            [Token::Word(next), ..] => {
+                [AND, AS, ASC, BETWEEN, DESC, ELSE, END, FROM, IN, IS, LIKE, OR, THEN, WHEN].contains(&next.keyword)
+            }
+            after => matches!(after, [Token::Minus | Token::Plus | Token::Mul, ..]),
+        };
+        if let (true, Token::Word(word)) = (is_column, &mut *tokens[index])
+            && word.keyword == Keyword::INTERVAL
+        {
+            word.keyword = Keyword::NoKeyword;
+        }
+    }
 }
 
 /// The parser does not know `WITH name AS [NOT] MATERIALIZED (...)`. So the hint is dropped, and a materialized query

@@ -1,19 +1,42 @@
 //! Tools for inspecting and rebuilding syntax trees, which all rewrites of syntax share.
 
-use std::collections::HashMap;
 use std::ops::ControlFlow;
 
+use datafusion::common::{Column, Result, SchemaError, schema_err};
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
     ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Query,
-    Select, Value, VisitMut, VisitorMut, WildcardAdditionalOptions,
+    Select, SetExpr, SetQuantifier, TableFactor, Value, VisitMut, VisitorMut, WildcardAdditionalOptions,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 
-/// The bare names of one SELECT, with a value for those that a join shares.
-pub type Names = HashMap<String, Option<Expr>>;
+/// A column of a SELECT's result.
+#[derive(Clone)]
+pub struct Output {
+    pub name: String,
+    /// With its names bound, and without brackets around it.
+    pub value: Expr,
+    pub naming: Naming,
+    /// Its index in the SELECT list, unless it is part of a `*`.
+    pub item: Option<usize>,
+    /// Whether it is a struct's field without an alias. As in DuckDB, a key takes the input's column of that name first.
+    pub is_field: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Naming {
+    /// It is a column of the input, and DataFusion remembers its table.
+    Column,
+    Alias,
+    /// It is an expression without an alias. We go by its text, and DataFusion by a name of its own.
+    Text,
+}
+
+pub fn ambiguous<T>(name: &str) -> Result<T> {
+    schema_err!(SchemaError::AmbiguousReference { field: Box::new(Column::new_unqualified(name)) })
+}
 
 /// Calls `change` for every expression, inner ones first.
 pub fn each_expression(tree: &mut impl VisitMut, mut change: impl FnMut(&mut Expr)) {
@@ -63,7 +86,7 @@ pub fn normalized(name: &Ident) -> String {
 
 /// The reverse of [`normalized`].
 pub fn identifier(name: &str) -> Ident {
-    if name == name.to_lowercase() { Ident::new(name) } else { Ident::with_quote('"', name) }
+    if name == name.to_lowercase() && !name.starts_with('@') { Ident::new(name) } else { Ident::with_quote('"', name) }
 }
 
 pub fn last_name(name: &ObjectName) -> String {
@@ -84,6 +107,35 @@ pub fn column_name(expr: &Expr) -> Option<String> {
     }
 }
 
+pub fn bare_name(expr: &Expr) -> Option<String> {
+    if let Expr::Identifier(name) = unbracketed(expr) { Some(normalized(name)) } else { None }
+}
+
+pub fn unbracketed(expr: &Expr) -> &Expr {
+    if let Expr::Nested(inner) = expr { unbracketed(inner) } else { expr }
+}
+
+/// The position in the SELECT list that a key stands for, if it is a whole number.
+pub fn position(key: &Expr) -> Option<usize> {
+    let Expr::Value(value) = unbracketed(key) else { return None };
+    if let Value::Number(digits, _) = &value.value { digits.parse().ok() } else { None }
+}
+
+pub fn is_call_of(expr: &Expr, functions: &[&str]) -> bool {
+    matches!(expr, Expr::Function(call) if functions.contains(&name_of_call(call).as_str()))
+}
+
+pub fn is_by_name(quantifier: &SetQuantifier) -> bool {
+    matches!(quantifier, SetQuantifier::ByName | SetQuantifier::AllByName | SetQuantifier::DistinctByName)
+}
+
+/// Does not look into subqueries.
+pub fn has_part(expr: &mut Expr, is_wanted: impl Fn(&Expr) -> bool) -> bool {
+    let mut found = false;
+    each_own_expression(expr, |part| found |= is_wanted(part));
+    found
+}
+
 pub fn has_subquery(expr: &mut Expr) -> bool {
     let mut found = false;
     each_expression(expr, |part| {
@@ -101,6 +153,19 @@ pub fn star_without(columns: &[impl AsRef<str>]) -> WildcardAdditionalOptions {
 /// `SELECT * FROM rows`.
 pub fn select_from(rows: &str) -> Select {
     parser(&format!("SELECT * FROM {rows}")).parse_select().expect("a template is SQL")
+}
+
+/// A query without clauses of its own.
+pub fn query_of(body: SetExpr) -> Query {
+    Query { body: body.into(), ..*parser("SELECT 1").parse_query().expect("a template is SQL") }
+}
+
+/// Puts `rows` in the place of the subquery that `select` reads.
+pub fn with_subquery(mut select: Select, rows: Query) -> Select {
+    if let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation {
+        **subquery = rows;
+    }
+    select
 }
 
 /// The tokens are given no positions, because errors would take those for positions in the script.

@@ -1,110 +1,206 @@
-//! Works out the names of the columns in each FROM, for the steps that must know what a bare name means.
+//! Binds every name in a query to its table, so that DataFusion has none to look for.
 //!
-//! DataFusion finds them only as it plans, which is too late to change the syntax. No types are needed here, and a
-//! mistake in the query is left for planning to report.
+//! Its own search takes `orders` for `archive.orders`, and goes on to an outer query if a name is ambiguous. Here each
+//! column is written as `table.column`, and tables that could be confused get aliases that differ. No types are needed,
+//! and a name that is not found is left for planning to report.
 
-use datafusion::common::Result;
+use std::collections::HashSet;
+
+use datafusion::common::{Result, plan_err};
+use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, JoinConstraint, ObjectName, OrderBy, Query, Select, SelectItem, SetExpr, SetQuantifier, TableAlias,
-    TableFactor, TableWithJoins, VisitMut,
+    Distinct, Expr, Ident, JoinConstraint, ObjectName, OrderBy, Query, Select, SelectItem,
+    SelectItemQualifiedWildcardKind as Qualifier, SetExpr, SetOperator, TableAlias, TableFactor, TableWithJoins,
+    VisitMut,
 };
 use itertools::Itertools;
 
+use super::sight::{Level, Sight, Table};
+use crate::fixes::duplicate_names::{self, Branch, Item};
 use crate::fixes::using_joins::{self, Sides};
 use crate::fixes::{group_by_keys, order_by_names, star_options, unnamed_subqueries};
-use crate::syntax::{Names, each_own_expression, normalized};
+use crate::syntax::{Naming, Output, column_name, each_own_expression, identifier, is_by_name, last_name, normalized};
 
 /// The columns of a table or view. An unknown one has none.
 pub type Declared<'a> = &'a dyn Fn(&ObjectName) -> Vec<String>;
 
 /// Returns the names of the query's columns.
+///
+/// A table may share its name with one further out, unless a subquery reads that one, which a first walk finds out. To
+/// rename every such table would hide from the stage planner that two parts of a query are the same.
 pub fn resolve(query: &mut Query, declared: Declared) -> Result<Vec<String>> {
-    Walk { declared, named: Vec::new(), open: Vec::new() }.query(query, None)
+    let walk = |query: &mut Query, reserved| {
+        let mut walk = Walk { declared, named: Vec::new(), sight: Sight::default(), reserved, renamed: 0 };
+        walk.query(query, None, Branch::Alone).map(|columns| (columns, walk.sight.read_from_inside))
+    };
+    let (_, reserved) = walk(&mut query.clone(), HashSet::new())?;
+    Ok(walk(query, reserved)?.0)
 }
 
 struct Walk<'a> {
     declared: Declared<'a>,
     /// The WITH queries in sight, and their columns.
     named: Vec<(String, Vec<String>)>,
-    /// The SELECTs that a name may come from, innermost last.
-    open: Vec<Names>,
+    sight: Sight,
+    /// The aliases that no table may take from one further out.
+    reserved: HashSet<Ident>,
+    /// How many tables have been given another alias.
+    renamed: usize,
 }
 
 impl Walk<'_> {
     /// Returns the names of the query's columns. If it is recursive, its name is `itself`, which is defined after its
     /// first branch.
-    fn query(&mut self, query: &mut Query, itself: Option<&TableAlias>) -> Result<Vec<String>> {
+    fn query(&mut self, query: &mut Query, itself: Option<&TableAlias>, branch: Branch) -> Result<Vec<String>> {
         let outside = self.named.len();
         if let Some(with) = &mut query.with {
             for named in &mut with.cte_tables {
-                let columns = self.query(&mut named.query, with.recursive.then_some(&named.alias))?;
+                let columns = self.query(&mut named.query, with.recursive.then_some(&named.alias), branch)?;
                 self.define(&named.alias, columns);
             }
         }
-        let columns = self.body(&mut query.body, &mut query.order_by, itself);
+        let columns = match &mut *query.body {
+            SetExpr::Select(select) => self.select(select, &mut query.order_by, branch)?,
+            body => {
+                let keys = order_by_names::keys(&mut query.order_by);
+                let positions = keys.iter().map(|key| order_by_names::position_in_branch(&key.expr, body)).collect();
+                let columns = self.body(body, itself, branch)?;
+                order_by_names::keep_to_result(keys, positions, &columns)?;
+                self.expressions(&mut query.order_by, &mut Level { aliases: columns.clone(), ..Level::default() })?;
+                columns
+            }
+        };
+        self.expressions(&mut query.limit_clause, &mut Level::default())?;
         self.named.truncate(outside);
-        columns
+        Ok(columns)
     }
 
     fn define(&mut self, alias: &TableAlias, columns: Vec<String>) {
         self.named.push((normalized(&alias.name), renamed(columns, Some(alias))));
     }
 
-    fn body(
-        &mut self,
-        body: &mut SetExpr,
-        order: &mut Option<OrderBy>,
-        itself: Option<&TableAlias>,
-    ) -> Result<Vec<String>> {
+    fn body(&mut self, body: &mut SetExpr, itself: Option<&TableAlias>, branch: Branch) -> Result<Vec<String>> {
         match body {
-            SetExpr::Select(select) => self.select(select, order),
-            SetExpr::Query(query) => self.query(query, itself),
-            SetExpr::SetOperation { left, right, set_quantifier, .. } => {
-                use SetQuantifier::{AllByName, ByName, DistinctByName};
-                let first = self.body(left, &mut None, None)?;
-                itself.into_iter().for_each(|alias| self.define(alias, first.clone()));
-                let mut second = self.body(right, &mut None, None)?;
-                second.retain(|_| matches!(set_quantifier, ByName | AllByName | DistinctByName));
-                Ok([first, second].concat())
+            SetExpr::Select(select) => self.select(select, &mut None, branch),
+            SetExpr::Query(query) => self.query(query, None, branch),
+            SetExpr::SetOperation { left, right, op, set_quantifier } => {
+                let mut columns = self.body(left, None, branch.max(Branch::Naming))?;
+                if let (Some(alias), SetOperator::Union) = (itself, *op) {
+                    self.define(alias, columns.clone());
+                }
+                let is_by_name = is_by_name(set_quantifier);
+                let second = self.body(right, None, if is_by_name { branch.max(Branch::Naming) } else { Branch::Later })?;
+                // DataFusion finds the columns of these by their names.
+                if (is_by_name || *op != SetOperator::Union)
+                    && let Some(name) = columns.iter().duplicates().chain(second.iter().duplicates()).next()
+                {
+                    return plan_err!("one side of this {op} has two columns named {name}; give them aliases");
+                }
+                if is_by_name {
+                    columns = columns.into_iter().chain(second).unique().collect();
+                }
+                Ok(columns)
             }
             SetExpr::Values(values) => {
-                self.expressions(values, Names::new())?;
+                self.expressions(values, &mut Level::default())?;
                 Ok((1..=values.rows.first().map_or(0, |row| row.len())).map(|n| format!("column{n}")).collect())
             }
             _ => Ok(Vec::new()),
         }
     }
 
-    fn select(&mut self, select: &mut Select, order: &mut Option<OrderBy>) -> Result<Vec<String>> {
-        let mut from = std::mem::take(&mut select.from);
-        let mut sides = Sides::new(from.iter_mut().any(using_joins::shares_columns));
-        from.iter_mut().try_for_each(|tables| self.joins(tables, &mut sides))?;
-        star_options::check(&sides, &mut select.projection)?;
-        let outputs = sides.outputs(&select.projection);
-        let mut names = sides.names(0);
-        group_by_keys::name_positions(select, &names)?;
-        let moved = order_by_names::move_keys(select, order, &names, &outputs);
+    fn select(&mut self, select: &mut Select, order: &mut Option<OrderBy>, branch: Branch) -> Result<Vec<String>> {
+        let mut sides = Sides::new(select.from.iter_mut().any(using_joins::shares_columns));
+        select.from.iter_mut().try_for_each(|tables| self.joins(tables, &mut sides))?;
+        let mut level = sides.level(0);
+        let mut items = self.items(std::mem::take(&mut select.projection), &sides, &mut level)?;
+        self.expressions(&mut select.selection, &mut level)?;
+        group_by_keys::spell_out_all(&mut select.group_by, &mut items);
+        let outputs = duplicate_names::name_items(&mut items, &sides, branch, order.is_some());
+        select.projection = items.into_iter().map(|item| item.syntax).collect();
 
-        // An alias comes after the input in most clauses, and before it in ORDER BY and DISTINCT ON.
-        let mut sorted_names = names.clone();
-        for item in &select.projection {
-            if let SelectItem::ExprWithAlias { alias, .. } = item {
-                names.entry(normalized(alias)).or_default();
-                sorted_names.insert(normalized(alias), None);
+        let aliases = outputs.iter().filter(|output| output.naming == Naming::Alias);
+        level.aliases = aliases.map(|output| output.name.clone()).collect();
+        group_by_keys::each_key(&mut select.group_by, |key, is_in_set| {
+            match group_by_keys::as_output(key, is_in_set, &level, &outputs)? {
+                Some(output) => *key = output,
+                None => self.expressions(key, &mut level)?,
+            }
+            Ok(())
+        })?;
+        self.expressions(&mut select.having, &mut level)?;
+        self.expressions(&mut select.qualify, &mut level)?;
+        self.expressions(&mut select.distribute_by, &mut level)?;
+
+        let moved = self.sort_keys(select, order, &outputs, &mut level)?;
+        duplicate_names::tell_apart(select, order, &level);
+        order_by_names::hide(select, moved)?;
+        let name = |it: Output| if it.naming == Naming::Text { it.name.to_lowercase() } else { it.name };
+        Ok(outputs.into_iter().map(name).collect())
+    }
+
+    fn items(&mut self, written: Vec<SelectItem>, sides: &Sides, level: &mut Level) -> Result<Vec<Item>> {
+        let mut items = Vec::new();
+        for mut syntax in written {
+            if let SelectItem::QualifiedWildcard(Qualifier::ObjectName(name), _) = &mut syntax {
+                let qualifier = name.0.iter().filter_map(|part| part.as_ident()).map(normalized).collect_vec();
+                let Some(table) = level.table(&qualifier, |_| true)? else {
+                    return plan_err!("there is no table named {name} in this FROM");
+                };
+                *name = table.alias.clone().into();
+            }
+            star_options::check(sides, &mut syntax)?;
+            let (text, column) = match &syntax {
+                SelectItem::UnnamedExpr(expr) => (expr.to_string(), column_name(expr)),
+                _ => Default::default(),
+            };
+            level.is_used = false;
+            self.expressions(&mut syntax, level)?;
+            if let SelectItem::ExprWithAlias { expr, alias } = &syntax
+                && (level.is_used || column_name(expr) != Some(normalized(alias)))
+            {
+                level.early_aliases.push(normalized(alias));
+            }
+            let item = |syntax| Item { syntax, text: text.clone(), column: column.clone(), varies: level.is_used };
+            items.extend(sides.write_out_star(syntax)?.into_iter().map(item));
+        }
+        Ok(items)
+    }
+
+    /// Binds ORDER BY and DISTINCT ON. Returns the names of the keys that have been moved into the SELECT list.
+    fn sort_keys(
+        &mut self,
+        select: &mut Select,
+        order: &mut Option<OrderBy>,
+        outputs: &[Output],
+        level: &mut Level,
+    ) -> Result<Vec<String>> {
+        let keys = order_by_names::keys(order).iter_mut().map(|key| &mut key.expr);
+        if let Some(Distinct::On(distinct)) = &mut select.distinct {
+            for key in keys.chain(distinct) {
+                match order_by_names::output_named(key, level, outputs)? {
+                    Some(output) => *key = order_by_names::as_value(output),
+                    None => {
+                        self.expressions(key, level).and_then(|()| order_by_names::write_out_aliases(key, outputs))?
+                    }
+                }
+            }
+            return Ok(Vec::new());
+        }
+        let mut computed = Vec::new();
+        for key in keys {
+            let mut output = order_by_names::output_named(key, level, outputs)?;
+            if output.is_none() {
+                self.expressions(key, level)?;
+                output = outputs.iter().find(|output| output.value == *key && !matches!(key, Expr::Value(_)));
+            }
+            match output {
+                Some(output) => order_by_names::refer_to(output, key, &mut select.projection),
+                None if matches!(key, Expr::Value(_)) => {}
+                None => computed.push(key),
             }
         }
-        let mut distinct = select.distinct.take();
-        if !matches!(distinct, Some(Distinct::On(_))) {
-            sorted_names.extend(outputs.iter().map(|name| (name.clone(), None)));
-        }
-        self.expressions(&mut distinct, sorted_names.clone())?;
-        self.expressions(order, sorted_names)?;
-        sides.name_shared_items(&mut select.projection);
-        self.expressions(select, names)?;
-        sides.write_out_stars(&mut select.projection)?;
-        (select.from, select.distinct) = (from, distinct);
-        order_by_names::hide(select, moved)?;
-        Ok(outputs)
+        order_by_names::move_keys(computed, &mut select.projection, outputs)
     }
 
     fn joins(&mut self, tables: &mut TableWithJoins, sides: &mut Sides) -> Result<()> {
@@ -113,7 +209,7 @@ impl Walk<'_> {
             let right = self.table(&mut join.relation, sides)?;
             let Some((kind, constraint)) = using_joins::parts_of(&mut join.join_operator) else { continue };
             if let JoinConstraint::On(condition) = constraint {
-                self.expressions(condition, sides.names(left))?;
+                self.expressions(condition, &mut sides.level(left))?;
             }
             sides.join(left, right, kind, constraint)?;
         }
@@ -123,72 +219,91 @@ impl Walk<'_> {
     /// Returns its position among the `sides`, or that of the first table in its brackets.
     fn table(&mut self, table: &mut TableFactor, sides: &mut Sides) -> Result<usize> {
         let position = sides.count();
-        let is_subquery = matches!(table, TableFactor::Derived { .. });
-        let (columns, alias, own_name) = match table {
+        let (columns, alias, reference) = match table {
             TableFactor::NestedJoin { table_with_joins, .. } => {
                 return self.joins(table_with_joins, sides).map(|()| position);
             }
             TableFactor::Table { name, args: None, alias, .. } => {
-                (self.columns_of(name), alias, name.0.last().and_then(|last| last.as_ident()).cloned())
+                let reference = object_name_to_table_reference(name.clone(), true)?;
+                let reference = alias.is_none().then_some(reference);
+                (self.columns_of(name), alias, reference)
             }
             // These are `range` and `generate_series`.
             TableFactor::Table { alias, .. } | TableFactor::Function { alias, .. } => {
                 (vec!["value".into()], alias, None)
             }
             TableFactor::Derived { subquery, lateral, alias, .. } => {
-                self.open.push(if *lateral { sides.names(0) } else { Names::new() });
-                let columns = self.query(subquery, None)?;
-                self.open.pop();
+                self.sight.levels.push(if *lateral { sides.level(0) } else { Level::default() });
+                let columns = self.query(subquery, None, Branch::Alone)?;
+                self.sight.levels.pop();
                 (columns, alias, None)
             }
             TableFactor::UNNEST { array_exprs, alias, .. } => {
-                self.expressions(array_exprs, sides.names(0))?;
+                self.expressions(array_exprs, &mut sides.level(0))?;
                 (Vec::new(), alias, None)
             }
             _ => return Ok(position),
         };
-        let name = alias.as_ref().map(|alias| alias.name.clone()).or(own_name).unwrap_or_else(|| {
-            let name = unnamed_subqueries::name_for(position);
-            let given = TableAlias { explicit: true, name: name.clone(), columns: Vec::new(), at: None };
-            *alias = (sides.are_written_out || is_subquery).then_some(given);
-            name
-        });
-        sides.add(name, renamed(columns, alias.as_ref()));
+        let columns = renamed(columns, alias.as_ref());
+        let name = match (&alias, &reference) {
+            (Some(alias), _) => normalized(&alias.name),
+            (None, Some(reference)) => reference.table().to_owned(),
+            (None, None) => unnamed_subqueries::name_for(position),
+        };
+        let mut given = identifier(&name);
+        let is_taken = sides.has_table(&given) || self.reserved.contains(&given) && self.sight.has_table(&given);
+        if is_taken {
+            self.renamed += 1;
+            given = identifier(&unnamed_subqueries::made_unique(&name, self.renamed));
+        }
+        if is_taken || alias.is_none() && reference.as_ref().is_none_or(|it| it.schema().is_some()) {
+            let columns = alias.take().map(|alias| alias.columns).unwrap_or_default();
+            *alias = Some(TableAlias { explicit: true, name: given.clone(), columns, at: None });
+        }
+        sides.add(Table { name, reference, alias: given, columns });
         Ok(position)
     }
 
     fn columns_of(&self, table: &ObjectName) -> Vec<String> {
-        let name = table.0.iter().filter_map(|part| part.as_ident()).map(normalized).join(".");
-        let named = self.named.iter().rfind(|(known, _)| *known == name);
+        let named = self.named.iter().rfind(|(known, _)| table.0.len() == 1 && *known == last_name(table));
         named.map_or_else(|| (self.declared)(table), |(_, columns)| columns.clone())
     }
 
-    /// Writes out the shared columns in `tree`, and walks its subqueries.
-    fn expressions(&mut self, tree: &mut impl VisitMut, names: Names) -> Result<()> {
-        self.open.push(names);
+    /// Binds the names in `tree`, and walks its subqueries.
+    fn expressions(&mut self, tree: &mut impl VisitMut, level: &mut Level) -> Result<()> {
+        self.sight.levels.push(std::mem::take(level));
         let mut outcome = Ok(());
-        each_own_expression(tree, |part| match part {
-            Expr::Identifier(name) => {
-                let name = normalized(name);
-                if let Some(Some(value)) = self.open.iter().rev().find_map(|names| names.get(&name)) {
-                    *part = value.clone();
-                }
+        each_own_expression(tree, |part| {
+            if outcome.is_ok() {
+                outcome = self.part(part);
             }
-            Expr::Subquery(subquery) | Expr::Exists { subquery, .. } | Expr::InSubquery { subquery, .. }
-                if outcome.is_ok() =>
-            {
-                outcome = self.query(subquery, None).map(drop)
+        });
+        *level = self.sight.levels.pop().unwrap_or_default();
+        outcome
+    }
+
+    fn part(&mut self, part: &mut Expr) -> Result<()> {
+        match part {
+            Expr::Identifier(name) => *part = self.sight.bind(std::slice::from_ref(name))?,
+            Expr::CompoundIdentifier(names) => *part = self.sight.bind(names)?,
+            Expr::Subquery(subquery) | Expr::Exists { subquery, .. } | Expr::InSubquery { subquery, .. } => {
+                self.query(subquery, None, Branch::Alone)?;
             }
             _ => {}
-        });
-        self.open.pop();
-        outcome
+        }
+        Ok(())
     }
 }
 
+/// The columns of a table in a FROM. DataFusion calls the second `k` of a subquery `k:1`.
 fn renamed(columns: Vec<String>, alias: Option<&TableAlias>) -> Vec<String> {
-    match alias {
-        Some(alias) if !alias.columns.is_empty() => alias.columns.iter().map(|it| normalized(&it.name)).collect(),
-        _ => columns.into_iter().unique().collect(),
+    if let Some(alias) = alias.filter(|alias| !alias.columns.is_empty()) {
+        return alias.columns.iter().map(|column| normalized(&column.name)).collect();
     }
+    let mut seen = HashSet::new();
+    let unique = |name: String| {
+        let candidates = std::iter::once(name.clone()).chain((1..).map(|number| format!("{name}:{number}")));
+        candidates.into_iter().find(|candidate| seen.insert(candidate.clone())).expect("some number is free")
+    };
+    columns.into_iter().map(unique).collect()
 }

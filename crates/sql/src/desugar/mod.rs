@@ -1,10 +1,11 @@
 //! Rewrites the syntax tree before DataFusion plans it, with those [fixes](crate::fixes) and [spellings] that work on
 //! syntax.
 //!
-//! Named windows aside, no step copies a part of the tree, so each `random()` is still called once.
+//! Only named windows and keys that name an item are copied, so each `random()` is still called once.
 
 mod columns;
 mod random_labels;
+mod sight;
 
 use std::ops::ControlFlow;
 
@@ -14,10 +15,12 @@ use datafusion::sql::sqlparser::ast::{
     Expr, OrderBy, Query, Select, SetExpr, Statement as Sql, TableFactor, VisitMut, VisitorMut,
 };
 pub use random_labels::Labels;
+pub use sight::{Level, Table};
 
 use crate::dialect::{json, spark, spellings};
 use crate::fixes::{
-    duplicate_names, group_by_keys, ignored_arguments, ignored_clauses, named_windows, operator_precedence, unique_keys,
+    group_by_keys, ignored_arguments, ignored_clauses, named_windows, operator_precedence, order_by_names,
+    recursive_clauses, unique_keys,
 };
 use crate::syntax::{each_expression, name_of_call, normalized, plain_arguments};
 
@@ -25,6 +28,7 @@ use crate::syntax::{each_expression, name_of_call, normalized, plain_arguments};
 pub fn rewrite(statement: &mut Statement, declared: columns::Declared, labels: &Labels) -> Result<Vec<String>> {
     let Statement::Statement(sql) = statement else { return Ok(Vec::new()) };
     each_expression(sql, operator_precedence::correct);
+    each_expression(sql, sight::gather_name);
     sql.visit(&mut BeforeNames).break_value().map_or(Ok(()), Err)?;
     let columns = match &mut **sql {
         Sql::Query(query) => columns::resolve(query, declared)?,
@@ -53,12 +57,14 @@ impl VisitorMut for BeforeNames {
 
     /// Windows are written out first, because a spelling may depend on a call's window.
     fn pre_visit_query(&mut self, query: &mut Query) -> Flow {
+        flow(ignored_clauses::in_query(query))?;
+        order_by_names::open_brackets(query);
         flow(each_select(&mut query.body, &mut query.order_by, named_windows::write_out))
     }
 
     fn post_visit_query(&mut self, query: &mut Query) -> Flow {
         spellings::in_query(query);
-        flow(ignored_clauses::in_query(query))
+        flow(recursive_clauses::keep(query))
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> Flow {
@@ -67,13 +73,14 @@ impl VisitorMut for BeforeNames {
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> Flow {
-        group_by_keys::spell_out(select);
+        group_by_keys::unpack_rows(&mut select.group_by);
         ControlFlow::Continue(())
     }
 
     fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> Flow {
+        flow(ignored_clauses::in_table(table))?;
         spellings::in_table(table);
-        flow(ignored_clauses::in_table(table))
+        ControlFlow::Continue(())
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> Flow {
@@ -98,8 +105,7 @@ impl VisitorMut for AfterNames {
     type Break = DataFusionError;
 
     fn post_visit_query(&mut self, query: &mut Query) -> Flow {
-        flow(each_select(&mut query.body, &mut query.order_by, |select, order| {
-            duplicate_names::tell_apart(select, order);
+        flow(each_select(&mut query.body, &mut query.order_by, |select, _| {
             select.from.iter_mut().for_each(unique_keys::bracket);
             Ok(())
         }))

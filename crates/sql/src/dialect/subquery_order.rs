@@ -1,11 +1,102 @@
 //! As in PostgreSQL and DuckDB, `SELECT * FROM sorted LIMIT 3` gives the first three rows of a sorted view or subquery.
 //!
-//! DataFusion would drop every such ORDER BY. Here one is dropped only under a step that does not keep the order.
+//! DataFusion would drop every such ORDER BY. Here one is dropped only under a step that does not keep the order. If
+//! that step's answer depends on the order, as that of `array_agg` does, it is first given the sort's keys as its own.
+
+use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{
+    Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr, WindowFrameUnits, WindowFunctionDefinition,
+};
 use datafusion::optimizer::OptimizerConfig;
+
+use crate::plans::{columns_of, fresh_column, project_as, rewrite_expressions};
+
+/// This must come before [`drop_unseen`] has been through the plan.
+pub fn hand_to_calls(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let wants_order = |call: &Expr| call.exists(|part| Ok(missing_order(&mut part.clone()).is_some())).unwrap_or(false);
+    let input = match &node {
+        LogicalPlan::Aggregate(step) if step.aggr_expr.iter().any(wants_order) => &step.input,
+        LogicalPlan::Window(step) if step.window_expr.iter().any(wants_order) => &step.input,
+        LogicalPlan::Distinct(Distinct::On(step)) if step.sort_expr.is_none() => &step.input,
+        _ => return Ok(Transformed::no(node)),
+    };
+    let Some((rows, order)) = with_keys(input, config)? else { return Ok(Transformed::no(node)) };
+    let (schema, rows) = (node.schema().clone(), LogicalPlanBuilder::new(rows));
+    let node = rewrite_expressions(node, |mut part, _| {
+        missing_order(&mut part).into_iter().for_each(|missing| missing.clone_from(&order));
+        Ok(Transformed::yes(part))
+    })?;
+    let ordered = match node.data {
+        LogicalPlan::Aggregate(step) => rows.aggregate(step.group_expr, step.aggr_expr)?,
+        // The calls of one step must have one order.
+        LogicalPlan::Window(step) => step.window_expr.into_iter().try_fold(rows, |rows, call| rows.window([call]))?,
+        LogicalPlan::Distinct(Distinct::On(step)) => {
+            let order = step.on_expr.iter().map(|key| key.clone().sort(true, false)).chain(order).collect();
+            rows.distinct_on(step.on_expr, step.select_expr, Some(order))?
+        }
+        _ => unreachable!("the step is of the same kind"),
+    };
+    project_as(ordered, columns_of(&schema).collect(), &schema)
+}
+
+/// The empty order of a call whose value depends on the order of its rows.
+fn missing_order(part: &mut Expr) -> Option<&mut Vec<SortExpr>> {
+    let depends = |name: &str| matches!(name, "array_agg" | "string_agg") || name.ends_with("_value");
+    let order = match part {
+        Expr::AggregateFunction(call) if depends(call.func.name()) && call.func.name() != "any_value" => {
+            (!call.params.distinct).then_some(&mut call.params.order_by)
+        }
+        Expr::WindowFunction(call) => {
+            let (name, frame) = (call.fun.name(), &call.params.window_frame);
+            let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
+            // Without an order all rows are peers, which a rank or a frame that is not of ROWS would show.
+            let depends = match call.fun {
+                _ if matches!(name, "row_number" | "ntile" | "lag" | "lead") => true,
+                _ if frame.units != WindowFrameUnits::Rows => false,
+                WindowFunctionDefinition::AggregateUDF(_) => !is_whole || depends(name) && !call.params.distinct,
+                WindowFunctionDefinition::WindowUDF(_) => depends(name),
+            };
+            depends.then_some(&mut call.params.order_by)
+        }
+        _ => None,
+    };
+    order.filter(|keys| keys.is_empty())
+}
+
+/// If the rows are sorted, returns them with the sort's keys as further columns, and their order in terms of those.
+fn with_keys(rows: &LogicalPlan, config: &dyn OptimizerConfig) -> Result<Option<(LogicalPlan, Vec<SortExpr>)>> {
+    let (extended, order) = match rows {
+        LogicalPlan::Sort(sort) => {
+            let keys = sort.expr.iter().map(|key| key.expr.clone().alias(fresh_column("order", config).name));
+            let values = columns_of(rows.schema()).chain(keys).collect();
+            (LogicalPlan::Projection(Projection::try_new(values, Arc::new(rows.clone()))?), sort.expr.clone())
+        }
+        _ if keeps_order(rows) || matches!(rows, LogicalPlan::Limit(_) | LogicalPlan::Window(_)) => {
+            let Some((input, order)) = with_keys(rows.inputs()[0], config)? else { return Ok(None) };
+            let keys = order.iter().map(|key| key.expr.clone());
+            let extended = match rows {
+                LogicalPlan::Projection(step) => {
+                    let values = step.expr.iter().cloned().chain(keys).collect();
+                    LogicalPlan::Projection(Projection::try_new(values, Arc::new(input))?)
+                }
+                // The windows of one SELECT may be several steps, and each must find the keys.
+                LogicalPlan::Window(step) => {
+                    let window = LogicalPlanBuilder::new(input).window(step.window_expr.clone())?;
+                    window.project(columns_of(rows.schema()).chain(keys))?.build()?
+                }
+                _ => rows.with_new_exprs(rows.expressions(), vec![input])?,
+            };
+            (extended, order)
+        }
+        _ => return Ok(None),
+    };
+    let keys = columns_of(extended.schema()).skip(rows.schema().fields().len());
+    let order = order.iter().zip(keys).map(|(key, column)| key.with_expr(column)).collect();
+    Ok(Some((extended, order)))
+}
 
 pub fn drop_unseen(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     if keeps_order(&node) || matches!(node, LogicalPlan::Limit(_)) {

@@ -1,139 +1,288 @@
-//! DataFusion finds columns by their names, and leaves casts and brackets out of names. So it refuses `SELECT k, k` and
-//! `GROUP BY day::date, day::time`, and sorts by `v::TEXT` where ORDER BY says `v`.
+//! DataFusion finds columns by their names, and leaves casts, brackets and subqueries out of names. So it refuses
+//! `SELECT k, k` and `GROUP BY day::date, day::time`, sorts by `v::TEXT` where ORDER BY says `v`, and gives two calls of
+//! `unnest` the same values. In a later branch of a UNION, it names items after those of the first branch.
 //!
-//! The columns of a SELECT that would clash are given different names.
+//! Items are given aliases that differ. What cannot have an alias is wrapped in a function that is named for it in
+//! full. Both need a SELECT whose names have been bound, so that one column is always written in one way.
 
 use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Ident, OrderBy, Select, SelectItem, WindowType};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::{Expr as Value, lit};
+use datafusion::sql::sqlparser::ast::{
+    Distinct, Expr, FunctionArgumentClause, FunctionArguments, GroupByExpr, OrderBy, Select, SelectItem, WindowType,
+};
 
-use super::order_by_names;
-use crate::syntax::{each_expression, fill, has_subquery, number, take};
+use super::using_joins::Sides;
+use super::{group_by_keys, order_by_names};
+use crate::desugar::Level;
+use crate::syntax::{
+    Naming, Output, bare_name, column_name, each_own_expression, fill, has_part, has_subquery, identifier, is_call_of,
+    normalized, plain_arguments, position, take, unbracketed,
+};
 
-pub fn tell_apart(select: &mut Select, order: &mut Option<OrderBy>) {
-    spell_out_keys(select, order);
-    alias_items(select, order);
+const UNNEST: &[&str] = &["unnest", "unnest_outer"];
+
+/// The part that a SELECT plays in a UNION, an INTERSECT or an EXCEPT.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Branch {
+    Alone,
+    /// The result's columns are named after its own.
+    Naming,
+    Later,
 }
 
-fn is_column(expr: &Expr) -> bool {
-    matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+/// An item of a SELECT list, with its names bound.
+pub struct Item {
+    pub syntax: SelectItem,
+    /// How it was written, if it has no alias.
+    pub text: String,
+    /// The last part of its name, if it was written as a name and has no alias.
+    pub column: Option<String>,
+    /// Whether it reads the SELECT's own input.
+    pub varies: bool,
 }
 
-/// Whether ORDER BY has a part that DataFusion would mistake for this item, as `v` for `v::TEXT`.
-fn is_mistaken(item: &Expr, order: &mut Option<OrderBy>) -> bool {
-    let unqualified_name = |expr: &Expr| {
-        let mut expr = expr.clone();
-        each_expression(&mut expr, |part| {
-            if let Expr::CompoundIdentifier(names) = part {
-                *part = Expr::Identifier(names.remove(names.len() - 1));
-            }
-        });
-        name_of(&expr)
+/// Gives an alias to each item whose name would be wrong or taken, and returns the SELECT's columns.
+pub fn name_items(items: &mut [Item], sides: &Sides, branch: Branch, is_sorted: bool) -> Vec<Output> {
+    let fixed = items.iter().flat_map(|item| sides.outputs(&item.syntax, None)).collect::<Vec<_>>();
+    let mut taken: HashSet<String> = fixed.iter().map(|output| output.name.clone()).collect();
+    taken.extend(items.iter().filter_map(|item| item.column.clone()));
+    let mut numbered = |stem: &str| {
+        (1..).map(|number| format!("{stem}_{number}")).find(|name| taken.insert(name.clone())).expect("one is free")
     };
-    let mut found = false;
-    if order.is_some() && name_of(item) != item.to_string().to_lowercase() {
-        let name = unqualified_name(item);
-        each_expression(order, |part| found = found || unqualified_name(part) == name);
+    // A column keeps its name, and a cast of it gives way.
+    let columns = items.iter().filter_map(|item| match &item.syntax {
+        SelectItem::UnnamedExpr(expr) if item.column.is_some() => Some(expr),
+        _ => None,
+    });
+    let in_stars = fixed.iter().filter(|output| output.naming == Naming::Column).map(|output| &output.value);
+    let mut computed: HashSet<String> = columns.chain(in_stars).map(name_of).collect();
+    let mut seen: HashMap<String, Vec<Output>> = HashMap::new();
+    fixed.into_iter().for_each(|output| seen.entry(output.name.clone()).or_default().push(output));
+
+    let (is_alone, mut outputs) = (items.len() == 1 && !is_sorted && branch != Branch::Later, Vec::<Output>::new());
+    for (index, item) in items.iter_mut().enumerate() {
+        let SelectItem::UnnamedExpr(expr) = &mut item.syntax else {
+            outputs.extend(sides.outputs(&item.syntax, Some(index)));
+            continue;
+        };
+        let value = unbracketed(expr).clone();
+        let (name, naming) = match item.column.clone() {
+            Some(name) => {
+                // DataFusion has other names for a field, an outer column and the key of a FULL JOIN.
+                let is_own = sides.has_column(&value);
+                let may_repeat = is_own && branch == Branch::Alone && !sides.shares(&name);
+                let clashes = |other: &Output| !may_repeat || other.naming == Naming::Alias || other.value == value;
+                match seen.get(&name).is_some_and(|others| others.iter().any(clashes)) {
+                    true => (numbered(&name), Naming::Alias),
+                    false => (name, if is_own { Naming::Column } else { Naming::Alias }),
+                }
+            }
+            // DataFusion names a subquery for its column, or only for its kind.
+            None if !is_alone && has_subquery(expr) => (numbered("subquery"), Naming::Alias),
+            None if !computed.insert(name_of(expr)) => (numbered(&item.text), Naming::Alias),
+            None => (item.text.clone(), if branch == Branch::Later { Naming::Alias } else { Naming::Text }),
+        };
+        if naming == Naming::Alias {
+            item.syntax = SelectItem::ExprWithAlias { expr: take(expr), alias: identifier(&name) };
+        }
+        let is_field = item.column.is_some() && matches!(value, Expr::CompoundFieldAccess { .. });
+        let output = Output { name, value, naming, item: Some(index), is_field };
+        seen.entry(output.name.clone()).or_default().push(output.clone());
+        outputs.push(output);
     }
-    found
+    outputs
 }
 
-/// Roughly the name that DataFusion would give to the expression's column.
+/// Expressions that DataFusion gives one name have one name here too.
 fn name_of(expr: &Expr) -> String {
     let mut bare = expr.clone();
-    each_expression(&mut bare, |part| match part {
-        Expr::Cast { expr: inner, .. } | Expr::Nested(inner) => *part = take(inner),
-        Expr::TypedString(typed) => *part = Expr::Value(typed.value.clone()),
-        _ => {}
+    each_own_expression(&mut bare, |part| match part {
+        Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => {
+            *part = Expr::Identifier("subquery".into())
+        }
+        Expr::Nested(inner) => *part = take(inner),
+        _ => strip_cast(part),
     });
     bare.to_string().to_lowercase()
 }
 
-fn alias_items(select: &mut Select, order: &mut Option<OrderBy>) {
-    let is_alone = select.projection.len() == 1 && order.is_none();
-    let has_star =
-        select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(all) if all.to_string().is_empty()));
-    let mut items: Vec<_> = select.projection.iter_mut().zip(1..).collect();
-    // A column keeps its name, and a cast of it gives way.
-    items.sort_by_key(|(item, _)| !matches!(item, SelectItem::UnnamedExpr(expr) if is_column(expr)));
-    let mut uses = HashMap::new();
-    for (item, position) in items {
-        let SelectItem::UnnamedExpr(expr) = item else { continue };
-        if let Expr::CompoundIdentifier(parts) = expr {
-            uses.entry(parts[parts.len() - 1].to_string().to_lowercase()).or_insert(0);
+fn strip_cast(part: &mut Expr) {
+    let is_wrapped = is_call_of(part, &["spelled_out"]);
+    match part {
+        Expr::Cast { expr: inner, .. } => *part = take(inner),
+        Expr::TypedString(typed) => *part = Expr::Value(typed.value.clone()),
+        Expr::Function(call) if is_wrapped => {
+            if let Some(inner) = plain_arguments(&mut call.args).into_iter().next().map(take) {
+                *part = inner;
+            }
         }
-        // DataFusion names a subquery for its column, or only for its kind.
-        if !is_alone && has_subquery(expr) {
-            let number = uses.entry("a subquery".into()).and_modify(|uses| *uses += 1).or_insert(1);
-            *item = SelectItem::ExprWithAlias { expr: take(expr), alias: Ident::new(format!("subquery_{number}")) };
-            continue;
-        }
-        let name = name_of(expr);
-        let is_in_star = has_star && (is_column(expr) || matches!(expr, Expr::Cast { expr, .. } if is_column(expr)));
-        let is_taken = is_in_star || is_mistaken(expr, order);
-        let earlier = uses.entry(name).and_modify(|uses| *uses += 1).or_insert(usize::from(is_taken));
-        if *earlier > 0 {
-            let alias = match expr {
-                Expr::Identifier(column) => Ident { value: format!("{}_{earlier}", column.value), ..column.clone() },
-                _ => Ident::with_quote('"', format!("{expr}_{earlier}")),
-            };
-            *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
-        } else if !is_column(expr) && order_by_names::keys(order).iter().any(|key| key.expr == number(position)) {
-            // After a GROUP BY, DataFusion finds an item by its position only if it has an alias.
-            *item = SelectItem::ExprWithAlias { alias: Ident::with_quote('"', expr.to_string()), expr: take(expr) };
-        }
+        _ => {}
     }
 }
 
-/// The keys of groups and windows cannot have aliases, so those that clash are named in full, wherever they recur.
-fn spell_out_keys(select: &mut Select, order: &mut Option<OrderBy>) {
+/// A number for what even a name in full leaves out: the brackets, and the text of the subqueries.
+fn shape_of(expr: &Expr) -> u64 {
+    let (mut bracketed, mut subqueries) = (expr.clone(), Vec::new());
+    each_own_expression(&mut bracketed, |part| match part {
+        Expr::Nested(inner) => *part = take(inner),
+        Expr::Cast { .. } | Expr::TypedString(_) | Expr::Value(_) => strip_cast(part),
+        _ if is_call_of(part, &["spelled_out"]) => strip_cast(part),
+        _ => {
+            if matches!(part, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. }) {
+                subqueries.push(part.to_string());
+            }
+            *part = Expr::Nested(take(part).into());
+        }
+    });
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((bracketed.to_string().to_lowercase(), subqueries))
+}
+
+/// Where different parts of a SELECT would share a name, wraps every expression that has that name. Equal expressions
+/// are therefore still equal, however they were written, and still match their GROUP BY.
+pub fn tell_apart(select: &mut Select, order: &mut Option<OrderBy>, inputs: &Level) {
     let mut by_name: HashMap<String, HashSet<Expr>> = HashMap::new();
-    for key in group_keys(select).into_iter().chain(window_keys(select)) {
-        by_name.entry(name_of(&key)).or_default().insert(key);
+    for part in named_parts(select, order) {
+        by_name.entry(name_of(&part)).or_default().insert(unbracketed(&part).clone());
     }
-    let mut clashing: HashSet<Expr> = by_name.into_values().filter(|keys| keys.len() > 1).flatten().collect();
-    clashing.retain(|key| matches!(key, Expr::Cast { .. } | Expr::BinaryOp { .. }));
-    if clashing.is_empty() {
-        return;
-    }
-    let spell_out = |part: &mut Expr| {
-        if clashing.contains(part) {
-            *part = fill("spelled_out($1)", [&mut *part]);
+    by_name.retain(|_, parts| parts.len() > 1);
+    let mut spell_out = |part: &mut Expr| match part {
+        // DataFusion must see the subquery of ANY and ALL directly.
+        Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } if is_call_of(right, &["spelled_out"]) => {
+            strip_cast(right);
+            wrap_if_in(part, &by_name)
         }
+        _ => wrap_if_in(part, &by_name),
     };
-    each_expression(&mut select.projection, spell_out);
-    each_expression(&mut select.group_by, spell_out);
-    each_expression(&mut select.having, spell_out);
-    each_expression(&mut select.qualify, spell_out);
-    each_expression(order, spell_out);
+    if !by_name.is_empty() {
+        each_own_expression(&mut select.distinct, &mut spell_out);
+        each_own_expression(&mut select.projection, &mut spell_out);
+        each_own_expression(&mut select.group_by, &mut spell_out);
+        each_own_expression(&mut select.having, &mut spell_out);
+        each_own_expression(&mut select.qualify, &mut spell_out);
+        each_own_expression(order, spell_out);
+    }
+    compute_after_unnest(select, inputs);
 }
 
-fn group_keys(select: &Select) -> Vec<Expr> {
-    let items = select.projection.iter().enumerate().filter_map(|(index, item)| match item {
-        SelectItem::UnnamedExpr(expr) => Some((expr, index + 1, None)),
-        SelectItem::ExprWithAlias { expr, alias } => Some((expr, index + 1, Some(alias))),
+fn wrap_if_in(part: &mut Expr, clashing: &HashMap<String, HashSet<Expr>>) {
+    let is_exact = matches!(part, Expr::Value(_) | Expr::Nested(_)) || column_name(part).is_some();
+    if !is_exact && !is_call_of(part, UNNEST) && clashing.contains_key(&name_of(part)) {
+        *part = fill(&format!("spelled_out($1, '{}')", shape_of(part)), [&mut *part]);
+    }
+}
+
+/// A name in full would change with each cast that coercion adds, which a key of a grouping set does not survive.
+pub fn settle_name(part: &mut Value, _: &DFSchema) -> Result<()> {
+    if matches!(part, Value::ScalarFunction(call) if call.name() == "spelled_out" && call.args.len() == 2) {
+        let name = part.schema_name().to_string();
+        if let Value::ScalarFunction(call) = part {
+            call.args.push(lit(name));
+        }
+    }
+    Ok(())
+}
+
+/// The expressions that DataFusion makes columns of, or looks for among its columns.
+fn named_parts(select: &mut Select, order: &mut Option<OrderBy>) -> Vec<Expr> {
+    let mut parts = group_keys(select);
+    let has_unnest = first_unnest(&mut select.projection).is_some();
+    let mut in_call = |part: &mut Expr| {
+        let is_unnest = is_call_of(part, UNNEST);
+        match part {
+            Expr::CompoundIdentifier(_) if has_unnest => parts.push(part.clone()),
+            Expr::Function(call) => {
+                let mut sorted = call.within_group.iter().collect::<Vec<_>>();
+                if let Some(WindowType::WindowSpec(window)) = &call.over {
+                    parts.extend(window.partition_by.iter().cloned());
+                    sorted.extend(&window.order_by);
+                }
+                if let FunctionArguments::List(list) = &call.args
+                    && let Some(keys) = list.clauses.iter().find_map(|clause| match clause {
+                        FunctionArgumentClause::OrderBy(keys) => Some(keys),
+                        _ => None,
+                    })
+                {
+                    sorted.extend(keys);
+                }
+                parts.extend(sorted.into_iter().map(|key| key.expr.clone()).chain(call.filter.as_deref().cloned()));
+                parts.extend(plain_arguments(&mut call.args).into_iter().filter(|_| is_unnest).map(|it| it.clone()));
+            }
+            _ => {}
+        }
+    };
+    each_own_expression(&mut select.projection, &mut in_call);
+    each_own_expression(&mut select.having, &mut in_call);
+    each_own_expression(&mut select.qualify, &mut in_call);
+    each_own_expression(order, in_call);
+    if let Some(Distinct::On(keys)) = &select.distinct {
+        parts.extend(keys.iter().cloned());
+    }
+    for key in order_by_names::keys(order) {
+        each_own_expression(&mut key.expr, |part| parts.push(part.clone()));
+    }
+    parts.extend(select.projection.iter().filter_map(|item| match item {
+        SelectItem::UnnamedExpr(expr) => Some(expr.clone()),
         _ => None,
-    });
-    let GroupByExpr::Expressions(keys, _) = &select.group_by else {
-        return items.map(|(expr, ..)| expr.clone()).collect();
-    };
-    let written: HashSet<String> = keys.iter().map(ToString::to_string).collect();
-    let meant = items.filter(|(_, position, alias)| {
-        written.contains(&position.to_string()) || alias.is_some_and(|alias| written.contains(&alias.to_string()))
-    });
-    meant.map(|(expr, ..)| expr).chain(keys).cloned().collect()
+    }));
+    parts
 }
 
-fn window_keys(select: &mut Select) -> Vec<Expr> {
+fn group_keys(select: &mut Select) -> Vec<Expr> {
     let mut keys = Vec::new();
-    each_expression(&mut select.projection, |part| {
-        if let Expr::Function(call) = part
-            && let Some(WindowType::WindowSpec(window)) = &call.over
-        {
-            keys.extend(window.partition_by.iter().chain(window.order_by.iter().map(|order| &order.expr)).cloned());
+    let _ = group_by_keys::each_key(&mut select.group_by, |key, _| {
+        keys.push(key.clone());
+        Ok(())
+    });
+    let (positions, names): (HashSet<_>, HashSet<_>) = keys.iter().map(|key| (position(key), bare_name(key))).unzip();
+    let mut may_be_any = matches!(select.group_by, GroupByExpr::All(_));
+    for (item, position) in select.projection.iter().zip(1..) {
+        let (expr, is_named) = match item {
+            SelectItem::UnnamedExpr(expr) => (expr, false),
+            SelectItem::ExprWithAlias { expr, alias } => (expr, names.contains(&Some(normalized(alias)))),
+            _ => {
+                may_be_any |= !keys.is_empty();
+                continue;
+            }
+        };
+        keys.extend((may_be_any || is_named || positions.contains(&Some(position))).then(|| expr.clone()));
+    }
+    keys
+}
+
+fn first_unnest(items: &mut Vec<SelectItem>) -> Option<Expr> {
+    let mut found = None;
+    each_own_expression(items, |part| {
+        if found.is_none() && is_call_of(part, UNNEST) {
+            found = Some(part.clone());
         }
     });
-    keys
+    found
+}
+
+/// DataFusion computes the items beside an `unnest` before it, in one list with the columns that they read, where an
+/// alias cannot have a column's name. An item that seems to need the `unnest` is computed after it.
+fn compute_after_unnest(select: &mut Select, inputs: &Level) {
+    let is_grouped = !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
+    let Some(unnest) = first_unnest(&mut select.projection).filter(|_| !is_grouped) else { return };
+    let delay = |expr: &mut Expr, name: String| {
+        let is_itself = column_name(expr).as_ref() == Some(&name);
+        if inputs.inputs.contains_key(&name) && !is_itself && !has_part(expr, |part| is_call_of(part, UNNEST)) {
+            *expr = fill("CASE WHEN true OR $1 IS NULL THEN $2 END", [&mut unnest.clone(), expr]);
+        }
+    };
+    for item in &mut select.projection {
+        match item {
+            SelectItem::ExprWithAlias { expr, alias } => delay(expr, normalized(alias)),
+            SelectItem::Wildcard(star) | SelectItem::QualifiedWildcard(_, star) => {
+                let replaced = star.opt_replace.iter_mut().flat_map(|all| &mut all.items);
+                replaced.for_each(|item| delay(&mut item.expr, normalized(&item.column_name)))
+            }
+            _ => {}
+        }
+    }
 }
 
 #[test]
@@ -143,5 +292,10 @@ fn datafusion_has_this_bug() {
         "SELECT sum(x * 2)::TEXT FROM t WHERE k > 0 GROUP BY k ORDER BY sum(x * 2)",
         "12; 14; 6",
         "6; 12; 14",
+    );
+    crate::tests::assert_fixed(
+        "SELECT unnest([(y + 1) * 2]) AS a, unnest([y + 1 * 2]) AS b FROM u WHERE y = 3",
+        "8 8",
+        "8 5",
     );
 }

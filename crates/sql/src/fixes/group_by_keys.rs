@@ -1,6 +1,6 @@
-//! DataFusion misreads three kinds of key. GROUP BY ALL takes constants too, so that a total has no row for no input. A
-//! number in ROLLUP is taken for a constant, and not for a position in the SELECT list. And `GROUP BY (a, b)` is one
-//! struct.
+//! DataFusion misreads four kinds of key. GROUP BY ALL takes constants too, so that a total has no row for no input. A
+//! number in ROLLUP is taken for a constant, and not for a position in the SELECT list. The alias of a number is taken
+//! for a position. And `GROUP BY (a, b)` is one struct.
 //!
 //! Each is written out as a plain list of keys.
 
@@ -8,77 +8,67 @@ use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use datafusion::common::{Result, plan_err};
-use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, SelectItem, Value};
+use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, SelectItem};
 
-use crate::syntax::{Names, column_name, each_expression, each_own_expression, name_of_call, normalized, number};
+use super::duplicate_names::Item;
+use super::order_by_names;
+use crate::desugar::Level;
+use crate::syntax::{Naming, Output, bare_name, has_part, name_of_call, number, position};
 
-pub fn spell_out(select: &mut Select) {
-    match &mut select.group_by {
-        GroupByExpr::All(_) => {
-            if let Some(positions) = positions_of_keys(&mut select.projection) {
-                select.group_by = GroupByExpr::Expressions(positions, Vec::new());
-            }
-        }
-        GroupByExpr::Expressions(keys, _) => {
-            let unpacked = std::mem::take(keys).into_iter().flat_map(|key| match key {
-                Expr::Tuple(keys) if !keys.is_empty() => keys,
-                key => vec![key],
-            });
-            *keys = unpacked.collect();
-        }
-    }
+pub fn unpack_rows(group_by: &mut GroupByExpr) {
+    let GroupByExpr::Expressions(keys, _) = group_by else { return };
+    let unpacked = std::mem::take(keys).into_iter().flat_map(|key| match key {
+        Expr::Tuple(keys) if !keys.is_empty() => keys,
+        key => vec![key],
+    });
+    *keys = unpacked.collect();
 }
 
-/// In a grouping set DataFusion takes a number for a constant, and not for the position of an item.
-pub fn name_positions(select: &mut Select, inputs: &Names) -> Result<()> {
-    let GroupByExpr::Expressions(keys, _) = &mut select.group_by else { return Ok(()) };
-    for key in keys {
-        let (Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets)) = key else { continue };
-        for key in sets.iter_mut().flatten() {
-            if let Expr::Value(value) = key
-                && let Value::Number(position, _) = &value.value
-            {
-                let Some(name) = name_at(position, &select.projection, inputs) else {
-                    return plan_err!("item {position} is in a grouping set, so give it a name that no column has");
-                };
-                *key = name;
-            }
+/// Calls `visit` with each key, and whether it is in a grouping set.
+pub fn each_key(group_by: &mut GroupByExpr, mut visit: impl FnMut(&mut Expr, bool) -> Result<()>) -> Result<()> {
+    let GroupByExpr::Expressions(keys, _) = group_by else { return Ok(()) };
+    keys.iter_mut().try_for_each(|key| match key {
+        Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
+            sets.iter_mut().flatten().try_for_each(|key| visit(key, true))
         }
-    }
-    Ok(())
+        _ => visit(key, false),
+    })
 }
 
-fn name_at(position: &str, items: &[SelectItem], inputs: &Names) -> Option<Expr> {
-    let items = items.get(..position.parse().ok()?)?;
-    let has_star = items.iter().any(|item| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..)));
-    match items.last().filter(|_| !has_star)? {
-        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } if column_name(expr).is_some() => {
-            Some(expr.clone())
-        }
-        SelectItem::ExprWithAlias { alias, .. } if !inputs.contains_key(&normalized(alias)) => {
-            Some(Expr::Identifier(alias.clone()))
-        }
-        _ => None,
+/// What to write for a key that means an output, where DataFusion would not find that output itself.
+pub fn as_output(key: &mut Expr, is_in_set: bool, inputs: &Level, outputs: &[Output]) -> Result<Option<Expr>> {
+    let is_position = position(key).is_some();
+    let is_input = bare_name(key).is_some_and(|name| matches!(inputs.inputs.get(&name), Some(Some(_))));
+    if is_input || is_position && !is_in_set {
+        return Ok(None);
     }
+    let Some(output) = order_by_names::output_named(key, inputs, outputs)? else {
+        return if is_position { plan_err!("there is no item {key} in the SELECT list") } else { Ok(None) };
+    };
+    Ok(Some(match outputs.iter().position(|other| std::ptr::eq(other, output)) {
+        Some(index) if !is_in_set && output.naming == Naming::Alias && output.item == Some(index) => number(index + 1),
+        // DataFusion would take a number for a position, even in brackets.
+        _ if !is_in_set && position(&output.value).is_some() => return Ok(None),
+        _ => output.value.clone(),
+    }))
 }
 
-/// Gives `None` where DataFusion's own choice will do: beside `*`, and without an aggregate.
-fn positions_of_keys(items: &mut [SelectItem]) -> Option<Vec<Expr>> {
+/// DataFusion's own choice will do beside `*`, and without an aggregate.
+pub fn spell_out_all(group_by: &mut GroupByExpr, items: &mut [Item]) {
     static AGGREGATES: LazyLock<HashSet<String>> =
         LazyLock::new(|| reweave_functions::session_state().aggregate_functions().keys().cloned().collect());
+    let GroupByExpr::All(_) = group_by else { return };
+    let is_aggregate = |part: &Expr| matches!(part, Expr::Function(call) if call.over.is_none() && AGGREGATES.contains(&name_of_call(call)));
     let (mut positions, mut has_aggregate) = (Vec::new(), false);
     for (item, position) in items.iter_mut().zip(1..) {
-        let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else { return None };
-        let (mut aggregates, mut varies) = (false, false);
-        each_own_expression(expr, |part| {
-            aggregates |=
-                matches!(part, Expr::Function(call) if call.over.is_none() && AGGREGATES.contains(&name_of_call(call)))
-        });
-        each_expression(expr, |part| varies |= column_name(part).is_some());
+        let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = &mut item.syntax else { return };
+        let aggregates = has_part(expr, is_aggregate);
         has_aggregate |= aggregates;
-        positions.extend((varies && !aggregates).then(|| number(position)));
+        positions.extend((item.varies && !aggregates).then(|| number(position)));
     }
-    has_aggregate.then_some(positions)
+    if has_aggregate {
+        *group_by = GroupByExpr::Expressions(positions, Vec::new());
+    }
 }
 
 #[test]

@@ -27,7 +27,16 @@ pub fn check(call: &mut Function) -> Result<()> {
     {
         return plan_err!("split takes plain text, not a pattern; if this is plain text, write string_split");
     }
-    let FunctionArguments::List(list) = &call.args else { return Ok(()) };
+    if call.name.0.len() > 1 {
+        return plan_err!("there is no function named {}: a function's name has one part", call.name);
+    }
+    let list = match &call.args {
+        FunctionArguments::List(list) => list,
+        FunctionArguments::None => return Ok(()),
+        FunctionArguments::Subquery(_) => {
+            return plan_err!("a subquery needs brackets of its own inside {written}(...)");
+        }
+    };
     let is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
     let has_aggregate_clause = is_distinct
         || call.over.is_some()
@@ -35,7 +44,8 @@ pub fn check(call: &mut Function) -> Result<()> {
         || call.null_treatment.is_some()
         || !call.within_group.is_empty()
         || !list.clauses.is_empty();
-    if has_aggregate_clause && (SCALAR_FUNCTIONS.contains(name) || definition(name, list.args.len()).is_some()) {
+    let is_scalar = SCALAR_FUNCTIONS.contains(name) || matches!(name, "unnest" | "unnest_outer" | "make_map");
+    if has_aggregate_clause && (is_scalar || definition(name, list.args.len()).is_some()) {
         return plan_err!("{written} is not an aggregate, so it takes no DISTINCT, ORDER BY, FILTER, OVER or NULLS");
     }
     if call.parameters != FunctionArguments::None {

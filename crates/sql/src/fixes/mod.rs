@@ -35,6 +35,7 @@ pub mod operator_precedence;
 pub mod order_by_names;
 pub mod overflow_in_round;
 pub mod range_frames;
+pub mod recursive_clauses;
 pub mod star_options;
 pub mod text_beside_times;
 pub mod type_of_round;

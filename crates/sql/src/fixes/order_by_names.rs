@@ -1,5 +1,5 @@
 //! In ORDER BY, a name on its own means the output's column first, and a name inside an expression the input's.
-//! DataFusion takes the output's in both cases.
+//! DataFusion takes the output's in both cases, and cannot sort by a column beside an alias of the same name.
 //!
 //! Where that could matter, the keys are computed in the SELECT list, which sees only the input, and a SELECT around it
 //! hides them:
@@ -8,15 +8,20 @@
 //! SELECT -v AS v FROM t ORDER BY v % 3
 //! = SELECT * EXCLUDE (key) FROM (SELECT -v AS v, v % 3 AS key FROM t) ORDER BY key
 //! ```
-
-use std::ops::ControlFlow;
+//!
+//! The keys of DISTINCT ON are read in the same way, and written out in terms of the input.
 
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, OrderBy, OrderByExpr, OrderByKind, Select, SelectItem, SetExpr, TableFactor, VisitMut, VisitorMut,
+    Distinct, Expr, Ident, OrderBy, OrderByExpr, OrderByKind, Query, Select, SelectItem, SetExpr,
 };
+use itertools::Itertools;
 
-use crate::syntax::{Names, column_name, each_own_expression, has_subquery, identifier, normalized, number, parser};
+use crate::desugar::Level;
+use crate::syntax::{
+    Naming, Output, ambiguous, bare_name, column_name, each_own_expression, has_part, has_subquery, identifier,
+    is_by_name, is_call_of, normalized, number, parser, position, query_of, take, with_subquery,
+};
 
 pub fn keys(order: &mut Option<OrderBy>) -> &mut [OrderByExpr] {
     match order {
@@ -25,38 +30,77 @@ pub fn keys(order: &mut Option<OrderBy>) -> &mut [OrderByExpr] {
     }
 }
 
-/// Returns the names of the items that it adds, which are for [`hide`].
-pub fn move_keys(select: &mut Select, order: &mut Option<OrderBy>, inputs: &Names, outputs: &[String]) -> Vec<String> {
-    // DataFusion reads these keys rightly, and compares them with those of ORDER BY as they are written.
-    if matches!(select.distinct, Some(Distinct::On(_))) {
-        return Vec::new();
+/// The output that a key means by its position or by its name. A position loses its brackets.
+pub fn output_named<'a>(key: &mut Expr, inputs: &Level, outputs: &'a [Output]) -> Result<Option<&'a Output>> {
+    if let Some(position) = position(key) {
+        *key = number(position);
+        return match outputs.get(position.wrapping_sub(1)) {
+            None if outputs.iter().all(|it| it.item.is_some() && !is_call_of(&it.value, &["unnest"])) => {
+                plan_err!("there is no item {position} in the SELECT list")
+            }
+            found => Ok(found),
+        };
     }
-    let aliases = aliases(select);
-    let mut open = Vec::new();
-    for OrderByExpr { expr: key, .. } in keys(order) {
-        let is_among = |names: &[String]| bare_name(key).is_some_and(|name| names.contains(&name));
-        if matches!(key, Expr::Value(_)) || is_among(&aliases) {
-            continue;
-        }
-        match position_of(key, select) {
-            Some(position) => *key = number(position),
-            None if is_among(outputs) => {}
-            None => open.push(key),
-        }
+    let Some(name) = bare_name(key) else { return Ok(None) };
+    let named = outputs.iter().filter(|output| output.name == name && output.naming != Naming::Text);
+    let named = named.filter(|output| !(output.is_field && inputs.inputs.contains_key(&name)));
+    named.unique_by(|output| &output.value).at_most_one().or_else(|_| ambiguous(&name))
+}
+
+/// Makes `key` something that DataFusion can take only for `output`.
+pub fn refer_to(output: &Output, key: &mut Expr, items: &mut [SelectItem]) {
+    // After a GROUP BY, DataFusion finds a computed item only if it has an alias.
+    if let Some(item) = output.item.map(|index| &mut items[index])
+        && let (Naming::Text, SelectItem::UnnamedExpr(expr)) = (output.naming, &mut *item)
+    {
+        *item = SelectItem::ExprWithAlias { expr: take(expr), alias: identifier(&output.name) };
     }
+    if position(key).is_none() {
+        let is_column = output.naming == Naming::Column;
+        *key = if is_column { output.value.clone() } else { Expr::Identifier(identifier(&output.name)) };
+    }
+}
+
+/// The output's value. A number has brackets, so that DataFusion does not take it for a position.
+pub fn as_value(output: &Output) -> Expr {
+    Expr::Nested(output.value.clone().into())
+}
+
+/// Replaces the aliases in a key that has been bound, where no other name is bare.
+pub fn write_out_aliases(key: &mut Expr, outputs: &[Output]) -> Result<()> {
+    let mut outcome = Ok(());
+    each_own_expression(key, |part| {
+        if let Expr::Identifier(name) = part
+            && let Some(output) = outputs.iter().find(|it| it.naming == Naming::Alias && it.name == normalized(name))
+        {
+            let mut value = as_value(output);
+            if has_part(&mut value, |part| is_call_of(part, &["random", "uuid", "unnest"])) {
+                outcome = plan_err!("{name} would be computed again for this key; use it in an outer query");
+            }
+            *part = value;
+        }
+    });
+    outcome
+}
+
+/// Takes the bound keys that are not outputs. Returns the names of the items that it adds, which are for [`hide`].
+pub fn move_keys(mut keys: Vec<&mut Expr>, items: &mut Vec<SelectItem>, outputs: &[Output]) -> Result<Vec<String>> {
     let has_two_meanings = |part: &Expr| {
-        let meanings = column_name(part).and_then(|name| Some((inputs.get(&name)?.is_some(), aliases.contains(&name))));
-        meanings.is_some_and(|(is_shared, is_alias)| is_alias || is_shared)
+        let name = column_name(part).filter(|_| matches!(part, Expr::CompoundIdentifier(_)));
+        outputs.iter().any(|output| output.naming == Naming::Alias && Some(&output.name) == name.as_ref())
     };
-    if !open.iter_mut().any(|key| has_part(key, has_two_meanings) || has_subquery(key)) {
-        return Vec::new();
+    if !keys.iter_mut().any(|key| has_part(key, has_two_meanings) || has_subquery(key)) {
+        return Ok(Vec::new());
     }
-    let is_output = |part: &Expr| bare_name(part).is_some_and(|it| outputs.contains(&it) && !inputs.contains_key(&it));
-    let mut mover = Mover { items: &mut select.projection, is_output, moved: Vec::new() };
-    for key in open {
-        let _ = key.visit(&mut mover);
+    let mut moved = Vec::new();
+    for key in keys {
+        write_out_aliases(key, outputs)?;
+        let alias = Ident::new(format!("__key_{}", moved.len()));
+        moved.push(alias.value.clone());
+        let expr = std::mem::replace(key, Expr::Identifier(alias.clone()));
+        items.push(SelectItem::ExprWithAlias { expr, alias });
     }
-    mover.moved
+    Ok(moved)
 }
 
 /// Puts a SELECT around `select` that leaves out the `moved` keys.
@@ -68,68 +112,89 @@ pub fn hide(select: &mut Select, moved: Vec<String>) -> Result<()> {
         return plan_err!("after SELECT DISTINCT, ORDER BY can use only what is selected; sort in an outer query");
     }
     let around = format!("SELECT * EXCLUDE ({}) FROM (SELECT 1)", moved.join(", "));
-    let inner = std::mem::replace(select, parser(&around).parse_select().expect("a template is SQL"));
-    if let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation {
-        *subquery.body = SetExpr::Select(inner.into());
-    }
+    let around = parser(&around).parse_select().expect("a template is SQL");
+    let inner = std::mem::replace(select, around.clone());
+    *select = with_subquery(around, query_of(SetExpr::Select(inner.into())));
     Ok(())
 }
 
-/// Moves the largest parts that use no column of the output.
-struct Mover<'a, F> {
-    items: &'a mut Vec<SelectItem>,
-    is_output: F,
-    moved: Vec<String>,
-}
-
-impl<F: Fn(&Expr) -> bool> VisitorMut for Mover<'_, F> {
-    type Break = ();
-
-    fn pre_visit_expr(&mut self, part: &mut Expr) -> ControlFlow<()> {
-        if !matches!(part, Expr::Value(_)) && !has_part(part, &self.is_output) {
-            let name = format!("__key_{}", self.moved.len());
-            let expr = std::mem::replace(part, Expr::Identifier(identifier(&name)));
-            self.items.push(SelectItem::ExprWithAlias { expr, alias: identifier(&name) });
-            self.moved.push(name);
+/// Takes needless brackets off a query, so that its ORDER BY sees the SELECT inside. Where the brackets must stay,
+/// DataFusion would put the outer order in the place of that of a DISTINCT ON, so that becomes a subquery.
+pub fn open_brackets(query: &mut Query) {
+    let has_clauses =
+        |it: &Query| it.with.is_some() || it.order_by.is_some() || it.limit_clause.is_some() || it.fetch.is_some();
+    loop {
+        let has_own_clauses = has_clauses(query);
+        let SetExpr::Query(inner) = &mut *query.body else { return };
+        if !has_clauses(inner) {
+            query.body = inner.body.clone();
+        } else if !has_own_clauses {
+            *query = (**inner).clone();
+        } else {
+            if query.order_by.is_some() && is_distinct_on(&inner.body) {
+                let around = parser("SELECT * FROM (SELECT 1)").parse_select().expect("a template is SQL");
+                *query.body = SetExpr::Select(with_subquery(around, (**inner).clone()).into());
+            }
+            return;
         }
-        ControlFlow::Continue(())
     }
 }
 
-/// The names that the output gives to something other than the input's column of that name.
-fn aliases(select: &Select) -> Vec<String> {
-    let named = select.projection.iter().flat_map(|item| match item {
-        SelectItem::ExprWithAlias { expr, alias } => vec![(expr, alias)],
-        SelectItem::Wildcard(star) | SelectItem::QualifiedWildcard(_, star) => {
-            star.opt_replace.iter().flat_map(|all| &all.items).map(|item| (&item.expr, &item.column_name)).collect()
-        }
-        _ => Vec::new(),
-    });
-    let named = named.map(|(expr, alias)| (column_name(expr), normalized(alias)));
-    named.filter(|(own, alias)| own.as_ref() != Some(alias)).map(|(_, alias)| alias).collect()
-}
-
-/// In `SELECT sum(v) AS v ... ORDER BY sum(v)`, DataFusion would sum the output's column again.
-fn position_of(key: &Expr, select: &Select) -> Option<usize> {
-    let mut items = select.projection.iter().map_while(|item| match item {
-        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
-        _ => None,
-    });
-    items.position(|item| item == key).map(|index| index + 1)
-}
-
-fn bare_name(expr: &Expr) -> Option<String> {
-    match expr {
-        Expr::Nested(inner) => bare_name(inner),
-        Expr::Identifier(name) => Some(normalized(name)),
-        _ => None,
+fn is_distinct_on(body: &SetExpr) -> bool {
+    match body {
+        SetExpr::Select(select) => matches!(select.distinct, Some(Distinct::On(_))),
+        SetExpr::Query(query) => is_distinct_on(&query.body),
+        _ => false,
     }
 }
 
-fn has_part(expr: &mut Expr, is_wanted: impl Fn(&Expr) -> bool) -> bool {
-    let mut found = false;
-    each_own_expression(expr, |part| found |= is_wanted(part));
-    found
+/// The position at which the branches of a UNION select `key`, if they agree on one. Nothing must be bound yet.
+pub fn position_in_branch(key: &Expr, body: &SetExpr) -> Option<usize> {
+    let (mut open, mut positions) = (vec![body], Vec::new());
+    while let Some(body) = open.pop() {
+        match body {
+            SetExpr::Query(query) => open.push(&query.body),
+            SetExpr::SetOperation { left, right, set_quantifier, .. } => {
+                open.push(left);
+                open.extend((!is_by_name(set_quantifier)).then_some(&**right));
+            }
+            SetExpr::Select(select) => {
+                let items = select.projection.iter().map_while(|item| match item {
+                    SelectItem::UnnamedExpr(expr) => Some((expr, column_name(expr))),
+                    SelectItem::ExprWithAlias { expr, alias } => Some((expr, Some(normalized(alias)))),
+                    _ => None,
+                });
+                positions
+                    .extend(items.positions(|(expr, name)| expr == key || name.is_some() && name == bare_name(key)));
+            }
+            _ => {}
+        }
+    }
+    positions.into_iter().all_equal_value().ok().map(|index| index + 1)
+}
+
+/// After a UNION there are only the result's columns. DataFusion would add any other to some of the branches.
+pub fn keep_to_result(keys: &mut [OrderByExpr], positions: Vec<Option<usize>>, columns: &[String]) -> Result<()> {
+    for (OrderByExpr { expr: key, .. }, in_branch) in keys.iter_mut().zip(positions) {
+        let is_unknown = |part: &Expr| match part {
+            Expr::Identifier(name) => !columns.contains(&normalized(name)),
+            Expr::CompoundIdentifier(names) => !columns.contains(&normalized(&names[0])),
+            _ => false,
+        };
+        let has_unknown = has_part(key, is_unknown);
+        let has_no_name = !has_part(key, |part| column_name(part).is_some());
+        match position(key).or(in_branch.filter(|_| has_unknown || has_no_name)) {
+            Some(position) => *key = number(position),
+            None if has_unknown => {
+                return plan_err!(
+                    "{key} is not in the result, so it cannot be sorted by here; use {}",
+                    columns.join(", ")
+                );
+            }
+            None => {}
+        }
+    }
+    Ok(())
 }
 
 #[test]

@@ -13,7 +13,10 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 
-use crate::syntax::{Names, column_name, excluded_by, fill, identifier, last_name, normalized, star_without, take};
+use crate::desugar::{Level, Table};
+use crate::syntax::{
+    Naming, Output, column_name, excluded_by, fill, identifier, last_name, normalized, star_without, unbracketed,
+};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
@@ -51,9 +54,9 @@ pub fn shares_columns(tables: &mut TableWithJoins) -> bool {
 
 /// The tables of one FROM.
 pub struct Sides {
-    /// Without USING or NATURAL, DataFusion is left to read the names.
-    pub are_written_out: bool,
-    tables: Vec<(Ident, Vec<String>)>,
+    /// Without USING or NATURAL, DataFusion is left to read `*`.
+    are_written_out: bool,
+    tables: Vec<Table>,
     /// What `*` shows.
     columns: Vec<Column>,
 }
@@ -75,22 +78,39 @@ impl Sides {
         self.tables.len()
     }
 
-    pub fn add(&mut self, name: Ident, columns: Vec<String>) {
+    pub fn add(&mut self, added: Table) {
         let table = self.count();
-        self.columns.extend(columns.iter().map(|name| Column { name: name.clone(), table, shared: Vec::new() }));
-        self.tables.push((name, columns));
+        self.columns.extend(added.columns.iter().map(|name| Column { name: name.clone(), table, shared: Vec::new() }));
+        self.tables.push(added);
     }
 
-    /// The bare names of the columns of the tables from `first` on. As in DuckDB, a column that a join shares hides
-    /// others of its name, unless one of them is shared too.
-    pub fn names(&self, first: usize) -> Names {
+    pub fn has_table(&self, alias: &Ident) -> bool {
+        self.tables.iter().any(|table| table.alias == *alias)
+    }
+
+    /// Whether a bound value is one of these tables' columns. So is an unknown name, for which planning has an error.
+    pub fn has_column(&self, value: &Expr) -> bool {
+        match value {
+            Expr::CompoundIdentifier(names) => self.has_table(&names[0]),
+            other => matches!(other, Expr::Identifier(_)),
+        }
+    }
+
+    pub fn shares(&self, name: &str) -> bool {
+        self.are_written_out && self.columns.iter().any(|column| column.name == name && !column.shared.is_empty())
+    }
+
+    /// The names of the tables from `first` on. As in DuckDB, a column that a join shares hides others of its name,
+    /// unless one of them is shared too.
+    pub fn level(&self, first: usize) -> Level {
         let columns = self.columns.iter().filter(|column| column.table >= first);
         let by_name = columns.into_group_map_by(|column| column.name.clone()).into_iter();
         let value = |namesakes: Vec<&Column>| {
-            let only = namesakes.into_iter().filter(|column| !column.shared.is_empty()).exactly_one().ok()?;
-            Some(first_of(only.shared.clone()))
+            let nearest = namesakes.into_iter().min_set_by_key(|column| column.shared.is_empty());
+            Some(first_of(self.sources(nearest.into_iter().exactly_one().ok()?)))
         };
-        by_name.map(|(name, namesakes)| (name, value(namesakes))).collect()
+        let inputs = by_name.map(|(name, namesakes)| (name, value(namesakes))).collect();
+        Level { tables: self.tables[first..].to_vec(), inputs, ..Level::default() }
     }
 
     /// Joins the tables from `left` on with those from `right` on, and leaves a constraint that shares no column.
@@ -136,93 +156,100 @@ impl Sides {
     }
 
     fn own(&self, column: &Column) -> Expr {
-        Expr::CompoundIdentifier(vec![self.tables[column.table].0.clone(), identifier(&column.name)])
+        self.tables[column.table].column(&column.name)
     }
 
     fn sources(&self, column: &Column) -> Vec<Expr> {
         if column.shared.is_empty() { vec![self.own(column)] } else { column.shared.clone() }
     }
 
-    /// The names of a SELECT's columns. An expression goes by its text, so that NATURAL does not overlook it.
-    pub fn outputs<'a>(&self, items: impl IntoIterator<Item = &'a SelectItem>) -> Vec<String> {
-        let without = |names: Vec<&String>, options| {
-            let excluded = excluded_by(options);
-            names.into_iter().filter(|name| !excluded.contains(name)).cloned().collect()
+    /// The columns of an item that is a `*` or has an alias. It stands at `index` in its SELECT list.
+    pub fn outputs(&self, item: &SelectItem, index: Option<usize>) -> Vec<Output> {
+        let (columns, options): (Vec<(&String, Expr, bool)>, _) = match item {
+            SelectItem::ExprWithAlias { expr, alias } => {
+                let (name, value) = (normalized(alias), unbracketed(expr).clone());
+                // DataFusion drops an alias that only repeats a column's name.
+                let is_column = self.has_column(&value) && column_name(&value).as_ref() == Some(&name);
+                let naming = if is_column { Naming::Column } else { Naming::Alias };
+                return vec![Output { name, value, naming, item: index, is_field: false }];
+            }
+            SelectItem::Wildcard(options) => {
+                let is_own = |it: &Column| self.sources(it) == [self.own(it)];
+                (self.columns.iter().map(|it| (&it.name, first_of(self.sources(it)), is_own(it))).collect(), options)
+            }
+            SelectItem::QualifiedWildcard(Qualifier::ObjectName(name), options) => {
+                let meant = self.tables.iter().filter(|table| table.alias.value == last_name(name));
+                (meant.flat_map(|table| table.columns.iter().map(|it| (it, table.column(it), true))).collect(), options)
+            }
+            _ => return Vec::new(),
         };
-        let names = items.into_iter().flat_map(|item| match item {
-            SelectItem::UnnamedExpr(expr) => vec![column_name(expr).unwrap_or_else(|| expr.to_string().to_lowercase())],
-            SelectItem::ExprWithAlias { alias, .. } => vec![normalized(alias)],
-            SelectItem::Wildcard(options) => without(self.columns.iter().map(|column| &column.name).collect(), options),
-            SelectItem::QualifiedWildcard(Qualifier::ObjectName(table), options) => {
-                let meant = self.tables.iter().filter(|(name, _)| normalized(name) == last_name(table));
-                without(meant.flat_map(|(_, columns)| columns).collect(), options)
-            }
-            _ => Vec::new(),
-        });
-        names.collect()
-    }
-
-    /// A shared column keeps its name when it is written out. Its namesakes are numbered, as in `k, a.k, b.k`.
-    pub fn name_shared_items(&self, items: &mut [SelectItem]) {
-        let names = self.names(0);
-        let others = items.iter().filter(|item| !matches!(item, SelectItem::UnnamedExpr(_)));
-        let mut uses: HashMap<String, usize> = self.outputs(others).into_iter().counts();
-        for item in items {
-            if let SelectItem::UnnamedExpr(expr) = item
-                && let Some(name) = column_name(expr)
-                && let Some(Some(value)) = names.get(&name)
-            {
-                let earlier = *uses.entry(name.clone()).and_modify(|uses| *uses += 1).or_insert(1) - 1;
-                if earlier > 0 || column_name(value).is_none() && !matches!(expr, Expr::CompoundIdentifier(_)) {
-                    let alias = identifier(&if earlier > 0 { format!("{name}_{earlier}") } else { name });
-                    *item = SelectItem::ExprWithAlias { alias, expr: take(expr) };
-                }
-            }
-        }
+        let (excluded, replaced) = (excluded_by(options), replacements(options));
+        let shown = columns.into_iter().filter(|(name, ..)| !excluded.contains(name));
+        let output = |(name, value, is_own): (&String, Expr, bool)| {
+            let naming = if is_own && !replaced.contains_key(name) { Naming::Column } else { Naming::Alias };
+            let value = replaced.get(name).map_or(value, |other| unbracketed(other).clone());
+            Output { name: name.clone(), value, naming, item: None, is_field: false }
+        };
+        shown.map(output).collect()
     }
 
     /// `*` becomes `a.* REPLACE (coalesce(a.k, b.k) AS k), b.* EXCLUDE (k)`.
-    pub fn write_out_stars(&self, items: &mut Vec<SelectItem>) -> Result<()> {
-        for item in std::mem::take(items) {
-            match item {
-                SelectItem::Wildcard(options) if self.are_written_out => items.extend(self.stars(&options)?),
-                other => items.push(other),
-            }
+    pub fn write_out_star(&self, item: SelectItem) -> Result<Vec<SelectItem>> {
+        let (SelectItem::Wildcard(options), true) = (&item, self.are_written_out) else { return Ok(vec![item]) };
+        let (stars, outputs) = (self.stars(options)?, self.outputs(&item, None));
+        let uses = outputs.iter().counts_by(|output| &output.name);
+        if !outputs.iter().any(|output| output.naming == Naming::Alias && uses[&output.name] > 1) {
+            return Ok(stars);
         }
-        Ok(())
+        // DataFusion allows no alias beside a column of the same name, so the later ones are numbered.
+        let items = outputs.iter().enumerate().map(|(index, Output { name, value, .. })| {
+            let earlier = outputs[..index].iter().filter(|other| other.name == *name).count();
+            let alias = identifier(&if earlier > 0 { format!("{name}_{earlier}") } else { name.clone() });
+            SelectItem::ExprWithAlias { expr: value.clone(), alias }
+        });
+        Ok(items.collect())
     }
 
     fn stars(&self, options: &WildcardAdditionalOptions) -> Result<Vec<SelectItem>> {
-        let (excluded, replaced) = (excluded_by(options), options.opt_replace.iter().flat_map(|all| &all.items));
-        let replaced: HashMap<_, _> = replaced.map(|item| (normalized(&item.column_name), &item.expr)).collect();
+        let (excluded, replaced) = (excluded_by(options), replacements(options));
         let is_unknown = |name: &&String| !self.columns.iter().any(|column| column.name == **name);
         if let Some(name) = excluded.iter().find(is_unknown) {
             return plan_err!("there is no column named {name}");
         }
-        let tables = self.tables.iter().enumerate().filter_map(|(position, (table, all))| {
-            let shown = self.columns.iter().filter(|it| it.table == position && !excluded.contains(&it.name));
-            let hidden = all.iter().filter(|name| !shown.clone().any(|column| column.name == **name)).collect_vec();
-            let changed = shown.clone().filter_map(|column| {
-                let expr = replaced.get(&column.name).map_or_else(|| first_of(self.sources(column)), |&it| it.clone());
-                let item = ReplaceSelectElement { expr, column_name: identifier(&column.name), as_keyword: true };
-                (item.expr != self.own(column)).then(|| item.into())
+        let tables =
+            self.tables.iter().enumerate().filter_map(|(position, Table { alias: table, columns: all, .. })| {
+                let shown = self.columns.iter().filter(|it| it.table == position && !excluded.contains(&it.name));
+                let hidden = all.iter().filter(|name| !shown.clone().any(|column| column.name == **name)).collect_vec();
+                let changed = shown.clone().filter_map(|column| {
+                    let expr =
+                        replaced.get(&column.name).map_or_else(|| first_of(self.sources(column)), |&it| it.clone());
+                    let item = ReplaceSelectElement { expr, column_name: identifier(&column.name), as_keyword: true };
+                    (item.expr != self.own(column)).then(|| item.into())
+                });
+                let replace = Some(ReplaceSelectItem { items: changed.collect() }).filter(|all| !all.items.is_empty());
+                let own = WildcardAdditionalOptions {
+                    opt_replace: replace,
+                    opt_rename: options.opt_rename.clone(),
+                    ..star_without(&hidden)
+                };
+                let star = SelectItem::QualifiedWildcard(Qualifier::ObjectName(ObjectName::from(table.clone())), own);
+                (all.is_empty() || hidden.len() < all.len()).then_some(star)
             });
-            let replace = Some(ReplaceSelectItem { items: changed.collect() }).filter(|all| !all.items.is_empty());
-            let own = WildcardAdditionalOptions {
-                opt_replace: replace,
-                opt_rename: options.opt_rename.clone(),
-                ..star_without(&hidden)
-            };
-            let star = SelectItem::QualifiedWildcard(Qualifier::ObjectName(ObjectName::from(table.clone())), own);
-            (all.is_empty() || hidden.len() < all.len()).then_some(star)
-        });
         Ok(tables.collect())
     }
 }
 
+fn replacements(options: &WildcardAdditionalOptions) -> HashMap<String, &Expr> {
+    let items = options.opt_replace.iter().flat_map(|all| &all.items);
+    items.map(|item| (normalized(&item.column_name), &item.expr)).collect()
+}
+
 fn first_of(mut columns: Vec<Expr>) -> Expr {
+    if columns.len() == 1 {
+        return columns.remove(0);
+    }
     let positions = (1..=columns.len()).map(|position| format!("${position}")).join(", ");
-    fill(&if columns.len() == 1 { positions } else { format!("coalesce({positions})") }, &mut columns)
+    fill(&format!("coalesce({positions})"), &mut columns)
 }
 
 #[test]

@@ -25,7 +25,7 @@ use datafusion::functions_aggregate::expr_fn::{bool_or, count, first_value};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Expr, FetchType, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
+    Aggregate, BinaryExpr, Distinct, DistinctOn, Expr, FetchType, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
     Subquery, binary_expr, case, lit, when,
 };
 use datafusion::optimizer::OptimizerConfig;
@@ -64,8 +64,13 @@ pub fn to_joins(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Trans
         other => {
             let [input] = other.inputs()[..] else { return refuse("it stands in VALUES") };
             let mut joins = Joins { rows: input.clone(), outer: input.clone(), config };
-            let node = rewrite_expressions(other, |part, _| joins.replace(part))?.data;
-            node.with_new_exprs(node.expressions(), vec![joins.rows])?
+            match rewrite_expressions(other, |part, _| joins.replace(part))?.data {
+                // `with_new_exprs` panics if this has an order.
+                LogicalPlan::Distinct(Distinct::On(DistinctOn { on_expr, select_expr, sort_expr, .. })) => {
+                    LogicalPlanBuilder::new(joins.rows).distinct_on(on_expr, select_expr, sort_expr)?.build()?
+                }
+                node => node.with_new_exprs(node.expressions(), vec![joins.rows])?,
+            }
         }
     };
     project_as(joined.into(), columns_of(&schema).collect(), &schema)

@@ -1,0 +1,169 @@
+//! What a name in an expression means: the nearest SELECT that has it decides, and two meanings there are an error.
+
+use std::collections::{HashMap, HashSet};
+
+use datafusion::common::{ResolvedTableReference, Result, TableReference};
+use datafusion::sql::sqlparser::ast::{AccessExpr, Expr, FunctionArguments, Ident, Value};
+use itertools::Itertools;
+
+use crate::information_schema::in_full;
+use crate::syntax::{ambiguous, each_expression, identifier, normalized};
+
+/// A table in a FROM.
+#[derive(Clone)]
+pub struct Table {
+    /// What the query calls it.
+    pub name: String,
+    /// How it was written, if it has no alias.
+    pub reference: Option<TableReference>,
+    /// What DataFusion calls it.
+    pub alias: Ident,
+    pub columns: Vec<String>,
+}
+
+impl Table {
+    pub fn column(&self, name: &str) -> Expr {
+        Expr::CompoundIdentifier(vec![self.alias.clone(), identifier(name)])
+    }
+}
+
+/// The names that one SELECT offers to one of its clauses.
+#[derive(Clone, Default)]
+pub struct Level {
+    pub tables: Vec<Table>,
+    /// The value of each bare name of the input. An ambiguous name has none.
+    pub inputs: HashMap<String, Option<Expr>>,
+    /// The names of the output, which come after those of the input.
+    pub aliases: Vec<String>,
+    /// The aliases that this clause cannot use yet. DuckDB would take them before an outer column, and PostgreSQL not.
+    pub early_aliases: Vec<String>,
+    /// Whether any name has been found here.
+    pub is_used: bool,
+}
+
+impl Level {
+    /// The table that `qualifier` names, among those that pass `test`.
+    pub fn table(&self, qualifier: &[String], test: impl Fn(&Table) -> bool) -> Result<Option<&Table>> {
+        let wanted: Option<ResolvedTableReference> = match qualifier {
+            [_] => None,
+            [schema, table] => Some(in_full(&TableReference::partial(&**schema, &**table))),
+            [catalog, schema, table] => Some(in_full(&TableReference::full(&**catalog, &**schema, &**table))),
+            _ => return Ok(None),
+        };
+        let is_meant = |table: &&Table| match &wanted {
+            None => table.name == qualifier[0],
+            Some(wanted) => table.reference.as_ref().is_some_and(|reference| in_full(reference) == *wanted),
+        };
+        // Beside `archive.orders`, a bare `orders` is the table that was written so.
+        let has_schema = |table: &&Table| table.reference.as_ref().is_some_and(|it| it.schema().is_some());
+        match self.tables.iter().filter(is_meant).filter(|table| test(table)).min_set_by_key(has_schema)[..] {
+            [] => Ok(None),
+            [table] => Ok(Some(table)),
+            _ => ambiguous(&qualifier.join(".")),
+        }
+    }
+
+    /// The value that the first of `parts` name, and how many those are. The rest are fields of that value.
+    fn find(&self, parts: &[String]) -> Result<Option<(Expr, usize)>> {
+        for length in (1..parts.len()).rev() {
+            if let Some(table) = self.table(&parts[..length], |table| table.columns.contains(&parts[length]))? {
+                return Ok(Some((table.column(&parts[length]), length + 1)));
+            }
+        }
+        match self.inputs.get(&parts[0]) {
+            Some(Some(value)) => Ok(Some((value.clone(), 1))),
+            Some(None) => ambiguous(&parts[0]),
+            None => Ok(self.aliases.contains(&parts[0]).then(|| (Expr::Identifier(identifier(&parts[0])), 1))),
+        }
+    }
+}
+
+/// The SELECTs that a name may come from.
+#[derive(Default)]
+pub struct Sight {
+    /// The innermost is last.
+    pub levels: Vec<Level>,
+    /// The aliases of the tables that a subquery has read from outside itself.
+    pub read_from_inside: HashSet<Ident>,
+}
+
+impl Sight {
+    pub fn has_table(&self, alias: &Ident) -> bool {
+        self.levels.iter().flat_map(|level| &level.tables).any(|table| table.alias == *alias)
+    }
+
+    /// Writes a name as `table.column`, and then its fields. An unknown name is left for planning to report.
+    pub fn bind(&mut self, written: &[Ident]) -> Result<Expr> {
+        let parts = written.iter().map(normalized).collect_vec();
+        let is_alias = parts.len() == 1 && self.levels.last().is_some_and(|own| own.early_aliases.contains(&parts[0]));
+        for (distance, level) in self.levels.iter_mut().rev().enumerate() {
+            let Some((mut value, length)) = level.find(&parts)? else { continue };
+            if is_alias && distance > 0 {
+                return ambiguous(&parts[0]);
+            }
+            level.is_used = true;
+            each_expression(&mut value, |part| {
+                if let Expr::CompoundIdentifier(names) = part {
+                    self.read_from_inside.extend((distance > 0).then(|| names[0].clone()));
+                    (names[0].span, names[1].span) = (written[0].span, written[length - 1].span);
+                }
+            });
+            let access_chain = parts[length..].iter().map(|name| field(name)).collect_vec();
+            return Ok(match access_chain[..] {
+                [] => value,
+                _ => Expr::CompoundFieldAccess { root: value.into(), access_chain },
+            });
+        }
+        self.levels.last_mut().into_iter().for_each(|level| level.is_used = true);
+        for level in self.levels.iter().rev() {
+            for length in (1..parts.len()).rev() {
+                if let Some(table) = level.table(&parts[..length], |_| true)? {
+                    let alias = Ident { span: written[0].span, ..table.alias.clone() };
+                    return Ok(Expr::CompoundIdentifier([&[alias], &written[length..]].concat()));
+                }
+            }
+        }
+        Ok(match written {
+            [name] => Expr::Identifier(name.clone()),
+            [_, _] => Expr::CompoundIdentifier(written.to_vec()),
+            // DataFusion would pass over a schema that no table has.
+            _ => Expr::Identifier(Ident { span: written[0].span, ..Ident::with_quote('"', parts.join(".")) }),
+        })
+    }
+}
+
+fn field(name: &str) -> AccessExpr {
+    AccessExpr::Dot(Expr::value(Value::SingleQuotedString(name.into())))
+}
+
+/// Makes each column's name an identifier, and each identifier a column's name. The parser takes `user` for a call,
+/// and makes an identifier of every part of `t.list[1].field`.
+pub fn gather_name(expr: &mut Expr) {
+    match expr {
+        Expr::Function(call) if call.args == FunctionArguments::None && call.over.is_none() => {
+            if let [name] = &call.name.0[..]
+                && let Some(name) = name.as_ident()
+                && matches!(&*normalized(name), "user" | "current_user" | "session_user" | "current_catalog")
+            {
+                *expr = Expr::Identifier(name.clone());
+            }
+        }
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            for access in std::mem::take(access_chain) {
+                match (&mut **root, access) {
+                    (Expr::Identifier(first), AccessExpr::Dot(Expr::Identifier(name))) if access_chain.is_empty() => {
+                        **root = Expr::CompoundIdentifier(vec![first.clone(), name])
+                    }
+                    (Expr::CompoundIdentifier(names), AccessExpr::Dot(Expr::Identifier(name)))
+                        if access_chain.is_empty() =>
+                    {
+                        names.push(name)
+                    }
+                    (_, AccessExpr::Dot(Expr::Identifier(name))) => access_chain.push(field(&normalized(&name))),
+                    (_, other) => access_chain.push(other),
+                }
+            }
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,556 @@
+"""A name means one thing or is an error, and a clause is obeyed or refused."""
+
+import pyarrow as pa
+import pytest
+from answers import Tables
+from deltalake import write_deltalake
+from harness import Cluster
+
+STAFF = """CREATE VIEW staff AS SELECT * FROM (VALUES
+    (1, 'Ann', 10, NULL, 100, DATE '2020-01-05'), (2, 'Bob', 10, 1, 80, DATE '2021-03-01'),
+    (3, 'Cy', 20, 1, 85, DATE '2021-07-09'), (4, 'Di', 20, 3, 60, DATE '2022-02-02'),
+    (5, 'Ed', 30, 3, 70, DATE '2022-09-02'), (6, 'Flo', 40, 2, 120, DATE '2023-04-30'),
+    (7, 'Gus', 10, 2, 50, DATE '2023-12-01')) v (id, name, dept, boss, pay, hired);
+"""
+EDGES = "CREATE VIEW edges AS SELECT src::INT AS src, dst::INT AS dst FROM (VALUES (1, 10), (2, 20)) v(src, dst);"
+VISITS = """CREATE VIEW visits AS SELECT * FROM (VALUES (1, TIMESTAMP '2027-01-04 08:00:00'),
+    (2, TIMESTAMP '2027-01-04 09:00:00'), (3, TIMESTAMP '2027-01-04 15:00:00')) v(id, seen);"""
+POSTS = """WITH posts AS (SELECT * FROM (VALUES ('ann', 2.7, [1], TIMESTAMP '2027-01-04 08:00:00'))
+    v(author, score, tags, seen))"""
+
+
+def cases(names, **by_name):
+    return pytest.mark.parametrize(names, by_name.values(), ids=by_name)
+
+
+def answer(cluster, script, **how):
+    """The rows as sorted lines of CSV."""
+    return sorted(cluster.run(script, arguments=["--format", "csv"], **how).stdout.decode().splitlines()[1:])
+
+
+def refusal(cluster, script, **how):
+    """The message alone, without the line of the script that follows it."""
+    return cluster.run(script, code=2, **how).stderr.split("-->")[0]
+
+
+def table(folder, name, lines, clause=""):
+    """Writes a CSV file of its own, and returns the statement that declares it."""
+    path = folder / f"table-{len(list(folder.glob('table-*')))}.csv"
+    path.write_text("\n".join(lines) + "\n")
+    return f"CREATE {clause} EXTERNAL TABLE {name} STORED AS CSV LOCATION '{path}';"
+
+
+def with_catalog(folder, catalog):
+    (folder / "catalog.sql").write_text(catalog)
+    return Cluster(folder / "cluster", workers=1, coordinator_arguments=["--catalog", folder / "catalog.sql"])
+
+
+@pytest.fixture(scope="module")
+def tables(tmp_path_factory):
+    """Their columns share names, and no two of them have one order."""
+    tables = Tables(tmp_path_factory.mktemp("tables"))
+    tables.add(
+        "t",
+        """SELECT i AS id, i % 4 AS k, i * 7 % 23 AS v, (i * 5 % 23 / 4)::DOUBLE AS x, [i, i + 1] AS l, 'u' || i % 3 AS user,
+        {'id': i * 3 % 23, 'k': 9 - i % 5} AS u, i * 11 % 23 AS "interval" FROM range(20) r(i)""",
+        rows_per_file=7,
+    )
+    tables.add("u", "SELECT i + 15 AS id, i % 3 + 2 AS k, i * 4 % 11 AS w FROM range(9) r(i)", rows_per_file=4)
+    return tables
+
+
+@cases(
+    "query, expected",
+    a_filter_leaves_one_branch=(
+        """SELECT * FROM (SELECT src, dst, 'out' AS way FROM edges UNION ALL SELECT DISTINCT dst, src, 'in' AS way FROM edges)
+        WHERE way = 'in'""",
+        ["10,1,in", "20,2,in"],
+    ),
+    a_third_branch_has_wider_types=(
+        "SELECT src, dst FROM edges UNION ALL SELECT DISTINCT dst, src FROM edges UNION ALL SELECT 0, 0",
+        ["0,0", "1,10", "10,1", "2,20", "20,2"],
+    ),
+    a_branch_is_switched_off=(
+        "SELECT src, dst FROM edges WHERE 'full' = 'daily' UNION ALL (SELECT dst, src FROM edges ORDER BY src LIMIT 1)",
+        ["10,1"],
+    ),
+    other_names=("SELECT src FROM edges WHERE 'full' = 'daily' UNION ALL SELECT DISTINCT dst FROM edges", ["10", "20"]),
+)
+def test_a_union_matches_columns_by_position(cluster, query, expected):
+    """That holds whatever a branch ends in, and whichever branches the optimizer removes."""
+    assert answer(cluster, EDGES + query) == expected
+
+
+@cases(
+    "query, expected",
+    using=("SELECT id FROM orders JOIN archive.orders USING (id)", ["2"]),
+    using_with_both_schemas=("SELECT id FROM public.orders JOIN archive.orders USING (id)", ["2"]),
+    on=("SELECT archive.orders.total FROM orders JOIN archive.orders ON archive.orders.id = public.orders.id", ["99"]),
+    bare=(
+        "SELECT orders.*, archive.orders.* FROM archive.orders JOIN orders ON archive.orders.id = orders.id",
+        ["2,20,2,99"],
+    ),
+    not_exists=(
+        "SELECT id FROM archive.orders WHERE NOT EXISTS (SELECT 1 FROM orders WHERE orders.id = archive.orders.id)",
+        ["3"],
+    ),
+    exists=("SELECT id FROM orders WHERE EXISTS (SELECT 1 FROM archive.orders WHERE id = public.orders.id)", ["2"]),
+    star=("SELECT * FROM orders FULL JOIN archive.orders USING (id)", ["1,10,", "2,20,99", "3,,30"]),
+)
+def test_tables_of_one_name_in_two_schemas_are_told_apart(cluster, tmp_path, query, expected):
+    script = table(tmp_path, "orders", ["id,total", "1,10", "2,20"])
+    script += table(tmp_path, "archive.orders", ["id,total", "2,99", "3,30"])
+    assert answer(cluster, script + query) == expected
+
+
+def test_a_table_with_a_schema_can_be_joined_with_using(cluster, tmp_path):
+    script = table(tmp_path, "sales.orders", ["id,total", "1,10"]) + table(tmp_path, "notes", ["id,note", "1,late"])
+    assert answer(cluster, script + "SELECT * FROM sales.orders JOIN notes USING (id)") == ["1,10,late"]
+
+
+@cases(
+    "query, words",
+    in_a_subquery=(
+        "SELECT name FROM staff WHERE id IN (SELECT s.id FROM staff s JOIN staff b ON s.boss = b.id WHERE pay > 75)",
+        "pay",
+    ),
+    in_a_join=("SELECT (SELECT count(*) FROM staff s JOIN staff b ON s.boss = id) FROM staff", "Ambiguous"),
+    in_the_outer_query=("SELECT (SELECT (SELECT pay) FROM staff s, staff b LIMIT 1) FROM staff", "Ambiguous"),
+    beside_a_selected_one=("SELECT s.pay FROM staff s, staff b GROUP BY s.pay HAVING sum(pay) > 0", "Ambiguous"),
+    two_outputs=("SELECT s.id, b.id FROM staff s, staff b ORDER BY id", "Ambiguous"),
+    an_alias_or_an_outer_column=("SELECT (SELECT n AS pay FROM (SELECT 1 AS n) WHERE pay = 1) FROM staff", "Ambiguous"),
+    two_columns_of_one_side=("SELECT * FROM edges a, edges b EXCEPT SELECT 1, 2, 3, 4", "two columns named src"),
+    a_table=("SELECT staff.id FROM staff, staff", "Ambiguous"),
+    another_schema=("SELECT archive.staff.id FROM staff", "no column named"),
+    after_a_union=("SELECT id FROM staff UNION ALL SELECT boss FROM staff ORDER BY pay", "not in the result"),
+)
+def test_a_name_without_one_meaning_is_refused(cluster, query, words):
+    """In particular it is never read from the outer row instead."""
+    assert words in refusal(cluster, STAFF + EDGES + query)
+
+
+@cases(
+    "query, expected",
+    newest_two=(
+        """SELECT name FROM staff WHERE id IN (
+        SELECT s.id FROM staff s JOIN staff b ON s.boss = b.id ORDER BY id DESC LIMIT 2)""",
+        ["Flo", "Gus"],
+    ),
+    latest_hire=(
+        """SELECT name, (SELECT s.hired FROM staff s JOIN staff b ON s.boss = b.id WHERE b.id = o.id
+        ORDER BY hired DESC LIMIT 1) FROM staff o WHERE id <= 2""",
+        ["Ann,2021-07-09", "Bob,2023-12-01"],
+    ),
+)
+def test_a_subquery_is_sorted_by_its_own_column(cluster, query, expected):
+    """Both of its tables and the outer query have the name too, but in ORDER BY the output comes first."""
+    assert answer(cluster, STAFF + query) == expected
+
+
+@cases(
+    "query, expected",
+    a_field=(
+        """WITH senders AS (SELECT sender.id FROM 'mail.json')
+        SELECT name FROM staff WHERE id IN (SELECT id FROM senders)""",
+        ["Cy"],
+    ),
+    an_outer_column=(
+        """SELECT (SELECT count(*) FROM (SELECT s.pay UNION ALL SELECT s.dept) amounts WHERE pay > 50)
+        FROM staff s WHERE id = 1""",
+        ["1"],
+    ),
+)
+def test_a_selected_field_or_outer_column_keeps_its_name(cluster, tmp_path, query, expected):
+    """Otherwise a later use of the name would pass it by, and read the outer row."""
+    (tmp_path / "mail.json").write_text('{"sender": {"id": 3}}\n')
+    assert answer(cluster, STAFF + query, cwd=tmp_path) == expected
+
+
+@cases(
+    "query, expected",
+    first_and_last=(
+        """(SELECT name, strftime(hired, '%d %b %Y') AS hired FROM (FROM staff ORDER BY hired LIMIT 1)) UNION ALL
+        (SELECT name, strftime(hired, '%d %b %Y') FROM staff ORDER BY hired DESC LIMIT 1)""",
+        ["Ann,05 Jan 2020", "Gus,01 Dec 2023"],
+    ),
+    a_label=(
+        """SELECT name, pay FROM staff WHERE id = 1 UNION ALL
+        (SELECT 'last by name', pay FROM staff ORDER BY name DESC LIMIT 1)""",
+        ["Ann,100", "last by name,50"],
+    ),
+    distinct_on=(
+        """SELECT count(*) FROM (SELECT name, dept FROM staff WHERE id = 1 UNION ALL
+        SELECT DISTINCT ON (name) 'someone', dept FROM staff)""",
+        ["8"],
+    ),
+    a_null=(
+        "SELECT id, boss FROM staff WHERE id = 2 UNION ALL SELECT boss, NULL FROM staff WHERE id = 2",
+        ["1,", "2,1"],
+    ),
+    a_number=(
+        "SELECT dept, pay FROM staff WHERE id = 1 UNION ALL SELECT 0, dept FROM staff WHERE id = 1",
+        ["0,10", "10,100"],
+    ),
+)
+def test_a_later_branch_of_a_union_does_not_see_the_names_of_the_first(cluster, query, expected):
+    """It gives the rows that it gives on its own."""
+    assert answer(cluster, STAFF + query) == expected
+
+
+def test_a_union_under_with_recursive_that_does_not_recur_keeps_its_clauses(cluster):
+    query = """WITH RECURSIVE best AS (SELECT id, pay FROM staff WHERE dept = 10 UNION ALL
+        SELECT id, pay FROM staff WHERE dept = 20 ORDER BY pay DESC LIMIT 1) SELECT id FROM best"""
+    assert answer(cluster, STAFF + query) == ["1"]
+
+
+@cases(
+    "query",
+    a_limit="WITH RECURSIVE r AS (SELECT 1 AS n UNION ALL SELECT n + 1 FROM r WHERE n < 9 LIMIT 3) SELECT count(*) FROM r",
+    a_with_of_its_own="""WITH RECURSIVE team AS (WITH staff AS (SELECT * FROM staff WHERE pay > 75)
+        SELECT id FROM staff WHERE boss IS NULL UNION ALL SELECT s.id FROM staff s JOIN team ON s.boss = team.id)
+        SELECT id FROM team""",
+    by_name="""WITH RECURSIVE r AS (SELECT 1 AS n, 10 AS m UNION ALL BY NAME SELECT m + 10 AS m, n + 1 AS n FROM r WHERE n < 3)
+        SELECT * FROM r""",
+)
+def test_the_clauses_of_a_recursive_union_are_refused_and_not_dropped(cluster, query):
+    assert "is recursive, so it takes no" in refusal(cluster, STAFF + query)
+
+
+@cases("condition", within="boss IN (SELECT id FROM team)", exists="EXISTS (SELECT 1 FROM team WHERE team.id = boss)")
+def test_a_recursion_inside_a_subquery_is_clearly_refused(cluster, condition):
+    query = f"WITH RECURSIVE team AS (SELECT 3 AS id UNION SELECT id FROM staff WHERE {condition}) FROM team"
+    assert "cannot read itself inside a subquery" in refusal(cluster, STAFF + query)
+
+
+@cases(
+    "query, expected",
+    one_position=("SELECT count(*) FROM (SELECT DISTINCT ON (1) dept, name FROM staff)", ["4"]),
+    a_name_and_a_position=(
+        "SELECT count(*) FROM (SELECT DISTINCT ON (dept, 2) dept, pay > 75, name FROM staff)",
+        ["6"],
+    ),
+    an_outer_order=(
+        """(SELECT DISTINCT ON (dept) dept, name FROM staff WHERE dept < 30 ORDER BY dept, pay DESC)
+        ORDER BY dept, name DESC""",
+        ["10,Ann", "20,Cy"],
+    ),
+    a_value=(
+        """SELECT DISTINCT ON (dept) name, (SELECT count(*) FROM staff r WHERE r.boss = s.id)
+        FROM staff s WHERE dept < 30 ORDER BY dept, pay DESC""",
+        ["Ann,2", "Cy,2"],
+    ),
+    a_test=(
+        """SELECT DISTINCT ON (dept) name, id IN (SELECT boss FROM staff)
+        FROM staff s WHERE dept < 30 ORDER BY dept, pay DESC""",
+        ["Ann,true", "Cy,true"],
+    ),
+    a_sum_with_its_columns_name=(
+        """SELECT DISTINCT ON (dept) dept, boss, sum(pay) AS pay FROM staff WHERE dept = 20
+        GROUP BY dept, boss ORDER BY dept, sum(pay) DESC""",
+        ["20,1,85"],
+    ),
+)
+def test_distinct_on_reads_its_keys_as_order_by_does(cluster, query, expected):
+    assert answer(cluster, STAFF + query) == expected
+
+
+def test_a_with_query_keeps_its_outer_row_wherever_it_is_used(cluster):
+    """`staff.id` in `team` is the outer row's, although the SELECT that uses `team` has a `staff` of its own."""
+    query = """SELECT id, (WITH team AS (SELECT dept FROM staff s WHERE s.boss = staff.id)
+        SELECT count(*) FROM staff WHERE dept IN (SELECT dept FROM team)) FROM staff WHERE id <= 4"""
+    assert answer(cluster, STAFF + query) == ["1,5", "2,4", "3,3", "4,0"]
+
+
+def test_group_by_all_gives_a_total_beside_a_subquery(cluster):
+    query = "SELECT (SELECT max(hired) FROM staff) AS as_of, count(*) FROM staff WHERE pay > 500 GROUP BY ALL"
+    assert answer(cluster, STAFF + query) == ["2023-12-01,0"]
+
+
+def test_group_by_takes_the_alias_of_a_number(cluster):
+    query = "SELECT 2027 AS year, dept, count(*) FROM staff WHERE dept = 10 GROUP BY year, dept"
+    assert answer(cluster, STAFF + query) == ["2027,10,3"]
+
+
+@cases(
+    "query, expected",
+    a_subquery=(
+        "SELECT id AS person FROM staff ORDER BY person IN (SELECT boss FROM staff WHERE pay > 100) DESC, id LIMIT 1",
+        ["2"],
+    ),
+    a_guard=(
+        """SELECT dept, sum(pay) AS pay, count(boss) AS n FROM staff WHERE id IN (1, 3) GROUP BY dept
+        ORDER BY CASE WHEN n > 0 THEN sum(pay) / count(boss) END LIMIT 1""",
+        ["20,85,1"],
+    ),
+)
+def test_a_sort_key_that_uses_an_alias_is_not_taken_apart(cluster, query, expected):
+    assert answer(cluster, STAFF + query) == expected
+
+
+def test_a_position_in_brackets_is_a_position(cluster):
+    assert answer(cluster, "SELECT x FROM (VALUES (1), (2)) v(x) ORDER BY (1) DESC LIMIT 1") == ["2"]
+
+
+def test_a_star_may_show_a_full_joins_key_beside_its_namesake(cluster):
+    query = """SELECT * FROM (VALUES (1, 10)) a (k, x) FULL JOIN (VALUES (1, 20)) b (k, y) USING (k)
+        JOIN (VALUES (7, 10)) c (k, z) ON c.z = a.x"""
+    assert answer(cluster, query) == ["1,10,20,7,10"]
+
+
+@cases(
+    "query, expected",
+    cast=(
+        "SELECT seen::DATE AS day, max(id) FROM t GROUP BY ROLLUP (seen::DATE, seen) ORDER BY seen DESC NULLS LAST, 2",
+        "2027-01-04,2",
+    ),
+    brackets=("SELECT id, 10 - (5 - id) AS net FROM t GROUP BY id, net ORDER BY 10 - 5 - id", "2,7"),
+)
+def test_order_by_does_not_take_a_similar_group_key_for_its_own(cluster, query, expected):
+    visits = "(VALUES (1, TIMESTAMP '2027-01-04 08:00:00'), (2, TIMESTAMP '2027-01-04 15:00:00')) v(id, seen)"
+    assert answer(cluster, f"WITH t AS (SELECT * FROM {visits}) {query} LIMIT 1") == [expected]
+
+
+@cases(
+    "items, expected",
+    cast=("unnest([x::INT]) AS whole, unnest([x]) AS exact", ["3,2.7"]),
+    brackets=("unnest([(n + 1) * 2]) AS one, unnest([n + 1 * 2]) AS other", ["12,7"]),
+    tests=(
+        "unnest([(n < 0 AND x < 0) IS NOT NULL]) AS one, unnest([n < 0 AND (x < 0) IS NOT NULL]) AS other",
+        ["true,false"],
+    ),
+    subqueries=("unnest([n IN (SELECT 5)]) AS one, unnest([n IN (SELECT 6)]) AS other", ["true,false"]),
+)
+def test_two_unnests_that_differ_in_a_cast_or_in_brackets_give_their_own_values(cluster, items, expected):
+    assert answer(cluster, f"SELECT {items} FROM (VALUES (2.7, 5)) v(x, n)") == expected
+
+
+@cases(
+    "items, expected",
+    alias_of_a_cleaned_column=("upper(author) AS author, unnest(tags) AS tag", "ANN,1"),
+    cast_without_an_alias=("score::INT, unnest(tags) + score AS sum", "3,3.7"),
+)
+def test_unnest_may_stand_beside_a_column_that_is_computed_from_its_namesake(cluster, items, expected):
+    assert answer(cluster, f"{POSTS} SELECT {items} FROM posts") == [expected]
+
+
+@cases(
+    "query, expected",
+    one_key_with_its_table=(
+        "SELECT count(*) FROM posts GROUP BY posts.seen, seen::DATE HAVING seen::DATE > '2027-01-01'",
+        ["1"],
+    ),
+    rollup=("SELECT count(*) FROM posts GROUP BY ROLLUP (seen::DATE, seen::TIME)", ["1", "1", "1"]),
+    grouping=(
+        "SELECT grouping(seen) + grouping(seen::DATE) FROM posts GROUP BY ROLLUP (seen::DATE, seen)",
+        ["0", "1", "2"],
+    ),
+    qualify=(
+        "SELECT count(*) OVER (PARTITION BY seen) FROM posts QUALIFY count(*) OVER (PARTITION BY seen::DATE) = 1",
+        ["1"],
+    ),
+    two_subqueries=(
+        """SELECT author IN (SELECT 'ann') AS is_staff, author IN (SELECT 'bob') AS is_banned, count(*)
+        FROM posts GROUP BY 1, 2""",
+        ["true,false,1"],
+    ),
+    subqueries_in_filters=(
+        """SELECT count(*) FILTER (WHERE id IN (SELECT 1)) AS few,
+        count(*) FILTER (WHERE id IN (SELECT id FROM visits)) AS many FROM visits""",
+        ["1,3"],
+    ),
+    casts_inside_keys=(
+        """SELECT TRY_CAST(s AS INT) IS NULL AS bad, s IS NULL AS missing, count(*)
+        FROM (VALUES ('1'), ('x')) v(s) GROUP BY 1, 2""",
+        ["false,false,1", "true,false,1"],
+    ),
+)
+def test_different_keys_and_aggregates_are_not_refused_as_duplicates(cluster, query, expected):
+    assert answer(cluster, f"{VISITS} {POSTS} {query}") == expected
+
+
+def test_two_series_with_different_ends_are_different_tables(cluster):
+    days = "(SELECT count(*) FROM generate_series(DATE '2027-{0}-01', DATE '2027-{0}-{1}', INTERVAL '1 day'))"
+    query = f"SELECT {days.format('01', 31)} AS january, {days.format('02', 28)} AS february"
+    assert answer(cluster, query) == ["31,28"]
+
+
+def test_numbered_series_in_a_union_keep_their_own_rows(cluster):
+    branch = "SELECT * FROM (SELECT value, row_number() OVER (ORDER BY value) AS place FROM generate_series({}, {}))"
+    query = f"{branch.format(1, 2)} UNION ALL {branch.format(10, 11)}"
+    assert answer(cluster, query) == ["1,1", "10,1", "11,2", "2,2"]
+
+
+def test_a_scripts_table_is_not_taken_for_the_catalogs_table_of_that_name(tmp_path):
+    newest = """WITH ranked AS (SELECT id, row_number() OVER (ORDER BY id DESC) AS place FROM orders)
+        SELECT id FROM ranked WHERE place = 1"""
+    catalog = table(tmp_path, "orders", ["id", "1", "2"]) + f"CREATE VIEW newest AS {newest};"
+    script = table(tmp_path, "orders", ["id", "8", "9"]) + f"CREATE VIEW mine AS {newest};"
+    with with_catalog(tmp_path, catalog) as cluster:
+        assert answer(cluster, script + "SELECT * FROM newest UNION ALL SELECT * FROM mine") == ["2", "9"]
+
+
+def test_if_not_exists_leaves_the_catalogs_table_in_force(tmp_path):
+    with with_catalog(tmp_path, table(tmp_path, "rates", ["rate", "21"])) as cluster:
+        for name in "rates", "public.rates":
+            script = table(tmp_path, f"IF NOT EXISTS {name}", ["rate", "0"])
+            assert answer(cluster, script + "SELECT rate FROM rates") == ["21"]
+
+
+def test_a_path_in_the_catalog_means_one_file_for_every_client(tmp_path, monkeypatch):
+    """It starts from the coordinator's folder, as a LOCATION in the catalog does."""
+    (client := tmp_path / "client").mkdir()
+    (tmp_path / "rates.csv").write_text("rate\n21\n")
+    (client / "rates.csv").write_text("rate\n0\n")
+    monkeypatch.chdir(tmp_path)
+    with with_catalog(tmp_path, "CREATE VIEW rates AS SELECT max(rate) AS rate FROM 'rates.csv';") as cluster:
+        assert answer(cluster, "SELECT rate FROM rates", cwd=client) == ["21"]
+        both = "SELECT rate FROM rates UNION ALL SELECT max(rate) FROM 'rates.csv'"
+        assert answer(cluster, both, cwd=client) == ["0", "21"]
+
+
+def test_a_view_never_reads_a_table_that_has_been_replaced(cluster, tmp_path):
+    """Other engines give the view the new table. Here it must be declared again."""
+    view = "CREATE OR REPLACE VIEW top AS SELECT max(id) AS id FROM base;"
+    script = table(tmp_path, "base", ["id", "1"]) + view + table(tmp_path, "base", ["id", "2"], "OR REPLACE")
+    assert "base was replaced after the view top" in refusal(cluster, script + "FROM top")
+    assert answer(cluster, script + view + "FROM top") == ["2"]
+    assert answer(cluster, script + view + "CREATE OR REPLACE VIEW top AS SELECT id + 1 FROM top; FROM top") == ["3"]
+
+
+ROWS = "STORED AS JSON LOCATION 'rows.json'; SELECT * FROM t"
+
+
+@cases(
+    "script, words",
+    options_after_a_table=("SELECT n FROM './daily' WITH (version = 0)", "takes no options"),
+    isnull=("SELECT boss ISNULL FROM staff WHERE id = 2", "write IS NULL"),
+    generated_column=(
+        f"CREATE EXTERNAL TABLE t (n BIGINT, twice BIGINT GENERATED ALWAYS AS (n * 2)) {ROWS}",
+        "GENERATED",
+    ),
+    default=(f"CREATE EXTERNAL TABLE t (n BIGINT, m BIGINT DEFAULT 5) {ROWS}", "DEFAULT 5 is not supported"),
+    collation=(f"CREATE EXTERNAL TABLE t (city VARCHAR COLLATE nocase) {ROWS} WHERE city = 'leeds'", "COLLATE"),
+    constraint=(f"CREATE EXTERNAL TABLE t (n BIGINT, CHECK (n > 9)) {ROWS}", "nothing would check it"),
+    schema_of_a_macro=(
+        """CREATE OR REPLACE FUNCTION uk.vat(x INT) RETURNS INT RETURN x * 20 / 100;
+        CREATE OR REPLACE FUNCTION de.vat(x INT) RETURNS INT RETURN x * 19 / 100;
+        SELECT uk.vat(100) AS uk, de.vat(100) AS de""",
+        "takes no schema",
+    ),
+    schema_of_a_call=(
+        "CREATE FUNCTION vat(x INT) RETURNS INT RETURN x; SELECT de.vat(100)",
+        "no function named de.vat",
+    ),
+    strict_function=(
+        """CREATE FUNCTION f(x INT) RETURNS INT RETURNS NULL ON NULL INPUT RETURN coalesce(x, 5);
+        SELECT f(NULL) IS NULL""",
+        "STRICT",
+    ),
+    positional_join=("SELECT count(*) FROM unnest([1, 2, 3]) POSITIONAL JOIN range(3) b(y)", "POSITIONAL JOIN is not"),
+    types_in_an_alias=("SELECT * FROM (VALUES (1.5)) v (x INT)", "no types"),
+    ordinality=("SELECT * FROM staff, LATERAL range(3) WITH ORDINALITY", "ORDINALITY"),
+    into=("SELECT 1 UNION SELECT 2 INTO other", "INTO"),
+    lock=("(SELECT id FROM staff FOR UPDATE)", "locks nothing"),
+    settings=("SELECT id FROM staff SETTINGS join_use_nulls = 0", "SETTINGS"),
+    filtered_unnest=("SELECT unnest([1, 2]) FILTER (WHERE false)", "not an aggregate"),
+    schema_of_a_path=('SELECT * FROM archive."rows.json"', "no table named"),
+)
+def test_what_is_parsed_and_not_obeyed_is_refused(cluster, tmp_path, script, words):
+    for n in 1, 2:
+        write_deltalake(tmp_path / "daily", pa.table({"n": [n]}), mode="overwrite")
+    (tmp_path / "rows.json").write_text('{"n": 4, "city": "Leeds"}\n')
+    assert words in refusal(cluster, STAFF + script, cwd=tmp_path)
+
+
+def test_a_column_may_be_named_interval(cluster, tables):
+    query = "SELECT {0} - 1 AS a, {0} + id AS b, {0} * 2 AS c, {0} FROM t WHERE {0} IN (11, 22) AND {0} IS NOT NULL"
+    tables.check(cluster, query.format("interval"), reference=query.format('"interval"'))
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id, k FROM t UNION ALL SELECT k, w FROM u ORDER BY w, 1",
+        "SELECT t.id, k FROM t UNION ALL SELECT k, o.w FROM u o ORDER BY o.w, t.id",
+        "SELECT k, count(*) FROM t GROUP BY k UNION ALL SELECT k, count(*) FROM u GROUP BY k ORDER BY count(*), k",
+        "SELECT id, k FROM t UNION SELECT id, w FROM u ORDER BY k DESC, (1)",
+        "(SELECT id FROM t) ORDER BY v",
+        "SELECT u.id AS id FROM t ORDER BY id + 0 DESC",
+        "SELECT u.id FROM t ORDER BY id",
+        "SELECT sum(v) FROM t GROUP BY id % 7 ORDER BY (sum(v) * 0.1)::INT::TEXT, 1",
+        "SELECT v::TEXT FROM t ORDER BY v",
+        "SELECT DISTINCT k, k * k AS square FROM t ORDER BY square - 3 * k, k",
+        "SELECT DISTINCT ON (k) t.k, w FROM t FULL JOIN u USING (k) ORDER BY k NULLS LAST, w NULLS LAST",
+        "SELECT DISTINCT ON (2) *, 1 AS one FROM u ORDER BY 2, 3",
+        "SELECT DISTINCT ON (one, k) 1 AS one, k, -v AS v FROM t ORDER BY one, k, v + 0",
+        "SELECT * FROM t RIGHT JOIN u USING (id) ORDER BY id % 4, id",
+        "SELECT user, count(*) FROM t GROUP BY user ORDER BY user DESC",
+        "SELECT -id AS id, unnest(l) AS item FROM t ORDER BY id, item",
+        "SELECT t.k FROM t JOIN u ON t.id = u.id GROUP BY t.k ORDER BY k",
+    ],
+)
+def test_sort_keys_mean_what_they_do_in_duckdb(cluster, tables, query):
+    tables.check(cluster, query, ordered=True)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT t.u.id, u.id FROM t JOIN u ON t.u.k = u.w",
+        "SELECT id, (SELECT count(*) FROM u o WHERE o.w = t.u.k) FROM t",
+        "SELECT id, t.l[1], l[k % 2 + 1] FROM t FULL JOIN (SELECT id, 1 AS n FROM u) USING (id)",
+        "SELECT *, u.id FROM t",
+        "SELECT k, t.k, k::TEXT FROM t",
+        "SELECT id, (SELECT sum(n) FROM u, LATERAL (SELECT k + w AS n) WHERE w < v) FROM t",
+        "SELECT id, (SELECT count(*) FROM u t WHERE t.w < v) FROM t",
+        "SELECT id, (SELECT count(*) FROM (SELECT w FROM u) WHERE w < v) FROM (SELECT id, v FROM t)",
+        "SELECT id FROM t FULL JOIN u USING (id) WHERE EXISTS (SELECT 1 FROM (SELECT 22 AS n) WHERE n = id)",
+        "SELECT t.k, u.k FROM t, u EXCEPT SELECT w, k FROM u",
+        "SELECT t.k, u.k FROM t, u INTERSECT SELECT u.k, t.k FROM t, u",
+        "SELECT id, k FROM t WHERE false UNION ALL (SELECT k, id FROM u EXCEPT SELECT k, id FROM t)",
+        "SELECT DISTINCT t.k, u.k FROM t, u UNION ALL SELECT 0.5, 1 WHERE false",
+        "SELECT id, k FROM t UNION ALL (WITH w AS (SELECT -id, k FROM u ORDER BY id LIMIT 2) FROM w)",
+        "SELECT id, k FROM t UNION ALL SELECT 0, count(*) FROM u GROUP BY id HAVING id > 17",
+        "SELECT id, k FROM t UNION ALL BY NAME SELECT DISTINCT k, w, id FROM u",
+        "SELECT CAST(floor(x) AS INTEGER), count(*) FROM t GROUP BY ROLLUP (floor(x), floor(x)::INT)",
+        "SELECT count(*), grouping(k::INT + x) FROM t GROUP BY CUBE (k + x, k::INT + x)",
+        "SELECT -k AS k, count(*) FROM t GROUP BY ROLLUP (1)",
+        "SELECT k + 1, count(*) FROM t GROUP BY ROLLUP (1)",
+        "SELECT id, rank() OVER (ORDER BY id - (v - k)), rank() OVER (ORDER BY id - v - k) FROM t",
+        "SELECT sum(v) FILTER (WHERE id - (v - k) > 0), sum(v) FILTER (WHERE id - v - k > 0) FROM t",
+        "SELECT first(id ORDER BY v) AS a, first(id ORDER BY v::TEXT DESC) AS b, first(id ORDER BY v DESC) AS c FROM t",
+        "SELECT v > ALL (SELECT w FROM u) AS a, v > ALL (SELECT k FROM u) AS b, count(*) FROM t GROUP BY 1, 2",
+        "SELECT (SELECT max(w) FROM u WHERE u.k = t.k) AS most, count(*) FROM t GROUP BY ALL",
+        "SELECT * REPLACE (-v AS v), unnest(l) FROM t",
+        "SELECT (SELECT sum(a) FROM range(3) r(a)), (SELECT sum(a) FROM range(4) r(a))",
+        """SELECT * FROM (WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r JOIN u ON n = w) FROM r) UNION ALL
+        SELECT * FROM (WITH RECURSIVE r(n) AS (SELECT 4 UNION ALL SELECT n + 1 FROM r JOIN u ON n = w) FROM r)""",
+        "WITH RECURSIVE u(id) AS ((SELECT 1::BIGINT UNION ALL SELECT id + 1 FROM u WHERE id < 4)) FROM u",
+        "WITH RECURSIVE r AS (SELECT 1 AS a, 5 AS b UNION SELECT DISTINCT b, a FROM r) FROM r",
+    ],
+)
+def test_colliding_names_mean_what_they_do_in_duckdb(cluster, tables, query):
+    tables.check(cluster, query)
+
+
+def test_the_names_that_planning_adds_are_not_shown(cluster, tables):
+    query = """SELECT u.id, sum(v), x::INT, x::TEXT FROM (FROM t) WHERE EXISTS (SELECT 1 FROM (FROM u) WHERE w = v) GROUP BY 1, 3, 4"""
+    names = cluster.run(tables.declarations + query).rows.column_names
+    assert names[:2] == ["id", "sum(v)"] and "__" not in "".join(names)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT k, array_agg(id), string_agg(user, ''), first(id), last(id), sum(id) FROM (FROM t ORDER BY v DESC) GROUP BY k",
+        "WITH s AS (SELECT id FROM t ORDER BY x + v, id LIMIT 9) SELECT array_agg(-id) FROM (SELECT * FROM s WHERE id > 2)",
+        "SELECT array_agg(id), array_agg(id ORDER BY id) FROM (SELECT id FROM t ORDER BY v) s",
+        "SELECT id, row_number() OVER (), lag(id) OVER (), rank() OVER (), count(*) OVER () FROM (FROM t ORDER BY v)",
+        "SELECT id, sum(id) OVER (ROWS UNBOUNDED PRECEDING) FROM (SELECT id FROM t ORDER BY v)",
+        "SELECT DISTINCT ON (k) k, id FROM (FROM t ORDER BY v)",
+        "SELECT k, list(id) FROM (FROM t ORDER BY v) GROUP BY ROLLUP (k)",
+        "SELECT id, first_value(id) OVER (PARTITION BY k), sum(id) OVER (PARTITION BY k) FROM (FROM t ORDER BY v)",
+    ],
+)
+def test_what_depends_on_the_order_of_its_rows_gets_that_of_a_sorted_subquery(cluster, tables, query):
+    tables.check(cluster, query, task_bytes=1000)
