@@ -89,7 +89,8 @@ impl Walk<'_> {
                     self.define(alias, columns.clone());
                 }
                 let is_by_name = is_by_name(set_quantifier);
-                let second = self.body(right, None, if is_by_name { branch.max(Branch::Naming) } else { Branch::Later })?;
+                let second =
+                    self.body(right, None, if is_by_name { branch.max(Branch::Naming) } else { Branch::Later })?;
                 // DataFusion finds the columns of these by their names.
                 if (is_by_name || *op != SetOperator::Union)
                     && let Some(name) = columns.iter().duplicates().chain(second.iter().duplicates()).next()

@@ -25,8 +25,8 @@ use datafusion::functions_aggregate::expr_fn::{bool_or, count, first_value};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Distinct, DistinctOn, Expr, FetchType, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
-    Subquery, binary_expr, case, lit, when,
+    Aggregate, BinaryExpr, Distinct, DistinctOn, Expr, FetchType, Filter, Join, JoinType, LogicalPlan,
+    LogicalPlanBuilder, Operator, Subquery, binary_expr, case, lit, when,
 };
 use datafusion::optimizer::OptimizerConfig;
 use decorrelate::OuterQuery;
