@@ -13,7 +13,8 @@ import deltalake
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
-from harness import assert_same_rows, connect, read_delta
+from faults import FailingCalls
+from harness import assert_same_rows, connect, read_delta, run_local
 from harness.delta import actions, commit, set_property
 
 SPARK = Path(__file__).parent / "spark"
@@ -249,3 +250,12 @@ def test_one_wrong_size_in_the_log_fails_the_job_before_any_task(cluster, tmp_pa
     commit(tmp_path, {"add": wrong | {"size": size}})
     result = cluster.query(select(tmp_path), code=FAILED)
     assert wrong["path"] in result.stderr and not result.events.of("task_started")
+
+
+def test_a_commit_that_cannot_be_looked_at_is_not_left_out(tmp_path):
+    """The query may fail, but must not answer from the version before."""
+    for n in (1, 2):
+        deltalake.write_deltalake(tmp_path / "t", pa.table({"n": [n]}), mode="append")
+    faults = FailingCalls(tmp_path, fail="stat */_delta_log/*01.json", times=3)
+    result = run_local(tmp_path, f"SELECT n FROM '{tmp_path}/t/'", workers=1, env=faults.env, code=None)
+    assert faults.struck and (result.code != 0 or len(result.rows) == 2)

@@ -1,8 +1,10 @@
 """A COPY stores each value exactly or refuses it, obeys a table's rules as Spark reads them, and leaves its log sound."""
 
+import re
 import time
 from datetime import date, datetime, timezone
 from decimal import Decimal
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -122,6 +124,18 @@ def test_a_table_with_void_inside_a_column_is_refused(cluster, tmp_path):
     assert "cannot write the column s" in cluster.run(script, code=FAILED).stderr
 
 
+def test_fields_whose_names_differ_only_in_case_are_refused(cluster, tmp_path):
+    script = copy("SELECT [{'a': 1, 'A': 2}] AS s", tmp_path)
+    assert "cannot tell apart" in cluster.run(script, code=BAD_SCRIPT).stderr
+
+
+def test_a_table_whose_path_has_a_backslash_is_read_back(cluster, tmp_path):
+    table = tmp_path / "a\\b"
+    for n in (1, 2):
+        cluster.run(copy(f"SELECT {n} AS n, 'c\\d' AS p", table, "p", mode="append"))
+    assert values(cluster, f"SELECT p || n FROM '{table}' ORDER BY n") == ["c\\d1", "c\\d2"]
+
+
 # Partitions
 
 
@@ -141,9 +155,12 @@ def test_a_table_that_is_partitioned_by_bytes_is_refused(cluster, tmp_path):
     assert "cannot be partitioned by k" in cluster.run(script, code=FAILED).stderr
 
 
-def test_a_partition_value_that_could_not_be_read_back_is_refused(cluster, tmp_path):
-    query = "SELECT TIMESTAMP '9999-12-31 00:00:00' + INTERVAL '2 days' AS at, 1 AS n"
-    assert "could not be read back" in cluster.run(copy(query, tmp_path, "at"), code=FAILED).stderr
+@pytest.mark.parametrize(
+    "value", ["TIMESTAMP '9999-12-31 00:00:00' + INTERVAL '2 days'", "DATE '9999-12-31' + 1", "DATE '0001-01-01' - 1"]
+)
+def test_a_partition_value_that_others_could_not_read_is_refused(cluster, tmp_path, value):
+    script = copy(f"SELECT {value} AS at, 1 AS n", tmp_path, "at")
+    assert "outside the years" in cluster.run(script, code=FAILED).stderr
 
 
 @pytest.mark.parametrize("text", ["0E-18", "0e0", "1.5E-7", "-1E-18", "1E+3"])
@@ -194,10 +211,11 @@ def test_replace_where_replaces_the_rows_that_the_same_where_selects(cluster, tm
         "NULL::BIGINT[100000000][100000000] IS NULL",
         "length(repeat('x', 2000000000)) > p",
         "p IN (SELECT 1)",
+        "p = $1",
         "true) FROM range(9) UNION SELECT (true",
         "p" + " + 1" * 4000 + " IS NULL OR " + "(" * 9 + "p",
     ],
-    ids=["huge-type", "huge-text", "subquery", "brackets", "long"],
+    ids=["huge-type", "huge-text", "subquery", "placeholder", "brackets", "long"],
 )
 def test_replace_where_cannot_harm_the_coordinator(cluster, tmp_path, condition):
     script = copy("SELECT 1 AS a, 1 AS p", tmp_path, "p", replace_where=condition)
@@ -220,6 +238,7 @@ def test_a_deep_replace_where_cannot_harm_the_coordinator(cluster, tmp_path):
         ("date_part('dow', day) BETWEEN 2 AND 6", {"day": "'2027-01-04'"}, {"day": "'2027-01-09'"}),
         ("EXTRACT(DOW FROM day) <> 1", {"day": "'2027-01-04'"}, {"day": "'2027-01-03'"}),
         ("date_part('YEAR', day) = 2027", {"day": "'2027-01-04'"}, {"day": "'2026-12-31'"}),
+        ("day + 7 > DATE '2027-01-10'", {"day": "'2027-01-04'"}, {"day": "'2027-01-03'"}),
         ("a * b <= 1000000", {"a": 1000, "b": 1000}, {"a": 50000, "b": 50000}),
         ("b > a * 0.7", {"a": 90, "b": 64}, {"a": 90, "b": 63}),
         ("b >= a * 1.1 + .5", {"a": 5, "b": 6}, {"a": 6, "b": 7}),
@@ -332,3 +351,16 @@ def test_a_forged_checkpoint_fails_only_the_job_that_writes_its_table(tmp_path, 
         cluster.add_worker()
         assert "its checkpoint cannot be decoded" in job.wait(FAILED).stderr
         assert values(cluster, "SELECT 1") == [1]
+
+
+@pytest.mark.xfail(reason="the coordinator parses a whole commit into a tree, whatever it holds", strict=True)
+def test_a_forged_commit_costs_the_coordinator_little_more_than_its_size(tmp_path):
+    write_deltalake(table := tmp_path / "t", pa.table({"n": [1]}))
+    with Cluster(tmp_path, workers=0) as cluster:
+        job = cluster.submit(copy(f"SELECT * FROM '{table}'", table))
+        job.client.wait_until(lambda: cluster.events(job), "the job to be accepted")
+        commit_file(table, 1).write_text('{"commitInfo": {"notes": [' + '{"a":0},' * 1_000_000 + "0]}}")
+        cluster.add_worker()
+        job.wait(None)
+        status = Path(f"/proc/{cluster.coordinator.process.pid}/status").read_text()
+        assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) < 300_000

@@ -3,16 +3,18 @@
 import contextlib
 import itertools
 import json
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime, timezone
 from decimal import Decimal
+from types import SimpleNamespace
 
 import deltalake
 import polars
 import pyarrow as pa
 import pytest
-from harness import Cluster, assert_same_rows, read_delta, wait_for
+from harness import Cluster, assert_same_rows, free_address, read_delta, wait_for
 from harness.delta import copy
 
 FAILED, BAD_SCRIPT = 1, 2
@@ -257,6 +259,21 @@ def test_a_table_is_known_through_a_link(cluster, table, tmp_path):
     (tmp_path / "link").symlink_to(table)
     with held(cluster, copy(ALL.format(tmp_path / "link"), table), code=FAILED):
         append(1)(table)
+
+
+def test_a_table_is_known_through_a_second_mount(table, tmp_path):
+    """No link tells that the two paths are one folder, as none does on a mount that ignores case."""
+    (mount := tmp_path / "mount").mkdir()
+    prefix = ["unshare", "--mount", "sh", "-c", f'mount --bind {table} {mount} && exec "$@"', "sh"]
+    if subprocess.run([*prefix, "true"], check=False, capture_output=True).returncode != 0:
+        pytest.skip("mounting needs root")
+    network = SimpleNamespace(server_arguments=(), place=lambda _: (free_address(), prefix))
+    with (
+        Cluster(tmp_path, workers=1, network=network) as cluster,
+        held(cluster, copy(ALL.format(mount), table), code=FAILED) as result,
+    ):
+        append(1)(table)
+    assert "the table was changed while the job ran" in result[0].stderr
 
 
 def test_a_long_log_is_read_while_commits_are_added(cluster, table):

@@ -8,8 +8,8 @@ refused too: -0.0, `[]`, and a NULL inside a struct.
 floats and decimals were in floating point, so their errors cancelled. A partition value was whatever Arrow prints.
 
 **Fix.** Each leaf of a column is cast from its own type and checked. Floats and decimals meet through the float's shortest digits.
-A `void` column takes only NULL and is in no file. An instant in a partition ends in `Z`, and a partition value that we could not
-parse again fails the job. The check of partition columns' types covers tables that exist.
+A `void` column takes only NULL and is in no file. An instant in a partition ends in `Z`, and a partition value outside the
+years 1 to 9999, which `deltalake` cannot read, fails the job. The check of partition columns' types covers tables that exist.
 
 **Cost.** A timestamp with nanoseconds now fails the job, in a new table too, until the query casts it. Casts between floats and
 decimals go through text, which is slower. Tables partitioned by bytes, or with `void` inside a column, cannot be written. Folders of

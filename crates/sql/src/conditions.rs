@@ -110,6 +110,7 @@ fn check_form(part: &mut ast::Expr) -> Result<()> {
         Function(call) if !FUNCTIONS.contains(&&*name_of_call(call)) => {
             return plan_err!("it calls {}", name_of_call(call));
         }
+        Value(value) if matches!(value.value, ast::Value::Placeholder(_)) => false,
         BinaryOp { op: Divide, .. } => return plan_err!("it divides"),
         BinaryOp { op, .. } => {
             matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship | And | Or | Plus | Minus | Multiply | Modulo)
@@ -170,6 +171,8 @@ fn check_cast(part: &Expr, schema: &DFSchema, kind: ConditionKind) -> Result<()>
     let has_fraction = from.is_floating() || matches!(from, DataType::Decimal128(_, 1..));
     match value {
         Expr::Literal(..) if !from.is_numeric() => Ok(()),
+        // It is a number of days that is added to a date.
+        _ if from.is_integer() && matches!(to, DataType::Duration(_) | DataType::Interval(_)) => Ok(()),
         // Without quotes, `day >= 2027-01-04` is a subtraction, whose cast to a date would select every day.
         _ if from.is_numeric() != to.is_numeric() => {
             plan_err!("it treats {from} as {to}; put dates and texts in quotes")

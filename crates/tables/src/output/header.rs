@@ -98,7 +98,7 @@ impl Header {
     pub(super) fn constraints(&self) -> impl Iterator<Item = (String, String)> {
         let properties = self.metadata["configuration"].as_object().into_iter().flatten();
         let checks = properties.filter_map(|(key, value)| {
-            Some((key.strip_prefix("delta.constraints.")?.to_owned(), value.as_str()?.to_owned()))
+            Some((key.to_lowercase().strip_prefix("delta.constraints.")?.to_owned(), value.as_str()?.to_owned()))
         });
         let limit_of = |column: &Value| {
             let declared = column["metadata"]["__CHAR_VARCHAR_TYPE_STRING"].as_str()?;

@@ -13,6 +13,7 @@ mod statistics;
 mod witness;
 mod write;
 
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
@@ -129,9 +130,10 @@ impl Destination {
     /// Notes that the job reads `table` with these filters. If that is the table which it writes, the commit will check
     /// that those rows have not changed.
     pub fn add_scan(&mut self, table: &Table, filters: &[Expr]) {
-        let real_path = |url: &Url| url.to_file_path().ok()?.canonicalize().ok();
+        // Links, second mounts and mounts that ignore case all give one folder several paths.
+        let inode = |url: &Url| url.to_file_path().ok()?.metadata().ok().map(|it| (it.dev(), it.ino()));
         let is_same =
-            |url: &Url| *url == self.location || real_path(url).is_some_and(|it| Some(it) == real_path(&self.location));
+            |url: &Url| *url == self.location || inode(url).is_some_and(|it| Some(it) == inode(&self.location));
         let Some(pinned) = table.delta_version.as_ref().filter(|pinned| is_same(&pinned.location)) else { return };
         if self.read_version.as_ref().is_none_or(|known| pinned.number < known.number) {
             self.read_version = Some(pinned.clone());

@@ -28,6 +28,10 @@ pub(super) fn for_delta(schema: &Schema, partition_by: &[String]) -> Result<(Sch
         if !names.insert(name.to_lowercase()) {
             return Err(format!("the output has two columns named {name}: rename one with AS"));
         }
+        let has_twins = |it: &DataType| matches!(it, DataType::Struct(fields) if !fields.iter().map(|it| it.name().to_lowercase()).all_unique());
+        if contains(&plain(data_type), has_twins) {
+            return Err(format!("{name} has two fields whose names Delta cannot tell apart, since it ignores case"));
+        }
         let refusal = || format!("a Delta table cannot hold {name}, which is {data_type}: cast it to another type");
         fields.push(Field::new(name, nearest(&plain(data_type)).ok_or_else(refusal)?, true));
     }
@@ -157,8 +161,13 @@ fn cast_values(column: ArrayRef, to: &DataType) -> Result<ArrayRef> {
         _ => column,
     };
     let from = column.data_type();
+    let remedy = match to {
+        Timestamp(_, None) => "cast it to TIMESTAMP",
+        Timestamp(..) => "cast it to TIMESTAMPTZ",
+        _ => "cast it",
+    };
     let changed =
-        || exec_datafusion_err!("a value would change if it were cast from {from} to {to}; cast it in the query");
+        || exec_datafusion_err!("a value would change if it were cast from {from} to {to}; {remedy} in the query");
     // Arrow converts between floats and decimals in floating point, which makes 1.100000000000000128 of 1.1.
     let as_decimals = |floats: &ArrayRef, decimal: &DataType, scale: i8| -> Result<ArrayRef> {
         let texts = cast(floats, &Utf8)?;
@@ -191,9 +200,10 @@ fn cast_values(column: ArrayRef, to: &DataType) -> Result<ArrayRef> {
 
 /// Whether this type, or any within it, is one that `is_wanted`.
 pub(super) fn contains(data_type: &DataType, is_wanted: fn(&DataType) -> bool) -> bool {
-    match data_type {
-        DataType::List(child) | DataType::Map(child, _) => contains(child.data_type(), is_wanted),
-        DataType::Struct(fields) => fields.iter().any(|field| contains(field.data_type(), is_wanted)),
-        other => is_wanted(other),
-    }
+    is_wanted(data_type)
+        || match data_type {
+            DataType::List(child) | DataType::Map(child, _) => contains(child.data_type(), is_wanted),
+            DataType::Struct(fields) => fields.iter().any(|field| contains(field.data_type(), is_wanted)),
+            _ => false,
+        }
 }

@@ -284,9 +284,11 @@ fn partition_value(batch: &RecordBatch, column: usize, row: usize) -> Result<Opt
         );
         return Err(Error::Data(problem).into());
     }
-    let text = Some(text);
-    if let Err(error) = partitions::parse([&text], values.data_type()) {
-        return Err(Error::Data(format!("the partition column {name} could not be read back: {error}")).into());
+    // One such value would leave the whole table unreadable, for `deltalake` if not for us.
+    if values.data_type().is_temporal() && (text.starts_with(['+', '-']) || text.starts_with("0000")) {
+        return Err(
+            Error::Data(format!("the partition column {name} holds {text}, outside the years 1 to 9999")).into()
+        );
     }
-    Ok(text)
+    Ok(Some(text))
 }
