@@ -1,0 +1,349 @@
+"""Exit code 0 means that readers see the rows. A commit outlasts outages, and neither hangs nor starves."""
+
+import contextlib
+import json
+import os
+import platform
+import shutil
+import sys
+import threading
+import time
+
+import deltalake
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from faults import FailingCalls
+from faults.proxy import proxy_before
+from harness import REWEAVE, S3, Cluster, Process, free_address, read_delta, reweave, run_local, wait_for
+from harness.commits import append, append_as_another_program, crash_at, overwrite, wait_for_state, who_is_in
+
+SHORT_LOG = {"delta.logRetentionDuration": "interval 0 seconds", "delta.checkpointInterval": "2"}
+
+
+class HeldCommit:
+    """For `proxy_before`: holds the write of version 1 until `go_on` is set."""
+
+    def __init__(self):
+        self.reached, self.go_on = threading.Event(), threading.Event()
+
+    def __call__(self, method, path, _):
+        if method == "PUT" and path.endswith(f"{1:020}.json"):
+            self.reached.set()
+            self.go_on.wait(120)
+
+
+@contextlib.contextmanager
+def in_background(step):
+    """Calls `step` again and again until the block ends."""
+    stopping = threading.Event()
+
+    def repeat():
+        while not stopping.is_set():
+            step()
+
+    (thread := threading.Thread(target=repeat)).start()
+    try:
+        yield
+    finally:
+        stopping.set()
+        thread.join()
+
+
+def streaming(table, pause_s):
+    """Another program that takes the table's next version time after time."""
+    version = 1
+
+    def commit():
+        nonlocal version
+        (draft := table.with_name("draft")).write_text(json.dumps({"txn": {"appId": "stream", "version": version}}))
+        with contextlib.suppress(FileExistsError):
+            os.link(draft, table / f"_delta_log/{version:020}.json")
+        draft.unlink()
+        version += 1
+        time.sleep(pause_s)
+
+    return in_background(commit)
+
+
+# A free name is not a commit
+
+
+@pytest.mark.parametrize("reads_it", [False, True])
+def test_exit_0_means_the_rows_are_in_the_table_even_if_its_log_was_cleaned_meanwhile(tmp_path, s3, reads_it):
+    """Another writer makes the version that the job is writing, and deletes it again once it has a checkpoint. A job that
+    read the table can then no longer tell whether those rows have changed."""
+    table, held = s3.bucket("out") / "t", HeldCommit()
+    append_as_another_program(table, configuration=SHORT_LOG)
+    script = append("s3://out/t").replace("AS who", "AS who FROM 's3://out/t'" if reads_it else "AS who")
+    with proxy_before(s3, held) as env, Cluster(tmp_path, workers=1, env=env) as cluster:
+        job = cluster.submit(script)
+        assert held.reached.wait(120)
+        append_as_another_program(table)
+        while (table / f"_delta_log/{1:020}.json").exists():
+            append_as_another_program(table)
+        held.go_on.set()
+        job.wait(1 if reads_it else 0)
+    assert who_is_in(table).count("job") == (not reads_it)
+
+
+def test_no_confirmed_append_vanishes_beside_a_writer_that_cleans_its_log_at_once(tmp_path, cluster):
+    table = tmp_path / "t"
+    append_as_another_program(table, configuration=SHORT_LOG)
+
+    def write():
+        with contextlib.suppress(Exception):
+            append_as_another_program(table)
+
+    with in_background(write):
+        codes = {f"job{n}": cluster.run(append(table, f"job{n}"), code=None).code for n in range(20)}
+    assert set(codes.values()) <= {0, 1} and 0 in codes.values()
+    assert [who for who in who_is_in(table) if who != "other"] == sorted(job for job in codes if codes[job] == 0)
+
+
+def ignore_the_condition(method, path, headers):
+    del headers["If-None-Match"]
+
+
+def test_a_store_that_ignores_if_none_match_is_refused_before_any_work(tmp_path, s3):
+    bucket = s3.bucket("out")
+    with proxy_before(s3, ignore_the_condition) as env:
+        result = run_local(tmp_path, append("s3://out/t"), env=env, code=1)
+        assert "If-None-Match" in result.stderr and not result.events.of("task_started")
+        done = reweave("coordinator", "--listen", free_address(), "--state", "s3://out/state", env=env, check=False)
+        assert done.returncode != 0 and "If-None-Match" in done.stderr
+    assert not [file for file in bucket.rglob("*") if file.is_file()]
+
+
+# A seccomp filter, by which `link` and `linkat` fail with EPERM.
+WITHOUT_HARD_LINKS = """
+import ctypes, os, struct, sys
+steps = [(0x20, 0, 0, 0), (0x15, 2, 0, 86), (0x15, 1, 0, 265), (0x06, 0, 0, 0x7FFF0000), (0x06, 0, 0, 0x50001)]
+program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+libc, rules = ctypes.CDLL(None), struct.pack("HP", len(steps), ctypes.addressof(program))
+assert libc.prctl(38, 1, 0, 0, 0) == 0 and libc.prctl(22, 2, rules, 0, 0) == 0
+os.execv(sys.argv[1], sys.argv[1:])
+"""
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the filter names x86-64's system calls")
+def test_a_folder_without_hard_links_is_refused_before_any_work(tmp_path):
+    (tmp_path / "job.sql").write_text(append("t"))
+    command = [sys.executable, "-c", WITHOUT_HARD_LINKS, REWEAVE, "run", "job.sql", "--workers", 1, "--dir", tmp_path]
+    with Process(command, tmp_path / "job.log", cwd=tmp_path) as client:
+        assert client.wait(60) == 1 and "hard links" in client.output()
+    assert not (tmp_path / "t").exists()
+
+
+def vacuum(table):
+    assert deltalake.DeltaTable(table).vacuum(0, dry_run=False, enforce_retention_duration=False, full=True)
+
+
+def test_a_vacuum_while_the_intent_is_being_logged_fails_the_job(tmp_path, s3):
+    table, checked, vacuumed = s3.bucket("out") / "t", threading.Event(), threading.Lock()
+    s3.bucket("state")
+    append_as_another_program(table)
+
+    def vacuum_during_the_next_write_of_the_job_log(method, path, _):
+        if method == "HEAD" and "/reweave." in path:
+            checked.set()
+        if method == "PUT" and path.startswith("/state/") and checked.is_set() and vacuumed.acquire(blocking=False):
+            time.sleep(1)
+            vacuum(table)
+        if method == "PUT" and path.startswith("/state/") and checked.is_set():
+            time.sleep(1.5)
+
+    with proxy_before(s3, vacuum_during_the_next_write_of_the_job_log) as env:
+        with Cluster(tmp_path, workers=1, env=env, state="s3://state/cluster") as cluster:
+            assert "VACUUM" in cluster.run(append("s3://out/t"), code=1).stderr
+    assert who_is_in(table) == ["other"]
+
+
+@pytest.mark.xfail(reason="no store can create a commit on condition that other files exist", strict=True)
+def test_a_vacuum_while_the_commit_is_on_its_way_does_not_break_the_table(tmp_path, s3):
+    table, held = s3.bucket("out") / "t", HeldCommit()
+    append_as_another_program(table)
+    with proxy_before(s3, held) as env, Cluster(tmp_path, workers=1, env=env) as cluster:
+        job = cluster.submit(append("s3://out/t"))
+        assert held.reached.wait(120)
+        vacuum(table)
+        held.go_on.set()
+        job.wait(None)
+    assert "LOST" not in who_is_in(table)
+
+
+# Commits that could hang
+
+
+def make_anew(table):
+    shutil.rmtree(table)
+    deltalake.write_deltalake(table, pa.table({"day": [1]}))
+
+
+@pytest.mark.parametrize("harm", [shutil.rmtree, make_anew])
+def test_a_job_whose_table_is_deleted_while_it_commits_lets_its_client_and_its_place_go(tmp_path, harm):
+    """Nobody can tell this from a mount that is absent, so the job is not called failed, and no table is made."""
+    table = tmp_path / "t"
+    append_as_another_program(table)
+    limits = ["--max-running", 1, "--max-queued", 0]
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_intent"), coordinator_arguments=limits) as cluster:
+        job = cluster.submit(overwrite(table))
+        cluster.coordinator.process.wait()
+        harm(table)
+        files = sorted(table.rglob("*"))
+        cluster.coordinator.start()
+        assert "not mounted" in job.wait(75, patience_s=45).stderr
+        cluster.query("SELECT 1")
+    assert sorted(table.rglob("*")) == files
+
+
+@pytest.mark.parametrize("is_new", [False, True], ids=["old-table", "new-table"])
+@pytest.mark.parametrize("step", ["after_intent", "after_commit"])
+def test_a_coordinator_without_the_outputs_mount_waits_for_it(tmp_path, step, is_new):
+    (mount := tmp_path / "mount").mkdir()
+    append_as_another_program(mount / "t", times=not is_new)
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at(step)) as cluster:
+        job = cluster.submit(append(mount / "t"))
+        cluster.coordinator.process.wait()
+        mount.rename(tmp_path / "disk")
+        mount.mkdir()
+        cluster.coordinator.start()
+        job.wait(75)
+        assert not list(mount.iterdir())
+        (tmp_path / "disk").rename(mount)
+        wait_for_state(cluster, job, "succeeded")
+        cluster.run(append(mount / "t"), id=job.id)
+    assert who_is_in(mount / "t").count("job") == 1
+
+
+def test_a_job_finds_its_commit_although_the_log_no_longer_has_that_version(tmp_path):
+    table = tmp_path / "t"
+    append_as_another_program(table, configuration=SHORT_LOG)
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_commit")) as cluster:
+        job = cluster.submit(append(table))
+        cluster.coordinator.process.wait()
+        while (table / f"_delta_log/{1:020}.json").exists():
+            append_as_another_program(table)
+        cluster.coordinator.start()
+        assert job.wait(patience_s=60).events.of("job_committed", version=1)
+    assert who_is_in(table).count("job") == 1
+
+
+def test_a_job_whose_commit_is_refused_lets_its_client_go_and_commits_once_it_is_allowed(tmp_path, s3):
+    table, is_allowed = s3.bucket("out") / "t", threading.Event()
+    append_as_another_program(table)
+
+    def refuse_commits(method, path, _):
+        return 403 if method == "PUT" and "_delta_log" in path and not is_allowed.is_set() else None
+
+    with proxy_before(s3, refuse_commits) as env, Cluster(tmp_path, workers=1, env=env) as cluster:
+        job = cluster.submit(append("s3://out/t"))
+        job.wait(75, patience_s=90)
+        is_allowed.set()
+        wait_for_state(cluster, job, "succeeded")
+    assert who_is_in(table) == ["job", "other"]
+
+
+def test_an_append_commits_beside_a_writer_that_is_faster_than_the_job_log(tmp_path, s3):
+    table = tmp_path / "t"
+    append_as_another_program(table)
+    s3.bucket("state")
+    with Cluster(tmp_path, workers=1, env=s3.env, state="s3://state/cluster") as cluster, streaming(table, 0.1):
+        s3.misbehave(delay_ms=300)
+        cluster.submit(append(table)).wait(patience_s=60)
+    assert who_is_in(table) == ["job", "other"]
+
+
+@pytest.mark.long
+def test_a_job_ends_beside_a_writer_that_wins_every_race(tmp_path, s3):
+    table = s3.bucket("out") / "t"
+    append_as_another_program(table)
+
+    def get_there_first(method, path, _):
+        if method == "PUT" and "_delta_log" in path:
+            time.sleep(0.5)
+            (draft := tmp_path / f"draft-{threading.get_ident()}").write_text('{"commitInfo": {}}')
+            draft.rename(s3.root / path[1:])
+
+    with proxy_before(s3, get_there_first) as env, Cluster(tmp_path, workers=1, env=env) as cluster:
+        assert "other writers" in cluster.submit(append("s3://out/t")).wait(1, patience_s=150).stderr
+    assert who_is_in(table) == ["other"]
+
+
+def test_a_successor_finishes_a_job_that_reads_deeply_nested_columns(tmp_path):
+    nested = 1
+    for _ in range(45):
+        nested = {"inner": nested}
+    (tmp_path / "in.json").write_text(json.dumps({"id": 1, "payload": nested}) + "\n")
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_commit")) as cluster:
+        job = cluster.submit(f"COPY (SELECT id FROM '{tmp_path}/in.json') TO '{tmp_path}/t' STORED AS DELTA")
+        wait_for(lambda: not (cluster.coordinator.running and job.client.running), "the commit, or a refusal")
+        if not cluster.coordinator.running:
+            cluster.coordinator.start()
+        code = job.wait(None, patience_s=60).code
+    assert (code, (tmp_path / "t/_delta_log").exists()) in [(0, True), (1, False), (2, False)]
+
+
+def test_a_panic_after_the_intent_ends_the_job(tmp_path):
+    table = tmp_path / "t"
+    append_as_another_program(table)
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("panic_after_intent")) as cluster:
+        assert "panicked" in cluster.submit(append(table)).wait(1, patience_s=60).stderr
+    assert who_is_in(table) == ["other"]
+
+
+# Outages
+
+
+@pytest.mark.parametrize("call", ["read", "open"])
+def test_errors_of_a_folder_while_the_tables_log_is_read_do_not_fail_a_job(tmp_path, call):
+    table = tmp_path / "t"
+    append_as_another_program(table)
+    calls = FailingCalls(tmp_path, fail=f"{call} */t/_delta_log/*.json", times=5)
+    run_local(tmp_path, append(table), env=calls.env)
+    assert calls.struck and who_is_in(table) == ["job", "other"]
+
+
+@pytest.mark.long
+def test_jobs_outlast_55_s_of_errors_while_they_are_prepared_or_about_to_commit(tmp_path):
+    """The coordinator has the tasks' patience. Each case has a store and a cluster of its own, and all wait at once."""
+    about_to_commit = ["fail", "throttle", "cut_listing", "expire_token"]
+    cases = [("commit", fault, "_delta_log") for fault in about_to_commit]
+    cases += [("prepare", "fail", ""), ("prepare", "throttle", ""), ("prepare", "fail", "in")]
+    script = "COPY (SELECT * FROM 's3://data/in/') TO 's3://data/out' STORED AS DELTA"
+    with contextlib.ExitStack() as stack:
+        started = []
+        for number, (phase, fault, only) in enumerate(cases):
+            s3 = stack.enter_context(S3(tmp_path / f"{number}/s3"))
+            (s3.bucket("data") / "in").mkdir()
+            pq.write_table(pa.table({"a": range(100)}), s3.root / "data/in/0.parquet")
+            cluster = stack.enter_context(Cluster(tmp_path / str(number), workers=0, env=s3.env))
+            if phase == "prepare":
+                s3.misbehave(**{fault: 1}, only=only)
+            job = cluster.submit(script)
+            if phase == "commit":
+                wait_for_state(cluster, job, "queued")
+                s3.misbehave(**{fault: 1}, only=only)
+            cluster.add_worker()
+            started.append((s3, job))
+        time.sleep(55)
+        for s3, _ in started:
+            assert s3.fired()
+            s3.misbehave()
+        for s3, job in started:
+            job.wait()
+            assert len(read_delta(s3.root / "data/out")) == 100
+
+
+@pytest.mark.long
+def test_a_long_outage_after_the_intent_lets_the_client_go_and_the_job_still_commits(tmp_path, s3):
+    table = s3.bucket("out") / "t"
+    with Cluster(tmp_path, workers=1, env=s3.env, coordinator_env=crash_at("after_intent")) as cluster:
+        job = cluster.submit(append("s3://out/t"))
+        cluster.coordinator.process.wait()
+        s3.misbehave(expire_token=1)
+        cluster.coordinator.start()
+        job.wait(75)
+        s3.misbehave()
+        wait_for_state(cluster, job, "succeeded")
+    assert who_is_in(table) == ["job"]

@@ -1,0 +1,349 @@
+"""An id commits once, and a cancel holds, whatever the job log has lost or forgotten. The table is the witness."""
+
+import shutil
+
+import deltalake
+import pytest
+from faults import FailingCalls
+from harness import REWEAVE, Cluster, Job, Process, free_address, run_local, wait_for
+from harness.commits import append, append_as_another_program, crash_at, overwrite, status, wait_for_state, who_is_in
+
+lost_copies = pytest.mark.parametrize("folders", [["log"], ["log", "log-copy"]], ids=["one-copy", "both-copies"])
+
+
+@pytest.fixture
+def table(tmp_path):
+    append_as_another_program(tmp_path / "t")
+    return tmp_path / "t"
+
+
+def newest_entry(cluster):
+    return max((cluster.state / "log").glob("0*")).name
+
+
+def lose(cluster, entry, folders):
+    for folder in folders:
+        (cluster.state / folder / entry).unlink(missing_ok=True)
+
+
+def copy_state(cluster):
+    """Keeps what a snapshot of the coordinator's disk would hold now."""
+    cluster.coordinator.process.pause()
+    saved = cluster.folder / "saved-state"
+
+    def copy():
+        # A call that was under way when the process stopped may still remove a file.
+        shutil.rmtree(saved, ignore_errors=True)
+        try:
+            return shutil.copytree(cluster.state, saved)
+        except shutil.Error:
+            return None
+
+    wait_for(copy, "a copy of the state")
+    cluster.coordinator.process.resume()
+
+
+def restart_on_the_copy(cluster):
+    """Without a copy, the state comes back empty."""
+    cluster.coordinator.process.kill()
+    shutil.rmtree(cluster.state)
+    if (cluster.folder / "saved-state").exists():
+        (cluster.folder / "saved-state").rename(cluster.state)
+    cluster.coordinator.start()
+
+
+# Without a job log that remembers
+
+
+def test_an_id_binds_a_local_run_even_after_the_tables_log_is_cleaned(tmp_path):
+    table = tmp_path / "t"
+    short = {"delta.setTransactionRetentionDuration": "interval 0 seconds", "delta.checkpointInterval": "2"}
+    append_as_another_program(table, configuration=short)
+    script = append(table, "${who}")
+    run_local(tmp_path, script, id="monday", parameters={"who": "job"})
+    append_as_another_program(table, times=4)
+    for version in range(4):
+        (table / f"_delta_log/{version:020}.json").unlink()
+
+    again = run_local(tmp_path, script, id="monday", parameters={"who": "job"})
+    assert again.events.of("job_committed", version=1) and not again.events.of("task_started")
+    assert "had already committed" in again.stderr and "1 row" in again.stderr
+    run_local(tmp_path, script, id="monday", parameters={"who": "someone"}, code=2)
+    run_local(tmp_path, append(table), id="monday", code=2)
+    assert who_is_in(table) == ["job"] + ["other"] * 5
+
+
+def test_an_id_that_has_committed_succeeds_although_its_input_is_gone(tmp_path, table):
+    """Exit code 1 would say that nothing was committed."""
+    (tmp_path / "in.csv").write_text("who\njob\n")
+    script = f"COPY (SELECT * FROM '{tmp_path}/in.csv') TO '{table}' STORED AS DELTA OPTIONS ('mode' 'append')"
+    run_local(tmp_path, script, id="monday")
+    (tmp_path / "in.csv").unlink()
+    run_local(tmp_path, script, id="monday")
+    assert who_is_in(table) == ["job", "other"]
+
+
+def test_runs_of_one_id_on_several_clusters_at_once_commit_once(tmp_path, table):
+    with Cluster(tmp_path / "a", 0) as a, Cluster(tmp_path / "b", 0) as b:
+        jobs = [cluster.submit(append(table), id="monday") for cluster in (a, b)]
+        for cluster, job in zip((a, b), jobs):
+            wait_for_state(cluster, job, "queued")
+        a.add_worker(), b.add_worker()
+        assert all(job.wait().events.of("job_committed", version=1) for job in jobs)
+    assert who_is_in(table) == ["job", "other"]
+
+
+def test_another_users_commit_is_not_taken_for_ones_own(tmp_path, table):
+    run_local(tmp_path, append(table), id="monday")
+    (tmp_path / "users").write_text(f"ada {'a' * 32} admin\n")
+    how = {"env": {"REWEAVE_TOKEN": "a" * 32}, "coordinator_arguments": ["--users", tmp_path / "users"]}
+    with Cluster(tmp_path, workers=0, **how) as cluster:
+        assert "another user" in cluster.run(append(table), id="monday", code=2).stderr
+
+
+def test_one_run_does_not_append_twice_when_the_coordinator_returns_without_its_state(tmp_path, table):
+    """A client that last saw its job preparing submits it again by itself."""
+    address = free_address()
+    up = [REWEAVE, "up", "--workers", 1, "--listen", address, "--dir", tmp_path / "up"]
+    with Process(up, tmp_path / "up.log", env=crash_at("after_commit")) as first:
+        job = Job(tmp_path, append(table), arguments=["--coordinator", address])
+        with job.client:
+            first.wait()
+            with Process(up, tmp_path / "up.log"):
+                assert job.wait(None).code in (0, 75)
+    assert who_is_in(table) == ["job", "other"]
+
+
+def test_one_error_while_the_history_is_listed_does_not_let_a_job_run_twice(tmp_path, table):
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.run(append(table), id="job")
+        wait_for((cluster.state / "jobs/job").exists, "the job to be archived")
+        archived = newest_entry(cluster)
+        wait_for(lambda: int(newest_entry(cluster)) > int(archived) + 1, "the log to let go of the job")
+        cluster.coordinator.process.kill()
+        cluster.coordinator.start(FailingCalls(tmp_path, fail="stat */state/jobs/job", times=1).env)
+        cluster.run(append(table), id="job")
+    assert who_is_in(table) == ["job", "other"]
+
+
+# An older or empty state
+
+
+@pytest.mark.parametrize("disk", ["older", "empty"])
+def test_an_id_that_has_committed_does_not_commit_again_on_an_older_or_empty_state(tmp_path, table, disk):
+    with Cluster(tmp_path, workers=1) as cluster:
+        if disk == "older":
+            copy_state(cluster)
+        cluster.run(append(table), id="monday")
+        restart_on_the_copy(cluster)
+        # A refused script does not take the id from the one that has committed.
+        cluster.run(append(table, "someone"), id="monday", code=2)
+        cluster.run(append(table), id="monday")
+    assert who_is_in(table) == ["job", "other"]
+
+
+@pytest.mark.parametrize("workers_remember", [True, False])
+def test_an_older_state_does_not_replay_an_overwrite_over_newer_rows(tmp_path, table, workers_remember):
+    with Cluster(tmp_path, workers=0) as cluster:
+        job = cluster.submit(overwrite(table, "monday"))
+        wait_for_state(cluster, job, "queued")
+        copy_state(cluster)
+        worker = cluster.add_worker()
+        job.wait()
+        cluster.run(overwrite(table, "tuesday"))
+        if not workers_remember:
+            worker.process.kill()
+        restart_on_the_copy(cluster)
+        if not workers_remember:
+            worker.start()
+        wait_for_state(cluster, job, "succeeded")
+    assert (who_is_in(table), deltalake.DeltaTable(table).version()) == (["tuesday"], 2)
+
+
+def test_an_older_state_does_not_run_a_job_that_was_cancelled_since(tmp_path, table):
+    """No table knows of a cancel. But the worker has heard of later entries of the log, so the state must be old."""
+    with Cluster(tmp_path, workers=1, coordinator_arguments=["--max-running", 1]) as cluster:
+        blocker = cluster.submit("SELECT max(md5(CAST(value AS VARCHAR))) FROM range(10000000000)")
+        wait_for_state(cluster, blocker, "running")
+        job = cluster.submit(append(table))
+        wait_for_state(cluster, job, "queued")
+        copy_state(cluster)
+        for cancelled in (job, blocker):
+            cluster.command("cancel", cancelled.id)
+            cancelled.wait(1)
+        cluster.query("SELECT 1")
+        restart_on_the_copy(cluster)
+        for cancelled in (blocker, job):
+            wait_for_state(cluster, cancelled, "failed")
+        cluster.query("SELECT 1")
+    assert who_is_in(table) == ["other"]
+
+
+def test_a_coordinator_on_a_state_from_before_its_predecessor_gets_its_workers(tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster:
+        copy_state(cluster)
+        cluster.query("SELECT 1")
+        cluster.coordinator.process.kill()
+        cluster.coordinator.start()
+        cluster.query("SELECT 2")
+        restart_on_the_copy(cluster)
+        assert cluster.submit("SELECT 3 AS n").wait(patience_s=60).rows.to_pylist() == [{"n": 3}]
+
+
+# Lost and damaged files of the job log
+
+
+def test_a_cancelled_job_does_not_commit_after_the_newest_file_of_the_job_log_is_lost(tmp_path, table):
+    with Cluster(tmp_path, workers=1) as cluster:
+        worker = cluster.workers["w1"].process
+        worker.pause()
+        job = cluster.submit(append(table))
+        wait_for(lambda: status(cluster, job).get("stages"), "the job to run")
+        cluster.command("cancel", job.id)
+        cluster.coordinator.process.kill()
+        lose(cluster, newest_entry(cluster), ["log"])
+        worker.resume()
+        cluster.coordinator.start()
+        wait_for_state(cluster, job, "cancelled", "failed", "succeeded")
+        assert (status(cluster, job)["state"], who_is_in(table)) == ("cancelled", ["other"])
+
+
+@lost_copies
+def test_an_overwrite_is_not_committed_again_when_the_newest_file_of_the_job_log_is_lost(tmp_path, table, folders):
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_intent")) as cluster:
+        job = cluster.submit(overwrite(table))
+        cluster.coordinator.process.wait()
+        append_as_another_program(table)
+        cluster.coordinator.start(crash_at("after_commit")).process.wait()
+        append_as_another_program(table, "later")
+        lose(cluster, newest_entry(cluster), folders)
+        cluster.coordinator.start()
+        job.wait()
+    assert (who_is_in(table), deltalake.DeltaTable(table).version()) == (["job", "later"], 3)
+
+
+@lost_copies
+def test_a_clock_that_is_two_days_ahead_does_not_hide_a_jobs_commit(tmp_path, table, folders):
+    env = FailingCalls(tmp_path, days_ahead=2).env | crash_at("after_commit")
+    with Cluster(tmp_path, workers=1, coordinator_env=env) as cluster:
+        job = cluster.submit(overwrite(table))
+        cluster.coordinator.process.wait()
+        append_as_another_program(table, "later")
+        lose(cluster, newest_entry(cluster), folders)
+        cluster.coordinator.start()
+        job.wait()
+    assert (who_is_in(table), deltalake.DeltaTable(table).version()) == (["job", "later"], 2)
+
+
+def test_a_job_whose_whole_log_is_lost_does_not_commit_again(tmp_path, table):
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_commit")) as cluster:
+        job = cluster.submit(append(table))
+        cluster.coordinator.process.wait()
+        for file in cluster.state.glob("log*/0*"):
+            file.write_bytes(b"garbage")
+        cluster.coordinator.start()
+        cluster.run(append(table), id=job.id)
+    assert who_is_in(table) == ["job", "other"]
+
+
+@pytest.mark.parametrize("parts", ["snapshots/0*", "snapshots*/0*"], ids=["one-copy", "both-copies"])
+def test_a_damaged_snapshot_does_not_let_a_job_that_has_succeeded_run_again(tmp_path, table, parts):
+    """A job that was resumed enters the history only 10 s after its end, so a snapshot may hold all that is known of it."""
+    how = {"env": {"REWEAVE_SNAPSHOT_ENTRIES": "16"}, "coordinator_env": crash_at("after_commit")}
+    with Cluster(tmp_path, workers=1, **how) as cluster:
+        job = cluster.submit(append(table))
+        cluster.coordinator.process.wait()
+        cluster.coordinator.start()
+        job.wait()
+        for _ in range(30):
+            cluster.run("SELECT nothing", code=2)
+        cluster.coordinator.process.kill()
+        for part in cluster.state.glob(parts):
+            part.write_bytes(b"garbage")
+        cluster.coordinator.start()
+        cluster.run(append(table), id=job.id)
+    assert who_is_in(table) == ["job", "other"]
+
+
+def test_a_query_that_has_succeeded_keeps_its_rows_whichever_file_of_the_job_log_is_lost(tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster:
+        # A folder in its place keeps the query from being archived, so only the job log knows of it.
+        (cluster.state / "events/query").mkdir(parents=True)
+        (cluster.state / "events/query/file").touch()
+        rows = cluster.query("SELECT random() AS r", id="query").rows
+        cluster.coordinator.process.kill()
+        for number, file in enumerate(sorted((cluster.state / "log-copy").glob("0*"))):
+            lose(cluster, file.name, ["log" if number % 2 else "log-copy"])
+        cluster.coordinator.start()
+        assert cluster.query("SELECT random() AS r", id="query").rows == rows
+
+
+@pytest.mark.parametrize("folder", ["log", "log-copy", "log*"])
+def test_an_unreadable_file_of_the_job_log_does_not_stop_the_cluster(tmp_path, folder):
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.query("SELECT 1")
+        cluster.coordinator.process.kill()
+        cluster.coordinator.start(FailingCalls(tmp_path, fail=f"read */state/{folder}/{newest_entry(cluster)}").env)
+        cluster.query("SELECT 1")
+
+
+@lost_copies
+def test_a_paused_coordinator_commits_nothing_although_its_successors_claim_is_lost(tmp_path, table, folders):
+    with Cluster(tmp_path, workers=0, coordinators=2) as cluster:
+        first, second = cluster.coordinators
+        job = cluster.submit(append(table))
+        wait_for_state(cluster, job, "queued")
+        first.process.pause()
+        wait_for(lambda: cluster.events(job).of("job_resumed"), "the standby to take over")
+        claim = int(second.process.output().split("epoch=")[1].split()[0])
+        cluster.command("cancel", job.id)
+        after_claim = cluster.state / f"log/{claim + 10:020}"
+        while after_claim.exists() or int(newest_entry(cluster)) < claim + 10:
+            cluster.address = second.address
+            cluster.run("SELECT nothing", code=2)
+        lose(cluster, f"{claim:020}", folders)
+
+        cluster.address = first.address
+        cluster.add_worker()
+        first.process.resume()
+        wait_for(lambda: "standing by" in first.process.output() or len(who_is_in(table)) > 1, "it to find out")
+    assert who_is_in(table) == ["other"]
+
+
+@pytest.mark.parametrize("is_new", [False, True], ids=["old-table", "new-table"])
+@lost_copies
+def test_a_copy_that_was_live_when_the_job_log_was_damaged_ends_without_another_writer(tmp_path, is_new, folders):
+    table, before = tmp_path / "t", [] if is_new else ["other"]
+    append_as_another_program(table, times=len(before))
+    with Cluster(tmp_path, workers=1) as cluster:
+        worker = cluster.workers["w1"].process
+        worker.pause()
+        job = cluster.submit(append(table))
+        wait_for(lambda: status(cluster, job).get("stages"), "the job to run")
+        damaged = int(newest_entry(cluster)) + 1
+        wait_for(lambda: int(newest_entry(cluster)) > damaged, "two more entries")
+        cluster.coordinator.process.kill()
+        for folder in folders:
+            (cluster.state / folder / f"{damaged:020}").write_bytes(b"garbage")
+        worker.resume()
+        cluster.coordinator.start()
+        code, rows = (0, ["job", *before]) if len(folders) == 1 else (1, before)
+        job.wait(code, patience_s=60)
+        assert who_is_in(table) == rows
+
+
+# Names on disk
+
+
+def test_the_name_of_a_new_state_folder_is_synced(tmp_path):
+    calls = FailingCalls(tmp_path, note="sync *")
+    with Cluster(tmp_path, workers=1, state=tmp_path / "disk/new/state", coordinator_env=calls.env) as cluster:
+        cluster.query("SELECT 1")
+    assert {f"sync {tmp_path / folder}" for folder in ("", "disk", "disk/new")} <= set(calls.notes)
+
+
+def test_the_name_of_a_new_table_is_synced_although_the_first_try_failed(tmp_path):
+    (disk := tmp_path / "disk").mkdir()
+    calls = FailingCalls(tmp_path, fail=f"sync {disk}", times=1, note="sync *")
+    run_local(tmp_path, overwrite(disk / "t"), env=calls.env)
+    assert calls.struck and f"sync {disk}" in calls.notes
