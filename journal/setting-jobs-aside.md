@@ -5,6 +5,9 @@ Nothing here was chosen by timing. Each argument has a test in `tests/test_set_a
 
 ## A damaged job log
 
+This is how it first was. Since then the log is [stored twice](bugs/one-lost-file-of-the-job-log.md), and a job that is set aside
+[ends by itself](bugs/commits-that-hung-or-starved.md).
+
 **Problem.** One damaged or missing slot kept every coordinator from serving, for good. Slots had no checksum, so a flipped
 bit in a header could also go unseen.
 

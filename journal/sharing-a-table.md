@@ -9,6 +9,8 @@ cause: the commit assumed that nobody else touched the table. Nothing here was d
 on", and every coordinator would walk the table's log to the same verdict. That saves a write of the job log for each
 lost race. But the verdict would have to be the same on every build, and under every failure to read the log. We kept one
 intent for each version: all checks come before it, and a job may fail after it only once that version is another's.
+That [starved appends](bugs/commits-that-hung-or-starved.md), so there is now one intent for the job, and a verdict that
+coordinators could disagree on is written into the table.
 
 **Following commits, not reloading.** After a lost race the draft reads only the new commits and applies them to the
 files that it holds. It needs them anyway, since only a commit says `dataChange: false`, which is how a compaction

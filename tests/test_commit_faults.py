@@ -186,7 +186,9 @@ def test_a_job_whose_table_is_deleted_while_it_commits_lets_its_client_and_its_p
     table = tmp_path / "t"
     append_as_another_program(table)
     limits = ["--max-running", 1, "--max-queued", 0]
-    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_intent"), coordinator_arguments=limits) as cluster:
+    with Cluster(
+        tmp_path, workers=1, coordinator_env=crash_at("after_intent"), coordinator_arguments=limits
+    ) as cluster:
         job = cluster.submit(overwrite(table))
         cluster.coordinator.process.wait()
         harm(table)
@@ -195,6 +197,17 @@ def test_a_job_whose_table_is_deleted_while_it_commits_lets_its_client_and_its_p
         assert "not mounted" in job.wait(75, patience_s=45).stderr
         cluster.query("SELECT 1")
     assert sorted(table.rglob("*")) == files
+
+
+@pytest.mark.xfail(reason="a deleted table cannot be told from an absent mount", strict=True)
+def test_a_job_whose_table_is_deleted_for_good_ends(tmp_path):
+    append_as_another_program(tmp_path / "t")
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_intent")) as cluster:
+        job = cluster.submit(overwrite(tmp_path / "t"))
+        cluster.coordinator.process.wait()
+        shutil.rmtree(tmp_path / "t")
+        cluster.coordinator.start()
+        job.wait(1)
 
 
 @pytest.mark.parametrize("is_new", [False, True], ids=["old-table", "new-table"])

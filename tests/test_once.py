@@ -1,6 +1,8 @@
 """An id commits once, and a cancel holds, whatever the job log has lost or forgotten. The table is the witness."""
 
+import os
 import shutil
+import time
 
 import deltalake
 import pytest
@@ -93,6 +95,37 @@ def test_runs_of_one_id_on_several_clusters_at_once_commit_once(tmp_path, table)
     assert who_is_in(table) == ["job", "other"]
 
 
+def test_a_run_that_fails_reports_the_commit_that_another_run_of_its_id_has_made(tmp_path, table):
+    (tmp_path / "in.csv").write_text("who\njob\n")
+    script = f"COPY (SELECT * FROM '{tmp_path}/in.csv') TO '{table}' STORED AS DELTA OPTIONS ('mode' 'append')"
+    with Cluster(tmp_path / "a", 0) as a, Cluster(tmp_path / "b", 1) as b:
+        late = a.submit(script, id="monday")
+        wait_for_state(a, late, "queued")
+        b.run(script, id="monday")
+        (tmp_path / "in.csv").unlink()
+        a.add_worker()
+        late.wait()
+    assert who_is_in(table) == ["job", "other"]
+
+
+def test_a_clock_that_is_ahead_does_not_expire_ended_jobs(tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster:
+        for job in ("young", "old"):
+            cluster.query("SELECT 1", id=job)
+            wait_for((cluster.state / "jobs" / job).exists, "the job to be archived")
+        archived = int(newest_entry(cluster))
+        wait_for(lambda: int(newest_entry(cluster)) > archived + 1, "the log to let go of the jobs")
+        cluster.coordinator.process.kill()
+        # Sweeps come often only if the retention is short, so the young job is dated a day ahead of the store's clock.
+        for job, days in (("young", 1), ("old", -1)):
+            os.utime(cluster.state / "jobs" / job, (time.time() + days * 86400,) * 2)
+        cluster.coordinator.arguments += ["--retention", "1s"]
+        cluster.coordinator.start(FailingCalls(tmp_path, days_ahead=8).env)
+        wait_for(lambda: not (cluster.state / "jobs/old").exists(), "a sweep")
+        time.sleep(1)
+        assert (cluster.state / "jobs/young").exists()
+
+
 def test_another_users_commit_is_not_taken_for_ones_own(tmp_path, table):
     run_local(tmp_path, append(table), id="monday")
     (tmp_path / "users").write_text(f"ada {'a' * 32} admin\n")
@@ -160,7 +193,11 @@ def test_an_older_state_does_not_replay_an_overwrite_over_newer_rows(tmp_path, t
     assert (who_is_in(table), deltalake.DeltaTable(table).version()) == (["tuesday"], 2)
 
 
-def test_an_older_state_does_not_run_a_job_that_was_cancelled_since(tmp_path, table):
+no_evidence = pytest.mark.xfail(reason="nothing that outlives the state knows of the cancel", strict=True)
+
+
+@pytest.mark.parametrize("worker", ["remembering", pytest.param("forgetful", marks=no_evidence)])
+def test_an_older_state_does_not_run_a_job_that_was_cancelled_since(tmp_path, table, worker):
     """No table knows of a cancel. But the worker has heard of later entries of the log, so the state must be old."""
     with Cluster(tmp_path, workers=1, coordinator_arguments=["--max-running", 1]) as cluster:
         blocker = cluster.submit("SELECT max(md5(CAST(value AS VARCHAR))) FROM range(10000000000)")
@@ -172,9 +209,13 @@ def test_an_older_state_does_not_run_a_job_that_was_cancelled_since(tmp_path, ta
             cluster.command("cancel", cancelled.id)
             cancelled.wait(1)
         cluster.query("SELECT 1")
+        if worker == "forgetful":
+            cluster.workers["w1"].process.kill()
         restart_on_the_copy(cluster)
-        for cancelled in (blocker, job):
-            wait_for_state(cluster, cancelled, "failed")
+        if worker == "forgetful":
+            cluster.workers["w1"].start()
+            cluster.command("cancel", blocker.id)
+        wait_for_state(cluster, job, "failed", "cancelled", "succeeded")
         cluster.query("SELECT 1")
     assert who_is_in(table) == ["other"]
 

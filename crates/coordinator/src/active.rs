@@ -215,8 +215,12 @@ impl Active {
         loop {
             sleep((retention / 4).clamp(Duration::from_millis(250), Duration::from_secs(600))).await;
             let live: Vec<_> = self.ledger.lock().jobs.keys().copied().collect();
-            let cutoff_ms = unix_ms().saturating_sub(retention.as_millis() as u64);
-            if let Err(error) = self.history.expire(cutoff_ms, &live).await {
+            let expire = async {
+                // Time has passed only if the store's clock agrees, since either clock may be ahead.
+                let newest = self.process.log.written_ms(self.newest_entry.load(Ordering::Relaxed)).await?;
+                self.history.expire(unix_ms().min(newest).saturating_sub(retention.as_millis() as u64), &live).await
+            };
+            if let Err(error) = expire.await {
                 tracing::warn!("cannot expire old jobs: {error:#}");
             }
             for kind in ["log", "log-copy", "snapshots", "snapshots-copy", "jobs", "events", "results", "rows"] {

@@ -53,6 +53,7 @@ async fn decide_in_table(active: &Active, id: JobId, job: &Job, mut failure: Opt
     let mut pending = PendingCommit::new(&destination, &identity, &files, stores);
     pending.may_have_landed = has_intent;
     let mut delays = Delays { active, id, job, errors: None, races: None, pause: Backoff::default() };
+    let mut was_missing = false;
     let outcome = loop {
         if failure.is_some() {
             pending.abort();
@@ -69,6 +70,12 @@ async fn decide_in_table(active: &Active, id: JobId, job: &Job, mut failure: Opt
                     (outcome, Verdict::Aborted) => failure.map_or(outcome, Outcome::failure),
                     (outcome, _) => outcome,
                 };
+            }
+            // One listing of a log that is being cleaned may miss all of it.
+            Ok(CommitCheck::TableMissing) if !was_missing => {
+                was_missing = true;
+                sleep(Duration::from_millis(500)).await;
+                continue;
             }
             Ok(CommitCheck::TableMissing) => {
                 let table = show_location(&destination.location);
@@ -182,7 +189,7 @@ pub fn outcome_of(verdict: Verdict, location: String) -> Outcome {
     }
 }
 
-/// The outcome of a resumed job, unless it is to be carried on.
+/// The outcome that the table has for a job which is resumed or about to fail, if any.
 ///
 /// A log that has lost its end looks whole, so the table is asked even about a job that has no intent.
 pub async fn settle(active: &Active, id: JobId, job: &Job) -> Option<Outcome> {

@@ -15,14 +15,14 @@ use reweave_protocol::api::{JobState, Problem, ProblemKind, Submission};
 use reweave_scheduler::{JobId, StageId};
 use reweave_tables::Verdict;
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::active::Active;
 use crate::ledger::{self, Job, wait_for};
 use crate::planning::{Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind};
 use crate::record::{Outcome, PlannedStage, Record, Script};
 use crate::state::{CoordinatorState, LastStage};
-use crate::submission::read_options;
+use crate::submission::{failed, read_options};
 use crate::{commit, time_left};
 
 /// How long a job that was submitted with `needs_waiter` may run while no client waits for it.
@@ -30,6 +30,8 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 /// Errors of storage fail a job that is being prepared only once they are this many, over this long, as they do a task.
 const STORAGE_ERRORS: u32 = 8;
 const STORAGE_PATIENCE: Duration = Duration::from_secs(60);
+/// A table that was without the job's commit when the job began may hold up the news of its failure for this long.
+const LAST_LOOK: Duration = Duration::from_secs(5);
 const PANICKED: &str = "the job's driver panicked; please report this bug";
 
 struct Driver {
@@ -52,7 +54,7 @@ pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<Submi
             }
             std::future::pending().await
         };
-        // The scheduler or a user may end the job first.
+        // A user may end the job first.
         tokio::select! {
             biased;
             () = wait_for(&driver.job, |progress| progress.status.state.has_ended().then_some(())) => {}
@@ -84,7 +86,16 @@ impl Driver {
             }
             let (script, settings) =
                 wait_for(&self.job, |progress| progress.script.clone().zip(progress.settings.clone())).await;
-            self.compute(&script, &settings).await?;
+            let computed = tokio::select! {
+                biased;
+                error = wait_for(&self.job, |progress| progress.stopped_by.clone()) => Err(failed(error)),
+                computed = self.compute(&script, &settings) => computed,
+            };
+            if let Err(problem) = computed {
+                // Another run of this id may have committed since the table was first asked.
+                let look = timeout(LAST_LOOK, commit::settle(&self.active, self.id, &self.job)).await;
+                return look.ok().flatten().ok_or(problem);
+            }
             Ok(match &script.destination {
                 Some(_) => commit::commit(&self.active, self.id, &self.job).await,
                 None => Outcome::Succeeded(None),
@@ -168,7 +179,7 @@ impl Driver {
             let replans = self.job.borrow().replans;
             let planning = async {
                 let (last, result) = self.plan(script, settings).await?;
-                self.run_last_stage(last, result, settings, replans).await;
+                self.run_last_stage(last, result, settings, replans).await?;
                 std::future::pending::<Result<(), Problem>>().await
             };
             // A new plan finds the stages that did not use the voided rows in the log, as a successor's does.
@@ -226,18 +237,22 @@ impl Driver {
         }
     }
 
-    async fn run_last_stage(&self, planned: PlannedStage, result: ResultKind, settings: &Settings, replans: u32) {
+    async fn run_last_stage(
+        &self,
+        planned: PlannedStage,
+        result: ResultKind,
+        settings: &Settings,
+        replans: u32,
+    ) -> Result<(), Problem> {
         let stage = self.add_stage(planned).await;
         if settings.options.skip_malformed {
             // The last stage may read files too, so the share of bad lines is known only when it has finished.
             wait_for(&self.job, |progress| progress.stages.get(stage as usize)?.finished.clone()).await;
-            let verdict = self.job.borrow().skipped_lines.check(settings.options.max_malformed());
-            if let Err(error) = verdict {
-                self.decide(|state| state.end(self.id, Outcome::failure(error)));
-            }
+            self.job.borrow().skipped_lines.check(settings.options.max_malformed()).map_err(failed)?;
         }
         let last = LastStage { stage, schema: result.schema, needs_commit: result.is_table };
         self.decide(|state| state.expect_result(self.id, replans, last));
+        Ok(())
     }
 
     /// Cleans up after the ended job, and moves it to the history. It stays in the log until then, so that a successor

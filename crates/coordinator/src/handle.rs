@@ -22,7 +22,6 @@ use crate::history::DamagedRows;
 use crate::holder::Holder;
 use crate::ledger::{Job, Waiters, wait_for};
 use crate::log::{Fenced, Log, TAKEOVER_AFTER, Unreadable};
-use crate::mirror::Mirrored;
 use crate::planning::Question;
 use crate::process::Process;
 use crate::record::{JobRequest, Outcome};
@@ -74,8 +73,7 @@ impl Coordinator {
 
     /// Stands by, serves until the log is lost, and stands by again.
     async fn run_terms(self) {
-        let Process { state, address, .. } = &*self.process;
-        let entries = Arc::new(Mirrored::new(state.store.clone(), &state.root, "log"));
+        let Process { state, log: entries, address, .. } = &*self.process;
         let me = Holder::here(*address);
         let (mut has_served, mut was_fenced, started) = (false, false, Instant::now());
         loop {

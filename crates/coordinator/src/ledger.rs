@@ -68,6 +68,8 @@ pub struct JobProgress {
     /// The stage that holds the result, and the result's schema.
     pub computed: Option<(StageId, Bytes)>,
     pub has_intent: bool,
+    /// See [`Record::Stopped`].
+    pub stopped_by: Option<String>,
     /// Whether this coordinator knows that the job's table, if it writes one, did not have its commit already.
     pub has_asked_table: bool,
     /// Whether its table may hold files of this run that the log does not know as its result. None may then be deleted.
@@ -233,6 +235,7 @@ impl Ledger {
                 assert!(progress.computed.is_some(), "a job intends to commit only once its result is fixed");
                 (progress.status.state, progress.has_intent) = (JobState::Committing, true);
             }),
+            Record::Stopped(job, error) => self.change(job, |progress| progress.stopped_by = Some(error)),
             Record::TimeLeft(job, remaining_ms) => {
                 self.change(job, |progress| progress.add_event(time_ms, EventKind::TimeEstimated { remaining_ms }))
             }

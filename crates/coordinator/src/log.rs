@@ -113,7 +113,7 @@ impl Log {
                 patient &= listens != Some(true);
                 if since.elapsed() >= TAKEOVER_AFTER || (!patient && listens == Some(false)) {
                     if is_intact(&bytes) {
-                        entries.complete(*last, bytes).await?;
+                        entries.complete(*last, bytes).await;
                     }
                     match Self::claim(&entries, *last + 1, &me, entry.log, entry.floor, entry.snapshot).await? {
                         Some(log) => return Ok(log),

@@ -41,9 +41,9 @@ impl Mirrored {
         Ok(is_ours)
     }
 
-    /// Writes the second copy of a file, in case its writer has died before that.
-    pub async fn complete(&self, number: u64, bytes: Bytes) -> Result<()> {
-        self.second.create(number, bytes).await.map(drop)
+    /// Writes the second copy of a file, in case its writer has died before that. It may also be there and unreadable.
+    pub async fn complete(&self, number: u64, bytes: Bytes) {
+        let _ = self.second.create(number, bytes).await;
     }
 
     /// An intact copy if there is one, or else a damaged one. A file that the disk will not give counts as emptied.
@@ -76,6 +76,11 @@ impl Mirrored {
     /// Whether somebody has begun to write the file. It costs one request, and may miss a file that is damaged.
     pub async fn is_taken(&self, number: u64) -> Result<bool> {
         Ok(self.first.get(number).await?.is_some())
+    }
+
+    /// The store's own time for when the file was written.
+    pub async fn written_ms(&self, number: u64) -> Result<u64> {
+        self.first.written_ms(number).await
     }
 
     /// The numbers of the files that have any copy, ascending.

@@ -40,6 +40,7 @@ pub struct Process {
     pub state: Folder,
     pub rows: Folder,
     pub room: Room,
+    pub log: Arc<Mirrored>,
     pub snapshots: Arc<Mirrored>,
     pub counters: Mutex<Counters>,
     /// The recent times at which an invariant was broken, by which a repeat is recognized.
@@ -96,6 +97,7 @@ impl Process {
             catalog,
             room: Room::new(location.to_file_path().ok().filter(|_| !location.has_host())),
             location,
+            log: Arc::new(Mirrored::new(state.store.clone(), &state.root, "log")),
             snapshots: Arc::new(Mirrored::new(state.store.clone(), &state.root, "snapshots")),
             state,
             rows,

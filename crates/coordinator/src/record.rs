@@ -28,6 +28,8 @@ pub enum Record {
     Computed(JobId, StageId, Bytes),
     /// Any coordinator may now commit the result. The job cannot fail until it is certain that none has, or ever can.
     Intent(JobId),
+    /// The job runs nothing more. It fails with this error, unless its table has the commit of another run of its id.
+    Stopped(JobId, String),
     Ended(JobId, Outcome),
     /// The history has the job, so the log need not keep it.
     Archived(JobId),
@@ -57,7 +59,7 @@ impl Record {
                 Some(*job)
             }
             Computed(job, ..) | Intent(job) | Ended(job, _) | Archived(job) | Priority(job, _) => Some(*job),
-            Replan(job, _) | Target(job, ..) | SetAside(job, ..) | TimeLeft(job, _) => Some(*job),
+            Stopped(job, _) | Replan(job, _) | Target(job, ..) | SetAside(job, ..) | TimeLeft(job, _) => Some(*job),
             Decision(decision, _) => decision.job(),
             Worker(..) | Resumed => None,
         }

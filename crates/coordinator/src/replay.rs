@@ -59,7 +59,8 @@ pub fn restore_state(
     let config = process.options.scheduler_config();
     let is_running = |job: &Job| {
         let progress = job.borrow();
-        progress.status.state == JobState::Running && progress.computed.is_none() && !progress.is_damaged
+        let is_computing = progress.computed.is_none() && progress.stopped_by.is_none();
+        progress.status.state == JobState::Running && is_computing && !progress.is_damaged
     };
     let running = || ledger.jobs.iter().filter(|(_, job)| is_running(job)).map(|(&id, _)| id);
     let panics_alone = |&job: &JobId| {

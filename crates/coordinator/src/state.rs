@@ -101,6 +101,8 @@ enum Phase {
     Running {
         stages: HashMap<u128, StageId>,
     },
+    /// See [`Record::Stopped`].
+    Stopped,
     Computed,
     Committing,
     /// Only its table can tell its outcome, which may take any time. So it counts against no limit.
@@ -129,6 +131,7 @@ impl CoordinatorState {
             let phase = match (progress.status.state, &progress.script) {
                 (state, _) if progress.is_damaged && !state.has_ended() => Phase::SetAside,
                 (JobState::Queued, Some(script)) => Phase::Queued(script.clone()),
+                (JobState::Running, _) if progress.stopped_by.is_some() => Phase::Stopped,
                 (JobState::Running, _) if progress.computed.is_some() => Phase::Computed,
                 (JobState::Running, _) => Phase::Running { stages: fingerprints.zip(0..).collect() },
                 (JobState::Committing, _) => Phase::Committing,
@@ -203,7 +206,7 @@ impl CoordinatorState {
                     advanced.push(job);
                     self.record(Record::StageFinished(job, stage))
                 }
-                Command::JobFailed { job, error } => self.close(job, Outcome::failure(error)),
+                Command::JobFailed { job, error } => self.stop(job, error),
             }
         }
         advanced.into_iter().for_each(|job| self.take_result(job));
@@ -362,7 +365,10 @@ impl CoordinatorState {
 
     /// Fixes the job's result and frees its workers, if its last stage is finished.
     fn take_result(&mut self, id: JobId) {
-        let Some(job) = self.jobs.get_mut(&id).filter(|_| self.broken.is_none()) else { return };
+        let Some(job) = self.jobs.get_mut(&id).filter(|job| !matches!(job.phase, Phase::Stopped)) else { return };
+        if self.broken.is_some() {
+            return;
+        }
         let Some(last) = job.last_stage.take_if(|last| self.scheduler.is_finished(id, last.stage)) else { return };
         assert!(matches!(job.phase, Phase::Running { .. }), "a job's result is fixed only once");
         job.phase = Phase::Computed;
@@ -413,14 +419,18 @@ impl CoordinatorState {
             (Some(Phase::Running { .. }), _) => self.step(Event::JobEnded(id)),
             _ => {}
         }
-        self.close(id, outcome);
+        if self.jobs.remove(&id).is_some() {
+            self.record(Record::Ended(id, outcome));
+        }
         self.admit();
         true
     }
 
-    fn close(&mut self, id: JobId, outcome: Outcome) {
-        if self.jobs.remove(&id).is_some() {
-            self.record(Record::Ended(id, outcome));
+    /// Notes that the scheduler has given the job up. Its driver ends it.
+    fn stop(&mut self, id: JobId, error: String) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.phase = Phase::Stopped;
+            self.record(Record::Stopped(id, error));
         }
     }
 }

@@ -107,6 +107,11 @@ impl NumberedFiles {
         Ok(get(&self.store, &self.path(number)).await?)
     }
 
+    /// The store's own Unix time for when the file was written.
+    pub async fn written_ms(&self, number: u64) -> Result<u64> {
+        Ok(self.store.head(&self.path(number)).await?.last_modified.timestamp_millis() as u64)
+    }
+
     /// The numbers of the files that exist, ascending.
     pub async fn list(&self) -> Result<Vec<u64>> {
         let files: Vec<_> = self.store.list(Some(&self.folder)).try_collect().await?;

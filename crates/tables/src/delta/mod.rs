@@ -38,6 +38,8 @@ pub(crate) const LOG_FOLDER: &str = "_delta_log";
 const FILE_BYTES: usize = 512;
 /// Once the statistics take this much, further files are listed without their statistics, and so are never skipped.
 const MAX_STATISTICS_BYTES: usize = 256 << 20;
+/// How often the newest version of a table is sought while other writers keep changing its log.
+const LOAD_TRIES: u32 = 8;
 
 pub(crate) struct Log {
     pub location: Url,
@@ -147,17 +149,25 @@ impl Log {
         if version.is_none() && self.folder().is_some_and(|folder| matches!(folder.try_exists(), Ok(false))) {
             return Ok(None);
         }
-        let cache = self.new_cache();
-        let log_store = self.log_store(cache.clone());
-        let snapshot = match Snapshot::try_new(&*log_store, version).await {
-            Err(DeltaTableError::NotATable(_)) if version.is_none() => return Ok(None),
-            // A folder is listed in no order, so a listing may show a new commit and miss the one before it. All commits
-            // up to one that was listed are there for the next listing.
-            Err(_) if version.is_none() && self.folder().is_some() => {
-                let listed = self.commits().await?.into_iter().map(|(version, _)| version).max();
-                Snapshot::try_new(&*log_store, listed).await.map_err(|error| self.explain(error))?
+        let (mut wanted, mut tries) = (version, 0);
+        let (snapshot, cache) = loop {
+            let cache = self.new_cache();
+            let error = match Snapshot::try_new(&*self.log_store(cache.clone()), wanted).await {
+                Ok(snapshot) => break (snapshot, cache),
+                Err(DeltaTableError::NotATable(_)) if wanted.is_none() => return Ok(None),
+                Err(error) => self.explain(error),
+            };
+            tries += 1;
+            if version.is_some() || error.is_transient() || tries == LOAD_TRIES {
+                return Err(error);
             }
-            loaded => loaded.map_err(|error| self.explain(error))?,
+            // A folder is listed in no order, so a listing may show a new commit and miss the one before it. All commits
+            // up to one that was listed are there for the next listing, unless a writer has cleaned the log meanwhile.
+            let listed = self.commits().await?.into_iter().map(|(version, _)| version).max();
+            if listed == wanted {
+                return Err(error);
+            }
+            wanted = listed;
         };
         let protocol = serde_json::to_value(snapshot.protocol()).and_then(serde_json::from_value);
         let protocol = protocol.map_err(|error| self.explain(error))?;

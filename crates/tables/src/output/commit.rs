@@ -284,7 +284,12 @@ impl<'a> PendingCommit<'a> {
 
         let end = newest.as_ref().map_or(0, |newest| newest.snapshot.version() + 1);
         let start = match read {
-            Some(read) if read.number + 1 != end => log.load(Some(read.number)).await?,
+            Some(read) if read.number + 1 != end => match log.load(Some(read.number)).await {
+                Err(Error::Data(_)) => {
+                    return refuse(format!("its log no longer has version {}, which the job read", read.number));
+                }
+                loaded => loaded?,
+            },
             _ => newest,
         };
         let mut base = self.state_at(&log, start).await?;

@@ -1,0 +1,16 @@
+# A free name was taken for a commit
+
+**Showed** beside a writer that cleans its log promptly: most confirmed appends vanished. A store that ignores `If-None-Match` let one
+commit overwrite another, and a folder without hard links kept its job `committing` for ever.
+
+**Cause.** Creating version N counted as success, but N is free again once another writer has deleted it below a checkpoint. Nothing
+tried whether the store could create a file only if absent.
+
+**Fix.** Only a fresh reading of the table that names the job is success. If it does not, the job tries again on top of that reading.
+Outputs and `--state` are probed before any work. The job's files are checked again if the commit is delayed by 2 s. A `VACUUM` can
+still delete them during the write itself, or after it from an earlier listing. No check can exclude that, so it is left open.
+
+**Cost.** One reading of the log after each commit, and two requests for each probe. A write that came too late stays in the log,
+below the checkpoint, until the next cleaning. A job that read its table fails if the versions since then were cleaned away.
+
+**Tests.** The first section of `tests/test_commit_faults.py`.
