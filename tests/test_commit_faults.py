@@ -140,22 +140,26 @@ def vacuum(table):
 
 
 def test_a_vacuum_while_the_intent_is_being_logged_fails_the_job(tmp_path, s3):
-    table, checked, vacuumed = s3.bucket("out") / "t", threading.Event(), threading.Lock()
+    table, checked, vacuumed = s3.bucket("out") / "t", threading.Event(), threading.Event()
     s3.bucket("state")
     append_as_another_program(table)
 
-    def vacuum_during_the_next_write_of_the_job_log(method, path, _):
+    def hold_the_job_log_once_the_files_are_checked(method, path, _):
         if method == "HEAD" and "/reweave." in path:
             checked.set()
-        if method == "PUT" and path.startswith("/state/") and checked.is_set() and vacuumed.acquire(blocking=False):
-            time.sleep(1)
-            vacuum(table)
         if method == "PUT" and path.startswith("/state/") and checked.is_set():
-            time.sleep(1.5)
+            vacuumed.wait(120)
 
-    with proxy_before(s3, vacuum_during_the_next_write_of_the_job_log) as env:
-        with Cluster(tmp_path, workers=1, env=env, state="s3://state/cluster") as cluster:
-            assert "VACUUM" in cluster.run(append("s3://out/t"), code=1).stderr
+    with (
+        proxy_before(s3, hold_the_job_log_once_the_files_are_checked) as env,
+        Cluster(tmp_path, workers=1, env=env, state="s3://state/cluster") as cluster,
+    ):
+        job = cluster.submit(append("s3://out/t"))
+        assert checked.wait(120)
+        time.sleep(4)
+        vacuum(table)
+        vacuumed.set()
+        assert "VACUUM" in job.wait(1).stderr
     assert who_is_in(table) == ["other"]
 
 

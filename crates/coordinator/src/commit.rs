@@ -49,7 +49,7 @@ async fn decide_in_table(active: &Active, id: JobId, job: &Job, mut failure: Opt
         (progress.request(), progress.target(), progress.has_intent || failure.is_some(), progress.is_damaged)
     };
     let Some(destination) = destination else { return Outcome::failure(failure.unwrap_or_default()) };
-    let (identity, files) = (request.identity(), if is_damaged { Vec::new() } else { files(job) });
+    let (identity, files) = (request.identity(), files(job));
     let mut pending = PendingCommit::new(&destination, &identity, &files, stores);
     pending.may_have_landed = has_intent;
     let mut delays = Delays { active, id, job, errors: None, races: None, pause: Backoff::default() };
