@@ -12,7 +12,7 @@ import adbc_driver_manager as adbc
 import psutil
 import pyarrow as pa
 import pytest
-from harness import Cluster, assert_same_rows, job_files, read_delta, wait_for
+from harness import Cluster, assert_same_rows, job_files, read_delta, run_local, wait_for
 from harness.clients import TOKENS, flight, guarded_cluster
 
 NO_TIME_LIMIT = ["--planning-time", "1h"]
@@ -133,6 +133,19 @@ def test_a_deep_type_kills_no_coordinator(tmp_path, much_memory):
                 with contextlib.suppress(adbc.Error, pa.ArrowException, OSError):
                     cursor.execute(deep_type(depth))
                     cursor.fetch_arrow_table()
+
+
+@pytest.mark.xfail(reason="the coordinator itself parses the commits of a table that a job writes", strict=False)
+def test_a_forged_commit_kills_no_coordinator(tmp_path, much_memory):
+    """Each of its numbers is two bytes long, and takes many times that once it is parsed."""
+    with Cluster(tmp_path, workers=1) as cluster:
+        coordinator = cluster.coordinator.process.confine(384)
+        cluster.run(APPEND.format(tmp_path / "t"))
+        forged = '{"commitInfo": {"operation": "WRITE", "x": [' + "0," * 30_000_000 + "0]}}"
+        (tmp_path / "t" / "_delta_log" / f"{1:020}.json").write_text(forged)
+        job = cluster.submit(APPEND.format(tmp_path / "t"))
+        wait_for(lambda: not job.client.running or not coordinator.running, "either to end")
+        assert coordinator.running
 
 
 def test_a_tool_can_list_a_catalog_of_stacked_views(tmp_path):
@@ -284,6 +297,12 @@ def test_a_select_whose_rows_do_not_fit_in_the_state_fails_alone(tmp_path, small
         assert len(cluster.query("SELECT * FROM range(1000000)").rows) == 1_000_000
         assert len(cluster.query(HASHES.format(300_000)).rows) == 300_000
         assert "standing by" not in cluster.coordinator.process.output()
+
+
+def test_a_local_query_may_fill_most_of_its_disk_and_is_told_if_that_is_too_small(tmp_path, small_disk):
+    arguments = ["--dir", small_disk]
+    assert len(run_local(tmp_path, "SELECT * FROM range(9000000)", arguments=arguments).rows) == 9_000_000
+    assert "do not fit in --dir" in run_local(tmp_path, HASHES.format(20_000_000), arguments=arguments, code=1).stderr
 
 
 def test_the_rows_of_a_cancelled_query_are_deleted_and_no_others(tmp_path):

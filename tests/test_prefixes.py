@@ -2,12 +2,14 @@
 
 import http.server
 import json
+import shutil
 import threading
 
 import deltalake
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
-from harness import S3, Cluster
+from harness import ROOT, S3, Cluster
 
 
 @pytest.fixture(scope="module")
@@ -64,6 +66,13 @@ def test_such_a_table_is_read_from_its_checkpoint(cluster, store):
         appends += 1
         assert appends < 120
     assert len(cluster.query("SELECT * FROM 's3://data/open/long%20log/'").rows) == appends
+
+
+@pytest.mark.parametrize("name", ["with space", "with%20escape", "données"])
+def test_the_deletion_vectors_of_such_a_table_are_found(cluster, store, name):
+    shutil.copytree(ROOT / "tests/spark/tables/deletion_vectors", store.bucket("data") / "open" / name)
+    ids = cluster.query(f"SELECT id FROM 's3://data/open/{name}/'").rows["id"].to_pylist()
+    assert sorted(ids) == sorted(pq.read_table(ROOT / "tests/spark/answers/deletion_vectors.parquet")["id"].to_pylist())
 
 
 def forge_checkpoint(table, sidecar, size):

@@ -73,13 +73,12 @@ def test_unfinished_requests_cannot_fill_the_coordinators_memory(tmp_path, much_
 
 
 def test_strangers_do_not_keep_a_worker_from_its_peers(tmp_path):
-    """Each begins a request and never ends it. A worker has 256 places, and waits ten seconds for a request."""
+    """Each begins a request and never ends it. Served 256 at a time, for ten seconds each, they would take minutes."""
     with guarded_cluster(tmp_path, workers=1) as cluster:
         address = cluster.workers["w1"].address
-        with crowd(address, 600, b"\1") as strangers, crowd(address, 1, b"\5\0\0\0\0\0\0\0\0") as [last]:
-            last.settimeout(120)
+        with crowd(address, 3000, b"\1"), crowd(address, 1, b"\5\0\0\0\0\0\0\0\0") as [last]:
+            last.settimeout(60)
             assert b"token" in last.recv(1000)
-            assert sum(not is_closed(it) for it in strangers) > 100, "it was served only once the crowd's time was up"
 
 
 def test_a_coordinator_with_more_workers_than_descriptors_still_serves(tmp_path, much_memory):

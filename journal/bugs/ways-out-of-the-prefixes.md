@@ -9,6 +9,7 @@ them, and so decodes them once too often. It also fetches by itself any sidecar 
 
 **Fix.** `storage/confined.rs` checks every request to a bucket, as was already done for folders. The library is given
 escaped names (`delta/log_cache.rs`), and its reader of Parquet refuses HTTP (`delta/no_http.rs`).
+In a bucket it did not decode a deletion vector's URL at all, so it is now given that file as the root of a store.
 
 **Cost.** One comparison of prefixes for each request.
 

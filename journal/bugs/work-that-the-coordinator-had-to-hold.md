@@ -7,7 +7,7 @@ over Flight SQL.
 **Cause.** Planning runs in a child process, but the coordinator and the workers keep what it has planned, and nothing
 bounded that. Patterns and bound values were still handled in the coordinator itself.
 
-**Fix.** Tiny tasks are bounded in number, a stage has at most a million tasks, and a job's plans take at most 160 MiB.
+**Fix.** Tiny tasks are bounded in number, a stage has at most a million tasks and a job four million, and a job's plans take at most 160 MiB.
 A recursive UNION stores its rounds together after every sixteen. Values are bound in a planner process, and a pattern
 may be 1,024 bytes long. Scripts that had only overflowed the stack or the memory of planning were already contained by
 those processes, and are now tested.

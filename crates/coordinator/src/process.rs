@@ -90,12 +90,12 @@ impl Process {
         guard_checkpoints(planner_options());
         Ok(Self {
             planners: Planners::new(planner_options()),
+            room: Room::new(location.to_file_path().ok().filter(|_| !location.has_host()), options.throwaway),
             options: Arc::new(options),
             address,
             gate,
             stores,
             catalog,
-            room: Room::new(location.to_file_path().ok().filter(|_| !location.has_host())),
             location,
             log: Arc::new(Mirrored::new(state.store.clone(), &state.root, "log")),
             snapshots: Arc::new(Mirrored::new(state.store.clone(), &state.root, "snapshots")),

@@ -16,13 +16,15 @@ const MAX_RESERVE_BYTES: u64 = 1 << 30;
 pub struct Room {
     /// A bucket has no folder, and no end to its room.
     folder: Option<PathBuf>,
+    /// The cluster serves one client and keeps its log in memory, so nothing need be left.
+    is_throwaway: bool,
     /// What each live job has stored through this process.
     taken: Mutex<HashMap<JobId, u64>>,
 }
 
 impl Room {
-    pub fn new(folder: Option<PathBuf>) -> Self {
-        Self { folder, taken: Mutex::default() }
+    pub fn new(folder: Option<PathBuf>, is_throwaway: bool) -> Self {
+        Self { folder, is_throwaway, taken: Mutex::default() }
     }
 
     /// Counts rows that are about to be written, or says why the job must fail.
@@ -35,13 +37,14 @@ impl Room {
         let left = free.saturating_sub((size / 8).min(MAX_RESERVE_BYTES) + bytes);
         let taken = *self.taken.lock().entry(job).and_modify(|taken| *taken += bytes).or_insert(bytes);
         // A file system that only pretends to be a disk may give no size.
-        if size == 0 || taken <= left {
+        if size == 0 || taken <= left || self.is_throwaway && bytes < free {
             return Ok(());
         }
         let (taken, free) = (ByteSize(taken), ByteSize(free));
+        let place = if self.is_throwaway { "--dir" } else { "the coordinator's --state, which others need too" };
         Err(format!(
-            "the query's rows do not fit in the coordinator's --state: they have reached {taken}, and its disk has \
-             {free} left for the job log and other queries. Add a LIMIT, or COPY the rows to a table"
+            "the query's rows do not fit in {place}: they have reached {taken}, and {free} is left. Add a LIMIT, or \
+             COPY the rows to a table"
         ))
     }
 

@@ -36,6 +36,8 @@ const MEMORY_PER_INPUT_BYTE: u64 = 64;
 const MAX_PLAN_BYTES: ByteSize = ByteSize::mib(64);
 /// The coordinator and the workers keep the plans of all a job's stages until it ends.
 const MAX_BYTES_OF_ALL_PLANS: ByteSize = ByteSize::mib(160);
+/// The coordinator also keeps about a kilobyte for each task of every stage.
+const MAX_TASKS_OF_ALL_STAGES: usize = 4_000_000;
 /// An error may quote a huge constant, and goes into the job log too.
 const MAX_MESSAGE_BYTES: usize = 64 << 10;
 const WAIT_REPORT_INTERVAL: Duration = Duration::from_millis(500);
@@ -231,14 +233,16 @@ struct Stages {
     asked: HashMap<u128, Option<Arc<Finished>>>,
     /// The size of those stages' plans.
     plan_bytes: u64,
+    tasks: usize,
     /// Why the last stage that was planned will not be run.
     refusal: Option<String>,
 }
 
 impl Stages {
-    fn add(&mut self, fingerprint: u128, plan_bytes: u64) {
+    fn add(&mut self, fingerprint: u128, plan_bytes: u64, tasks: usize) {
         self.asked.insert(fingerprint, None);
         self.plan_bytes += plan_bytes;
+        self.tasks += tasks;
         if plan_bytes > MAX_PLAN_BYTES.as_u64() {
             let advice = "put long lists and texts in a file";
             self.refusal = Some(format!("the query's constants would take over {MAX_PLAN_BYTES}; {advice}"));
@@ -246,6 +250,9 @@ impl Stages {
             let (stages, advice) = (self.asked.len(), "simplify it, and see that each recursion in it ends");
             let size = format!("would take over {MAX_BYTES_OF_ALL_PLANS}");
             self.refusal = Some(format!("the plans of the query's first {stages} stages {size}; {advice}"));
+        } else if self.tasks > MAX_TASKS_OF_ALL_STAGES {
+            let advice = "raise the option task_bytes, or divide it into several jobs";
+            self.refusal = Some(format!("the query would have more than {MAX_TASKS_OF_ALL_STAGES} tasks; {advice}"));
         }
     }
 }
@@ -257,7 +264,7 @@ impl Runner for RemoteRunner {
         let (fingerprint, tasks, result) = (stage.fingerprint(), stage.tasks.len(), result_of(&stage));
         let is_last = result.is_some();
         if !self.stages.borrow().asked.contains_key(&fingerprint) {
-            self.stages.send_modify(|stages| stages.add(fingerprint, plan_bytes as u64));
+            self.stages.send_modify(|stages| stages.add(fingerprint, plan_bytes as u64, tasks));
             if self.stages.borrow().refusal.is_some() {
                 return std::future::pending().await;
             }
@@ -287,4 +294,15 @@ fn result_of(stage: &Stage) -> Option<ResultKind> {
     };
     let stream = StreamWriter::try_new(Vec::new(), schema).and_then(StreamWriter::into_inner);
     Some(ResultKind { schema: stream.expect("any schema can be written to memory").into(), is_table })
+}
+
+#[test]
+fn stages_that_are_each_within_the_limits_cannot_add_up_without_end() {
+    for (plan_bytes, tasks, allowed) in [(1, 900_000, 4), (60 << 20, 1, 2)] {
+        let mut stages = Stages::default();
+        (0..allowed).for_each(|fingerprint| stages.add(fingerprint, plan_bytes, tasks));
+        assert_eq!(stages.refusal, None);
+        stages.add(allowed, plan_bytes, tasks);
+        assert!(stages.refusal.is_some());
+    }
 }

@@ -7,6 +7,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
 use arrow::error::ArrowError;
 use delta_kernel::actions::deletion_vector::{DeletionVectorDescriptor, DeletionVectorStorageType};
+use object_store::prefix::PrefixStore;
 use reweave_storage::{Access, Stores};
 use roaring::RoaringTreemap;
 use serde_json::Value;
@@ -34,13 +35,16 @@ impl DeletionVector {
     pub async fn read(&self, stores: &Stores) -> Result<DeletedRows> {
         let (storage_type, path_or_inline_dv) = match self.inline.clone() {
             Some(inline) => (DeletionVectorStorageType::Inline, inline),
-            None => (DeletionVectorStorageType::PersistedAbsolute, self.location.to_string()),
+            None => (DeletionVectorStorageType::PersistedAbsolute, "memory:///".into()),
         };
         let (offset, size_in_bytes, cardinality) = (self.offset, self.bytes, self.rows);
         let descriptor =
             DeletionVectorDescriptor { storage_type, path_or_inline_dv, offset, size_in_bytes, cardinality };
         // A shallow clone's vectors lie with the table that it was cloned from, so each is opened as a location.
         let log = Log::open(&self.location, Access::Read, stores)?;
+        // The kernel does not decode a bucket's URL, and so would miss a name with a space. It is therefore given a
+        // store whose root is the file.
+        let log = Log { store: Arc::new(PrefixStore::new(log.store, log.root)), root: Default::default(), ..log };
         let read = stores.runtime().spawn_blocking(move || {
             descriptor.read(log.engine().storage_handler(), &log.location).map_err(|error| log.explain(error))
         });
