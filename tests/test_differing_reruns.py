@@ -1,13 +1,14 @@
 """What the planner copies from a stage's rows into later stages must follow a rerun that differs.
 
-A rerun is made to differ by rewriting its file with the same size and time. The job is held at a table on a paused store.
+A rerun is made to differ by rewriting its file behind the back of a store, whose ETag is only the file's size and time. The
+job is held at a table on another store, which is paused.
 """
 
 import os
 import signal
 
 import pytest
-from harness import Cluster, wait_for
+from harness import S3, Cluster, wait_for
 
 QUERIES = {
     "a scalar subquery": (
@@ -24,15 +25,22 @@ QUERIES = {
 }
 
 
+@pytest.fixture
+def other_store(tmp_path):
+    with S3(tmp_path / "other") as store:
+        yield store
+
+
 @pytest.mark.parametrize("case", QUERIES)
-def test_no_answer_mixes_two_versions(tmp_path, s3, case):
+def test_no_answer_mixes_two_versions(tmp_path, s3, other_store, case):
     query, title, expected = QUERIES[case]
-    file = tmp_path / "t.csv"
+    file = other_store.bucket("other") / "t.csv"
     file.write_text("x\n1\n3\n")
     (s3.bucket("input") / "gate.csv").write_text("zero\n0\n")
-    tables = f"""CREATE EXTERNAL TABLE t (x BIGINT) STORED AS CSV LOCATION '{file}';
+    tables = f"""CREATE EXTERNAL TABLE t (x BIGINT) STORED AS CSV LOCATION 's3://other/t.csv';
                  CREATE EXTERNAL TABLE gate (zero BIGINT) STORED AS CSV LOCATION 's3://input/gate.csv';"""
-    with Cluster(tmp_path, workers=0, slots=3, env=s3.env) as cluster:
+    flags = ["--s3-endpoint", f"other={other_store.endpoint}"]
+    with Cluster(tmp_path, workers=0, slots=3, env=s3.env, coordinator_arguments=flags, worker_arguments=flags) as cluster:
         job = cluster.submit(tables + query, options={"broadcast_limit": 0})
         wait_for(lambda: cluster.events(job), "the files to be pinned")
         os.kill(s3.process.pid, signal.SIGSTOP)
