@@ -1,6 +1,7 @@
 //! Reads one value out of JSON text, by a path such as `$.items[0].name`, a key, or a position counted from 0.
 //!
-//! The result is NULL if there is no such value, or if the text is malformed on the way to it.
+//! The result is NULL if there is no such value, or if the text is malformed anywhere, since a number that was
+//! cut off looks like a whole one.
 
 use std::sync::{Arc, LazyLock};
 
@@ -43,13 +44,23 @@ const ARRAY_LENGTH: Simple = Simple {
 };
 
 fn array_length(text: &str) -> Option<i64> {
-    let (mut json, mut length) = (Jiter::new(text.as_bytes()), 0);
+    let (mut json, mut length) = (reader(text), 0);
     let mut item = json.next_array().ok()?;
     while let Some(value) = item {
         json.known_skip(value).ok()?;
         (item, length) = (json.array_step().ok()?, length + 1);
     }
-    Some(length)
+    json.finish().ok().map(|()| length)
+}
+
+/// Python writes `NaN` and `Infinity`, which are not strictly JSON.
+fn reader(text: &str) -> Jiter<'_> {
+    Jiter::new(text.as_bytes()).with_allow_inf_nan()
+}
+
+fn is_well_formed(text: &str) -> bool {
+    let mut json = reader(text);
+    json.next_skip().and_then(|()| json.finish()).is_ok()
 }
 
 enum Step<'a> {
@@ -68,8 +79,8 @@ fn extract(values: &[ArrayRef], as_text: bool) -> Result<ArrayRef> {
         if last_path.replace(path) != Some(path) {
             steps = parse_path(path, values[1].data_type().is_integer())?;
         }
-        let mut json = Jiter::new(text.as_bytes());
-        results.append_option(match find(&mut json, &steps) {
+        let mut json = reader(text);
+        results.append_option(match find(&mut json, &steps).filter(|_| is_well_formed(text)) {
             Some(Peek::Null) if as_text => None,
             Some(Peek::String) if as_text => json.known_str().ok(),
             Some(value) => {

@@ -5,6 +5,7 @@
 
 mod arithmetic;
 pub mod blame;
+pub mod casts;
 pub mod intervals;
 mod json;
 mod markers;
@@ -12,7 +13,10 @@ mod min_max;
 mod moments;
 pub mod nested;
 pub mod numbers;
+mod parsing;
 mod patterns;
+mod percentiles;
+mod periods;
 pub mod precision;
 mod random;
 mod ranks;
@@ -56,6 +60,9 @@ fn build() -> Result<SessionState> {
         &patterns::ALL,
         &json::ALL,
         &times::ALL,
+        &periods::ALL,
+        &parsing::ALL,
+        &casts::ALL,
         &[blame::CAST, precision::CHECKED, OF_ONE_ROW, nested::WITHOUT_HIDDEN_VALUES, nested::SORT_KEY],
     ]
     .concat();
@@ -68,7 +75,7 @@ fn build() -> Result<SessionState> {
         state.register_udwf(function)?;
     }
     let moments = state.aggregate_functions().values().filter_map(moments::for_groups);
-    let aggregates: Vec<_> = moments.chain([sum::function()]).collect();
+    let aggregates: Vec<_> = moments.chain([sum::function(), percentiles::function()]).collect();
     for function in min_max::functions().into_iter().chain(aggregates).chain(rewritten_aggregates::functions()) {
         state.register_udaf(function)?;
     }

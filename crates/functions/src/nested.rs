@@ -7,6 +7,7 @@ use datafusion::arrow::compute::{SortOptions, is_null, nullif, take};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::arrow::row::{RowConverter, SortField};
 
+use crate::numbers::canonical;
 use crate::simple::{Body::Arrays, Naming, Simple, as_first};
 
 /// Returns the same values, laid out so that a NULL struct has NULL fields, and a NULL list or map has no items.
@@ -41,6 +42,6 @@ pub const SORT_KEY: Simple = Simple {
         let nulls_last = SortOptions { descending: false, nulls_first: false };
         let converter =
             RowConverter::new(vec![SortField::new_with_options(values[0].data_type().clone(), nulls_last)])?;
-        Ok(nullif(&converter.convert_columns(&values[..1])?.try_into_binary()?, &is_null(&values[0])?)?)
+        Ok(nullif(&converter.convert_columns(&[canonical(&values[0])?])?.try_into_binary()?, &is_null(&values[0])?)?)
     }),
 };

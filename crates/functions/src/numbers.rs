@@ -5,13 +5,15 @@ use std::sync::Arc;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray};
 use datafusion::arrow::compute::{binary, try_binary};
 use datafusion::arrow::datatypes::DataType::{self, Decimal128, Float32, Float64, Int64, Null};
-use datafusion::arrow::datatypes::{Decimal128Type, Float32Type, Float64Type, Int32Type};
+use datafusion::arrow::datatypes::{Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type};
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::Result;
 
+use crate::casts::map_parts;
 use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 
-pub(crate) const ALL: [Simple; 10] = [
+pub(crate) const ALL: [Simple; 11] = [
+    NOT_NEGATIVE,
     CANONICAL_FLOAT,
     NEAREST_WHOLE,
     ROUND_FLOAT,
@@ -30,13 +32,30 @@ pub const CANONICAL_FLOAT: Simple = Simple {
     name: "canonical_float",
     naming: Naming::Argument,
     result: as_first,
+    body: Arrays(|values, _| canonical(&values[0])),
+};
+
+pub(crate) fn canonical(values: &ArrayRef) -> Result<ArrayRef> {
     // Adding zero changes nothing but -0.0.
-    body: Arrays(|values, result| match result {
+    map_parts(values, values.data_type(), |values, data_type| match data_type {
         Float32 => {
-            let floats = values[0].as_primitive::<Float32Type>();
+            let floats = values.as_primitive::<Float32Type>();
             Ok(Arc::new(floats.unary::<_, Float32Type>(|x| if x.is_nan() { f32::NAN } else { x + 0.0 })))
         }
-        _ => map_floats(&values[0], result, |x| if x.is_nan() { f64::NAN } else { x + 0.0 }),
+        _ if data_type.is_floating() => map_floats(values, data_type, |x| if x.is_nan() { f64::NAN } else { x + 0.0 }),
+        _ => Ok(values.clone()),
+    })
+}
+
+/// Zero in place of a negative length, at which DataFusion's `lpad` and `rpad` panic.
+pub const NOT_NEGATIVE: Simple = Simple {
+    name: "not_negative",
+    naming: Naming::Argument,
+    result: |_| Some(Int64),
+    body: Arrays(|values, _| {
+        Ok(Arc::new(
+            cast(&values[0], &Int64)?.as_primitive::<Int64Type>().unary::<_, Int64Type>(|length| length.max(0)),
+        ))
     }),
 };
 
@@ -124,8 +143,24 @@ pub const DECIMAL_AS_DOUBLE: Simple = Simple {
     name: "decimal_as_double",
     naming: Naming::Argument,
     result: |arguments| as_first(arguments).map(|given| if given.is_decimal() { Float64 } else { given }),
-    body: Arrays(|values, result| cast(&values[0], result)),
+    body: Arrays(|values, result| match *values[0].data_type() {
+        Decimal128(_, scale @ 1..) => {
+            let (decimals, one) = (values[0].as_primitive::<Decimal128Type>(), 10_i128.pow(scale as u32) as f64);
+            Ok(Arc::new(decimals.unary::<_, Float64Type>(|digits| {
+                match digits.unsigned_abs() < 1 << 53 && scale <= 22 {
+                    true => digits as i64 as f64 / one,
+                    false => nearest_double(digits, scale),
+                }
+            })))
+        }
+        _ => cast(&values[0], result),
+    }),
 };
+
+/// Arrow divides one double by another. If either is not exact, that rounds twice, and 0.07 need not equal 0.07.
+fn nearest_double(digits: i128, scale: i8) -> f64 {
+    format!("{digits}e-{scale}").parse().expect("this is a number")
+}
 
 /// A decimal's digits as a double: 125.0 for 1.25. Unlike fractions, such numbers add up without rounding.
 pub const UNSCALED: Simple = Simple {

@@ -1,16 +1,19 @@
 //! Functions that take text apart.
 
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{AsArray, ListBuilder, StringBuilder};
+use datafusion::arrow::array::{ArrayRef, AsArray, ListBuilder, StringArray, StringBuilder};
 use datafusion::arrow::datatypes::{DataType, Int64Type};
-use datafusion::common::{exec_datafusion_err, exec_err};
+use datafusion::common::{Result, exec_datafusion_err, exec_err};
 use itertools::izip;
 use regex::Regex;
 
+use crate::casts::prepare;
 use crate::simple::{Body::Arrays, Naming, Simple, cast};
 
-pub(crate) const ALL: [Simple; 2] = [REGEXP_EXTRACT, SPLIT];
+pub(crate) const ALL: [Simple; 4] = [REGEXP_EXTRACT, REGEXP_MATCH, REGEXP_REPLACE, SPLIT];
 
 fn is_text(given: &DataType) -> bool {
     given.is_string() || given.is_null()
@@ -31,16 +34,13 @@ const REGEXP_EXTRACT: Simple = Simple {
         let (texts, patterns) = (cast(&values[0], &DataType::Utf8)?, cast(&values[1], &DataType::Utf8)?);
         let groups = values.get(2).map(|groups| cast(groups, &DataType::Int64)).transpose()?;
         let groups = groups.iter().flat_map(|it| it.as_primitive::<Int64Type>()).chain(std::iter::repeat(Some(0)));
-        let (mut results, mut compiled) = (StringBuilder::new(), None::<Regex>);
+        let (mut results, mut compiled) = (StringBuilder::new(), Compiled::default());
         for row in izip!(texts.as_string::<i32>(), patterns.as_string::<i32>(), groups) {
             let (Some(text), Some(pattern), Some(group)) = row else {
                 results.append_null();
                 continue;
             };
-            let regex = match &mut compiled {
-                Some(regex) if regex.as_str() == pattern => regex,
-                other => other.insert(Regex::new(pattern).map_err(|error| exec_datafusion_err!("{error}"))?),
-            };
+            let regex = compiled.get(pattern, "")?;
             if values.len() == 2 && regex.captures_len() > 1 {
                 return exec_err!(
                     "give regexp_extract a group: 1 for the first, as in Spark, or 0 for the whole match"
@@ -55,6 +55,107 @@ const REGEXP_EXTRACT: Simple = Simple {
         Ok(Arc::new(results.finish()))
     }),
 };
+
+/// `regexp_match(text, pattern, flags)`: the groups of the first match, or the whole match if the pattern has none. A
+/// group that took no part is NULL. Arrow leaves it out, so that the later ones move up.
+const REGEXP_MATCH: Simple = Simple {
+    name: "regexp_match",
+    naming: Naming::Call,
+    result: |arguments| {
+        let are_texts = matches!(arguments.len(), 2 | 3) && arguments.iter().all(is_text);
+        are_texts.then(|| DataType::new_list(DataType::Utf8, true))
+    },
+    body: Arrays(|values, _| {
+        let [texts, patterns, flags] = texts_or_empty(values)?;
+        let (mut lists, mut compiled) = (ListBuilder::new(StringBuilder::new()), Compiled::default());
+        for row in izip!(&texts, &patterns, &flags) {
+            let groups = match row {
+                (Some(text), Some(pattern), Some(flags)) => compiled.get(pattern, flags)?.captures(text),
+                _ => None,
+            };
+            lists.append_option(groups.as_ref().map(|groups| {
+                groups.iter().skip(usize::from(groups.len() > 1)).map(|group| group.map(|group| group.as_str()))
+            }));
+        }
+        Ok(Arc::new(lists.finish()))
+    }),
+};
+
+/// `regexp_replace(text, pattern, replacement, flags)`. Only the first match is replaced, unless the flags have a `g`.
+const REGEXP_REPLACE: Simple = Simple {
+    name: "regexp_replace",
+    naming: Naming::Call,
+    result: |arguments| {
+        (matches!(arguments.len(), 3 | 4) && !arguments.iter().any(DataType::is_nested)).then_some(DataType::Utf8)
+    },
+    body: Arrays(|values, _| {
+        let [texts, patterns, replacements, flags] = texts_or_empty(values)?;
+        let (mut results, mut compiled) = (StringBuilder::new(), Compiled::default());
+        for row in izip!(&texts, &patterns, &replacements, &flags) {
+            let (Some(text), Some(pattern), Some(replacement), Some(flags)) = row else {
+                results.append_null();
+                continue;
+            };
+            let regex = compiled.get(pattern, flags.trim_matches('g'))?;
+            let most = usize::from(!flags.contains('g'));
+            results.append_value(regex.replacen(text, most, template(replacement, regex)?));
+        }
+        Ok(Arc::new(results.finish()))
+    }),
+};
+
+/// A replacement in the notation of the `regex` crate, to which `$net` and `$1st` would name groups. As in PostgreSQL,
+/// `\1` is a group and `\\` is a backslash. As in Spark, `$1` is a group too, if the pattern has it.
+fn template(replacement: &str, regex: &Regex) -> Result<String> {
+    let (mut template, mut letters) = (String::new(), replacement.chars().peekable());
+    let has_groups = regex.captures_len() > 1;
+    while let Some(letter) = letters.next() {
+        let group = letters.peek().and_then(|next| next.to_digit(10));
+        match (letter, group.filter(|&group| (group as usize) < regex.captures_len())) {
+            ('\\' | '$', Some(group)) if letter == '\\' || has_groups => {
+                letters.next();
+                template.push_str(&format!("${{{group}}}"));
+            }
+            ('\\', _) if let Some(group) = group => {
+                return exec_err!("the pattern of regexp_replace has no group {group}");
+            }
+            ('\\', _) => template.push(letters.next_if_eq(&'\\').unwrap_or(letter)),
+            ('$', _) => template.push_str("$$"),
+            _ => template.push(letter),
+        }
+    }
+    Ok(template)
+}
+
+/// The arguments as texts, with empty ones for those that were left out.
+fn texts_or_empty<const N: usize>(values: &[ArrayRef]) -> Result<[StringArray; N]> {
+    let mut texts = std::array::from_fn(|_| StringArray::new_repeated("", values[0].len()));
+    for (texts, values) in texts.iter_mut().zip(values) {
+        *texts = cast(&prepare(values, &DataType::Utf8)?, &DataType::Utf8)?.as_string().clone();
+    }
+    Ok(texts)
+}
+
+/// The patterns that a batch has used lately, by their text and flags.
+#[derive(Default)]
+struct Compiled<'a>(HashMap<(&'a str, &'a str), Regex>);
+
+impl<'a> Compiled<'a> {
+    const MOST: usize = 64;
+
+    fn get(&mut self, pattern: &'a str, flags: &'a str) -> Result<&Regex> {
+        if self.0.len() > Self::MOST {
+            self.0.clear();
+        }
+        Ok(match self.0.entry((pattern, flags)) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => {
+                let regex = Regex::new(&if flags.is_empty() { pattern.into() } else { format!("(?{flags}){pattern}") });
+                place.insert(regex.map_err(|error| exec_datafusion_err!("{error}"))?)
+            }
+        })
+    }
+}
 
 /// `split(text, separator)`. The separator is plain text, and an empty one splits between all letters. Unlike with
 /// `string_to_array`, empty text has one part.

@@ -7,21 +7,44 @@ use datafusion::arrow::array::temporal_conversions::as_datetime;
 use datafusion::arrow::array::timezone::Tz;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, TimestampMicrosecondArray};
 use datafusion::arrow::compute::kernels::numeric::{div, sub};
-use datafusion::arrow::datatypes::{DataType, Int64Type, TimeUnit, TimestampMicrosecondType};
+use datafusion::arrow::datatypes::{DataType, Decimal128Type, Int64Type, TimeUnit, TimestampMicrosecondType};
 use datafusion::common::{Result, exec_datafusion_err, exec_err, plan_err};
 
+use crate::casts::prepare;
 use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 
-pub(crate) const ALL: [Simple; 5] = [CHECKED_FORMAT, DATE_OR_TIME, EPOCH_MS, DATE_DIFF, TIMEZONE];
+pub(crate) const ALL: [Simple; 6] = [CHECKED_FORMAT, NANOSECONDS, DATE_OR_TIME, EPOCH_MS, DATE_DIFF, TIMEZONE];
 
 /// SQL's TIMESTAMP. DataFusion's counts nanoseconds, and so ends in 2262, but files are fond of the year 9999.
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 pub const UTC: &str = "UTC";
 const MILLISECONDS: DataType = DataType::Timestamp(TimeUnit::Millisecond, None);
 
-fn is_time(given: &DataType) -> bool {
+pub(crate) fn is_time(given: &DataType) -> bool {
     matches!(given, DataType::Timestamp(..) | DataType::Date32 | DataType::Date64 | DataType::Null)
 }
+
+/// The nanoseconds in one unit of a timestamp or a time of day.
+pub(crate) fn tick_of(time: &DataType) -> i128 {
+    match time {
+        DataType::Timestamp(TimeUnit::Second, _) => 1_000_000_000,
+        DataType::Timestamp(TimeUnit::Millisecond, _) => 1_000_000,
+        DataType::Timestamp(TimeUnit::Microsecond, _) | DataType::Time64(TimeUnit::Microsecond) => 1_000,
+        _ => 1,
+    }
+}
+
+/// A timestamp as nanoseconds since 1970. No type of timestamp holds both those and the year 9999.
+pub const NANOSECONDS: Simple = Simple {
+    name: "as_nanoseconds",
+    naming: Naming::Argument,
+    result: |_| Some(DataType::Decimal128(38, 0)),
+    body: Arrays(|values, result| {
+        let (ticks, tick) = (cast(&values[0], &DataType::Int64)?, tick_of(values[0].data_type()));
+        let counts = ticks.as_primitive::<Int64Type>().unary::<_, Decimal128Type>(|ticks| i128::from(ticks) * tick);
+        Ok(Arc::new(counts.with_data_type(result.clone())))
+    }),
+};
 
 /// Returns its argument, unless that is no format for `to_char`.
 pub const CHECKED_FORMAT: Simple = Simple {
@@ -42,8 +65,8 @@ pub fn check_format(format: &str) -> Result<()> {
     plan_err!("the format '{format}' has no %; write it as for strftime, such as '%Y-%m-%d %H:%M:%S'")
 }
 
-/// The first argument of `date_add`, which must not be a number. Text is read as a date.
-const DATE_OR_TIME: Simple = Simple {
+/// The first argument of `date_add`, which must not be a number. Text is read as a date, to which days are added.
+pub const DATE_OR_TIME: Simple = Simple {
     name: "date_or_time",
     naming: Naming::Argument,
     result: |arguments| match arguments {
@@ -51,7 +74,7 @@ const DATE_OR_TIME: Simple = Simple {
         [time] => is_time(time).then(|| time.clone()),
         _ => None,
     },
-    body: Arrays(|values, result| cast(&values[0], result)),
+    body: Arrays(|values, result| cast(&prepare(&values[0], result)?, result)),
 };
 
 /// A timestamp or date as milliseconds since 1970, or such a count as a timestamp.
@@ -143,7 +166,7 @@ const TIMEZONE: Simple = Simple {
 };
 
 /// A time that the clocks show twice is the later instant. One that they skip is read as if they had not.
-fn instant_of(shown: NaiveDateTime, zone: Tz) -> NaiveDateTime {
+pub(crate) fn instant_of(shown: NaiveDateTime, zone: Tz) -> NaiveDateTime {
     let the_day_before = || zone.offset_from_utc_datetime(&(shown - TimeDelta::days(1)));
     shown - zone.offset_from_local_datetime(&shown).latest().unwrap_or_else(the_day_before).fix()
 }
@@ -153,7 +176,7 @@ fn by_row<A: FromIterator<Option<i64>>>(
     times: &ArrayRef,
     compute: impl Fn(&str, NaiveDateTime) -> Result<i64>,
 ) -> Result<A> {
-    let (texts, times) = (cast(texts, &DataType::Utf8)?, cast(times, &TIMESTAMP)?);
+    let (texts, times) = (cast(texts, &DataType::Utf8)?, cast(&prepare(times, &TIMESTAMP)?, &TIMESTAMP)?);
     let one = |(text, microseconds)| {
         let time = as_datetime::<TimestampMicrosecondType>(microseconds);
         compute(text, time.ok_or_else(|| exec_datafusion_err!("a timestamp is out of range"))?)

@@ -14,7 +14,6 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::ApplyOrder::{self, BottomUp, TopDown};
 use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
-use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 use datafusion::optimizer::{AnalyzerRule, Optimizer, OptimizerConfig, OptimizerRule};
 
 use crate::plans::edit_expressions;
@@ -36,13 +35,12 @@ use Pass::*;
 const BEFORE_COERCION: &[Pass] = &[
     Expressions(fixes::duplicate_names::settle_name),
     Operators(dialect::subquery_order::hand_to_calls),
+    Expressions(fixes::numbers_as_dates::refuse_counts_of_time),
     Operators(dialect::subquery_order::drop_unseen),
     Operators(subqueries::unnest::apply_to_rows),
     Expressions(fixes::range_frames::check_keys),
-    Operators(fixes::doubles_as_decimals::widen_decimals),
     Expressions(fixes::lists_as_text::check_arguments),
     Operators(fixes::type_of_round::narrow_digits),
-    Operators(dialect::float_constants::narrow_constants),
 ];
 
 /// These need types, and what they add is coerced afterwards.
@@ -125,8 +123,7 @@ const TIDY: &[Step] = &[
 /// Coerces types, after which they are final.
 pub fn analyze(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     let plan = apply(BEFORE_COERCION, plan, state)?;
-    let coercion: [&dyn AnalyzerRule; 2] = [&ResolveGroupingFunction::new(), &TypeCoercion::new()];
-    let plan = coercion.into_iter().try_fold(plan, |plan, rule| rule.analyze(plan, state.config_options()))?;
+    let plan = dialect::coercion::coerce(ResolveGroupingFunction::new().analyze(plan, state.config_options())?)?;
     let plan = apply(BETWEEN_COERCIONS, plan, state)?;
     subqueries::refuse_leftovers(&plan)?;
     state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})

@@ -128,13 +128,6 @@ pub fn find_node(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> Result<bool>
     Ok(found)
 }
 
-/// Whether it depends on no column, of this query or of an outer one, and on no subquery.
-pub fn is_constant(value: &Expr) -> bool {
-    let varies =
-        |part: &Expr| Ok(matches!(part, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)));
-    !value.exists(varies).expect("the test cannot fail")
-}
-
 /// The divisor, if this is a division or a remainder.
 pub fn divisor(part: &Expr) -> Option<&Expr> {
     match part {

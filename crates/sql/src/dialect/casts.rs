@@ -1,17 +1,15 @@
 //! Casts, written or implied, that give what DuckDB's and PostgreSQL's give. Arrow's cut off a fraction where those
 //! round, and spell times in another way. Each such cast stays, and is handed a value that it gets right.
 
-use std::sync::Arc;
-
-use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
-use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, TryCast, lit};
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, TryCast, cast};
+use reweave_functions::casts;
 use reweave_functions::intervals::AS_INTERVAL;
-use reweave_functions::numbers::{DECIMAL_AS_DOUBLE, NEAREST_WHOLE};
-use reweave_functions::texts::{LIST_AS_TEXT, TIME_AS_TEXT, WITH_SECONDS, WITHOUT_FRACTION};
+use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
+use reweave_functions::texts::WITHOUT_EXPONENT;
 
 use super::typing::{is_date, may_have_hours};
-use crate::plans::compared_parts;
 
 pub fn prepare_values(part: &mut Expr, schema: &DFSchema) -> Result<()> {
     let converts_decimals = DECIMAL_AS_DOUBLE.is_called_by(part);
@@ -34,47 +32,34 @@ pub fn prepare_values(part: &mut Expr, schema: &DFSchema) -> Result<()> {
             refuse_lost_hours(left, right, schema)?;
             refuse_lost_hours(right, left, schema)?;
         }
-        Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => in_microseconds(compared_parts(part), schema),
         _ => {}
     }
     Ok(())
 }
 
-fn prepared(value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
-    let value = match value {
-        // 1.005 rounds as it is written, not as the double just below it.
-        Expr::Literal(ScalarValue::Float64(Some(float)), _) if to.is_integer() || to.is_decimal() => {
-            lit(float.to_string())
+fn prepared(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
+    match (&mut value, to) {
+        (Expr::ScalarFunction(list), DataType::List(items))
+            if list.name() == "make_array"
+                && list.args.iter().all(|item| is_rounded_as_written(item, items.data_type())) =>
+        {
+            list.args.iter_mut().for_each(as_written)
         }
-        other => other,
-    };
+        (number, _) if is_rounded_as_written(number, to) => as_written(number),
+        _ => {}
+    }
     let from = value.get_type(schema)?;
-    Ok(match (&from, to) {
-        (DataType::Decimal128(_, 1..), _) if to.is_integer() => NEAREST_WHOLE.call([value]),
-        _ if from.is_floating() && to.is_integer() => NEAREST_WHOLE.call([value]),
-        _ if from.is_string() && to.is_integer() => WITHOUT_FRACTION.call([value]),
-        (_, DataType::Timestamp(..) | DataType::Date32) if from.is_string() => WITH_SECONDS.call([value]),
-        (DataType::Timestamp(..) | DataType::Time64(_), _) if to.is_string() => TIME_AS_TEXT.call([value]),
-        _ if from.is_list() && to.is_string() => LIST_AS_TEXT.call([value]),
-        (DataType::Duration(_), DataType::Interval(_)) => AS_INTERVAL.call([value]),
-        _ => value,
-    })
+    casts::prepared(value, &from, to)
 }
 
-/// DataFusion compares a timestamp with a date or with text in nanoseconds, which fails for '9999-12-31'.
-fn in_microseconds(operands: Vec<&mut Expr>, schema: &DFSchema) {
-    let in_nanoseconds =
-        |value: &Expr| matches!(value.get_type(schema), Ok(DataType::Timestamp(TimeUnit::Nanosecond, _)));
-    let is_widened =
-        |value: &Expr| matches!(value, Expr::Cast(cast) if in_nanoseconds(value) && !in_nanoseconds(&cast.expr));
-    let are_all_widened = operands.iter().all(|operand| is_widened(operand));
-    for operand in operands.into_iter().filter(|_| are_all_widened) {
-        if let Expr::Cast(Cast { field, .. }) = operand
-            && let DataType::Timestamp(_, zone) = field.data_type().clone()
-        {
-            Arc::make_mut(field).set_data_type(DataType::Timestamp(TimeUnit::Microsecond, zone));
-        }
-    }
+/// 1.005 rounds as it is written, not as the double just below it.
+fn is_rounded_as_written(value: &Expr, to: &DataType) -> bool {
+    matches!(value, Expr::Literal(ScalarValue::Float64(Some(_)), _)) && (to.is_integer() || to.is_decimal())
+}
+
+/// Another literal would change the name of the column, which a grouping set cannot restore.
+fn as_written(number: &mut Expr) {
+    *number = WITHOUT_EXPONENT.call([cast(std::mem::take(number), DataType::Utf8)]);
 }
 
 /// A date to which hours are added has been cast to a timestamp by now, unless its type was not yet known when the sum

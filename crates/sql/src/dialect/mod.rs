@@ -3,8 +3,8 @@
 
 pub mod averages;
 pub mod casts;
+pub mod coercion;
 pub mod error_context;
-pub mod float_constants;
 pub mod json;
 pub mod spark;
 pub mod spellings;

@@ -7,12 +7,59 @@ use datafusion::sql::sqlparser::ast::{
     SelectItem, SetExpr, TableAliasColumnDef, TableFactor, Value, ValueWithSpan, WindowType,
 };
 use itertools::Itertools;
+use reweave_functions::texts::as_to_char_reads;
 
-use crate::syntax::{fill, number, plain_arguments, select_from, text_of};
+use crate::syntax::{fill, number, plain_arguments, select_from, take, text_of};
 
 pub fn in_query(query: &mut Query) {
     fetch_as_limit(query);
     order_by_all(query);
+    hide_casts_in_values(&mut query.body);
+    for named in query.with.iter_mut().filter(|with| with.recursive).flat_map(|with| &mut with.cte_tables) {
+        if let SetExpr::SetOperation { right, .. } = &mut *named.query.body {
+            hide_casts_in_rounds(right);
+        }
+    }
+}
+
+/// DataFusion casts the items of VALUES as it plans them. [`super::coercion`] takes those casts off, and must not
+/// mistake a written one for them.
+fn hide_casts_in_values(body: &mut SetExpr) {
+    match body {
+        SetExpr::Values(values) => {
+            for item in values.rows.iter_mut().flat_map(|row| &mut row.content) {
+                let is_literal = match &*item {
+                    Expr::UnaryOp { expr, .. } => matches!(**expr, Expr::Value(_)),
+                    other => matches!(other, Expr::Value(_)),
+                };
+                if !is_literal {
+                    *item = fill("spelled_out($1)", [&mut *item]);
+                }
+            }
+        }
+        SetExpr::SetOperation { left, right, .. } => [left, right].into_iter().for_each(|it| hide_casts_in_values(it)),
+        _ => {}
+    }
+}
+
+/// The same, for the part of a recursive query that is repeated.
+fn hide_casts_in_rounds(body: &mut SetExpr) {
+    fn is_cast(value: &Expr) -> bool {
+        if let Expr::Nested(inner) = value { is_cast(inner) } else { matches!(value, Expr::Cast { .. }) }
+    }
+    match body {
+        SetExpr::Query(query) => hide_casts_in_rounds(&mut query.body),
+        SetExpr::Select(select) => {
+            for item in &mut select.projection {
+                if let SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. } = item
+                    && is_cast(value)
+                {
+                    *value = fill("spelled_out($1)", [&mut *value]);
+                }
+            }
+        }
+        _ => {}
+    }
 }
 
 fn fetch_as_limit(query: &mut Query) {
@@ -108,10 +155,21 @@ fn rows_in_as_exists(condition: &mut Expr) {
 
 /// A double would lose digits of a number such as 12345678901234567.89.
 fn long_as_decimal(digits: &str) -> Option<Expr> {
-    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let digits = digits.replace('_', "");
+    let (whole, fraction) = digits.split_once('.').unwrap_or((&digits, ""));
     let (precision, scale) = (whole.len() + fraction.len(), fraction.len());
-    let is_long = whole.len() > 9 && (16..=38).contains(&precision) && digits.parse::<u64>().is_err();
-    (is_long && !digits.contains(['e', 'E'])).then(|| fill(&format!("'{digits}'::DECIMAL({precision}, {scale})"), []))
+    let is_long = (16..=38).contains(&precision) && digits.parse::<u64>().is_err() && !digits.contains(['e', 'E']);
+    let is_kept = || {
+        digits.parse::<f64>().is_ok_and(|it| it.to_string().trim_matches(['0', '.']) == digits.trim_matches(['0', '.']))
+    };
+    (is_long && (whole.len() > 9 || !is_kept()))
+        .then(|| fill(&format!("'{digits}'::DECIMAL({precision}, {scale})"), []))
+}
+
+fn opposite(comparison: &BinaryOperator) -> Option<BinaryOperator> {
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let mut pairs = [(Eq, NotEq), (NotEq, Eq), (Lt, GtEq), (GtEq, Lt), (Gt, LtEq), (LtEq, Gt)].into_iter();
+    pairs.find(|(given, _)| given == comparison).map(|(_, opposite)| opposite)
 }
 
 pub fn in_expression(expr: &mut Expr) {
@@ -125,6 +183,14 @@ pub fn in_expression(expr: &mut Expr) {
         Expr::Array(list) => {
             let positions = (1..=list.elem.len()).map(|position| format!("${position}")).join(", ");
             *expr = fill(&format!("make_array({positions})"), &mut list.elem)
+        }
+        // DataFusion's ANY passes over a NULL in a list, and its ALL does not.
+        Expr::AnyOp { left, compare_op, right, .. }
+            if !matches!(**right, Expr::Subquery(_))
+                && let Some(compare_op) = opposite(compare_op) =>
+        {
+            let mut all = Expr::AllOp { left: take(left).into(), compare_op, right: take(right).into() };
+            *expr = fill("(NOT ($1))", [&mut all])
         }
         // To DataFusion, `^` is XOR.
         Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right } => {
@@ -200,10 +266,11 @@ fn in_call(call: &mut Function) -> Option<Expr> {
         call.name = ObjectName::from(Ident::with_span(span, "count"));
         return None;
     }
-    if let ("strftime", [_, format]) = (name.as_str(), &mut arguments[..])
-        && let Some(format) = text_of(format)
-    {
-        *format = as_to_char_reads(format);
+    if let ("strftime", [_, format]) = (name.as_str(), &mut arguments[..]) {
+        match text_of(format) {
+            Some(text) => *text = as_to_char_reads(text),
+            None => **format = fill("as_to_char_reads($1)", [&mut **format]),
+        }
     }
     Some(fill(&definition(&name, arguments.len())?, arguments))
 }
@@ -237,18 +304,12 @@ fn as_first_value(call: &mut Function, name: &str) -> Option<()> {
     Some(())
 }
 
-/// Some of DuckDB's letters mean something else to DataFusion.
-fn as_to_char_reads(format: &str) -> String {
-    let letters = [("%g", "%3f"), ("%f", "%6f"), ("%n", "%9f"), ("%c", "%F %T"), ("%x", "%F"), ("%z", "+00")];
-    let respell = |part: &str| letters.iter().fold(part.to_owned(), |part, (theirs, ours)| part.replace(theirs, ours));
-    format.split("%%").map(respell).join("%%")
-}
-
 pub fn synonym(name: &str) -> Option<&'static str> {
     Some(match name {
         // DataFusion's own functions of these names turn dates into text, and decimals into floats.
         "ifnull" | "nvl" => "coalesce",
         "ceiling" => "ceil",
+        "datetrunc" => "date_trunc",
         "first" => "first_value",
         "get_json_object" => "json_extract_string",
         "grouping_id" => "grouping",
@@ -282,6 +343,11 @@ pub fn definition(name: &str, arguments: usize) -> Option<String> {
         ("last_day", 1) => "CAST(date_trunc('month', $1) + INTERVAL '1 month -1 day' AS DATE)",
         ("strftime", 2) => "to_char(CAST($1 AS TIMESTAMP), $2)",
         ("if", 3) => "CASE WHEN $1 THEN $2 ELSE $3 END",
+        ("position", 2) => "strpos($2, $1)",
+        ("to_unixtime", 2) => "to_unixtime(to_timestamp_seconds($1, $2))",
+        // DataFusion's `log` divides two logarithms, which makes that of 1000 less than 3.
+        ("log", 1) => "log10($1)",
+        ("array_sort" | "list_sort", 1) => "array_sort($1, 'ASC', 'NULLS LAST')",
         ("mod", 2) => "(($1) % ($2))",
         _ => return None,
     };

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use datafusion::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr, TypePlanner,
@@ -13,7 +13,12 @@ use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, 
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
 use reweave_functions::intervals::SCALE_INTERVAL;
 use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
-use reweave_functions::times::{TIMESTAMP, UTC};
+use reweave_functions::times::{DATE_OR_TIME, TIMESTAMP, UTC};
+
+/// A double holds every number of this many digits.
+pub const DOUBLE_DIGITS: i8 = 15;
+/// Beyond this many places, a product would have little room before its point.
+const MOST_PLACES_OF_PRODUCT: i8 = 22;
 
 #[derive(Debug)]
 pub struct Typing;
@@ -54,6 +59,13 @@ impl ExprPlanner for Typing {
             Divide if may_be_decimal(&left, &left_type) || may_be_decimal(&right, &right_type) => {
                 (left, right) = (DECIMAL_AS_DOUBLE.call([left]), DECIMAL_AS_DOUBLE.call([right]))
             }
+            // To `date_add`, text is a date only where days are added to it.
+            Plus | Minus
+                if is_span(&right_type)
+                    && let Some(text) = text_of_time(&left, schema) =>
+            {
+                left = cast(text.clone(), TIMESTAMP)
+            }
             // A date plus an interval would be a date.
             Plus | Minus if is_date(&left_type) && may_have_hours(&right, &right_type) => left = cast(left, TIMESTAMP),
             Plus if is_date(&right_type) && may_have_hours(&left, &left_type) => right = cast(right, TIMESTAMP),
@@ -63,8 +75,8 @@ impl ExprPlanner for Typing {
                 left = cast(left, DataType::Utf8)
             }
             Plus | Minus | Multiply | Modulo => {
-                make_exact(&mut left, &left_type, &right, &right_type);
-                make_exact(&mut right, &right_type, &left, &left_type);
+                make_exact(&mut left, &left_type, op == Multiply, &right, &right_type);
+                make_exact(&mut right, &right_type, op == Multiply, &left, &left_type);
             }
             _ => {}
         }
@@ -85,6 +97,14 @@ impl ExprPlanner for Typing {
 /// An integer may yet become a decimal, because until coercion a CASE or a UNION has the type of its first branch.
 fn may_be_decimal(value: &Expr, data_type: &DataType) -> bool {
     data_type.is_decimal() || (data_type.is_integer() || data_type.is_null()) && value.any_column_refs()
+}
+
+/// The first argument of `date_add`, if it is text that may have a time of day.
+fn text_of_time<'a>(value: &'a Expr, schema: &DFSchema) -> Option<&'a Expr> {
+    let Expr::ScalarFunction(call) = value else { return None };
+    let text = call.args.first().filter(|_| DATE_OR_TIME.is_called_by(value))?;
+    let is_day = text.as_literal().and_then(|it| it.try_as_str()?).is_some_and(|text| !text.contains(':'));
+    (text.get_type(schema).ok()?.is_string() && !is_day).then_some(text)
 }
 
 fn is_span(data_type: &DataType) -> bool {
@@ -117,23 +137,16 @@ fn finer_time(time: &DataType, span: &Expr, span_type: &DataType) -> Option<Data
 }
 
 /// In `price * 0.07`, `price * (1 + 0.07)` and `items * 0.07` the constant is a decimal, so that the result is exact.
-fn make_exact(value: &mut Expr, value_type: &DataType, other: &Expr, other_type: &DataType) {
-    let Some((_, scale)) = digits_of(value) else { return };
-    let other_scale = match other_type {
-        DataType::Decimal128(_, scale) => *scale,
+pub fn make_exact(value: &mut Expr, value_type: &DataType, is_factor: bool, other: &Expr, other_type: &DataType) {
+    let Some((whole, scale)) = digits_of(value) else { return };
+    let is_short = whole + scale <= DOUBLE_DIGITS;
+    let fits = match *other_type {
+        DataType::Decimal128(_, places) if is_factor => is_short && scale + places <= MOST_PLACES_OF_PRODUCT,
+        DataType::Decimal128(_, places) => scale <= places.max(DOUBLE_DIGITS),
         // `items * 1.0` asks for a double, and is exact as one.
-        _ if other_type.is_integer() && !matches!(other, Expr::Literal(..)) && scale > 0 => 0,
-        _ => return,
+        _ => is_short && other_type.is_integer() && !matches!(other, Expr::Literal(..)) && scale > 0,
     };
-    // Beyond this, a product would have little room before its point.
-    if (value_type.is_floating() || scale > 0) && scale + other_scale <= 18 {
-        constant_as_decimal(value);
-    }
-}
-
-/// Casts a constant to the narrowest decimal that holds it. Does nothing if [`digits_of`] cannot tell its digits.
-pub fn constant_as_decimal(value: &mut Expr) {
-    if let Some((whole, scale)) = digits_of(value) {
+    if fits && value_type.is_numeric() && !value_type.is_decimal() && (value_type.is_floating() || scale > 0) {
         let exact = DataType::Decimal128((whole + scale) as u8, scale);
         *value = match std::mem::take(value) {
             Expr::Literal(float, _) if let Ok(decimal) = ScalarValue::try_from_string(float.to_string(), &exact) => {
@@ -144,16 +157,27 @@ pub fn constant_as_decimal(value: &mut Expr) {
     }
 }
 
-/// The most digits before and after the point, of a number that is made of constants or chosen from them. With over 15
-/// in all, a double may not be what was written.
+/// The most digits before and after the point, of a number that is made of constants or chosen from them. A literal
+/// that is a double has the digits that were written. What is computed from literals has them only if they are few.
 pub fn digits_of(value: &Expr) -> Option<(i8, i8)> {
+    // Coercion has made doubles of the integers among them.
+    let of_part = |part: &Expr| match part {
+        Expr::Cast(cast) if cast.field.data_type() == &DataType::Float64 => {
+            digits_of(&cast.expr).filter(|it| it.1 == 0)
+        }
+        other => digits_of(other),
+    };
     let (whole, scale) = match value {
         Expr::Literal(number @ (ScalarValue::Float64(Some(_)) | ScalarValue::Int64(Some(_))), _) => {
             let text = number.to_string();
             let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
-            (whole.trim_start_matches('-').len().try_into().ok()?, fraction.len().try_into().ok()?)
+            let (whole, scale) = (whole.trim_start_matches('-').len(), fraction.len());
+            let is_finite = text.ends_with(|last: char| last.is_ascii_digit());
+            let fits = whole <= DOUBLE_DIGITS as usize && whole + scale <= DECIMAL128_MAX_PRECISION.into();
+            return (is_finite && fits).then_some((whole as i8, scale as i8));
         }
-        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match (op, digits_of(right)?, digits_of(left)?) {
+        Expr::Negative(operand) => digits_of(operand)?,
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match (op, of_part(right)?, of_part(left)?) {
             (Operator::Multiply, one, other) => (one.0 + other.0, one.1 + other.1),
             (Operator::Plus | Operator::Minus, one, other) => (one.0.max(other.0) + 1, one.1.max(other.1)),
             _ => return None,
@@ -161,12 +185,12 @@ pub fn digits_of(value: &Expr) -> Option<(i8, i8)> {
         Expr::Case(Case { when_then_expr, else_expr, .. }) => {
             let mut results = when_then_expr.iter().map(|(_, result)| result).chain(else_expr);
             results.try_fold((0, 0), |most: (i8, i8), result| {
-                digits_of(result).map(|own| (own.0.max(most.0), own.1.max(most.1)))
+                of_part(result).map(|own| (own.0.max(most.0), own.1.max(most.1)))
             })?
         }
         _ => return None,
     };
-    (whole <= 15 - scale).then_some((whole, scale))
+    (whole <= DOUBLE_DIGITS - scale).then_some((whole, scale))
 }
 
 /// An average is a quotient too. [`super::averages`] later has its sum taken without rounding.

@@ -15,6 +15,9 @@ pub fn check_arguments(part: &mut Expr, schema: &DFSchema) -> Result<()> {
         name @ ("concat" | "reverse") if has_list() => {
             return plan_err!("{name} takes text; for a list, write list_{name}");
         }
+        "concat_ws" if has_list() => {
+            return plan_err!("concat_ws takes text; for a list, write array_to_string(list, separator)");
+        }
         _ => {}
     }
     Ok(())

@@ -10,7 +10,6 @@ pub mod constant_in_lists;
 pub mod copied_ctes;
 pub mod copied_random_calls;
 pub mod decorrelation;
-pub mod doubles_as_decimals;
 pub mod duplicate_names;
 pub mod eager_evaluation;
 pub mod empty_scalar_subqueries;
@@ -25,6 +24,7 @@ pub mod imprecise_corr;
 pub mod interval_comparison;
 pub mod lists_as_text;
 pub mod min_max_of_floats;
+pub mod mixed_arguments;
 pub mod named_windows;
 pub mod nan_comparison;
 pub mod nested_sort_keys;
@@ -37,7 +37,6 @@ pub mod overflow_in_round;
 pub mod range_frames;
 pub mod recursive_clauses;
 pub mod star_options;
-pub mod text_beside_times;
 pub mod type_of_round;
 pub mod unique_keys;
 pub mod unnamed_subqueries;
@@ -56,7 +55,7 @@ use datafusion::logical_expr::{
 
 /// The function as DataFusion's planner should see it. Workers look it up by its name, and so run the original.
 pub fn for_planning(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
-    let fixes = [huge_constants::applies_to, text_beside_times::applies_to];
+    let fixes = [huge_constants::applies_to, mixed_arguments::applies_to];
     if fixes.iter().any(|applies_to| applies_to(function.name())) { Arc::new(Fixed(function).into()) } else { function }
 }
 
@@ -65,10 +64,7 @@ struct Fixed(Arc<ScalarUDF>);
 
 impl ScalarUDFImpl for Fixed {
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
-        match text_beside_times::applies_to(self.name()) {
-            true => self.0.coerce_types(&text_beside_times::read_as_times(types)),
-            false => self.0.coerce_types(types),
-        }
+        mixed_arguments::coerce_types(&self.0, types)
     }
 
     fn simplify(&self, arguments: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {
@@ -80,7 +76,7 @@ impl ScalarUDFImpl for Fixed {
     }
 
     fn signature(&self) -> &Signature {
-        self.0.signature()
+        if mixed_arguments::applies_to(self.name()) { &mixed_arguments::SIGNATURE } else { self.0.signature() }
     }
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {

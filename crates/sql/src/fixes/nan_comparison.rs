@@ -6,11 +6,13 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan};
 use datafusion::optimizer::OptimizerConfig;
+use reweave_functions::casts::has_part;
 use reweave_functions::numbers::CANONICAL_FLOAT;
 
 use crate::plans::{columns_of, compared_parts, edit_expressions, fresh_column, project_as};
@@ -46,7 +48,7 @@ pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result
     match &mut node {
         LogicalPlan::Join(join) => {
             for key in join.on.iter_mut().flat_map(|(left, right)| [left, right]) {
-                if key.get_type(&schema)?.is_floating() {
+                if has_floats(&key.get_type(&schema)?) {
                     // The key is computed beside the column that it comes from, so it needs a name of its own.
                     *key = CANONICAL_FLOAT.call([std::mem::take(key)]).alias(fresh_column("key", config).name);
                 }
@@ -69,7 +71,7 @@ pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result
 /// The arguments of `expr`, if it is a function that compares them and may return one.
 fn compared_arguments(expr: &mut Expr) -> &mut [Expr] {
     match expr {
-        Expr::ScalarFunction(call) if matches!(call.func.name(), "greatest" | "least" | "nullif") => &mut call.args,
+        Expr::ScalarFunction(call) if compares_arguments(call.func.name()) => &mut call.args,
         Expr::AggregateFunction(call) if call.params.distinct || compares_arguments(call.func.name()) => {
             &mut call.params.args
         }
@@ -81,11 +83,20 @@ fn compared_arguments(expr: &mut Expr) -> &mut [Expr] {
 }
 
 fn compares_arguments(function: &str) -> bool {
-    matches!(function, "min" | "max" | "median" | "percentile_cont" | "percentile_disc")
+    let of_lists =
+        ["has", "position", "remove", "replace", "distinct", "union", "intersect", "except", "sort", "min", "max"];
+    matches!(
+        function,
+        "greatest" | "least" | "nullif" | "min" | "max" | "median" | "percentile_cont" | "percentile_disc"
+    ) || function.strip_prefix("array_").is_some_and(|rest| of_lists.iter().any(|verb| rest.starts_with(verb)))
+}
+
+fn has_floats(data_type: &DataType) -> bool {
+    has_part(data_type, data_type, |part, _| part.is_floating())
 }
 
 fn wrap(value: &mut Expr, schema: &DFSchema) -> Result<()> {
-    if !value.get_type(schema)?.is_floating() {
+    if !has_floats(&value.get_type(schema)?) {
         return Ok(());
     }
     match value {

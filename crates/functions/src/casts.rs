@@ -1,0 +1,174 @@
+//! What a value needs before Arrow casts it: to be handed over in a form that Arrow gets right, and, if the script did
+//! not ask for the cast, to be checked for anything that the cast would lose.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, make_array, new_empty_array};
+use datafusion::arrow::compute::kernels::cmp::distinct;
+use datafusion::arrow::datatypes::{DataType, FieldRef, Fields};
+use datafusion::arrow::util::display::array_value_to_string;
+use datafusion::common::{Result, ScalarValue, exec_err};
+use datafusion::logical_expr::{Expr, lit};
+
+use crate::intervals::AS_INTERVAL;
+use crate::numbers::{DECIMAL_AS_DOUBLE, NEAREST_WHOLE};
+use crate::precision::digits_and_scale;
+use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
+use crate::texts::{LIST_AS_TEXT, TIME_AS_TEXT, WITH_SECONDS, WITHOUT_EXPONENT, WITHOUT_FRACTION, without_exponent};
+use crate::times::TIMESTAMP;
+
+pub(crate) const ALL: [Simple; 2] = [PREPARED_ITEMS, UNCHANGED_BY_CAST];
+
+/// `value`, made ready for a cast. Arrow's casts cut off a fraction where DuckDB's and PostgreSQL's round, and spell
+/// times in another way.
+pub fn prepared(value: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
+    Ok(match preparation(from, to) {
+        Some(function) => function.call([value]),
+        None if has_part(from, to, |from, to| preparation(from, to).is_some()) => {
+            PREPARED_ITEMS.call([value, lit(ScalarValue::new_default(to)?)])
+        }
+        None => value,
+    })
+}
+
+fn preparation(from: &DataType, to: &DataType) -> Option<Simple> {
+    Some(match (from, to) {
+        (DataType::Decimal128(_, 1..), _) if to.is_integer() => NEAREST_WHOLE,
+        (DataType::Decimal128(16.., 1..), DataType::Float64) => DECIMAL_AS_DOUBLE,
+        _ if from.is_floating() && to.is_integer() => NEAREST_WHOLE,
+        _ if from.is_string() && to.is_integer() => WITHOUT_FRACTION,
+        _ if from.is_string() && to.is_decimal() => WITHOUT_EXPONENT,
+        (_, DataType::Timestamp(..) | DataType::Date32) if from.is_string() => WITH_SECONDS,
+        (DataType::Timestamp(..) | DataType::Time64(_), _) if to.is_string() => TIME_AS_TEXT,
+        _ if from.is_list() && to.is_string() => LIST_AS_TEXT,
+        (DataType::Duration(_), DataType::Interval(_)) => AS_INTERVAL,
+        _ => return None,
+    })
+}
+
+/// Prepares what is inside a list or a struct. The second argument is any value of the type that is cast to.
+const PREPARED_ITEMS: Simple = Simple {
+    name: "prepared_items",
+    naming: Naming::Argument,
+    result: |arguments| {
+        let [from, to] = arguments else { return None };
+        Some(map_parts(&new_empty_array(from), to, prepare).ok()?.data_type().clone())
+    },
+    body: Arrays(|values, _| map_parts(&values[0], values[1].data_type(), prepare)),
+};
+
+pub(crate) fn prepare(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    match preparation(values.data_type(), to) {
+        Some(Simple { result, body: Arrays(body), .. }) if let Some(result) = result(&[values.data_type().clone()]) => {
+            body(std::slice::from_ref(values), &result)
+        }
+        _ => Ok(values.clone()),
+    }
+}
+
+/// `value`, which fails the job if a cast to `to` would change it.
+pub fn checked(value: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
+    Ok(match has_part(from, to, may_lose) {
+        true => UNCHANGED_BY_CAST.call([value, lit(ScalarValue::new_default(to)?)]),
+        false => value,
+    })
+}
+
+/// Whether the cast can give another value. One that is merely out of range fails by itself.
+fn may_lose(from: &DataType, to: &DataType) -> bool {
+    match (from, to) {
+        _ if let Some(kept) = scale(to) => {
+            from.is_string() || from.is_floating() || scale(from).is_some_and(|given| given > kept)
+        }
+        (DataType::Int64 | DataType::UInt64, DataType::Float64) => true,
+        (DataType::Timestamp(given, _), DataType::Timestamp(kept, _)) => given > kept,
+        (DataType::Timestamp(..), DataType::Date32) => true,
+        (_, DataType::Date32) => from.is_string(),
+        _ => false,
+    }
+}
+
+/// The digits after the point, of an exact number.
+pub fn scale(data_type: &DataType) -> Option<i8> {
+    digits_and_scale(data_type).map(|(_, scale)| scale).or(data_type.is_integer().then_some(0))
+}
+
+const UNCHANGED_BY_CAST: Simple = Simple {
+    name: "unchanged_by_cast",
+    naming: Naming::Argument,
+    result: as_first,
+    body: Arrays(|values, _| map_parts(&values[0], values[1].data_type(), refuse_changes)),
+};
+
+fn refuse_changes(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let first_changed = |values: &ArrayRef| {
+        let returned = cast(&cast(values, to)?, values.data_type())?;
+        Result::<_>::Ok(distinct(values, &returned)?.values().set_indices().next())
+    };
+    let changed = match scale(to) {
+        _ if !may_lose(values.data_type(), to) => None,
+        Some(scale) if values.data_type().is_string() => {
+            let is_too_fine = |text: &str| {
+                let plain = without_exponent(text.trim());
+                plain.split_once('.').is_some_and(|(_, last)| last.trim_end_matches('0').len() as i64 > scale.into())
+            };
+            cast(values, &DataType::Utf8)?.as_string::<i32>().iter().position(|text| text.is_some_and(is_too_fine))
+        }
+        None if values.data_type().is_string() => first_changed(&cast(&prepare(values, &TIMESTAMP)?, &TIMESTAMP)?)?,
+        _ => first_changed(values)?,
+    };
+    let Some(row) = changed else { return Ok(values.clone()) };
+    let value = array_value_to_string(values, row)?;
+    exec_err!("'{value}' is needed as {to} here, which cannot hold all of it; CAST it to the type that you mean")
+}
+
+/// The field of the items of a list, or of the entries of a map.
+pub fn items_of(data_type: &mut DataType) -> Option<&mut FieldRef> {
+    match data_type {
+        DataType::List(items)
+        | DataType::LargeList(items)
+        | DataType::FixedSizeList(items, _)
+        | DataType::Map(items, _) => Some(items),
+        _ => None,
+    }
+}
+
+/// The fields inside `from`, each with the type that a cast gives it. `None` unless both types nest in the same way.
+fn paired_fields(from: &DataType, to: &DataType) -> Option<Vec<(FieldRef, DataType)>> {
+    let (DataType::Struct(given), DataType::Struct(wanted)) = (from, to) else {
+        return Some(vec![(items_of(&mut from.clone())?.clone(), items_of(&mut to.clone())?.data_type().clone())]);
+    };
+    let wanted = |field: &FieldRef| wanted.find(field.name()).map_or(field, |(_, found)| found).data_type().clone();
+    Some(given.iter().map(|field| (field.clone(), wanted(field))).collect())
+}
+
+/// Whether a cast, or one that it makes inside a list or a struct, passes `test`.
+pub fn has_part(from: &DataType, to: &DataType, test: fn(&DataType, &DataType) -> bool) -> bool {
+    match paired_fields(from, to) {
+        Some(fields) => fields.iter().any(|(field, to)| has_part(field.data_type(), to, test)),
+        None => test(from, to),
+    }
+}
+
+/// Changes the values that are innermost in lists and structs, each with the type that it has in `to`.
+pub(crate) fn map_parts(
+    values: &ArrayRef,
+    to: &DataType,
+    change: fn(&ArrayRef, &DataType) -> Result<ArrayRef>,
+) -> Result<ArrayRef> {
+    let Some(pairs) = paired_fields(values.data_type(), to) else { return change(values, to) };
+    let data = values.to_data();
+    let (mut fields, mut children) = (Vec::new(), Vec::new());
+    for ((mut field, to), child) in pairs.into_iter().zip(data.child_data()) {
+        let child = map_parts(&make_array(child.clone()), &to, change)?;
+        Arc::make_mut(&mut field).set_data_type(child.data_type().clone());
+        fields.push(field);
+        children.push(child.to_data());
+    }
+    let mut data_type = values.data_type().clone();
+    match items_of(&mut data_type) {
+        Some(items) => *items = fields.remove(0),
+        None => data_type = DataType::Struct(Fields::from(fields)),
+    }
+    Ok(make_array(data.into_builder().data_type(data_type).child_data(children).build()?))
+}

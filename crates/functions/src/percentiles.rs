@@ -1,0 +1,120 @@
+//! `percentile_cont` where it cannot be rewritten as windows and plain aggregates, as over a running frame.
+//! DataFusion's cuts the weight of its interpolation off after six places.
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::arrow::array::{ArrayRef, AsArray, ListArray};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Float64Type};
+use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::functions_aggregate::percentile_cont::percentile_cont_udaf;
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature};
+use datafusion::physical_expr::expressions::Literal;
+
+use crate::simple::cast;
+
+static STOCK: LazyLock<Arc<AggregateUDF>> = LazyLock::new(percentile_cont_udaf);
+
+pub fn function() -> Arc<AggregateUDF> {
+    Arc::new(PercentileCont.into())
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct PercentileCont;
+
+impl AggregateUDFImpl for PercentileCont {
+    fn name(&self) -> &str {
+        STOCK.name()
+    }
+
+    fn aliases(&self) -> &[String] {
+        STOCK.aliases()
+    }
+
+    fn signature(&self) -> &Signature {
+        STOCK.signature()
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        STOCK.return_type(arguments)
+    }
+
+    fn supports_within_group_clause(&self) -> bool {
+        true
+    }
+
+    fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        Ok(vec![Field::new(call.name, DataType::new_list(DataType::Float64, true), true).into()])
+    }
+
+    fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let Some(&ScalarValue::Float64(Some(fraction @ 0.0..=1.0))) =
+            call.exprs[1].downcast_ref::<Literal>().map(Literal::value)
+        else {
+            return plan_err!("a percentile must be a constant from 0 to 1");
+        };
+        let is_descending = call.order_bys.first().is_some_and(|order| order.options.descending);
+        Ok(Box::new(Values {
+            values: Vec::new(),
+            fraction: if is_descending { 1.0 - fraction } else { fraction },
+            is_distinct: call.is_distinct,
+            result: call.return_type().clone(),
+        }))
+    }
+}
+
+#[derive(Debug)]
+struct Values {
+    values: Vec<f64>,
+    fraction: f64,
+    is_distinct: bool,
+    result: DataType,
+}
+
+impl Accumulator for Values {
+    fn update_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
+        self.values.extend(cast(&arguments[0], &DataType::Float64)?.as_primitive::<Float64Type>().iter().flatten());
+        Ok(())
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        true
+    }
+
+    fn retract_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
+        self.values.sort_by(f64::total_cmp);
+        for value in cast(&arguments[0], &DataType::Float64)?.as_primitive::<Float64Type>().iter().flatten() {
+            if let Ok(position) = self.values.binary_search_by(|held| held.total_cmp(&value)) {
+                self.values.remove(position);
+            }
+        }
+        Ok(())
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        let list = ListArray::from_iter_primitive::<Float64Type, _, _>([Some(self.values.iter().copied().map(Some))]);
+        Ok(vec![ScalarValue::List(Arc::new(list))])
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        states[0].as_list::<i32>().iter().flatten().try_for_each(|values| self.update_batch(&[values]))
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        // The stable sort is quick when a frame has gained only a few values.
+        self.values.sort_by(f64::total_cmp);
+        let mut different = if self.is_distinct { self.values.clone() } else { Vec::new() };
+        different.dedup_by_key(|value| value.to_bits());
+        let values = if self.is_distinct { &different } else { &self.values };
+        let percentile = values.len().checked_sub(1).map(|last| {
+            let index = self.fraction * last as f64;
+            let (low, high) = (values[index.floor() as usize], values[index.ceil() as usize]);
+            if low == high { low } else { low * (1.0 - index.fract()) + high * index.fract() }
+        });
+        ScalarValue::Float64(percentile).cast_to(&self.result)
+    }
+
+    fn size(&self) -> usize {
+        size_of_val(self) + self.values.capacity() * size_of::<f64>()
+    }
+}

@@ -1,0 +1,153 @@
+//! `date_trunc` and `date_bin`. DataFusion's work in nanoseconds, and so fail or give NULL after the year 2262. Its
+//! `date_trunc` also rounds some times before 1970 up.
+
+use std::sync::Arc;
+
+use chrono::{DateTime, Datelike, Months, NaiveDate, NaiveDateTime, NaiveTime};
+use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array};
+use datafusion::arrow::datatypes::{DataType, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit};
+use datafusion::common::{Result, exec_datafusion_err, exec_err};
+use itertools::izip;
+
+use crate::casts::prepare;
+use crate::intervals::INTERVAL;
+use crate::simple::{Body::Arrays, Naming, Simple, cast};
+use crate::times::{TIMESTAMP, is_time, tick_of};
+
+pub(crate) const ALL: [Simple; 2] = [DATE_TRUNC, DATE_BIN];
+
+const SECOND: i128 = 1_000_000_000;
+const DAY: i128 = 86_400 * SECOND;
+
+/// A period's length.
+#[derive(Clone, Copy)]
+enum Stride {
+    Nanoseconds(i128),
+    Months(i32),
+}
+
+/// `date_trunc('month', time)`. A week begins on Monday.
+const DATE_TRUNC: Simple = Simple {
+    name: "date_trunc",
+    naming: Naming::Call,
+    result: |arguments| match arguments {
+        [part, time] if part.is_string() => type_of_start(time),
+        _ => None,
+    },
+    body: Arrays(|values, result| {
+        let (parts, mut last) = (cast(&values[0], &DataType::Utf8)?, None);
+        let periods = parts.as_string::<i32>().iter().map(|part| {
+            let Some(part) = part else { return Ok(None) };
+            let period = match last {
+                Some((known, period)) if known == part => period,
+                _ => last.insert((part, period_named(part)?)).1,
+            };
+            Ok(Some(period))
+        });
+        starts(periods, &values[1], result)
+    }),
+};
+
+/// The length of such periods, and the start of one of them.
+fn period_named(part: &str) -> Result<(Stride, i128)> {
+    Ok(match part.to_ascii_lowercase().as_str() {
+        "year" => (Stride::Months(12), 0),
+        "quarter" => (Stride::Months(3), 0),
+        "month" => (Stride::Months(1), 0),
+        "week" => (Stride::Nanoseconds(7 * DAY), 4 * DAY),
+        "day" => (Stride::Nanoseconds(DAY), 0),
+        "hour" => (Stride::Nanoseconds(3_600 * SECOND), 0),
+        "minute" => (Stride::Nanoseconds(60 * SECOND), 0),
+        "second" => (Stride::Nanoseconds(SECOND), 0),
+        "millisecond" => (Stride::Nanoseconds(1_000_000), 0),
+        "microsecond" => (Stride::Nanoseconds(1_000), 0),
+        _ => {
+            return exec_err!(
+                "date_trunc takes year, quarter, month, week, day, hour, minute, second, millisecond or microsecond, \
+                 not {part}"
+            );
+        }
+    })
+}
+
+/// `date_bin(length, time, origin)`. Without an origin, the periods are counted from the start of 1970.
+const DATE_BIN: Simple = Simple {
+    name: "date_bin",
+    naming: Naming::Call,
+    result: |arguments| {
+        let ([length, time] | [length, time, _]) = arguments else { return None };
+        let is_length = matches!(length, DataType::Interval(_) | DataType::Null) || length.is_string();
+        type_of_start(time).filter(|_| is_length && arguments[2..].iter().all(|origin| type_of_start(origin).is_some()))
+    },
+    body: Arrays(|values, result| {
+        let lengths = cast(&values[0], &INTERVAL)?;
+        let origins = match values.get(2) {
+            Some(origins) => ticks(origins, result)?,
+            None => Int64Array::from_value(0, lengths.len()),
+        };
+        let periods = lengths.as_primitive::<IntervalMonthDayNanoType>().iter().zip(&origins).map(|row| match row {
+            (Some(length), Some(origin)) => Ok(Some((stride_of(length)?, i128::from(origin) * tick_of(result)))),
+            _ => Ok(None),
+        });
+        starts(periods, &values[1], result)
+    }),
+};
+
+fn stride_of(length: IntervalMonthDayNano) -> Result<Stride> {
+    match (length.months, i128::from(length.days) * DAY + i128::from(length.nanoseconds)) {
+        (months @ 1.., 0) => Ok(Stride::Months(months)),
+        (0, nanoseconds @ 1..) => Ok(Stride::Nanoseconds(nanoseconds)),
+        _ => exec_err!("the interval of date_bin must be positive, and either whole months or without months"),
+    }
+}
+
+fn type_of_start(time: &DataType) -> Option<DataType> {
+    match time {
+        DataType::Timestamp(..) | DataType::Time64(_) => Some(time.clone()),
+        DataType::Time32(_) => Some(DataType::Time64(TimeUnit::Microsecond)),
+        _ => (is_time(time) || time.is_string()).then_some(TIMESTAMP),
+    }
+}
+
+fn ticks(times: &ArrayRef, data_type: &DataType) -> Result<Int64Array> {
+    let times = cast(&prepare(times, data_type)?, data_type)?;
+    Ok(cast(&times, &DataType::Int64)?.as_primitive::<Int64Type>().clone())
+}
+
+fn starts(
+    periods: impl Iterator<Item = Result<Option<(Stride, i128)>>>,
+    times: &ArrayRef,
+    result: &DataType,
+) -> Result<ArrayRef> {
+    let (tick, is_time_of_day) = (tick_of(result), matches!(result, DataType::Time64(_)));
+    let start = |((stride, origin), time): ((Stride, i128), i64)| {
+        let time = i128::from(time) * tick;
+        let start = match stride {
+            Stride::Nanoseconds(DAY..) | Stride::Months(_) if is_time_of_day => {
+                return exec_err!("a time of day has no periods of a day or longer");
+            }
+            Stride::Nanoseconds(length) => Some(time - (time - origin).rem_euclid(length)),
+            Stride::Months(length) => start_of_months(length, origin, time),
+        };
+        let start = start.map(|start| if is_time_of_day { start.rem_euclid(DAY) } else { start });
+        let ticks = start.and_then(|start| i64::try_from(start.div_euclid(tick)).ok());
+        ticks.ok_or_else(|| exec_datafusion_err!("a timestamp is out of range"))
+    };
+    let times = ticks(times, result)?;
+    let starts = izip!(periods, &times).map(|(period, time)| period?.zip(time).map(start).transpose());
+    cast(&(Arc::new(starts.collect::<Result<Int64Array>>()?) as ArrayRef), result)
+}
+
+fn start_of_months(length: i32, origin: i128, time: i128) -> Option<i128> {
+    let epoch = DateTime::UNIX_EPOCH.naive_utc();
+    let day_of = |time: i128| DateTime::from_timestamp(time.div_euclid(SECOND).try_into().ok()?, 0);
+    let months = |day: NaiveDate| day.year() * 12 + day.month0() as i32;
+    let first = day_of(origin)?.date_naive();
+    let start = |periods: i32| {
+        let shift = Months::new(periods.checked_mul(length)?.unsigned_abs());
+        let day = if periods < 0 { first.checked_sub_months(shift) } else { first.checked_add_months(shift) }?;
+        Some(i128::from((NaiveDateTime::new(day, NaiveTime::MIN) - epoch).num_days()) * DAY + origin.rem_euclid(DAY))
+    };
+    let periods = (months(day_of(time)?.date_naive()) - months(first)).div_euclid(length);
+    start(periods).filter(|&start| start <= time).or_else(|| start(periods - 1))
+}

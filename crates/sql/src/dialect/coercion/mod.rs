@@ -1,0 +1,397 @@
+//! The casts that a script does not write. Each of them keeps its value, or fails the job.
+//!
+//! DataFusion's coercion reads `'0.4'` as an integer beside 0, a double as a decimal of 15 places, and a date as
+//! nanoseconds, which end in 2262. So wherever values must have one type, [`common`] chooses it first, and leaves
+//! DataFusion only casts that widen. A cast that could still lose something checks each value.
+//!
+//! Until it is coerced, a CASE or a UNION has the type of its first branch. So the two take turns, from the leaves up,
+//! and each step sees the final types of what is below it.
+
+mod common;
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRewriter};
+use datafusion::common::{DFSchema, DFSchemaRef, Result, ScalarValue, plan_datafusion_err, plan_err};
+use datafusion::functions_nested::expr_fn::array_compact;
+use datafusion::logical_expr::binary::type_union_resolution;
+use datafusion::logical_expr::expr::{InSubquery, SetComparison};
+use datafusion::logical_expr::type_coercion::functions::{UDFCoercionExt, fields_with_udf};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{
+    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, Values, WindowFunctionDefinition, cast, lit,
+};
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+use itertools::Itertools;
+use reweave_functions::casts::{checked, scale};
+use reweave_functions::numbers::NOT_NEGATIVE;
+use reweave_functions::times::NANOSECONDS;
+
+pub use self::common::types_of_columns;
+use self::common::{Meeting, Operand, choose_types, in_microseconds, narrow_constants};
+use super::typing::{digits_of, is_date, make_exact};
+use crate::plans::{columns_of, compared_parts, compares, project_as, rewrite_expressions};
+
+pub fn coerce(plan: LogicalPlan) -> Result<LogicalPlan> {
+    coerce_within(plan, &[]).data()
+}
+
+/// `outer` has the columns of the queries around this one, the nearest last.
+fn coerce_within(node: LogicalPlan, outer: &[DFSchemaRef]) -> Result<Transformed<LogicalPlan>> {
+    let (is_join, mut visible) = (matches!(node, LogicalPlan::Join(_)), outer.to_vec());
+    let node = node.map_children(|input| {
+        let input = coerce_within(input, &visible)?;
+        // A LATERAL subquery sees the left side.
+        visible.extend(is_join.then(|| input.data.schema().clone()));
+        Ok(input)
+    })?;
+    let schema = Arc::new(merge_schema(&node.data.inputs()));
+    let visible = [outer, std::slice::from_ref(&schema)].concat();
+    let mut node = node.data.map_subqueries(|subquery| coerce_within(subquery, &visible))?.data;
+    match &mut node {
+        LogicalPlan::Subquery(subquery) => subquery.outer_ref_columns.iter_mut().for_each(|it| update_type(it, outer)),
+        LogicalPlan::Values(rows) => remove_implied_casts(rows),
+        LogicalPlan::TableScan(_) => return Ok(Transformed::yes(node)),
+        _ => {}
+    }
+    let mut stock = TypeCoercionRewriter::new(&schema);
+    let node = rewrite_expressions(node, |mut part, schema| {
+        update_type(&mut part, outer);
+        in_expression(&mut part, schema)?;
+        Ok(Transformed::yes(with_usual_type(stock.f_up(part)?.data, schema)?))
+    })?;
+    stock.coerce_plan(in_operator(node.data)?)?.recompute_schema().map(Transformed::yes)
+}
+
+/// A column of an outer query still has the type with which it was planned.
+fn update_type(part: &mut Expr, outer: &[DFSchemaRef]) {
+    if let Expr::OuterReferenceColumn(field, column) = part
+        && let Some(found) = outer.iter().rev().find_map(|schema| schema.qualified_field_from_column(column).ok())
+    {
+        Arc::make_mut(field).set_data_type(found.1.data_type().clone());
+    }
+}
+
+fn in_operator(mut node: LogicalPlan) -> Result<LogicalPlan> {
+    match &mut node {
+        LogicalPlan::Filter(filter) => {
+            filter.predicate =
+                std::mem::take(&mut filter.predicate).cast_to(&DataType::Boolean, filter.input.schema())?
+        }
+        LogicalPlan::Join(join) => {
+            let schema = merge_schema(&[&join.left, &join.right]);
+            join.on.iter_mut().try_for_each(|(left, right)| unify(vec![left, right], Meeting::Compared, &schema))?
+        }
+        LogicalPlan::Union(union) => {
+            let mut branches = vec![Vec::new(); union.inputs.len()];
+            for position in 0..union.schema.fields().len() {
+                let mut operands = union.inputs.iter().map(|rows| Operand::in_rows(rows, position)).collect_vec();
+                choose_types(&mut operands, Meeting::United)?;
+                branches.iter_mut().zip(operands).for_each(|(types, operand)| types.push(operand.data_type));
+            }
+            // DataFusion starts from the types that the UNION has.
+            union.schema = with_types(&union.schema, &branches[0])?;
+            union.inputs.iter_mut().zip(&branches).try_for_each(|(rows, types)| convert_rows(rows, types))?
+        }
+        // Each round is read from a table that has the types with which the query was planned.
+        LogicalPlan::RecursiveQuery(query) => {
+            let types = query.schema.fields().iter().map(|field| field.data_type().clone()).collect_vec();
+            convert_rows(&mut query.static_term, &types)?;
+            check_implied_casts(Arc::make_mut(&mut query.recursive_term))?;
+            convert_rows(&mut query.recursive_term, &types)?
+        }
+        LogicalPlan::Values(rows) => unify_columns(rows)?,
+        _ => {}
+    }
+    Ok(node)
+}
+
+/// DataFusion has coerced VALUES while planning them. [`super::spellings::in_query`] has hidden the written casts.
+fn remove_implied_casts(rows: &mut Values) {
+    for value in rows.values.iter_mut().flatten() {
+        match value {
+            Expr::Cast(implied) => *value = std::mem::take(&mut *implied.expr),
+            Expr::Literal(null, _) if null.is_null() => *null = ScalarValue::Null,
+            _ => {}
+        }
+    }
+}
+
+/// DataFusion has cast the later rounds of a recursive query to the types of the first. The written casts are hidden
+/// here too.
+fn check_implied_casts(rounds: &mut LogicalPlan) -> Result<()> {
+    let LogicalPlan::Projection(values) = rounds else { return Ok(()) };
+    for mut value in &mut values.expr {
+        while let Expr::Alias(named) = value {
+            value = &mut named.expr;
+        }
+        if let Expr::Cast(Cast { expr, field }) = value {
+            let from = expr.get_type(values.input.schema())?;
+            **expr = checked(std::mem::take(expr), &from, field.data_type())?;
+        }
+    }
+    Ok(())
+}
+
+fn unify_columns(rows: &mut Values) -> Result<()> {
+    let (nothing, mut types) = (DFSchema::empty(), Vec::new());
+    for (position, planned) in rows.schema.fields().iter().enumerate() {
+        let mut column = rows.values.iter_mut().map(|row| &mut row[position]).collect_vec();
+        unify(column.iter_mut().map(|value| &mut **value).collect(), Meeting::Chosen, &nothing)?;
+        let mut given: Vec<_> = column.iter().map(|value| value.get_type(&nothing)).try_collect()?;
+        given.retain(|given| !given.is_null());
+        let common = if given.is_empty() { Some(planned.data_type().clone()) } else { type_union_resolution(&given) };
+        let common = common.ok_or_else(|| plan_datafusion_err!("a column of VALUES has values of different types"))?;
+        column.into_iter().try_for_each(|value| convert(value, &common, &nothing))?;
+        types.push(common);
+    }
+    rows.schema = with_types(&rows.schema, &types)?;
+    Ok(())
+}
+
+fn with_types(schema: &DFSchema, types: &[DataType]) -> Result<DFSchemaRef> {
+    let fields = schema.iter().zip(types).map(|((table, field), data_type)| {
+        (table.cloned(), Arc::new((**field).clone().with_data_type(data_type.clone())))
+    });
+    Ok(DFSchema::new_with_metadata(fields.collect(), schema.metadata().clone())?.into())
+}
+
+fn in_expression(part: &mut Expr, schema: &DFSchema) -> Result<()> {
+    match part {
+        Expr::BinaryExpr(operation) if !compares(operation.op) => in_operation(operation, schema),
+        Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => compare(compared_parts(part), schema),
+        Expr::Case(case) => {
+            let results = case.when_then_expr.iter_mut().map(|(_, result)| result).chain(&mut case.else_expr);
+            unify(results.map(|result| &mut **result).collect(), Meeting::Branches, schema)?;
+            compare(compared_parts(part), schema)
+        }
+        Expr::InSubquery(InSubquery { expr, subquery, .. })
+        | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
+            let mut operands = [Operand::of(expr, schema)?, Operand::in_rows(&subquery.subquery, 0)];
+            choose_types(&mut operands, Meeting::Compared)?;
+            convert(expr, &operands[0].data_type, schema)?;
+            convert_rows(&mut subquery.subquery, std::slice::from_ref(&operands[1].data_type))
+        }
+        Expr::ScalarFunction(call) => {
+            in_call(call.func.name(), &mut call.args, schema)?;
+            convert_arguments(&*call.func, &mut call.args, schema)
+        }
+        Expr::AggregateFunction(call) => convert_arguments(&*call.func, &mut call.params.args, schema),
+        Expr::WindowFunction(call) => match &call.fun {
+            WindowFunctionDefinition::AggregateUDF(it) => convert_arguments(&**it, &mut call.params.args, schema),
+            WindowFunctionDefinition::WindowUDF(it) if matches!(it.name(), "lag" | "lead") => {
+                refuse_number_as_time(&call.params.args, schema)
+            }
+            WindowFunctionDefinition::WindowUDF(it) => convert_arguments(&**it, &mut call.params.args, schema),
+        },
+        _ => Ok(()),
+    }
+}
+
+/// `lag` and `lead` cast their default by themselves.
+fn refuse_number_as_time(arguments: &[Expr], schema: &DFSchema) -> Result<()> {
+    match arguments {
+        [values, _, default] if values.get_type(schema)?.is_temporal() && default.get_type(schema)?.is_numeric() => {
+            plan_err!("the default {} is a number, where a date or a time is needed", default.human_display())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn in_operation(BinaryExpr { left, op, right }: &mut BinaryExpr, schema: &DFSchema) -> Result<()> {
+    use Operator::{BitwiseAnd, BitwiseOr, BitwiseShiftLeft, BitwiseShiftRight, BitwiseXor, Divide, Minus, Modulo};
+    let is_bitwise = matches!(op, BitwiseAnd | BitwiseOr | BitwiseXor | BitwiseShiftLeft | BitwiseShiftRight);
+    if !is_bitwise && !op.is_numerical_operators() {
+        return Ok(());
+    }
+    let types = [left.get_type(schema)?, right.get_type(schema)?];
+    if is_bitwise {
+        return match types.iter().find(|given| given.is_floating() || given.is_decimal()) {
+            Some(given) => plan_err!("{op} takes integers, not {given}"),
+            None => Ok(()),
+        };
+    }
+    let mut operands = [&mut **left, &mut **right];
+    match &types {
+        [one, other] if one.is_temporal() && other.is_temporal() && *op == Minus => {
+            unify(operands.into(), Meeting::Chosen, schema)
+        }
+        // DataFusion would compute with decimals, whose quotient has a fraction.
+        [DataType::UInt64, signed] | [signed, DataType::UInt64] if signed.is_signed_integer() => {
+            let is_count = |value: &&mut Expr| matches!(value, Expr::Literal(ScalarValue::Int64(Some(0..)), _));
+            let to = match *op != Minus && operands.iter().any(is_count) {
+                true => DataType::UInt64,
+                false if *op == Modulo => return Ok(()),
+                false => DataType::Int64,
+            };
+            operands.iter_mut().try_for_each(|value| convert(value, &to, schema))
+        }
+        [one, other] if *op == Divide && (one.is_decimal() || other.is_decimal()) => {
+            let mut decimals = operands.into_iter().zip(&types).filter(|(_, given)| given.is_decimal());
+            decimals.try_for_each(|(value, _)| convert(value, &DataType::Float64, schema))
+        }
+        [left_type, right_type] if *op != Divide => {
+            make_exact(left, left_type, *op == Operator::Multiply, right, right_type);
+            make_exact(right, right_type, *op == Operator::Multiply, left, left_type);
+            Ok(())
+        }
+        _ => Ok(()),
+    }
+}
+
+/// How many of a function's first arguments must have one type, or be lists of it.
+pub fn alike_arguments(function: &str) -> Option<(usize, Meeting)> {
+    Some(match function {
+        "coalesce" | "greatest" | "least" | "nullif" | "make_array" | "array_concat" => (usize::MAX, Meeting::Chosen),
+        "array_has" | "array_has_all" | "array_has_any" | "array_position" | "array_positions" => {
+            (2, Meeting::Compared)
+        }
+        "array_append" | "array_prepend" | "array_union" | "array_intersect" | "array_except" | "array_remove"
+        | "array_remove_n" | "array_remove_all" => (2, Meeting::Chosen),
+        "array_replace" | "array_replace_n" | "array_replace_all" => (3, Meeting::Chosen),
+        _ => return None,
+    })
+}
+
+fn in_call(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
+    match (function, &mut *arguments) {
+        ("nullif", values) => {
+            let mut operands: Vec<_> = values.iter().map(|value| Operand::of(value, schema)).try_collect()?;
+            narrow_constants(&mut operands);
+            values.iter_mut().zip(operands).try_for_each(|(value, it)| convert(value, &it.data_type, schema))?;
+        }
+        ("nvl2", [_, one, other]) => unify(vec![one, other], Meeting::Branches, schema)?,
+        ("lpad" | "rpad", [_, length, ..]) if length.get_type(schema)?.is_integer() => {
+            *length = NOT_NEGATIVE.call([std::mem::take(length)])
+        }
+        // A NULL is not an item that two lists share.
+        ("array_has_any", [_, items]) if items.get_type(schema)?.is_list() => {
+            *items = array_compact(std::mem::take(items))
+        }
+        // DataFusion would spell times and floats in another way than a cast does.
+        ("array_to_string", [list, ..])
+            if let DataType::List(items) = list.get_type(schema)?
+                && (items.data_type().is_temporal() || items.data_type().is_floating()) =>
+        {
+            convert(list, &DataType::new_list(DataType::Utf8, true), schema)?
+        }
+        // As a double, an integer of over 15 digits would be rounded.
+        ("trunc", [value, ..]) if value.get_type(schema)?.is_integer() => {
+            convert(value, &DataType::Decimal128(20, 0), schema)?
+        }
+        _ => {}
+    }
+    let Some((count, meeting)) = alike_arguments(function) else { return Ok(()) };
+    unify(arguments.iter_mut().take(count).collect(), meeting, schema)
+}
+
+/// Makes the casts that a function's signature asks for, where DataFusion's could lose something.
+fn convert_arguments(function: &impl UDFCoercionExt, arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
+    let given: Vec<_> = arguments.iter().map(|value| value.to_field(schema).map(|(_, field)| field)).try_collect()?;
+    // DataFusion reports the arguments that do not fit.
+    let Ok(wanted) = fields_with_udf(&given, function) else { return Ok(()) };
+    for ((value, given), wanted) in arguments.iter_mut().zip(given).zip(wanted) {
+        match (given.data_type(), wanted.data_type()) {
+            (given, DataType::Timestamp(TimeUnit::Nanosecond, _)) if given.is_string() || is_date(given) => {
+                convert(value, &in_microseconds(wanted.data_type()), schema)?
+            }
+            (given, DataType::Float32) if given.is_integer() && value.as_literal().is_none() => {
+                *value = cast(std::mem::take(value), DataType::Float64)
+            }
+            // A function of doubles is not exact anyway.
+            (given, DataType::Float64) if given.is_integer() => {}
+            (given, wanted) => *value = checked(std::mem::take(value), given, wanted)?,
+        }
+    }
+    Ok(())
+}
+
+/// Some of DataFusion's functions give nanoseconds or unsigned integers, which mix badly with other values.
+fn with_usual_type(part: Expr, schema: &DFSchema) -> Result<Expr> {
+    let Expr::ScalarFunction(call) = &part else { return Ok(part) };
+    Ok(match call.name() {
+        "now" => {
+            let to = in_microseconds(&part.get_type(schema)?);
+            cast(part, to)
+        }
+        "array_length" | "array_ndims" | "array_position" | "cardinality" => cast(part, DataType::Int64),
+        _ => part,
+    })
+}
+
+fn compare(mut values: Vec<&mut Expr>, schema: &DFSchema) -> Result<()> {
+    let operands: Vec<_> = values.iter().map(|value| Operand::of(value, schema)).try_collect()?;
+    let may_be_far = |(value, operand): (&&mut Expr, &Operand)| {
+        let is_column = value.any_column_refs() || value.contains_outer();
+        operand.is_far || is_column && !operand.is_in_nanoseconds() && !operand.data_type.is_null()
+    };
+    if let Some(fine) = operands.iter().find(|operand| operand.is_in_nanoseconds())
+        && operands.iter().all(Operand::may_be_timestamp)
+        && values.iter().zip(&operands).any(may_be_far)
+    {
+        for (value, operand) in values.iter_mut().zip(&operands) {
+            if !operand.is_in_nanoseconds() {
+                convert(value, &in_microseconds(&fine.data_type), schema)?;
+            }
+            **value = NANOSECONDS.call([std::mem::take(*value)]);
+        }
+        return Ok(());
+    }
+    unify(values, Meeting::Compared, schema)
+}
+
+/// Casts values that must have one type, so far that DataFusion can finish without a loss.
+fn unify(mut values: Vec<&mut Expr>, meeting: Meeting, schema: &DFSchema) -> Result<()> {
+    // The constants inside rows are seen by taking the rows apart.
+    if let Some(mut rows) = values.iter_mut().map(|value| fields_of_row(value)).collect::<Option<Vec<_>>>()
+        && let Ok(width) = rows.iter().map(|row| row.len()).all_equal_value()
+    {
+        return (0..width).try_for_each(|at| unify(rows.iter_mut().map(|row| &mut row[at]).collect(), meeting, schema));
+    }
+    let mut operands: Vec<_> = values.iter().map(|value| Operand::of(value, schema)).try_collect()?;
+    choose_types(&mut operands, meeting)?;
+    values.into_iter().zip(operands).try_for_each(|(value, operand)| convert(value, &operand.data_type, schema))
+}
+
+fn fields_of_row(value: &mut Expr) -> Option<&mut Vec<Expr>> {
+    match value {
+        Expr::ScalarFunction(call) if call.func.name() == "struct" => Some(&mut call.args),
+        _ => None,
+    }
+}
+
+/// Adds a cast that fails for a value that it would change.
+fn convert(value: &mut Expr, to: &DataType, schema: &DFSchema) -> Result<()> {
+    let from = value.get_type(schema)?;
+    if from != *to {
+        *value = match std::mem::take(value) {
+            Expr::Literal(ScalarValue::Null, _) => lit(ScalarValue::try_from(to)?),
+            // The type was chosen to hold the constant's digits.
+            constant if to.is_numeric() && digits_of(&constant).is_some_and(|(_, scale)| holds(to, scale)) => {
+                cast(constant, to.clone())
+            }
+            other => checked(other, &from, to)?.cast_to(to, schema)?,
+        };
+    }
+    Ok(())
+}
+
+fn holds(number: &DataType, places: i8) -> bool {
+    scale(number).is_none_or(|kept| kept >= places)
+}
+
+fn convert_rows(rows: &mut Arc<LogicalPlan>, types: &[DataType]) -> Result<()> {
+    let schema = rows.schema().clone();
+    if schema.fields().iter().zip(types).any(|(field, to)| field.data_type() != to) {
+        let mut values = columns_of(&schema).collect_vec();
+        for (position, (value, to)) in values.iter_mut().zip(types).enumerate() {
+            match Operand::in_rows(rows, position).is_float_constant() && to.is_decimal() {
+                true => *value = cast(std::mem::take(value), to.clone()),
+                false => convert(value, to, &schema)?,
+            }
+        }
+        *rows = project_as(rows.clone().into(), values, &schema)?.data.into();
+    }
+    Ok(())
+}

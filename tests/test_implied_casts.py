@@ -1,0 +1,291 @@
+"""A cast that the script does not write keeps its value or fails the job, and functions keep all of theirs."""
+
+import datetime
+
+import pyarrow as pa
+import pytest
+from answers import Tables
+
+cases = pytest.mark.parametrize
+
+ROWS = """
+SELECT id::INT AS id, amount, '{"amount": ' || amount || '}' AS payload, price::DECIMAL(10, 2) AS price,
+    price::DECIMAL(38, 18) AS wide, price::DOUBLE AS f, big::BIGINT AS big, big AS code, big::UBIGINT AS unsigned,
+    moment, moment::DATE AS day, moment::TIMESTAMP AS ts, until::DATE AS until,
+    123456789.123456789 AS rate, 0.123456789012345678::DECIMAL(38, 18) AS share
+FROM (VALUES
+    (1, '0.40', '129.95', '9007199254740993', '2027-01-04 10:30:00', '9999-12-31'),
+    (20, '19.99', '1.13', '16777217', '1969-12-31 23:59:59.5', '1960-01-01')
+) v (id, amount, price, big, moment, until)"""
+
+
+@pytest.fixture(scope="module")
+def tables(tmp_path_factory):
+    tables = Tables(tmp_path_factory.mktemp("tables")).add("t", ROWS, rows_per_file=1)
+    return tables.add("pandas", pa.table({"ns": pa.array([datetime.datetime(2027, 1, 4, 10), None], pa.timestamp("ns"))}))
+
+
+@pytest.fixture
+def answer(cluster, tables):
+    """The sorted lines of a query's CSV, without the header."""
+
+    def lines(query):
+        done = cluster.run(tables.declarations + query, arguments=["--format", "csv"])
+        return sorted(done.stdout.decode().splitlines()[1:])
+
+    return lines
+
+
+@cases(
+    ("condition", "ids"),
+    [
+        ("payload ->> 'amount' > 0", "1 20"),
+        ("amount >= 20", ""),
+        ("amount BETWEEN 0 AND 0", ""),
+        ("amount IN (0, 20)", ""),
+        ("amount = id", ""),
+        ("amount < id", "1 20"),
+        ("amount IN (SELECT id FROM t)", ""),
+        ("id IN (SELECT amount FROM t)", ""),
+        ("id = (SELECT max(amount) FROM t)", ""),
+        ("CASE amount WHEN 20 THEN true END", ""),
+        ("(amount, 1) = (20, 1)", ""),
+        ("list_contains([0, 20], amount)", ""),
+        ("id > '0.6'", "1 20"),
+        ("id IN ('1', '19.5')", "1"),
+        ("price > '129.949'", "1"),
+        ("code = 9007199254740992", ""),
+        ("code = big", "1 20"),
+        ("'1.2345678901234567e-30' || '' > 0", "1 20"),
+        ("big = 16777216::FLOAT", ""),
+        ("moment > DATE '2027-01-04'", "1"),
+        ("day >= '2027-01-04 10:30'", ""),
+        ("day >= '2027-1-4' AND ts >= '2027-1-4'", "1"),
+    ],
+)
+def test_a_comparison_rounds_neither_side(answer, condition, ids):
+    assert answer(f"SELECT id FROM t WHERE {condition}") == ids.split()
+
+
+@cases(
+    "query",
+    [
+        "SELECT count(*) FROM t a JOIN t b ON a.amount = b.id",
+        "SELECT count(*) FROM t JOIN (SELECT id AS amount FROM t) u USING (amount)",
+        "SELECT count(*) FROM (SELECT id FROM t INTERSECT SELECT amount FROM t)",
+    ],
+)
+def test_text_with_a_fraction_joins_no_integer(answer, query):
+    assert answer(query) == ["0"]
+
+
+@cases(
+    "value",
+    [
+        "sum(coalesce(amount, 0))",
+        "greatest(amount, id)",
+        "nullif(amount, 0)",
+        "coalesce(amount, 0.5::DECIMAL(2, 1))",
+        "coalesce([amount], [id])",
+        "coalesce(moment, day)",
+        "coalesce(big, 0.0)",
+        "(SELECT max(x) FROM (SELECT big AS x FROM t UNION ALL SELECT f FROM t))",
+        "(WITH RECURSIVE r (x) AS (SELECT 10 UNION ALL SELECT x * 1.55 FROM r WHERE x < 20) SELECT max(x) FROM r)",
+    ],
+)
+def test_a_value_that_does_not_fit_the_type_of_a_result_fails_the_job(cluster, tables, value):
+    assert "cannot hold all of it" in cluster.run(f"{tables.declarations}SELECT {value} FROM t", code=1).stderr
+
+
+@cases(
+    "condition",
+    [
+        "price = 129.94 + 0.01",
+        "wide = 129.94 + 0.01",
+        "price = 130 - 0.05",
+        "(price, id) = (129.95, 1)",
+        "(price, id) IN ((129.95, 1), (3.5, 2))",
+        "[price] = [129.95]",
+        "{'p': price} = {'p': 129.95}",
+        "list_contains([129.95], price)",
+        "price IN (SELECT 129.95)",
+        "price IN (SELECT 0.5 UNION ALL SELECT 129.95)",
+        "price = (SELECT 129.95)",
+        "id = 1 AND wide = f",
+        "id = 1 AND rate = 123456789.123456789",
+        "id = 1 AND share = 0.123456789012345678",
+        "id = 1 AND share = CAST(0.123456789012345678 AS DECIMAL(38, 18))",
+        "CASE WHEN id > 1 THEN 0 ELSE price END = 129.95",
+        "CASE WHEN id > 1 THEN 0 ELSE price END = (SELECT max(f) FROM t)",
+        "EXISTS (SELECT 1 FROM (VALUES (129.95)) v (x) WHERE x = price)",
+    ],
+)
+def test_a_decimal_equals_the_constant_that_spells_it(answer, condition):
+    assert answer(f"SELECT id FROM t WHERE {condition}") == ["1"]
+
+
+@cases(
+    ("value", "expected"),
+    [
+        ("(('1234567890123456.78' || '')::DECIMAL(38, 18) + 0.1)::DECIMAL(38, 2)", "1234567890123456.88"),
+        ("((wide + 1234567890123000) * 0.1)::DECIMAL(38, 3)", "123456789012312.995"),
+        ("coalesce(price, 0.0) * 1.1", "142.945"),
+        ("list_contains([0.5], id * 0.5)", "true"),
+        ("coalesce(id * 0.5, 0.0) * coalesce(id * 0.5, 0.0) * coalesce(id * 0.5, 0.0)", "0.125"),
+        ("nullif(id * 0.5, 0.0) * nullif(id * 0.5, 0.0) * nullif(id * 0.5, 0.0)", "0.125"),
+        (" * ".join(["CASE WHEN id > 1 THEN 0.0 ELSE id * 1000000.5 END"] * 2), "1000001000000.25"),
+        ("round(CASE WHEN id > 1 THEN 0.0 ELSE id * 0.5 END / 3, 9)", "0.166666667"),
+        ("coalesce(code, 0), coalesce(NULL::INT, '1.5')", "9007199254740993,1.5"),
+        ("coalesce(big - 1, f::FLOAT) = 9007199254740992, nullif(f::FLOAT, 129.95) IS NULL", "true,true"),
+        ("array_length([1, 2, 3]) // 2, (cardinality([1, 2]) + 1) / 2", "1,1"),
+        ("unsigned / 1000 * 1000, (unsigned - 2) / 2", "9007199254740000,4503599627370495"),
+        ("trunc(big), trunc(big, -1)", "9007199254740993,9007199254740990"),
+        ("([f]::INT[])[1], ([2.5]::INT[])[1], ([[price]]::INT[][])[1][1]", "130,3,130"),
+        ("({'a': f}::STRUCT<a INT>)['a'], ([ts]::VARCHAR[])[1]", "130,2027-01-04 10:30:00"),
+        ("big > 1e15, big > f, sqrt(big) > 1", "true,true,true"),
+        ("floor(log(id * 1000))", "3.0"),
+        ("list_sort([2, NULL, id])[1], list_has_any([id, NULL], [NULL, 2])", "1,false"),
+        ("array_to_string([ts], '') || array_to_string([1.0], '')", "2027-01-04 10:30:001.0"),
+        ("'0e0'::DECIMAL(3, 1), '-1.25E-1'::DECIMAL(4, 3)", "0.0,-0.125"),
+    ],
+)
+def test_a_number_keeps_its_digits(answer, value, expected):
+    assert answer(f"SELECT {value} FROM t WHERE id = 1") == [expected]
+
+
+@cases(
+    ("query", "expected"),
+    [
+        ("SELECT max(CASE WHEN x > 0 THEN x ELSE '0' END) FROM (VALUES (10), (9), (0)) v(x)", "10"),
+        ("SELECT max(CASE WHEN x > 9 THEN 'many' ELSE x END) FROM (VALUES (10), (9)) v(x)", "many"),
+        ("SELECT sum(x) FROM (VALUES (1), ('2.5')) v(x)", "3.5"),
+        ("SELECT sum(x) FROM (VALUES (1), (2.6::INT)) v(x)", "4"),
+        ("SELECT sum(x) FROM (VALUES (CASE WHEN false THEN 1 ELSE 2.5 END), (1)) v(x)", "3.5"),
+        ("SELECT min(x) FROM (VALUES (1::DECIMAL(3, 2)), (1e-20)) v(x)", "1e-20"),
+        ("SELECT year(max(x)) FROM (VALUES (DATE '9999-12-31'), (TIMESTAMP '2027-01-04 10:00:00')) v(x)", "9999"),
+        ("SELECT year(max(x)) FROM (SELECT until AS x FROM t UNION ALL SELECT ts FROM t)", "9999"),
+        ("SELECT count(*) FROM (SELECT price FROM t UNION SELECT 129.95)", "2"),
+        ("SELECT count(*) FROM (SELECT wide FROM t UNION SELECT f FROM t)", "2"),
+        ("SELECT max(x) FROM (SELECT big AS x FROM t WHERE id > 1 UNION ALL SELECT 1::FLOAT)", "16777217.0"),
+        (
+            """SELECT count(*) FROM (SELECT CASE WHEN id > 99 THEN 0 ELSE price END AS x FROM t) o
+            WHERE EXISTS (SELECT 1 FROM t WHERE f = o.x)""",
+            "2",
+        ),
+        (
+            """WITH RECURSIVE r (x) AS (SELECT 10 UNION ALL SELECT (x * 1.55)::BIGINT FROM r WHERE x < 20)
+            SELECT max(x) FROM r""",
+            "25",
+        ),
+        ("SELECT count(*) FROM (SELECT 1 FROM t GROUP BY ROLLUP (price > 1.5, amount > 1))", "5"),
+        ("SELECT count(*) FROM (VALUES ([1, NULL])) v(allowed) WHERE NOT (9 = ANY (allowed))", "0"),
+        ("SELECT 1 = ANY (l), (0 > ANY (l)) IS NULL, 2 > ANY (l) FROM (VALUES ([1, NULL])) v(l)", "true,true,true"),
+        ("SELECT count(DISTINCT (a, b)) FROM (SELECT round(x) AS a, 1 AS b FROM (VALUES (-0.2), (0.2)) v(x))", "1"),
+        ("SELECT count(*) FROM (SELECT DISTINCT [round(x)] FROM (VALUES (-0.2), (0.2)) v(x))", "1"),
+        ("SELECT list_contains([round(x)], 0.0), [round(x)] < [0.0] FROM (VALUES (-0.2)) v(x)", "true,false"),
+        (
+            """SELECT round(max(q)) FROM (SELECT quantile_cont(x, 0.15) OVER (ORDER BY x) AS q
+            FROM (VALUES (0), (1e9), (3e9), (4e9)) v(x))""",
+            "450000000.0",
+        ),
+    ],
+)
+def test_values_of_different_types_meet_without_a_loss(answer, query, expected):
+    assert answer(query) == [expected]
+
+
+@cases(
+    ("value", "expected"),
+    [
+        ("date_add('2027-01-04 10:30:00', INTERVAL '2 hours')", "2027-01-04 12:30:00"),
+        ("date_sub(moment, INTERVAL '1 day')", "2027-01-03 10:30:00"),
+        ("date_add(moment, 1) || ' ' || date_add('2027-01-04', INTERVAL '1 day')", "2027-01-05 2027-01-05"),
+        ("to_timestamp('2027-01-05-10', '%Y-%m-%d-%H')", "2027-01-05 10:00:00+00"),
+        ("to_timestamp('2027-01-05 03:30', '%Y-%m-%d %I:%M')", "2027-01-05 03:30:00+00"),
+        ("to_timestamp('2027-01-05 3 PM', '%Y-%m-%d %I %p')", "2027-01-05 15:00:00+00"),
+        ("to_timestamp('2027-01-05 10:30:15.123456', '%Y-%m-%d %H:%M:%S.%f')", "2027-01-05 10:30:15.123456+00"),
+        ("to_timestamp_millis('2027-01-05 10:30:15.12', '%d', '%F %T.%f')", "2027-01-05 10:30:15.12+00"),
+        ("to_timestamp('2027-01-05 10 +0200', '%F %H %z')", "2027-01-05 08:00:00+00"),
+        ("to_timestamp('2027-01-05 10 Asia/Tokyo', '%F %H %Z')", "2027-01-05 01:00:00+00"),
+        ("to_timestamp('1800000000', '%s')", "2027-01-15 08:00:00+00"),
+        ("strftime(ts + INTERVAL '0.5 seconds', CASE WHEN id = 1 THEN '%S.%g' END)", "00.500"),
+        ("to_unixtime('2027-01-15 08', '%F %H')", "1800000000"),
+        ("to_timestamp(1800000000.123)", "2027-01-15 08:00:00.123+00"),
+        ("to_date(20270105, '%Y%m%d')", "2027-01-05"),
+        ("year(to_timestamp(253402300799.0))", "9999"),
+        ("date_bin(INTERVAL '1 hour', TIMESTAMP '9999-12-31 10:30:00')", "9999-12-31 10:00:00"),
+        ("date_bin(INTERVAL '2 months', ts, '2020-02-15 01:00:00')", "2026-12-15 01:00:00"),
+        ("date_trunc('second', TIMESTAMP '1969-12-31 23:59:59.5')", "1969-12-31 23:59:59"),
+        ("date_trunc('month', until)", "9999-12-01 00:00:00"),
+        ("now() BETWEEN DATE '2020-01-01' AND until", "true"),
+        ("year(coalesce(until::TIMESTAMP, DATE '9999-12-31'))", "9999"),
+        ("year(CASE WHEN day > until THEN ts ELSE '9999-12-31' END)", "9999"),
+        ("year(greatest(until, ts)) + year(coalesce(until, now()))", "19998"),
+        ("until - ts > INTERVAL '1 day'", "true"),
+        ("(SELECT count(*) FROM pandas WHERE ns < '9999-12-31')", "1"),
+        ("(SELECT count(*) FROM pandas WHERE ns BETWEEN day AND until)", "1"),
+        ("(SELECT year(max(coalesce(ns, '9999-12-31'))) FROM pandas)", "9999"),
+    ],
+)
+def test_a_time_keeps_its_hours_and_its_year(answer, value, expected):
+    assert answer(f"SELECT ({value})::VARCHAR FROM t WHERE id = 1") == [expected]
+
+
+@cases("part", ["year", "quarter", "month", "week", "day", "hour", "minute", "second", "millisecond"])
+def test_date_trunc_agrees_with_duckdb_in_every_era(cluster, tables, part):
+    times = "SELECT TIMESTAMP '1500-01-01' + INTERVAL '1000 days 7 hours 61.2345 seconds' * n AS x FROM range(3000) r(n)"
+    tables.check(cluster, f"SELECT x, date_trunc('{part}', x)::TIMESTAMP FROM ({times})")
+
+
+@cases(
+    ("value", "words"),
+    [
+        ("to_date(20270105)", "to_date does not take"),
+        ("CAST(big AS TIMESTAMP)", "where a time is needed"),
+        ("CAST(f AS TIMESTAMPTZ)", "where a time is needed"),
+        ("CAST(ts AS BIGINT)", "epoch(time)"),
+        ("CAST(ts - ts AS BIGINT)", "epoch(time)"),
+        ("CAST([ts] AS BIGINT[])", "epoch(time)"),
+        ("CASE WHEN id > 1 THEN id ELSE amount END", "CAST one of them"),
+        ("lag(day, 1, 0) OVER (ORDER BY id)", "where a date or a time is needed"),
+        ("f & 1", "takes integers"),
+        ("{'a': 1, 'b': 2} = {'b': 2, 'c': 3}", "same names"),
+        ("concat_ws('-', split('a b', ' '))", "array_to_string"),
+    ],
+)
+def test_a_value_that_has_no_right_reading_is_refused(cluster, tables, value, words):
+    assert words in cluster.run(f"{tables.declarations}SELECT {value} FROM t", code=2).stderr
+
+
+def test_regexp_match_keeps_the_place_of_a_group_that_did_not_match(answer):
+    query = r"""SELECT parts[1] AS hours, parts[2] AS minutes
+        FROM (SELECT regexp_match(s, '(?:(\d+)h)?(\d+)m') AS parts FROM (VALUES ('30m'), ('1h15m')) v(s))"""
+    assert answer(query) == [",30", "1,15"]
+
+
+@cases(
+    ("value", "expected"),
+    [
+        (r"regexp_replace('10', '(\d+)', '$\1')", "$10"),
+        (r"regexp_replace('10', '(\d+)', 'US$ \1 or US$net')", "US$ 10 or US$net"),
+        (r"regexp_replace('10', '(\d+)', '$1st \10 $5 \\')", "10st 100 $5 \\"),
+        (r"regexp_replace('aA', 'a', '$0', 'ig')", "$0$0"),
+        ("""json_extract_string('{"id": 7, "amount": 12', '$.amount') IS NULL""", "true"),
+        ("""('{"id": 7, "amount": 12' ->> 'id') IS NULL, json_array_length('[1] [') IS NULL""", "true,true"),
+        ("""'{"id": 7, "score": NaN}' ->> 'id'""", "7"),
+        ("position('b', 'abc'), position('c' IN 'abc')", "2,3"),
+    ],
+)
+def test_functions_of_text(answer, value, expected):
+    assert answer(f"SELECT {value}") == [expected]
+
+
+@cases(
+    ("query", "expected"),
+    [
+        ("SELECT '[' || rpad('', 3 - length(s), '*') || ']' FROM (VALUES ('abcdef'), ('b')) v(s)", ["[**]", "[]"]),
+        ("SELECT '[' || lpad(s, n, '0') || ']' FROM (VALUES ('a', -1), ('b', 3)) v(s, n)", ["[00b]", "[]"]),
+    ],
+)
+def test_padding_to_a_negative_length_gives_empty_text(answer, query, expected):
+    assert answer(query) == expected
