@@ -112,9 +112,9 @@ impl Log {
                 let listens = entry.holder.listens(&me).await;
                 patient &= listens != Some(true);
                 if since.elapsed() >= TAKEOVER_AFTER || (!patient && listens == Some(false)) {
-                    if is_intact(&bytes) {
-                        entries.complete(*last, bytes).await;
-                    }
+                    // An entry that never got its second copy was not acted on, so damage to its first leaves no gap.
+                    let void = || encode(&Entry { content: Content::Claim(0), ..entry.clone() });
+                    entries.complete(*last, if is_intact(&bytes) { bytes } else { void()? }).await;
                     match Self::claim(&entries, *last + 1, &me, entry.log, entry.floor, entry.snapshot).await? {
                         Some(log) => return Ok(log),
                         None => break,

@@ -105,6 +105,17 @@ async fn a_batch_of_several_entries_counts_whole_or_not_at_all() {
     assert!(batches(&acquire(&entries, "c").await).await == [large, b"next".to_vec()]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn damage_to_an_entry_whose_writer_died_before_its_second_copy_leaves_no_gap() {
+    let store = Arc::new(InMemory::new());
+    let entries = Arc::new(Mirrored::new(store.clone(), &"state".into(), "log"));
+    let mut first = acquire(&entries, "a").await;
+    first.append("job".into(), None).await.unwrap();
+    let first_copies = reweave_storage::NumberedFiles::new(store, "state/log".into());
+    first_copies.create(first.next, "garbage".into()).await.unwrap();
+    assert_eq!(batches(&acquire(&entries, "b").await).await, [b"job"]);
+}
+
 #[tokio::test]
 async fn a_deposed_holder_believes_a_refusal_once_it_has_seen_the_port_open() {
     let entries = store();
