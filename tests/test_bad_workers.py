@@ -1,15 +1,34 @@
 """No fault of a worker may hold a job for ever, or fail one that the other workers could finish."""
 
+import ctypes
+import errno
+import shutil
+import signal
+import socket
+import struct
+import subprocess
 import time
 
+import deltalake
+import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
+from faults import disks
 from faults.sickness import SickFiles
-from harness import Cluster, wait_for
+from harness import Cluster, read_delta, wait_for
 
 # A stall is then waited out for 5 s, and not for 25.
 SHORT_GRACE = ["--grace", "9s"]
 SMALL_TASKS = {"task_bytes": 200_000}
+# One task for each file.
+ONE_FILE_EACH = {"task_bytes": 500_000}
+ENDLESS = "SELECT max(md5(CAST(value AS VARCHAR))) FROM generate_series(1, 1000000000000)"
+
+mounts = pytest.mark.skipif(
+    subprocess.run("unshare --mount true", shell=True, capture_output=True, check=False).returncode != 0,
+    reason="this needs a mount namespace",
+)
 
 
 def add_sick_worker(cluster, call, files=None, error=0):
@@ -47,6 +66,47 @@ def table(folder, files=12, each=20_000):
 def shuffle(folder):
     """A job whose scans write to the workers' disks. Its answer is 240000."""
     return f"SELECT count(DISTINCT k) FROM '{table(folder)}/'"
+
+
+def long_tasks(folder, count):
+    """A script of so many tasks, each of which computes for seconds. Its answer is `count * 40000`."""
+    test = "levenshtein(repeat(md5(CAST(k AS VARCHAR)), 8), repeat('reweave', 120)) > 0"
+    return f"SELECT count(*) FROM '{numbers(folder, count)}/' WHERE {test}"
+
+
+def numbers(folder, files):
+    (folder / "in").mkdir()
+    for number in range(files):
+        pq.write_table(pa.table({"k": range(40_000)}), folder / "in" / f"{number}.parquet", compression="none")
+    return folder / "in"
+
+
+def start_endless(cluster):
+    job = cluster.submit(ENDLESS)
+    wait_for(lambda: cluster.events(job).of("task_started"), "a long task to start")
+    return job
+
+
+def add_worker(cluster, *arguments, prefix=()):
+    node = cluster.add_worker(start=False)
+    node.arguments += arguments
+    node.prefix = list(prefix)
+    return node.start()
+
+
+def address_of(listener):
+    return f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+def drop_packets(sockets, drops=True):
+    """While a socket drops every packet, it stands for a host that has fallen silent."""
+    attach_filter, detach_filter = 26, 27
+    drop_all = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    for end in sockets:
+        if drops:
+            end.setsockopt(socket.SOL_SOCKET, attach_filter, struct.pack("HP", 1, ctypes.addressof(drop_all)))
+        else:
+            end.setsockopt(socket.SOL_SOCKET, detach_filter, 0)
 
 
 # Disks that hang
@@ -104,3 +164,272 @@ def test_a_job_ends_when_two_disks_of_three_hang(tmp_path):
         add_sick_worker(cluster, "write")
         add_sick_worker(cluster, "write")
         assert answer(cluster.submit(shuffle(tmp_path), options=SMALL_TASKS).wait(patience_s=60)) == 240_000
+
+
+# Mounts that hang, or are missing
+
+
+def test_a_task_that_hangs_on_one_workers_mount_is_redone_after_a_loss(tmp_path):
+    """A wait for a store is no stall, so only another attempt can save the task, even if its input must be redone."""
+    query = f"SELECT g % 3 AS g, sum(k) AS k FROM '{table(tmp_path)}/' GROUP BY 1"
+    sickness = SickFiles(tmp_path, "write", "out/*")
+    with Cluster(tmp_path, workers=0, coordinator_arguments=SHORT_GRACE) as cluster:
+        for _ in range(4):
+            sickness.start(cluster.add_worker(start=False))
+        cluster.wait_for_workers()
+        job = cluster.submit(f"COPY ({query}) TO '{tmp_path}/out' STORED AS DELTA", options={"task_bytes": 400_000})
+        sick = wait_for(sickness.struck, "a write to hang")
+        holders = [event["worker"] for event in cluster.events(job).of("task_finished") if event["worker"] != sick]
+        cluster.workers[holders[-1]].process.kill()
+        cluster.add_worker()
+        job.wait(patience_s=60)
+    assert sum(read_delta(tmp_path / "out")["k"].to_pylist()) == sum(range(240_000))
+
+
+@pytest.mark.parametrize("hung", [2, 4])
+def test_a_task_that_hangs_on_several_workers_mounts_gets_another_attempt(tmp_path, hung):
+    """Workers on one machine share its mounts, so the speculative attempt may hang as the first did."""
+    source = table(tmp_path, files=1)
+    with Cluster(tmp_path, workers=0, coordinator_arguments=SHORT_GRACE) as cluster:
+        sicknesses = [add_sick_worker(cluster, "read", "in/*")[1] for _ in range(hung)]
+        job = cluster.submit(f"SELECT sum(k) FROM '{source}/'")
+        wait_for(lambda: all(sickness.struck() for sickness in sicknesses), "all to hang", patience_s=60)
+        for _ in range(3):
+            cluster.add_worker()
+        assert answer(job.wait(patience_s=60)) == sum(range(20_000))
+
+
+@pytest.mark.parametrize("table_is", ["old", "new", "the mount"])
+def test_one_worker_without_the_outputs_mount_costs_only_retries(tmp_path, table_is):
+    """For one worker of three the table's path leads to a folder of its own, where no file of the job may count."""
+    for folder in ("in", "out", "elsewhere/out/t" if table_is == "the mount" else "elsewhere/out"):
+        (tmp_path / folder).mkdir(parents=True)
+    for number in range(24):
+        (tmp_path / f"in/{number}.csv").write_text("who\n" + "job\n" * 50_000)
+    if table_is != "new":
+        deltalake.write_deltalake(tmp_path / "out/t", pa.table({"who": ["other"]}))
+    cluster = Cluster(tmp_path, workers=0)
+    cluster.coordinator.prefix = ["env", "-C", tmp_path]
+    with cluster:
+        for folder in (tmp_path, tmp_path, tmp_path / "elsewhere"):
+            add_worker(cluster, prefix=["env", "-C", folder])
+        cluster.wait_for_workers()
+        destination = "'/proc/self/cwd/out/t' STORED AS DELTA OPTIONS ('mode' 'append')"
+        result = cluster.run(f"COPY (SELECT * FROM '{tmp_path}/in/') TO {destination}", options=SMALL_TASKS)
+    assert result.events.of("task_stopped", worker="w3")
+    assert read_delta(tmp_path / "out/t").num_rows == 24 * 50_000 + (table_is != "new")
+
+
+# Workers that stall, freeze or cannot be reached
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("stall_s, breath_s, sick", [(20, 0.1, 1), (8, 0.01, 1), (12, 0.01, 3)])
+def test_a_job_ends_in_time_while_workers_keep_stalling(tmp_path, stall_s, breath_s, sick):
+    """Of four workers, some run only for a moment between stalls, as on a thrashing machine. Their stalls add up."""
+    (tmp_path / "in").mkdir()
+    for part in range(4):
+        pq.write_table(pa.table({"a": range(part * 200_000, (part + 1) * 200_000)}), tmp_path / f"in/{part}.parquet")
+    # A single sound worker has all the work, so it is given less.
+    script = f"SELECT count(DISTINCT md5(repeat(CAST(a AS VARCHAR), {1000 // sick**2}))) FROM '{tmp_path}/in/'"
+    with Cluster(tmp_path, workers=4) as cluster:
+        victims = [node.process for node in cluster.workers.values()][:sick]
+        job = cluster.submit(script, options={"task_bytes": "1MiB"})
+        wait_for(lambda: cluster.events(job).of("task_started", worker="w1"), "a task on w1")
+        time.sleep(0.2 * (sick == 1))
+        end = time.monotonic() + 75
+        while job.client.running and time.monotonic() < end:
+            for victim in victims:
+                victim.pause()
+            ends_within(job, min(stall_s, end - time.monotonic()))
+            for victim in victims:
+                victim.resume()
+            time.sleep(breath_s)
+        assert not job.client.running, cluster.events(job).of("worker_suspected")
+        assert answer(job.wait()) == 800_000
+
+
+FROZEN_OR_RECLAIMED = pytest.mark.xfail(reason="a frozen machine looks like a reclaimed one", strict=True)
+
+
+@pytest.mark.parametrize(
+    "waiting", [pytest.param([], marks=FROZEN_OR_RECLAIMED), ["--wait-out-silence"]], ids=["by default", "waited for"]
+)
+def test_a_machine_that_freezes_for_20_seconds_reruns_nothing(tmp_path, waiting):
+    """The whole machine pauses, so that its kernel answers nothing either."""
+    # The job has no shuffle, so only the coordinator's probe calls the worker's address.
+    with Cluster(tmp_path, 0, coordinator_arguments=waiting) as cluster, socket.create_server(("127.0.0.1", 0)) as host:
+        frozen = add_worker(cluster, "--advertise", address_of(host))
+        host.settimeout(60)
+        probe, _ = host.accept()
+        job = start_endless(cluster)
+        cluster.add_worker()
+        cluster.wait_for_workers()
+        frozen.process.pause()
+        drop_packets([host, probe])
+        time.sleep(20)
+        drop_packets([host, probe], False)
+        frozen.process.resume()
+        cluster.wait_for_workers()
+        events = cluster.events(job)
+    assert events.of("worker_suspected", evidence="silent") and not events.reruns()
+
+
+@pytest.mark.long
+def test_a_job_ends_while_several_workers_cannot_be_reached_by_their_peers(tmp_path):
+    """Eight workers of 48 reach the coordinator, but no peer can fetch from them, as when one rack has a wrong firewall
+    rule. The one task that reads from them all must not move from each sound worker to the next.
+    """
+    script = f"SELECT sum(k) FROM '{numbers(tmp_path, 192)}/'"
+    # Whoever calls one of these is never answered.
+    walls = [socket.create_server(("127.0.0.1", 0), backlog=4096) for _ in range(8)]
+    with Cluster(tmp_path, workers=40, memory="512MiB", env={"TOKIO_WORKER_THREADS": "1"}) as cluster:
+        for wall in walls:
+            add_worker(cluster, "--advertise", address_of(wall))
+        cluster.wait_for_workers()
+        job = cluster.submit(script, options=ONE_FILE_EACH)
+        assert ends_within(job, 85), [event["worker"] for event in cluster.events(job).of("worker_suspected")]
+        assert answer(job.wait()) == 192 * sum(range(40_000))
+
+
+# Jobs that must fail
+
+
+def test_a_job_that_must_fail_does_so_although_a_worker_is_out_of_use(tmp_path):
+    """The job's file is deleted. A worker that gets no work cannot confirm that, and is not waited for without end."""
+    (gone := tmp_path / "gone.csv").write_text("k\n1\n")
+    with Cluster(tmp_path, coordinator_arguments=SHORT_GRACE) as cluster:
+        healthy = [node.process for node in cluster.workers.values()]
+        add_sick_worker(cluster, "write")
+        assert answer(cluster.query(shuffle(tmp_path), options=SMALL_TASKS)) == 240_000
+        for worker in healthy:
+            worker.pause()
+        job = cluster.submit(f"SELECT sum(k) FROM '{gone}'")
+        wait_for(lambda: cluster.events(job).of("stage_planned"), "the job to be planned")
+        gone.unlink()
+        for worker in healthy:
+            worker.resume()
+        assert "gone.csv" in job.wait(code=1, patience_s=45).stderr
+
+
+def test_an_output_that_is_corrupt_every_time_is_not_redone_without_end(tmp_path):
+    """The only worker's disk garbles what is written, so its reruns must back off. A sound worker then ends the job."""
+    with Cluster(tmp_path, workers=0, coordinator_arguments=SHORT_GRACE) as cluster:
+        add_sick_worker(cluster, "garble")
+        job = cluster.submit(shuffle(tmp_path))
+        ends_within(job, 25)
+        assert 0 < len(cluster.events(job).reruns()) < 60
+        cluster.add_worker()
+        assert answer(job.wait()) == 240_000
+
+
+@mounts
+def test_a_job_fails_if_every_disk_was_already_full_when_it_came(tmp_path):
+    """It must not wait in the queue for ever, and tell its user to start a worker."""
+    fill = ["sh", "-c", 'head -c 8300000 /dev/zero > "$0/filler" && exec "$@"']
+    with Cluster(tmp_path, workers=0, coordinator_arguments=SHORT_GRACE) as cluster:
+        for name in ("w1", "w2"):
+            add_worker(cluster, prefix=[*disks.for_one_process(tmp_path / name, "8m"), *fill, tmp_path / name])
+        wait_for(lambda: list(states(cluster).values()) == ["disk_full"] * 2, "both disks to be full")
+        assert "disk is full" in cluster.submit(shuffle(tmp_path)).wait(code=1, patience_s=40).stderr
+
+
+@mounts
+@pytest.mark.long
+def test_a_query_that_fills_the_disks_fails_before_a_job_of_higher_priority(tmp_path):
+    """The nightly job has written the most, but fits by itself."""
+    (tmp_path / "in").mkdir()
+    for file in range(200):
+        (tmp_path / "in" / f"{file}.csv").write_text("n\n" + "".join(f"{file * 1000 + n:08}\n" for n in range(1000)))
+    script = f"""CREATE EXTERNAL TABLE t (n VARCHAR) STORED AS CSV LOCATION '{tmp_path}/in/';
+                 SELECT max(md5(repeat(encode(x, 'hex'), 40)))
+                 FROM (SELECT DISTINCT sha512(n || v) AS x FROM (SELECT n, unnest(range({{}})) AS v FROM t))"""
+    with Cluster(tmp_path, workers=0, slots=2, coordinator_arguments=["--grace", "10s"]) as cluster:
+        worker = add_worker(cluster, prefix=disks.for_one_process(tmp_path / "w1", "400m"))
+        cluster.wait_for_workers()
+        nightly = cluster.submit(script.format(13), options={"task_bytes": 500_000, "priority": 1})
+        disk = f"/proc/{worker.process.pid}/root{worker.folder}"
+        wait_for(lambda: psutil.disk_usage(disk).used > 240 << 20 or not nightly.client.running, "the shuffle")
+        cluster.submit(script.format(200), options={"task_bytes": 9000})
+        nightly.wait()
+
+
+# One broken worker among sound ones
+
+
+def test_one_failing_disk_does_not_fail_a_job_while_other_workers_have_free_slots(tmp_path):
+    """One worker of three gets EIO from its disk. The others each use a slot for another job, so it is the idlest."""
+    script = shuffle(tmp_path)
+    with Cluster(tmp_path, workers=2, slots=4, memory="2GiB") as cluster:
+        start_endless(cluster)
+        start_endless(cluster)
+        _, sickness = add_sick_worker(cluster, "write", error=errno.EIO)
+        assert answer(cluster.submit(script).wait(patience_s=90)) == 240_000
+        assert sickness.struck()
+
+
+@pytest.mark.parametrize("removed", ["empty folders", "everything"])
+def test_workers_go_on_after_a_cleaner_removes_their_folders(tmp_path, removed):
+    """Workers' disks hold only what can be computed again, and `up` keeps them in /tmp."""
+    script = shuffle(tmp_path)
+    with Cluster(tmp_path, workers=2) as cluster:
+        for node in cluster.workers.values():
+            if removed == "everything":
+                shutil.rmtree(node.folder)
+            else:
+                subprocess.run(["find", node.folder, "-mindepth", "1", "-type", "d", "-empty", "-delete"], check=True)
+        assert answer(cluster.submit(script, options=SMALL_TASKS).wait(patience_s=45)) == 240_000
+
+
+@pytest.mark.parametrize("victim", ["the worker", "its slot"])
+def test_one_worker_that_keeps_crashing_does_not_fail_a_job(tmp_path, victim):
+    """Four workers are well. On a fifth, a process crashes whenever a task has begun, and is started again.
+
+    The restarted one is always the least loaded, and its crashes say nothing against the task.
+    """
+    with Cluster(tmp_path, workers=5) as cluster:
+        sick, crashes = cluster.workers["w5"], 0
+        job = cluster.submit(long_tasks(tmp_path, 12), options=ONE_FILE_EACH)
+        while not ends_within(job, 0.1):
+            if len(cluster.events(job).of("task_started", worker=sick.name)) > crashes:
+                crashes += 1
+                if victim == "the worker":
+                    sick.process.kill()
+                    sick.start()
+                else:
+                    for child in psutil.Process(sick.process.pid).children():
+                        child.send_signal(signal.SIGABRT)
+        assert answer(job.wait()) == 480_000 and crashes
+
+
+def test_two_workers_with_one_address_do_not_fail_jobs(tmp_path):
+    """A worker is started with another's `--advertise`, as a copied file of settings would have it. The first keeps it."""
+    with Cluster(tmp_path, workers=5) as cluster:
+        second = add_worker(cluster, "--advertise", cluster.workers["w5"].address)
+        wait_for(lambda: "address" in second.process.output(), "the second to say what is wrong", patience_s=60)
+        result = cluster.query(long_tasks(tmp_path, 12), options=ONE_FILE_EACH)
+    assert answer(result) == 480_000 and not result.events.of("worker_lost")
+
+
+def test_silent_losses_do_not_count_as_deaths_when_the_replacement_has_the_same_name(tmp_path):
+    """The replacement comes within the grace, which shows that the old process is gone, but not that a task killed it."""
+    with Cluster(tmp_path, workers=0) as cluster:
+        job, kept = cluster.submit(ENDLESS), []
+        for number in range(1, 7):
+            # The job has no shuffle yet, so only the coordinator's probe calls this address.
+            host, node = socket.create_server(("127.0.0.1", 0)), cluster.add_worker(start=False)
+            node.arguments[node.arguments.index("--name") + 1] = "spot"
+            node.arguments += ["--advertise", address_of(host)]
+            node.start()
+
+            def has(kind, count=number, **fields):
+                assert job.client.running, job.client.output()
+                return len(cluster.events(job).of(kind, **fields)) >= count
+
+            wait_for(lambda: has("task_started"), "the task")
+            if number < 6:
+                kept += [host, host.accept()[0]]
+                node.process.pause()
+                drop_packets(kept[-2:])
+                wait_for(lambda: has("worker_suspected", evidence="silent"), "the silence to be noticed")
+        assert not cluster.events(job).of("job_failed")

@@ -109,6 +109,7 @@ impl Active {
                     self.process.panics.lock().push((Instant::now(), panic));
                     return Err(panic.into());
                 }
+                log.set_alone(state.is_alone());
                 std::mem::take(&mut state.outbox)
             };
             if is_outdated {

@@ -37,7 +37,7 @@ impl Holder {
         if me.addresses().any(|mine| targets.contains(&mine)) {
             return Some(false);
         }
-        let connect = async |target| timeout(CONNECT_TIMEOUT, TcpStream::connect(target)).await.ok();
+        let connect = |target: SocketAddr| timeout(CONNECT_TIMEOUT, TcpStream::connect(target));
         let answers: Vec<_> = join_all(targets.into_iter().map(connect)).await.into_iter().flatten().collect();
         let is_refusal =
             |answer: &std::io::Result<_>| matches!(answer, Err(e) if e.kind() == ErrorKind::ConnectionRefused);

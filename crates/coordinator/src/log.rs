@@ -51,6 +51,8 @@ struct Entry {
     /// The snapshot that stands for the entries below the floor, if any of them are needed.
     snapshot: Option<Snapshot>,
     content: Content,
+    /// Whether the holder has heard from no worker for a while.
+    is_alone: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -85,7 +87,14 @@ impl Log {
     /// Waits as a standby until the holder is gone or silent, then takes its place. A coordinator that has just been
     /// fenced passes `patient`, and believes a refusal only after it has seen that port open: two that each think the
     /// other gone must not take turns for ever.
-    pub async fn acquire(entries: Arc<Mirrored>, me: Holder, mut patient: bool) -> Result<Log> {
+    ///
+    /// It also replaces a holder that hears no worker, once it `is_wanted` by workers that can reach this coordinator.
+    pub async fn acquire(
+        entries: Arc<Mirrored>,
+        me: Holder,
+        mut patient: bool,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<Log> {
         loop {
             let stored = entries.list().await?;
             let (mut last, mut newest) = (stored.last().copied(), None);
@@ -111,7 +120,8 @@ impl Log {
                 }
                 let listens = entry.holder.listens(&me).await;
                 patient &= listens != Some(true);
-                if since.elapsed() >= TAKEOVER_AFTER || (!patient && listens == Some(false)) {
+                let is_useless = since.elapsed() >= TAKEOVER_AFTER || (entry.is_alone && is_wanted());
+                if is_useless || (!patient && listens == Some(false)) {
                     // An entry that never got its second copy was not acted on, so damage to its first leaves no gap.
                     let void = || encode(&Entry { content: Content::Claim(0), ..entry.clone() });
                     entries.complete(*last, if is_intact(&bytes) { bytes } else { void()? }).await;
@@ -138,7 +148,7 @@ impl Log {
         snapshot: Option<Snapshot>,
     ) -> Result<Option<Log>> {
         let header =
-            Entry { format: FORMAT, log, holder: me.clone(), floor, snapshot, content: Content::Claim(rand::random()) };
+            Entry { format: FORMAT, log, holder: me.clone(), floor, snapshot, content: Content::Claim(rand::random()), is_alone: false };
         let last_write = Instant::now();
         if !entries.create(number, encode(&header)?).await? {
             return Ok(None);
@@ -164,6 +174,11 @@ impl Log {
     /// From the next append on this is another log, to which no worker has belonged.
     pub fn change_identity(&mut self) {
         self.header.log = rand::random();
+    }
+
+    /// From the next append on, standbys are told whether this coordinator hears no worker.
+    pub fn set_alone(&mut self, is_alone: bool) {
+        self.header.is_alone = is_alone;
     }
 
     /// The entries that a successor would read, after the snapshot.

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use object_store::memory::InMemory;
@@ -20,6 +21,7 @@ use url::Url;
 
 use crate::catalog::CatalogFile;
 use crate::history::Folder;
+use crate::log::TAKEOVER_AFTER;
 use crate::metrics::Counters;
 use crate::mirror::Mirrored;
 use crate::options::{Options, PlannerOptions};
@@ -27,6 +29,9 @@ use crate::planning::{Planners, guard_checkpoints};
 use crate::room::Room;
 use crate::state::BrokenInvariant;
 use crate::turns::Turns;
+
+/// A worker that has no coordinator calls each of them far more often than this.
+const BETWEEN_CALLS: Duration = Duration::from_secs(2);
 
 pub struct Process {
     pub options: Arc<Options>,
@@ -45,6 +50,8 @@ pub struct Process {
     pub counters: Mutex<Counters>,
     /// The recent times at which an invariant was broken, by which a repeat is recognized.
     pub panics: Mutex<Vec<(Instant, BrokenInvariant)>>,
+    /// Since when workers have kept calling this standby, and when one last did.
+    worker_calls: Mutex<Option<(Instant, Instant)>>,
     pub drivers: TaskTracker,
     pub connected_workers: TaskTracker,
     pub previews: Turns,
@@ -103,6 +110,7 @@ impl Process {
             rows,
             counters: Mutex::default(),
             panics: Mutex::default(),
+            worker_calls: Mutex::default(),
             drivers: TaskTracker::new(),
             connected_workers: TaskTracker::new(),
             previews: Turns::new(),
@@ -110,6 +118,17 @@ impl Process {
             closing: CancellationToken::new(),
             stopped: CancellationToken::new(),
         })
+    }
+
+    pub fn note_worker_turned_away(&self) {
+        let (mut calls, now) = (self.worker_calls.lock(), Instant::now());
+        let first = calls.filter(|(_, last)| last.elapsed() < BETWEEN_CALLS).map_or(now, |(first, _)| first);
+        *calls = Some((first, now));
+    }
+
+    /// Whether workers have been calling for so long that they cannot be on their way to the active coordinator.
+    pub fn is_wanted(&self) -> bool {
+        self.worker_calls.lock().is_some_and(|(first, last)| last - first >= TAKEOVER_AFTER && last.elapsed() < BETWEEN_CALLS)
     }
 }
 

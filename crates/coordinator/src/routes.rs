@@ -165,7 +165,7 @@ async fn rows(here: Here, user: Asker, Path((job, part)): Path<(String, u32)>) -
 }
 
 async fn connect_worker(here: Here, mut request: Request) -> Answer<Response> {
-    let active = here.active()?;
+    let active = here.active().inspect_err(|_| here.process.note_worker_turned_away())?;
     let (descriptors, counted) = (Descriptors::now(), here.process.connected_workers.token());
     if here.process.connected_workers.len() > descriptors.workers() {
         let (limit, workers) = (descriptors.limit, descriptors.workers());

@@ -30,6 +30,7 @@ use crate::submission;
 
 /// How long jobs wait for the rest of the expected workers, once the first has joined.
 const WAIT_FOR_WORKERS_MS: Millis = 10_000;
+const ALONE_AFTER_MS: Millis = 10_000;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -60,6 +61,8 @@ pub struct CoordinatorState {
     /// The time until which the first job waits for the expected workers. There is no deadline until one of them has
     /// joined.
     wait_for_workers_until: Millis,
+    /// When a worker last said anything.
+    last_news: Millis,
 }
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -143,7 +146,10 @@ impl CoordinatorState {
         }
         let is_running = |job| jobs.get(&job).is_some_and(|job| matches!(job.phase, Phase::Running { .. }));
         let decisions = decisions.iter().filter(|it| it.job().is_none_or(is_running)).cloned();
-        let scheduler = Scheduler::restore(options.scheduler_config(), 0, decisions);
+        let mut scheduler = Scheduler::restore(options.scheduler_config(), 0, decisions);
+        for namesakes in ledger.workers.keys().sorted().into_group_map_by(|id| &ledger.workers[id].name).values() {
+            namesakes[1..].iter().for_each(|&&id| scheduler.note_restart(id, *namesakes[0]));
+        }
         let worker = |identity: &Arc<WorkerIdentity>| Worker { identity: identity.clone(), link: None, probe: None };
         Self {
             scheduler,
@@ -158,6 +164,7 @@ impl CoordinatorState {
             next_worker: ledger.workers.keys().max().map_or(0, |last| last + 1),
             logged_workers: HashSet::new(),
             wait_for_workers_until: Millis::MAX,
+            last_news: 0,
         }
     }
 
@@ -454,15 +461,20 @@ impl CoordinatorState {
                 replaced.push(id);
             }
         }
-        // Two live workers with one name would replace each other for ever, so the first keeps it.
+        // Two live workers with one name or address would replace each other for ever, so the first keeps it.
         let is_alive = |id| self.scheduler.workers().iter().any(|it| it.id == id && it.hindrance.is_none());
-        if replaced.iter().any(|&id| self.workers[&id].identity.address != hello.address && is_alive(id)) {
-            return Err("a live worker has its name".into());
+        if let Some(live) = replaced.iter().find(|&&id| is_alive(id)) {
+            let WorkerIdentity { name, address, .. } = &*self.workers[live].identity;
+            return Err(format!("the live worker {name} at {address} has its name or its address"));
         }
         replaced.into_iter().for_each(|id| self.handle_probe(id, Probe::Gone));
 
         let id = known.unwrap_or(self.next_worker);
         self.next_worker = self.next_worker.max(id + 1);
+        let namesakes = self.workers.iter().filter(|(_, worker)| *worker.identity.name == hello.name);
+        if let Some(&first) = namesakes.map(|(id, _)| id).min() {
+            self.scheduler.note_restart(id, first);
+        }
         let Hello { name, incarnation, address, slots, slot_memory, inventory, .. } = hello;
         let identity =
             Arc::new(WorkerIdentity { name: name.into(), incarnation, address, slot_memory, joined_ms: unix_ms() });
@@ -476,6 +488,11 @@ impl CoordinatorState {
         self.step(Event::Connected { worker: id, slots, memory: slot_memory * u64::from(slots), inventory });
         self.admit();
         Ok(id)
+    }
+
+    /// Whether no worker has been heard for so long that a standby which they can reach should take over.
+    pub fn is_alone(&self) -> bool {
+        self.now() >= self.last_news + ALONE_AFTER_MS
     }
 
     /// Whether `sender` belongs to the worker's current connection. Nothing from an earlier one may count.
@@ -503,6 +520,7 @@ impl CoordinatorState {
         let names_unknown_worker =
             matches!(news, News::SourceUnreachable { source, .. } if !self.workers.contains_key(&source));
         if self.is_current(worker, sender) && !names_unknown_worker {
+            self.last_news = self.now();
             let finished = if let News::Finished(attempt, _) = news { Some(attempt) } else { None };
             self.step_with_report(Event::News(worker, news), report);
             if let Some(attempt) = finished {

@@ -5,15 +5,19 @@
 
 use crate::api::*;
 use crate::config::MAX_DEATHS;
-use crate::ledger;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability};
+use crate::{ledger, retries};
 
 /// A task fails its job when it has met this many errors of storage or disk. The retries span about a minute.
-const MAX_ERRORS: u32 = 8;
-/// A task fails its job when storage has refused its files to this many workers.
-const MAX_DENIALS: usize = 16;
+pub(crate) const MAX_ERRORS: u32 = 8;
+/// On how many different workers it must have met those, unless that is all of them.
+const WITNESSES: usize = 5;
+/// The same for a task that overruns, which gets only three tries.
+const WITNESSES_OF_OVERRUNS: usize = 3;
+/// A task fails its job when storage has refused its files to this many workers, or they have spoilt its output.
+pub(crate) const MAX_DENIALS: usize = 16;
 
 pub(crate) fn handle_ready(state: &mut State, worker: WorkerId, id: AttemptId) {
     if state.find_attempt(worker, id).is_some() {
@@ -57,8 +61,11 @@ pub(crate) fn handle_inventory(state: &mut State, worker: WorkerId, running: &[A
 }
 
 pub(crate) fn handle_loss(state: &mut State, worker: WorkerId, evidence: Evidence) {
+    state.last_loss = Some(state.now);
+    // No task silences a host, so a worker that is found gone only when its replacement comes has not died of one.
+    let has_died = evidence == Evidence::Gone && !state.workers[&worker].liveness.fell_silent;
     for attempt in state.attempts_on(worker) {
-        let may_be_the_cause = evidence == Evidence::Gone && attempt.has_started();
+        let may_be_the_cause = has_died && attempt.has_started();
         end(state, attempt, if may_be_the_cause { Ending::Died } else { Ending::Interrupted });
     }
 }
@@ -68,23 +75,37 @@ pub(crate) fn end(state: &mut State, Attempt { id, worker, run, .. }: Attempt, e
     ledger::record(state, Record::AttemptEnded { attempt: id, run, worker, ending: ending.clone() });
     let failures = &state.task(id.task).failures;
     let excused_too_often = failures.excused >= 3 * MAX_ERRORS;
+    let deaths = failures.deaths - failures.shared_deaths.div_ceil(2);
+    let has_failed_on = |enough| retries::has_failed_widely(state, id.task, enough);
+    // One refusal may be all that it takes, so the replacement of a worker that has just gone is waited for.
+    let expects_worker = state.last_loss.is_some_and(|time| state.now < time + state.config.grace_ms)
+        && failures.denied_on.len() < MAX_DENIALS;
     let complaint = match ending {
-        Ending::Died if failures.deaths - failures.shared_deaths.div_ceil(2) >= MAX_DEATHS => {
+        Ending::Died if deaths >= MAX_DEATHS && has_failed_on(MAX_DEATHS as usize) => {
             format!("keeps killing its workers: {} died while it ran", failures.deaths)
         }
-        Ending::Failed(Failure::Transient(error)) if failures.errors >= MAX_ERRORS => {
+        Ending::Failed(Failure::Transient(error)) if failures.errors >= MAX_ERRORS && has_failed_on(WITNESSES) => {
             format!("failed {} times, last with: {error}", failures.errors)
         }
-        Ending::Failed(Failure::Access(error))
-            if failures.denied_on.len() >= MAX_DENIALS || state.is_denied_everywhere(id.task) =>
-        {
+        Ending::Failed(Failure::Access(error)) if !expects_worker && has_failed_on(MAX_DENIALS) => {
             format!("failed on every worker that tried it, last with: {error}")
         }
-        Ending::Failed(Failure::Overrun(what)) if state.task(id.task).has_overrun_too_often() => format!(
-            "{what}, even with one row at a time; use fewer columns or expressions, filter out the widest rows, \
+        Ending::Failed(Failure::Overrun(what))
+            if state.task(id.task).has_overrun_too_often() && has_failed_on(WITNESSES_OF_OVERRUNS) =>
+        {
+            format!(
+                "{what}, even with one row at a time; use fewer columns or expressions, filter out the widest rows, \
              or give workers more --memory or fewer --slots"
-        ),
-        Ending::Failed(Failure::DiskFull) if excused_too_often => "fills every disk that it is given".into(),
+            )
+        }
+        Ending::Failed(Failure::DiskFull) if excused_too_often && has_failed_on(WITNESSES) => {
+            let is_less_urgent = |other: &JobId| state.jobs[other].priority < state.jobs[&id.task.job].priority;
+            if let Some(other) = state.job_that_makes_room().filter(is_less_urgent) {
+                return state
+                    .fail_job(other, "the workers' disks are full, and a job of higher priority needs room".into());
+            }
+            "fills every disk that it is given".into()
+        }
         Ending::InputChanged if excused_too_often => "keeps reading input that does not match its digest".into(),
         _ => return,
     };

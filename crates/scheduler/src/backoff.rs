@@ -27,13 +27,13 @@ pub(crate) struct Backoff {
 }
 
 impl Backoff {
-    pub fn handle_error(&mut self, state: &mut State, worker: WorkerId, AttemptId { task, number }: AttemptId) {
-        let wait_ms = FIRST_TASK_WAIT_MS << (state.task(task).failures.errors - 1).min(6);
+    /// Keeps the task out of the queue for a while, after the last of so many `failures`.
+    pub fn delay(&mut self, state: &mut State, task: TaskId, failures: usize) {
+        let wait_ms = FIRST_TASK_WAIT_MS << (failures - 1).min(6);
         // The jitter keeps tasks that one outage failed together from coming back together.
-        let jitter_ms = input_term(number, task.index, 0) % (wait_ms / 2);
+        let jitter_ms = input_term(state.task(task).launches, task.index, 0) % (wait_ms / 2);
         self.tasks.insert(task, state.now + wait_ms + jitter_ms);
         state.task_mut(task).is_backing_off = true;
-        self.count_failure(state, worker);
     }
 
     pub fn count_failure(&mut self, state: &mut State, worker: WorkerId) {

@@ -8,8 +8,8 @@ pub const TICK_MS: Millis = 100;
 pub const HEARTBEAT_MS: Millis = 1_000;
 /// Keeps a heartbeat small, however large the cluster is.
 pub const MOST_OVERDUE_SOURCES: usize = 8;
-/// A task fails its job when this many worker processes have died under it. A death counts half if the
-/// worker was running other tasks too.
+/// A task fails its job when this many worker processes have died under it, on as many different workers or on all. A
+/// death counts half if the worker was running other tasks too.
 pub const MAX_DEATHS: u32 = 5;
 /// A prefetch waits until a source has about this much for it, so that a request costs little beside its bytes.
 pub const REQUEST_BYTES: u64 = 1 << 20;
@@ -29,6 +29,12 @@ impl Config {
     /// For how long a worker that makes no progress at all may be waited for. By default that is 25 s.
     pub fn stall_ms(&self) -> Millis {
         self.grace_ms * 5 / 9
+    }
+
+    /// For how long an attempt may make no progress, in all, before its task is tried elsewhere. By default that is
+    /// 30 s, so one stall that is waited out does not reach it.
+    pub fn holdup_ms(&self) -> Millis {
+        (self.grace_ms * 2 / 3).max(self.speculation_floor_ms)
     }
 }
 

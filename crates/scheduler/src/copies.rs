@@ -6,12 +6,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::api::Record;
+use crate::api::{Ending, Record};
 use crate::config::Copies;
 use crate::estimates::{TRANSFER_BYTES_PER_MS, redo_output_ms};
 use crate::state::State;
 use crate::vocabulary::*;
-use crate::worker::{Drain, Reachability, Worker};
+use crate::worker::{Attempt, Drain, Reachability, Worker};
 use crate::{attempts, homes, ledger, need};
 
 /// Few outputs are ever lost, so a copy must be this many times cheaper than a rerun.
@@ -200,6 +200,12 @@ pub(crate) fn handle_disk_state(state: &mut State, id: WorkerId, is_full: bool) 
         state.worker_mut(id).disk_full_since = is_full.then_some(state.now);
     }
     if is_full {
+        // An attempt's own input may be what filled the disk. Uncounted, it could be fetched and dropped for ever.
+        let fetches = |it: &Attempt| !it.has_started() && !state.shape(it.id.task).dependencies.is_empty();
+        for attempt in state.attempts_on(id).into_iter().filter(fetches).collect::<Vec<_>>() {
+            attempts::end(state, attempt, Ending::Failed(Failure::DiskFull));
+            state.order(id, Order::Abort(attempt.id));
+        }
         attempts::withdraw_unstarted(state, id);
         homes::release_worker(state, id);
         need::review_stale_tasks(state);
@@ -210,7 +216,7 @@ pub(crate) fn handle_disk_state(state: &mut State, id: WorkerId, is_full: bool) 
     }
 }
 
-/// When every disk stays full, only ending a job can make room. It is the job that has written the most.
+/// When every disk stays full, only ending a job can make room.
 fn fail_a_job_if_all_disks_stay_full(state: &mut State) {
     // What a worker said before an absence may no longer hold, so only the time during which it keeps saying so counts.
     let stays_full = |worker: &Worker| {
@@ -220,8 +226,11 @@ fn fail_a_job_if_all_disks_stay_full(state: &mut State) {
     if state.workers.is_empty() || !state.workers.values().all(stays_full) {
         return;
     }
-    if let Some((&job, _)) = state.jobs.iter().max_by_key(|(_, job)| job.shuffle_bytes) {
+    if let Some(job) = state.job_that_makes_room() {
         state.fail_job(job, "every worker's disk is full".into());
-        state.workers.values_mut().for_each(|worker| worker.disk_full_since = Some(state.now));
+        // The next job is given time to use the room that this one leaves, if it leaves any.
+        if state.jobs[&job].shuffle_bytes > 0 {
+            state.workers.values_mut().for_each(|worker| worker.disk_full_since = Some(state.now));
+        }
     }
 }

@@ -16,8 +16,8 @@ use crate::queue::{QueuedTask, Urgency};
 use crate::shares::Shares;
 use crate::state::State;
 use crate::vocabulary::*;
-use crate::worker::{Attempt, Worker};
-use crate::{attempts, homes, ledger, need};
+use crate::worker::Worker;
+use crate::{attempts, homes, ledger, need, retries};
 
 #[derive(Default)]
 pub(crate) struct Dispatcher {
@@ -142,7 +142,9 @@ impl Dispatcher {
     fn may_queue_ahead(&self, state: &State, QueuedTask { urgency, task, .. }: QueuedTask) -> bool {
         // An idle worker would take back a task that it is too small for, again and again.
         let is_choosy = state.task(task).is_suspect() || state.task(task).failures.needed_memory > 0;
-        urgency != Urgency::Backup && !is_choosy && !self.lane.admits(state, task)
+        // Other jobs may never leave a slot free, and a task that is held up must not wait for that.
+        let can_wait = urgency == Urgency::Backup && !state.attempts_of(task).iter().any(|it| it.is_held_up);
+        !can_wait && !is_choosy && !self.lane.admits(state, task)
     }
 
     /// The offers that a task like this one may take, from the least loaded worker.
@@ -153,17 +155,13 @@ impl Dispatcher {
 
     /// Chooses a worker for a task that has no home.
     fn place(&self, state: &State, next: QueuedTask, is_blocked: bool) -> Option<WorkerId> {
-        let (task, least_memory) = (state.task(next.task), least_memory(state, next.task));
         let has_room = |id: &WorkerId| !is_blocked || need::may_launch_blocked(state, next.task, *id);
-        let avoids = |id: &WorkerId| task.failures.denied_on.contains(id) && !state.is_denied_everywhere(next.task);
-        let suits = |id: &WorkerId| {
-            state.workers[id].memory >= least_memory && !task.attempt_workers.contains(id) && !avoids(id)
-        };
+        let suits = |id: &WorkerId| retries::suits(state, next.task, *id);
         // Only a rerun that readers wait for is worth a search for room. Any other blocked task waits in the queue.
         let fits = |it: &Offer| (next.urgency != Urgency::Blocking || has_room(&it.worker)) && suits(&it.worker);
         let mut candidates = self.candidates(state, next).filter(fits);
-        // A retry must not go back to the same worker, however fast that is.
-        if task.failures.errors > 0 {
+        // Retries take turns among the workers, however fast one is.
+        if state.task(next.task).failures.errors > 0 {
             return candidates.next().map(|offer| offer.worker).filter(has_room);
         }
         self.place_rerun(state, next, suits).or_else(|| fastest(state, candidates).filter(has_room))
@@ -216,12 +214,14 @@ impl Dispatcher {
         if self.offers.backlogged().is_empty() {
             return false;
         }
-        let Some(idle) = fastest(state, self.offers.iter()).map(|id| &state.workers[&id]) else { return false };
+        let Some(fastest) = fastest(state, self.offers.iter()) else { return false };
         let worth_moving = |id: &WorkerId| {
-            // The idle worker may be the one that was denied the task's files, and it would come back here for ever.
-            let may_move = |attempt: &Attempt| state.task(attempt.id.task).failures.denied_on.is_empty();
-            let attempt = state.workers[id].next_to_start().filter(may_move)?;
+            let attempt = state.workers[id].next_to_start()?;
             let (task, busy) = (attempt.id.task, &state.workers[id]);
+            // Unless an idle worker suits the task, it would come back here for ever.
+            let others = self.offers.iter().take_while(Offer::is_free_slot).map(|offer| offer.worker);
+            let idle = std::iter::once(fastest).chain(others).find(|&idle| retries::suits(state, task, idle))?;
+            let idle = &state.workers[&idle];
             let left_ms = time_to_free_slot_ms(state, busy) + compute_ms(state, busy, task);
             let is_worthwhile =
                 fetch_and_compute_ms(state, idle, task) <= left_ms && state.missing_input(task).is_none();
@@ -232,13 +232,5 @@ impl Dispatcher {
         state.task_mut(attempt.id.task).was_taken_back = true;
         attempts::withdraw(state, attempt);
         true
-    }
-}
-
-/// A task that outgrew a worker goes to one that has what it asked for, or else to the largest.
-fn least_memory(state: &State, task: TaskId) -> u64 {
-    match state.task(task).failures.needed_memory {
-        0 => 0,
-        needed => state.schedulable_workers().map(|(_, worker)| worker.memory).max().unwrap_or(0).min(needed),
     }
 }

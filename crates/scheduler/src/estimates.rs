@@ -32,11 +32,16 @@ pub(crate) fn compute_ms(state: &State, worker: &Worker, task: TaskId) -> Millis
     worker.speed.scale(usual_ms(state, task))
 }
 
+/// From how many workers the task fetches, at the most.
+pub(crate) fn sources(state: &State, task: TaskId) -> usize {
+    state.shape(task).dependencies.iter().map(|input| input.producers.len()).sum::<usize>().min(state.workers.len())
+}
+
 /// How long a worker with a free slot would take to fetch all of the task's input and to compute it.
 pub(crate) fn fetch_and_compute_ms(state: &State, worker: &Worker, task: TaskId) -> Millis {
     let (shape, totals) = (state.shape(task), &state.stage(task).totals);
     let bytes = shape.input_bytes / DECODED_PER_FETCHED_BYTE;
-    let sources = shape.dependencies.iter().map(|input| input.producers.len()).sum::<usize>().min(state.workers.len());
+    let sources = sources(state, task);
     let fetch_ms = if sources == 0 { 0 } else { bytes / TRANSFER_BYTES_PER_MS + sources as u64 * REQUEST_MS };
     // Fetching is mostly CPU, so it is slower on a slow core too.
     let fetch_ms = worker.speed.scale(fetch_ms).max(totals.fetch_ms / totals.fetches.max(1));

@@ -90,6 +90,8 @@ pub(crate) struct Task {
     pub home: Option<WorkerId>,
     /// Whether it is queued for the sake of an idle worker. If it went to a busy one, it would be taken back for ever.
     pub was_taken_back: bool,
+    /// The holder of each copy of its output that proved bad. Unlike its failures, these outlast a rerun's success.
+    pub bad_copies: Vec<WorkerId>,
 }
 
 /// What has gone wrong with a task since it last finished.
@@ -109,6 +111,10 @@ pub(crate) struct Failures {
     pub overruns: u8,
     /// The workers on which it met [`Failure::Access`].
     pub denied_on: Vec<WorkerId>,
+    /// The worker of each attempt that failed or died, and of each that was held up, and when the last of those was.
+    pub failed_on: Vec<WorkerId>,
+    pub held_up_on: Vec<WorkerId>,
+    pub last_setback: Millis,
 }
 
 impl Job {
@@ -186,7 +192,8 @@ impl Task {
     /// have had greedier neighbours this time, so it gets a second try with the same parts.
     pub fn allowance(&self) -> Allowance {
         let Failures { overruns, needed_memory: memory, .. } = self.failures;
-        let shrinks = self.product.map_or(overruns, |product| product.shrinks + overruns.saturating_sub(1));
+        let shrinks =
+            self.product.map_or(overruns, |product| product.shrinks.saturating_add(overruns.saturating_sub(1)));
         Allowance { memory, shrinks: shrinks.min(MOST_SHRINKS) }
     }
 

@@ -49,6 +49,7 @@ impl Health {
         // If it was told to leave, it may have missed that.
         worker.drain = worker.drain.and(Some(Drain::HandingOver));
         (worker.liveness.is_connected, worker.liveness.last_heard, worker.liveness.steady_since) = (true, now, now);
+        worker.liveness.fell_silent = false;
         self.update(state, id);
     }
 
@@ -65,6 +66,7 @@ impl Health {
     pub fn handle_sign_of_life(&self, state: &mut State, id: WorkerId) {
         let worker = state.workers.get_mut(&id).expect("the worker is known");
         let quiet_ms = state.now - std::mem::replace(&mut worker.liveness.last_heard, state.now);
+        worker.liveness.fell_silent = false;
         if quiet_ms > HEARTBEAT_MS {
             // The time for which it was stalled does not make its attempts slow.
             worker.attempts.values_mut().for_each(|it| it.started_at = state.now.min(it.started_at + quiet_ms));
@@ -125,6 +127,7 @@ impl Health {
             worker.liveness.steady_since = now;
         }
         worker.liveness.reachability = reachability;
+        worker.liveness.fell_silent |= suspicion == Some(Evidence::Silent);
         if worker.evidence() != worker.liveness.logged_evidence && !is_reconnecting {
             let record = match worker.evidence() {
                 Some(evidence) => Record::WorkerSuspected { worker: id, evidence, detail: worker.status(id).detail },

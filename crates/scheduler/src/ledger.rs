@@ -98,6 +98,8 @@ fn add_attempt(state: &mut State, id: AttemptId, worker: WorkerId) {
         is_blocked: false,
         is_ready: false,
         is_slow: false,
+        held_up_ms: 0,
+        is_held_up: false,
     };
     add_worker_to_job(state, worker, id.task).attempts.insert(id.task, attempt);
     state.job_mut(id.task.job).active_attempts += 1;
@@ -155,7 +157,13 @@ fn count_ending(state: &mut State, id: TaskId, worker: WorkerId, had_started: bo
     if had_started {
         state.task_mut(id).rerun_reason = Some(reason);
     }
+    let now = state.now;
     let failures = &mut state.task_mut(id).failures;
+    if matches!(ending, Ending::Died | Ending::Failed(_)) && !matches!(ending, Ending::Failed(Failure::NeedsMemory(_)))
+    {
+        failures.failed_on.push(worker);
+        failures.last_setback = now;
+    }
     match ending {
         Ending::Died => {
             failures.deaths += 1;
@@ -166,7 +174,7 @@ fn count_ending(state: &mut State, id: TaskId, worker: WorkerId, had_started: bo
         }
         Ending::InputChanged | Ending::Failed(Failure::DiskFull) => failures.excused += 1,
         Ending::Failed(Failure::NeedsMemory(bytes)) => failures.needed_memory = *bytes,
-        Ending::Failed(Failure::Overrun(_)) => failures.overruns += 1,
+        Ending::Failed(Failure::Overrun(_)) => failures.overruns = failures.overruns.saturating_add(1),
         Ending::Failed(Failure::Access(_)) => failures.denied_on.push(worker),
         Ending::Failed(_) => failures.errors += 1,
         Ending::Withdrawn | Ending::Interrupted => {}

@@ -13,11 +13,13 @@
 //! | `results`              | Whether a result counts, and what a failure leads to         |                      |
 //! | `backoff`              | How long a task or a worker waits after an error             | The waits            |
 //! | `stragglers`           | Which workers hold the others up, and are excluded           | Each worker's delay  |
+//! | `holdups`              | Which attempts are no longer counted on, whoever is at fault |                      |
 //! | `health`               | Which workers are suspected or lost                          | Mass silence         |
 //! | `copies`               | Which outputs are copied or deleted                          | Copies under way     |
 //! | `homes`                | Which worker prefetches which part of a shuffle              |                      |
 //! | `need`                 | Which tasks must run, first or again. **Read this first**    |                      |
 //! | `attempts`, `ledger`   | Nothing: they change the facts, and log each change          |                      |
+//! | `retries`              | Where a retry may go, and when a task is itself at fault     |                      |
 //! | `state`                | Nothing: it holds the jobs (`graph`) and the `worker`s       | What all parts share |
 //!
 //! The tests are in `reweave-simulator`, whose `scenarios` show all of this at work.
@@ -29,7 +31,8 @@
 //! - Give each (name, incarnation) a [`WorkerId`] that is never reused, and log it with the worker's address before
 //!   any record uses it. A successor replays that map, so ids mean the same to every coordinator, and probes each
 //!   worker that [`Scheduler::workers`] lists after [`Scheduler::restore`]. When a new incarnation takes a name or
-//!   an address, send [`Probe::Gone`] for the old one.
+//!   an address, send [`Probe::Gone`] for the old one. Tell every scheduler of each name that was reused, by
+//!   [`Scheduler::note_restart`].
 //! - Send an order only on the connection that was current when it was given. After a new connection the scheduler
 //!   works from the inventory, and repeats what is still wanted.
 //! - To finish a job, check [`Scheduler::is_finished`] for its last stage, take the latest accepted reports, and
@@ -45,6 +48,7 @@ mod estimates;
 mod express;
 mod graph;
 mod health;
+mod holdups;
 mod home_map;
 mod homes;
 mod invariants;
@@ -54,6 +58,7 @@ mod need;
 mod offers;
 mod queue;
 mod results;
+mod retries;
 mod shares;
 mod speed;
 mod state;
@@ -149,7 +154,7 @@ impl Scheduler {
             }
             News::SourceUnreachable { source, retries } => stragglers.handle_cut(state, worker, source, retries),
             News::SourceReachable { source } => stragglers.handle_healed_cut(state, health, worker, source),
-            News::OutputBad { task, holder } => copies::drop_copy(state, task, holder),
+            News::OutputBad { task, holder } => results::handle_bad_copy(state, &mut self.backoff, task, holder),
             News::Copied { task, digest } => copier.handle_copy_ended(state, worker, task, Some(digest)),
             News::CopyFailed { task } => copier.handle_copy_ended(state, worker, task, None),
             News::Draining => copier.handle_drain_notice(state, worker),
@@ -178,6 +183,7 @@ impl Scheduler {
         }
         let Scheduler { state, health, stragglers, copier, dispatcher, .. } = self;
         stragglers.handle_tick(state, health);
+        state.workers.values_mut().filter(|it| it.is_schedulable()).for_each(|it| it.last_schedulable = state.now);
         self.backoff.handle_tick(state);
         copier.handle_tick(state);
         dispatcher.handle_tick(state);
@@ -249,6 +255,11 @@ impl Scheduler {
         ledger::record(&mut self.state, Record::WorkerLost { worker, evidence });
     }
 
+    /// Says that a worker has the name which `first` had before it, so that their failures count as one worker's.
+    pub fn note_restart(&mut self, worker: WorkerId, first: WorkerId) {
+        self.state.first_ids.insert(worker, first);
+    }
+
     /// Whether every task of the stage has a result that stems from the current version of its inputs.
     pub fn is_finished(&self, job: JobId, stage: StageId) -> bool {
         self.state.is_finished(job, stage)
@@ -264,9 +275,9 @@ impl Scheduler {
         self.state.reviews
     }
 
-    /// Whether no worker can take work.
+    /// Whether no worker can take work. Full disks are another matter: a job fails if they stay full.
     pub fn is_waiting_for_workers(&self) -> bool {
-        self.state.schedulable_workers().next().is_none()
+        !self.state.workers.values().any(|worker| worker.is_schedulable() || worker.disk_full_since.is_some())
     }
 
     /// Panics if its tables disagree with each other. This looks at every task, so only tests call it.

@@ -43,7 +43,7 @@ fn review(state: &mut State, id: TaskId) {
     };
     let must_run = is_missing && (is_durable || state.stage(id).needs(id.index));
     let attempts = state.attempts_of(id);
-    let can_deliver = |attempt: &Attempt| state.reachability(attempt.worker) != Reachability::Unreachable;
+    let can_deliver = |it: &Attempt| !it.is_held_up && state.reachability(it.worker) != Reachability::Unreachable;
     let viable: Vec<Attempt> = attempts.iter().copied().filter(can_deliver).collect();
     let is_computing = viable.iter().any(Attempt::has_started);
     set_needs_input(state, id, must_run && !is_computing);

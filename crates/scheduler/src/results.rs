@@ -6,11 +6,12 @@
 use std::collections::BTreeSet;
 
 use crate::api::*;
+use crate::attempts::{MAX_DENIALS, MAX_ERRORS};
 use crate::backoff::Backoff;
 use crate::copies::{self, Copier};
 use crate::state::State;
 use crate::vocabulary::*;
-use crate::{attempts, homes, ledger};
+use crate::{attempts, homes, ledger, retries};
 
 /// Returns whether the result is accepted.
 pub(crate) fn handle_result(
@@ -43,6 +44,7 @@ pub(crate) fn handle_result(
     }
     ledger::record(state, Record::TaskFinished { attempt, run, worker, product });
     backoff.forget_failures(worker);
+    state.worker_mut(worker).last_attempt_succeeded = true;
     true
 }
 
@@ -90,10 +92,44 @@ pub(crate) fn handle_failure(
 ) {
     let Some(attempt) = state.find_attempt(worker, id) else { return };
     attempts::end(state, attempt, Ending::Failed(failure.clone()));
+    state.worker_mut(worker).last_attempt_succeeded = false;
+    let task = state.task(id.task);
+    // A task comes back to these only while a worker that has yet to try it is out of use.
+    let is_repeat = match failure {
+        Failure::Access(_) => task.failures.denied_on.iter().filter(|&&other| other == worker).count() > 1,
+        Failure::Overrun(_) => task.has_overrun_too_often(),
+        _ => false,
+    };
     match failure {
         Failure::Query(error) => state.fail_job(id.task.job, error),
         Failure::DiskFull => copies::handle_disk_state(state, worker, true),
+        _ if is_repeat => backoff.delay(state, id.task, task.failures.failed_on.len()),
         Failure::NeedsMemory(_) | Failure::Overrun(_) | Failure::Access(_) => {}
-        Failure::Transient(_) => backoff.handle_error(state, worker, id),
+        Failure::Transient(_) => {
+            backoff.delay(state, id.task, task.failures.errors as usize);
+            backoff.count_failure(state, worker);
+        }
+    }
+}
+
+/// A reader has found a copy corrupt or missing. Once, that is a loss like any other. If it happens to the same task
+/// again, it is an error of the disk.
+pub(crate) fn handle_bad_copy(state: &mut State, backoff: &mut Backoff, id: TaskId, holder: WorkerId) {
+    if !state.find_task(id).is_some_and(|task| task.holders.contains(&holder)) {
+        return;
+    }
+    copies::drop_copy(state, id, holder);
+    let now = state.now;
+    let task = state.task_mut(id);
+    task.bad_copies.push(holder);
+    (task.failures.failed_on, task.failures.last_setback) = (task.bad_copies.clone(), now);
+    let count = task.bad_copies.len();
+    if count >= MAX_ERRORS as usize && retries::has_failed_widely(state, id, MAX_DENIALS) {
+        let (index, stage) = (id.index, id.stage);
+        let error = format!("the output of task {index} of stage {stage} was corrupt or missing {count} times");
+        state.fail_job(id.job, format!("{error}; check the workers' disks"));
+    } else if count > 1 {
+        backoff.delay(state, id, count - 1);
+        backoff.count_failure(state, holder);
     }
 }

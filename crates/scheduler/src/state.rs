@@ -12,6 +12,9 @@ use crate::queue::{QueuedTask, Urgency};
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability, Worker};
 
+/// Ending a job that holds less than one byte for this many of another's would make no room to speak of.
+const NEGLIGIBLE_ONE_IN: u64 = 100;
+
 #[derive(Default)]
 pub(crate) struct State {
     pub config: Config,
@@ -19,6 +22,9 @@ pub(crate) struct State {
     pub now: Millis,
     pub jobs: BTreeMap<JobId, Job>,
     pub workers: BTreeMap<WorkerId, Worker>,
+    /// For each worker that is a restart of another, lost or not, the id of the first.
+    pub first_ids: BTreeMap<WorkerId, WorkerId>,
+    pub last_loss: Option<Millis>,
     /// How many attempts this scheduler has launched, and how often it has reviewed a task.
     pub launches: u64,
     pub reviews: u64,
@@ -131,9 +137,20 @@ impl State {
         })
     }
 
-    /// Whether storage has refused this task's files to every worker that is left.
-    pub fn is_denied_everywhere(&self, task: TaskId) -> bool {
-        self.workers.keys().all(|worker| self.task(task).failures.denied_on.contains(worker))
+    /// The job to end when the disks are full: of those that hold enough to matter, the one of lowest priority, and
+    /// then the one that holds the most.
+    pub fn job_that_makes_room(&self) -> Option<JobId> {
+        let bytes = |task: &Task| task.product.map_or(0, |product| product.bytes) * task.holders.len() as u64;
+        let held = |(&id, job): (&JobId, &Job)| (job.tasks(id).map(|(_, task)| bytes(task)).sum::<u64>(), id);
+        let held: Vec<(u64, JobId)> = self.jobs.iter().map(held).collect();
+        let most = held.iter().max()?.0;
+        let large = held.into_iter().filter(|&(bytes, _)| bytes >= most / NEGLIGIBLE_ONE_IN);
+        large.max_by_key(|&(bytes, id)| (Reverse(self.jobs[&id].priority), bytes)).map(|(_, id)| id)
+    }
+
+    /// The id of the first process that had this worker's name.
+    pub fn first_id(&self, worker: WorkerId) -> WorkerId {
+        self.first_ids.get(&worker).copied().unwrap_or(worker)
     }
 }
 

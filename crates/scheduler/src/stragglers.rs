@@ -10,7 +10,8 @@
 //!   unreachable. Waiting that long costs at most twice the better choice, however the worker would have gone on.
 //!
 //! A worker that makes no progress at all may be stalled, and about to go on at full speed. So a stall is charged only
-//! for its first moments, until it outlasts `Config::stall_ms`. Nobody is charged while most workers are behind.
+//! for its first moments, until it and the worker's other recent stalls outlast `Config::stall_ms`. Nobody is called
+//! slow while most workers are behind, and nobody's silence counts while all are silent.
 //!
 //! An excluded worker is *readmitted* after a while, on probation: until it has done some work, little delay excludes
 //! it again. Each offence doubles the exclusion. Offences fade, and so does delay. The last worker is never excluded.
@@ -24,7 +25,7 @@ use crate::speed::Rates;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Exclusion, Reachability};
-use crate::{attempts, estimates, homes, ledger};
+use crate::{attempts, estimates, holdups, homes, ledger};
 
 /// How often the workers are compared.
 const CHECK_MS: Millis = 200;
@@ -55,8 +56,9 @@ pub(crate) struct Stragglers {
     /// The median of the workers' rates, at the last check.
     peers: Rates,
     last_check: Millis,
-    /// When most workers were last behind at once.
+    /// When most workers were last behind at once, and when all were last quiet.
     last_common_trouble: Option<Millis>,
+    last_common_silence: Option<Millis>,
 }
 
 /// How one worker has done lately.
@@ -65,6 +67,14 @@ struct History {
     heartbeat: Heartbeat,
     /// Since when every heartbeat has told of a stall. A pause or a new connection does not end that stall.
     stalled_since: Option<Millis>,
+    /// How long its current stall has held up work, and how long its earlier ones did. Short stalls are left out, since
+    /// they are charged as delay.
+    this_stall_ms: Millis,
+    earlier_stalls_ms: Millis,
+    /// Whether work waited for it at the last check.
+    is_holding_up: bool,
+    /// When it last found a source that it cannot reach.
+    last_cut: Millis,
     /// The peers that it has waited for or has kept waiting, and when that last was.
     troubled_peers: BTreeMap<WorkerId, Millis>,
     delay_ms: Millis,
@@ -82,7 +92,7 @@ struct History {
 enum Symptom {
     /// It has work, and says nothing.
     Quiet,
-    /// It has said nothing, or a slot or its disk has made no progress, for longer than a stall may last.
+    /// It has said nothing, or a slot or its disk has made no progress, for longer in all than a stall may last.
     Stuck,
     /// Readers with an idle slot wait for it. A cut means that their fetches fail, and are not just slow.
     Serving { is_cut: bool },
@@ -184,6 +194,7 @@ impl Stragglers {
     }
 
     pub fn handle_cut(&mut self, state: &mut State, reader: WorkerId, source: WorkerId, retries: u32) {
+        self.history_mut(reader).last_cut = state.now;
         // The cut is kept even if the source is lost, since that may come back, and the reader will not say it again.
         if self.cuts.insert((reader, source)) && state.workers.contains_key(&source) {
             ledger::record(state, Record::SourceReported { worker: reader, source, retries });
@@ -205,7 +216,7 @@ impl Stragglers {
     pub fn handle_loss(&mut self, id: WorkerId) {
         let history = self.history_mut(id);
         history.end_exclusion();
-        history.stalled_since = None;
+        (history.stalled_since, history.this_stall_ms, history.earlier_stalls_ms) = (None, 0, 0);
     }
 
     /// Forgets what the worker said on its last connection, and will say again if it still holds. A stall lasts until
@@ -263,7 +274,19 @@ impl Stragglers {
         self.age_histories(state, elapsed_ms);
         self.readmit_those_due(state, health);
 
+        // Workers do not all recover from a common trouble at the same moment.
+        let is_recent = |last: Option<Millis>| last.is_some_and(|last| now < last + QUIET_MS);
+        if !state.workers.is_empty() && state.workers.keys().all(|&id| is_quiet(state, id)) {
+            self.last_common_silence = Some(now);
+        }
+        let silence_counts = !is_recent(self.last_common_silence) && !state.config.wait_out_silence;
         let waits = self.attribute_waits(state);
+        for id in state.workers_where(|_| true) {
+            let is_silent = silence_counts && is_quiet(state, id);
+            let is_awaited = matches!(waits.get(&id), Some(Symptom::Serving { .. })) && !is_quiet(state, id);
+            self.add_up_stalls(state, id, is_awaited || (is_silent && state.workers[&id].has_work()));
+            self.charge_attempts(state, id, is_silent, elapsed_ms);
+        }
         let a_slot_is_idle = state.schedulable_workers().any(|(_, worker)| worker.has_idle_slot());
         let diagnose = |&id: &WorkerId| Some((id, self.diagnose(state, id, waits.get(&id).copied(), a_slot_is_idle)?));
         let findings: BTreeMap<WorkerId, (Symptom, f64)> = state.workers.keys().filter_map(diagnose).collect();
@@ -271,26 +294,57 @@ impl Stragglers {
         if state.workers.keys().filter(is_behind).count() * 2 > state.workers.len() {
             self.last_common_trouble = Some(now);
         }
-        // Workers do not all recover from a common trouble at the same moment.
-        let is_common = self.last_common_trouble.is_some_and(|last| now < last + QUIET_MS);
+        let is_common = is_recent(self.last_common_trouble);
         for id in waits.into_keys().filter(|id| self.histories[id].has_trouble_with_several()) {
             state.worker_mut(id).speed.handle_saturation(&self.histories[&id].heartbeat);
         }
         for (id, (symptom, lag)) in findings {
-            // A cut or a hung disk must be gone round however many others there are, or the job would never end.
-            if is_common && !symptom.is_cut() && !self.has_hung(state, id) {
+            // A cut or a stuck worker must be gone round however many others there are, or the job would never end.
+            if is_common && !symptom.is_cut() && symptom != Symptom::Stuck {
                 continue;
             }
             let charge_ms = match self.stall_ms(state, id) {
+                _ if symptom == Symptom::Stuck => {
+                    PATIENCE_MS.saturating_sub(self.histories[&id].delay_ms).max(1) as f64
+                }
                 ..=CHARGED_STALL_MS => elapsed_ms as f64 * lag,
-                stall_ms if stall_ms < state.config.stall_ms() => 0.0,
-                stall_ms => stall_ms.saturating_sub(self.histories[&id].delay_ms).max(1) as f64,
+                _ => 0.0,
             };
             let history = self.history_mut(id);
             history.delay_ms = history.delay_ms.saturating_add_signed(charge_ms as i64);
             if charge_ms > 0.0 {
                 self.apply_verdict(state, health, id, symptom);
             }
+        }
+    }
+
+    /// A worker may progress a little between its stalls, so they are added up.
+    fn add_up_stalls(&mut self, state: &State, id: WorkerId, holds_up_work: bool) {
+        let stall_ms = self.stall_ms(state, id);
+        let history = self.history_mut(id);
+        if stall_ms <= CHARGED_STALL_MS {
+            history.earlier_stalls_ms = state.config.stall_ms().min(history.earlier_stalls_ms + history.this_stall_ms);
+        }
+        history.this_stall_ms = match stall_ms {
+            ..=CHARGED_STALL_MS => 0,
+            _ if holds_up_work => stall_ms,
+            _ => history.this_stall_ms,
+        };
+        history.is_holding_up = holds_up_work;
+    }
+
+    /// Tells `holdups` of the worker's attempts that are making no progress.
+    fn charge_attempts(&self, state: &mut State, id: WorkerId, is_silent: bool, elapsed_ms: Millis) {
+        let (worker, heartbeat) = (&state.workers[&id], &self.histories[&id].heartbeat);
+        let is_cut = heartbeat.overdue_sources.iter().any(|&source| self.cuts.contains(&(id, source)));
+        let cannot_fetch = (is_cut || heartbeat.stalled_ms > 0) && worker.has_idle_slot();
+        let is_held_up = |attempt: &&Attempt| match attempt.has_started() {
+            _ if is_quiet(state, id) => is_silent && !attempt.is_blocked,
+            true => heartbeat.idle_attempts.contains(&attempt.id),
+            false => cannot_fetch && !attempt.is_blocked,
+        };
+        for attempt in worker.attempts.values().filter(is_held_up).copied().collect::<Vec<_>>() {
+            holdups::charge(state, attempt, elapsed_ms);
         }
     }
 
@@ -302,6 +356,7 @@ impl Stragglers {
             let is_present = |id: &WorkerId| state.workers.get(id).is_some_and(|it| it.liveness.suspicion.is_none());
             history.troubled_peers.retain(|peer, last| state.now < *last + MEMORY_MS && is_present(peer));
             history.delay_ms = history.delay_ms.saturating_sub(elapsed_ms / FADING_ONE_IN);
+            history.earlier_stalls_ms = history.earlier_stalls_ms.saturating_sub(elapsed_ms / FADING_ONE_IN);
             if history.exclusion.is_some() {
                 history.clean_since = state.now;
             } else if state.now >= history.clean_since + OFFENCE_MS {
@@ -324,9 +379,11 @@ impl Stragglers {
         stalled_since.map_or(0, |since| heartbeat.stalled_ms.min(last_heard - since))
     }
 
-    /// Whether the worker itself has said that its disk or a slot has made no progress for longer than a stall may last.
-    fn has_hung(&self, state: &State, id: WorkerId) -> bool {
-        self.reported_stall_ms(state, id) >= state.config.stall_ms()
+    /// Whether the worker is in a stall, and has used up the time for which stalls are waited out.
+    fn is_stuck(&self, state: &State, id: WorkerId) -> bool {
+        let History { this_stall_ms, earlier_stalls_ms, is_holding_up, .. } = self.histories[&id];
+        let in_all_ms = if is_holding_up && this_stall_ms > 0 { earlier_stalls_ms + this_stall_ms } else { 0 };
+        self.reported_stall_ms(state, id).max(in_all_ms) >= state.config.stall_ms()
     }
 
     /// Blames one end of each wait that keeps a slot idle: the end that has lately had trouble with more of its peers.
@@ -352,6 +409,12 @@ impl Stragglers {
             if !(is_starved && is_steady(reader) && is_steady(source)) {
                 continue;
             }
+            let unreachable = self.unreachable_sources(state, reader).filter(|&it| is_in_use(&it) && is_steady(it));
+            let unreachable: Vec<WorkerId> = unreachable.filter(|&source| !is_last(state, source)).collect();
+            if !unreachable.is_empty() {
+                waits.extend(unreachable.into_iter().map(|source| (source, Symptom::Serving { is_cut: true })));
+                continue;
+            }
             let is_cut = self.cuts.contains(&(reader, source));
             let (end, symptom) = match source == reader || blame(source) > blame(reader) {
                 true => (source, Symptom::Serving { is_cut }),
@@ -364,17 +427,33 @@ impl Stragglers {
         waits
     }
 
+    /// The sources that the reader waits for and that others cannot reach either, if it reaches most of its sources.
+    /// Counting peers would blame each reader in turn, when a whole rack is cut off and only one task reads from it.
+    fn unreachable_sources(&self, state: &State, reader: WorkerId) -> impl Iterator<Item = WorkerId> {
+        let History { heartbeat, last_cut, .. } = &self.histories[&reader];
+        let is_present = |&&(_, source): &&(WorkerId, WorkerId)| state.workers.contains_key(&source);
+        let cuts = self.cuts.range((reader, 0)..=(reader, WorkerId::MAX)).filter(is_present).count();
+        let sources = state.workers[&reader].next_to_start().map_or(0, |it| estimates::sources(state, it.id.task));
+        // A reader that reaches nobody takes some time to find that out.
+        let reaches_most = cuts * 2 + 1 < sources && state.now >= last_cut + QUIET_MS;
+        let is_cut_from_another =
+            move |source| state.workers.keys().any(|&other| other != reader && self.cuts.contains(&(other, source)));
+        let overdue = heartbeat.overdue_sources.iter().copied();
+        overdue.filter(move |&it| reaches_most && self.cuts.contains(&(reader, it)) && is_cut_from_another(it))
+    }
+
     /// Returns how the worker holds up work, if it does, and its [`lag`].
     fn diagnose(&self, state: &State, id: WorkerId, wait: Option<Symptom>, any_idle: bool) -> Option<(Symptom, f64)> {
         let (worker, history) = (&state.workers[&id], &self.histories[&id]);
         let (heartbeat, latest) = (&history.heartbeat, Rates::of(&history.heartbeat));
-        if self.has_hung(state, id) {
+        if is_quiet(state, id) && state.config.wait_out_silence {
+            return None;
+        }
+        if self.is_stuck(state, id) {
             return Some((Symptom::Stuck, 1.0));
         }
         if is_quiet(state, id) {
-            let is_stuck = self.stall_ms(state, id) >= state.config.stall_ms();
-            let symptom = if is_stuck { Symptom::Stuck } else { Symptom::Quiet };
-            return (worker.has_work() && !state.config.wait_out_silence).then_some((symptom, 1.0));
+            return worker.has_work().then_some((Symptom::Quiet, 1.0));
         }
         if heartbeat.silence_ms > HEARTBEAT_MS * 3 / 2 {
             return Some((Symptom::OrdersDelayed, 1.0));
@@ -480,6 +559,9 @@ impl Stragglers {
         let moving = format!("moving {own:.1} MB/s where its peers move {usual:.1}");
         match symptom {
             Symptom::Quiet => format!("it has paused, after causing {delay} of delay"),
+            Symptom::Stuck if self.stall_ms(state, id) < state.config.stall_ms() => {
+                format!("it keeps stalling, for {} in all", seconds(history.earlier_stalls_ms + history.this_stall_ms))
+            }
             Symptom::Stuck if self.histories[&id].stalled_since.is_none() => format!("it has said nothing for {stall}"),
             Symptom::Stuck => format!("its disk or one of its slots has made no progress for {stall}"),
             Symptom::Serving { is_cut: true } => "fetches from it keep failing".into(),

@@ -133,6 +133,8 @@ pub struct Heartbeat {
     pub transferred_bytes: u64,
     /// The longest that one of its slots, or its disk, has now had work and made no progress at all.
     pub stalled_ms: Millis,
+    /// The attempts that have a slot and are stalled, or have done little but wait for a store.
+    pub idle_attempts: Vec<AttemptId>,
     /// For how long it has heard nothing from the coordinator.
     pub silence_ms: Millis,
     /// The sources that have owed it an answer for a whole heartbeat or longer, from the one that it has waited for

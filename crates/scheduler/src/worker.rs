@@ -21,6 +21,9 @@ pub(crate) struct Worker {
     pub disk_full_since: Option<Millis>,
     /// Whether `backoff` keeps work from it for now.
     pub is_resting: bool,
+    /// The last tick at which it could be given work.
+    pub last_schedulable: Millis,
+    pub last_attempt_succeeded: bool,
 }
 
 #[derive(Default)]
@@ -41,6 +44,8 @@ pub(crate) struct Liveness {
     /// Whether its kernel answers the probe. Before the first probe, that is assumed only if the worker has connected.
     pub host_answers: bool,
     pub suspicion: Option<Evidence>,
+    /// Whether its host has fallen silent since it was last heard. The host that answers later may be another.
+    pub fell_silent: bool,
     pub reachability: Reachability,
     /// The evidence that the job log last gave against it.
     pub logged_evidence: Option<Evidence>,
@@ -93,6 +98,10 @@ pub(crate) struct Attempt {
     pub is_ready: bool,
     /// It has taken so long that its task should get a speculative attempt.
     pub is_slow: bool,
+    /// For how long it has made no progress, in all.
+    pub held_up_ms: Millis,
+    /// `holdups` no longer counts on it, so its task gets another attempt whatever that takes.
+    pub is_held_up: bool,
 }
 
 impl Attempt {
@@ -110,7 +119,7 @@ impl Worker {
     /// A worker that has yet to connect.
     pub fn awaited(now: Millis) -> Self {
         let liveness = Liveness { last_heard: now, suspicion: Some(Evidence::Disconnected), ..Liveness::default() };
-        Worker { liveness, ..Worker::default() }
+        Worker { liveness, last_schedulable: now, ..Worker::default() }
     }
 
     /// The gravest evidence against it.

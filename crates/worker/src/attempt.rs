@@ -65,6 +65,7 @@ pub async fn run(
     };
     let (uploader, events) = (worker.clone(), worker.events.clone());
     let work = Work {
+        attempt,
         assignment,
         slots: slots as u32,
         staged: input.staged,

@@ -7,7 +7,7 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
@@ -30,6 +30,8 @@ type Cleanup = Box<dyn FnOnce() + Send>;
 
 pub struct Folder {
     data: PathBuf,
+    /// The user that the file system gives our files to.
+    owner: u32,
     lock: File,
     names: AtomicU64,
     cleaner: mpsc::Sender<Cleanup>,
@@ -57,12 +59,13 @@ impl Folder {
         };
         remove(&data)?;
         fs::create_dir(&data)?;
+        let owner = fs::metadata(&data)?.uid();
 
         let (cleaner, cleanups) = mpsc::channel::<Cleanup>();
         std::thread::Builder::new()
             .name("cleaner".into())
             .spawn(|| cleanups.into_iter().for_each(|cleanup| cleanup()))?;
-        Ok(Self { data, lock, names: AtomicU64::new(0), cleaner, last_overflow: Mutex::new(None) })
+        Ok(Self { data, owner, lock, names: AtomicU64::new(0), cleaner, last_overflow: Mutex::new(None) })
     }
 
     /// A new path, with nothing there yet. The label is for people who look into the folder.
@@ -74,6 +77,20 @@ impl Folder {
     /// Runs `cleanup` on a thread that may wait for the disk.
     pub fn in_background(&self, cleanup: impl FnOnce() + Send + 'static) {
         let _ = self.cleaner.send(Box::new(cleanup));
+    }
+
+    /// Makes the folder again if it is gone, as after a cleaner of temporary files has found it empty.
+    pub fn restore(&self) {
+        let (data, owner) = (self.data.clone(), self.owner);
+        self.in_background(move || {
+            let root = data.parent().expect("it is inside the worker's folder");
+            let _ = root.parent().map(fs::create_dir_all);
+            let _ = DirBuilder::new().mode(0o700).create(root);
+            // In a place such as /tmp, somebody else may have taken the name meanwhile.
+            if fs::symlink_metadata(root).is_ok_and(|found| found.is_dir() && found.uid() == owner) {
+                let _ = fs::create_dir(&data);
+            }
+        });
     }
 
     /// Deletes everything, before the worker exits.

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use reweave_protocol::control::Incarnation;
+use reweave_scheduler::AttemptId;
 
 /// A call that has been under way for this long is overdue. It is the time between two heartbeats.
 const OVERDUE: Duration = Duration::from_millis(500);
@@ -110,11 +111,14 @@ pub struct Usage {
     pub cpu: Duration,
     /// The longest that one of them has now had work without using its core.
     pub stall: Duration,
+    /// The attempts that have hardly used their slots.
+    pub idle_attempts: Vec<AttemptId>,
 }
 
 impl Usage {
-    pub fn add(self, Self { busy, cpu, stall }: Self) -> Self {
-        Self { busy: self.busy + busy, cpu: self.cpu + cpu, stall: self.stall.max(stall) }
+    pub fn add(self, Self { busy, cpu, stall, mut idle_attempts }: Self) -> Self {
+        idle_attempts.extend(self.idle_attempts);
+        Self { busy: self.busy + busy, cpu: self.cpu + cpu, stall: self.stall.max(stall), idle_attempts }
     }
 }
 
@@ -145,6 +149,7 @@ impl Clock {
         // The total includes the threads that download, which may have run while the task waited.
         let cpu = process.and_then(reweave_child::cpu_time).map_or(busy, since_last).min(busy);
         self.stall = if is_busy && cpu * STALLED_ONE_IN < busy { self.stall + busy } else { Duration::ZERO };
-        Usage { busy, cpu, stall: if self.stall >= OVERDUE { self.stall } else { Duration::ZERO } }
+        let stall = if self.stall >= OVERDUE { self.stall } else { Duration::ZERO };
+        Usage { busy, cpu, stall, idle_attempts: Vec::new() }
     }
 }

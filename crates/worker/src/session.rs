@@ -157,16 +157,18 @@ impl Session {
 
     fn measure(&mut self) -> Heartbeat {
         let Worker { folder, slots, meter, .. } = &*self.worker;
-        let (usage, overdue) = (slots.take_usage(), meter.overdue_sources());
+        let elapsed = std::mem::replace(&mut self.last_measured, Instant::now()).elapsed();
+        let (usage, overdue) = (slots.take_usage(elapsed), meter.overdue_sources());
         let id_of = |source| self.connection.as_ref()?.ids.get(source).copied();
         let ms = |duration: Duration| duration.as_millis() as u64;
         Heartbeat {
             disk_full: folder.is_full(),
-            elapsed_ms: ms(std::mem::replace(&mut self.last_measured, Instant::now()).elapsed()),
+            elapsed_ms: ms(elapsed),
             computing_ms: ms(usage.busy),
             cpu_ms: ms(usage.cpu),
             transferred_bytes: meter.take_transferred_bytes(),
             stalled_ms: ms(usage.stall.max(meter.disk_stall())),
+            idle_attempts: usage.idle_attempts,
             silence_ms: self.connection.as_ref().map_or(0, |connection| ms(connection.last_heard.elapsed())),
             overdue_sources: overdue.iter().filter_map(id_of).take(MOST_OVERDUE_SOURCES).collect(),
         }
@@ -191,7 +193,7 @@ impl Session {
             }
             Ok(Some(ToWorker::Welcome { term, id, live_jobs })) => self.join(link, term, id, &live_jobs),
             Ok(None) if self.term().is_none() => {
-                tracing::warn!("{} hung up: if another worker has this --name, give a new one", link.address);
+                tracing::warn!("{} hung up: another worker may have this --name or this address", link.address);
                 self.redial(Some(link.address));
             }
             _ => self.redial(Some(link.address)),
@@ -411,8 +413,10 @@ impl Session {
             }
             Err(failure) => {
                 tracing::info!("{attempt:?} failed: {failure:?}");
-                if failure == Failure::DiskFull {
-                    self.worker.folder.overflowed();
+                match failure {
+                    Failure::DiskFull => self.worker.folder.overflowed(),
+                    Failure::Transient(_) => self.worker.folder.restore(),
+                    _ => {}
                 }
                 self.attempts.remove(&attempt);
                 self.tell(News::Failed(attempt, failure));
@@ -441,6 +445,7 @@ impl Session {
                 if is_disk_full(&error) {
                     self.worker.folder.overflowed();
                 }
+                self.worker.folder.restore();
                 self.tell(News::CopyFailed { task });
             }
         }

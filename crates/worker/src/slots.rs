@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use reweave_child::{Child, Exit, Sender, exceeds, own_private_bytes, private_bytes};
-use reweave_scheduler::Failure;
+use reweave_scheduler::{AttemptId, Failure};
 use reweave_shuffle::Staged;
 use reweave_storage::StorageOptions;
 use tokio::sync::{oneshot, watch};
@@ -29,6 +29,8 @@ use crate::task_process::{Assignment, Computed, FromProcess, Request, ToProcess}
 
 /// When memory is short, an idle process is killed for its memory only if it has at least this much.
 const LARGE_IDLE_BYTES: u64 = 32 << 20;
+/// An attempt that has waited for a store for all but one part in this many of its time is idle.
+const IDLE_ONE_IN: u32 = 10;
 /// Keeps a process that cannot start, or that dies at once, from being started in a tight loop.
 const RESTART_PAUSE: Duration = Duration::from_millis(100);
 
@@ -36,6 +38,7 @@ type Process = Child<FromProcess, ToProcess>;
 
 /// An attempt that has its input, and needs a slot.
 pub struct Work {
+    pub attempt: AttemptId,
     pub assignment: Assignment,
     /// How many slots it takes. It computes in one, and has the memory of them all.
     pub slots: u32,
@@ -69,6 +72,8 @@ struct Slot {
     process: Option<Running>,
     /// How many slots its work takes, and since when.
     taken: Option<(u32, Instant)>,
+    /// The attempt that it was last given.
+    attempt: Option<AttemptId>,
     clock: Clock,
 }
 
@@ -123,8 +128,14 @@ impl Slots {
         tasks.join_all().await;
     }
 
-    pub fn take_usage(&self) -> Usage {
-        let read = |slot: &mut Slot| slot.clock.read(slot.process.as_ref().map(|process| process.id));
+    /// What the slots have done in the time that has `elapsed` since the last call.
+    pub fn take_usage(&self, elapsed: Duration) -> Usage {
+        let read = |slot: &mut Slot| {
+            let usage = slot.clock.read(slot.process.as_ref().map(|process| process.id));
+            let has_waited = |since: Instant| usage.busy * IDLE_ONE_IN < since.elapsed().min(elapsed);
+            let is_idle = slot.taken.is_some_and(|(_, since)| has_waited(since) || !usage.stall.is_zero());
+            Usage { idle_attempts: slot.attempt.filter(|_| is_idle).into_iter().collect(), ..usage }
+        };
         self.shared.state.lock().slots.iter_mut().map(read).fold(Usage::default(), Usage::add)
     }
 
@@ -191,6 +202,7 @@ impl State {
             return None;
         }
         self.slots[slot].taken = Some((work.slots, Instant::now()));
+        self.slots[slot].attempt = Some(work.attempt);
         self.slots[slot].clock.set_busy(true);
         let key = key.clone();
         self.queue.range_mut(..&key).for_each(|(_, passed)| passed.patience -= 1);
@@ -251,6 +263,8 @@ impl Shared {
                         };
                         too_large.run_until_cancelled(answer).await;
                     }
+                    // A process that waits for a hung mount may not die. Its slot is then stalled, and must show so.
+                    self.state.lock().slots[slot].clock.set_busy(true);
                     process.kill().await;
                     let _ = reply.send(Err(match exit {
                         _ if self.stopped.is_cancelled() => break,

@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use reweave_child::Sender;
-use reweave_operators::{Context, Error, HeadStart, Limits, Report, STACK_BYTES, StagePlan, Task};
+use reweave_operators::{Context, Error, HeadStart, Limits, Report, STACK_BYTES, Sink, StagePlan, Task};
 use reweave_scheduler::{Digest, Failure};
 use reweave_shuffle::Staged;
 use reweave_storage::{StorageOptions, Stores};
@@ -154,6 +154,10 @@ impl Process {
         head_start: Option<HeadStart>,
     ) -> Result<(Computed, Bytes), Failure> {
         let ((plan, task), process) = (self.decode(&plan, &task)?, self.clone());
+        if let Some(Sink::Table { destination, .. }) = plan.branches.get(task.branch as usize).map(|it| &it.sink) {
+            let mounted = reweave_storage::wait_for(destination.check_mount(&self.stores));
+            mounted.map_err(|error| Failure::Access(error.to_string()))?;
+        }
         let store_rows = move |name, rows| process.ask(Request::StoreRows(name), rows).map(|it| it.map(drop)).boxed();
         let context = Context {
             staged: (0..task.reads.len()).map(|read| self.clone().staged(read)).collect(),

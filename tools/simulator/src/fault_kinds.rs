@@ -23,6 +23,8 @@ pub enum Fault {
     /// Its cores are ten times slower, for good.
     Slow,
     Sicken(Sickness, Millis),
+    /// This worker has the defect from now on, for good.
+    Break(WorkerId, Defect),
     FullDisk(Millis),
     CorruptOutput,
     /// A reader gets whole, sound blocks that are not the ones it asked for.
@@ -34,6 +36,9 @@ pub enum Fault {
     CutCoordinator(Millis),
     Cancel(JobId),
 }
+
+/// Beyond any deadline.
+pub const FOR_EVER_MS: Millis = 1 << 40;
 
 /// What the victim cannot talk to.
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +66,37 @@ pub enum Sickness {
     DropsLargePackets,
     /// It has 2% of a core, for serving too.
     StarvedCpu,
+}
+
+/// What may be wrong with any number of workers at once. A job must still succeed while one worker is sound.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Defect {
+    HungDisk,
+    /// Its tasks wait for a store for ever, which is no stall.
+    HungMount,
+    /// Storage refuses every task.
+    MissingMount,
+    /// Every task fails with an error of the disk.
+    FailingDisk,
+    /// Every output is corrupt.
+    GarblingDisk,
+    /// Its process runs only for a moment between stalls of this length.
+    KeepsStalling(Millis),
+    /// No peer can fetch from it.
+    Unreachable,
+}
+
+impl Defect {
+    pub const ALL: [Defect; 8] = [
+        Self::HungDisk,
+        Self::HungMount,
+        Self::MissingMount,
+        Self::FailingDisk,
+        Self::GarblingDisk,
+        Self::KeepsStalling(8_000),
+        Self::KeepsStalling(20_000),
+        Self::Unreachable,
+    ];
 }
 
 impl Sickness {

@@ -4,9 +4,9 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use reweave_scheduler::*;
 
-use crate::fault_kinds::{Cut, Fault};
+use crate::fault_kinds::{Cut, Defect, FOR_EVER_MS, Fault, Sickness};
 use crate::machines::Death;
-use crate::world::{Alarm, COORDINATOR, World};
+use crate::world::{Alarm, COORDINATOR, PULSE_MS, World};
 
 impl World<'_> {
     pub fn inject(&mut self, fault: Fault) {
@@ -55,6 +55,7 @@ impl World<'_> {
                 self.oracle.excuse_slowness(id);
             }
             (Fault::Sicken(sickness, ms), Some(id)) => self.sicken(id, sickness, ms),
+            (Fault::Break(id, defect), _) if living.contains(&id) => self.break_worker(id, defect, &living),
             (Fault::FullDisk(ms), Some(id)) => {
                 self.worker(id).full_until = now + ms;
                 self.oracle.excuse_reruns(id);
@@ -76,6 +77,24 @@ impl World<'_> {
                 }
             }
             _ => {}
+        }
+    }
+
+    fn break_worker(&mut self, id: WorkerId, defect: Defect, living: &[WorkerId]) {
+        self.oracle.excuse_reruns(id);
+        self.worker(id).defect = Some(defect);
+        match defect {
+            Defect::HungDisk => self.sicken(id, Sickness::HungDisk, FOR_EVER_MS),
+            Defect::HungMount => self.oracle.note_unreliable(id),
+            Defect::KeepsStalling(ms) => {
+                self.oracle.note_unreliable(id);
+                self.stall(id, ms);
+                self.at(self.now + ms + PULSE_MS, Alarm::Fault(Fault::Break(id, defect)));
+            }
+            Defect::Unreachable => {
+                living.iter().filter(|&&peer| peer != id).for_each(|&peer| self.cut(Some(peer), Some(id), FOR_EVER_MS))
+            }
+            Defect::MissingMount | Defect::FailingDisk | Defect::GarblingDisk => {}
         }
     }
 

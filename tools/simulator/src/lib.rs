@@ -34,7 +34,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-pub use fault_kinds::{Fault, Sickness};
+pub use fault_kinds::{Defect, Fault, Sickness};
 use reweave_scheduler::{Config, JobId, Millis, Reason, StageId, WorkerId};
 pub use workload::Job;
 

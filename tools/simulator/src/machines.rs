@@ -51,6 +51,7 @@ pub struct Worker {
     pub full_until: Millis,
     pub slowdown: Millis,
     pub condition: Condition,
+    pub defect: Option<crate::Defect>,
     pub draining: bool,
     pub link: Option<Link>,
     pub host_answered_at: Millis,

@@ -32,6 +32,10 @@ pub struct Oracle<'a> {
 
     rerunnable: BTreeSet<WorkerId>,
     slow: BTreeSet<WorkerId>,
+    /// The workers that hold up every task, so that it may need its input again for another attempt.
+    unreliable: BTreeSet<WorkerId>,
+    /// The workers that have rightly been excluded, and so may be on probation.
+    offenders: BTreeSet<WorkerId>,
     slow_attempts: BTreeSet<AttemptId>,
     /// For each sick worker, the peers that it has had trouble with.
     troubled_peers: BTreeMap<WorkerId, BTreeSet<WorkerId>>,
@@ -85,6 +89,8 @@ impl<'a> Oracle<'a> {
             holdings: BTreeMap::new(),
             rerunnable: BTreeSet::new(),
             slow: BTreeSet::new(),
+            unreliable: BTreeSet::new(),
+            offenders: BTreeSet::new(),
             slow_attempts: BTreeSet::new(),
             troubled_peers: BTreeMap::new(),
             waits: BTreeSet::new(),
@@ -112,6 +118,10 @@ impl<'a> Oracle<'a> {
         self.slow_attempts.insert(attempt);
     }
 
+    pub fn note_unreliable(&mut self, worker: WorkerId) {
+        self.unreliable.insert(worker);
+    }
+
     pub fn note_trouble(&mut self, sick: WorkerId, peers: Vec<WorkerId>) {
         self.troubled_peers.entry(sick).or_default().extend(peers);
     }
@@ -136,6 +146,10 @@ impl<'a> Oracle<'a> {
 
     pub fn note_stall(&mut self, worker: WorkerId, ms: Millis) {
         self.stalls_ms.entry(worker).or_default().push(ms);
+        // Guarantee 5 waits out no stall of a worker that has rightly been excluded before.
+        if self.offenders.contains(&worker) {
+            self.excuse_reruns(worker);
+        }
     }
 
     fn may_be_lost(&self, worker: WorkerId) -> bool {
@@ -284,6 +298,7 @@ impl<'a> Oracle<'a> {
                 self.require(has_excuse, "no false alarms: a sound worker was excluded", record);
                 self.doubted.outputs.extend(detail.contains(BYPASSED).then_some(worker));
                 self.doubted.attempts.extend(is_at_fault.then_some(worker));
+                self.offenders.extend(is_at_fault.then_some(worker));
             }
             Record::WorkerSuspected { .. } => {}
             Record::WorkerReturned { worker } => self.doubted.remove(worker),
@@ -336,7 +351,7 @@ impl<'a> Oracle<'a> {
                     has_readers = true;
                     let reader = TaskId { job: id.job, stage, index };
                     let has_its_input =
-                        |&(worker, started): &(WorkerId, bool)| started && !doubted.attempts.contains(&worker);
+                        |&(worker, started): &(WorkerId, bool)| started && !doubted.attempts.contains(&worker) && !self.unreliable.contains(&worker);
                     if input.producers.contains(&id.index)
                         && !self.is_at_hand(reader, doubted)
                         && !self.task(reader).attempts.values().any(has_its_input)

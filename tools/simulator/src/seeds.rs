@@ -10,15 +10,15 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use reweave_scheduler::*;
 
-use crate::fault_kinds::Cut;
+use crate::fault_kinds::{Cut, FOR_EVER_MS};
 use crate::workload::{Flaw, Stage, Work};
-use crate::{Fault, Job, Setup, Sickness, Violation};
+use crate::{Defect, Fault, Job, Setup, Sickness, Violation};
 
 const KINDS_OF_FAULT: u32 = 19;
 /// The seeds from here on also have sick workers. They are apart so that the earlier seeds play as they always have.
 pub const FIRST_SICK_SEED: u64 = 1_000_000;
-/// Beyond any deadline.
-const FOR_EVER_MS: Millis = 1 << 40;
+/// The seeds from here on have no other fault than workers that are broken for good, which may be all but one.
+pub const FIRST_WITH_DEFECTS: u64 = 2_000_000_000;
 
 /// Runs the seeds on all cores, and returns those that broke a promise, in order.
 pub fn check(seeds: Range<u64>) -> Vec<(u64, Violation)> {
@@ -68,6 +68,15 @@ pub fn setup(seed: u64) -> Setup {
     }
     if seed >= FIRST_SICK_SEED && (seed < FIRST_WITH_BUCKETS || seed.is_multiple_of(3)) {
         add_sickness(&mut setup, random, span);
+    }
+    if seed >= FIRST_WITH_DEFECTS {
+        setup.workers = random.random_range(2..=12);
+        let kinds = [(); 2].map(|()| pick(random, &Defect::ALL));
+        let broken = 0..random.random_range(1..setup.workers);
+        let defect = |id| (random.random_range(0..span / 2), Fault::Break(id, pick(random, &kinds)));
+        setup.faults = broken.map(defect).collect();
+        // That option waits for a worker that keeps stalling, whatever it costs.
+        setup.config.wait_out_silence = false;
     }
     if setup.faults.iter().any(|(_, fault)| matches!(fault, Fault::Slow)) {
         // At worst one worker is left to do it all, and that one is ten times too slow.

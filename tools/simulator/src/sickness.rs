@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use rand::Rng;
 use reweave_scheduler::*;
 
-use crate::fault_kinds::Sickness;
-use crate::machines::Condition;
+use crate::fault_kinds::{Defect, Sickness};
+use crate::machines::{Attempt, Condition};
 use crate::world::{PULSE_MS, World};
 
 /// A starved worker gets one part in this many of its core.
@@ -100,6 +100,9 @@ impl World<'_> {
         let worker = self.worker(id);
         let computing = worker.attempts.values().filter(|attempt| attempt.started_at.is_some()).count() as u64;
         let stalled_ms = worker.condition.hung_since.filter(|_| sickness.is_some()).map_or(0, |since| now - since);
+        let has_hung_mount = worker.defect == Some(Defect::HungMount);
+        let is_idle = |(_, attempt): &(_, &Attempt)| attempt.started_at.is_some() && (stalled_ms > 0 || has_hung_mount);
+        let idle_attempts = worker.attempts.iter().filter(is_idle).map(|(&attempt, _)| attempt).collect();
         let waits = worker.failing.iter().map(|(&source, &since)| (since, source));
         let overdue: BTreeSet<_> = waits.filter(|(since, _)| now >= since + PULSE_MS).collect();
         let is_saturated = sickness.is_some() && worker.condition.busy_until > now;
@@ -108,10 +111,11 @@ impl World<'_> {
         Heartbeat {
             disk_full: now < worker.full_until,
             elapsed_ms: PULSE_MS,
-            computing_ms: computing * PULSE_MS,
-            cpu_ms: if stalled_ms > 0 { 0 } else { computing * PULSE_MS / one_in },
+            computing_ms: if has_hung_mount { 0 } else { computing * PULSE_MS },
+            cpu_ms: if stalled_ms > 0 || has_hung_mount { 0 } else { computing * PULSE_MS / one_in },
             transferred_bytes: wanted_bytes.min(bytes_per_ms * PULSE_MS),
             stalled_ms,
+            idle_attempts,
             silence_ms: now - worker.heard_at,
             overdue_sources: overdue.into_iter().map(|(_, source)| source).take(MOST_OVERDUE_SOURCES).collect(),
         }

@@ -25,6 +25,18 @@ fn ten_thousand_seeds_with_prefetching_keep_the_promises() {
     assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
 }
 
+#[test]
+fn three_thousand_seeds_with_broken_workers_keep_the_promises() {
+    let broken = seeds::check(seeds::FIRST_WITH_DEFECTS..seeds::FIRST_WITH_DEFECTS + 3_000);
+    assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
+}
+
+/// A slow worker is excluded twice, and then stalls for 4 s.
+#[test]
+fn a_stall_on_probation_is_not_waited_out() {
+    run(&seeds::setup(10_545)).unwrap();
+}
+
 /// The sickness never ends. The second job follows at once, and the third when the worker has been readmitted.
 #[test]
 fn a_sick_worker_costs_one_job_some_seconds_and_later_jobs_hardly_any() {

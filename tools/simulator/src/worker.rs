@@ -5,6 +5,7 @@
 use rand::Rng;
 use reweave_scheduler::*;
 
+use crate::fault_kinds::Defect;
 use crate::machines::{Attempt, Death, Down, Link, Output, Up, Worker};
 use crate::workload::{Flaw, Work};
 use crate::world::{Alarm, COORDINATOR, PULSE_MS, World};
@@ -96,6 +97,7 @@ impl World<'_> {
         let is_done = |(_, attempt): &(&AttemptId, &Attempt)| attempt.started_at.is_some() && attempt.due <= now;
         while let Some((&attempt, _)) = self.worker(id).attempts.iter().find(is_done)
             && !self.disk_hangs(id)
+            && self.worker(id).defect != Some(Defect::HungMount)
         {
             self.complete(id, attempt);
         }
@@ -203,7 +205,12 @@ impl World<'_> {
         let input_digest = gathering.digest;
         let (task, now) = (attempt.task, self.now);
         let (stage, work) = (self.setup.stage(task), self.setup.work(task));
-        if work.flaw == Some(Flaw::KillsItsWorker) {
+        let defect = self.worker(id).defect;
+        if defect == Some(Defect::FailingDisk) {
+            return self.fail(id, attempt, Failure::Transient("input/output error".into()));
+        } else if defect == Some(Defect::MissingMount) {
+            return self.fail(id, attempt, Failure::Access("no such file".into()));
+        } else if work.flaw == Some(Flaw::KillsItsWorker) {
             self.die(id, Death::Process);
             return self.at(now + 1_000, Alarm::Fault(crate::Fault::Join));
         } else if work.flaw == Some(Flaw::BadQuery) {
@@ -220,7 +227,8 @@ impl World<'_> {
         let worker = self.worker(id);
         if !stage.shape.durable {
             // A worker never overwrites an output, but answers for the one that it holds.
-            product = worker.disk.entry(task).or_insert(Output { product, corrupt: false }).product;
+            let corrupt = defect == Some(Defect::GarblingDisk);
+            product = worker.disk.entry(task).or_insert(Output { product, corrupt }).product;
         }
         worker.unlogged.insert(attempt, product);
         self.say(id, News::Finished(attempt, product));

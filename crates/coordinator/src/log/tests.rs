@@ -14,7 +14,7 @@ fn holder(host: &str) -> Holder {
 }
 
 async fn acquire(entries: &Arc<Mirrored>, host: &str) -> Log {
-    Log::acquire(entries.clone(), holder(host), false).await.unwrap()
+    Log::acquire(entries.clone(), holder(host), false, || false).await.unwrap()
 }
 
 async fn batches(log: &Log) -> Vec<Vec<u8>> {
@@ -34,7 +34,7 @@ async fn a_standby_waits_while_the_lease_is_renewed_and_then_fences_the_holder()
     let entries = store();
     let mut first = acquire(&entries, "a").await;
     let start = first.append("job".into(), None).await.unwrap();
-    let standby = tokio::spawn(Log::acquire(entries.clone(), holder("b"), false));
+    let standby = tokio::spawn(Log::acquire(entries.clone(), holder("b"), false, || false));
     for _ in 0..20 {
         sleep(LEASE_INTERVAL).await;
         first.append(Bytes::new(), Some(start)).await.unwrap();
@@ -51,7 +51,7 @@ async fn a_standby_waits_while_the_lease_is_renewed_and_then_fences_the_holder()
 async fn a_standby_keeps_up_with_a_busy_holder_whose_entries_vanish_behind_it() {
     let entries = store();
     let mut first = acquire(&entries, "a").await;
-    let standby = tokio::spawn(Log::acquire(entries.clone(), holder("b"), false));
+    let standby = tokio::spawn(Log::acquire(entries.clone(), holder("b"), false, || false));
     for batches in [0, 200, 5, 31, 200, 23].repeat(4) {
         write_and_forget(&mut first, batches).await;
         sleep(WATCH_INTERVAL).await;
@@ -121,8 +121,8 @@ async fn a_deposed_holder_believes_a_refusal_once_it_has_seen_the_port_open() {
     let entries = store();
     let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let successor = Holder { addresses: port.local_addr().unwrap().to_string(), ..holder("a") };
-    let mut log = Log::acquire(entries.clone(), successor, false).await.unwrap();
-    let deposed = tokio::spawn(Log::acquire(entries.clone(), holder("a"), true));
+    let mut log = Log::acquire(entries.clone(), successor, false, || false).await.unwrap();
+    let deposed = tokio::spawn(Log::acquire(entries.clone(), holder("a"), true, || false));
     let _knock = timeout(TAKEOVER_AFTER, port.accept()).await.expect("it never tried the port");
     drop(port);
     // The lease is renewed, so only the refusal can end it.

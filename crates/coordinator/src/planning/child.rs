@@ -118,6 +118,9 @@ impl Server {
             Question::Prepare(submission) => {
                 let prepared = prepare(&submission).await.map_err(rejected_for_now)?;
                 let (text, destination) = (prepared.text().to_owned(), prepared.destination().cloned());
+                if let Some(destination) = &destination {
+                    destination.create_folder(stores).await.map_err(failed)?;
+                }
                 let answer = json(PreparedScript { text, notices: prepared.notices(), destination });
                 let encoded = Bytes::from(postcard::to_stdvec(&prepared).map_err(failed)?);
                 payload.push(encoded.clone());

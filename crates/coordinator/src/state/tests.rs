@@ -226,16 +226,20 @@ fn a_job_cannot_intend_to_commit_before_it_has_a_result() {
 }
 
 #[test]
-fn a_new_process_replaces_an_old_one_but_cannot_take_a_live_name() {
+fn a_new_process_replaces_an_old_one_but_cannot_take_a_live_name_or_address() {
     let mut state = state(1, 1);
     let old = connect(&mut state, hello("w1", 1, "a:1")).unwrap();
     state.start_probe(old).unwrap();
     assert_eq!(connect(&mut state, hello("w1", 1, "a:1")), Ok(old));
     assert!(connect(&mut state, hello("w1", 2, "b:1")).is_err());
+    assert!(connect(&mut state, hello("w2", 3, "a:1")).is_err());
     assert!(transcript(&mut state).is_empty());
 
+    let sender = state.workers[&old].link.as_ref().unwrap().sender.clone();
+    state.disconnect(old, &sender);
+    transcript(&mut state);
     assert_eq!(connect(&mut state, hello("w2", 3, "a:1")), Ok(old + 1));
-    assert_eq!(transcript(&mut state), ["0 is w1", "lose 0"]);
+    assert_eq!(transcript(&mut state), ["lose 0"]);
 }
 
 #[test]

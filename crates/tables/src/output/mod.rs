@@ -127,6 +127,24 @@ impl Destination {
         })
     }
 
+    /// Makes a new table's folder, by which workers can tell that they have its mount.
+    pub async fn create_folder(&self, stores: &Stores) -> Result<()> {
+        if self.table_id.is_some() {
+            return Ok(());
+        }
+        stores.create_folder(&self.location, Access::Write).await.map_err(|error| Error::caused(&self.location, &error))
+    }
+
+    /// Without the mount, a worker would write its files to a folder of its own, and report success.
+    pub async fn check_mount(&self, stores: &Stores) -> Result<()> {
+        let Some(table) = Log::open(&self.location, Access::Write, stores)?.folder() else { return Ok(()) };
+        let folder = if self.table_id.is_some() { table.join(LOG_FOLDER) } else { table };
+        if stores.runtime().spawn_blocking(move || folder.is_dir()).await.unwrap_or(false) {
+            return Ok(());
+        }
+        Err(Error::inaccessible(&self.location, "the table is not there; it was deleted, or this worker lacks its mount"))
+    }
+
     /// Notes that the job reads `table` with these filters. If that is the table which it writes, the commit will check
     /// that those rows have not changed.
     pub fn add_scan(&mut self, table: &Table, filters: &[Expr]) {

@@ -1,0 +1,41 @@
+//! The rule underneath all diagnoses: an attempt that has been held up for long enough is no longer counted on.
+//!
+//! `stragglers` tries to say which worker is at fault, and may fail to. This needs no such answer. It adds up the time
+//! in which each attempt makes no progress, whatever the reason, and at `Config::holdup_ms` has the task tried on a
+//! worker that has not had it. An attempt that has started goes on, and may still win. None of this spends a retry.
+
+use crate::attempts;
+use crate::state::State;
+use crate::vocabulary::*;
+use crate::worker::Attempt;
+
+/// When a store is slow for everybody, one task must not come to take a slot on every worker.
+const MOST_ATTEMPTS: usize = 3;
+
+/// Called for each stretch of time in which the attempt has made no progress.
+pub(crate) fn charge(state: &mut State, Attempt { id: AttemptId { task, .. }, worker, .. }: Attempt, ms: Millis) {
+    let Some(attempt) = state.workers.get_mut(&worker).and_then(|worker| worker.attempts.get_mut(&task)) else {
+        return;
+    };
+    attempt.held_up_ms += ms;
+    let (attempt, taken) = (*attempt, &state.task(task).attempt_workers);
+    let is_due = !attempt.is_held_up && attempt.held_up_ms >= state.config.holdup_ms();
+    if !is_due || state.schedulable_workers().all(|(other, _)| taken.contains(&other)) {
+        return;
+    }
+    let now = state.now;
+    let failures = &mut state.task_mut(task).failures;
+    failures.held_up_on.push(worker);
+    failures.last_setback = now;
+    if !attempt.has_started() {
+        return attempts::withdraw(state, attempt);
+    }
+    let attempt = state.attempt_mut(worker, task);
+    (attempt.is_held_up, attempt.is_slow) = (true, true);
+    state.stale_tasks.insert(task);
+    // The oldest attempt always stays, so a task ends even if it is this slow everywhere.
+    let all = state.attempts_of(task);
+    if let Some(&later) = all.iter().skip(1).find(|it| it.is_held_up).filter(|_| all.len() >= MOST_ATTEMPTS) {
+        attempts::withdraw(state, later);
+    }
+}

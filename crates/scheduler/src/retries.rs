@@ -1,0 +1,60 @@
+//! Where a task goes after a setback, and when the fault must be its own.
+//!
+//! A broken worker is the idlest, so by load alone it would get every retry. So a task that has failed or was held up
+//! goes to a worker that has not had it, and its failures count against its job only once several workers agree. A
+//! process that is restarted under its old name is the same worker here.
+
+use std::collections::BTreeSet;
+
+use crate::state::State;
+use crate::vocabulary::*;
+
+/// After a task has failed on this many workers, it goes to one whose last attempt succeeded. The idle ones may all
+/// share a fault, or be one process that keeps crashing and gets a new name each time.
+const FAILED_ON_MANY: usize = 4;
+
+/// Whether the task may go to this worker now.
+pub(crate) fn suits(state: &State, task: TaskId, worker: WorkerId) -> bool {
+    let failures = &state.task(task).failures;
+    let least_memory = least_memory(state, task);
+    if state.workers[&worker].memory < least_memory || state.task(task).attempt_workers.contains(&worker) {
+        return false;
+    }
+    // The better workers may be busy for hours, so the wait for them has a limit, which grows with each setback.
+    let setbacks = (failures.failed_on.len() + failures.held_up_on.len()) as u64;
+    if state.now >= failures.last_setback + state.config.holdup_ms().saturating_mul(setbacks) {
+        return true;
+    }
+    let tried = distinct(state, failures.failed_on.iter().chain(&failures.held_up_on));
+    let doubts = |id: WorkerId| {
+        let is_unproven = tried.len() >= FAILED_ON_MANY && !state.workers[&id].last_attempt_succeeded;
+        (tried.contains(&state.first_id(id)), is_unproven)
+    };
+    let own = doubts(worker);
+    own == (false, false)
+        || !state.schedulable_workers().any(|(id, other)| other.memory >= least_memory && doubts(id) < own)
+}
+
+/// Whether the task has failed on `enough` different workers, or on all that could take it. A worker that has been out
+/// of use for the grace is not waited for.
+pub(crate) fn has_failed_widely(state: &State, task: TaskId, enough: usize) -> bool {
+    let (failed, least_memory) = (distinct(state, &state.task(task).failures.failed_on), least_memory(state, task));
+    let is_left = |id: &WorkerId| {
+        let worker = &state.workers[id];
+        let is_in_use = worker.is_schedulable() || state.now < worker.last_schedulable + state.config.grace_ms;
+        is_in_use && worker.memory >= least_memory && !failed.contains(&state.first_id(*id))
+    };
+    failed.len() >= enough || !state.workers.keys().any(is_left)
+}
+
+fn distinct<'a>(state: &State, workers: impl IntoIterator<Item = &'a WorkerId>) -> BTreeSet<WorkerId> {
+    workers.into_iter().map(|&id| state.first_id(id)).collect()
+}
+
+/// A task that outgrew a worker goes to one that has what it asked for, or else to the largest.
+fn least_memory(state: &State, task: TaskId) -> u64 {
+    match state.task(task).failures.needed_memory {
+        0 => 0,
+        needed => state.schedulable_workers().map(|(_, worker)| worker.memory).max().unwrap_or(0).min(needed),
+    }
+}
