@@ -3,6 +3,8 @@
 Every trial also makes the checks of `Trial.finish`.
 """
 
+import time
+
 import deltalake
 import pyarrow as pa
 import pytest
@@ -96,6 +98,26 @@ def test_a_standby_takes_over_from_a_coordinator_that_vanished(tmp_path, data):
         trial.start(0.4)
         catalog.isolate_coordinator(trial)
         assert trial.finish().events.of("job_resumed")
+
+
+@namespaces
+def test_a_standby_takes_over_from_a_coordinator_that_reaches_its_store_but_no_worker(tmp_path, data):
+    with Trial(tmp_path, data, coordinators=2, namespaces=True) as trial:
+        trial.start(0.4)
+        active, workers = [trial.cluster.coordinator], list(trial.cluster.workers.values())
+        cuts = [trial.network.cut(active, workers), trial.network.cut(workers, active)]
+        trial.coordinator_was_away = True
+        assert trial.finish().events.of("job_resumed") and all(cut.struck() for cut in cuts)
+
+
+def test_a_standby_leaves_a_coordinator_without_workers_alone_while_none_calls(tmp_path):
+    """Nor does it take over for a worker that calls it once, on its way to the active one."""
+    with Cluster(tmp_path, workers=0, coordinators=2) as cluster:
+        job = cluster.submit("SELECT 1")
+        time.sleep(14)
+        cluster.add_worker()
+        assert not job.wait().events.of("job_resumed")
+        assert "standing by" not in cluster.coordinator.process.output()
 
 
 @stores

@@ -81,7 +81,8 @@ impl Coordinator {
                 if !has_served {
                     probe_create_if_absent(&*state.store, &state.root.clone().join("log")).await?;
                 }
-                let mut log = Log::acquire(entries.clone(), me.clone(), was_fenced, || self.process.is_wanted()).await?;
+                let mut log =
+                    Log::acquire(entries.clone(), me.clone(), was_fenced, || self.process.is_wanted()).await?;
                 let active = Active::resume(self.process.clone(), &mut log).await?;
                 let _end_of_term = active.term_ended.clone().drop_guard();
                 let jobs = active.ledger.lock().jobs.clone();

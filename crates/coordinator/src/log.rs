@@ -147,8 +147,15 @@ impl Log {
         floor: u64,
         snapshot: Option<Snapshot>,
     ) -> Result<Option<Log>> {
-        let header =
-            Entry { format: FORMAT, log, holder: me.clone(), floor, snapshot, content: Content::Claim(rand::random()), is_alone: false };
+        let header = Entry {
+            format: FORMAT,
+            log,
+            holder: me.clone(),
+            floor,
+            snapshot,
+            content: Content::Claim(rand::random()),
+            is_alone: false,
+        };
         let last_write = Instant::now();
         if !entries.create(number, encode(&header)?).await? {
             return Ok(None);

@@ -128,7 +128,9 @@ impl Process {
 
     /// Whether workers have been calling for so long that they cannot be on their way to the active coordinator.
     pub fn is_wanted(&self) -> bool {
-        self.worker_calls.lock().is_some_and(|(first, last)| last - first >= TAKEOVER_AFTER && last.elapsed() < BETWEEN_CALLS)
+        self.worker_calls
+            .lock()
+            .is_some_and(|(first, last)| last - first >= TAKEOVER_AFTER && last.elapsed() < BETWEEN_CALLS)
     }
 }
 

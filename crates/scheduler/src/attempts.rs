@@ -12,12 +12,11 @@ use crate::{ledger, retries};
 
 /// A task fails its job when it has met this many errors of storage or disk. The retries span about a minute.
 pub(crate) const MAX_ERRORS: u32 = 8;
-/// On how many different workers it must have met those, unless that is all of them.
-const WITNESSES: usize = 5;
+/// A task's errors, refusals and full disks fail its job only once it has met them on this many different workers, or on
+/// all. The workers of one machine may share a fault.
+pub(crate) const WITNESSES: usize = 16;
 /// The same for a task that overruns, which gets only three tries.
 const WITNESSES_OF_OVERRUNS: usize = 3;
-/// A task fails its job when storage has refused its files to this many workers, or they have spoilt its output.
-pub(crate) const MAX_DENIALS: usize = 16;
 
 pub(crate) fn handle_ready(state: &mut State, worker: WorkerId, id: AttemptId) {
     if state.find_attempt(worker, id).is_some() {
@@ -79,7 +78,7 @@ pub(crate) fn end(state: &mut State, Attempt { id, worker, run, .. }: Attempt, e
     let has_failed_on = |enough| retries::has_failed_widely(state, id.task, enough);
     // One refusal may be all that it takes, so the replacement of a worker that has just gone is waited for.
     let expects_worker = state.last_loss.is_some_and(|time| state.now < time + state.config.grace_ms)
-        && failures.denied_on.len() < MAX_DENIALS;
+        && failures.denied_on.len() < WITNESSES;
     let complaint = match ending {
         Ending::Died if deaths >= MAX_DEATHS && has_failed_on(MAX_DEATHS as usize) => {
             format!("keeps killing its workers: {} died while it ran", failures.deaths)
@@ -87,7 +86,7 @@ pub(crate) fn end(state: &mut State, Attempt { id, worker, run, .. }: Attempt, e
         Ending::Failed(Failure::Transient(error)) if failures.errors >= MAX_ERRORS && has_failed_on(WITNESSES) => {
             format!("failed {} times, last with: {error}", failures.errors)
         }
-        Ending::Failed(Failure::Access(error)) if !expects_worker && has_failed_on(MAX_DENIALS) => {
+        Ending::Failed(Failure::Access(error)) if !expects_worker && has_failed_on(WITNESSES) => {
             format!("failed on every worker that tried it, last with: {error}")
         }
         Ending::Failed(Failure::Overrun(what))

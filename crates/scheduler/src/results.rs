@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use crate::api::*;
-use crate::attempts::{MAX_DENIALS, MAX_ERRORS};
+use crate::attempts::{MAX_ERRORS, WITNESSES};
 use crate::backoff::Backoff;
 use crate::copies::{self, Copier};
 use crate::state::State;
@@ -124,7 +124,7 @@ pub(crate) fn handle_bad_copy(state: &mut State, backoff: &mut Backoff, id: Task
     task.bad_copies.push(holder);
     (task.failures.failed_on, task.failures.last_setback) = (task.bad_copies.clone(), now);
     let count = task.bad_copies.len();
-    if count >= MAX_ERRORS as usize && retries::has_failed_widely(state, id, MAX_DENIALS) {
+    if count >= MAX_ERRORS as usize && retries::has_failed_widely(state, id, WITNESSES) {
         let (index, stage) = (id.index, id.stage);
         let error = format!("the output of task {index} of stage {stage} was corrupt or missing {count} times");
         state.fail_job(id.job, format!("{error}; check the workers' disks"));

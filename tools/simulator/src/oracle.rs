@@ -350,8 +350,9 @@ impl<'a> Oracle<'a> {
                 for input in shape.dependencies.iter().filter(|input| input.stage == id.stage) {
                     has_readers = true;
                     let reader = TaskId { job: id.job, stage, index };
-                    let has_its_input =
-                        |&(worker, started): &(WorkerId, bool)| started && !doubted.attempts.contains(&worker) && !self.unreliable.contains(&worker);
+                    let has_its_input = |&(worker, started): &(WorkerId, bool)| {
+                        started && !doubted.attempts.contains(&worker) && !self.unreliable.contains(&worker)
+                    };
                     if input.producers.contains(&id.index)
                         && !self.is_at_hand(reader, doubted)
                         && !self.task(reader).attempts.values().any(has_its_input)

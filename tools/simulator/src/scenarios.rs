@@ -66,6 +66,7 @@ struct Player {
     inventories: BTreeMap<WorkerId, Inventory>,
     /// Each bucket that a worker has been told to prefetch, and not yet to release.
     prefetched: BTreeSet<(WorkerId, JobId, StageId, u32)>,
+    first_ids: BTreeMap<WorkerId, WorkerId>,
     talking: BTreeSet<WorkerId>,
     heartbeats: BTreeMap<WorkerId, Heartbeat>,
 }
@@ -162,6 +163,13 @@ impl Player {
                 let probes = [("is", Probe::Gone), ("stalls", Probe::HostAnswers), ("goes", Probe::Silent)];
                 Event::Probe(id, probes.into_iter().find(|(word, _)| *word == words[0]).unwrap().1)
             }
+            ["restarts", "as", successor] => {
+                self.worker_acts(id, &["is", "killed"]);
+                let first = self.first_ids.get(&id).copied().unwrap_or(id);
+                self.first_ids.insert(worker(successor), first);
+                self.scheduler.note_restart(worker(successor), first);
+                return self.worker_acts(worker(successor), &["joins"]);
+            }
             ["disconnects"] => Event::Disconnected(id),
             ["drains"] => Event::News(id, News::Draining),
             ["cannot", "reach", source] => {
@@ -184,6 +192,12 @@ impl Player {
             }),
             ["idles"] => self.change_heartbeat(id, |it| *it = Heartbeat { elapsed_ms: 1_000, ..Heartbeat::default() }),
             ["hangs"] => self.change_heartbeat(id, |it| it.stalled_ms = 1),
+            ["is", "full"] => self.change_heartbeat(id, |it| it.disk_full = true),
+            ["hangs", "on", "its", "mount", "in", attempt] => {
+                let attempt = self.attempt(attempt);
+                self.start(attempt);
+                self.change_heartbeat(id, |it| it.idle_attempts.push(attempt))
+            }
             ["recovers"] => self.change_heartbeat(id, |it| *it = Heartbeat::default()),
             ["finds", task, "bad", "on", holder] => {
                 Event::News(id, News::OutputBad { task: self.task(task), holder: worker(holder) })

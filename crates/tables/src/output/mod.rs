@@ -142,7 +142,10 @@ impl Destination {
         if stores.runtime().spawn_blocking(move || folder.is_dir()).await.unwrap_or(false) {
             return Ok(());
         }
-        Err(Error::inaccessible(&self.location, "the table is not there; it was deleted, or this worker lacks its mount"))
+        Err(Error::inaccessible(
+            &self.location,
+            "the table is not there; it was deleted, or this worker lacks its mount",
+        ))
     }
 
     /// Notes that the job reads `table` with these filters. If that is the table which it writes, the commit will check

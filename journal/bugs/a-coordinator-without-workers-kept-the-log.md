@@ -1,0 +1,14 @@
+# A coordinator that reached its store but no worker kept a sound standby waiting
+
+**Showed.** Jobs waited for as long as the active coordinator was cut off from the workers, though they could reach its standby.
+
+**Cause.** A standby took over only when the log stood still or the holder's port was closed.
+
+**Fix.** Each entry of the log says whether its writer has heard no worker for 10 s. A standby takes over from such a holder once workers
+have kept calling it for 6 s. Having the holder resign by itself was rejected: with no standby, or no workers at all, that would only
+interrupt the clients.
+
+**Cost.** The entries of the job log have one more field. A coordinator that still hears a single worker is not replaced.
+
+**Tests.** `test_a_standby_takes_over_from_a_coordinator_that_reaches_its_store_but_no_worker`,
+`test_a_standby_leaves_a_coordinator_without_workers_alone_while_none_calls`.
