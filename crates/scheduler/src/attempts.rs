@@ -49,6 +49,8 @@ pub(crate) fn handle_start(state: &mut State, worker: WorkerId, id: AttemptId) -
 /// Ends the attempts that a worker which has just connected no longer has, and aborts those that it should not have.
 pub(crate) fn handle_inventory(state: &mut State, worker: WorkerId, running: &[AttemptId]) {
     for attempt in state.attempts_on(worker).into_iter().filter(|attempt| !running.contains(&attempt.id)) {
+        // A link that passes heartbeats and no tasks would lose it again.
+        retries::note_holdup(state, attempt);
         end(state, attempt, Ending::Interrupted);
     }
     for &attempt in running {
@@ -77,8 +79,7 @@ pub(crate) fn end(state: &mut State, Attempt { id, worker, run, .. }: Attempt, e
     let deaths = failures.deaths - failures.shared_deaths.div_ceil(2);
     let has_failed_on = |enough| retries::has_failed_widely(state, id.task, enough);
     // One refusal may be all that it takes, so the replacement of a worker that has just gone is waited for.
-    let expects_worker = state.last_loss.is_some_and(|time| state.now < time + state.config.grace_ms)
-        && failures.denied_on.len() < WITNESSES;
+    let expects_worker = state.expects_a_replacement() && failures.denied_on.len() < WITNESSES;
     let complaint = match ending {
         Ending::Died if deaths >= MAX_DEATHS && has_failed_on(MAX_DEATHS as usize) => {
             format!("keeps killing its workers: {} died while it ran", failures.deaths)

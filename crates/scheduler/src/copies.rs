@@ -223,7 +223,7 @@ fn fail_a_job_if_all_disks_stay_full(state: &mut State) {
         let since = worker.disk_full_since.map(|since| since.max(worker.liveness.steady_since));
         since.is_some_and(|since| worker.liveness.last_heard >= since + state.config.grace_ms)
     };
-    if state.workers.is_empty() || !state.workers.values().all(stays_full) {
+    if state.workers.is_empty() || state.expects_a_replacement() || !state.workers.values().all(stays_full) {
         return;
     }
     if let Some(job) = state.job_that_makes_room() {

@@ -4,10 +4,10 @@
 //! in which each attempt makes no progress, whatever the reason, and at `Config::holdup_ms` has the task tried on a
 //! worker that has not had it. An attempt that has started goes on, and may still win. None of this spends a retry.
 
-use crate::attempts;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::Attempt;
+use crate::{attempts, retries};
 
 /// When a store is slow for everybody, one task must not come to take a slot on every worker.
 const MOST_ATTEMPTS: usize = 3;
@@ -23,10 +23,7 @@ pub(crate) fn charge(state: &mut State, Attempt { id: AttemptId { task, .. }, wo
     if !is_due || state.schedulable_workers().all(|(other, _)| taken.contains(&other)) {
         return;
     }
-    let now = state.now;
-    let failures = &mut state.task_mut(task).failures;
-    failures.held_up_on.push(worker);
-    failures.last_setback = now;
+    retries::note_holdup(state, attempt);
     if !attempt.has_started() {
         return attempts::withdraw(state, attempt);
     }

@@ -8,10 +8,26 @@ use std::collections::BTreeSet;
 
 use crate::state::State;
 use crate::vocabulary::*;
+use crate::worker::Attempt;
 
 /// After a task has failed on this many workers, it goes to one whose last attempt succeeded. The idle ones may all
 /// share a fault, or be one process that keeps crashing and gets a new name each time.
 const FAILED_ON_MANY: usize = 4;
+
+/// Remembers that the attempt came to nothing on its worker, although it did not fail.
+pub(crate) fn note_holdup(state: &mut State, attempt: Attempt) {
+    let now = state.now;
+    let failures = &mut state.task_mut(attempt.id.task).failures;
+    failures.held_up_on.push(attempt.worker);
+    failures.last_setback = now;
+}
+
+/// Whether every worker that takes work has already had the task in vain, so that moving it again is no cure.
+pub(crate) fn has_been_everywhere(state: &State, task: TaskId) -> bool {
+    let failures = &state.task(task).failures;
+    let tried = distinct(state, failures.failed_on.iter().chain(&failures.held_up_on));
+    state.schedulable_workers().all(|(id, _)| tried.contains(&state.first_id(id)))
+}
 
 /// Whether the task may go to this worker now.
 pub(crate) fn suits(state: &State, task: TaskId, worker: WorkerId) -> bool {
@@ -22,7 +38,7 @@ pub(crate) fn suits(state: &State, task: TaskId, worker: WorkerId) -> bool {
     }
     // The better workers may be busy for hours, so the wait for them has a limit, which grows with each setback.
     let setbacks = (failures.failed_on.len() + failures.held_up_on.len()) as u64;
-    if state.now >= failures.last_setback + state.config.holdup_ms().saturating_mul(setbacks) {
+    if state.now - failures.last_setback >= state.config.holdup_ms().saturating_mul(setbacks) {
         return true;
     }
     let tried = distinct(state, failures.failed_on.iter().chain(&failures.held_up_on));

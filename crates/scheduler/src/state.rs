@@ -148,6 +148,11 @@ impl State {
         large.max_by_key(|&(bytes, id)| (Reverse(self.jobs[&id].priority), bytes)).map(|(_, id)| id)
     }
 
+    /// Whether a worker was lost so lately that its replacement may be on its way.
+    pub fn expects_a_replacement(&self) -> bool {
+        self.last_loss.is_some_and(|time| self.now < time + self.config.grace_ms)
+    }
+
     /// The id of the first process that had this worker's name.
     pub fn first_id(&self, worker: WorkerId) -> WorkerId {
         self.first_ids.get(&worker).copied().unwrap_or(worker)

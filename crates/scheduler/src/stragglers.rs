@@ -25,7 +25,7 @@ use crate::speed::Rates;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Exclusion, Reachability};
-use crate::{attempts, estimates, holdups, homes, ledger};
+use crate::{attempts, estimates, holdups, homes, ledger, retries};
 
 /// How often the workers are compared.
 const CHECK_MS: Millis = 200;
@@ -56,7 +56,7 @@ pub(crate) struct Stragglers {
     /// The median of the workers' rates, at the last check.
     peers: Rates,
     last_check: Millis,
-    /// When most workers were last behind at once, and when all were last quiet.
+    /// When most workers were last behind at once, and when all were last quiet or heard no orders.
     last_common_trouble: Option<Millis>,
     last_common_silence: Option<Millis>,
 }
@@ -144,6 +144,10 @@ impl History {
     /// Trouble with only one peer may as well be that peer's fault.
     fn has_trouble_with_several(&self) -> bool {
         self.troubled_peers.len() > 1
+    }
+
+    fn hears_no_orders(&self) -> bool {
+        self.heartbeat.silence_ms > HEARTBEAT_MS * 3 / 2
     }
 
     fn is_on_probation(&self) -> bool {
@@ -276,7 +280,8 @@ impl Stragglers {
 
         // Workers do not all recover from a common trouble at the same moment.
         let is_recent = |last: Option<Millis>| last.is_some_and(|last| now < last + QUIET_MS);
-        if !state.workers.is_empty() && state.workers.keys().all(|&id| is_quiet(state, id)) {
+        let is_out_of_touch = |id: &WorkerId| is_quiet(state, *id) || self.histories[id].hears_no_orders();
+        if !state.workers.is_empty() && state.workers.keys().all(is_out_of_touch) {
             self.last_common_silence = Some(now);
         }
         let silence_counts = !is_recent(self.last_common_silence) && !state.config.wait_out_silence;
@@ -299,8 +304,9 @@ impl Stragglers {
             state.worker_mut(id).speed.handle_saturation(&self.histories[&id].heartbeat);
         }
         for (id, (symptom, lag)) in findings {
-            // A cut or a stuck worker must be gone round however many others there are, or the job would never end.
-            if is_common && !symptom.is_cut() && symptom != Symptom::Stuck {
+            // A worker that makes no progress must be gone round however many others do, or the job would never end.
+            let is_deaf = symptom == Symptom::OrdersDelayed && !is_recent(self.last_common_silence);
+            if is_common && !(symptom.is_cut() || symptom == Symptom::Stuck || is_deaf) {
                 continue;
             }
             let charge_ms = match self.stall_ms(state, id) {
@@ -388,7 +394,8 @@ impl Stragglers {
 
     /// Blames one end of each wait that keeps a slot idle: the end that has lately had trouble with more of its peers.
     /// One reader's word is not enough against a source, so then it is the reader, whose tasks can move without
-    /// anything being redone. If the next reader waits too, the source has had trouble with two.
+    /// anything being redone. If the next reader waits too, the source has had trouble with two. If no reader is left to
+    /// try, it is the source's turn.
     fn attribute_waits(&self, state: &State) -> BTreeMap<WorkerId, Symptom> {
         let blame = |id: WorkerId| {
             let is_stalled = is_quiet(state, id) || self.stall_ms(state, id) > CHARGED_STALL_MS;
@@ -416,7 +423,9 @@ impl Stragglers {
                 continue;
             }
             let is_cut = self.cuts.contains(&(reader, source));
-            let (end, symptom) = match source == reader || blame(source) > blame(reader) {
+            let has_moved_in_vain = |attempt: Attempt| retries::has_been_everywhere(state, attempt.id.task);
+            let is_sources_turn = !is_last(state, source) && worker.next_to_start().is_some_and(has_moved_in_vain);
+            let (end, symptom) = match source == reader || is_sources_turn || blame(source) > blame(reader) {
                 true => (source, Symptom::Serving { is_cut }),
                 false => (reader, Symptom::Fetching { is_cut, source }),
             };
@@ -455,7 +464,7 @@ impl Stragglers {
         if is_quiet(state, id) {
             return worker.has_work().then_some((Symptom::Quiet, 1.0));
         }
-        if heartbeat.silence_ms > HEARTBEAT_MS * 3 / 2 {
+        if history.hears_no_orders() {
             return Some((Symptom::OrdersDelayed, 1.0));
         }
         let transfer = wait.map(|symptom| match symptom.is_cut() {
@@ -515,6 +524,10 @@ impl Stragglers {
         worker.liveness.logged_evidence.take_if(|evidence| *evidence != Evidence::Silent);
         health.update(state, id);
         homes::release_worker(state, id);
+        if matches!(symptom, Symptom::Fetching { .. } | Symptom::OrdersDelayed) {
+            let waiting = state.attempts_on(id).into_iter().filter(|attempt| !attempt.has_started());
+            waiting.for_each(|attempt| retries::note_holdup(state, attempt));
+        }
         attempts::withdraw_unstarted(state, id);
         if symptom == Symptom::Computing {
             state.attempts_on(id).into_iter().for_each(|attempt| speculate(state, attempt));

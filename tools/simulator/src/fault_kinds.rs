@@ -71,7 +71,8 @@ pub enum Sickness {
 /// What may be wrong with any number of workers at once. A job must still succeed while one worker is sound.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Defect {
-    HungDisk,
+    Sick(Sickness),
+    FullDisk,
     /// Its tasks wait for a store for ever, which is no stall.
     HungMount,
     /// Storage refuses every task.
@@ -84,11 +85,15 @@ pub enum Defect {
     KeepsStalling(Millis),
     /// No peer can fetch from it.
     Unreachable,
+    /// It can fetch from no peer.
+    ReachesNobody,
 }
 
 impl Defect {
-    pub const ALL: [Defect; 8] = [
-        Self::HungDisk,
+    pub const ALL: [Defect; 11] = [
+        Self::Sick(Sickness::HungDisk),
+        Self::Sick(Sickness::DropsLargePackets),
+        Self::FullDisk,
         Self::HungMount,
         Self::MissingMount,
         Self::FailingDisk,
@@ -96,6 +101,7 @@ impl Defect {
         Self::KeepsStalling(8_000),
         Self::KeepsStalling(20_000),
         Self::Unreachable,
+        Self::ReachesNobody,
     ];
 }
 

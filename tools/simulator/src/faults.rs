@@ -84,7 +84,14 @@ impl World<'_> {
         self.oracle.excuse_reruns(id);
         self.worker(id).defect = Some(defect);
         match defect {
-            Defect::HungDisk => self.sicken(id, Sickness::HungDisk, FOR_EVER_MS),
+            Defect::Sick(sickness) => {
+                self.sicken(id, sickness, FOR_EVER_MS);
+                // Several such workers are a cut, of which either end may have to make way.
+                if sickness == Sickness::DropsLargePackets {
+                    living.iter().for_each(|&peer| self.oracle.excuse_reruns(peer));
+                }
+            }
+            Defect::FullDisk => self.worker(id).full_until = FOR_EVER_MS,
             Defect::HungMount => self.oracle.note_unreliable(id),
             Defect::KeepsStalling(ms) => {
                 self.oracle.note_unreliable(id);
@@ -93,6 +100,9 @@ impl World<'_> {
             }
             Defect::Unreachable => {
                 living.iter().filter(|&&peer| peer != id).for_each(|&peer| self.cut(Some(peer), Some(id), FOR_EVER_MS))
+            }
+            Defect::ReachesNobody => {
+                living.iter().filter(|&&peer| peer != id).for_each(|&peer| self.cut(Some(id), Some(peer), FOR_EVER_MS))
             }
             Defect::MissingMount | Defect::FailingDisk | Defect::GarblingDisk => {}
         }
