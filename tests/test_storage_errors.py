@@ -3,6 +3,8 @@
 import shutil
 import subprocess
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from harness import S3, Cluster, read_delta
 
@@ -37,6 +39,17 @@ def test_a_bad_answer_is_retried(tmp_path, s3, fault):
     with Cluster(tmp_path, workers=1, env=s3.env) as cluster:
         cluster.run(f"COPY ({total_of('s3://lake/in')}) TO 's3://lake/out' STORED AS DELTA")
     assert read_delta(s3.root / "lake/out").to_pylist() == SUM and sum(s3.fired().values()) == fault["times"]
+
+
+@pytest.mark.long
+def test_a_download_that_trickles_is_not_begun_again(tmp_path, s3):
+    """The column takes 100 s to arrive, which is longer than the store's client keeps resuming one request."""
+    numbers = pa.table({"n": range(500_000)})
+    pq.write_table(numbers, s3.bucket("lake") / "in.parquet", compression="none", use_dictionary=False)
+    with Cluster(tmp_path, workers=1, env=s3.env) as cluster:
+        s3.misbehave(bandwidth=0.04)
+        result = cluster.query(total_of("s3://lake/in.parquet"))
+    assert result.rows.to_pylist() == [{"total": sum(range(500_000))}] and not result.events.of("task_stopped")
 
 
 def test_a_worker_with_bad_keys_is_named_and_others_do_its_tasks(tmp_path):

@@ -98,7 +98,13 @@ impl Source {
         if range.is_empty() && range.end <= self.file.size {
             return Ok(Bytes::new());
         }
-        let bytes = self.request(range).await?.bytes().await.map_err(|error| self.explain(error))?;
+        let found = self.request(range.clone()).await?;
+        if let GetResultPayload::Stream(body) = found.payload {
+            // The store's client gives up on a body after a fixed time, even if bytes keep coming. A download does not.
+            let length = range.end - range.start;
+            return Download { source: self, range, body: Some(body), received: Bytes::new() }.take(length).await;
+        }
+        let bytes = found.bytes().await.map_err(|error| self.explain(error))?;
         if self.has_changed() { Err(Error::inaccessible(&self.file.url, CHANGED)) } else { Ok(bytes) }
     }
 
