@@ -193,7 +193,10 @@ impl Session {
             }
             Ok(Some(ToWorker::Welcome { term, id, live_jobs })) => self.join(link, term, id, &live_jobs),
             Ok(None) if self.term().is_none() => {
-                tracing::warn!("{} hung up: if another worker has this --name or address, give a new one", link.address);
+                tracing::warn!(
+                    "{} hung up: if another worker has this --name or address, give a new one",
+                    link.address
+                );
                 self.redial(Some(link.address));
             }
             _ => self.redial(Some(link.address)),
