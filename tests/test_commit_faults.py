@@ -301,6 +301,18 @@ def test_a_successor_finishes_a_job_that_reads_deeply_nested_columns(tmp_path):
     assert (code, (tmp_path / "t/_delta_log").exists()) in [(0, True), (1, False), (2, False)]
 
 
+def test_a_job_ends_even_if_one_task_writes_very_many_files(tmp_path):
+    """A task's report lists its files, and must fit in one message. Long names stand in for some 300,000 files."""
+    columns = ", ".join(f"value + {number} AS c{number}_{'x' * 1000}" for number in range(31))
+    query = f"SELECT value AS id, {columns} FROM range(3000)"
+    try:
+        with Cluster(tmp_path, workers=1, memory="2GiB") as cluster:
+            result = cluster.run(f"COPY ({query}) TO '{tmp_path}/t' STORED AS DELTA PARTITIONED BY (id)", code=1)
+        assert "3000 files" in result.stderr and not (tmp_path / "t/_delta_log").exists()
+    finally:
+        shutil.rmtree(tmp_path / "t", ignore_errors=True)
+
+
 def test_a_panic_after_the_intent_ends_the_job(tmp_path):
     table = tmp_path / "t"
     append_as_another_program(table)

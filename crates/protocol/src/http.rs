@@ -21,7 +21,7 @@ use crate::frames::{Frames, frames};
 /// The value of the `Upgrade` header.
 const PROTOCOL: &str = "reweave";
 /// Inventories and plans are the largest messages, at a few MiB.
-const FRAME_LIMIT: usize = 256 << 20;
+pub const FRAME_LIMIT: usize = 256 << 20;
 
 /// What a TLS alert looks like to a client that expects HTTP.
 const NOT_HTTP: &str = "it does not answer in plain HTTP; if it uses TLS, give --tls-ca";

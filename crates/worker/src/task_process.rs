@@ -24,6 +24,8 @@ use tokio::sync::oneshot;
 
 /// A plan may hold thousands of cuts, so the latest few are kept decoded.
 const CACHED_PLANS: usize = 4;
+/// A report travels in one frame. A larger one would break the connection each time that it was sent.
+const MAX_REPORT_BYTES: usize = reweave_protocol::http::FRAME_LIMIT - (1 << 20);
 
 /// The function that runs a task. It is [`reweave_operators::run`], except in tests.
 pub type Engine = fn(&StagePlan, &Task, Context) -> Result<Report, Error>;
@@ -178,7 +180,15 @@ impl Process {
             Error::DiskFull => Failure::DiskFull,
             Error::NeedsMemory(bytes) => Failure::NeedsMemory(bytes),
         })?;
-        Ok((Computed { digest: report.digest, has_shuffle_output: !plan.is_durable() }, report.encode()))
+        let encoded = report.encode();
+        if encoded.len() > MAX_REPORT_BYTES {
+            let cause = match report.files.len() {
+                0 => "its statistics or rows are too large".into(),
+                files => format!("it wrote {files} files; use PARTITIONED BY a column with fewer values"),
+            };
+            return Err(Failure::Query(format!("one task has too much to tell the coordinator: {cause}")));
+        }
+        Ok((Computed { digest: report.digest, has_shuffle_output: !plan.is_durable() }, encoded))
     }
 
     fn decode(&self, encoded: &Bytes, task: &[u8]) -> Result<(Arc<StagePlan>, Task), Failure> {
