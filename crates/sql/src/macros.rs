@@ -12,7 +12,9 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 
-use crate::syntax::{each_expression, has_subquery, last_name, name_of_call, normalized, plain_arguments, take};
+use crate::syntax::{
+    each_expression, has_subquery, is_draw, last_name, name_of_call, normalized, plain_arguments, take,
+};
 
 #[derive(Debug)]
 pub struct Macro {
@@ -93,9 +95,7 @@ fn expand_call(call: &mut Function, called: &Macro, earlier: &[&Macro]) -> Resul
         each_expression(&mut body, |part| {
             uses += usize::from(matches!(part, Expr::Identifier(used) if normalized(used) == *parameter))
         });
-        each_expression(argument, |part| {
-            draws |= matches!(part, Expr::Function(call) if matches!(&*name_of_call(call), "random" | "rand" | "uuid"))
-        });
+        each_expression(argument, |part| draws |= is_draw(part));
         if draws && uses > 1 {
             return plan_err!(
                 "{name} uses {parameter} more than once, so it cannot be given random() or uuid(); select that in a \

@@ -218,3 +218,8 @@ pub fn excluded_by(options: &WildcardAdditionalOptions) -> Vec<String> {
     let excepted = options.opt_except.iter().flat_map(|all| all.additional_elements.iter().chain([&all.first_element]));
     excluded_names(options).map(last_name).chain(excepted.map(normalized)).collect()
 }
+
+/// Whether it is a call that gives another value each time.
+pub fn is_draw(expr: &Expr) -> bool {
+    matches!(expr, Expr::Function(call) if matches!(&*name_of_call(call), "random" | "rand" | "uuid"))
+}

@@ -7,10 +7,64 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, plan_err};
-use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Union, lit};
+use datafusion::logical_expr::{Distinct, Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Union, lit};
 use datafusion::optimizer::OptimizerConfig;
 
 use crate::plans::{columns_of, fresh_column, project_as, rewrite_expressions};
+
+/// DataFusion writes an alias out wherever HAVING, QUALIFY or DISTINCT ON uses it, and each copy would draw for itself.
+pub fn refuse_copied_aliases(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let (items, users) = match &node {
+        LogicalPlan::Projection(select) if let LogicalPlan::Filter(filter) = &*select.input => {
+            let is_where = !matches!(*filter.input, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_));
+            (&select.expr, if is_where { Vec::new() } else { vec![&filter.predicate] })
+        }
+        LogicalPlan::Distinct(Distinct::On(select)) => {
+            let order = select.sort_expr.iter().flatten().map(|key| &key.expr);
+            (&select.select_expr, select.on_expr.iter().chain(order).collect())
+        }
+        _ => return Ok(Transformed::no(node)),
+    };
+    for item in items {
+        if let Expr::Alias(alias) = item
+            && item.is_volatile()
+            && users.iter().any(|user| user.exists(|part| Ok(*part == *alias.expr)).unwrap_or(true))
+        {
+            return plan_err!("{} would be drawn again where it is used; select it in a subquery first", alias.name);
+        }
+    }
+    Ok(Transformed::no(node))
+}
+
+/// DataFusion computes the items beside an `unnest` before it, so that all rows from one list would get one `uuid()`.
+pub fn draw_after_unnest(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Unnest(unnest) = &node else { return Ok(Transformed::no(node)) };
+    let LogicalPlan::Projection(items) = &*unnest.input else { return Ok(Transformed::no(node)) };
+    let (mut before, mut after) = (Vec::new(), columns_of(&unnest.schema).collect::<Vec<_>>());
+    for (item, column) in items.expr.iter().zip(items.schema.columns()) {
+        let place = unnest.schema.maybe_index_of_column(&column).filter(|_| !unnest.exec_columns.contains(&column));
+        let Some(place) = place.filter(|_| item.is_volatile()) else {
+            before.push(item.clone());
+            continue;
+        };
+        let carry = |part: Expr| {
+            let Expr::Column(_) = part else { return Ok(Transformed::no(part)) };
+            let carried = fresh_column("carried", config);
+            before.push(part.alias(&carried.name));
+            Ok(Transformed::yes(Expr::Column(carried)))
+        };
+        after[place] = item.clone().transform_up(carry)?.data;
+    }
+    if !after.iter().any(Expr::is_volatile) {
+        return Ok(Transformed::no(node));
+    }
+    let rows = LogicalPlanBuilder::from(items.input.clone()).project(before)?;
+    project_as(
+        rows.unnest_columns_with_options(unnest.exec_columns.clone(), unnest.options.clone())?,
+        after,
+        &unnest.schema,
+    )
+}
 
 pub fn compute_once(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let schema = node.schema().clone();

@@ -6,7 +6,7 @@
 
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::split_binary_owned;
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, binary_expr, lit};
@@ -37,6 +37,15 @@ pub fn may_fail(expr: &Expr, schema: &DFSchema) -> bool {
         Ok(if found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     });
     visited.is_err() || found
+}
+
+/// The same for an expression whose constants are not folded yet. What fails in those is no row's fault.
+pub fn may_fail_for_a_row(expr: &Expr, schema: &DFSchema) -> bool {
+    let fails = |part: &Expr| match part {
+        Expr::AggregateFunction(_) | Expr::WindowFunction(_) => Ok(false),
+        _ => Ok(part.any_column_refs() && !is_total(part, schema)),
+    };
+    expr.exists(fails).unwrap_or(true)
 }
 
 /// A value such as `(SELECT max(day) FROM t) - 7` is the same for all rows, and must reach the scan to skip partitions.
@@ -103,7 +112,7 @@ fn is_total_cast(from: &DataType, to: &DataType) -> bool {
 pub fn guarded(expr: Expr, is_condition: bool, schema: &DFSchema) -> Result<Expr> {
     match expr {
         Expr::BinaryExpr(BinaryExpr { op: op @ (Operator::And | Operator::Or), .. }) => {
-            if !may_fail(&expr, schema) || !is_condition && expr.is_volatile() {
+            if !may_fail(&expr, schema) {
                 return Ok(expr);
             }
             let (risky, safe): (Vec<_>, Vec<_>) =
@@ -113,15 +122,21 @@ pub fn guarded(expr: Expr, is_condition: bool, schema: &DFSchema) -> Result<Expr
             let mut steps = steps
                 .chain(risky.into_iter().map(|part| guarded(part, is_condition, schema)))
                 .collect::<Result<Vec<_>>>()?;
-            // Where no step settles a value, it is still NULL if any step is.
-            let otherwise = if is_condition { steps.last().cloned() } else { steps.iter().cloned().reduce(combine) };
-            steps.pop();
-            let settles = |step: Expr| match op {
-                Operator::Or => (step.into(), lit(true).into()),
-                _ if is_condition => (step.is_not_true().into(), lit(false).into()),
-                _ => (step.is_false().into(), lit(false).into()),
-            };
-            Ok(Expr::Case(Case::new(None, steps.into_iter().map(settles).collect(), otherwise.map(Box::new))))
+            let settled = lit(op == Operator::Or);
+            if !is_condition {
+                // Each row takes one branch, so no step is evaluated twice.
+                let then = |so_far: Expr, step: Expr| {
+                    let unknown = combine(lit(ScalarValue::Boolean(None)), step.clone());
+                    let branches = [(settled.clone(), settled.clone()), (lit(op == Operator::And), step)];
+                    let branches = branches.map(|(when, then)| (when.into(), then.into()));
+                    Expr::Case(Case::new(Some(so_far.into()), branches.into(), Some(unknown.into())))
+                };
+                return Ok(steps.into_iter().reduce(then).expect("some part may fail"));
+            }
+            let last = steps.pop().map(Box::new);
+            let settles = |step: Expr| if op == Operator::Or { step } else { step.is_not_true() };
+            let branches = steps.into_iter().map(|step| (settles(step).into(), settled.clone().into()));
+            Ok(Expr::Case(Case::new(None, branches.collect(), last)))
         }
         Expr::IsTrue(test) => Ok(guarded(*test, true, schema)?.is_true()),
         Expr::Case(Case { expr: None, when_then_expr, else_expr }) => {

@@ -11,10 +11,10 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, HashMap, NullEquality, Result};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, HashMap, NullEquality, Result};
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    BinaryExpr, EmptyRelation, Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Operator, Projection,
+    BinaryExpr, Case, EmptyRelation, Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Operator, Projection,
     binary_expr, lit,
 };
 use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
@@ -252,7 +252,8 @@ impl Pusher<'_> {
                 true
             }
         });
-        join.filter = conjunction(on.into_iter().unique());
+        let on = (0..on.len()).map(|index| with_guarded_keys(&on, index, &schemas, &both));
+        join.filter = conjunction(on.unique());
         let mut below = below.into_iter();
         let plan = LogicalPlan::Join(join)
             .map_children(|side| self.push(side, below.next().unwrap_or_default()).map(Transformed::yes))?;
@@ -354,6 +355,28 @@ fn is_key(condition: &Expr, [one, other]: [&DFSchema; 2]) -> bool {
     };
     let is_pair = |a: &Expr, b: &Expr| reads(a, one) && reads(b, other);
     (is_pair(left, right) || is_pair(right, left)) && left.any_column_refs() && right.any_column_refs()
+}
+
+/// One of a join's conditions. A key is computed before any rows are paired, so one that may fail is made NULL for the
+/// rows that the other conditions exclude whatever their partner.
+fn with_guarded_keys(on: &[Expr], index: usize, sides: &[DFSchemaRef; 2], both: &DFSchema) -> Expr {
+    let guard = |key: Expr| {
+        let side = sides.iter().find(|side| reads(&key, side)).filter(|_| may_fail(&key, both));
+        let guards = on.iter().enumerate().filter(|&(position, part)| {
+            let is_own = side.is_some_and(|side| reads(part, side)) && !part.is_volatile();
+            is_own && (position < index || !may_fail(part, both))
+        });
+        match conjunction(guards.map(|(_, part)| part.clone())) {
+            Some(guards) => Expr::Case(Case::new(None, vec![(guards.into(), key.into())], None)),
+            None => key,
+        }
+    };
+    match on[index].clone() {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_key(&on[index], [&sides[0], &sides[1]]) => {
+            binary_expr(guard(*left), op, guard(*right))
+        }
+        other => other,
+    }
 }
 
 /// What an OR of conditions on several tables says of one of them, in parts that cannot fail.

@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 use datafusion::arrow::array::{NullArray, RecordBatch};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, DFSchemaRef, Result, ScalarValue};
+use datafusion::common::{DFSchema, DFSchemaRef, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -93,6 +93,13 @@ impl Simplifier {
         make_constants_canonical(&mut part);
         let simpler = match &part {
             Expr::ScalarFunction(call) if SHORTHANDS.split(' ').contains(&call.name()) => {
+                // Every other call has become a column by now. This one might be copied.
+                if part.is_volatile() {
+                    return plan_err!(
+                        "{} cannot take random() in a grouping set; select it in a subquery",
+                        call.name()
+                    );
+                }
                 match call.func.simplify(call.args.clone(), &self.context)? {
                     ExprSimplifyResult::Simplified(meaning) => Some(meaning),
                     ExprSimplifyResult::Original(_) => None,
@@ -117,6 +124,7 @@ impl Simplifier {
             Expr::BinaryExpr(BinaryExpr { left, op, right }) if compares(*op) => {
                 match (left.as_literal(), right.as_literal(), op.swap()) {
                     (Some(_), None, Some(swapped)) => Some(binary_expr((**right).clone(), swapped, (**left).clone())),
+                    _ if let Some(range) = self.as_range_of_times(left, *op, right) => Some(range),
                     _ => self.without_cast(left, [&**right]).map(|(left, mut it)| binary_expr(left, *op, it.remove(0))),
                 }
             }
@@ -157,6 +165,35 @@ impl Simplifier {
         ScalarValue::try_from_array(&value.into_array(1)?, 0)
     }
 
+    /// Turns a comparison of `year(time)` with a constant into one of `time`, by which a scan can skip row groups.
+    fn as_range_of_times(&self, year: &Expr, op: Operator, constant: &Expr) -> Option<Expr> {
+        let (Expr::ScalarFunction(call), Expr::Literal(ScalarValue::Int32(Some(wanted)), _)) = (year, constant) else {
+            return None;
+        };
+        let ("date_part", [Expr::Literal(unit, _), time @ Expr::Column(_)]) = (call.name(), &call.args[..]) else {
+            return None;
+        };
+        let data_type = time.get_type(self.context.schema()).ok()?;
+        // All types of time hold the beginning and the end of these years.
+        let fits = (1700..2200).contains(wanted) && keeps_every_value(&DataType::Date32, &data_type);
+        if !fits || !unit.try_as_str()??.eq_ignore_ascii_case("year") {
+            return None;
+        }
+        let start = |year: i32| {
+            let day = ScalarValue::from(format!("{year}-01-01")).cast_to(&DataType::Date32);
+            day.and_then(|day| day.cast_to(&data_type)).ok().map(lit)
+        };
+        let (time, start, end) = (time.clone(), start(*wanted)?, start(wanted + 1)?);
+        match op {
+            Operator::Eq => Some(time.clone().gt_eq(start).and(time.lt(end))),
+            Operator::Lt => Some(time.lt(start)),
+            Operator::LtEq => Some(time.lt(end)),
+            Operator::Gt => Some(time.gt_eq(end)),
+            Operator::GtEq => Some(time.gt_eq(start)),
+            _ => None,
+        }
+    }
+
     /// Turns `CAST(value)`, beside constants, into `value` beside the same constants in its own type. A scan can then
     /// compare them with its statistics.
     fn without_cast<'a>(
@@ -183,6 +220,7 @@ pub fn keeps_every_value(from: &DataType, to: &DataType) -> bool {
         (DataType::Timestamp(coarse, from), DataType::Timestamp(fine, to)) => {
             coarse <= fine && (from.is_some() == to.is_some() || is_utc(from) && is_utc(to))
         }
+        (DataType::Date32, DataType::Date32) => true,
         (DataType::Date32, DataType::Timestamp(_, zone)) => is_utc(zone),
         _ if from.is_integer() && to.is_integer() => {
             from == to

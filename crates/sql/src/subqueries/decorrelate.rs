@@ -24,8 +24,9 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 
-use super::{is_correlated, refuse};
+use super::{can_wait, is_correlated, refuse};
 use crate::plans::{columns_of, filtered, find_node, fresh_column, may_vary, named_as, row_number};
+use crate::rules::failures::may_fail_for_a_row;
 
 /// For one outer row, the subquery's result is those of `rows` that meet the `conditions`.
 pub struct Decorrelated {
@@ -227,15 +228,18 @@ impl OuterQuery<'_> {
     }
 
     fn filter(&self, mut input: Decorrelated, predicate: Expr) -> Result<Decorrelated> {
-        let (lifted, own): (Vec<_>, Vec<_>) =
-            split_conjunction_owned(predicate).into_iter().partition(|it| self.is_used_by(it));
+        // What may fail is lifted too, so that it sees only the rows that some outer row looks up.
+        let is_looked_up = (self.is_used_by(&predicate) || !input.conditions.is_empty()) && self.has_domain()?;
+        let is_lifted = |test: &Expr| self.is_used_by(test) || is_looked_up && can_wait(test, &input.rows);
+        let (lifted, own): (Vec<_>, Vec<_>) = split_conjunction_owned(predicate).into_iter().partition(is_lifted);
         let mut columns = columns_of(input.rows.schema()).collect_vec();
         let mut add_column = |value: Expr| {
             let column = fresh_column("inner", self.config);
             columns.push(value.alias(&column.name));
             Expr::Column(column)
         };
-        let is_pair = |inner: &Expr, outer: &Expr| !self.is_used_by(inner) && !outer.any_column_refs();
+        let is_pair =
+            |inner: &Expr, outer: &Expr| !self.is_used_by(inner) && self.is_used_by(outer) && !outer.any_column_refs();
         for test in lifted {
             let test = match test {
                 Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_equality(op) && is_pair(&left, &right) => {
@@ -259,12 +263,16 @@ impl OuterQuery<'_> {
         })
     }
 
+    /// The two copies of some outer rows would be decorrelated in turn, and then no longer be recognized as equal.
+    fn has_domain(&self) -> Result<bool> {
+        Ok(!((is_correlated(self.rows) || is_sorted(self.rows)) && may_vary(self.rows)?))
+    }
+
     /// Joins the domain to `input` on its conditions. Returns the domain's columns too, which are the new keys.
     fn join_domain(&self, input: Decorrelated, kind: JoinType) -> Result<(Decorrelated, Vec<Column>)> {
-        // The two copies of such rows would be decorrelated in turn, and then no longer be recognized as equal.
-        if (is_correlated(self.rows) || is_sorted(self.rows)) && may_vary(self.rows)? {
+        if !self.has_domain()? {
             return refuse(
-                "the outer rows would be read twice, but come from random(), LIMIT, row_number() or the like",
+                "the outer rows would be read twice, but come from random(), LIMIT, row_number(), a sum of doubles or the like",
             );
         }
         let outer = self.columns();
@@ -289,8 +297,16 @@ impl OuterQuery<'_> {
     }
 
     /// Makes the outer columns available to `exprs` if they use any, and rewrites them to match.
+    ///
+    /// The domain is also joined first if they may fail, so that they see only rows that are looked up, or if they draw
+    /// for rows that several outer rows share.
     fn provide_for(&self, input: Decorrelated, exprs: &[Expr]) -> Result<(Decorrelated, Vec<Expr>)> {
-        if !exprs.iter().any(|expr| self.is_used_by(expr)) {
+        let is_shared = !input.conditions.iter().all(Condition::is_key);
+        let waits = |expr: &Expr| {
+            !input.conditions.is_empty() && may_fail_for_a_row(expr, input.rows.schema())
+                || is_shared && expr.is_volatile()
+        };
+        if !(exprs.iter().any(|expr| self.is_used_by(expr)) || exprs.iter().any(waits) && self.has_domain()?) {
             return Ok((input, exprs.to_vec()));
         }
         let (input, keys) = self.join_domain(input, JoinType::Inner)?;

@@ -34,7 +34,7 @@ pub use decorrelate::varying_outer_rows;
 use reweave_functions::OF_ONE_ROW;
 
 use crate::plans::{columns_of, filtered, find_node, fresh_column, project_as, rewrite_expressions};
-use crate::rules::failures::may_fail;
+use crate::rules::failures::may_fail_for_a_row;
 
 /// This must be applied from the leaves up, so that a subquery's own subqueries are joins already. Types must be
 /// coerced.
@@ -113,10 +113,8 @@ fn lateral_join(join: &Join, subquery: &LogicalPlan, config: &dyn OptimizerConfi
 fn in_filter(condition: Expr, input: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
     let (mut plain, mut with_subqueries) = (Vec::new(), Vec::new());
     for part in split_conjunction_owned(condition) {
-        // A subquery may guard a later condition that can fail. But the tables of a FROM need what joins them.
-        let may_join = matches!(&part, Expr::BinaryExpr(it) if it.left.any_column_refs() && it.right.any_column_refs())
-            && matches!(input, LogicalPlan::Join(_));
-        let must_wait = !with_subqueries.is_empty() && !may_join && may_fail(&part, input.schema());
+        // A subquery may guard a later condition.
+        let must_wait = !with_subqueries.is_empty() && can_wait(&part, &input);
         if needs_join(&part) || must_wait { with_subqueries.push(part) } else { plain.push(part) }
     }
     let outer = filtered(input, plain)?;
@@ -128,6 +126,13 @@ fn in_filter(condition: Expr, input: LogicalPlan, config: &dyn OptimizerConfig) 
         });
     }
     filtered(joins.rows, remaining)
+}
+
+/// Whether a condition on these rows may fail, and so should come after others. But the tables of a FROM need the
+/// conditions that join them.
+fn can_wait(condition: &Expr, rows: &LogicalPlan) -> bool {
+    let may_join = matches!(rows, LogicalPlan::Join(_)) && condition.column_refs().len() > 1;
+    !may_join && may_fail_for_a_row(condition, rows.schema())
 }
 
 /// Whether it has a subquery that the stage planner cannot run first.
