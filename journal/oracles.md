@@ -56,7 +56,7 @@ seeds give other queries now. All findings came from the first oracle. With thos
 
 | Finding | Whose | Now |
 |---|---|---|
-| `JOIN u ON 3 = u.y WHERE u.y = 3` has no rows. It had none at f2a942f either | DataFusion takes `3 = y` and `y = 3` for a contradiction | `fixes/reversed_comparisons.rs` |
+| `JOIN u ON 3 = u.y WHERE u.y = 3` has no rows. It had none at f2a942f either | DataFusion takes `3 = y` and `y = 3` for a contradiction | Our own pushdown, `rules/filters.rs` |
 | `HAVING max(k) > 2` means the alias `k`, over a subquery without a name | DataFusion's SQL planner. The grammar met it as an error on both sides | `fixes/unnamed_subqueries.rs` |
 | `coalesce((SELECT {...} FROM nothing), x)` is NULL | Our fix for empty subqueries missed a column that becomes a constant later | `fixes/empty_scalar_subqueries.rs` |
 | `first_value(x ORDER BY a_struct)` places an inner NULL by how rows meet (two of the four) | DataFusion's accumulators | `fixes/nested_sort_keys.rs` |

@@ -73,6 +73,70 @@ def test_the_rows_of_equal_branches_of_a_union_draw_their_own_values(cluster):
     ) == [(11,)]
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT count(DISTINCT u) = 4 FROM (SELECT uuid() AS u, unnest([1, 2]) FROM range(2))",
+        "SELECT count(DISTINCT u) = 4 FROM (SELECT i || uuid() AS u, i, unnest([i, 2]) FROM range(2) r(i))",
+        "SELECT count(DISTINCT u) = 2 FROM (SELECT u, unnest([1, 2]) FROM (SELECT uuid() AS u FROM range(2)))",
+        """SELECT bool_or(a <> b) FROM (SELECT row_number() OVER (ORDER BY random()) AS a,
+                                               row_number() OVER (ORDER BY random()) AS b FROM range(100))""",
+        """SELECT bool_and(a = b) FROM (SELECT row_number() OVER w AS a, rank() OVER w AS b FROM range(100)
+                                        WINDOW w AS (ORDER BY random()))""",
+        """SELECT count(*) = count(DISTINCT r)
+           FROM (SELECT floor(random() * 9) AS r FROM range(100) GROUP BY floor(random() * 9))""",
+        """SELECT count(*) = 2 FROM (SELECT row_number() OVER (PARTITION BY i % 2 ORDER BY random()) AS n
+                                     FROM range(100) r(i) QUALIFY n = 1)""",
+        """SELECT count(DISTINCT (SELECT j FROM range(1000) s(j) WHERE j <> i ORDER BY random() LIMIT 1)) > 100
+           FROM range(300) r(i)""",
+    ],
+    ids=[
+        "beside_unnest",
+        "with_a_column_beside_unnest",
+        "before_unnest",
+        "two_windows",
+        "one_named_window",
+        "group_key",
+        "qualify",
+        "a_partner_for_each_row",
+    ],
+)
+def test_each_call_draws_once_for_each_row(cluster, query):
+    assert answer(cluster, query) == [(True,)]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT i, random() AS r FROM range(9) t(i) GROUP BY i HAVING r < 0.1",
+        "SELECT i, random() AS r FROM range(9) t(i) QUALIFY row_number() OVER (ORDER BY i) > 1 AND r < 0.1",
+        "SELECT DISTINCT ON (r) floor(random() * 3) AS r FROM range(9)",
+        "SELECT DISTINCT ON (i % 2) i, random() AS r FROM range(9) t(i) ORDER BY i % 2, r",
+        "SELECT coalesce(nullif(floor(random() * 2), 0), 5) AS r, count(*) FROM range(9) GROUP BY ROLLUP (r)",
+    ],
+    ids=["having", "qualify", "distinct_on", "order_of_distinct_on", "rollup"],
+)
+def test_a_value_that_would_be_drawn_again_is_refused(cluster, query):
+    assert "select it in a subquery" in cluster.run(query, code=2).stderr
+
+
+def test_two_aggregates_of_random_are_not_taken_for_one(cluster):
+    """They have one name, so they may be refused."""
+    result = cluster.run("SELECT sum(random()) <> sum(random()) AS differ FROM range(100)", code=None)
+    assert result.code == 2 or result.rows["differ"].to_pylist() == [True]
+
+
+@pytest.mark.xfail(reason="a correlated subquery is computed once for outer rows that look alike to it", strict=True)
+@pytest.mark.parametrize(
+    "value",
+    ["(SELECT random() + i * 0)", "(SELECT max(zero::TEXT || j) FROM range(1) s(j))"],
+    ids=["random", "negative_zero"],
+)
+def test_a_correlated_subquery_is_computed_for_each_outer_row(cluster, value):
+    rows = "(VALUES (1, 0::DOUBLE), (2, '-0.0'::DOUBLE)) t (i, zero)"
+    assert answer(cluster, f"SELECT count(DISTINCT {value}) FROM {rows}") == [(2,)]
+
+
 IS_ITSELF = "CREATE FUNCTION is_itself(x DOUBLE) RETURNS BOOLEAN RETURN x = x;"
 
 

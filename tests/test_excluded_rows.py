@@ -30,6 +30,18 @@ QUERIES = {
         SELECT raw.id FROM raw JOIN (VALUES (1, 12), (3, 0)) good (id, n) ON raw.id = good.id WHERE amount::INT = n""",
     "after_a_subquery": """
         SELECT id FROM raw WHERE id NOT IN (SELECT id FROM raw WHERE day = 'unknown') AND amount::INT < 50""",
+    "key_of_a_left_join": """
+        SELECT count(n) FROM raw LEFT JOIN (VALUES (12)) good (n) ON amount <> 'n/a' AND amount::INT = n""",
+    "key_after_a_guard_that_may_fail": """
+        SELECT id FROM raw JOIN (VALUES (12)) good (n) ON id * 2 <> 4 AND amount::INT = n""",
+    "not_looked_up_by_an_aggregate": """
+        SELECT (SELECT sum(amount::INT) - 11 FROM raw WHERE raw.id = good.id) FROM (VALUES (1)) good (id)""",
+    "not_looked_up_by_exists": """
+        SELECT id FROM (VALUES (1), (3)) good (id)
+        WHERE EXISTS (SELECT 1 FROM raw WHERE raw.id = good.id AND amount::INT = 12)""",
+    "not_looked_up_by_in": """
+        SELECT id FROM (VALUES (1), (3)) good (id) WHERE 12 IN (SELECT amount::INT FROM raw WHERE raw.id = good.id)""",
+    "beside_random": "SELECT sum((amount <> 'n/a' AND amount::INT + random() < 50)::INT) FROM raw",
     "after_having": "SELECT min(id) FROM raw GROUP BY amount HAVING min(day) <> 'unknown' AND amount::INT < 50",
     "after_a_window": """
         SELECT id FROM (SELECT *, min(day) OVER (PARTITION BY amount) AS first FROM raw)
@@ -54,10 +66,17 @@ def test_a_row_that_is_not_excluded_still_fails_the_job(cluster, tmp_path):
     assert "n/a" in cluster.run(csv_table(tmp_path, "raw", RAW) + query, code=1).stderr
 
 
-@pytest.mark.xfail(reason="a correlated subquery is computed for all its keys, and then joined", strict=True)
-def test_a_subquery_does_not_fail_on_rows_that_no_outer_row_looks_up(cluster, tmp_path):
-    query = "SELECT (SELECT sum(amount::INT) FROM raw WHERE raw.id = good.id) FROM (VALUES (1)) good (id)"
-    assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(12,)]
+@pytest.mark.xfail(reason="a key is computed for all rows of its side, before any are paired", strict=True)
+@cases(
+    "query",
+    [
+        "SELECT raw.id FROM raw JOIN (VALUES (1, 12)) good (id, n) ON raw.id = good.id AND amount::INT = n",
+        "SELECT count(*) - 1 FROM raw WHERE amount = 'n/a' OR amount::INT IN (SELECT 12)",
+    ],
+    ids=["second_key", "in_under_or"],
+)
+def test_a_key_does_not_fail_on_rows_that_need_no_partner(cluster, tmp_path, query):
+    assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(1,)]
 
 
 def test_a_guarded_and_or_or_is_null_where_it_should_be(cluster):

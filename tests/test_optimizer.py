@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from answers import Tables
-from answers.small import answer, csv_table
+from answers.small import answer, csv_table, rows_scanned
 
 cases = pytest.mark.parametrize
 
@@ -208,6 +208,15 @@ def test_a_year_can_be_compared_with_9999(cluster, tmp_path, condition):
     shipped = pa.array([datetime.datetime(2027, 1, 4, 10)], pa.timestamp("ns"))
     pq.write_table(pa.table({"shipped": shipped, "day": [datetime.date(2027, 1, 4)]}), tmp_path / "in.parquet")
     assert answer(cluster, f"SELECT count(*) FROM '{tmp_path}/in.parquet' WHERE {condition}") == [(1,)]
+
+
+@cases("condition", ["year(day) = 2026", "year(moment) > 2026", "2026 >= year(day)", "year(moment) < 2026"])
+def test_a_year_skips_row_groups_and_keeps_its_edges(cluster, tmp_path, condition):
+    moments = "SELECT TIMESTAMP '2024-01-01' + INTERVAL (i) HOUR - INTERVAL (i % 2) MICROSECOND AS moment"
+    rows = f"SELECT *, moment::DATE AS day FROM ({moments} FROM range(35000) r(i))"
+    tables = Tables(tmp_path).add("t", rows, rows_per_file=1000)
+    result = tables.check(cluster, f"SELECT count(*) AS n FROM t WHERE {condition}")
+    assert rows_scanned(result) <= result.rows["n"][0].as_py() + 2000
 
 
 @cases(

@@ -23,6 +23,7 @@ use crate::rules::failures::may_fail;
 /// Runs `optimize` on `part`, and on the rest of the plan. `types` has the types that the part's columns will have.
 ///
 /// The part gives only the columns and the rows that some use of it wants, so that its scans can still skip the others.
+/// One that is MATERIALIZED gives all its rows.
 pub fn optimize_apart(
     part: &LogicalPlan,
     types: &DFSchema,
@@ -58,7 +59,9 @@ pub fn optimize_apart(
 
     let columns = columns_of(part.schema()).zip(0..).map(|(column, position)| column.alias(numbered(position)));
     let mut result = LogicalPlanBuilder::new(part.clone()).project(columns)?.alias(name.as_str())?;
-    if let Some(any) = wanted_rows.into_iter().unique().collect::<Option<Vec<_>>>().and_then(disjunction) {
+    if let Some(any) = wanted_rows.into_iter().unique().collect::<Option<Vec<_>>>().and_then(disjunction)
+        && !part.exists(|step| Ok(is_materialized(step)))?
+    {
         result = result.filter(any)?;
     }
     let wanted = table.schema().columns().into_iter().filter(|column| wanted_columns.contains(column));

@@ -6,11 +6,12 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Result, plan_err};
-use datafusion::logical_expr::{Distinct, Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Union, lit};
+use datafusion::common::{Column, Result, plan_err};
+use datafusion::logical_expr::{Distinct, Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Union, Window, lit};
 use datafusion::optimizer::OptimizerConfig;
+use itertools::Itertools;
 
-use crate::plans::{columns_of, fresh_column, project_as, rewrite_expressions};
+use crate::plans::{columns_of, compared_parts, edit_expressions, fresh_column, project_as, rewrite_expressions};
 
 /// DataFusion writes an alias out wherever HAVING, QUALIFY or DISTINCT ON uses it, and each copy would draw for itself.
 pub fn refuse_copied_aliases(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
@@ -83,6 +84,10 @@ pub fn compute_once(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<T
             None
         }
         (LogicalPlan::Limit(_), _) => None,
+        (LogicalPlan::Window(window), _) if let Some(shared) = with_shared_keys(window, config)? => {
+            let shared = compute_once(shared, config)?.data;
+            return project_as(shared.into(), columns_of(&schema).collect(), &schema);
+        }
         // DataFusion computes VALUES while it plans, where nothing is seeded.
         (LogicalPlan::Values(rows), _) if rows.values.iter().flatten().any(Expr::is_volatile) => {
             let select = |row: &Vec<Expr>| {
@@ -120,6 +125,27 @@ pub fn compute_once(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<T
         return Ok(Transformed::yes(node));
     }
     project_as(LogicalPlanBuilder::from(Arc::new(node)), columns_of(&schema).collect(), &schema)
+}
+
+/// The calls over one named window each have a copy of its keys. Those that draw become columns, which the calls share.
+fn with_shared_keys(window: &Window, config: &dyn OptimizerConfig) -> Result<Option<LogicalPlan>> {
+    let mut keys: Vec<(Expr, Column)> = Vec::new();
+    let calls = edit_expressions(LogicalPlan::Window(window.clone()), |part, _| {
+        let Expr::WindowFunction(_) = part else { return Ok(()) };
+        for key in compared_parts(part).into_iter().filter(|key| key.is_volatile()) {
+            let known = keys.iter().find(|(known, _)| known == key).map(|(_, column)| column.clone());
+            let column = known.unwrap_or_else(|| fresh_column("key", config));
+            keys.push((std::mem::replace(key, column.clone().into()), column));
+        }
+        Ok(())
+    })?;
+    if keys.is_empty() {
+        return Ok(None);
+    }
+    let keys = keys.into_iter().unique().map(|(key, column)| key.alias(column.name));
+    let rows = LogicalPlanBuilder::from(window.input.clone()).project(columns_of(window.input.schema()).chain(keys))?;
+    let rows = compute_once(rows.build()?, config)?.data;
+    Ok(Some(LogicalPlan::Window(Window::try_new(calls.data.expressions(), rows.into())?)))
 }
 
 #[test]
