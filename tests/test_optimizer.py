@@ -116,8 +116,9 @@ def test_a_cast_that_loses_digits_is_not_moved_to_the_constant(cluster, tmp_path
         ("SELECT isnan(greatest(0::DOUBLE / 0, 1))", True),
         ("SELECT nullif(round(-0.2::DOUBLE), 0) IS NULL", True),
         ("SELECT CASE round(-0.2::DOUBLE) WHEN 0 THEN 1 ELSE 2 END", 1),
+        ("SELECT date_trunc('millisecond', TIMESTAMP '1969-12-31 23:59:59.9995')::VARCHAR", "1969-12-31 23:59:59.999"),
     ],
-    ids=["match_all_pattern", "nan", "negative_zero", "greatest", "nullif", "case"],
+    ids=["match_all_pattern", "nan", "negative_zero", "greatest", "nullif", "case", "before_1970"],
 )
 def test_a_constant_gives_the_answer_that_a_column_gives(cluster, script, expected):
     """That holds too for a constant that only folding or a moved filter puts in its place."""
