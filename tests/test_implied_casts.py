@@ -22,7 +22,9 @@ FROM (VALUES
 @pytest.fixture(scope="module")
 def tables(tmp_path_factory):
     tables = Tables(tmp_path_factory.mktemp("tables")).add("t", ROWS, rows_per_file=1)
-    return tables.add("pandas", pa.table({"ns": pa.array([datetime.datetime(2027, 1, 4, 10), None], pa.timestamp("ns"))}))
+    return tables.add(
+        "pandas", pa.table({"ns": pa.array([datetime.datetime(2027, 1, 4, 10), None], pa.timestamp("ns"))})
+    )
 
 
 @pytest.fixture
@@ -55,6 +57,7 @@ def answer(cluster, tables):
         ("id IN ('1', '19.5')", "1"),
         ("price > '129.949'", "1"),
         ("code = 9007199254740992", ""),
+        ("big IN (9007199254740992, 0.5)", ""),
         ("code = big", "1 20"),
         ("'1.2345678901234567e-30' || '' > 0", "1 20"),
         ("big = 16777216::FLOAT", ""),
@@ -143,6 +146,7 @@ def test_a_decimal_equals_the_constant_that_spells_it(answer, condition):
         ("([f]::INT[])[1], ([2.5]::INT[])[1], ([[price]]::INT[][])[1][1]", "130,3,130"),
         ("({'a': f}::STRUCT<a INT>)['a'], ([ts]::VARCHAR[])[1]", "130,2027-01-04 10:30:00"),
         ("big > 1e15, big > f, sqrt(big) > 1", "true,true,true"),
+        ("lag(price, 1, 0.005) OVER (ORDER BY id)", "0.005"),
         ("floor(log(id * 1000))", "3.0"),
         ("list_sort([2, NULL, id])[1], list_has_any([id, NULL], [NULL, 2])", "1,false"),
         ("array_to_string([ts], '') || array_to_string([1.0], '')", "2027-01-04 10:30:001.0"),
@@ -216,6 +220,9 @@ def test_values_of_different_types_meet_without_a_loss(answer, query, expected):
         ("date_bin(INTERVAL '1 hour', TIMESTAMP '9999-12-31 10:30:00')", "9999-12-31 10:00:00"),
         ("date_bin(INTERVAL '2 months', ts, '2020-02-15 01:00:00')", "2026-12-15 01:00:00"),
         ("date_trunc('second', TIMESTAMP '1969-12-31 23:59:59.5')", "1969-12-31 23:59:59"),
+        ("TIMESTAMP '1969-12-31 23:59:59.5'::TIMESTAMP(0)", "1969-12-31 23:59:59"),
+        ("to_unixtime(TIMESTAMP '1969-12-31 23:59:59.5')", "-1"),
+        ("lag(day, 1, TIMESTAMP '2027-01-01 10:00:00') OVER (ORDER BY id)", "2027-01-01 10:00:00"),
         ("date_trunc('month', until)", "9999-12-01 00:00:00"),
         ("now() BETWEEN DATE '2020-01-01' AND until", "true"),
         ("year(coalesce(until::TIMESTAMP, DATE '9999-12-31'))", "9999"),
@@ -233,7 +240,9 @@ def test_a_time_keeps_its_hours_and_its_year(answer, value, expected):
 
 @cases("part", ["year", "quarter", "month", "week", "day", "hour", "minute", "second", "millisecond"])
 def test_date_trunc_agrees_with_duckdb_in_every_era(cluster, tables, part):
-    times = "SELECT TIMESTAMP '1500-01-01' + INTERVAL '1000 days 7 hours 61.2345 seconds' * n AS x FROM range(3000) r(n)"
+    times = (
+        "SELECT TIMESTAMP '1500-01-01' + INTERVAL '1000 days 7 hours 61.2345 seconds' * n AS x FROM range(3000) r(n)"
+    )
     tables.check(cluster, f"SELECT x, date_trunc('{part}', x)::TIMESTAMP FROM ({times})")
 
 
@@ -289,3 +298,14 @@ def test_functions_of_text(answer, value, expected):
 )
 def test_padding_to_a_negative_length_gives_empty_text(answer, query, expected):
     assert answer(query) == expected
+
+
+@pytest.mark.xfail(reason="DataFusion's running median adds the two middle values before it halves them", strict=True)
+def test_a_running_median_of_the_largest_doubles_is_finite(answer):
+    medians = "SELECT median(x) OVER (ORDER BY x) AS m FROM (VALUES (1.7e308), (1.6e308)) v(x)"
+    assert answer(f"SELECT max(m) < 1.7e308 FROM ({medians})") == ["true"]
+
+
+@pytest.mark.xfail(reason="no type of timestamp holds both nanoseconds and the year 9999", strict=True)
+def test_a_column_of_nanoseconds_can_share_a_result_with_the_year_9999(answer):
+    assert answer("SELECT year(max(x)) FROM (SELECT ns AS x FROM pandas UNION ALL SELECT until FROM t)") == ["9999"]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, make_array, new_empty_array};
 use datafusion::arrow::compute::kernels::cmp::distinct;
-use datafusion::arrow::datatypes::{DataType, FieldRef, Fields};
+use datafusion::arrow::datatypes::{DataType, FieldRef, Fields, Int64Type};
 use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::logical_expr::{Expr, lit};
@@ -15,7 +15,7 @@ use crate::numbers::{DECIMAL_AS_DOUBLE, NEAREST_WHOLE};
 use crate::precision::digits_and_scale;
 use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 use crate::texts::{LIST_AS_TEXT, TIME_AS_TEXT, WITH_SECONDS, WITHOUT_EXPONENT, WITHOUT_FRACTION, without_exponent};
-use crate::times::TIMESTAMP;
+use crate::times::{TIMESTAMP, tick_of};
 
 pub(crate) const ALL: [Simple; 2] = [PREPARED_ITEMS, UNCHANGED_BY_CAST];
 
@@ -24,7 +24,7 @@ pub(crate) const ALL: [Simple; 2] = [PREPARED_ITEMS, UNCHANGED_BY_CAST];
 pub fn prepared(value: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
     Ok(match preparation(from, to) {
         Some(function) => function.call([value]),
-        None if has_part(from, to, |from, to| preparation(from, to).is_some()) => {
+        None if has_part(from, to, |from, to| preparation(from, to).is_some() || is_coarser(from, to)) => {
             PREPARED_ITEMS.call([value, lit(ScalarValue::new_default(to)?)])
         }
         None => value,
@@ -46,7 +46,11 @@ fn preparation(from: &DataType, to: &DataType) -> Option<Simple> {
     })
 }
 
-/// Prepares what is inside a list or a struct. The second argument is any value of the type that is cast to.
+fn is_coarser(from: &DataType, to: &DataType) -> bool {
+    matches!((from, to), (DataType::Timestamp(given, _), DataType::Timestamp(kept, _)) if given > kept)
+}
+
+/// Prepares what is inside a list or a struct, or needs to know its new unit. The second argument is any value of the type that is cast to.
 const PREPARED_ITEMS: Simple = Simple {
     name: "prepared_items",
     naming: Naming::Argument,
@@ -61,6 +65,12 @@ pub(crate) fn prepare(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     match preparation(values.data_type(), to) {
         Some(Simple { result, body: Arrays(body), .. }) if let Some(result) = result(&[values.data_type().clone()]) => {
             body(std::slice::from_ref(values), &result)
+        }
+        // Arrow cuts towards 1970, which moves an earlier time up.
+        _ if is_coarser(values.data_type(), to) => {
+            let (ticks, unit) = (cast(values, &DataType::Int64)?, (tick_of(to) / tick_of(values.data_type())) as i64);
+            let floor = |ticks: i64| ticks.saturating_sub(ticks.rem_euclid(unit));
+            cast(&(Arc::new(ticks.as_primitive::<Int64Type>().unary::<_, Int64Type>(floor)) as _), values.data_type())
         }
         _ => Ok(values.clone()),
     }
@@ -81,7 +91,7 @@ fn may_lose(from: &DataType, to: &DataType) -> bool {
             from.is_string() || from.is_floating() || scale(from).is_some_and(|given| given > kept)
         }
         (DataType::Int64 | DataType::UInt64, DataType::Float64) => true,
-        (DataType::Timestamp(given, _), DataType::Timestamp(kept, _)) => given > kept,
+        _ if is_coarser(from, to) => true,
         (DataType::Timestamp(..), DataType::Date32) => true,
         (_, DataType::Date32) => from.is_string(),
         _ => false,

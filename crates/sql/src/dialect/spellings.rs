@@ -344,6 +344,7 @@ pub fn definition(name: &str, arguments: usize) -> Option<String> {
         ("strftime", 2) => "to_char(CAST($1 AS TIMESTAMP), $2)",
         ("if", 3) => "CASE WHEN $1 THEN $2 ELSE $3 END",
         ("position", 2) => "strpos($2, $1)",
+        ("to_unixtime", 1) => "to_unixtime(to_timestamp_seconds($1))",
         ("to_unixtime", 2) => "to_unixtime(to_timestamp_seconds($1, $2))",
         // DataFusion's `log` divides two logarithms, which makes that of 1000 less than 3.
         ("log", 1) => "log10($1)",

@@ -292,6 +292,8 @@ fn for_numbers(operands: &mut [Operand], meeting: Meeting) {
     let places = decimals.map(|(_, scale)| scale).max();
     // DataFusion makes decimals of these two.
     let places = places.or((has(operands, DataType::UInt64) && has(operands, DataType::Int64)).then_some(0));
+    let is_long = |it: &Operand| it.data_type.is_integer() && it.literal.is_some() && it.digits.is_none();
+    let places = places.or(operands.iter().any(is_long).then_some(0));
     let as_decimal = |it: &Operand| {
         let (whole, scale) = it.digits?;
         let fits = scale <= places?.max(DOUBLE_DIGITS) && whole <= MOST_DIGITS - places?.max(scale);

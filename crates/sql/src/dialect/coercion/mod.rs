@@ -181,7 +181,7 @@ fn in_expression(part: &mut Expr, schema: &DFSchema) -> Result<()> {
         Expr::WindowFunction(call) => match &call.fun {
             WindowFunctionDefinition::AggregateUDF(it) => convert_arguments(&**it, &mut call.params.args, schema),
             WindowFunctionDefinition::WindowUDF(it) if matches!(it.name(), "lag" | "lead") => {
-                refuse_number_as_time(&call.params.args, schema)
+                in_lag(&mut call.params.args, schema)
             }
             WindowFunctionDefinition::WindowUDF(it) => convert_arguments(&**it, &mut call.params.args, schema),
         },
@@ -189,11 +189,16 @@ fn in_expression(part: &mut Expr, schema: &DFSchema) -> Result<()> {
     }
 }
 
-/// `lag` and `lead` cast their default by themselves.
-fn refuse_number_as_time(arguments: &[Expr], schema: &DFSchema) -> Result<()> {
-    match arguments {
-        [values, _, default] if values.get_type(schema)?.is_temporal() && default.get_type(schema)?.is_numeric() => {
+/// `lag` and `lead` cast their default to the type of their values, whatever that loses.
+fn in_lag(arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
+    let [values, _, default] = arguments else { return Ok(()) };
+    match values.get_type(schema)? {
+        given if given.is_temporal() && default.get_type(schema)?.is_numeric() => {
             plan_err!("the default {} is a number, where a date or a time is needed", default.human_display())
+        }
+        given if is_date(&given) || given.is_decimal() => {
+            // The first round makes a decimal of a constant. The second widens both, which `lag` would not ask for.
+            (0..2).try_for_each(|_| unify(vec![&mut *values, &mut *default], Meeting::Chosen, schema))
         }
         _ => Ok(()),
     }

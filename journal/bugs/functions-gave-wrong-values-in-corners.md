@@ -1,0 +1,18 @@
+# Functions of texts, lists and numbers gave wrong values in corners
+
+**Showed.** `regexp_match` left out a group that took no part, so minutes were read as hours. `regexp_replace` dropped `$net`. JSON
+that was cut off inside 1234.50 gave 12. `lpad` panicked at a negative length. `position('b', 'abc')` was 0, and `concat_ws` wrote a
+list out. `NOT (9 = ANY ([1, NULL]))` was true. -0.0 differed from 0.0 inside a row. A running `quantile_cont` kept six places of
+its weight. A cast of a list cut fractions off. `log(1000)` was less than 3, and `trunc` rounded long integers.
+
+**Cause.** Each is a corner of a function of DataFusion's or Arrow's, except that our JSON reader stopped at the value it wanted.
+
+**Fix.** `regexp_match`, `regexp_replace` and the accumulator of `percentile_cont` are our own. JSON is read to its end. `ANY` is
+planned as `NOT ALL`. Casts and canonical floats reach inside lists and structs. The rest are respelled or refused.
+
+**Cost.** Extracting from JSON reads each text that has the value once more, in full. `concat_ws` of a list is refused, and so is
+`\2` in a replacement whose pattern has one group. `list_sort` puts NULLs last. Still open: a running `median` overflows for
+doubles near the largest.
+
+**Tests.** `test_functions_of_text`, `test_regexp_match_keeps_the_place_of_a_group_that_did_not_match`,
+`test_padding_to_a_negative_length_gives_empty_text` and `test_a_number_keeps_its_digits`, in `tests/test_implied_casts.py`.

@@ -1,0 +1,20 @@
+# Functions of times lost hours and years, and took numbers for times
+
+**Showed.** `to_timestamp('2027-01-05-10', '%Y-%m-%d-%H')` gave midnight, and `%f` read .123456 as .000123456.
+`to_date(20270105, '%Y%m%d')` was in the year 57467. `date_bin` of the year 9999 was NULL, and `date_trunc` of it failed.
+`date_add` dropped the time of day of a text. A cast between a number and a timestamp counted microseconds. A time before 1970 was
+rounded up by `date_trunc` and by a cast to a coarser unit.
+
+**Cause.** DataFusion's functions work in nanoseconds, fall back on the date when a time of day is not complete, and hand numbers
+to Arrow's casts, which count in the unit of the type.
+
+**Fix.** `to_timestamp` and its like, `to_date`, `date_trunc` and `date_bin` are our own, in `parsing.rs` and `periods.rs`. Text
+to which an interval is added is a timestamp. Casts between numbers and times are refused. `strftime` respells its format at run
+time too.
+
+**Cost.** `to_timestamp`, and `date_trunc` or `date_bin` of a date or a text, give microseconds where they gave nanoseconds;
+`to_timestamp_nanos` keeps those. A table that was written from such a column sees no change, since Delta holds microseconds. A
+script that cast a number to a time must say which unit it means. A filter on a cast to a coarser unit skips no row groups.
+
+**Tests.** `test_a_time_keeps_its_hours_and_its_year`, `test_date_trunc_agrees_with_duckdb_in_every_era` and
+`test_a_value_that_has_no_right_reading_is_refused`, in `tests/test_implied_casts.py`.
