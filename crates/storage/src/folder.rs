@@ -175,7 +175,7 @@ pub(crate) fn sweep(folder: &std::path::Path) {
 ///
 /// That a folder exists proves nothing, since its maker may have failed or died before the sync. So each process syncs
 /// each name itself, once.
-pub(crate) fn create_folder_durably(folder: &std::path::Path) -> io::Result<()> {
+fn create_folder_durably(folder: &std::path::Path) -> io::Result<()> {
     type Identity = (std::path::PathBuf, u64, Option<std::time::SystemTime>);
     static SYNCED: parking_lot::Mutex<BTreeSet<Identity>> = parking_lot::Mutex::new(BTreeSet::new());
     const MAX_REMEMBERED: usize = 10_000;
