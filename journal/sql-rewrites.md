@@ -1,7 +1,7 @@
 # What is rewritten before DataFusion's plan is used
 
 This page is as of f2a942f. Since then [subqueries](decorrelating-subqueries.md) have been redone, and the files have been
-[moved, and some corners dropped](fixes-that-can-be-removed.md).
+[moved, and some corners dropped](fixes-that-can-be-removed.md). Names are now [bound before planning](bugs/names-bound-to-the-wrong-table.md).
 
 **Wrong answers.** We knew of EXCEPT ALL, INTERSECT ALL and NOT IN. Reading the optimizer's source for those turned up
 more, each confirmed with DataFusion 55.0 against DuckDB on the tables of `crates/sql/src/rewrite/tests.rs`:

@@ -120,6 +120,10 @@ def test_a_table_with_a_schema_can_be_joined_with_using(cluster, tmp_path):
     two_outputs=("SELECT s.id, b.id FROM staff s, staff b ORDER BY id", "Ambiguous"),
     an_alias_or_an_outer_column=("SELECT (SELECT n AS pay FROM (SELECT 1 AS n) WHERE pay = 1) FROM staff", "Ambiguous"),
     two_columns_of_one_side=("SELECT * FROM edges a, edges b EXCEPT SELECT 1, 2, 3, 4", "two columns named src"),
+    a_field_or_an_outer_column=(
+        "SELECT id FROM staff WHERE id IN (SELECT id FROM (SELECT unnest({'id': 1, 'n': 2})))",
+        "Ambiguous",
+    ),
     a_table=("SELECT staff.id FROM staff, staff", "Ambiguous"),
     another_schema=("SELECT archive.staff.id FROM staff", "no column named"),
     after_a_union=("SELECT id FROM staff UNION ALL SELECT boss FROM staff ORDER BY pay", "not in the result"),
@@ -417,6 +421,14 @@ def test_a_view_never_reads_a_table_that_has_been_replaced(cluster, tmp_path):
     assert answer(cluster, script + view + "CREATE OR REPLACE VIEW top AS SELECT id + 1 FROM top; FROM top") == ["3"]
 
 
+def test_a_view_never_calls_a_function_that_has_been_replaced(cluster):
+    define = "CREATE OR REPLACE FUNCTION {}(x INT) RETURNS INT RETURN {};".format
+    script = define("vat", "x + 1") + define("gross", "vat(x) * 2") + define("other", "x")
+    script += "CREATE VIEW prices AS SELECT gross(1);"
+    assert "replaced after the view prices" in refusal(cluster, script + define("vat", "x + 2") + "FROM prices")
+    assert answer(cluster, script + define("other", "-x") + "FROM prices") == ["4"]
+
+
 ROWS = "STORED AS JSON LOCATION 'rows.json'; SELECT * FROM t"
 
 
@@ -447,6 +459,8 @@ ROWS = "STORED AS JSON LOCATION 'rows.json'; SELECT * FROM t"
         "STRICT",
     ),
     positional_join=("SELECT count(*) FROM unnest([1, 2, 3]) POSITIONAL JOIN range(3) b(y)", "POSITIONAL JOIN is not"),
+    a_unit_without_interval=("SELECT hired + 1 month FROM staff", "INTERVAL '1 month'"),
+    a_position_inside_a_call=("SELECT array_agg(pay ORDER BY 1) FROM staff", "takes no position"),
     types_in_an_alias=("SELECT * FROM (VALUES (1.5)) v (x INT)", "no types"),
     ordinality=("SELECT * FROM staff, LATERAL range(3) WITH ORDINALITY", "ORDINALITY"),
     into=("SELECT 1 UNION SELECT 2 INTO other", "INTO"),
@@ -475,6 +489,9 @@ def test_a_column_may_be_named_interval(cluster, tables):
         "SELECT k, count(*) FROM t GROUP BY k UNION ALL SELECT k, count(*) FROM u GROUP BY k ORDER BY count(*), k",
         "SELECT id, k FROM t UNION SELECT id, w FROM u ORDER BY k DESC, (1)",
         "(SELECT id FROM t) ORDER BY v",
+        "SELECT t.k FROM t JOIN u ON t.id = u.id ORDER BY -k",
+        "SELECT t.k + u.k AS k FROM t JOIN u ON t.id = u.id ORDER BY -k",
+        'SELECT * FROM (SELECT -id AS "A", id AS b FROM t) ORDER BY ALL',
         "SELECT u.id AS id FROM t ORDER BY id + 0 DESC",
         "SELECT u.id FROM t ORDER BY id",
         "SELECT sum(v) FROM t GROUP BY id % 7 ORDER BY (sum(v) * 0.1)::INT::TEXT, 1",
@@ -515,6 +532,7 @@ def test_sort_keys_mean_what_they_do_in_duckdb(cluster, tables, query):
         "SELECT CAST(floor(x) AS INTEGER), count(*) FROM t GROUP BY ROLLUP (floor(x), floor(x)::INT)",
         "SELECT count(*), grouping(k::INT + x) FROM t GROUP BY CUBE (k + x, k::INT + x)",
         "SELECT -k AS k, count(*) FROM t GROUP BY ROLLUP (1)",
+        "SELECT min((v > 3 AND k > 1) IS NOT NULL) AS a, min(v > 3 AND (k > 1) IS NOT NULL) AS b FROM t",
         "SELECT k + 1, count(*) FROM t GROUP BY ROLLUP (1)",
         "SELECT id, rank() OVER (ORDER BY id - (v - k)), rank() OVER (ORDER BY id - v - k) FROM t",
         "SELECT sum(v) FILTER (WHERE id - (v - k) > 0), sum(v) FILTER (WHERE id - v - k > 0) FROM t",

@@ -217,16 +217,36 @@ fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
         starts_item = matches!(token, Token::LParen | Token::Comma);
     }
     interval_as_column(&mut tokens);
+    refuse_bare_units(&tokens)?;
     let mut statements = DFParserBuilder::new(tokens).build()?.parse_statements()?;
     statements.pop_front().map_or_else(refuse, Ok)
+}
+
+fn is_unit(word: &str) -> bool {
+    const UNITS: &str = "year quarter month week day hour minute second millisecond microsecond nanosecond";
+    UNITS.split(' ').any(|unit| unit == word.to_lowercase().trim_end_matches('s'))
+}
+
+/// In `d + 1 month` the parser takes the unit for an alias, and a day is added.
+fn refuse_bare_units(tokens: &[TokenWithSpan]) -> DataFusionResult<()> {
+    let tokens: Vec<_> = tokens.iter().map(|it| &it.token).filter(|it| !matches!(it, Token::Whitespace(_))).collect();
+    for four in tokens.windows(4) {
+        if let [before, Token::Plus | Token::Minus, Token::Number(count, _), Token::Word(unit)] = four
+            && !matches!(before, Token::Word(word) if word.keyword == Keyword::INTERVAL)
+            && unit.quote_style.is_none()
+            && is_unit(&unit.value)
+            && !unit.value.to_lowercase().starts_with("day")
+        {
+            return plan_err!("write INTERVAL '{count} {unit}', or AS {unit} if that is an alias");
+        }
+    }
+    Ok(())
 }
 
 /// The parser takes `interval - 1` for a literal. Before an operator the word is a column's name, unless that is a sign
 /// with a quote or a unit after it.
 fn interval_as_column(tokens: &mut [TokenWithSpan]) {
     use Keyword::{AND, AS, ASC, BETWEEN, DESC, ELSE, END, FROM, IN, IS, LIKE, OR, THEN, WHEN};
-    const UNITS: &str = "year quarter month week day hour minute second millisecond microsecond nanosecond";
-    let is_unit = |word: &str| UNITS.split(' ').any(|unit| unit == word.to_lowercase().trim_end_matches('s'));
     let mut tokens: Vec<_> =
         tokens.iter_mut().map(|it| &mut it.token).filter(|it| !matches!(it, Token::Whitespace(_))).collect();
     for index in 1..tokens.len() {

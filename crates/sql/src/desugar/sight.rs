@@ -63,6 +63,11 @@ impl Level {
         }
     }
 
+    /// If that is of a struct, its fields are columns whose names only their types would tell.
+    fn has_unnamed_unnest(&self) -> bool {
+        self.inputs.keys().any(|name| name.starts_with("unnest("))
+    }
+
     /// The value that the first of `parts` name, and how many those are. The rest are fields of that value.
     fn find(&self, parts: &[String]) -> Result<Option<(Expr, usize)>> {
         for length in (1..parts.len()).rev() {
@@ -95,10 +100,13 @@ impl Sight {
     /// Writes a name as `table.column`, and then its fields. An unknown name is left for planning to report.
     pub fn bind(&mut self, written: &[Ident]) -> Result<Expr> {
         let parts = written.iter().map(normalized).collect_vec();
-        let is_alias = parts.len() == 1 && self.levels.last().is_some_and(|own| own.early_aliases.contains(&parts[0]));
+        let mut may_be_nearer = parts.len() == 1 && self.levels.last().is_some_and(|own| own.early_aliases.contains(&parts[0]));
         for (distance, level) in self.levels.iter_mut().rev().enumerate() {
-            let Some((mut value, length)) = level.find(&parts)? else { continue };
-            if is_alias && distance > 0 {
+            let Some((mut value, length)) = level.find(&parts)? else {
+                may_be_nearer |= parts.len() == 1 && level.has_unnamed_unnest();
+                continue;
+            };
+            if may_be_nearer && distance > 0 {
                 return ambiguous(&parts[0]);
             }
             level.is_used = true;

@@ -190,7 +190,7 @@ fn named_parts(select: &mut Select, order: &mut Option<OrderBy>) -> Vec<Expr> {
     let mut parts = group_keys(select);
     let has_unnest = first_unnest(&mut select.projection).is_some();
     let mut in_call = |part: &mut Expr| {
-        let is_unnest = is_call_of(part, UNNEST);
+        let (is_unnest, is_aggregate) = (is_call_of(part, UNNEST), group_by_keys::is_aggregate(part));
         match part {
             Expr::CompoundIdentifier(_) if has_unnest => parts.push(part.clone()),
             Expr::Function(call) => {
@@ -208,7 +208,12 @@ fn named_parts(select: &mut Select, order: &mut Option<OrderBy>) -> Vec<Expr> {
                     sorted.extend(keys);
                 }
                 parts.extend(sorted.into_iter().map(|key| key.expr.clone()).chain(call.filter.as_deref().cloned()));
-                parts.extend(plain_arguments(&mut call.args).into_iter().filter(|_| is_unnest).map(|it| it.clone()));
+                // The casts in an aggregate's argument are named already, but not all of its brackets.
+                let is_computed_apart = is_aggregate || call.over.is_some();
+                for argument in plain_arguments(&mut call.args) {
+                    let is_named = is_unnest || is_computed_apart && has_part(argument, is_test);
+                    parts.extend(is_named.then(|| argument.clone()));
+                }
             }
             _ => {}
         }
@@ -228,6 +233,12 @@ fn named_parts(select: &mut Select, order: &mut Option<OrderBy>) -> Vec<Expr> {
         _ => None,
     }));
     parts
+}
+
+fn is_test(part: &Expr) -> bool {
+    use Expr::*;
+    matches!(part, IsNull(_) | IsNotNull(_) | IsTrue(_) | IsNotTrue(_) | IsFalse(_) | IsNotFalse(_))
+        || matches!(part, Between { .. } | InList { .. } | Like { .. } | ILike { .. } | UnaryOp { .. })
 }
 
 fn group_keys(select: &mut Select) -> Vec<Expr> {

@@ -53,12 +53,16 @@ pub fn as_output(key: &mut Expr, is_in_set: bool, inputs: &Level, outputs: &[Out
     }))
 }
 
-/// DataFusion's own choice will do beside `*`, and without an aggregate.
-pub fn spell_out_all(group_by: &mut GroupByExpr, items: &mut [Item]) {
+/// Whether it is a call of an aggregate, and has no window.
+pub fn is_aggregate(part: &Expr) -> bool {
     static AGGREGATES: LazyLock<HashSet<String>> =
         LazyLock::new(|| reweave_functions::session_state().aggregate_functions().keys().cloned().collect());
+    matches!(part, Expr::Function(call) if call.over.is_none() && AGGREGATES.contains(&name_of_call(call)))
+}
+
+/// DataFusion's own choice will do beside `*`, and without an aggregate.
+pub fn spell_out_all(group_by: &mut GroupByExpr, items: &mut [Item]) {
     let GroupByExpr::All(_) = group_by else { return };
-    let is_aggregate = |part: &Expr| matches!(part, Expr::Function(call) if call.over.is_none() && AGGREGATES.contains(&name_of_call(call)));
     let (mut positions, mut has_aggregate) = (Vec::new(), false);
     for (item, position) in items.iter_mut().zip(1..) {
         let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = &mut item.syntax else { return };

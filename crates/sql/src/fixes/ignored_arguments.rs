@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use crate::dialect::spellings::{definition, synonym};
-use crate::syntax::{name_of_call, plain_arguments, text_of};
+use crate::syntax::{name_of_call, plain_arguments, position, text_of};
 
 /// This must see the call as it was written, before it is respelled.
 pub fn check(call: &mut Function) -> Result<()> {
@@ -53,6 +53,12 @@ pub fn check(call: &mut Function) -> Result<()> {
     }
     if let Some(clause) = list.clauses.iter().find(|clause| matches!(clause, FunctionArgumentClause::Having(_))) {
         return plan_err!("{clause} is not supported inside a call");
+    }
+    // In SQL this is a constant, and to DataFusion a position among the input's columns.
+    let is_sorted_by_number =
+        |clause: &_| matches!(clause, FunctionArgumentClause::OrderBy(keys) if keys.iter().any(|key| position(&key.expr).is_some()));
+    if list.clauses.iter().any(is_sorted_by_number) {
+        return plan_err!("inside {written}(...), ORDER BY takes no position; name the column");
     }
     let is_star = |argument: &FunctionArg| matches!(argument, FunctionArg::Unnamed(it) if !matches!(it, FunctionArgExpr::Expr(_)));
     match (name, &list.args[..]) {

@@ -30,6 +30,18 @@ pub fn keys(order: &mut Option<OrderBy>) -> &mut [OrderByExpr] {
     }
 }
 
+/// DataFusion would look up each column of a `*` again, by its name in lower case. An `unnest` may be several columns,
+/// and is left for it to refuse.
+pub fn spell_out_all(order: &mut Option<OrderBy>, outputs: &[Output]) {
+    if let Some(OrderBy { kind, .. }) = order
+        && let OrderByKind::All(options) = *kind
+        && !outputs.iter().any(|output| output.name.to_lowercase().starts_with("unnest("))
+    {
+        let key = |position| OrderByExpr { expr: number(position), options, with_fill: None };
+        *kind = OrderByKind::Expressions((1..=outputs.len()).map(key).collect());
+    }
+}
+
 /// The output that a key means by its position or by its name. A position loses its brackets.
 pub fn output_named<'a>(key: &mut Expr, inputs: &Level, outputs: &'a [Output]) -> Result<Option<&'a Output>> {
     if let Some(position) = position(key) {

@@ -1,0 +1,14 @@
+# A subquery's order was dropped under an aggregate
+
+**Showed.** `SELECT array_agg(id) FROM (SELECT * FROM t ORDER BY v)` was not in the order of `v`, as it is in PostgreSQL
+and DuckDB. Nor was `row_number() OVER ()`, or what DISTINCT ON kept.
+
+**Cause.** The sort was dropped on purpose, since a cluster keeps no order between stages.
+
+**Fix.** `dialect/subquery_order.rs` carries the sort's keys up as columns, and makes them the order of each call that
+depends on one and has none.
+
+**Cost.** Such a call now sorts. The order is still not carried through a join, a UNION or a `WITH` query that is stored
+for several uses.
+
+**Tests.** `test_what_depends_on_the_order_of_its_rows_gets_that_of_a_sorted_subquery` in `tests/test_names.py`.
