@@ -566,9 +566,24 @@ def test_the_names_that_planning_adds_are_not_shown(cluster, tables):
         "SELECT id, row_number() OVER (), lag(id) OVER (), rank() OVER (), count(*) OVER () FROM (FROM t ORDER BY v)",
         "SELECT id, sum(id) OVER (ROWS UNBOUNDED PRECEDING) FROM (SELECT id FROM t ORDER BY v)",
         "SELECT DISTINCT ON (k) k, id FROM (FROM t ORDER BY v)",
+        "SELECT id, count(*) OVER () FROM (FROM t ORDER BY v DESC) LIMIT 3",
+        "SELECT id, row_number() OVER () FROM (FROM t ORDER BY v DESC) LIMIT 3",
         "SELECT k, list(id) FROM (FROM t ORDER BY v) GROUP BY ROLLUP (k)",
         "SELECT id, first_value(id) OVER (PARTITION BY k), sum(id) OVER (PARTITION BY k) FROM (FROM t ORDER BY v)",
     ],
 )
 def test_what_depends_on_the_order_of_its_rows_gets_that_of_a_sorted_subquery(cluster, tables, query):
+    tables.check(cluster, query, task_bytes=1000)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "WITH top AS (SELECT id FROM t ORDER BY v LIMIT 15) SELECT array_agg(id), (SELECT count(*) FROM top) FROM top",
+        "WITH top AS (SELECT id, k, row_number() OVER (ORDER BY id) AS r FROM t ORDER BY v) SELECT k, array_agg(r), (SELECT count(*) FROM top) FROM top GROUP BY k",
+        "WITH top AS (SELECT id, k, row_number() OVER (ORDER BY id) AS r FROM t ORDER BY v) SELECT id, (SELECT count(*) FROM top) FROM top LIMIT 3",
+    ],
+)
+def test_a_sorted_with_query_keeps_its_order_in_each_of_two_uses(cluster, tables, query):
+    """It does so if it is used once, and a second use must not change the first."""
     tables.check(cluster, query, task_bytes=1000)

@@ -17,9 +17,14 @@ use crate::plans::{columns_of, fresh_column, project_as, rewrite_expressions};
 /// This must come before [`drop_unseen`] has been through the plan.
 pub fn hand_to_calls(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let wants_order = |call: &Expr| call.exists(|part| Ok(missing_order(&mut part.clone()).is_some())).unwrap_or(false);
+    // Windows without keys leave the rows in their order, for a LIMIT or the result to see.
+    let is_keyless = |call: &Expr| {
+        matches!(call, Expr::WindowFunction(it) if it.params.partition_by.is_empty() && it.params.order_by.is_empty())
+    };
+    let stays_sorted = matches!(&node, LogicalPlan::Window(step) if step.window_expr.iter().all(is_keyless));
     let input = match &node {
         LogicalPlan::Aggregate(step) if step.aggr_expr.iter().any(wants_order) => &step.input,
-        LogicalPlan::Window(step) if step.window_expr.iter().any(wants_order) => &step.input,
+        LogicalPlan::Window(step) if stays_sorted || step.window_expr.iter().any(wants_order) => &step.input,
         LogicalPlan::Distinct(Distinct::On(step)) if step.sort_expr.is_none() => &step.input,
         _ => return Ok(Transformed::no(node)),
     };
@@ -34,12 +39,12 @@ pub fn hand_to_calls(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<
         // The calls of one step must have one order.
         LogicalPlan::Window(step) => step.window_expr.into_iter().try_fold(rows, |rows, call| rows.window([call]))?,
         LogicalPlan::Distinct(Distinct::On(step)) => {
-            let order = step.on_expr.iter().map(|key| key.clone().sort(true, false)).chain(order).collect();
+            let order = step.on_expr.iter().map(|key| key.clone().sort(true, false)).chain(order.clone()).collect();
             rows.distinct_on(step.on_expr, step.select_expr, Some(order))?
         }
         _ => unreachable!("the step is of the same kind"),
     };
-    project_as(ordered, columns_of(&schema).collect(), &schema)
+    project_as(if stays_sorted { ordered.sort(order)? } else { ordered }, columns_of(&schema).collect(), &schema)
 }
 
 /// The empty order of a call whose value depends on the order of its rows.
