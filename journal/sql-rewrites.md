@@ -138,7 +138,7 @@ and so met faults that only decimal columns had met:
 | `items * 0.5 < exp(60)` failed, and so did infinity and NaN | Every constant was cast to a decimal | Only one that is written as such |
 | `x = 0.7` missed a double, in a `UNION` or `CASE` whose first branch was a FLOAT, or in `x IN (a_float, 0.7)` | The constant was narrowed if any type seemed a FLOAT before coercion | Only if no coerced type is a double |
 
-Three errors are left that the old build did not have: a product of three such `coalesce`s, which is typed before the
+Three errors were left, and have since been mended, that the old build did not have: a product of three such `coalesce`s, which is typed before the
 rewrite; a large product of two `CASE`s that begin with `0.0`; and `list_contains([0.5], items * 0.5)`.
 
 That review also found a wrong answer: `quantile_cont(x, 0.25 ORDER BY y)` gave the percentile of `y`, since DataFusion drops

@@ -489,8 +489,6 @@ def test_a_column_may_be_named_interval(cluster, tables):
         "SELECT k, count(*) FROM t GROUP BY k UNION ALL SELECT k, count(*) FROM u GROUP BY k ORDER BY count(*), k",
         "SELECT id, k FROM t UNION SELECT id, w FROM u ORDER BY k DESC, (1)",
         "(SELECT id FROM t) ORDER BY v",
-        "SELECT t.k FROM t JOIN u ON t.id = u.id ORDER BY -k",
-        "SELECT t.k + u.k AS k FROM t JOIN u ON t.id = u.id ORDER BY -k",
         'SELECT * FROM (SELECT -id AS "A", id AS b FROM t) ORDER BY ALL',
         "SELECT u.id AS id FROM t ORDER BY id + 0 DESC",
         "SELECT u.id FROM t ORDER BY id",
@@ -576,14 +574,33 @@ def test_what_depends_on_the_order_of_its_rows_gets_that_of_a_sorted_subquery(cl
     tables.check(cluster, query, task_bytes=1000)
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "WITH top AS (SELECT id FROM t ORDER BY v LIMIT 15) SELECT array_agg(id), (SELECT count(*) FROM top) FROM top",
-        "WITH top AS (SELECT id, k, row_number() OVER (ORDER BY id) AS r FROM t ORDER BY v) SELECT k, array_agg(r), (SELECT count(*) FROM top) FROM top GROUP BY k",
-        "WITH top AS (SELECT id, k, row_number() OVER (ORDER BY id) AS r FROM t ORDER BY v) SELECT id, (SELECT count(*) FROM top) FROM top LIMIT 3",
-    ],
-)
-def test_a_sorted_with_query_keeps_its_order_in_each_of_two_uses(cluster, tables, query):
+def test_a_sorted_with_query_keeps_its_order_in_each_of_two_uses(cluster, tmp_path):
     """It does so if it is used once, and a second use must not change the first."""
-    tables.check(cluster, query, task_bytes=1000)
+    tables = Tables(tmp_path).add(
+        "t", "SELECT i AS id, i % 3 AS k, i * 7919 % 5003 AS v FROM range(5000) r(i)", rows_per_file=500
+    )
+    top = "WITH top AS (SELECT id, k FROM t ORDER BY v LIMIT 4000)"
+    tables.check(
+        cluster, f"{top} SELECT k, array_agg(id), (SELECT count(*) FROM top) FROM top GROUP BY k", task_bytes=4000
+    )
+    ranked = "WITH top AS (SELECT k, row_number() OVER (ORDER BY id) AS r FROM t ORDER BY v)"
+    tables.check(
+        cluster, f"{ranked} SELECT k, array_agg(r), (SELECT count(*) FROM top) FROM top GROUP BY k", task_bytes=4000
+    )
+    tables.check(cluster, f"{ranked} SELECT r, (SELECT count(*) FROM top) FROM top LIMIT 3", task_bytes=4000)
+    tables.check(
+        cluster, f"{ranked} SELECT r, row_number() OVER (), (SELECT count(*) FROM top) FROM top", task_bytes=4000
+    )
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        " * ".join(["coalesce(k * 0.5, 0.0)"] * 3),
+        " * ".join(["CASE WHEN id = 0 THEN 0.0 ELSE k * 10000000 * 0.5 END"] * 2),
+        "list_contains([0.5], k * 0.5)",
+    ],
+    ids=["coalesce", "case", "list"],
+)
+def test_half_of_an_integer_can_be_used_wherever_a_double_can(cluster, tables, value):
+    tables.check(cluster, f"SELECT id, {value} FROM t")

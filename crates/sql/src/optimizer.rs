@@ -135,6 +135,7 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
     // The copies of a WITH query are found by comparing them, so they must not differ in their unique keys.
     let plan = apply(&[Operators(fixes::unique_keys::forget_in_rule)], plan, state)?;
     if let Some(part) = fixes::copied_ctes::varying_and_used_twice(&plan)? {
+        let (part, plan) = dialect::subquery_order::sort_at_each_use(part, plan, state)?;
         let analyzed = analyze(part.clone(), state)?;
         return fixes::copied_ctes::optimize_apart(&part, analyzed.schema(), plan, state, optimize);
     }

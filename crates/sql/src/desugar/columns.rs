@@ -177,14 +177,6 @@ impl Walk<'_> {
         level: &mut Level,
     ) -> Result<Vec<String>> {
         order_by_names::spell_out_all(order, outputs);
-        // As in DuckDB, a name that is ambiguous in the input may still mean the one output that has it.
-        for (name, value) in level.inputs.iter_mut().filter(|(_, value)| value.is_none()) {
-            let named = outputs.iter().filter(|output| output.name == *name).exactly_one().ok();
-            *value = named.map(|output| match output.naming {
-                Naming::Column => output.value.clone(),
-                Naming::Alias | Naming::Text => Expr::Identifier(identifier(name)),
-            });
-        }
         let keys = order_by_names::keys(order).iter_mut().map(|key| &mut key.expr);
         if let Some(Distinct::On(distinct)) = &mut select.distinct {
             for key in keys.chain(distinct) {

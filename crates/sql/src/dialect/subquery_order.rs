@@ -47,6 +47,19 @@ pub fn hand_to_calls(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<
     project_as(if stays_sorted { ordered.sort(order)? } else { ordered }, columns_of(&schema).collect(), &schema)
 }
 
+/// A `part` that is stored for several uses would lose its order. So it is stored with its keys, and each use sorts it
+/// again, until [`drop_unseen`] finds that needless. Returns the part to store, and the plan that uses it.
+pub fn sort_at_each_use(
+    part: LogicalPlan,
+    plan: LogicalPlan,
+    config: &dyn OptimizerConfig,
+) -> Result<(LogicalPlan, LogicalPlan)> {
+    let Some((stored, order)) = with_keys(&part, config)? else { return Ok((part, plan)) };
+    let sorted = LogicalPlanBuilder::new(stored.clone()).sort(order)?.project(columns_of(part.schema()))?.build()?;
+    let replace = |node| Ok(if node == part { Transformed::yes(sorted.clone()) } else { Transformed::no(node) });
+    Ok((stored, plan.transform_up_with_subqueries(replace)?.data))
+}
+
 /// The empty order of a call whose value depends on the order of its rows.
 fn missing_order(part: &mut Expr) -> Option<&mut Vec<SortExpr>> {
     let depends = |name: &str| matches!(name, "array_agg" | "string_agg") || name.ends_with("_value");
