@@ -100,7 +100,8 @@ impl Sight {
     /// Writes a name as `table.column`, and then its fields. An unknown name is left for planning to report.
     pub fn bind(&mut self, written: &[Ident]) -> Result<Expr> {
         let parts = written.iter().map(normalized).collect_vec();
-        let mut may_be_nearer = parts.len() == 1 && self.levels.last().is_some_and(|own| own.early_aliases.contains(&parts[0]));
+        let mut may_be_nearer =
+            parts.len() == 1 && self.levels.last().is_some_and(|own| own.early_aliases.contains(&parts[0]));
         for (distance, level) in self.levels.iter_mut().rev().enumerate() {
             let Some((mut value, length)) = level.find(&parts)? else {
                 may_be_nearer |= parts.len() == 1 && level.has_unnamed_unnest();

@@ -18,9 +18,7 @@ use crate::plans::{columns_of, fresh_column, project_as, rewrite_expressions};
 pub fn hand_to_calls(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let wants_order = |call: &Expr| call.exists(|part| Ok(missing_order(&mut part.clone()).is_some())).unwrap_or(false);
     // Windows without keys leave the rows in their order, for a LIMIT or the result to see.
-    let is_keyless = |call: &Expr| {
-        matches!(call, Expr::WindowFunction(it) if it.params.partition_by.is_empty() && it.params.order_by.is_empty())
-    };
+    let is_keyless = |call: &Expr| matches!(call, Expr::WindowFunction(it) if it.params.partition_by.is_empty() && it.params.order_by.is_empty());
     let stays_sorted = matches!(&node, LogicalPlan::Window(step) if step.window_expr.iter().all(is_keyless));
     let input = match &node {
         LogicalPlan::Aggregate(step) if step.aggr_expr.iter().any(wants_order) => &step.input,

@@ -55,8 +55,7 @@ pub fn check(call: &mut Function) -> Result<()> {
         return plan_err!("{clause} is not supported inside a call");
     }
     // In SQL this is a constant, and to DataFusion a position among the input's columns.
-    let is_sorted_by_number =
-        |clause: &_| matches!(clause, FunctionArgumentClause::OrderBy(keys) if keys.iter().any(|key| position(&key.expr).is_some()));
+    let is_sorted_by_number = |clause: &_| matches!(clause, FunctionArgumentClause::OrderBy(keys) if keys.iter().any(|key| position(&key.expr).is_some()));
     if list.clauses.iter().any(is_sorted_by_number) {
         return plan_err!("inside {written}(...), ORDER BY takes no position; name the column");
     }
