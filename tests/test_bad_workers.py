@@ -1,5 +1,6 @@
 """No fault of a worker may hold a job for ever, or fail one that the other workers could finish."""
 
+import contextlib
 import ctypes
 import errno
 import shutil
@@ -199,14 +200,17 @@ def test_a_task_that_hangs_on_several_workers_mounts_gets_another_attempt(tmp_pa
         assert answer(job.wait(patience_s=60)) == sum(range(20_000))
 
 
-@pytest.mark.parametrize("table_is", ["old", "new", "the mount"])
+MOUNT_LOOKS_NEW = pytest.mark.xfail(reason="a bare mount point looks like a new table's empty folder", strict=True)
+
+
+@pytest.mark.parametrize("table_is", ["old", "new", "the mount", pytest.param("a new mount", marks=MOUNT_LOOKS_NEW)])
 def test_one_worker_without_the_outputs_mount_costs_only_retries(tmp_path, table_is):
     """For one worker of three the table's path leads to a folder of its own, where no file of the job may count."""
-    for folder in ("in", "out", "elsewhere/out/t" if table_is == "the mount" else "elsewhere/out"):
+    for folder in ("in", "out", "elsewhere/out/t" if "mount" in table_is else "elsewhere/out"):
         (tmp_path / folder).mkdir(parents=True)
     for number in range(24):
         (tmp_path / f"in/{number}.csv").write_text("who\n" + "job\n" * 50_000)
-    if table_is != "new":
+    if "new" not in table_is:
         deltalake.write_deltalake(tmp_path / "out/t", pa.table({"who": ["other"]}))
     cluster = Cluster(tmp_path, workers=0)
     cluster.coordinator.prefix = ["env", "-C", tmp_path]
@@ -217,7 +221,7 @@ def test_one_worker_without_the_outputs_mount_costs_only_retries(tmp_path, table
         destination = "'/proc/self/cwd/out/t' STORED AS DELTA OPTIONS ('mode' 'append')"
         result = cluster.run(f"COPY (SELECT * FROM '{tmp_path}/in/') TO {destination}", options=SMALL_TASKS)
     assert result.events.of("task_stopped", worker="w3")
-    assert read_delta(tmp_path / "out/t").num_rows == 24 * 50_000 + (table_is != "new")
+    assert read_delta(tmp_path / "out/t").num_rows == 24 * 50_000 + ("new" not in table_is)
 
 
 # Workers that stall, freeze or cannot be reached
@@ -381,6 +385,7 @@ def test_workers_go_on_after_a_cleaner_removes_their_folders(tmp_path, removed):
         assert answer(cluster.submit(script, options=SMALL_TASKS).wait(patience_s=45)) == 240_000
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("victim", ["the worker", "its slot"])
 def test_one_worker_that_keeps_crashing_does_not_fail_a_job(tmp_path, victim):
     """Four workers are well. On a fifth, a process crashes whenever a task has begun, and is started again.
@@ -398,10 +403,12 @@ def test_one_worker_that_keeps_crashing_does_not_fail_a_job(tmp_path, victim):
                     sick.start()
                 else:
                     for child in psutil.Process(sick.process.pid).children():
-                        child.send_signal(signal.SIGABRT)
+                        with contextlib.suppress(psutil.NoSuchProcess):
+                            child.send_signal(signal.SIGABRT)
         assert answer(job.wait()) == 480_000 and crashes
 
 
+@pytest.mark.long
 def test_two_workers_with_one_address_do_not_fail_jobs(tmp_path):
     """A worker is started with another's `--advertise`, as a copied file of settings would have it. The first keeps it."""
     with Cluster(tmp_path, workers=5) as cluster:

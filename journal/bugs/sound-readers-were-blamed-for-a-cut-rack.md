@@ -7,8 +7,10 @@ worker was excluded.
 few readers that fit in 30 s. Only a reader's first overdue source was looked at.
 
 **Fix.** A reader that reaches most of its sources is believed about all those that another reader cannot reach either. It must first
-have found no new cut for 3 s, since a reader that reaches nobody takes time to learn that.
+have found no new cut for 3 s, since a reader that reaches nobody takes time to learn that. The simulator then found a job
+that never ended on two workers, because the sound reader made way for ever. So once a task has been to every worker in vain, it is
+the source's turn. Workers that hear no orders are now excluded however many they are, unless all are.
 
-**Cost.** None. The first reader still makes way for a while, since one reader's word cannot tell which end is at fault.
+**Cost.** The first reader still makes way for a while, since one reader's word cannot tell which end is at fault.
 
 **Tests.** `test_a_job_ends_while_several_workers_cannot_be_reached_by_their_peers`, and the last of `scenarios/bad-workers.txt`.

@@ -31,6 +31,34 @@ fn three_thousand_seeds_with_broken_workers_keep_the_promises() {
     assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
 }
 
+/// A known issue, so this is expected to fail. Of ten workers, five lack a mount and four cannot be reached.
+#[test]
+#[should_panic(expected = "NeverEnded")]
+fn a_job_ends_when_most_workers_are_broken_in_two_ways() {
+    run(&seeds::setup(2_000_019_400)).unwrap();
+}
+
+/// A known issue, so this is expected to fail. With most workers broken, the sound ones may be out of use for the grace.
+#[test]
+#[should_panic(expected = "only a job's own fault fails it")]
+fn a_job_succeeds_when_most_workers_are_broken_in_two_ways() {
+    run(&seeds::setup(2_000_022_321)).unwrap();
+}
+
+/// A known issue, so this is expected to fail. The source is blamed because its only reader is the last worker left.
+#[test]
+#[should_panic(expected = "reran the output of a sound worker")]
+fn a_sound_source_is_not_blamed_for_a_sick_reader() {
+    run(&seeds::setup(1_022_543)).unwrap();
+}
+
+/// A known issue, so this is expected to fail. A late report that an output is missing hits the rerun's on the same worker.
+#[test]
+#[should_panic(expected = "reran the output of a sound worker")]
+fn a_late_report_of_a_bad_output_reruns_nothing() {
+    run(&seeds::setup(1_000_027_865)).unwrap();
+}
+
 /// A slow worker is excluded twice, and then stalls for 4 s.
 #[test]
 fn a_stall_on_probation_is_not_waited_out() {
