@@ -1,0 +1,755 @@
+"""A few cases for each promise of docs/promises.md that the campaigns of nemesis.py do not reach.
+
+usage: calm.py [NAME...], such as calm.py p16 p41. OTHER_REWEAVE names a build of another version, for P87.
+"""
+
+import contextlib
+import datetime
+import http.client
+import http.server
+import json
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import traceback
+import urllib.error
+import urllib.request
+import warnings
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+import duckdb
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+from adbc_driver_flightsql import dbapi
+from deltalake import DeltaTable, write_deltalake
+from reference import ROOT
+from traffic import PROGRAM, Query, wrong_rows
+
+ENDLESS = "SELECT levenshtein(repeat('a', 1000000 + value), repeat('b', 1000000)) FROM range(1)"
+USERS = {"ada": "a" * 32, "bo": "b" * 32, "cy": "c" * 32}
+started = []
+
+
+def start(*argv, program=PROGRAM, **env):
+    with open(f"{len(started)}.log", "w") as log:
+        started.append(
+            process := subprocess.Popen([program, *map(str, argv)], stdout=log, stderr=log, env=os.environ | env)
+        )
+    process.said = Path(log.name).read_text
+    return process
+
+
+def call(*argv, code=0, input=None, **env):
+    done = subprocess.run(
+        [PROGRAM, *map(str, argv)],
+        input=input and input.encode(),
+        capture_output=True,
+        env=os.environ | env,
+        timeout=180,
+    )
+    done.said = done.stderr.decode()
+    assert done.returncode in (code if isinstance(code, tuple) else [code]), (
+        f"{argv} {str(input)[:300]}: exit {done.returncode}: {done.said[-600:]}"
+    )
+    return done
+
+
+def run(script, *flags, code=0, **env):
+    """The rows, or else what the client said."""
+    done = call("run", "-", "--format", "arrow", *flags, code=code, input=script, **env)
+    return pa.ipc.open_stream(done.stdout).read_all() if done.returncode == 0 and done.stdout else done.said
+
+
+def submit(name, script, *flags, **env):
+    Path(f"{name}.sql").write_text(script)
+    return start("run", f"{name}.sql", "--job-id", name, "--format", "csv", *flags, **env)
+
+
+def until(test, seconds=60):
+    end = time.time() + seconds
+    while not (found := test()):
+        assert time.time() < end, f"waited in vain at line {test.__code__.co_firstlineno}"
+        time.sleep(0.1)
+    return found
+
+
+def records(*argv, **env):
+    return [
+        json.loads(line)
+        for line in call(*argv, *["--json"] * (argv[0] != "events"), code=(0, 1, 2, 75), **env).stdout.splitlines()
+    ]
+
+
+def events(job, kind, **env):
+    return [event for event in records("events", job, **env) if event["event"] == kind]
+
+
+def free_address():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return f"127.0.0.1:{server.getsockname()[1]}"
+
+
+def coordinator(*flags, **env):
+    process = start("coordinator", "--listen", address := free_address(), "--state", "state", *flags, **env)
+    os.environ["REWEAVE_COORDINATOR"] = ",".join(filter(None, [os.environ.get("REWEAVE_COORDINATOR"), address]))
+    until(lambda: socket.socket().connect_ex(("127.0.0.1", int(address.split(":")[1]))) == 0)
+    process.address = address
+    return process
+
+
+def worker(*flags, memory="1GiB", slots=2, **how):
+    return start("worker", "--dir", f"disk{len(started)}", "--slots", slots, "--memory", memory, *flags, **how)
+
+
+def guarded(*flags):
+    Path("users").write_text(f"ada {USERS['ada']} admin\nbo {USERS['bo']} priority=1\ncy {USERS['cy']}\n")
+    os.mkdir("in"), os.mkdir("out")
+    os.environ.update(
+        REWEAVE_WORKER_TOKEN="w" * 32, REWEAVE_ALLOW_READ="in", REWEAVE_ALLOW_WRITE="out", REWEAVE_TOKEN=USERS["bo"]
+    )
+    return coordinator("--users", "users", *flags)
+
+
+def make_certificate():
+    subprocess.run(
+        "openssl req -x509 -newkey rsa:2048 -nodes -days 1 -subj /CN=reweave -keyout tls.key -out tls.crt "
+        "-addext subjectAltName=DNS:reweave -addext basicConstraints=critical,CA:FALSE",
+        shell=True,
+        check=True,
+        capture_output=True,
+    )
+
+
+def copy(sql, table, options=""):
+    return f"COPY ({sql}) TO '{table}' STORED AS DELTA" + (f" OPTIONS ({options})" if options else "")
+
+
+def held(name, script, *flags):
+    """A job that is planned, on a cluster that has no worker yet."""
+    client = submit(name, script, *flags)
+    until(lambda: records("events", name))
+    return client
+
+
+def p11_overflow():
+    coordinator(), worker()
+    for sql in (
+        "9223372036854775807 + value",
+        "sum(9223372036854775800 + value)",
+        "value / (value - 1)",
+        "CAST(2147483647 AS INT) * CAST(value AS INT)",
+        "sum(CAST(repeat('9', 38) AS DECIMAL(38, 0)) - value)",
+        "-(-9223372036854775807 - value % 2)",
+        "value % (value - 1)",
+    ):
+        assert re.search("(?i)overflow|zero|too large|range", run(f"SELECT {sql} FROM range(4)", code=1))
+
+
+def p12_input_is_listed_once():
+    coordinator()
+    for name in ("added", "changed", "deleted", "same_time"):
+        os.mkdir(name), Path(name, "a.csv").write_text("x\n1\n"), Path(name, "b.csv").write_text("x\n2\n")
+    clients = {
+        name: held(name, f"SELECT sum(x) + 100 AS n FROM '{name}/'")
+        for name in ("added", "changed", "deleted", "same_time")
+    }
+    before = os.stat("same_time/a.csv")
+    (
+        Path("added/c.csv").write_text("x\n4\n"),
+        Path("changed/a.csv").write_text("x\n8\n"),
+        os.unlink("deleted/a.csv"),
+        Path("same_time/a.csv").write_text("x\n8\n"),
+    )
+    os.utime("same_time/a.csv", ns=(before.st_atime_ns, before.st_mtime_ns))
+    worker()
+    codes = {name: client.wait(120) for name, client in clients.items()}
+    assert codes == {"added": 0, "changed": 1, "deleted": 1, "same_time": 1} and "\n103\n" in clients["added"].said(), (
+        codes
+    )
+
+
+def p13_p15_bad_lines():
+    coordinator(), worker()
+    Path("late.csv").write_text("x\n" + "1\n" * 2_000_000 + "1.5\n")
+    assert re.search(
+        r"late.csv.*2,?000,?002|2,?000,?002.*late.csv", run("SELECT sum(x) FROM 'late.csv'", code=1), re.DOTALL
+    )
+    Path("bad.csv").write_text("x\n" + "1\nno\n" * 100)
+    run(
+        "CREATE EXTERNAL TABLE t (x INT) STORED AS CSV LOCATION 'bad.csv'; SELECT sum(x) FROM t",
+        "--option",
+        "on_malformed=skip",
+        code=1,
+    )
+
+
+def p16_spills():
+    """Rows grow between the operators of one task."""
+    db = duckdb.connect()
+    db.execute("COPY (SELECT i AS id, i % 150000 AS k FROM range(450000) t(i)) TO 't.parquet'")
+    coordinator(), worker(memory="64MiB", slots=1)
+    lists, spilled = (
+        "(SELECT k, repeat(array_to_string(array_agg(id ORDER BY id DESC), ' '), 12) AS pad FROM 't.parquet' GROUP BY k)",
+        set(),
+    )
+    for n, sql in enumerate(
+        [
+            f"SELECT count(*), max(pad) FROM {lists}",
+            f"SELECT count(*), max(a.pad), min(b.pad) FROM {lists} a JOIN {lists} b ON a.k = b.k AND a.pad <= b.pad",
+            f"SELECT CAST(sum(r * k) AS BIGINT) FROM (SELECT k, rank() OVER (PARTITION BY k, k % 7 ORDER BY pad) AS r FROM {lists})",
+            f"SELECT k FROM {lists} ORDER BY pad",
+        ]
+    ):
+        rows = run(sql, "--job-id", f"q{n}", "--option", "task_bytes=2MiB")
+        assert not wrong_rows(Query("", "", sql, db.sql(sql).to_arrow_table(), ordered=n == 3), rows), sql
+        spilled |= {
+            it["label"].split()[0]
+            for stage in records("status", f"q{n}")[0]["stages"]
+            for it in stage["operators"]
+            if it["spilled_bytes"]
+        }
+    assert spilled, "nothing spilled, so this shows nothing"
+    return f"and these spilled: {sorted(spilled)}"
+
+
+def p23_p38_p39_p40_definitions():
+    coordinator(), worker()
+    schema = pa.schema([pa.field("id", pa.int32(), False, {"comment": "key"}), pa.field("day", pa.int32())])
+    write_deltalake("t", pa.table([[1], [1]], schema=schema), partition_by="day")
+    DeltaTable("t").alter.add_constraint({"small": "id < 100"})
+    shape = lambda: (
+        DeltaTable("t").schema().to_json(),
+        DeltaTable("t").metadata().partition_columns,
+        str(DeltaTable("t").protocol()),
+    )
+    before = shape()
+    run(copy('SELECT 2 AS "DAY", 5 AS id', "t"))
+    for sql, options in (
+        ("1.5 AS id, 1 AS day", ""),
+        ("5000000000 AS day, 1 AS id", ""),
+        ("CAST(NULL AS INT) AS id, 1 AS day", ""),
+        ("100 AS id, 1 AS day", ""),
+        ("1 AS id, 1 AS day, 1 AS more", ""),
+        ("1 AS id, 3 AS day", "'replace_where' 'day = 2'"),
+    ):
+        run(copy(f"SELECT {sql}", "t", options), code=(1, 2))
+    assert shape() == before and DeltaTable("t").to_pyarrow_table().to_pylist() == [{"id": 5, "day": 2}]
+    write_deltalake("only", pa.table({"id": [1]}), configuration={"delta.appendOnly": "true"})
+    run(copy("SELECT 2 AS id", "only"), code=(1, 2)), run(copy("SELECT 2 AS id", "only", "'mode' 'append'"))
+    for name, reader in (
+        ("writer", {"minReaderVersion": 1}),
+        ("reader", {"minReaderVersion": 3, "readerFeatures": ["timeMachine"]}),
+    ):
+        write_deltalake(name, pa.table({"id": [1]}))
+        Path(f"{name}/_delta_log/{1:020}.json").write_text(
+            json.dumps({"protocol": reader | {"minWriterVersion": 7, "writerFeatures": ["timeMachine"]}})
+        )
+        assert (
+            "timeMachine" in run(copy("SELECT 2 AS id", name), code=(1, 2))
+            and len(list(Path(name).glob("*.parquet"))) == 1
+        )
+    assert "timeMachine" in run("SELECT * FROM './reader'", code=(1, 2))
+
+
+def p24_p25_a_table_that_changes():
+    coordinator()
+    for name in ("retyped", "constrained"):
+        write_deltalake(name, pa.table({"id": [1]}))
+    clients = [held(name, copy("SELECT 200 AS id", name, "'mode' 'append'")) for name in ("retyped", "constrained")]
+    write_deltalake("retyped", pa.table({"id": ["a"]}), mode="overwrite", schema_mode="overwrite")
+    DeltaTable("constrained").alter.add_constraint({"small": "id < 100"})
+    worker()
+    assert [client.wait(60) for client in clients] == [1, 1]
+    assert all(len(DeltaTable(name).to_pyarrow_table()) == 1 for name in ("retyped", "constrained"))
+
+
+def p26_synced_before_exit():
+    """The data file and its folder are synced before the commit's file, and the log's folder after that."""
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", "calls.so", ROOT / "tests/faults/failing_calls.c"], check=True)
+    run(
+        "COPY (SELECT 1 AS day, 2 AS id) TO 'a/t' STORED AS DELTA PARTITIONED BY (day)",
+        "--workers",
+        1,
+        LD_PRELOAD=f"{Path.cwd()}/calls.so",
+        CALLS_FOLDER=str(Path.cwd()),
+        CALLS_NOTE="sync *",
+    )
+    synced = [line.removeprefix(f"sync {Path.cwd()}") for line in Path("notes").read_text().splitlines()]
+    commit = max(n for n, path in enumerate(synced) if f"{0:020}.json" in path)
+    assert (
+        any(".parquet" in path for path in synced[:commit])
+        and {"", "/a", "/a/t", "/a/t/day=1"} <= set(synced[:commit])
+        and "/a/t/_delta_log" in synced[commit:]
+    ), synced
+
+
+def p30_another_job_under_one_id():
+    guarded(), worker()
+    script = copy("SELECT ${n} AS n", "out/t", "'mode' 'append'")
+    run(script, "--job-id", "one", "--set", "n=1"), run(script, "--job-id", "one", "--set", "n=1")
+    (
+        run(script, "--job-id", "one", "--set", "n=2", code=2),
+        run(script, "--job-id", "one", "--set", "n=1", code=2, REWEAVE_TOKEN=USERS["cy"]),
+    )
+    del os.environ["REWEAVE_COORDINATOR"]
+    (
+        run(script, "--job-id", "two", "--set", "n=3", "--workers", 1),
+        run(script, "--job-id", "two", "--set", "n=3", "--workers", 1),
+    )
+    run(script, "--job-id", "two", "--set", "n=4", "--workers", 1, code=2)
+    assert sorted(DeltaTable("out/t").to_pyarrow_table()["n"].to_pylist()) == [1, 3]
+
+
+def p41_statistics():
+    coordinator(), worker()
+    run(
+        copy(
+            """SELECT nullif(value, 7) - 500 AS i, CASE WHEN value % 9 > 0 THEN repeat('é', 40) || md5(value::text) END AS s, value / 7.0 - 3 AS f,
+                CAST(value / 8.0 AS DECIMAL(30, 3)) AS n, DATE '1969-01-01' + CAST(value AS INT) AS d, to_timestamp_micros(value * 1001 - 5555) AS t,
+                9223372036854775807 - value AS large FROM range(100000)""",
+            "t",
+        )
+    )
+    adds = [
+        action["add"]
+        for action in map(json.loads, Path(f"t/_delta_log/{0:020}.json").read_text().splitlines())
+        if "add" in action
+    ]
+    for add in adds:
+        rows, stats = pq.read_table(f"t/{add['path']}"), json.loads(add["stats"])
+        assert stats["numRecords"] == len(rows)
+        for name in rows.column_names:
+            least, most = pc.min_max(rows[name]).as_py().values()
+            low, high = stats["minValues"][name], stats["maxValues"][name]
+            assert stats["nullCount"][name] == rows[name].null_count
+            if name == "t":  # Delta keeps milliseconds.
+                least, most, low, high = (
+                    it.replace(tzinfo=None) for it in (least, most, *map(datetime.datetime.fromisoformat, (low, high)))
+                )
+                assert datetime.timedelta(0) <= least - low < datetime.timedelta(milliseconds=1) > abs(high - most), (
+                    low,
+                    high,
+                )
+            elif name == "s":  # Long texts may be cut, to bounds.
+                assert low <= least and most <= high
+            else:
+                assert (low, high) == tuple(map({"d": str, "n": float}.get(name, lambda it: it), (least, most))), (
+                    name,
+                    low,
+                    high,
+                )
+    assert adds
+
+
+def p42_tables_that_spark_wrote():
+    coordinator(), worker()
+    for answer in (answers := sorted((ROOT / "tests/spark/answers").iterdir())):
+        name, _, version = answer.stem.partition("@")
+        location, options = ROOT / "tests/spark/tables" / name, f"OPTIONS ('version' '{version}')" * bool(version)
+        if name == "shallow_clone":  # Its log names its source in full.
+            shutil.copytree(location, location := Path(name), ignore=shutil.ignore_patterns("*checkpoint*", "*.crc"))
+            for log in location.glob("_delta_log/*.json"):
+                log.write_text(log.read_text().replace("/tmp/reweave-spark-tables", f"{ROOT}/tests/spark/tables"))
+        rows, expected = (
+            run(f"CREATE EXTERNAL TABLE t STORED AS DELTA LOCATION '{location}' {options}; SELECT * FROM t"),
+            pq.read_table(answer),
+        )
+        assert not wrong_rows(Query("", "", "", expected), rows.select(expected.column_names)), answer.name
+    return f"{len(answers)} versions"
+
+
+def p43_p44_older_versions():
+    coordinator("--retention", "1s"), worker()
+    times = []
+    for n in range(3):
+        (
+            run(copy(f"SELECT {n} AS n", "t")),
+            time.sleep(1.2),
+            times.append(datetime.datetime.now(datetime.UTC)),
+            time.sleep(1.2),
+        )
+    for n, at in enumerate(times):
+        zoned = at.astimezone(datetime.timezone(datetime.timedelta(hours=2))).isoformat()
+        for option in [f"'version' '{n}'", f"'timestamp' '{at:%F %T.%f}'", f"'timestamp' '{zoned}'"][
+            : 3 if n < 2 else 1
+        ]:
+            assert run(f"CREATE EXTERNAL TABLE t STORED AS DELTA LOCATION 't' OPTIONS ({option}); SELECT n FROM t")[
+                "n"
+            ].to_pylist() == [n]
+    run(
+        "CREATE EXTERNAL TABLE t STORED AS DELTA LOCATION 't' OPTIONS ('timestamp' '2001-01-01'); SELECT n FROM t",
+        code=(1, 2),
+    )
+
+
+def p45_destinations():
+    coordinator(), worker()
+    run(copy("SELECT 1 AS n", "t")), os.mkdir("full"), Path("full/mine").write_text("x"), os.symlink("t", "link")
+    for place in ("t/inner", "t/a/b", "link/inner", "full"):
+        run(copy("SELECT 1 AS n", place), code=(1, 2))
+    assert os.listdir("full") == ["mine"]
+
+
+def p68_a_panic():
+    head = coordinator(REWEAVE_PANIC_AT_PRIORITY="-7")
+    guilty, innocent = (
+        submit("guilty", "SELECT 1", "--option", "priority=-7"),
+        held("innocent", copy("SELECT count(*) AS n FROM range(9000000)", "t")),
+    )
+    until(lambda: records("events", "guilty"))
+    worker()
+    assert (guilty.wait(60), innocent.wait(60), head.poll()) == (1, 0, None) and DeltaTable("t").version() == 0
+
+
+def p70_p71_p76_limits_and_owners():
+    head = guarded("--max-per-user", 2, "--max-running", 2, "--max-queued", 1)
+    ada, cy = {"REWEAVE_TOKEN": USERS["ada"]}, {"REWEAVE_TOKEN": USERS["cy"]}
+    clients = [held(name, "SELECT 1") for name in ("first", "second")]
+    run(copy("SELECT 1 AS n", "out/never"), code=75)
+    clients.append(submit("queued", "SELECT 1", **cy))
+    until(lambda: len(records("jobs")) == 3)
+    run(copy("SELECT 1 AS n", "out/never"), code=75, **ada)
+    (
+        call("priority", "first", 1),
+        call("priority", "first", 2, code=2),
+        call("priority", "second", 0, code=2, **cy),
+        call("cancel", "first", code=2, **cy),
+    )
+    head.kill(), head.wait(), start(*head.args[1:])
+    assert until(lambda: records("status", "first"))[0]["priority"] == 1
+    worker()
+    assert [client.wait(60) for client in clients] == [0, 0, 0] and not Path("out/never/_delta_log").exists()
+    run("SELECT 1", "--job-id", "first", code=2, **cy)
+
+
+def p72_small_queries():
+    """Beside a job of a far higher priority, which has a task waiting for every slot."""
+    coordinator("--expected-workers", 8)
+    os.mkdir("t")
+    for n in range(1500):
+        Path(f"t/{n}.csv").write_text(f"x\n{n}\n")
+    for _ in range(8):
+        worker(slots=1)
+    large = submit(
+        "large",
+        "SELECT sum(levenshtein(repeat('a', 9000 + x), repeat('b', 9000))) FROM 't/'",
+        "--option",
+        "priority=3",
+        "--option",
+        "task_bytes=1",
+    )
+    until(lambda: len(events("large", "task_finished")) > 16)
+    began = time.time()
+    for _ in range(5):
+        run("SELECT count(*) FROM range(1000)")
+    assert large.poll() is None and not events("large", "task_stopped")
+    return f"five queries in {time.time() - began:.1f} s"
+
+
+def p73_p74_p75_walls():
+    for argv in (
+        ["coordinator", "--state", "s"],
+        ["worker", "--dir", "d", "--coordinator", "127.0.0.1:1"],
+        ["up", "--workers", 1],
+    ):
+        call(*argv, "--listen", "0.0.0.0:0", code=(1, 2))
+    head = guarded()
+    del os.environ["REWEAVE_ALLOW_READ"], os.environ["REWEAVE_ALLOW_WRITE"]
+    call("coordinator", "--listen", "127.0.0.1:0", "--state", "s", "--users", "users", code=(1, 2))
+    worker("--allow-read", "in", "--allow-write", "out")
+    urllib.request.urlopen(f"http://{head.address}/health")
+    for path in ("", "metrics", "jobs", "api/jobs", "health/../metrics"):
+        with contextlib.suppress(urllib.error.HTTPError):
+            urllib.request.urlopen(f"http://{head.address}/{path}")
+            raise AssertionError(f"/{path} is open")
+    run("SELECT 1", code=2, REWEAVE_TOKEN="x" * 32)
+    (
+        os.mkdir("inner"),
+        Path("inner/s.csv").write_text("x\nsecret\n"),
+        os.symlink("../inner", "in/link"),
+        os.symlink("../inner", "out/link"),
+    )
+    (
+        write_deltalake("in/forged", pa.table({"x": ["open"]})),
+        pq.write_table(pa.table({"x": ["secret"]}), "inner/s.parquet"),
+    )
+    add = {
+        "path": f"file://{Path.cwd()}/inner/s.parquet",
+        "partitionValues": {},
+        "size": os.path.getsize("inner/s.parquet"),
+        "modificationTime": 0,
+        "dataChange": True,
+    }
+    Path(f"in/forged/_delta_log/{1:020}.json").write_text(json.dumps({"add": add}))
+    for place in (
+        "inner/s.csv",
+        "in/../inner/s.csv",
+        "in/link/s.csv",
+        "in/link/",
+        "in*/s.csv",
+        "{in,inner}/s.csv",
+        "in/%2e%2e/inner/s.csv",
+        "in/**/*.csv",
+        "in/forged/",
+    ):
+        assert "secret" not in run(f"SELECT * FROM '{place}'", code=(1, 2))
+    for place in ("in/t", "out/../t", "outer/t", "out/link/t", "state/t"):
+        run(copy("SELECT 1 AS n", place), code=(1, 2))
+    assert sorted(os.listdir("inner")) == ["s.csv", "s.parquet"]
+
+
+def p77_encryption():
+    """Reads the loopback of a network namespace, with and without a certificate."""
+    if "INSIDE" not in os.environ:
+        script = f"ip link set lo up; INSIDE=1 exec {sys.executable} {Path(__file__).resolve()} p77"
+        done = subprocess.run(
+            ["unshare", "--net", "sh", "-c", script],
+            capture_output=True,
+            text=True,
+            env=os.environ | {"REWEAVE": PROGRAM},
+        )
+        assert done.returncode == 0, done.stdout + done.stderr
+        return
+    make_certificate()
+    for secure in (False, True):
+        os.mkdir(f"{secure}"), os.chdir(f"{secure}"), os.environ.pop("REWEAVE_COORDINATOR", 0)
+        if secure:
+            os.environ.update(
+                REWEAVE_TLS_CERT="../tls.crt",
+                REWEAVE_TLS_KEY="../tls.key",
+                REWEAVE_TLS_CA="../tls.crt",
+                REWEAVE_TLS_NAME="reweave",
+            )
+        wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3))
+        wire.setsockopt(socket.SOL_SOCKET, 33, 64 << 20)  # SO_RCVBUFFORCE
+        guarded("--expected-workers", 2), worker(), worker()
+        run("SELECT 'plain' || 'words' || value AS k, count(*) FROM range(300) GROUP BY 1", "--option", "partitions=4")
+        said = run(
+            "CREATE EXTERNAL TABLE t STORED AS CSV LOCATION 'in/' OPTIONS ('aws.access_key_id' 'k'); SELECT 1 FROM t",
+            code=(1, 2),
+        )
+        assert "credentials" in said, said
+        seen = b""
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                seen += wire.recv(1 << 17, socket.MSG_DONTWAIT)
+        assert any(secret in seen for secret in (b"plainwords", b"'plain'", USERS["bo"].encode(), b"w" * 32)) != secure
+        stop(), os.chdir("..")
+
+
+def p81_p82_flight():
+    Path("catalog.sql").write_text("CREATE VIEW v AS SELECT 1 AS n;")
+    head, _ = coordinator("--catalog", "catalog.sql"), worker()
+    for text, n in (
+        ("CREATE VIEW v AS SELECT 2 AS n;", 2),
+        ("CREATE VIEW oops", 2),
+        ("CREATE VIEW v AS SELECT 3 AS n;", 3),
+    ):
+        Path("catalog.sql").write_text(text)
+        assert run("SELECT n FROM v")["n"].to_pylist() == [n]
+    for act in ("threading.Timer(3, cursor.adbc_cancel).start()", "threading.Timer(3, os._exit, [0]).start()"):
+        known = len(records("jobs"))
+        start(
+            "-c",
+            f"import os, threading, time\nfrom {dbapi.__package__} import dbapi\ncursor = dbapi.connect('grpc://{head.address}', autocommit=True).cursor()\n{act}\n"
+            f"try: cursor.execute({ENDLESS!r}); cursor.fetchall()\nexcept Exception: time.sleep(100)",
+            program=sys.executable,
+        )
+        until(lambda: len(records("jobs")) > known)  # noqa: B023
+        until(lambda: all(job["state"] in ("succeeded", "cancelled") for job in records("jobs")), 20)
+
+
+def p83_p85_python():
+    """The wheel is packed around the program under test, and installed where no other program is on the path."""
+    sys.path.append(str(ROOT / "tests"))
+    from test_wheel import install
+
+    install(Path.cwd() / "home")
+    env = {"PATH": f"{Path.cwd()}/home/bin"}
+    python = lambda text: start(
+        "-c",
+        f"import os, reweave\ncluster = reweave.connect(os.environ['REWEAVE_COORDINATOR'])\n{text}",
+        program="home/bin/python",
+        **env,
+    )
+    first, _ = coordinator(), coordinator()
+    client = python(
+        "assert cluster.sql('SELECT 7 AS n', job_id='outlasts').to_pylist() == [{'n': 7}]\n"
+        "assert reweave.sql('SELECT 8 AS n', workers=1).to_pylist() == [{'n': 8}]\n"
+        "try: cluster.sql('SELECT 1 / value FROM range(1)'); exit(9)\nexcept reweave.Error as error: assert error.exit_code == 1"
+    )
+    until(lambda: records("events", "outlasts") or client.poll())
+    first.kill(), worker()
+    assert client.wait(90) == 0, client.said()
+    for number in (signal.SIGINT, signal.SIGKILL):
+        client = python(f"cluster.sql({ENDLESS!r}, job_id='{number.name}')")
+        until(lambda: events(number.name, "task_started"))  # noqa: B023
+        client.send_signal(number)
+        until(lambda: records("status", number.name)[0]["state"] == "cancelled", 20)  # noqa: B023
+
+
+def p84_demo():
+    said = call("demo", TMPDIR=str(Path.cwd()))
+    assert re.search("lost w.*committed", said.said + said.stdout.decode(), re.DOTALL)
+
+
+def p87_another_version():
+    if "OTHER_REWEAVE" not in os.environ:
+        return "NOT CHECKED: no OTHER_REWEAVE"
+    coordinator()
+    other, client = worker(program=os.environ["OTHER_REWEAVE"]), held("waits", "SELECT 1")
+    time.sleep(5)
+    assert not records("workers") and client.poll() is None
+    return f"and it said: {other.said().splitlines()[-1]}"
+
+
+def p88_checksums_of_pages():
+    coordinator(), worker()
+    pq.write_table(
+        pa.table({"x": range(5000)}), "t.parquet", compression="none", use_dictionary=False, write_page_checksum=True
+    )
+    data = bytearray(Path("t.parquet").read_bytes())
+    data[9000] ^= 1
+    Path("t.parquet").write_bytes(data)
+    run("SELECT sum(x) FROM 't.parquet'", code=1)
+
+
+def p91_a_store_that_ignores_conditions():
+    os.makedirs("store/bucket")
+    start("--listen", address := free_address(), "--root", "store", program=Path(PROGRAM).with_name("test-s3"))
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def forward(self):
+            store = http.client.HTTPConnection(address)
+            headers = {name: value for name, value in self.headers.items() if name.lower() != "if-none-match"}
+            store.request(self.command, self.path, self.rfile.read(int(self.headers.get("content-length", 0))), headers)
+            self.send_response_only((answer := store.getresponse()).status)
+            for name, value in answer.getheaders():
+                name.lower() == "transfer-encoding" or self.send_header(name, value)
+            self.end_headers(), self.wfile.write(answer.read())
+
+        do_GET = do_PUT = do_HEAD = do_POST = do_DELETE = forward
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        os.environ.update(
+            AWS_ENDPOINT_URL=f"http://127.0.0.1:{proxy.server_port}",
+            AWS_ACCESS_KEY_ID="k",
+            AWS_SECRET_ACCESS_KEY="k",
+            AWS_ALLOW_HTTP="true",
+        )
+        assert "If-None-Match" in run(copy("SELECT 1 AS n", "s3://bucket/t"), "--workers", 1, code=(1, 2))
+        assert (
+            "If-None-Match"
+            in call("coordinator", "--listen", "127.0.0.1:0", "--state", "s3://bucket/state", code=(1, 2)).said
+        )
+        proxy.shutdown()
+
+
+def p94_a_table_that_cannot_tell():
+    for step in ("after_intent", "after_commit"):
+        os.mkdir(step), os.chdir(step), os.environ.pop("REWEAVE_COORDINATOR", 0)
+        write_deltalake("mount/t", pa.table({"n": [0]}))
+        head, _ = coordinator("--max-running", 1, REWEAVE_CRASH_AT=step), worker()
+        run(
+            script := copy("SELECT 1 AS n", "mount/t", "'mode' 'append'"),
+            "--job-id",
+            "one",
+            "--patience",
+            "1s",
+            code=75,
+        )
+        head.wait(), os.rename("mount", "away"), os.mkdir("mount"), start(*head.args[1:])
+        run(script, "--job-id", "one", code=75), run("SELECT 1")
+        assert not Path("mount/t/_delta_log").exists()
+        shutil.rmtree("mount"), os.rename("away", "mount")
+        until(lambda: records("status", "one")[0]["state"] in ("succeeded", "failed"))
+        committed = call("run", "-", "--job-id", "one", input=script, code=(0, 1)).returncode == 0
+        assert len(DeltaTable("mount/t").to_pyarrow_table()) == 1 + committed and (committed or step == "after_intent")
+        stop(), os.chdir("..")
+
+
+def p98_a_cancel_frees_the_slot():
+    coordinator(), worker(slots=1)
+    client = submit("long", ENDLESS)
+    until(lambda: events("long", "task_started"))
+    time.sleep(1), call("cancel", "long")
+    assert client.wait(10) == 1 and submit("next", "SELECT 1").wait(10) == 0
+
+
+def p100_exact_values():
+    coordinator(), worker()
+    run(copy("SELECT to_timestamp_nanos(1001) AS t", "new"), code=1)
+    write_deltalake("t", pa.table({"x": pa.array([1], pa.float32())}))
+    run(copy("SELECT 16777217 AS x", "t"), code=1), run(copy("SELECT 16777216 AS x", "t"))
+
+
+def p101_loopback_serves_its_own_user():
+    head = coordinator()
+    curl = ["curl", "--silent", "--fail", f"http://{head.address}/metrics"]
+    until(lambda: subprocess.run(curl, capture_output=True).returncode == 0)
+    assert subprocess.run(curl, capture_output=True, user=65534, cwd="/").returncode != 0
+
+
+def p102_a_new_certificate():
+    make_certificate()
+    os.environ.update(
+        REWEAVE_TLS_CERT="tls.crt", REWEAVE_TLS_KEY="tls.key", REWEAVE_TLS_CA="tls.crt", REWEAVE_TLS_NAME="reweave"
+    )
+    head, _, _ = guarded(), worker(), run("SELECT 1")
+    make_certificate(), time.sleep(2), run("SELECT 1")
+    head.kill(), head.wait(), start(*head.args[1:])
+    assert submit("after", "SELECT 1").wait(30) == 0
+
+
+def p103_a_name_that_is_taken():
+    coordinator(), worker("--name", "w")
+    before = until(lambda: records("workers"))[0]["address"]
+    worker("--name", "w"), time.sleep(3)
+    assert [it["address"] for it in records("workers")] == [before]
+
+
+def p105_p106_strangers():
+    for folder in ("", "log", "jobs", "events", "rows", "results"):
+        (
+            os.makedirs(f"state/{folder}", exist_ok=True),
+            Path("state", folder, "mine").write_text("x"),
+            os.utime(f"state/{folder}/mine", (0, 0)),
+        )
+    head, _ = coordinator("--retention", "1s"), worker()
+    run("SELECT 1")
+    os.mkdir("other"), os.chdir("other")
+    address = guarded().address
+    os.chdir("..")
+    with socket.create_connection(address.split(":"), timeout=40) as idle:
+        assert idle.recv(1) == b""
+    assert head.poll() is None and len(list(Path("state").rglob("mine"))) == 6
+
+
+def stop():
+    for process in started:
+        process.kill(), process.wait()
+
+
+if __name__ == "__main__":
+    warnings.filterwarnings("ignore", "The pyarrow engine")
+    environment, failures = dict(os.environ), 0
+    for name, case in list(globals().items()):
+        if re.match(r"p\d+_", name) and any(word in name for word in sys.argv[1:] or [""]):
+            with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
+                try:
+                    print(f"{name}: held", case() or "", flush=True)
+                except Exception:
+                    failures += 1
+                    print(f"{name}: FAILED\n{traceback.format_exc()[-1800:]}", flush=True)
+                stop(), os.environ.clear(), os.environ.update(environment)
+    sys.exit(failures > 0)
