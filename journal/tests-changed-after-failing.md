@@ -326,3 +326,19 @@ stated in [the guarantees](../docs/guarantees.md), and neither is mended:
 
 - The case of a forged Delta checkpoint is gone, because the coordinator has no defence against one in a table that it writes.
 - "A batch of long lists" is cancelled by its test, where the engine used to refuse it.
+
+## The tests of containment
+
+Somebody who had not written them read these changes, and ran the doubtful ones against the unmended program.
+
+| Change | Was the old test wrong? | Was the new one as strict? |
+|---|---|---|
+| `doubling` grows by macros, not by a filter | Yes. It demanded that an honest query run out of memory | Yes, but nothing ran the old query any more. Now it must give its answer |
+| A hostile job must end and all nodes serve, where they had to outlive 50 s | No | In time, yes. **Not in memory:** the limits counted no child process, which is where plans and tasks now run. They count them again |
+| The wide recursion is watched for 200 rounds or 85 s | No | Yes, and the job must still be running. But on a busy machine neither the old test nor the new one gets far enough to fail. The test that the rounds do not grow does fail |
+| One disk of 100 MB for the rows that fill `--state` | No | **No.** The 110 s in which the query must end were gone, and are back. The rest is stricter: the log's room is watched, and a cancelled query's rows must be gone |
+| Shorter tasks for the coordinator that lacks descriptors | No | Yes: the unmended program still stands by. The client's patience of 10 s was gone, and is back |
+| 70 EXPLAINs as raw requests | No | Yes. It waits 60 s where it waited 30, but the EXPLAINs now never end, and their own user is asked too |
+
+The test that a stranger is sent away "and a user is not" had no user, and now has one. The two tests of forged commits were expected
+to fail, and now pass with the same commits and limits.

@@ -1,6 +1,7 @@
 """One user's script ends no shared process, and keeps no slot, turn or disk from the others."""
 
 import contextlib
+import json
 import random
 import shutil
 import socket
@@ -9,6 +10,7 @@ import subprocess
 import time
 
 import adbc_driver_manager as adbc
+import deltalake
 import psutil
 import pyarrow as pa
 import pytest
@@ -59,8 +61,8 @@ def confined_cluster(folder, coordinator_mib=1536, worker_mib=1024, memory="512M
     """Its nodes are killed once they pass these sizes, as by their containers. They must all outlast the test."""
     with Cluster(folder, workers=1, coordinators=2, memory=memory, **how) as cluster:
         for node in cluster.coordinators:
-            node.process.confine(coordinator_mib)
-        cluster.workers["w1"].process.confine(worker_mib)
+            node.process.confine(coordinator_mib).confine(1536, with_children=True)
+        cluster.workers["w1"].process.confine(worker_mib, with_children=True)
         yield cluster
         assert_serves(cluster)
 
@@ -135,17 +137,72 @@ def test_a_deep_type_kills_no_coordinator(tmp_path, much_memory):
                     cursor.fetch_arrow_table()
 
 
-@pytest.mark.xfail(reason="the coordinator itself parses the commits of a table that a job writes", strict=False)
-def test_a_forged_commit_kills_no_coordinator(tmp_path, much_memory):
-    """Each of its numbers is two bytes long, and takes many times that once it is parsed."""
-    with Cluster(tmp_path, workers=1) as cluster:
+def forged_schema():
+    field = '{"name":"n","type":"long","nullable":true,"metadata":{"x":[' + '{"a":0},' * 2_000_000 + "0]}}"
+    metadata = {
+        "id": "t",
+        "format": {"provider": "parquet", "options": {}},
+        "partitionColumns": [],
+        "configuration": {},
+    }
+    return json.dumps({"metaData": metadata | {"schemaString": '{"type":"struct","fields":[' + field + "]}"}})
+
+
+FORGED_COMMITS = {
+    "numbers": lambda: '{"commitInfo": {"operation": "WRITE", "x": [' + "0," * 30_000_000 + "0]}}",
+    "numbers in many actions": lambda: ('{"commitInfo": {"x": [' + "0," * 30_000 + "0]}}\n") * 1000,
+    "objects": lambda: '{"commitInfo": {"x": [' + '{"a":0},' * 2_000_000 + "0]}}",
+    "schema": forged_schema,
+}
+
+
+def append_over(cluster, table, commit):
+    """Starts a job that reads and adds to the table, which gets the commit once the job has been planned."""
+    deltalake.write_deltalake(table, pa.table({"n": [1]}))
+    job = cluster.submit(f"COPY (SELECT * FROM '{table}') TO '{table}' STORED AS DELTA OPTIONS ('mode' 'append')")
+    job.client.wait_until(lambda: cluster.events(job), "the job to be accepted")
+    (table / "_delta_log" / f"{1:020}.json").write_text(commit)
+    cluster.add_worker()
+    return job
+
+
+@pytest.mark.parametrize("kind", FORGED_COMMITS)
+def test_a_forged_commit_kills_no_coordinator(tmp_path, kind):
+    """Each of its values is a few bytes long, and takes many times that once it is parsed."""
+    with Cluster(tmp_path, workers=0) as cluster:
         coordinator = cluster.coordinator.process.confine(384)
-        cluster.run(APPEND.format(tmp_path / "t"))
-        forged = '{"commitInfo": {"operation": "WRITE", "x": [' + "0," * 30_000_000 + "0]}}"
-        (tmp_path / "t" / "_delta_log" / f"{1:020}.json").write_text(forged)
-        job = cluster.submit(APPEND.format(tmp_path / "t"))
+        job = append_over(cluster, tmp_path / "t", FORGED_COMMITS[kind]())
         wait_for(lambda: not job.client.running or not coordinator.running, "either to end")
         assert coordinator.running
+        assert "a file of its log cannot be decoded" in job.wait(1).stderr
+        assert_serves(cluster)
+    shutil.rmtree(tmp_path / "t")
+
+
+def test_a_forged_commit_from_before_the_job_kills_no_coordinator(tmp_path, much_memory):
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.coordinator.process.confine(384)
+        cluster.run(APPEND.format(tmp_path / "t"))
+        (tmp_path / "t" / "_delta_log" / f"{1:020}.json").write_text(FORGED_COMMITS["numbers"]())
+        assert "a file of its log cannot be decoded" in cluster.run(APPEND.format(tmp_path / "t"), code=1).stderr
+        assert_serves(cluster)
+    shutil.rmtree(tmp_path / "t")
+
+
+@pytest.mark.parametrize("kind", ["honest", "padded"])
+def test_a_large_commit_of_another_writer_is_followed_in_little_memory(tmp_path, kind):
+    """The honest one is a compaction of very many files. Each action of the other is harmless by itself."""
+    values = {f"column{number}": number for number in range(12)}
+    add = {"path": "#.parquet", "size": 1, "partitionValues": {}, "modificationTime": 0, "dataChange": False}
+    add["stats"] = json.dumps({"numRecords": 1, "minValues": values, "maxValues": values})
+    line = json.dumps({"add": add} if kind == "honest" else {"commitInfo": {"x": [{"a": 0}] * 30}}) + "\n"
+    with Cluster(tmp_path, workers=0) as cluster:
+        coordinator = cluster.coordinator.process.confine(384)
+        job = append_over(cluster, tmp_path / "t", "".join(line.replace("#", str(it)) for it in range(80_000)))
+        wait_for(lambda: not job.client.running or not coordinator.running, "either to end")
+        assert coordinator.running
+        job.wait()
+    shutil.rmtree(tmp_path / "t")
 
 
 def test_a_tool_can_list_a_catalog_of_stacked_views(tmp_path):
@@ -289,7 +346,9 @@ def stored_rows(cluster):
 def test_a_select_whose_rows_do_not_fit_in_the_state_fails_alone(tmp_path, small_disk):
     with Cluster(tmp_path, workers=2, state=small_disk / "state") as cluster:
         jobs = [cluster.submit("SELECT * FROM range(100000000)"), cluster.submit(HASHES.format(20_000_000))]
+        deadline = time.monotonic() + 110
         while any(job.client.running for job in jobs):
+            assert time.monotonic() < deadline, "a query does not end"
             assert shutil.disk_usage(small_disk).free > 10e6, "the job log has no room"
             time.sleep(0.01)
         assert all("do not fit in the coordinator's --state" in job.wait(1).stderr for job in jobs)
@@ -352,3 +411,10 @@ def test_six_steps_of_case_are_planned_in_little_memory(cluster, tmp_path):
         assert cluster.query(cleaning_steps(file, last_value)).rows["n"].to_pylist() == [count]
     assert cluster.query(cleaning_steps(file, "y03") + " AND d = 2").rows["n"].to_pylist() == [2]
     assert cluster.coordinator.process.resident_bytes() < 500 << 20
+
+
+def test_a_filter_does_not_double_with_each_subquery_that_it_passes(cluster):
+    query = "SELECT value AS x FROM range(3)"
+    for _ in range(22):
+        query = f"SELECT x + x AS x FROM ({query})"
+    assert cluster.query(f"SELECT * FROM ({query}) WHERE x > 0 ORDER BY x").rows["x"].to_pylist() == [1 << 22, 1 << 23]

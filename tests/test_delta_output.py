@@ -353,7 +353,6 @@ def test_a_forged_checkpoint_fails_only_the_job_that_writes_its_table(tmp_path, 
         assert values(cluster, "SELECT 1") == [1]
 
 
-@pytest.mark.xfail(reason="the coordinator parses a whole commit into a tree, whatever it holds", strict=True)
 def test_a_forged_commit_costs_the_coordinator_little_more_than_its_size(tmp_path):
     write_deltalake(table := tmp_path / "t", pa.table({"n": [1]}))
     with Cluster(tmp_path, workers=0) as cluster:

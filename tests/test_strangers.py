@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from harness import REWEAVE, Cluster, Job, Process, free_address, reweave, wait_for
-from harness.clients import ENDLESS, guarded_cluster, make_certificate
+from harness.clients import ENDLESS, TOKENS, guarded_cluster, make_certificate
 from harness.processes import accepts_connections
 
 HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
@@ -58,8 +58,17 @@ def test_idle_strangers_do_not_take_the_coordinators_descriptors(tmp_path, greet
 
 
 def test_a_stranger_is_sent_away_in_time_and_a_user_is_not(tmp_path):
-    with guarded_cluster(tmp_path, workers=1) as cluster, crowd(cluster.address, 1, HTTP2_PREFACE) as [stranger]:
+    """The user comes first, and holds back the end of a request until the stranger has gone."""
+    asked = request("POST", "/api/explain", json.dumps({"script": "SELECT 1"}), TOKENS["bob"])
+    with (
+        guarded_cluster(tmp_path, workers=1) as cluster,
+        crowd(cluster.address, 1, asked[:-1]) as [user],
+        crowd(cluster.address, 1, HTTP2_PREFACE) as [stranger],
+    ):
         wait_for(lambda: is_closed(stranger), "the stranger to be sent away", patience_s=120)
+        user.settimeout(60)
+        user.sendall(asked[-1:])
+        assert user.recv(1000).startswith(b"HTTP/1.1 200")
         assert "worker disconnected" not in cluster.coordinator.process.output()
 
 
@@ -95,7 +104,8 @@ def test_a_coordinator_with_more_workers_than_descriptors_still_serves(tmp_path,
             cluster.add_worker()
         log = cluster.coordinator.process.output
         wait_for(lambda: "enough for 20 workers" in log(), "a worker to be turned away", patience_s=120)
-        assert cluster.query(script, options={"task_bytes": 500_000}).rows["n"].to_pylist() == [480_000]
+        result = cluster.query(script, options={"task_bytes": 500_000}, arguments=["--patience", "10s"])
+        assert result.rows["n"].to_pylist() == [480_000]
         assert "standing by" not in log()
 
 
@@ -114,8 +124,10 @@ def as_nobody(address, request, hang_up=False):
     return b""
 
 
-def request(method, path, body=""):
+def request(method, path, body="", token=None):
     headers = f"Host: localhost\r\nContent-Type: application/json\r\nContent-Length: {len(body)}"
+    if token:
+        headers += f"\r\nAuthorization: Bearer {token}"
     return f"{method} {path} HTTP/1.1\r\n{headers}\r\n\r\n{body}".encode()
 
 

@@ -10,8 +10,12 @@ kept a worker from its peers.
 first, so that a crowd cannot keep the door shut. A coordinator reads at most 64 KiB of headers, and divides its
 descriptors as `descriptors.rs` says.
 
-**Cost.** Workers past three eighths of a small limit on open files are turned away, with HTTP 429. When hundreds
-connect at once, one that has not shown its token within 250 ms may have to connect again. A flood that never ends can
+At first each connection in a crowd had 250 ms. Of 600 honest ones that came at once over TLS from a busy machine, only the last 256
+reached a coordinator, and only the last 192 a worker, whose peers report each such failure. Now each has 5 s, until 32 connections
+in a minute have taken up a place and left without a token.
+
+**Cost.** Workers past three eighths of a small limit on open files are turned away, with HTTP 429. A crowd of strangers
+holds new connections up for 5 s before it is hurried, and honest ones then have only 250 ms too. A flood that never ends can
 still delay new connections.
 
-**Tests.** `tests/test_strangers.py`.
+**Tests.** `tests/test_strangers.py`, and those in `protocol/src/strangers.rs`.

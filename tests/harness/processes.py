@@ -154,13 +154,14 @@ class Process:
         sizes = self.of_each_process(psutil.Process.memory_info)
         return sum(size.rss - size.shared for size in sizes) + max((size.shared for size in sizes), default=0)
 
-    def confine(self, mib):
-        """Kills the program once it is larger than this without its children, as its container would."""
+    def confine(self, mib, with_children=False):
+        """Kills the program once it is larger than this, as its container would."""
 
         def watch(process):
+            size = self.resident_bytes if with_children else lambda: process.memory_info().rss
             with contextlib.suppress(psutil.Error):
-                while process.is_running() and process.memory_info().rss <= mib << 20:
-                    time.sleep(0.02)
+                while process.is_running() and size() <= mib << 20:
+                    time.sleep(0.1 if with_children else 0.02)
                 process.kill()
 
         threading.Thread(target=watch, args=[psutil.Process(self.pid)], daemon=True).start()

@@ -184,7 +184,8 @@ fn usage(message: impl std::fmt::Display) -> anyhow::Error {
 
 fn start_logging(filter: &str, json: bool) {
     // Delta's kernel logs each error that it also returns, even that a table which is about to be made does not exist.
-    let filter = format!("buoyant_kernel=off,{filter}");
+    // The parser logs each word of a script, and so any key in it.
+    let filter = format!("buoyant_kernel=off,sqlparser=off,{filter}");
     let logger = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter)).with_writer(std::io::stderr);
     // Its complaint about a closed stderr would go to stderr, and panic.
     let logger = logger.log_internal_errors(false);

@@ -25,7 +25,7 @@ use crate::log::TAKEOVER_AFTER;
 use crate::metrics::Counters;
 use crate::mirror::Mirrored;
 use crate::options::{Options, PlannerOptions};
-use crate::planning::{Planners, guard_checkpoints};
+use crate::planning::{Planners, guard_logs};
 use crate::room::Room;
 use crate::state::BrokenInvariant;
 use crate::turns::Turns;
@@ -94,7 +94,7 @@ impl Process {
         let state =
             if options.throwaway { Folder { store: Arc::new(InMemory::new()), ..rows.clone() } } else { rows.clone() };
         let planner_options = || PlannerOptions { limits: options.planning, storage: options.storage.clone() };
-        guard_checkpoints(planner_options());
+        guard_logs(planner_options());
         Ok(Self {
             planners: Planners::new(planner_options()),
             room: Room::new(location.to_file_path().ok().filter(|_| !location.has_host()), options.throwaway),

@@ -187,12 +187,13 @@ async fn store_rows(here: Here, Path((job, part)): Path<(JobId, String)>, rows: 
     let active = here.active()?;
     let progress = active.ledger.lock().jobs.get(&job).filter(|it| !it.borrow().status.state.has_ended()).cloned();
     let progress = progress.ok_or_else(|| Problem::new(ProblemKind::NotFound, "the job has ended"))?;
-    if let Err(reason) = active.process.room.take(job, rows.len() as u64).await {
+    let promise = active.process.room.take(job, rows.len() as u64).await.map_err(|reason| {
         active.decide(|state| state.end(job, Outcome::failure(&reason)));
-        return Err(failed(reason).into());
-    }
+        failed(reason)
+    })?;
     // A cancel makes the worker hang up, which would drop this in the middle and leave the file behind.
     let storing = tokio::spawn(async move {
+        let _promise = promise;
         if let Err(error) = active.history.store_rows(job, &part, rows).await {
             tracing::warn!("cannot store a query's rows: {error:#}");
             // A standby's worker tries again and keeps its slot. That is right only if the log is held up as well.

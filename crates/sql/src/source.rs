@@ -19,18 +19,28 @@ use crate::{Error, Result};
 /// Parsing takes some hundred times the text's size.
 const LONGEST_SCRIPT: usize = 1 << 20;
 
-/// The value of an option such as `aws.secret_access_key`, or the password in a URL.
+/// The value of an option such as `aws.secret_access_key`, or the password or key in a URL.
 pub static SECRET: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r#"(?i)(?:secret|token|password|access_key)\w*['"]?\s+'([^']+)'|://[^/'\s:]*:([^'\s]+)@"#;
-    Regex::new(pattern).expect("a valid pattern")
+    let option = r#"(?:secret|token|password|access_key|account[_.]key)[\w.]*['"]?\s+'([^']+)'"#;
+    let in_url = r"://[^/'\s:]*:([^'\s]+)@|\?(?:[^'\s]*&)?\w*(?:secret|token)\w*=([^&'\s]+)";
+    Regex::new(&format!("(?i){option}|{in_url}")).expect("a valid pattern")
+});
+
+/// The ways in which other engines take a key. A comparison with a column can look the same, so these are only hidden,
+/// and only if they are long enough not to be a word of the error.
+static LIKELY_SECRET: LazyLock<Regex> = LazyLock::new(|| {
+    let name = r"(?:secret|password|access_key|account[_.]?key|credentials|connection_string)[\w.]*";
+    let quoted = format!(r#"(?:{name}|token\w*)['"]?\s*(?:=>?|:=|\s)\s*['"]([^'"]{{8,}})"#);
+    let bare = format!(r#"(?:{name}=|access_key['"]?[\s=]+)([^\s'";&,()]{{8,}})"#);
+    Regex::new(&format!("(?i){quoted}|{bare}")).expect("a valid pattern")
 });
 
 static PARAMETER: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"\$\{([\w.-]+)\}").expect("a valid pattern"));
 
 /// The value that a SET gives. No such statement is allowed, but other engines take their keys that way.
 static SETTING: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r#"(?i)\bSET(?:\s+[-\w.:@'"`]+){1,2}?(?:\s*=|\s+TO\b)\s*((?:'[^']*'|[^;])+)"#;
-    Regex::new(pattern).expect("a valid pattern")
+    let start = r#"\bSET(?:\s+[-\w.:@'"`]+){1,2}?(?:\s*=|\s+TO\b)|(?:^|;)\s*(?:SET|PRAGMA)\s[^=;\n]*="#;
+    Regex::new(&format!(r"(?im)(?:{start})\s*((?:'[^']*'|[^;])+)")).expect("a valid pattern")
 });
 
 pub fn check_length(bytes: usize) -> Result<()> {
@@ -198,7 +208,8 @@ impl Source {
             "{message}\n{margin}--> line {number}, column {column}\n{number} | {line}\n{margin} | {indent}{caret}"
         );
         // Errors are logged, and shown to other users.
-        let secrets = SECRET.captures_iter(&self.text).filter_map(|found| found.get(1).or(found.get(2)));
+        let found = SECRET.captures_iter(&self.text).chain(LIKELY_SECRET.captures_iter(&self.text));
+        let secrets = found.filter_map(|found| found.iter().skip(1).flatten().next());
         Error::BadScript(secrets.fold(shown, |shown, secret| shown.replace(secret.as_str(), &"*".repeat(secret.len()))))
     }
 }

@@ -30,6 +30,11 @@ pub fn parse_location(text: &str) -> Result<Url> {
             let (scheme, bucket) =
                 if scheme.starts_with('a') { ("az", container_of(bucket)?) } else { (&scheme[..2], bucket) };
             check_bucket(bucket)?;
+            // DuckDB takes keys after a question mark. Here they would be part of a name, and every error would show them.
+            let query = key.split_once('?').map(|(_, query)| query.to_lowercase()).unwrap_or_default();
+            if query.contains('=') && ["secret", "token", "sig"].iter().any(|word| query.contains(word)) {
+                return Err(unsupported());
+            }
             (format!("{scheme}://{bucket}/"), key.to_owned())
         }
         Some(_) => return Err(unsupported()),

@@ -41,7 +41,7 @@ mod text;
 mod text_options;
 mod types;
 
-pub use delta::{guard_checkpoints, try_decoding};
+pub use delta::{guard_logs, try_decoding};
 pub use error::{Error, Result, is_inaccessible, is_transient};
 pub use file::{File, FilePart, Format};
 pub use output::{

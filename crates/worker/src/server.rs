@@ -92,12 +92,15 @@ impl Server {
             let mut connection = Connection::new(self.worker.gate.accept(tcp).await?, TIMEOUT);
             Ok((connection.receive().await?, connection))
         };
-        let (mut request, mut connection) = tokio::select! {
+        let (mut request, mut connection): (Request, _) = tokio::select! {
             biased;
             introduced = within(HANDSHAKE_TIMEOUT, introduce) => introduced?,
             () = stranger.must_leave() => return Ok(()),
         };
         // A request without the token is refused at once, and its connection closed.
+        if self.worker.gate.admits_worker(request.token.as_deref()) {
+            stranger.recognize();
+        }
         drop(stranger);
         loop {
             self.answer(request, &mut connection).await?;

@@ -1,4 +1,4 @@
-//! Keeps a forged checkpoint from ending the coordinator, which replays the log of each table that it commits to.
+//! Keeps a forged checkpoint or commit from ending the coordinator, which replays the log of each table that it commits to.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
@@ -16,8 +16,11 @@ use super::messages::{Reply, Request};
 use super::pool::Planners;
 use crate::options::PlannerOptions;
 
-/// What decoding a checkpoint may take, besides the file itself.
+/// What decoding a file may take, besides the file itself.
 const MAX_BYTES: u64 = 512 << 20;
+/// The library holds a thousand actions at a time, so honest JSON needs no more than a few times its size.
+const LEAST_JSON_BYTES: u64 = 128 << 20;
+const JSON_GROWTH: u64 = 3;
 const MAX_CPU_TIME: Duration = Duration::from_secs(120);
 /// This is well under what the coordinator's own threads have, so that a schema which nests too deeply shows here.
 const STACK_BYTES: usize = 512 << 10;
@@ -32,23 +35,23 @@ struct Guard {
     passed: Mutex<VecDeque<u64>>,
 }
 
-/// From now on, each checkpoint is decoded in a process of its own before it is decoded in this one.
-pub fn guard_checkpoints(options: PlannerOptions) {
+/// From now on, each checkpoint and each large commit is decoded in a process of its own before it is decoded in this one.
+pub fn guard_logs(options: PlannerOptions) {
     let (planners, turns) = (Planners::new(options), Semaphore::new(TRIALS_AT_ONCE));
     let guard = Arc::new(Guard { planners, turns, hasher: RandomState::new(), passed: Mutex::default() });
-    reweave_tables::guard_checkpoints(move |checkpoint| guard.clone().check(checkpoint).boxed());
+    reweave_tables::guard_logs(move |file| guard.clone().check(file).boxed());
 }
 
 impl Guard {
-    async fn check(self: Arc<Self>, checkpoint: Bytes) -> Result<()> {
-        let hash = self.hasher.hash_one(&checkpoint);
+    async fn check(self: Arc<Self>, file: Bytes) -> Result<()> {
+        let hash = self.hasher.hash_one(&file);
         if self.passed.lock().contains(&hash) {
             return Ok(());
         }
         let _turn = self.turns.acquire().await;
-        let unavailable = |why: String| Error::Transient(format!("no process could try its checkpoint: {why}"));
+        let unavailable = |why: String| Error::Transient(format!("no process could try a file of its log: {why}"));
         let mut planner = self.planners.start().await.map_err(|error| unavailable(error.to_string()))?;
-        planner.sender.send_with(&Request::TryCheckpoint, vec![checkpoint]);
+        planner.sender.send_with(&Request::TryLogFile, vec![file]);
         let reply = planner.receive().await;
         planner.kill().await;
         let problem = match reply {
@@ -62,14 +65,15 @@ impl Guard {
             Err(Exit::Killed) => return Err(unavailable("it was killed".into())),
             Err(exit) => format!("the process that tried {exit}"),
         };
-        Err(Error::Data(format!("its checkpoint cannot be decoded: {problem}")))
+        Err(Error::Data(problem))
     }
 }
 
 /// The planner process's part.
-pub fn try_checkpoint(checkpoint: Bytes) -> Result<()> {
-    reweave_sql::limits::enforce(MAX_BYTES, Some(MAX_CPU_TIME));
-    let decode = move || reweave_tables::try_decoding(checkpoint);
+pub fn try_log_file(file: Bytes) -> Result<()> {
+    let for_json = (LEAST_JSON_BYTES + JSON_GROWTH * file.len() as u64).min(MAX_BYTES);
+    reweave_sql::limits::enforce(if file.ends_with(b"PAR1") { MAX_BYTES } else { for_json }, Some(MAX_CPU_TIME));
+    let decode = move || reweave_tables::try_decoding(file);
     let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(decode).expect("a thread can be started");
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

@@ -97,8 +97,8 @@ impl Server {
             Request::Plan(settings) => self.plan(&settings, payload).await,
             // The plan that asked for this stage has failed since, or did not need it after all.
             Request::Finished(_) => Ok(()),
-            Request::TryCheckpoint => {
-                super::checkpoints::try_checkpoint(payload).map_err(failed)?;
+            Request::TryLogFile => {
+                super::checkpoints::try_log_file(payload).map_err(failed)?;
                 self.sender.send(&Reply::Answer(json(())));
                 Ok(())
             }

@@ -18,8 +18,8 @@ pub enum Request {
     Plan(Settings),
     /// The stage with this fingerprint has finished. The payload is an encoded [`reweave_planner::Finished`].
     Finished(u128),
-    /// Decodes the checkpoint of a Delta table, which is the payload, to see whether that can be survived.
-    TryCheckpoint,
+    /// Decodes a file of a Delta log, which is the payload, to see whether that can be survived.
+    TryLogFile,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -19,7 +19,7 @@ mod child;
 mod messages;
 mod pool;
 
-pub use checkpoints::guard_checkpoints;
+pub use checkpoints::guard_logs;
 pub use child::serve_as_planner;
 pub use messages::{PreparedScript, Question, Reply, Request, ResultKind};
 pub use pool::{Planner, PlannerError, Planners, explain_alone};

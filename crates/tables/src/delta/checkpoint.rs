@@ -1,8 +1,11 @@
-//! Writes checkpoints, and guards a process against those that others wrote.
+//! Writes checkpoints, and guards a process against the files that others wrote into a log.
 
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
+use arrow::array::{AsArray, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::DataType;
 use bytes::Bytes;
 use delta_kernel::snapshot::Snapshot;
 use delta_kernel::table_configuration::TableConfiguration;
@@ -14,7 +17,8 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
-use super::Log;
+use super::commit_file::{try_parsing, try_schema};
+use super::{Log, ROWS_AT_ONCE};
 use crate::types::bytes_of;
 use crate::{Error, Result};
 
@@ -23,8 +27,8 @@ const TRANSACTION_RETENTION: &str = "delta.setTransactionRetentionDuration";
 const DAY_SECONDS: u64 = 86_400;
 /// A time of a thousand years stands for one without end.
 const ENDLESS_SECONDS: u64 = 365_000 * DAY_SECONDS;
-/// The library decodes a checkpoint this many rows at a time.
-const ROWS_AT_ONCE: usize = 1000;
+/// JSON of this size cannot take much more than 100 MB, and is not worth a process.
+const HARMLESS_JSON_BYTES: usize = 1 << 20;
 const MAX_DECODED_BYTES: usize = 4 << 30;
 
 type Guard = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<()>> + Send + Sync>;
@@ -75,30 +79,52 @@ fn seconds_in(interval: &str) -> Option<u64> {
     })
 }
 
-/// From now on, this process decodes no checkpoint that `guard` has not passed.
+/// From now on, this process decodes no checkpoint and no large commit that `guard` has not passed.
 ///
 /// A Parquet file of a few bytes can ask for any amount of memory or stack, and only decoding it tells. So a process that
-/// must not die has another one [try](try_decoding) each checkpoint first.
-pub fn guard_checkpoints(guard: impl Fn(Bytes) -> BoxFuture<'static, Result<()>> + Send + Sync + 'static) {
+/// must not die has another one [try](try_decoding) each such file first.
+pub fn guard_logs(guard: impl Fn(Bytes) -> BoxFuture<'static, Result<()>> + Send + Sync + 'static) {
     GUARD.get_or_init(|| Box::new(guard));
 }
 
-pub(super) async fn check(checkpoint: Bytes) -> Result<()> {
-    match GUARD.get() {
-        Some(guard) => guard(checkpoint).await,
-        None => Ok(()),
-    }
+fn is_parquet(file: &[u8]) -> bool {
+    file.ends_with(b"PAR1")
 }
 
-/// Decodes a whole checkpoint as the library would, and keeps nothing.
-pub fn try_decoding(checkpoint: Bytes) -> Result<()> {
+pub(super) async fn check(name: &str, file: Bytes) -> Result<()> {
+    let Some(guard) = GUARD.get().filter(|_| is_parquet(&file) || file.len() > HARMLESS_JSON_BYTES) else {
+        return Ok(());
+    };
+    let kind = if is_parquet(&file) { "its checkpoint" } else { "a file of its log" };
+    guard(file).await.map_err(|error| match error {
+        Error::Data(problem) => Error::Data(format!("{kind} cannot be decoded: {problem} ({name})")),
+        error => error,
+    })
+}
+
+/// Decodes a whole file of a log as the library would, and keeps nothing.
+pub fn try_decoding(file: Bytes) -> Result<()> {
+    // A forged file may be both JSON and Parquet.
+    try_parsing(&file);
+    if !is_parquet(&file) {
+        return Ok(());
+    }
     let invalid = |error: &dyn std::error::Error| Error::Data(error.to_string());
     let mut bytes = 0;
-    for batch in ParquetRecordBatchReader::try_new(checkpoint, ROWS_AT_ONCE).map_err(|error| invalid(&error))? {
-        bytes += batch.map_err(|error| invalid(&error))?.columns().iter().map(|it| bytes_of(it)).sum::<usize>();
+    for batch in ParquetRecordBatchReader::try_new(file, ROWS_AT_ONCE).map_err(|error| invalid(&error))? {
+        let batch = batch.map_err(|error| invalid(&error))?;
+        try_schemas(&batch);
+        bytes += batch.columns().iter().map(|it| bytes_of(it)).sum::<usize>();
         if bytes > MAX_DECODED_BYTES {
             return Err(Error::Data("it is too large once decoded".into()));
         }
     }
     Ok(())
+}
+
+pub(super) fn try_schemas(actions: &RecordBatch) {
+    let column = actions.column_by_name("metaData").and_then(|it| it.as_struct_opt()?.column_by_name("schemaString"));
+    if let Some(Ok(schemas)) = column.map(|column| cast(column, &DataType::Utf8)) {
+        schemas.as_string::<i32>().iter().flatten().for_each(try_schema);
+    }
 }

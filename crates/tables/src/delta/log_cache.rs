@@ -53,9 +53,7 @@ impl LogCache {
         let size = found.meta.size;
         self.add(size).map_err(refusal)?;
         let bytes = found.bytes().await?;
-        if bytes.ends_with(b"PAR1") {
-            super::checkpoint::check(bytes.clone()).await.map_err(refusal)?;
-        }
+        super::checkpoint::check(path.filename().unwrap_or_default(), bytes.clone()).await.map_err(refusal)?;
         self.files.put(path, bytes.into()).await.map(drop)
     }
 }

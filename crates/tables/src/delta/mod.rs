@@ -1,6 +1,7 @@
 //! The log of a Delta table. The library replays it, and we read the Parquet files ourselves.
 
 mod checkpoint;
+mod commit_file;
 mod deletion_vector;
 mod log_cache;
 mod no_http;
@@ -19,7 +20,7 @@ use deltalake_core::logstore::{LogStoreRef, StorageConfig, default_logstore};
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore};
 use reweave_storage::{Access, Stores, parse_location, url_of};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -27,7 +28,8 @@ use url::Url;
 
 use crate::column_mapping::ColumnMapping;
 use crate::{Error, Result};
-pub use checkpoint::{guard_checkpoints, try_decoding};
+pub use checkpoint::{guard_logs, try_decoding};
+pub(crate) use commit_file::Commit;
 pub(crate) use deletion_vector::DeletedRows;
 use log_cache::LogCache;
 use no_http::NoHttp;
@@ -36,8 +38,14 @@ pub(crate) use skipping::FileStatistics;
 pub(crate) const LOG_FOLDER: &str = "_delta_log";
 /// About what a pinned table keeps for each file, besides the text of its entry.
 const FILE_BYTES: usize = 512;
+/// So many partition values are part of [`FILE_BYTES`].
+const USUAL_PARTITIONS: usize = 8;
+/// What a parsed value takes besides its text, as a member of an object.
+const VALUE_BYTES: usize = 128;
 /// Once the statistics take this much, further files are listed without their statistics, and so are never skipped.
 const MAX_STATISTICS_BYTES: usize = 256 << 20;
+/// The library decodes a file of the log this many actions at a time.
+const ROWS_AT_ONCE: usize = 1000;
 /// How often the newest version of a table is sought while other writers keep changing its log.
 const LOAD_TRIES: u32 = 8;
 
@@ -133,16 +141,6 @@ impl Log {
         Ok(files.into_iter().filter_map(|file| Some((version_of(&file.location)?, file))).collect())
     }
 
-    /// The actions of a commit, if there is one at that version.
-    pub async fn actions_at(&self, version: u64) -> Result<Option<Vec<Value>>> {
-        let bytes = match self.new_cache().get(&self.commit_path(version)).await {
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found.map_err(|error| self.explain(error))?.bytes().await.map_err(|error| self.explain(error))?,
-        };
-        let actions = serde_json::Deserializer::from_slice(&bytes).into_iter().collect::<Result<_, _>>();
-        actions.map(Some).map_err(|error| self.explain(error))
-    }
-
     /// Loads that version, or else the newest. Returns `None` if there is no table.
     pub async fn load(&self, version: Option<u64>) -> Result<Option<Version>> {
         // The library takes a folder that does not exist for an error.
@@ -191,6 +189,10 @@ impl Log {
                 cache.add((batch.num_rows() * FILE_BYTES + entries.len()) as u64)?;
                 let mut more: Vec<LiveFile> =
                     serde_json::from_slice(&entries).map_err(|error| explain(error.into()))?;
+                let values = more.iter().filter_map(|file| file.partition_values.as_ref().map(BTreeMap::len));
+                cache.add(
+                    values.map(|count| count.saturating_sub(USUAL_PARTITIONS) * VALUE_BYTES).sum::<usize>() as u64
+                )?;
                 let statistics = batch.column_by_name("stats").and_then(|column| column.as_string_opt::<i32>());
                 for (file, text) in more.iter_mut().zip(statistics.into_iter().flatten()) {
                     statistics_bytes += text.map_or(0, str::len);
@@ -227,7 +229,7 @@ impl Log {
     }
 
     /// The store, for reading as much of the log as one replay may.
-    fn new_cache(&self) -> Arc<LogCache> {
+    pub fn new_cache(&self) -> Arc<LogCache> {
         Arc::new(LogCache::new(self.location.clone(), self.store.clone()))
     }
 

@@ -19,7 +19,6 @@ use itertools::Itertools;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use reweave_storage::{Access, Stores, create_if_absent};
-use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
 
@@ -27,7 +26,7 @@ use super::condition::Condition;
 use super::options::Mode;
 use super::witness::{FoundCommit, JobIdentity, Verdict};
 use super::{Destination, WrittenFile, check_log_folder, header};
-use crate::delta::{Header, LOG_FOLDER, LiveFile, Log, Protocol, Version};
+use crate::delta::{Commit, Header, LOG_FOLDER, LiveFile, Log, Version};
 use crate::types::find;
 use crate::{Error, Result, partitions};
 
@@ -293,15 +292,17 @@ impl<'a> PendingCommit<'a> {
             _ => newest,
         };
         let mut base = self.state_at(&log, start).await?;
+        let cache = log.new_cache();
         while base.next_version < end {
             // The table has no verdict, so a commit that names the job only stands in for one that was cleaned away.
-            let Some(actions) = log.actions_at(base.next_version).await?.filter(|it| !self.job.is_named_in(it)) else {
+            let commit = log.commit_at(base.next_version, &cache).await?;
+            let Some(commit) = commit.filter(|it| !self.job.is_named_in(it)) else {
                 let version = base.next_version;
                 return refuse(format!(
                     "its log no longer has version {version}, which may have changed what the job read"
                 ));
             };
-            if let Err(conflict) = self.apply(&mut base, &actions) {
+            if let Err(conflict) = self.apply(&mut base, commit) {
                 return Ok(CommitCheck::Refused(conflict));
             }
         }
@@ -355,9 +356,10 @@ impl<'a> PendingCommit<'a> {
     async fn catch_up(&self, log: &Log, base: &mut TableState) -> Result<bool> {
         for round in 0..CATCH_UP_ROUNDS {
             let versions = base.next_version..base.next_version + COMMITS_READ_AT_ONCE.min(4_u64.pow(round));
-            for actions in futures::future::try_join_all(versions.map(|version| log.actions_at(version))).await? {
-                let Some(actions) = actions else { return Ok(true) };
-                if self.job.is_named_in(&actions) || self.apply(base, &actions).is_err() {
+            let cache = log.new_cache();
+            for commit in futures::future::try_join_all(versions.map(|it| log.commit_at(it, &cache))).await? {
+                let Some(commit) = commit else { return Ok(true) };
+                if self.job.is_named_in(&commit) || self.apply(base, commit).is_err() {
                     return Ok(false);
                 }
             }
@@ -381,30 +383,27 @@ impl<'a> PendingCommit<'a> {
     /// Whether the job's commit is proved to hold these very files, and not those of another run of its id.
     pub async fn has_our_files(&self, found: FoundCommit) -> bool {
         let Ok(log) = Log::open(&self.to.location, Access::Write, self.stores) else { return false };
-        let Ok(Some(actions)) = log.actions_at(found.version).await else { return false };
-        let added = actions.iter().filter_map(|action| action["add"]["path"].as_str());
-        self.job.is_named_in(&actions) && added.eq(self.files.iter().map(|file| file.path.replace('%', "%25")))
+        let Ok(Some(commit)) = log.commit_at(found.version, &log.new_cache()).await else { return false };
+        let added = commit.added.iter().map(|(file, _)| file.path.as_str());
+        self.job.is_named_in(&commit) && added.eq(self.files.iter().map(|file| file.path.replace('%', "%25")))
     }
 
     /// Follows another writer's commit, unless the job's result depends on rows that it changed. A compaction changes
     /// none, and says so with `dataChange`.
-    fn apply(&self, base: &mut TableState, actions: &[Value]) -> Result<()> {
-        let all =
-            |kind: &'static str| actions.iter().filter_map(move |action| action.get(kind).filter(|it| !it.is_null()));
-        let invalid = |error: serde_json::Error| Error::caused(&self.to.location, &error);
-        let changes_rows = |action: &Value| action["dataChange"] != false;
-        let mut changed = Vec::new();
-        for remove in all("remove") {
-            let file = base.files.remove(remove["path"].as_str().unwrap_or_default());
-            changed.extend(file.filter(|_| changes_rows(remove)));
+    fn apply(&self, base: &mut TableState, commit: Commit) -> Result<()> {
+        if let Some(flaw) = commit.flaw {
+            return Err(Error::caused(&self.to.location, &flaw));
         }
-        for add in all("add") {
-            let file = LiveFile::deserialize(add).map_err(invalid)?;
-            changed.extend(changes_rows(add).then(|| file.clone()));
+        let mut changed = Vec::new();
+        for (path, changes_rows) in commit.removed {
+            changed.extend(base.files.remove(&path).filter(|_| changes_rows));
+        }
+        for (file, changes_rows) in commit.added {
+            changed.extend(changes_rows.then(|| file.clone()));
             base.files.insert(file.path.clone(), file);
         }
         if !self.is_abort && self.to.conflicts_with(&changed.iter().collect_vec(), self.files) {
-            let operation = all("commitInfo").find_map(|info| info["operation"].as_str()).unwrap_or("a commit");
+            let operation = commit.operation.as_deref().unwrap_or("a commit");
             let problem = format!(
                 "the table was changed while the job ran: version {} ({operation}) conflicts with the rows that the job \
                  read or replaces; run it again",
@@ -413,8 +412,7 @@ impl<'a> PendingCommit<'a> {
             return Err(Error::about(&self.to.location, problem));
         }
         let (protocol, metadata) = base.header.take().map(|header| (header.protocol, header.metadata)).unzip();
-        let protocol = all("protocol").next().map(Protocol::deserialize).transpose().map_err(invalid)?.or(protocol);
-        let metadata = all("metaData").next().cloned().or(metadata);
+        let (protocol, metadata) = (commit.protocol.or(protocol), commit.metadata.or(metadata));
         base.header = protocol.zip(metadata).map(|(protocol, metadata)| Header { protocol, metadata });
         base.next_version += 1;
         Ok(())

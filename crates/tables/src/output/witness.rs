@@ -16,7 +16,7 @@ use url::Url;
 
 use super::WrittenFile;
 use crate::Result;
-use crate::delta::{Header, Log, Version};
+use crate::delta::{Commit, Header, Log, Version};
 
 const RETENTION: &str = "delta.setTransactionRetentionDuration";
 /// The last day of the year 9999.
@@ -83,10 +83,10 @@ impl JobIdentity {
         })
     }
 
-    /// Whether a commit with these actions gives the job a verdict.
-    pub(super) fn is_named_in(&self, actions: &[Value]) -> bool {
+    /// Whether this commit gives the job a verdict.
+    pub(super) fn is_named_in(&self, commit: &Commit) -> bool {
         let names = [self.app_id(""), self.abort_id()];
-        actions.iter().any(|action| names.iter().any(|name| action["txn"]["appId"] == *name))
+        commit.transactions.iter().any(|id| names.contains(id))
     }
 
     pub(super) fn commit_actions(&self, header: &Header, version: u64, files: &[WrittenFile]) -> [Value; 4] {
