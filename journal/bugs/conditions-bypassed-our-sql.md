@@ -10,6 +10,9 @@ and as one huge type in `replace_where` ending the process that planned it witho
 the expression out of the optimized plan. The accepted forms are checked on the syntax, before anything is folded. A constraint is
 first translated where Spark differs: fractions are decimals, and `dow` starts at 1.
 
+The optimizer leaves a constant that fails, such as `day = 'yesterday'`, for the rows to meet. So the constants of `replace_where` are
+evaluated when it is planned, and such a script is still refused before it runs (`test_bad_options_are_refused`).
+
 **Cost.** Forms that the guide never promised, such as `||` and `&`, are now refused, as are constraints that cut a fraction off
 by a cast or ask for `second`. A constraint with `dow` that `deltalake` wrote is read as Spark would read it, one day apart.
 

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DataFusionError, Result, plan_datafusion_err, plan_err};
@@ -52,7 +53,24 @@ pub fn plan(text: &str, kind: ConditionKind, schema: &Schema, state: &SessionSta
             })
         })
     })?;
-    first_column(&optimizer::optimize(plan, state)?)
+    let condition = first_column(&optimizer::optimize(plan, state)?)?;
+    if kind == ConditionKind::ReplaceWhere {
+        check_constants(&condition, state)?;
+    }
+    Ok(condition)
+}
+
+/// The optimizer leaves a constant that fails for the rows to meet, which here would be only once the job has run.
+fn check_constants(condition: &Expr, state: &SessionState) -> Result<()> {
+    let (schema, one_row) = (DFSchema::empty(), RecordBatchOptions::new().with_row_count(Some(1)));
+    let row = RecordBatch::try_new_with_options(schema.inner().clone(), Vec::new(), &one_row)?;
+    let check = |part: &Expr| {
+        if part.any_column_refs() {
+            return Ok(TreeNodeRecursion::Continue);
+        }
+        state.create_physical_expr(part.clone(), &schema)?.evaluate(&row).map(|_| TreeNodeRecursion::Jump)
+    };
+    condition.apply(check).map(drop)
 }
 
 fn as_query(text: &str, kind: ConditionKind) -> Result<Script> {
