@@ -73,6 +73,16 @@ def test_statistics_never_skip_a_row(cluster, tables, name, condition, key, expe
     assert rows[key].to_pylist() == expected
 
 
+@pytest.mark.parametrize("start", ["a" * 32, "a"])
+def test_a_bound_that_an_old_spark_cut_does_not_hide_an_emoji(cluster, tmp_path, start):
+    """It ended a text that it cut with U+FFFD, which sorts before the character that it stands for."""
+    deltalake.write_deltalake(tmp_path, pa.table({"note": [f"{start}😀"]}))
+    (added,) = actions(tmp_path, 0, "add")
+    bounds = {"numRecords": 1, "minValues": {"note": start}, "maxValues": {"note": f"{start}\ufffd"}}
+    commit(tmp_path, {"add": added | {"stats": json.dumps(bounds)}})
+    assert len(cluster.query(select(tmp_path, f"SELECT * FROM t WHERE note = '{start}😀'")).rows) == 1
+
+
 @pytest.mark.parametrize("writer", ["deltalake", "reweave"])
 def test_a_lookup_opens_only_the_files_that_can_hold_its_key(cluster, tmp_path, writer):
     table = tmp_path / "t"

@@ -79,6 +79,12 @@ def test_a_value_that_does_not_fit_its_column_fails_the_job(cluster, tmp_path, d
     assert "does not fit" in cluster.run(copy(f"SELECT {value} AS x", tmp_path), code=FAILED).stderr
 
 
+def test_seconds_with_a_fraction_make_a_time_that_can_be_stored(cluster, tmp_path):
+    """A double is a few nanoseconds off, which must not fail an everyday COPY."""
+    cluster.run(copy("SELECT to_timestamp(1700000000.123::DOUBLE) AS seen, now() AS stored", tmp_path))
+    assert DeltaTable(tmp_path).to_pyarrow_table()["seen"].cast(pa.int64()).to_pylist() == [1_700_000_000_123_000]
+
+
 @pytest.mark.parametrize("exists", [True, False])
 def test_nanoseconds_are_cut_only_by_the_query(cluster, tmp_path, exists):
     table, file, start = tmp_path / "t", tmp_path / "in.parquet", 1_798_761_600 * 10**9
@@ -186,6 +192,8 @@ def test_a_decimal_partition_value_with_an_exponent_is_read_and_replaced(cluster
         ("weight = 0.7", [1]),
         ("weight = 0", [2, 3]),
         ("name LIKE '%'", [1, 2, 3]),
+        ("name = 'it' || '''s'", [2]),
+        ("name || 'x' <> 'ax'", [2, 3]),
         ("name = 'it''s' -- a comment", [2]),
         ("false", []),
     ],
@@ -237,6 +245,8 @@ def test_a_deep_replace_where_cannot_harm_the_coordinator(cluster, tmp_path):
     [
         ("date_part('dow', day) BETWEEN 2 AND 6", {"day": "'2027-01-04'"}, {"day": "'2027-01-09'"}),
         ("EXTRACT(DOW FROM day) <> 1", {"day": "'2027-01-04'"}, {"day": "'2027-01-03'"}),
+        ("name || 'x' <> 'y'", {"name": "'a'"}, {"name": "NULL"}),
+        ("a & b + 1 = 2", {"a": 2, "b": 5}, {"a": 1, "b": 1}),
         ("date_part('YEAR', day) = 2027", {"day": "'2027-01-04'"}, {"day": "'2026-12-31'"}),
         ("day + 7 > DATE '2027-01-10'", {"day": "'2027-01-04'"}, {"day": "'2027-01-03'"}),
         ("a * b <= 1000000", {"a": 1000, "b": 1000}, {"a": 50000, "b": 50000}),
@@ -262,7 +272,8 @@ def test_a_constraint_means_what_it_does_in_spark(cluster, tmp_path, condition, 
 
 
 @pytest.mark.parametrize(
-    "condition", ["CAST(d AS INT) < 2", "date_part('second', day) = 0", "a ^ 1 = 0", "trim('x', name) = 'a'"]
+    "condition",
+    ["CAST(d AS INT) < 2", "date_part('second', day) = 0", "a ^ 1 = 0", "a | 2 & 4 = 1", "trim('x', name) = 'a'"],
 )
 def test_a_constraint_that_spark_reads_otherwise_is_refused(cluster, tmp_path, condition):
     write_deltalake(tmp_path, pa.table({"a": [1], "d": [1.0], "day": [date(2027, 1, 4)], "name": ["a"]}))

@@ -1,5 +1,6 @@
 """A file is read as what it holds, or the job fails and names it. No value is dropped, moved or bent to fit."""
 
+import gzip
 import math
 from datetime import date, datetime
 from decimal import Decimal
@@ -92,9 +93,11 @@ def test_a_partition_of_floats_is_compared_as_sql_does(rows, tmp_path):
         ("hub INT, parcels INT, note VARCHAR", "hub,parcels,note\n1,100,x\n", "parcels,hub,comment\n200,2,y\n"),
         ("hub INT, parcels INT", "Hub Id,Parcel Count\n1,100\n", "count,depot\n200,2\n"),
         ("hub INT, parcels INT", "hub,parcels\n1,100\n", "2,200\n3,300\n"),
-        ("hub_id INT, parcels INT", "Parcel Count,Hub Id\n100,1\n", "hub_id,parcels\n2,200\n"),
+        ("hub_id INT, parcels INT", "", "Parcel Count,Hub Id\n200,2\n"),
+        ("hub INT, parcels INT", "Parcel Count,Hub Id\n100,1\n", "hub id,parcels\n2,200\n"),
+        ("dollars INT, percent INT", "Change ($),Change (%)\n100,1\n", "Change (%),Change ($)\n2,200\n"),
     ],
-    ids=["renamed", "one other name", "all other names", "no header", "another spelling"],
+    ids=["renamed", "one other name", "all other names", "no header", "one declared name", "another spelling", "signs"],
 )
 def test_a_header_in_another_order_is_not_read_by_position(error, tmp_path, columns, first, second):
     write(tmp_path / "t/1.csv", first)
@@ -116,6 +119,27 @@ def test_skipping_makes_no_rows_of_the_lines_inside_a_quoted_value(rows, error, 
     assert "spans lines" in error(declared("", "CSV", "t.csv") + query, task_bytes=task_bytes, **SKIP)
     allowed = declared("", "CSV", "t.csv", "OPTIONS ('newlines_in_values' 'true')")
     assert rows(allowed + query, **SKIP) == [("k1",), ("k2",)]
+
+
+@pytest.mark.parametrize("name", ["t.csv", "t.csv.gz"])
+def test_a_limit_makes_no_row_of_a_line_inside_a_quoted_value(rows, error, tmp_path, name):
+    """The limit is met long before the quote is closed. A quote that is never closed costs only its line."""
+    text = "id,note\n" + "k1,fine\n" * 300_000 + 'k2,"dear sir\n' + "please,deliver\n" * 200_000
+    store = gzip.compress if name.endswith(".gz") else bytes
+    (tmp_path / name).write_bytes(store(f'{text}bye"\n'.encode()))
+    assert "spans lines" in error(f"SELECT id FROM '{name}' WHERE id <> 'k1' LIMIT 1", **SKIP)
+    (tmp_path / name).write_bytes(store((text + text.partition("\n")[2] + 'k3,"whole"\n').encode()))
+    for task_bytes in (2_000_000, "64MiB"):
+        assert rows(f"SELECT count(note) FROM '{name}'", task_bytes=task_bytes, **SKIP) == [(1_000_001,)]
+
+
+def test_a_good_line_is_not_skipped_because_the_sample_lacks_its_key(rows, error, tmp_path):
+    """Each kind of event has its own keys, so all events of a kind would be left out."""
+    views = '{"kind": "view"}\n' * 100_000
+    write(tmp_path / "t.json", views + '{"kind": "sale", "price": 2}\n')
+    assert "declare the columns" in error("SELECT count(kind) FROM 't.json'", **SKIP)
+    write(tmp_path / "t.json", views + '{"kind": "sale", "price": 2\n')
+    assert rows("SELECT count(kind) FROM 't.json'", **SKIP) == [(100_000,)]
 
 
 def test_a_line_that_is_cut_inside_a_quote_is_still_skipped_alone(rows, tmp_path):

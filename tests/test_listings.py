@@ -268,16 +268,17 @@ def test_an_input_that_is_rewritten_with_the_same_size_and_time_is_noticed(tmp_p
         assert cluster.query(f"SELECT * FROM '{file}'").rows.to_pylist() == [{"m": 2}]
 
 
-@pytest.mark.parametrize(
-    "store", ["folder", pytest.param("s3", marks=pytest.mark.xfail(reason="a Delta log has no ETags", strict=True))]
-)
-def test_a_file_of_a_delta_table_that_is_overwritten_is_noticed(tmp_path, s3, store):
+@pytest.mark.parametrize("store, files", [("folder", 1), ("s3", 1), ("s3", 300)])
+def test_a_file_of_a_delta_table_that_is_overwritten_is_noticed(tmp_path, s3, store, files):
+    """The versions of many files in a bucket come from a listing, and not from a request for each."""
     table = s3.bucket("lake") / "t"
-    deltalake.write_deltalake(table, pa.table({"n": [0x1122334455]}))
-    (file,) = table.glob("*.parquet")
+    rows = pa.table({"n": [0x1122334455] * files, "hub": [f"é {hub}%" for hub in range(files)]})
+    deltalake.write_deltalake(table, rows, partition_by=["hub"])
+    file = max(table.glob("*/*.parquet"))
     with Cluster(tmp_path, workers=0, env=s3.env) as cluster:
         job = cluster.submit(f"SELECT n FROM '{'s3://lake/t' if store == 's3' else table}/'")
         job.client.wait_until(lambda: cluster.events(job).of("job_submitted"), "the job to be accepted")
+        assert s3.requests()["heads"] < 100
         file.write_bytes(file.read_bytes().replace(b"\x55\x44\x33", b"\x56\x44\x33"))
         cluster.add_worker()
         assert "the file has changed" in job.wait(FAILED).stderr

@@ -55,6 +55,17 @@ def test_csv_reads_back_as_the_same_text(cluster, tmp_path, columns):
     assert sorted(read, key=repr) == sorted(notes, key=repr)
 
 
+def test_json_keeps_both_columns_of_one_name(cluster):
+    query = "SELECT * FROM (SELECT 1 AS id) a, (SELECT 2 AS id, 3 AS id_2) b"
+    assert json.loads(printed(cluster, query, "json").stdout) == {"id": 1, "id_2_2": 2, "id_2": 3}
+
+
+def test_csv_tells_the_texts_in_a_list_apart(cluster):
+    lists = ["['a, b']", "['a', 'b']", "['NULL']", "[NULL::TEXT]", "['']", "[]::TEXT[]"]
+    lines = printed(cluster, " UNION ALL ".join(f"SELECT {it} AS tags" for it in lists), "csv").stdout.splitlines()
+    assert len(set(lines[1:])) == len(lists)
+
+
 def test_json_has_nan_and_the_infinities_as_text(cluster):
     query = "SELECT 'inf'::DOUBLE AS a, ['-inf'::FLOAT, NULL, 0.1::FLOAT] AS b, {'c': 'NaN'::DOUBLE} AS c, 1e300 AS d"
     expected = {"a": "Infinity", "b": ["-Infinity", None, 0.1], "c": {"c": "NaN"}, "d": 1e300}

@@ -8,12 +8,13 @@ and as one huge type in `replace_where` ending the process that planned it witho
 
 **Fix.** That front end is gone. `sql/conditions.rs` plans the text as a query over an empty table, within the limits, and takes
 the expression out of the optimized plan. The accepted forms are checked on the syntax, before anything is folded. A constraint is
-first translated where Spark differs: fractions are decimals, and `dow` starts at 1.
+first translated where Spark differs: fractions are decimals, and `dow` starts at 1. At first `||` and `&` were refused too, which
+locked jobs out of tables that they had been writing. Both mean what they do in Spark, and are accepted again.
 
 The optimizer leaves a constant that fails, such as `day = 'yesterday'`, for the rows to meet. So the constants of `replace_where` are
 evaluated when it is planned, and such a script is still refused before it runs (`test_bad_options_are_refused`).
 
-**Cost.** Forms that the guide never promised, such as `||` and `&`, are now refused, as are constraints that cut a fraction off
+**Cost.** Forms that the guide never promised, such as `|`, which Spark binds less tightly, are now refused, as are constraints that cut a fraction off
 by a cast or ask for `second`. A constraint with `dow` that `deltalake` wrote is read as Spark would read it, one day apart.
 
 **Tests.** The sections on partitions and constraints in `tests/test_delta_output.py`.

@@ -10,7 +10,11 @@ followed. Inference had its own idea of a whole line. Arrow's parser was asked f
 A skipped quote is followed to its end, into later pieces if need be, and fails the job if it ends as a value's quote does.
 `'newlines_in_values' 'false'` turns that off. Inference and the reader share one rule. Decimals have a parser of their own.
 
+A later attack found three gaps. One declared name could sit in another place of the header, so `billing` was read from `ship_to`:
+that is refused now. `Change ($)` and `Change (%)` counted as one name, so their swap went unseen: signs now count where only they
+differ. And a `LIMIT` could take a line inside a value before its quote was followed: a second reader now follows it first.
+
 **Cost.** Files whose headers differ in two names or more need tables of their own. A piece with a skipped quote may read up
-to 64 MiB past its end. A table's options have two new fields.
+to 64 MiB past its end, and may be read twice. A table's options have two new fields.
 
 **Tests.** In `tests/test_exact_reading.py`, those of headers, skipping, delimiters and decimals.

@@ -6,12 +6,13 @@ under the columns that had been inferred from the old.
 **Cause.** A local file's version was its inode, size and time of modification. It was also checked only before each read.
 
 **Fix.** The version holds the time of the last change too, which nobody can set. It is checked after each read as well.
-A Delta table's files on a disk get versions too. Those in a bucket do not: the log has no ETags, and asking for each of 400,000
-would take minutes. That is left open.
+A Delta log has no versions, so the files that a query needs are asked for theirs while it is planned. In a bucket, asking for each
+of 400,000 would take minutes, so from 256 files on, their common folder is listed. A file's `Last-Modified` would cost no request,
+but there is nothing to compare it with: our clock may be wrong, and a copied table's files are newer than its log.
 
 **Cost.** `chmod` or a new hard link, between a job's submission and its read, now fails the job as a change does. Each
 local Delta file that a query needs is looked at while it is planned, and all machines must see the same inode and times for it,
-as they must for plain files. Versions
+as they must for plain files. In a bucket, that is a request for each file, or for each thousand in their folder. Versions
 have another format, so a job that an older build pinned to local files fails if a newer one resumes it.
 
 **Tests.** The last two of `tests/test_listings.py`.

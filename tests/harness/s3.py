@@ -46,7 +46,7 @@ class S3:
         return {name.replace("-", "_"): count for name, count in self._control("GET").items()}
 
     def requests(self):
-        """How many `downloads` and `listings` have been asked for."""
+        """How many `downloads`, `listings` and `heads` have been asked for."""
         return Counter(self._control("GET", path="_requests"))
 
     def _control(self, method, query="", path="_faults"):

@@ -1,12 +1,13 @@
 //! Prints a query's rows as they arrive, in bounded memory. What is printed reads back as the same value.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 use std::io::{BufWriter, Stdout, Write};
 use std::sync::Arc;
 
 use anyhow::Result;
-use arrow::array::{Array, RecordBatch};
-use arrow::datatypes::{FieldRef, SchemaRef};
+use arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::json::writer::NullableEncoder;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
@@ -32,7 +33,7 @@ type Out = BufWriter<Stdout>;
 pub enum Printer {
     Table { waiting: Vec<RecordBatch>, rows: usize },
     Csv,
-    Json(json::LineDelimitedWriter<Out>),
+    Json(json::LineDelimitedWriter<Out>, SchemaRef),
     Arrow(ipc::writer::StreamWriter<Out>),
 }
 
@@ -49,7 +50,7 @@ impl Printer {
             }
             Format::Json => {
                 let writer = json::WriterBuilder::new().with_encoder_factory(Arc::new(ExactJson));
-                Self::Json(writer.with_explicit_nulls(true).build(out))
+                Self::Json(writer.with_explicit_nulls(true).build(out), with_distinct_names(&schema))
             }
             Format::Arrow => Self::Arrow(ipc::writer::StreamWriter::try_new(out, &schema)?),
         })
@@ -66,7 +67,10 @@ impl Printer {
                 waiting.push(batch);
             }
             Self::Csv => print_csv(&batch)?,
-            Self::Json(writer) => writer.write(&batch)?,
+            Self::Json(writer, schema) => {
+                let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+                writer.write(&RecordBatch::try_new_with_options(schema.clone(), batch.columns().to_vec(), &options)?)?
+            }
             Self::Arrow(writer) => writer.write(&batch)?,
         }
         Ok(())
@@ -76,11 +80,24 @@ impl Printer {
         match self {
             Self::Table { waiting, .. } => print_table(&waiting)?,
             Self::Csv => {}
-            Self::Json(writer) => writer.into_inner().flush()?,
+            Self::Json(writer, _) => writer.into_inner().flush()?,
             Self::Arrow(writer) => writer.into_inner()?.flush()?,
         }
         Ok(())
     }
+}
+
+/// Readers of JSON keep only one value of a key, so a name that is repeated gets its column's number, as in `id_3`.
+fn with_distinct_names(schema: &Schema) -> SchemaRef {
+    let mut names = HashSet::new();
+    let rename = |(field, number): (&FieldRef, usize)| {
+        let mut name = field.name().clone();
+        while name != *field.name() && schema.fields().find(&name).is_some() || !names.insert(name.clone()) {
+            name = format!("{name}_{number}");
+        }
+        field.as_ref().clone().with_name(name).with_nullable(true)
+    };
+    Arc::new(Schema::new(schema.fields().iter().zip(1..).map(rename).collect::<Vec<_>>()))
 }
 
 /// A value that cannot be written must be an error, and not have the error's text in its place.
@@ -93,7 +110,11 @@ fn check_can_be_written(values: &dyn Array) -> Result<(), ArrowError> {
 
 /// NULL is nothing and empty text is `""`, as our reader takes them. Arrow's writer cannot tell the two apart.
 fn print_csv(batch: &RecordBatch) -> Result<()> {
-    let formatters = batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &AS_TEXT));
+    // Without quotes, the list of `a, b` would be that of `a` and `b`.
+    fn formatter(column: &ArrayRef) -> Result<ArrayFormatter<'_>, ArrowError> {
+        ArrayFormatter::try_new(column, &AS_TEXT.with_quoted_strings(column.data_type().is_nested()))
+    }
+    let formatters = batch.columns().iter().map(formatter);
     let formatters = formatters.collect::<Result<Vec<_>, _>>()?;
     let nulls: Vec<_> = batch.columns().iter().map(|column| column.logical_nulls()).collect();
     let (mut lines, mut value) = (String::new(), String::new());

@@ -130,8 +130,10 @@ fn check_form(part: &mut ast::Expr) -> Result<()> {
         }
         Value(value) if matches!(value.value, ast::Value::Placeholder(_)) => false,
         BinaryOp { op: Divide, .. } => return plan_err!("it divides"),
+        // Spark binds `|` less tightly than we do.
         BinaryOp { op, .. } => {
             matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship | And | Or | Plus | Minus | Multiply | Modulo)
+                || matches!(op, StringConcat | BitwiseAnd)
         }
         UnaryOp { op, .. } => matches!(op, UnaryOperator::Not | UnaryOperator::Minus | UnaryOperator::Plus),
         Cast { data_type, .. } => !matches!(data_type, ast::DataType::Array(_) | ast::DataType::Struct(..)),

@@ -37,7 +37,7 @@ impl FromStr for Format {
 pub struct File {
     pub url: Url,
     pub size: u64,
-    /// The ETag when the table was pinned. A Delta table's files in a bucket have none, and are trusted not to change.
+    /// The ETag when the table was pinned.
     pub(crate) version: Option<String>,
     /// The value of each partition column, as text, and then the folder's value for each of the layout's repeated columns.
     pub(crate) partition_values: Vec<Option<String>>,

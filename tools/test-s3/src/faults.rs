@@ -74,7 +74,7 @@ struct State {
     plan: Plan,
     random: fastrand::Rng,
     fired: BTreeMap<Fault, u64>,
-    /// How many downloads and listings have been asked for.
+    /// How many downloads, listings and heads have been asked for.
     requests: BTreeMap<&'static str, u64>,
     /// For each folder, the times of its downloads in the last second.
     recent_reads: HashMap<String, VecDeque<Instant>>,
@@ -166,6 +166,9 @@ impl Server {
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
         if is_download || is_listing {
             *requests.entry(if is_download { "downloads" } else { "listings" }).or_default() += 1;
+        }
+        if request.method() == Method::HEAD {
+            *requests.entry("heads").or_default() += 1;
         }
         if let Some(limit) = plan.prefix_limit.filter(|_| is_download) {
             let folder = request.uri().path().rsplit_once('/').map_or("", |(folder, _)| folder);

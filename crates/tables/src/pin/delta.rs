@@ -1,13 +1,14 @@
 //! Pins one version of a Delta table. Its log gives the columns and the files, so no data file is opened yet.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::datatypes::Field;
 use chrono::Utc;
 use delta_kernel::history_manager::{HistoryCommitType, latest_version_as_of};
 use futures::{StreamExt, TryStreamExt, stream};
-use reweave_storage::{Access, Stores};
+use object_store::ObjectStoreExt;
+use reweave_storage::{Access, Stores, is_transient, list_folder, url_of};
 use tokio::task::spawn_blocking;
 use url::Url;
 
@@ -33,6 +34,9 @@ const READABLE: [&str; 8] = [
 
 const LARGE_FILE_BYTES: u64 = 2 << 30;
 const FILES_CHECKED_AT_ONCE: usize = 64;
+/// A bucket lists a thousand files in a request. That pays if this many are needed, and one in so many of the table's.
+const LEAST_FILES_TO_LIST: usize = 256;
+const LISTED_FOR_EACH_NEEDED: usize = 100;
 
 /// Without declared `fields`, the table has those of its log.
 pub(super) async fn pin(
@@ -105,6 +109,46 @@ pub(super) async fn check_large_sizes(files: &[File], stores: &Stores) -> Result
     let check = async |index: usize| Source::open(&files[index], stores)?.fetch(0..1).await.map(drop);
     let checks: Vec<_> = (0..files.len()).filter(|&index| files[index].size > LARGE_FILE_BYTES).map(check).collect();
     stream::iter(checks).buffer_unordered(FILES_CHECKED_AT_ONCE).try_collect().await
+}
+
+/// Gives the files their versions, which the log lacks. They are some of the `table_files` that the table has.
+pub(super) async fn note_versions(files: &mut [File], table_files: usize, stores: &Stores) -> Result<()> {
+    if files.len() >= LEAST_FILES_TO_LIST.max(table_files / LISTED_FOR_EACH_NEEDED) {
+        let mut listed = listed_versions(files, stores).await?;
+        files.iter_mut().for_each(|file| file.version = listed.remove(&file.url));
+    }
+    let note = async |file: &mut File| {
+        let (store, path) = stores.open(&file.url, Access::Read)?;
+        match store.head(&path).await {
+            Ok(found) => file.version = found.e_tag,
+            Err(error) if is_transient(&error) => return Err(Error::caused(&file.url, &error)),
+            // A missing file is the business of the task that reads it.
+            Err(_) => {}
+        }
+        Ok(())
+    };
+    let notes: Vec<_> = files.iter_mut().filter(|file| file.version.is_none()).map(note).collect();
+    stream::iter(notes).buffer_unordered(FILES_CHECKED_AT_ONCE).try_collect().await
+}
+
+/// The versions of what is in the deepest folder of a bucket that holds all these files, if there is one that can be listed.
+async fn listed_versions(files: &[File], stores: &Stores) -> Result<HashMap<Url, String>> {
+    let mut folder = files[0].url.as_str();
+    for file in files {
+        let shared = folder.bytes().zip(file.url.as_str().bytes()).take_while(|(a, b)| a == b).count();
+        folder = &folder[..folder[..shared].rfind('/').map_or(0, |slash| slash + 1)];
+    }
+    // A shallow clone's files may have nothing in common but the bucket, which may be far larger than the table.
+    let folder = Url::parse(folder).ok().filter(|folder| folder.has_host() && folder.path() != "/");
+    let Some((folder, Ok((store, path)))) = folder.as_ref().map(|folder| (folder, stores.open(folder, Access::Read)))
+    else {
+        return Ok(HashMap::new());
+    };
+    match list_folder(store, folder, &path).await {
+        Ok(found) => Ok(found.into_iter().filter_map(|it| Some((url_of(folder, &it.location), it.e_tag?))).collect()),
+        Err(error) if is_transient(&error) => Err(Error::caused(folder, &error)),
+        Err(_) => Ok(HashMap::new()),
+    }
 }
 
 /// The version that the table's OPTIONS ask for, if any. A time without a zone is in UTC.

@@ -9,10 +9,8 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field};
 use datafusion::physical_expr::PhysicalExprRef;
-use futures::future::try_join_all;
 use itertools::Itertools;
-use object_store::ObjectStoreExt;
-use reweave_storage::{Access, Stores, is_transient, show_location};
+use reweave_storage::{Stores, show_location};
 use url::Url;
 
 use self::cache::Listing;
@@ -22,8 +20,6 @@ use crate::text::InferredType;
 use crate::text_options::TextOptions;
 use crate::types::{find, plain};
 use crate::{Definition, Error, File, Format, Layout, Result, Table, columnar, partitions, text};
-
-const FILES_AT_ONCE: usize = 32;
 
 impl Table {
     /// Lists the files and notes their versions, and samples a few for the schema and for sizes.
@@ -84,31 +80,12 @@ impl Table {
 
         let mut files = needed.iter().map(|&file| self.files[file].clone()).collect_vec();
         delta::check_large_sizes(&files, stores).await?;
-        note_versions(&mut files, stores).await?;
+        delta::note_versions(&mut files, self.files.len(), stores).await?;
         let stored = self.layout.stored_columns().map(|column| self.schema.field(column).clone()).collect();
         let inferred = columnar::infer(stored, self.layout.column_mapping.as_ref(), &mut files, stores).await?;
         let (skipped_files, delta_version) = (self.files.len() - files.len(), self.delta_version.clone());
         Ok(Table { skipped_files, delta_version, bounds, ..Table::new(self.layout.clone(), files, &inferred) })
     }
-}
-
-/// Gives a Delta table's files on a disk their versions, which its log lacks. In a bucket that would cost a request for each.
-async fn note_versions(files: &mut [File], stores: &Stores) -> Result<()> {
-    for files in files.chunks_mut(FILES_AT_ONCE) {
-        let note = async |file: &mut File| {
-            let (store, path) = stores.open(&file.url, Access::Read)?;
-            match store.head(&path).await {
-                Ok(found) => file.version = found.e_tag,
-                Err(error) if is_transient(&error) => return Err(Error::caused(&file.url, &error)),
-                // A missing file is the business of the task that reads it.
-                Err(_) => {}
-            }
-            Ok(())
-        };
-        let notes: Vec<_> = files.iter_mut().filter(|file| !file.url.has_host()).map(note).collect();
-        try_join_all(notes).await?;
-    }
-    Ok(())
 }
 
 async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stores: &Stores) -> Result<Table> {

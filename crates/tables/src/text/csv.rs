@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use itertools::Itertools;
 use memchr::{memchr, memchr2};
 use regex::Regex;
 
@@ -84,13 +85,15 @@ impl Csv {
             return if header == declared { Ok(()) } else { differs(&declared) };
         }
         let simplified = |names: &[String]| -> Vec<String> {
-            let letters = |name: &String| name.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "");
-            names.iter().take(columns.len()).map(letters).collect()
+            let names = names.iter().take(columns.len()).map(|name| name.to_lowercase());
+            let letters = |name: &String| name.replace(|it: char| !it.is_alphanumeric(), "");
+            // Only their signs tell `change ($)` from `change (%)`.
+            let uses = names.clone().counts_by(|name| letters(&name));
+            names.map(|name| Some(letters(&name)).filter(|letters| uses[letters] == 1).unwrap_or(name)).collect()
         };
         let [found, declared, usual] = [&header, &declared, &self.options.header].map(|names| simplified(names));
         let renamed = || found.iter().enumerate().filter(|&(at, name)| declared[at] != *name);
-        // One declared name in another place may be a renaming.
-        if renamed().filter(|(_, name)| declared.contains(name)).count() > 1 {
+        if renamed().any(|(_, name)| declared.contains(name)) {
             let header = header.join(", ");
             return Err(format!("columns are matched by position, so declare them in the header's order: {header}"));
         }
@@ -98,7 +101,7 @@ impl Csv {
         // One new name among known ones has only one place to be in.
         match renamed().filter(|&(at, name)| !usual.is_empty() && usual.get(at) != Some(name)).collect::<Vec<_>>()[..] {
             [] if !has_moved => Ok(()),
-            [(_, name)] if !has_moved && found.len() > 1 && !declared.contains(name) => Ok(()),
+            [_] if !has_moved && found.len() > 1 => Ok(()),
             _ => differs(&self.options.header),
         }
     }

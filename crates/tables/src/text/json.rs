@@ -3,7 +3,7 @@
 //! The [full parser](super::value) defines what a line means. Most lines never reach it, because they fit a [`Shape`].
 //! Those that fit the commonest shape are read in a [`LineGroup`], and the others one at a time.
 
-use jiter::JiterError;
+use jiter::{Jiter, JiterError};
 use memchr::memchr;
 
 use super::column::{Column, MAX_VALUES};
@@ -97,6 +97,15 @@ impl Json {
                 Record::Row(length)
             }
             Err(Problem::TooLarge) => Record::Fatal(format!("its lists hold more than {MAX_VALUES} values")),
+            Err(Problem::UnknownKey(name)) => {
+                let problem = format!("it has the key {name}, which the sampled lines lack");
+                let mut parser = Jiter::new(line);
+                // The fault is the sample's, and skipping would drop every good line of a kind that it missed.
+                match parser.next_skip().and_then(|()| parser.finish()) {
+                    Ok(()) => Record::Fatal(format!("{problem}: declare the columns")),
+                    Err(_) => Record::Malformed(length, problem),
+                }
+            }
             Err(Problem::Other(problem)) => Record::Malformed(length, problem),
             Err(Problem::Syntax(JiterError { error_type, index })) => {
                 Record::Malformed(length, format!("not valid JSON: {error_type} at character {}", index + 1))

@@ -36,7 +36,7 @@ pub(super) struct Lines {
     /// `buffer[start..end]` is the text not yet consumed, and `offset` is its place in the file's text.
     start: usize,
     end: usize,
-    offset: u64,
+    pub offset: u64,
     /// Lines that start here or later are the next piece's.
     limit: u64,
     /// The text begins inside a line of the previous piece.
@@ -110,6 +110,24 @@ impl Lines {
         self.limit = u64::MAX;
     }
 
+    /// Another reader of the same file.
+    pub fn again(&self, part: &FilePart) -> Lines {
+        Lines::new(self.source.clone(), part, Some(self.compression))
+    }
+
+    /// Consumes the text before the line that starts at `offset`.
+    pub async fn skip_to(&mut self, offset: u64) -> Result<()> {
+        while self.offset < offset {
+            let block = self.next().await?;
+            let (before, is_last) = ((offset.saturating_sub(block.offset) as usize).min(block.text.len()), block.is_last);
+            self.consume(before);
+            if is_last {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     pub fn consume(&mut self, bytes: usize) {
         self.start += bytes;
         self.offset += bytes as u64;
@@ -123,7 +141,7 @@ impl Lines {
     /// The number of the line that starts at `offset`. Only an error needs it, and a piece cannot know how many
     /// lines came before, so the file is read again.
     pub async fn number_of_line_at(&mut self, offset: u64) -> Result<usize> {
-        let mut again = Lines::new(self.source.clone(), &FilePart::whole(&self.source.file), Some(self.compression));
+        let mut again = self.again(&FilePart::whole(&self.source.file));
         let mut number = 1;
         loop {
             let block = again.next().await?;

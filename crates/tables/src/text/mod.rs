@@ -46,7 +46,7 @@ enum Record {
     /// A header, a comment or a blank line.
     Ignored(usize),
     Malformed(usize, String),
-    /// This is never skipped: a bad header, which would spoil every row after it, or a good line that is too large.
+    /// This is never skipped: a bad header, which would spoil every row after it, or a good line that the table cannot hold.
     Fatal(String),
     /// A quoted value goes on in the next block.
     Incomplete,
@@ -142,6 +142,9 @@ fn take_back(columns: &mut [Column], rows: usize) {
 struct Reader {
     file: Arc<File>,
     lines: Lines,
+    /// A second reader of the piece, which is made once a batch ends while a quote is open.
+    scout: Option<Lines>,
+    part: FilePart,
     rows: Rows,
     /// For each column of the table, its place among the stored ones.
     places: Vec<Option<usize>>,
@@ -184,6 +187,8 @@ pub(crate) fn read(
     let mut reader = Reader {
         file: source.file.clone(),
         lines: Lines::new(source, part, layout.options.compression),
+        scout: None,
+        part: part.clone(),
         rows: Rows::new(layout.format, &layout.options, columns, range.start == 0, scan.skip_malformed),
         places,
         piece: Piece::of(part),
@@ -232,9 +237,7 @@ impl Reader {
             // The next piece would take the header for a row.
             return Err(Error::about(&self.file.url, "it starts with too many blank lines"));
         }
-        if self.is_done {
-            self.check_open_quote().await?;
-        }
+        self.check_open_quote().await?;
         let rows = self.rows.count;
         if self.rows.skip_malformed {
             self.good_lines += rows as u64;
@@ -250,19 +253,29 @@ impl Reader {
     }
 
     /// A later piece cannot know that it starts inside a quoted value, so the piece that has the quote follows it to its end.
+    /// It does so before it gives the rows that follow the quote, since a LIMIT may ask for no more.
     async fn check_open_quote(&mut self) -> Result<()> {
         let Syntax::Csv(csv) = &mut self.rows.syntax else { return Ok(()) };
-        self.lines.extend_to_end_of_file();
+        if !csv.has_open_quote {
+            return Ok(());
+        }
+        let offset = self.lines.offset;
+        let lines = match self.is_done {
+            true => &mut self.lines,
+            false => self.scout.get_or_insert_with(|| self.lines.again(&self.part)),
+        };
+        lines.extend_to_end_of_file();
+        lines.skip_to(offset).await?;
         let mut bytes = 0;
         while csv.has_open_quote {
-            let block = self.lines.next().await?;
+            let block = lines.next().await?;
             if csv.closes_quote(block.text) {
                 return Err(Error::about(&self.file.url, csv::SPANS_LINES));
             }
             let length = block.text.len();
             bytes += length;
             csv.has_open_quote &= !block.is_last && bytes < LONGEST_RECORD_BYTES;
-            self.lines.consume(length);
+            lines.consume(length);
         }
         Ok(())
     }

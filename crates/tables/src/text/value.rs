@@ -17,6 +17,8 @@ pub(super) type Gap = (Range<usize>, Option<usize>);
 pub(super) enum Problem {
     Syntax(JiterError),
     TooLarge,
+    /// An inferred table has no column for this key.
+    UnknownKey(String),
     Other(String),
 }
 
@@ -58,7 +60,7 @@ fn read_object(parser: &mut Jiter, columns: &mut [Column], mut gaps: Option<&mut
             {
                 found = Some(at);
             } else if let Some(name) = unknown {
-                return Err(Problem::Other(format!("it has the key {name}, which the sampled lines lack")));
+                return Err(Problem::UnknownKey(name));
             }
         }
         parser.peek()?;
