@@ -342,3 +342,15 @@ Somebody who had not written them read these changes, and ran the doubtful ones 
 
 The test that a stranger is sent away "and a user is not" had no user, and now has one. The two tests of forged commits were expected
 to fail, and now pass with the same commits and limits.
+
+## Cleanup, Delta writes and readers
+
+| Change | Was the old test wrong? | Was the new one as strict? |
+|---|---|---|
+| Replaced files no longer expire | Yes. It demanded the deletion that lost clones' and other jobs' files | Stricter: old versions must be readable under each spelling of the retention, until a `VACUUM`. It fails on the old program |
+| The job that runs elsewhere is held by a crash, not by a proxy | No, but it needed two requests to be delayed | Stricter: any deletion of that job's files fails it. It fails on the old program |
+| Nanoseconds in a new table | Yes. It demanded that a value is cut in silence | Yes: the refusal and the way out are both demanded |
+| "Refused or right" in the cases of Delta writes | No | Stricter: each demands one of the two |
+| A commit that cannot be looked at fails three times, not for ever | No. It only became slow | **No.** A reader that gave up after more tries and left the commit out would have passed. Now three errors must give all rows, and an error that stays must fail the query |
+| A declared CSV name in another place of the header | No. The system was loosened, and the case was replaced by one with two files | **No.** That was a wrong answer. The case is back, and the header is refused |
+| The reruns that differ read from a second store | Yes. A local file that is rewritten now rightly fails the job | Yes: the assertions are the same, and the one on `input_changed` proves that the rerun differed |

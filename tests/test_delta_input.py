@@ -3,6 +3,7 @@
 `spark/make_tables.py` made the tables and Spark's answers.
 """
 
+import errno
 import json
 import os
 import shutil
@@ -262,10 +263,11 @@ def test_one_wrong_size_in_the_log_fails_the_job_before_any_task(cluster, tmp_pa
     assert wrong["path"] in result.stderr and not result.events.of("task_started")
 
 
-def test_a_commit_that_cannot_be_looked_at_is_not_left_out(tmp_path):
-    """The query may fail, but must not answer from the version before."""
+@pytest.mark.parametrize("error, times, code", [(errno.EIO, 3, 0), (errno.EACCES, None, FAILED)])
+def test_a_commit_that_cannot_be_looked_at_is_not_left_out(tmp_path, error, times, code):
+    """The query waits for an error that passes, and fails on one that stays. It must not answer from the version before."""
     for n in (1, 2):
         deltalake.write_deltalake(tmp_path / "t", pa.table({"n": [n]}), mode="append")
-    faults = FailingCalls(tmp_path, fail="stat */_delta_log/*01.json", times=3)
-    result = run_local(tmp_path, f"SELECT n FROM '{tmp_path}/t/'", workers=1, env=faults.env, code=None)
-    assert faults.struck and (result.code != 0 or len(result.rows) == 2)
+    faults = FailingCalls(tmp_path, fail="stat */_delta_log/*01.json", times=times, error=error)
+    result = run_local(tmp_path, f"SELECT n FROM '{tmp_path}/t/'", workers=1, env=faults.env, code=code)
+    assert faults.struck and (code != 0 or len(result.rows) == 2)
