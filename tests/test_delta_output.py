@@ -292,6 +292,20 @@ def test_the_length_of_a_varchar_is_enforced(cluster, tmp_path):
 # Checkpoints
 
 
+@pytest.mark.parametrize("name", ["a table", "é 50%", "a%20b"])
+def test_a_table_whose_name_needs_escapes_keeps_to_its_own_folder(tmp_path, s3, name):
+    """Only that folder is allowed, and the hint of its last checkpoint is written and sought there too."""
+    table, folder = f"s3://lake/{name}", s3.bucket("lake") / name
+    with Cluster(tmp_path, workers=1, env=s3.env, coordinator_arguments=["--allow-write", table]) as cluster:
+        cluster.run(copy("SELECT 1 AS n", table))
+        for version in range(1, 32):
+            commit_file(folder, version).write_text('{"commitInfo": {}}')
+        cluster.run(copy("SELECT 2 AS n", table, mode="append"))
+        assert list(folder.parent.iterdir()) == [folder] and (folder / "_delta_log/_last_checkpoint").exists()
+        commit_file(folder, 0).unlink()
+        assert values(cluster, f"SELECT n FROM '{table}/' ORDER BY n") == [1, 2]
+
+
 def with_a_tombstone(table, days_old, **properties):
     """Makes a table whose next commit gets a checkpoint."""
     write_deltalake(table, pa.table({"n": [1]}))

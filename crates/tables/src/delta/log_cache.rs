@@ -25,14 +25,15 @@ const MAX_BYTES: u64 = 1 << 30;
 #[derive(Debug)]
 pub(crate) struct LogCache {
     location: Url,
+    root: Path,
     store: Arc<dyn ObjectStore>,
     files: InMemory,
     bytes: AtomicU64,
 }
 
 impl LogCache {
-    pub fn new(location: Url, store: Arc<dyn ObjectStore>) -> LogCache {
-        LogCache { location, store, files: InMemory::new(), bytes: AtomicU64::default() }
+    pub fn new(location: Url, root: Path, store: Arc<dyn ObjectStore>) -> LogCache {
+        LogCache { location, root, store, files: InMemory::new(), bytes: AtomicU64::default() }
     }
 
     pub fn add(&self, bytes: u64) -> Result<()> {
@@ -44,6 +45,13 @@ impl LogCache {
             ByteSize(MAX_BYTES)
         );
         Err(Error::about(&self.location, problem))
+    }
+
+    /// In a bucket, the library escapes the path of `_last_checkpoint` twice, and would look for that of `a b` in `a%2520b`.
+    fn meant_by(&self, path: &Path) -> Path {
+        let unescaped = Path::from_url_path(path).and_then(Path::from_url_path).ok();
+        let is_in_table = |path: &Path| path.prefix_matches(&self.root);
+        unescaped.filter(|it| is_in_table(it) && !is_in_table(path)).unwrap_or_else(|| path.clone())
     }
 
     /// Downloads a file and keeps it, if it is within the limit.
@@ -79,6 +87,7 @@ impl std::fmt::Display for LogCache {
 #[async_trait]
 impl ObjectStore for LogCache {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> object_store::Result<GetResult> {
+        let path = &self.meant_by(path);
         if options.head {
             return self.store.get_opts(path, options).await;
         }

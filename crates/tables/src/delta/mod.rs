@@ -230,7 +230,7 @@ impl Log {
 
     /// The store, for reading as much of the log as one replay may.
     pub fn new_cache(&self) -> Arc<LogCache> {
-        Arc::new(LogCache::new(self.location.clone(), self.store.clone()))
+        Arc::new(LogCache::new(self.location.clone(), self.root.clone(), self.store.clone()))
     }
 
     /// The kernel's access to the table. This must be called on a Tokio runtime.
