@@ -352,5 +352,5 @@ to fail, and now pass with the same commits and limits.
 | Nanoseconds in a new table | Yes. It demanded that a value is cut in silence | Yes: the refusal and the way out are both demanded |
 | "Refused or right" in the cases of Delta writes | No | Stricter: each demands one of the two |
 | A commit that cannot be looked at fails three times, not for ever | No. It only became slow | **No.** A reader that gave up after more tries and left the commit out would have passed. Now three errors must give all rows, and an error that stays must fail the query |
-| A declared CSV name in another place of the header | No. The system was loosened, and the case was replaced by one with two files | **No.** That was a wrong answer. The case is back, and the header is refused |
+| A declared CSV name in another place of the header | No. The system was loosened, and the case was replaced by one with two files | **No.** That was a wrong answer. The case is back, and the header is refused. So `test_a_mistaken_query` no longer demands that a column declared as `name` is read from `delay`, beside the file's own `name`: it demands the refusal, and that a plain renaming still works |
 | The reruns that differ read from a second store | Yes. A local file that is rewritten now rightly fails the job | Yes: the assertions are the same, and the one on `input_changed` proves that the rerun differed |
