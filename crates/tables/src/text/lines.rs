@@ -119,7 +119,8 @@ impl Lines {
     pub async fn skip_to(&mut self, offset: u64) -> Result<()> {
         while self.offset < offset {
             let block = self.next().await?;
-            let (before, is_last) = ((offset.saturating_sub(block.offset) as usize).min(block.text.len()), block.is_last);
+            let (before, is_last) =
+                ((offset.saturating_sub(block.offset) as usize).min(block.text.len()), block.is_last);
             self.consume(before);
             if is_last {
                 break;
