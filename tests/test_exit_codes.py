@@ -4,6 +4,7 @@ import contextlib
 import http.server
 import os
 import re
+import shutil
 import signal
 import subprocess
 import threading
@@ -103,6 +104,20 @@ def test_the_shells_advice_leads_to_its_job(tmp_path):
         job_in(cluster, "succeeded")
         advice = re.search(r"`reweave (.*?)`", shell.output())[1]
         assert "committed 1 row" in cluster.command(*advice.split()).stdout
+
+
+def test_rows_that_a_new_coordinator_does_not_have_may_be_asked_for_again(tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster:
+        (script := tmp_path / "script.sql").write_text("SELECT * FROM range(10000000)")
+        command = [REWEAVE, "run", script, "--format=arrow", "--coordinator", cluster.address]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment()) as client:
+            # The full pipe now holds the client, with most of the parts still to fetch.
+            client.stdout.read(1)
+            cluster.coordinator.process.kill()
+            shutil.rmtree(cluster.state)
+            cluster.coordinator.start()
+            client.stdout.read()
+            assert client.wait(PATIENCE_S) == 75
 
 
 def test_the_shell_goes_on_once_nobody_reads_its_rows(tmp_path):

@@ -160,6 +160,17 @@ def test_a_worker_of_another_version_is_refused(cluster, tmp_path):
     assert "other" not in cluster.command("workers").stdout
 
 
+def test_a_worker_whose_hello_has_other_fields_is_told_that_its_version_differs(cluster):
+    headers = f"Host: x\r\nConnection: upgrade\r\nUpgrade: reweave\r\nAuthorization: Bearer {TOKENS['worker']}"
+    hello = b"\x00\x050.0.1"
+    with connect(cluster.coordinator) as connection, connection.makefile("rb") as answer:
+        connection.sendall(f"GET /worker HTTP/1.1\r\n{headers}\r\n\r\n".encode())
+        while answer.readline().strip():
+            pass
+        connection.sendall(len(hello).to_bytes(4, "little") + hello)
+        assert b"another version" in answer.read()
+
+
 @pytest.mark.parametrize(
     "arguments", [["coordinator", "--state", "state"], ["worker", "--coordinator", "127.0.0.1:1", "--dir", "."]]
 )

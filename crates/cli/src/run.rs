@@ -226,7 +226,13 @@ pub async fn print_rows(client: &Client, status: &JobStatus, format: Format, mos
 }
 
 async fn fetch_and_print(client: &Client, status: &JobStatus, format: Format, most: Option<usize>) -> Result<()> {
-    let mut parts = stream::iter(0..status.row_parts).map(|part| client.rows(&status.id, part)).buffered(4);
+    // Only damage is final. A coordinator that has forgotten the job, or our token, may serve another try.
+    let unless_damaged = |problem: Problem| match problem.kind {
+        ProblemKind::Failed => problem,
+        _ => Problem::new(ProblemKind::Unavailable, format!("cannot fetch the rows: {problem}")),
+    };
+    let parts = stream::iter(0..status.row_parts).map(|part| client.rows(&status.id, part)).buffered(4);
+    let mut parts = parts.map_err(unless_damaged);
     let (mut printer, mut room, mut is_cut) = (None, most.unwrap_or(usize::MAX), false);
     while !is_cut && let Some(part) = parts.try_next().await? {
         let reader = StreamReader::try_new(part.as_slice(), None).context("cannot read the rows")?;

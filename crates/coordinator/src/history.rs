@@ -55,7 +55,8 @@ impl Folder {
     }
 
     async fn get_checked(&self, kind: &str, name: &str) -> Result<Bytes> {
-        let stored = self.get(kind, name).await?;
+        let is_missing = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }));
+        let stored = self.get(kind, name).await.map_err(|error| if is_missing(&error) { DamagedRows.into() } else { error })?;
         Ok(stored.slice_ref(checked(name, &stored).ok_or(DamagedRows)?))
     }
 
@@ -116,7 +117,7 @@ fn checked<'a>(name: &str, stored: &'a [u8]) -> Option<&'a [u8]> {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("the query's stored rows are damaged: run it again, under a new id")]
+#[error("the query's stored rows are damaged or gone: run it again, under a new id")]
 pub struct DamagedRows;
 
 /// Where a finished query's rows are.

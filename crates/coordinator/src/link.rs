@@ -28,8 +28,15 @@ const HELLO_TIME: Duration = Duration::from_secs(10);
 const LOCATIONS_PER_FRAME: usize = 8192;
 
 pub async fn serve(active: Arc<Active>, mut connection: CoordinatorEnd) -> Result<()> {
-    let Some(FromWorker::Hello(hello)) = timeout(HELLO_TIME, connection.try_next()).await?? else {
-        bail!("it did not begin with a hello")
+    let hello = match timeout(HELLO_TIME, connection.try_next()).await? {
+        Ok(Some(FromWorker::Hello(hello))) => hello,
+        Err(error) if error.kind() == std::io::ErrorKind::InvalidData => {
+            let reason = format!("the worker's hello is of another version, and the coordinator is version {VERSION}");
+            connection.send(ToWorker::Refused(reason.clone())).await?;
+            bail!(reason);
+        }
+        Err(error) => bail!(error),
+        Ok(_) => bail!("it did not begin with a hello"),
     };
     let name = hello.name.clone();
     if hello.version != VERSION {
