@@ -55,8 +55,10 @@ impl Folder {
     }
 
     async fn get_checked(&self, kind: &str, name: &str) -> Result<Bytes> {
-        let is_missing = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }));
-        let stored = self.get(kind, name).await.map_err(|error| if is_missing(&error) { DamagedRows.into() } else { error })?;
+        let is_missing =
+            |error: &anyhow::Error| matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }));
+        let stored =
+            self.get(kind, name).await.map_err(|error| if is_missing(&error) { DamagedRows.into() } else { error })?;
         Ok(stored.slice_ref(checked(name, &stored).ok_or(DamagedRows)?))
     }
 
