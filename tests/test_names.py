@@ -421,14 +421,6 @@ def test_a_view_never_reads_a_table_that_has_been_replaced(cluster, tmp_path):
     assert answer(cluster, script + view + "CREATE OR REPLACE VIEW top AS SELECT id + 1 FROM top; FROM top") == ["3"]
 
 
-def test_a_view_never_calls_a_function_that_has_been_replaced(cluster):
-    define = "CREATE OR REPLACE FUNCTION {}(x INT) RETURNS INT RETURN {};".format
-    script = define("vat", "x + 1") + define("gross", "vat(x) * 2") + define("other", "x")
-    script += "CREATE VIEW prices AS SELECT gross(1);"
-    assert "replaced after the view prices" in refusal(cluster, script + define("vat", "x + 2") + "FROM prices")
-    assert answer(cluster, script + define("other", "-x") + "FROM prices") == ["4"]
-
-
 ROWS = "STORED AS JSON LOCATION 'rows.json'; SELECT * FROM t"
 
 

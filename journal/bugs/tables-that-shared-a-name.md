@@ -8,8 +8,9 @@ own file, and a view went on reading a table that had been replaced.
 in `scope.rs`.
 
 **Fix.** A series is scanned under a name with its arguments, and a table with an earlier namesake under a numbered one.
-`IF NOT EXISTS` hides nothing. A path in the catalog starts from the coordinator's folder. A view whose table or
-function is replaced later in the same script is refused. Binding it to the new one would let views loop.
+`IF NOT EXISTS` hides nothing. A path in the catalog starts from the coordinator's folder. A view whose table
+is replaced later in the same script is refused. Binding it to the new one would let views loop. The same refusal for
+functions was taken out again: a macro is expanded where it is used, and `tests/test_shell.py` demands that.
 
 **Cost.** EXPLAIN shows such a table as `orders (2)`. After CREATE OR REPLACE, the views over that name must be declared
 again.

@@ -199,23 +199,6 @@ impl<'a> Scope<'a> {
         Ok(())
     }
 
-    /// The same goes for the functions that a view calls, even through other functions.
-    fn refuse_replaced_macros(&self, view: usize) -> DataFusionResult<()> {
-        let Declaration { name, statement, .. } = self.declarations[view];
-        let script = if self.is_in_catalog(view) { self.catalog } else { self.script };
-        let then = self.macros_before(view);
-        let later = script.macros.iter().filter(|new| !then.iter().any(|old| std::ptr::eq(*old, *new))).collect_vec();
-        let now = then.iter().map(|old| *later.iter().rfind(|new| new.name == old.name).unwrap_or(old)).collect_vec();
-        let expanded = |macros: &[&Macro]| {
-            let mut statement = statement.clone();
-            macros::expand(&mut statement, macros).ok().map(|()| statement)
-        };
-        if !later.is_empty() && expanded(&then) != expanded(&now) {
-            return plan_err!("a function was replaced after the view {name}, which calls it; declare that view again");
-        }
-        Ok(())
-    }
-
     /// DataFusion takes two scans for equal if their tables have one name. So a table whose name may also mean another
     /// is scanned under a name of its own.
     fn unique_name(&self, name: &TableReference, meaning: &Resolved) -> Option<String> {
@@ -341,7 +324,6 @@ impl StatementScope<'_> {
     }
 
     fn plan_view(&self, index: usize) -> DataFusionResult<LogicalPlan> {
-        self.scope.refuse_replaced_macros(index)?;
         let Declaration { name, statement, .. } = self.scope.declarations[index];
         match self.scope.for_statement(index, self.tables).plan(statement) {
             Ok(LogicalPlan::Ddl(DdlStatement::CreateView(view))) => Ok(Arc::unwrap_or_clone(view.input)),
