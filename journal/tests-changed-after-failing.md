@@ -354,3 +354,16 @@ to fail, and now pass with the same commits and limits.
 | A commit that cannot be looked at fails three times, not for ever | No. It only became slow | **No.** A reader that gave up after more tries and left the commit out would have passed. Now three errors must give all rows, and an error that stays must fail the query |
 | A declared CSV name in another place of the header | No. The system was loosened, and the case was replaced by one with two files | **No.** That was a wrong answer. The case is back, and the header is refused. So `test_a_mistaken_query` no longer demands that a column declared as `name` is read from `delay`, beside the file's own `name`: it demands the refusal, and that a plain renaming still works |
 | The reruns that differ read from a second store | Yes. A local file that is rewritten now rightly fails the job | Yes: the assertions are the same, and the one on `input_changed` proves that the rerun differed |
+
+## When the table became the witness
+
+These tests changed with [that fix](bugs/once-rested-on-the-job-log.md). Somebody who wrote none of them read each change.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| An id that the cluster has forgotten exits with 2 for another script, and with 0 for its own | Yes: it demanded a second commit | Yes, and it checks the first commit's version |
+| A damaged file of the job log gives 0. With both copies damaged, it gives 0, or 1 with a commit that changes no row | Yes: it demanded a job that stays `unknown` | **Nearly.** Nothing showed any more that such a job cannot be cancelled. The test of a table that is deleted now does |
+| Two more tests of damage strike both copies | Yes: one copy no longer sets a job aside | Yes: the assertions are the same, and the snapshot's test adds the case of one copy |
+| Four tries race for a job's version, not for a given one | It called a function that is gone | Yes. It checks the rows after every round, where it did after the first. It has 20 rounds of two commits for 40 of one |
+| The cases of outages are one test of seven stores, which demands exit 0 from the first client | No | **Nearly.** Every table was new, where one case had an old one, as two have now. Each outage also lasted until the last cluster had started, and is now timed by itself |
+| The cases of a job that is set aside are one test, and so are those of a table that is deleted or made anew | No | Yes: each demands one outcome where two were allowed, in the same time |

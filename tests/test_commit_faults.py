@@ -87,6 +87,30 @@ def test_exit_0_means_the_rows_are_in_the_table_even_if_its_log_was_cleaned_mean
     assert who_is_in(table).count("job") == (not reads_it)
 
 
+def test_an_overwrite_is_not_misled_by_late_commits_under_names_that_were_cleaned(tmp_path, s3):
+    """No reader sees those commits. A job that followed them would miss the true ones, and leave their rows in the table."""
+    table, reached, go_on = s3.bucket("out") / "t", threading.Event(), threading.Event()
+    append_as_another_program(table, configuration=SHORT_LOG)
+
+    def hold_the_look_at_version_1(method, path, _):
+        if method == "GET" and path.endswith(f"{1:020}.json"):
+            reached.set()
+            go_on.wait(120)
+
+    with proxy_before(s3, hold_the_look_at_version_1) as env, Cluster(tmp_path, workers=1, env=env) as cluster:
+        job = cluster.submit(overwrite("s3://out/t"))
+        assert reached.wait(120)
+        append_as_another_program(table)
+        while (table / f"_delta_log/{1:020}.json").exists():
+            append_as_another_program(table)
+        for version in range(deltalake.DeltaTable(table).version()):
+            if not (late := table / f"_delta_log/{version:020}.json").exists():
+                late.write_text('{"commitInfo": {}}')
+        go_on.set()
+        job.wait()
+    assert who_is_in(table) == ["job"]
+
+
 def test_no_confirmed_append_vanishes_beside_a_writer_that_cleans_its_log_at_once(tmp_path, cluster):
     table = tmp_path / "t"
     append_as_another_program(table, configuration=SHORT_LOG)
@@ -199,6 +223,7 @@ def test_a_job_whose_table_is_deleted_while_it_commits_lets_its_client_and_its_p
         files = sorted(table.rglob("*"))
         cluster.coordinator.start()
         assert "not mounted" in job.wait(75, patience_s=45).stderr
+        assert cluster.command("cancel", job.id, check=False).returncode == 75
         cluster.query("SELECT 1")
     assert sorted(table.rglob("*")) == files
 
@@ -287,6 +312,26 @@ def test_a_job_ends_beside_a_writer_that_wins_every_race(tmp_path, s3):
     assert who_is_in(table) == ["other"]
 
 
+@pytest.mark.long
+def test_forty_appends_at_once_all_commit_on_a_slow_store(tmp_path, s3):
+    """Only one can win each race, so the last has lost for longer than a job puts up with from another program."""
+    table = s3.bucket("out") / "t"
+    append_as_another_program(table)
+
+    def slow_commits(method, path, _):
+        if method == "PUT" and "_delta_log" in path:
+            time.sleep(1.2)
+
+    with proxy_before(s3, slow_commits) as env, Cluster(tmp_path, workers=0, slots=2, env=env) as cluster:
+        jobs = [cluster.submit(append("s3://out/t", f"job{number}")) for number in range(40)]
+        for job in jobs:
+            wait_for_state(cluster, job, "queued")
+        cluster.add_worker()
+        for job in jobs:
+            job.wait(patience_s=600)
+    assert who_is_in(table) == sorted(["other", *(f"job{number}" for number in range(40))])
+
+
 def test_a_successor_finishes_a_job_that_reads_deeply_nested_columns(tmp_path):
     nested = 1
     for _ in range(45):
@@ -346,6 +391,8 @@ def test_jobs_outlast_55_s_of_errors_while_they_are_prepared_or_about_to_commit(
             s3 = stack.enter_context(S3(tmp_path / f"{number}/s3"))
             (s3.bucket("data") / "in").mkdir()
             pq.write_table(pa.table({"a": range(100)}), s3.root / "data/in/0.parquet")
+            if fault == "throttle":
+                deltalake.write_deltalake(s3.root / "data/out", pa.table({"a": [-1]}))
             cluster = stack.enter_context(Cluster(tmp_path / str(number), workers=0, env=s3.env))
             if phase == "prepare":
                 s3.misbehave(**{fault: 1}, only=only)
@@ -354,12 +401,13 @@ def test_jobs_outlast_55_s_of_errors_while_they_are_prepared_or_about_to_commit(
                 wait_for_state(cluster, job, "queued")
                 s3.misbehave(**{fault: 1}, only=only)
             cluster.add_worker()
-            started.append((s3, job))
-        time.sleep(55)
-        for s3, _ in started:
+            # Each outage is timed by itself, or it would also last as long as the later clusters take to start.
+            (outage := threading.Timer(55, s3.misbehave)).start()
+            stack.callback(outage.cancel)
+            started.append((s3, job, outage))
+        for s3, job, outage in started:
+            outage.join()
             assert s3.fired()
-            s3.misbehave()
-        for s3, job in started:
             job.wait()
             assert len(read_delta(s3.root / "data/out")) == 100
 
@@ -376,3 +424,17 @@ def test_a_long_outage_after_the_intent_lets_the_client_go_and_the_job_still_com
         s3.misbehave()
         wait_for_state(cluster, job, "succeeded")
     assert who_is_in(table) == ["job"]
+
+
+@pytest.mark.long
+def test_a_copy_to_a_store_that_stays_down_lets_its_client_go(tmp_path, s3):
+    """An id that was given may have committed before. One that was made up has not, so that job fails."""
+    script = append("s3://out/t")
+    s3.misbehave(expire_token=1)
+    with Cluster(tmp_path, workers=1, env=s3.env) as cluster:
+        command = [REWEAVE, "sql", "-c", script, "--coordinator", cluster.address]
+        with Process(command, tmp_path / "sql.log") as without_id:
+            job = cluster.submit(script)
+            job.wait(75, patience_s=300)
+            cluster.command("cancel", job.id)
+            assert without_id.wait(400) == 1

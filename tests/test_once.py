@@ -1,13 +1,18 @@
 """An id commits once, and a cancel holds, whatever the job log has lost or forgotten. The table is the witness."""
 
+import errno
+import json
 import os
 import shutil
+import signal
+import threading
 import time
 
 import deltalake
 import pytest
 from faults import FailingCalls
-from harness import REWEAVE, Cluster, Job, Process, free_address, run_local, wait_for
+from faults.proxy import proxy_before
+from harness import REWEAVE, Cluster, Job, Process, free_address, reweave, run_local, wait_for
 from harness.commits import append, append_as_another_program, crash_at, overwrite, status, wait_for_state, who_is_in
 
 lost_copies = pytest.mark.parametrize("folders", [["log"], ["log", "log-copy"]], ids=["one-copy", "both-copies"])
@@ -106,6 +111,92 @@ def test_a_run_that_fails_reports_the_commit_that_another_run_of_its_id_has_made
         a.add_worker()
         late.wait()
     assert who_is_in(table) == ["job", "other"]
+
+
+def test_a_commits_record_is_dated_so_that_no_later_retention_expires_it(tmp_path, table):
+    """Once a table is given `delta.setTransactionRetentionDuration`, Spark drops every `txn` action without a date."""
+    run_local(tmp_path, append(table))
+    actions = map(json.loads, (table / f"_delta_log/{1:020}.json").read_text().splitlines())
+    dates = [action["txn"].get("lastUpdated", 0) for action in actions if "txn" in action]
+    assert dates and min(dates) > (time.time() + 1000 * 365 * 86400) * 1000
+
+
+@pytest.mark.parametrize("first", ["fails", "is_cancelled", "is_mistyped"])
+def test_a_cluster_does_not_repeat_a_failure_of_an_id_that_has_committed(tmp_path, table, first):
+    """Its advice would be to run the job under a new id."""
+    script = f"COPY (SELECT * FROM '{tmp_path}/in.csv') TO '{table}' STORED AS DELTA OPTIONS ('mode' 'append')"
+    with Cluster(tmp_path / "a", 0) as a, Cluster(tmp_path / "b", 1) as b:
+        if first != "is_cancelled":
+            a.run(script if first == "fails" else script + " oops", id="monday", code=1 if first == "fails" else 2)
+        (tmp_path / "in.csv").write_text("who\njob\n")
+        if first == "is_cancelled":
+            job = a.submit(script, id="monday")
+            wait_for_state(a, job, "queued")
+            a.command("cancel", job.id)
+            job.wait(1)
+        b.run(script, id="monday")
+        assert "had already committed" in a.run(script, id="monday").stderr
+    assert who_is_in(table) == ["job", "other"]
+
+
+@pytest.mark.parametrize("store", ["folder", "bucket"])
+def test_an_id_is_not_called_failed_while_its_table_may_not_be_read(tmp_path, s3, store):
+    """An id that was made up for the run has no past, so there the denial is a plain failure."""
+    table = s3.bucket("out") / "t"
+    script = append(table if store == "folder" else "s3://out/t")
+    run_local(tmp_path, script, id="monday", env=s3.env)
+    with proxy_before(s3, lambda *_: 403) as env:
+        env |= FailingCalls(tmp_path, fail="open */t/_delta_log/*", error=errno.EACCES).env
+        assert "may have committed" in run_local(tmp_path, script, id="monday", env=env, code=75).stderr
+        assert reweave("sql", "-c", script, "--workers", 1, env=env, check=False).returncode == 1
+    assert who_is_in(table) == ["job"]
+
+
+@pytest.mark.parametrize("earlier, code", [(None, 1), ("cluster", 0), ("local", 2)])
+@pytest.mark.parametrize("by", ["signal", "command"])
+def test_a_cancel_does_not_give_exit_1_until_the_table_has_answered(tmp_path, s3, by, earlier, code):
+    """An earlier run of the id may have committed. One without a cluster counts as another user's."""
+    table, script, is_up = s3.bucket("out") / "t", append("s3://out/t"), threading.Event()
+    append_as_another_program(table)
+    if earlier == "local":
+        run_local(tmp_path, script, id="monday", env=s3.env)
+    elif earlier == "cluster":
+        with Cluster(tmp_path / "earlier", 1, env=s3.env) as cluster:
+            cluster.run(script, id="monday")
+    with proxy_before(s3, lambda *_: None if is_up.is_set() else 503) as env, Cluster(tmp_path, 1, env=env) as cluster:
+        job = cluster.submit(script, id="monday")
+        wait_for_state(cluster, job, "preparing")
+        job.client.signal(signal.SIGTERM) if by == "signal" else cluster.command("cancel", job.id)
+        job.wait(75)
+        is_up.set()
+        codes = []
+        wait_for(
+            lambda: codes.append(cluster.run(script, id="monday", code=None).code) or codes[-1] != 75, "an outcome"
+        )
+    assert (codes[-1], who_is_in(table)) == (code, ["job", "other"] if earlier else ["other"])
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_job_that_may_not_read_its_table_keeps_asking_until_it_is_cancelled(tmp_path, s3, is_cancelled):
+    table, is_allowed = s3.bucket("out") / "t", threading.Event()
+    append_as_another_program(table)
+    with (
+        proxy_before(s3, lambda *_: None if is_allowed.is_set() else 403) as env,
+        Cluster(tmp_path, 1, env=env) as cluster,
+    ):
+        job = cluster.submit(append("s3://out/t"))
+        job.wait(75)
+        if is_cancelled:
+            cluster.command("cancel", job.id)
+        is_allowed.set()
+        wait_for_state(cluster, job, "cancelled" if is_cancelled else "succeeded")
+    assert who_is_in(table).count("job") == (not is_cancelled)
+
+
+@pytest.mark.xfail(reason="only the table that an id has committed to knows of it", strict=True)
+def test_an_id_that_no_cluster_remembers_is_refused_for_another_table(tmp_path, table):
+    run_local(tmp_path, append(table), id="monday")
+    run_local(tmp_path, append(tmp_path / "another"), id="monday", code=2)
 
 
 def test_a_clock_that_is_ahead_does_not_expire_ended_jobs(tmp_path):
@@ -218,6 +309,27 @@ def test_an_older_state_does_not_run_a_job_that_was_cancelled_since(tmp_path, ta
         wait_for_state(cluster, job, "failed", "cancelled", "succeeded")
         cluster.query("SELECT 1")
     assert who_is_in(table) == ["other"]
+
+
+@pytest.mark.parametrize("then", ["forgotten", "run_again"])
+def test_rows_are_not_mixed_with_those_of_another_run_when_the_state_is_lost_while_they_are_printed(tmp_path, then):
+    script = "SELECT value, random() AS r FROM range(4000000)"
+    with Cluster(tmp_path, workers=1) as cluster:
+        (tmp_path / "q.sql").write_text(script)
+        command = [REWEAVE, "run", tmp_path / "q.sql", "--job-id", "q", "--format", "arrow"]
+        command += ["--option", "task_bytes=1000000", "--coordinator", cluster.address]
+        reading, writing = os.pipe()
+        with Process(command, tmp_path / "q.log", stdout=writing) as client, open(reading, "rb") as rows:
+            os.close(writing)
+            rows.read(100_000)
+            assert json.loads(cluster.get("/api/jobs/q"))["row_parts"] > 8
+            client.pause()
+            restart_on_the_copy(cluster)
+            if then == "run_again":
+                cluster.query(script, id="q", options={"task_bytes": 1_000_000})
+            client.resume()
+            rows.read()
+            assert client.wait() == 75 and "discard them" in client.output()
 
 
 def test_a_coordinator_on_a_state_from_before_its_predecessor_gets_its_workers(tmp_path):

@@ -13,4 +13,10 @@ still delete them during the write itself, or after it from an earlier listing. 
 **Cost.** One reading of the log after each commit, and two requests for each probe. A write that came too late stays in the log,
 below the checkpoint, until the next cleaning. A job that read its table fails if the versions since then were cleaned away.
 
+**Late commits misled other jobs.** A commit under a name that was cleaned away is seen by no reader, but a job that was catching up
+read it in place of the true one. An overwrite then left that one's rows in the table, and a conflict could be missed. On a table with
+its own `delta.logRetentionDuration`, a job that has caught up now checks that the commit from which it began is still there, and
+otherwise reads the table afresh. That costs two or three requests
+(`test_an_overwrite_is_not_misled_by_late_commits_under_names_that_were_cleaned`).
+
 **Tests.** The first section of `tests/test_commit_faults.py`.

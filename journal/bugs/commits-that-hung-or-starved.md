@@ -13,5 +13,9 @@ its clients go, its place is freed, and it keeps asking. A panic while reading t
 **Cost.** An abort is a version of the table, and an empty table if there was none. A job that loses every race for 30 s fails. One whose
 table is deleted for good stays `unknown`, since that cannot be told from an absent mount.
 
+**A crowd of our own jobs** at first met that limit too. Only one of forty appends wins each race, so where a commit takes a second
+the last ones failed. A job that sees Reweave's commits among the winners now keeps trying for 15 minutes
+(`test_forty_appends_at_once_all_commit_on_a_slow_store`).
+
 **Tests.** "Commits that could hang" in `tests/test_commit_faults.py`, and
 `test_a_copy_that_was_live_when_the_job_log_was_damaged_ends_without_another_writer` in `tests/test_once.py`.

@@ -7,9 +7,9 @@ overwrite was replayed over newer rows. A clock two days ahead hid a commit from
 it went by the files' times.
 
 **Fix.** A commit holds `txn` actions with the job's id, a hash of its script, values and user, and what it committed. A job asks
-the table before it is prepared, when it is resumed, before each try, before it fails and before it deletes a file. A mismatch exits
-with 2, and leaves the id to its owner. On a table with `delta.setTransactionRetentionDuration` the actions are dated in the year
-9999, since they must not expire. Ended jobs expire only when the store's clock agrees.
+the table before it is prepared (unless its id was made up just then), when it is resumed, before each try, before it fails and before it deletes a file. A mismatch exits
+with 2, and leaves the id to its owner. The actions are dated in the year 9999, since a table may be given
+`delta.setTransactionRetentionDuration` at any time, and Spark then drops those without a date. Ended jobs expire only when the store's clock agrees.
 
 **Cost.** Three more readings of the table's log for each `COPY`, and four rows in every later checkpoint. An id that has committed
 can never be used again on that table. Generated ids have 20 digits. The job log's format is 7. Commits made before this have no

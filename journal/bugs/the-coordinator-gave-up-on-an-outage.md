@@ -7,6 +7,7 @@
 **Fix.** The kernel's errors are unwrapped. Preparing has the tasks' patience, 8 errors over a minute or more. The output's storage is
 waited for without limit, since only it can say whether the id has committed. At the commit, even other errors get 10 s to pass.
 
-**Cost.** A `COPY` to an endpoint that never answers waits, and says for what, until it is cancelled. A query on one fails after minutes.
+**Cost.** A `COPY` with a `--job-id` to an endpoint that never answers [lets its clients go](exit-1-for-an-id-that-had-committed.md) after
+90 s, and waits until it is cancelled. Any other job on one fails after minutes.
 
 **Tests.** "Outages" in `tests/test_commit_faults.py`.

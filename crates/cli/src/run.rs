@@ -58,7 +58,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 async fn run_script(arguments: Arguments) -> Result<()> {
     let Arguments { script, job_id, events, format, patience, embedded, target } = arguments;
     let (mut submission, note) = script.read()?;
-    submission.id = job_id.unwrap_or(submission.id);
+    if let Some(id) = job_id {
+        (submission.id, submission.has_new_id) = (id, false);
+    }
     api::check_job_id(&submission.id)?;
     // The file is opened first, so that a wrong path is not found out after the job has committed.
     let create = |path: PathBuf| {
@@ -179,8 +181,14 @@ async fn wait(
     mut status: JobStatus,
     progress: &mut Progress,
 ) -> Result<JobStatus, Problem> {
+    let again = Submission { has_new_id: false, ..submission.clone() };
+    let mut is_in_doubt = submission.may_have_committed();
     loop {
         progress.show(&status);
+        // A submission has the table asked about earlier runs of the id, which this one may not have lived to do.
+        if status.was_cancelled_unprepared() && std::mem::take(&mut is_in_doubt) {
+            status = client.submit(&again).await?;
+        }
         if status.state.has_ended() {
             return Ok(status);
         }
@@ -188,7 +196,7 @@ async fn wait(
         status = match client.status(&submission.id, progress.refresh_interval()).await {
             // The coordinator changed before the job was in the log.
             Err(Problem { kind: ProblemKind::NotFound, .. }) if status.state == JobState::Preparing => {
-                client.submit(submission).await?
+                client.submit(&again).await?
             }
             // The job is not submitted again, since that might commit it twice.
             Err(Problem { kind: ProblemKind::NotFound, .. }) => {
@@ -198,7 +206,7 @@ async fn wait(
                 ));
             }
             // The coordinator forgot the job, and the id has been used since. A submission checks that it is ours.
-            Ok(other) if other.submitted_ms != status.submitted_ms => client.submit(submission).await?,
+            Ok(other) if other.submitted_ms != status.submitted_ms => client.submit(&again).await?,
             other => other?,
         };
     }
@@ -219,10 +227,26 @@ pub fn conclude(status: &JobStatus) -> Result<()> {
 
 /// Stops after `most` rows, and says so if there were more. It also stops once nobody reads them.
 pub async fn print_rows(client: &Client, status: &JobStatus, format: Format, most: Option<usize>) -> Result<()> {
-    match fetch_and_print(client, status, format, most).await {
-        Err(error) if is_closed_pipe(&error) => Ok(()),
+    let printed = match fetch_and_print(client, status, format, most).await {
+        Err(error) if is_closed_pipe(&error) => return Ok(()),
+        // The first part is the schema, so these rows all came in one answer.
+        Ok(()) if status.row_parts <= 2 => return Ok(()),
+        Err(error) if error.downcast_ref().is_some_and(|it: &Problem| it.kind == ProblemKind::Unavailable) => {
+            return Err(error);
+        }
         printed => printed,
+    };
+    // A coordinator that came back on an older state may lack the job, or have run it again and cut its rows otherwise.
+    let is_same_run = match client.status(&status.id, Duration::ZERO).await {
+        Ok(now) => now.ended_ms == status.ended_ms,
+        Err(Problem { kind: ProblemKind::NotFound, .. }) => printed.is_ok(),
+        Err(problem) => return printed.and(Err(Problem::new(ProblemKind::Unavailable, problem.message).into())),
+    };
+    if is_same_run {
+        return printed;
     }
+    let problem = format!("the coordinator lost job {} while its rows were printed: discard them, and run it again", status.id);
+    Err(Problem::new(ProblemKind::Unavailable, problem).into())
 }
 
 async fn fetch_and_print(client: &Client, status: &JobStatus, format: Format, most: Option<usize>) -> Result<()> {

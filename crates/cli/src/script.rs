@@ -58,6 +58,7 @@ impl Settings {
     pub fn submission(&self, script: String) -> Submission {
         Submission {
             id: api::new_job_id(),
+            has_new_id: true,
             script,
             parameters: self.parameters.iter().cloned().collect(),
             options: self.options.iter().cloned().collect(),

@@ -26,11 +26,13 @@ use crate::record::Outcome;
 const ORPHAN_WAIT: Duration = Duration::from_secs(10);
 /// An error that does not look like an outage may still pass, as when another writer cleans the log that is being read.
 const ERROR_PATIENCE: Duration = Duration::from_secs(10);
-/// How long clients wait for a job with an intent through an outage. The job itself goes on waiting.
-const OUTAGE_PATIENCE: Duration = Duration::from_secs(90);
+/// How long clients wait through an outage for a job that may have committed. The job itself goes on waiting.
+pub const OUTAGE_PATIENCE: Duration = Duration::from_secs(90);
 /// A job gives up once other writers have won every race for this long, and through this many readings of the table.
 const RACE_PATIENCE: Duration = Duration::from_secs(30);
 const RACE_READINGS: u32 = 4;
+/// Reweave's own jobs race on equal terms and commit once each, so a crowd of them thins out, however slow the store.
+const CROWD_PATIENCE: Duration = Duration::from_secs(900);
 
 pub async fn commit(active: &Active, id: JobId, job: &Job) -> Outcome {
     decide_in_table(active, id, job, None).await
@@ -88,7 +90,7 @@ async fn decide_in_table(active: &Active, id: JobId, job: &Job, mut failure: Opt
                 break Outcome::failure(failure.unwrap_or(error.to_string()));
             }
             Ok(CommitCheck::Refused(error)) => Some(error.to_string()),
-            Ok(CommitCheck::Open) if failure.is_none() && delays.is_starved() => {
+            Ok(CommitCheck::Open) if failure.is_none() && delays.is_starved(&pending) => {
                 delays.races = None;
                 Some("other writers of the table took every version that the job tried for".into())
             }
@@ -102,7 +104,7 @@ async fn decide_in_table(active: &Active, id: JobId, job: &Job, mut failure: Opt
                     wait_for(job, |progress| progress.has_intent.then_some(())).await;
                     options.crash_if_at(CommitStep::AfterIntent);
                 }
-                if delays.is_starved() && failure.is_some() {
+                if delays.is_starved(&pending) && failure.is_some() {
                     delays.leave_unknown("other writers to leave a version of its table free".into());
                 }
                 match without_panics(pending.try_commit()).await {
@@ -142,8 +144,10 @@ impl Delays<'_> {
         None
     }
 
-    fn is_starved(&self) -> bool {
-        self.races.is_some_and(|(since, tries)| tries >= RACE_READINGS && since.elapsed() >= RACE_PATIENCE)
+    fn is_starved(&self, pending: &PendingCommit) -> bool {
+        let is_in_crowd = pending.last_saw_a_job.is_some_and(|seen| seen.elapsed() < RACE_PATIENCE);
+        let patience = if is_in_crowd { CROWD_PATIENCE } else { RACE_PATIENCE };
+        self.races.is_some_and(|(since, tries)| tries >= RACE_READINGS && since.elapsed() >= patience)
     }
 
     /// Pauses after an error. Returns the error instead if it has lasted, is no outage, and the job is free to fail.

@@ -15,7 +15,7 @@ use reweave_protocol::api::{JobState, Problem, ProblemKind, Submission};
 use reweave_scheduler::{JobId, StageId};
 use reweave_tables::Verdict;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::active::Active;
 use crate::ledger::{self, Job, wait_for};
@@ -120,17 +120,45 @@ impl Driver {
 
     /// The outcome that the script's table already has for this id. The log may have forgotten it, or never have known.
     ///
-    /// This comes before all else, and outlasts any outage, since a failure would say that the id has not committed.
+    /// This comes before all else, and outlasts any outage or denial, since a failure would say that the id has not
+    /// committed. The job's clients are let go meanwhile, as they are after an intent.
     async fn find_commit(&self, submission: &Submission) -> Result<Option<Outcome>, Problem> {
-        // This spares a query the second parsing.
-        let mut texts = std::iter::once(&submission.script).chain(submission.parameters.values());
-        if !texts.any(|text| text.to_ascii_lowercase().contains("copy")) {
+        if !submission.may_have_committed() {
             return Ok(None);
         }
         let job = self.job.borrow().request().identity();
         let question = Question::FindCommit(submission.clone(), job);
-        let (found, _): (Option<(String, Verdict)>, _) = self.ask(question, submission, Duration::MAX).await?;
-        Ok(found.map(|(table, verdict)| commit::outcome_of(verdict, table)))
+        let change_state = |from, to| {
+            self.job.send_modify(|it| it.status.state = if it.status.state == from { to } else { it.status.state });
+        };
+        let asking = async {
+            let mut pause = commit::Backoff::default();
+            loop {
+                match self.ask::<Option<(String, Verdict)>>(question.clone(), submission, Duration::MAX).await {
+                    Err(Problem { kind: ProblemKind::Forbidden, message }) => {
+                        self.job.send_modify(|it| it.status.waiting_for = Some(format!("the storage: {message}")));
+                        change_state(JobState::Preparing, JobState::Unknown);
+                    }
+                    answer => return answer,
+                }
+                pause.wait().await;
+            }
+        };
+        let letting_go = async {
+            sleep(commit::OUTAGE_PATIENCE).await;
+            // A job that only waits for its turn, or for a large log, is in no outage.
+            while self.job.borrow().status.waiting_for.is_none() {
+                sleep(Duration::from_secs(1)).await;
+            }
+            change_state(JobState::Preparing, JobState::Unknown);
+            std::future::pending().await
+        };
+        let answer = tokio::select! {
+            answer = asking => answer,
+            never = letting_go => never,
+        };
+        change_state(JobState::Unknown, JobState::Preparing);
+        Ok(answer?.0.map(|(table, verdict)| commit::outcome_of(verdict, table)))
     }
 
     /// Asks a planner process, and asks again while the storage fails.

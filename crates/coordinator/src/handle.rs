@@ -11,6 +11,7 @@ use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, Sta
 use reweave_scheduler::JobId;
 use reweave_sql::{Description, Listing};
 use reweave_storage::{Stores, probe_create_if_absent};
+use reweave_tables::Verdict;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -33,6 +34,8 @@ const LISTED_JOBS: usize = 200;
 const NOTICEABLE_WAIT_MS: u64 = 900;
 /// A job whose table is slower than this to answer can be cancelled all the same.
 const CANCEL_WAITS_FOR_TABLE: Duration = Duration::from_secs(3);
+/// A client takes a coordinator for stalled if its submission is not answered within a little more than this.
+const REPEAT_WAITS_FOR_TABLE: Duration = Duration::from_secs(4);
 
 /// A handle to a coordinator, which is cheap to clone. While the coordinator is a standby, every request fails as
 /// [`ProblemKind::Unavailable`].
@@ -160,7 +163,7 @@ impl Coordinator {
     /// Starts a job, or attaches to the one with this id. It returns at once, with the job still preparing.
     pub async fn submit(&self, mut submission: Submission, user: &User) -> Result<JobStatus, Problem> {
         if submission.id.is_empty() {
-            submission.id = api::new_job_id();
+            (submission.id, submission.has_new_id) = (api::new_job_id(), true);
         }
         api::check_job_id(&submission.id)?;
         let (priority, _) = read_options(&submission)?;
@@ -176,10 +179,13 @@ impl Coordinator {
             needs_waiter,
         };
         // A job that its table has refused for using another's id must not keep that id from its owner.
-        let is_impostor = |known: JobStatus| {
+        let is_impostor = |known: &JobStatus| {
             known.id_was_taken && (&known.user, &known.script_hash) != (&request.user, &request.script_hash)
         };
-        let replaces = self.status(&name).await.is_ok_and(is_impostor);
+        let replaces = match self.status(&name).await {
+            Ok(known) => is_impostor(&known) || self.has_committed_despite(&known, &submission, &request, user).await?,
+            Err(_) => false,
+        };
         let opened = active.decide(|state| match (find(&active, &name), replaces) {
             (Ok(Found::Live(..)), true) => Err(Problem::new(ProblemKind::Unavailable, "the id is being freed")),
             (Ok(_), false) => Ok(None),
@@ -204,6 +210,35 @@ impl Coordinator {
             state => format!("Its state is {}, and a job under another id would be a second one", state.name()),
         };
         Err(Problem::new(ProblemKind::BadRequest, format!("{conflict}, so nothing new was run. {advice}")))
+    }
+
+    /// Whether the table has the commit of an id that is on record here as failed or cancelled. Another run may have made
+    /// it, on another cluster or on a state that is lost, and repeating the record would invite a second commit.
+    async fn has_committed_despite(
+        &self,
+        known: &JobStatus,
+        submission: &Submission,
+        request: &JobRequest,
+        user: &User,
+    ) -> Result<bool, Problem> {
+        let has_failed = matches!(known.state, JobState::Failed | JobState::Cancelled);
+        if !has_failed || known.user != request.user || !submission.may_have_committed() {
+            return Ok(false);
+        }
+        let question = Question::FindCommit(submission.clone(), request.identity());
+        match timeout(REPEAT_WAITS_FOR_TABLE, self.preview::<Option<(String, Verdict)>>(question, user)).await {
+            Ok(Ok(Some((_, Verdict::IdTaken)))) => Ok(known.script_hash == request.script_hash && !known.id_was_taken),
+            Ok(Ok(found)) => Ok(matches!(found, Some((_, Verdict::Committed(_))))),
+            Ok(Err(Problem { kind: ProblemKind::BadRequest | ProblemKind::Failed, .. })) => Ok(false),
+            _ if known.was_cancelled_unprepared() => {
+                let reason = format!(
+                    "job {} was cancelled, but its table does not answer whether an earlier run of that id has committed",
+                    known.id
+                );
+                Err(Problem::new(ProblemKind::Busy, reason))
+            }
+            _ => Ok(false),
+        }
     }
 
     /// Fails unless the user owns the job, or is an admin.
@@ -237,16 +272,22 @@ impl Coordinator {
     /// Returns once the job is cancelled for good. Cancelling twice, or cancelling a failed job, is no error.
     pub async fn cancel(&self, name: &str, user: &User) -> Result<JobStatus, Problem> {
         let active = self.active()?;
-        self.own_status(name, user).await?.check_outcome_is_knowable()?;
+        let status = self.own_status(name, user).await?;
         if let Found::Live(id, job) = find(&active, name)? {
+            // Without a target it is only an earlier run of its id that is in doubt.
+            if job.borrow().target().is_some() {
+                status.check_outcome_is_knowable()?;
+            }
             // A job that the log has forgotten may have committed, which its table is about to show.
             let is_checked = wait_for(&job, |it| (it.has_asked_table || it.status.state.has_ended()).then_some(()));
             let _ = timeout(CANCEL_WAITS_FOR_TABLE, is_checked).await;
             if !active.decide(|state| state.end(id, Outcome::Cancelled { by: user.name.clone() })) {
                 return Err(Problem::new(ProblemKind::Failed, format!("too late to cancel: job {name} is committing")));
             }
+            let ended = wait_for(&job, |progress| progress.status.state.has_ended().then_some(()));
+            active.term_ended.run_until_cancelled(ended).await.ok_or_else(standby)?;
         }
-        match self.wait(name, Duration::from_secs(3600)).await? {
+        match self.status(name).await? {
             JobStatus { state: JobState::Succeeded, .. } => {
                 Err(Problem::new(ProblemKind::Failed, format!("too late to cancel: job {name} has succeeded")))
             }

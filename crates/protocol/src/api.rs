@@ -34,6 +34,16 @@ pub struct Submission {
     /// Cancel the job if no request waits for it for some seconds. It is for clients that will not come back with the
     /// id.
     pub needs_waiter: bool,
+    /// Whether the id was made up for this request, so that no earlier run can have committed under it.
+    pub has_new_id: bool,
+}
+
+impl Submission {
+    /// Whether some table may hold the commit of an earlier run of this id. It errs towards yes, and needs no parsing.
+    pub fn may_have_committed(&self) -> bool {
+        let mut texts = std::iter::once(&self.script).chain(self.parameters.values());
+        !self.has_new_id && texts.any(|text| text.to_ascii_lowercase().contains("copy"))
+    }
 }
 
 /// A job id that nobody has used. A table remembers ids for ever, so it has 78 random bits. It starts with a letter,
@@ -147,6 +157,11 @@ impl JobStatus {
 
     pub fn split_count(&self) -> usize {
         self.stages.iter().map(|stage| stage.splits.len()).sum()
+    }
+
+    /// Whether it may have been cancelled before its table had said if an earlier run of its id has committed.
+    pub fn was_cancelled_unprepared(&self) -> bool {
+        self.state == JobState::Cancelled && self.script.is_empty()
     }
 
     /// Fails if waiting for the job would not tell its outcome.

@@ -29,6 +29,12 @@ impl Error {
         matches!(self, Error::Transient(_))
     }
 
+    /// Whether the storage withholds what it may well hold. A bucket or a file that does not exist is no such case.
+    pub fn is_denied(&self) -> bool {
+        let signs = ["401 Unauthorized", "403 Forbidden", "(os error 13)"];
+        matches!(self, Error::Access(message) if signs.iter().any(|sign| message.contains(sign)))
+    }
+
     pub fn is_bad_script(&self) -> bool {
         matches!(self, Error::Script(_))
     }

@@ -16,7 +16,7 @@ use arrow::datatypes::{FieldRef, Schema};
 use arrow::row::{RowConverter, SortField};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use object_store::ObjectStoreExt;
+use object_store::{ObjectMeta, ObjectStoreExt};
 use object_store::path::Path;
 use reweave_storage::{Access, Stores, create_if_absent};
 use serde_json::{Value, json};
@@ -41,6 +41,7 @@ const COMMITS_READ_AT_ONCE: u64 = 32;
 const CATCH_UP_ROUNDS: u32 = 12;
 /// How long lost races are repeated on the strength of one reading of the table.
 const RACE_TIME: Duration = Duration::from_secs(5);
+const LOG_RETENTION: &str = "delta.logRetentionDuration";
 const JOB_TAG: &str = "reweaveJob";
 const ENGINE: &str = concat!("Reweave ", env!("CARGO_PKG_VERSION"));
 
@@ -65,6 +66,8 @@ pub struct PendingCommit<'a> {
     is_abort: bool,
     /// Whether some try, here or by another coordinator, may have reached the table or may yet.
     pub may_have_landed: bool,
+    /// When another of Reweave's jobs was last seen to take a version that this one was about to try for.
+    pub last_saw_a_job: Option<Instant>,
     /// What the next try builds on. There is none while the table must be read again.
     base: Option<TableState>,
     files_checked: Instant,
@@ -79,6 +82,37 @@ struct TableState {
     header: Option<Header>,
     /// The table's files, by path. An append that did not read the table does not load them.
     files: BTreeMap<String, LiveFile>,
+    anchor: Anchor,
+}
+
+/// What shows that the commits after a version that was loaded are the table's own.
+///
+/// A late writer may fill a name that was cleaned away, with a commit that no reader sees. Whoever follows that one misses
+/// the true one. A log is cleaned from its oldest commit on, so nothing after a commit that is still there has gone.
+#[derive(Default)]
+enum Anchor {
+    /// The table keeps its commits for the usual month.
+    Needless,
+    Commit(ObjectMeta),
+    #[default]
+    Missing,
+}
+
+impl Anchor {
+    async fn of(log: &Log, version: &Version) -> Result<Anchor> {
+        if version.header.property(LOG_RETENTION).is_none() {
+            return Ok(Anchor::Needless);
+        }
+        Ok(head(log, &log.commit_path(version.snapshot.version())).await?.map_or(Anchor::Missing, Anchor::Commit))
+    }
+
+    async fn holds(&self, log: &Log) -> Result<bool> {
+        Ok(match self {
+            Anchor::Needless => true,
+            Anchor::Commit(commit) => head(log, &commit.location).await?.as_ref() == Some(commit),
+            Anchor::Missing => false,
+        })
+    }
 }
 
 impl Destination {
@@ -133,7 +167,7 @@ impl Destination {
         if base.header.as_ref().is_none_or(|old| old.metadata != header.metadata) {
             actions.push(json!({"metaData": header.metadata}));
         }
-        actions.extend(job.commit_actions(&header, base.next_version, files));
+        actions.extend(job.commit_actions(base.next_version, files));
         let live = base.files.values().collect_vec();
         actions.extend(self.replaces(&live, files)?.set_indices().map(|index| live[index]).map(|file| {
             json!({"remove": {
@@ -177,7 +211,7 @@ impl Destination {
         if let Some(feature) = header.unknown_feature() {
             return Err(Error::about(&self.location, format!("this Delta table now uses {feature}")));
         }
-        actions.push(job.abort_action(&header, base.next_version));
+        actions.push(job.abort_action(base.next_version));
         Ok(actions)
     }
 
@@ -236,7 +270,7 @@ impl Destination {
 impl<'a> PendingCommit<'a> {
     pub fn new(to: &'a Destination, job: &'a JobIdentity, files: &'a [WrittenFile], stores: &'a Stores) -> Self {
         let (is_abort, may_have_landed, files_checked) = (false, false, Instant::now());
-        PendingCommit { to, job, files, stores, is_abort, may_have_landed, base: None, files_checked, created: None }
+        PendingCommit { to, job, files, stores, is_abort, may_have_landed, last_saw_a_job: None, base: None, files_checked, created: None }
     }
 
     /// From now on it tries for a commit that changes no row, and bars every coordinator from committing the job.
@@ -317,7 +351,8 @@ impl<'a> PendingCommit<'a> {
         let Some(version) = version else { return Ok(TableState::default()) };
         let files = if self.is_abort || self.to.is_blind_append() { Vec::new() } else { log.files(&version).await? };
         let files = files.into_iter().map(|file| (file.path.clone(), file)).collect();
-        Ok(TableState { next_version: version.snapshot.version() + 1, header: Some(version.header), files })
+        let anchor = Anchor::of(log, &version).await?;
+        Ok(TableState { next_version: version.snapshot.version() + 1, header: Some(version.header), files, anchor })
     }
 
     fn actions(&self, base: &TableState) -> Result<Vec<Value>> {
@@ -353,18 +388,22 @@ impl<'a> PendingCommit<'a> {
 
     /// Follows the commits that have been made since `base`, unless one of them stands in the job's way. It reads
     /// several at once, or a busy writer would outrun it on a slow store.
-    async fn catch_up(&self, log: &Log, base: &mut TableState) -> Result<bool> {
-        for round in 0..CATCH_UP_ROUNDS {
+    async fn catch_up(&mut self, log: &Log, base: &mut TableState) -> Result<bool> {
+        let start = base.next_version;
+        'rounds: for round in 0..CATCH_UP_ROUNDS {
             let versions = base.next_version..base.next_version + COMMITS_READ_AT_ONCE.min(4_u64.pow(round));
             let cache = log.new_cache();
             for commit in futures::future::try_join_all(versions.map(|it| log.commit_at(it, &cache))).await? {
-                let Some(commit) = commit else { return Ok(true) };
+                let Some(commit) = commit else { break 'rounds };
+                if JobIdentity::is_any_named_in(&commit) {
+                    self.last_saw_a_job = Some(Instant::now());
+                }
                 if self.job.is_named_in(&commit) || self.apply(base, commit).is_err() {
                     return Ok(false);
                 }
             }
         }
-        Ok(true)
+        Ok(base.next_version == start || base.anchor.holds(log).await?)
     }
 
     /// Makes the verdict durable, and writes a checkpoint if the commit was made here and one is due.
@@ -427,16 +466,19 @@ pub(super) async fn sync_log_folder(log: &Log) -> Result<()> {
     synced.map_err(|error| Error::Transient(log.explain(error).to_string()))
 }
 
+async fn head(log: &Log, file: &Path) -> Result<Option<ObjectMeta>> {
+    match log.store.head(file).await {
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        found => found.map(Some).map_err(|error| log.explain(error)),
+    }
+}
+
 /// The path of one of the job's files that is no longer as it was written.
 async fn missing_file<'a>(log: &Log, files: &'a [WrittenFile]) -> Result<Option<&'a str>> {
     let check = |index: usize| async move {
         let WrittenFile { path, bytes, .. } = &files[index];
         let target = Path::parse(format!("{}/{path}", log.root)).map_err(|error| log.explain(error))?;
-        match log.store.head(&target).await {
-            Ok(found) if found.size == *bytes => Ok(None),
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(Some(path.as_str())),
-            Err(error) => Err(log.explain(error)),
-        }
+        Ok(head(log, &target).await?.is_none_or(|found| found.size != *bytes).then_some(path.as_str()))
     };
     let checks = stream::iter(0..files.len()).map(check).buffer_unordered(FILES_CHECKED_AT_ONCE);
     checks.try_filter_map(|missing| std::future::ready(Ok(missing))).try_next().await

@@ -16,9 +16,9 @@ use url::Url;
 
 use super::WrittenFile;
 use crate::Result;
-use crate::delta::{Commit, Header, Log, Version};
+use crate::delta::{Commit, Log, Version};
 
-const RETENTION: &str = "delta.setTransactionRetentionDuration";
+const PREFIX: &str = "reweave/";
 /// The last day of the year 9999.
 const NEVER_EXPIRES_MS: i64 = 253_402_214_400_000;
 
@@ -63,7 +63,7 @@ pub async fn find_commit(table: &Url, job: &JobIdentity, stores: &Stores) -> Res
 
 impl JobIdentity {
     fn app_id(&self, detail: &str) -> String {
-        format!("reweave/{}{detail}", self.id)
+        format!("{PREFIX}{}{detail}", self.id)
     }
 
     fn abort_id(&self) -> String {
@@ -89,22 +89,23 @@ impl JobIdentity {
         commit.transactions.iter().any(|id| names.contains(id))
     }
 
-    pub(super) fn commit_actions(&self, header: &Header, version: u64, files: &[WrittenFile]) -> [Value; 4] {
-        let (rows, files) = (files.iter().map(|file| file.rows).sum::<u64>(), files.len() as u64);
-        [("", self.fingerprint), ("/version", version as i64), ("/files", files as i64), ("/rows", rows as i64)]
-            .map(|(detail, value)| transaction(header, self.app_id(detail), value))
+    /// Whether this commit is that of some job of Reweave's.
+    pub(super) fn is_any_named_in(commit: &Commit) -> bool {
+        commit.transactions.iter().any(|id| id.starts_with(PREFIX))
     }
 
-    pub(super) fn abort_action(&self, header: &Header, version: u64) -> Value {
-        transaction(header, self.abort_id(), version as i64)
+    pub(super) fn commit_actions(&self, version: u64, files: &[WrittenFile]) -> [Value; 4] {
+        let (rows, files) = (files.iter().map(|file| file.rows).sum::<u64>(), files.len() as u64);
+        [("", self.fingerprint), ("/version", version as i64), ("/files", files as i64), ("/rows", rows as i64)]
+            .map(|(detail, value)| transaction(self.app_id(detail), value))
+    }
+
+    pub(super) fn abort_action(&self, version: u64) -> Value {
+        transaction(self.abort_id(), version as i64)
     }
 }
 
-/// An action without a time never expires, except that Spark drops it at once from a table that lets them expire.
-fn transaction(header: &Header, app_id: String, version: i64) -> Value {
-    let mut action = json!({"txn": {"appId": app_id, "version": version}});
-    if header.property(RETENTION).is_some() {
-        action["txn"]["lastUpdated"] = json!(NEVER_EXPIRES_MS);
-    }
-    action
+/// Spark drops an action without a time as soon as its table is told to let them expire, which may be done later.
+fn transaction(app_id: String, version: i64) -> Value {
+    json!({"txn": {"appId": app_id, "version": version, "lastUpdated": NEVER_EXPIRES_MS}})
 }
