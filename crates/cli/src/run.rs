@@ -245,7 +245,8 @@ pub async fn print_rows(client: &Client, status: &JobStatus, format: Format, mos
     if is_same_run {
         return printed;
     }
-    let problem = format!("the coordinator lost job {} while its rows were printed: discard them, and run it again", status.id);
+    let problem =
+        format!("the coordinator lost job {} while its rows were printed: discard them, and run it again", status.id);
     Err(Problem::new(ProblemKind::Unavailable, problem).into())
 }
 

@@ -130,7 +130,9 @@ impl Server {
             Question::FindCommit(Submission { script, parameters, folder, .. }, job) => {
                 let found = reweave_sql::find_commit(&script, &parameters, folder.as_deref(), &job, stores).await;
                 json(found.map_err(|error| match error {
-                    reweave_sql::Error::Storage(error) if error.is_denied() => Problem::new(ProblemKind::Forbidden, error),
+                    reweave_sql::Error::Storage(error) if error.is_denied() => {
+                        Problem::new(ProblemKind::Forbidden, error)
+                    }
                     error => rejected_for_now(error),
                 })?)
             }

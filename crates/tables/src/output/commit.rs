@@ -16,8 +16,8 @@ use arrow::datatypes::{FieldRef, Schema};
 use arrow::row::{RowConverter, SortField};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use object_store::{ObjectMeta, ObjectStoreExt};
 use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStoreExt};
 use reweave_storage::{Access, Stores, create_if_absent};
 use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
@@ -270,7 +270,18 @@ impl Destination {
 impl<'a> PendingCommit<'a> {
     pub fn new(to: &'a Destination, job: &'a JobIdentity, files: &'a [WrittenFile], stores: &'a Stores) -> Self {
         let (is_abort, may_have_landed, files_checked) = (false, false, Instant::now());
-        PendingCommit { to, job, files, stores, is_abort, may_have_landed, last_saw_a_job: None, base: None, files_checked, created: None }
+        PendingCommit {
+            to,
+            job,
+            files,
+            stores,
+            is_abort,
+            may_have_landed,
+            last_saw_a_job: None,
+            base: None,
+            files_checked,
+            created: None,
+        }
     }
 
     /// From now on it tries for a commit that changes no row, and bars every coordinator from committing the job.
