@@ -367,3 +367,18 @@ These tests changed with [that fix](bugs/once-rested-on-the-job-log.md). Somebod
 | Four tries race for a job's version, not for a given one | It called a function that is gone | Yes. It checks the rows after every round, where it did after the first. It has 20 rounds of two commits for 40 of one |
 | The cases of outages are one test of seven stores, which demands exit 0 from the first client | No | **Nearly.** Every table was new, where one case had an old one, as two have now. Each outage also lasted until the last cluster had started, and is now timed by itself |
 | The cases of a job that is set aside are one test, and so are those of a table that is deleted or made anew | No | Yes: each demands one outcome where two were allowed, in the same time |
+
+## The tests of bad workers
+
+Somebody who had written none of them read every change to the fault tests and the simulator since c7543f7. `test_worker_faults.py`, the old
+transcripts and the old seeds' workloads are unchanged, and `tests/faults` has only gained tools.
+
+| Change | Was the old test wrong? | Was the new one as strict? |
+|---|---|---|
+| A newcomer with a live worker's address is refused | Yes. It demanded the eviction that was the bug | Yes. The replacement is still checked, once the old connection has closed |
+| The oracle excuses a stall of a worker that was rightly excluded before | Yes. Guarantee 5 waits out no stall on probation | **No.** The excuse never ended. Now it ends once the worker has finished 10 s of new work, and the usual slack |
+| The oracle lets input be redone for an attempt on a hung mount, or on a worker that keeps stalling | These faults are new | Yes for the old seeds, which never have them. In the new ones it does not check that 30 s have passed, which a transcript does |
+| In the new seeds, workers that drop large packets excuse reruns on all | These faults are new | Those seeds show that the job ends with the right result, and nothing about precision. The seeds with one sick worker still do |
+| The crashing worker is killed whenever a task starts on it, and a stall pauses the children too | Yes. Neither fault reached a task in a child process | Yes. The first also demands that a crash happened |
+| The hung disk under fetched input, and two disks of three | No | **No.** Both would have passed if no disk had hung. Now each demands that every fault struck |
+| Two planted bugs follow the scheduler's new lines | No | Yes. Each plants the same mistake |

@@ -154,17 +154,31 @@ def test_a_job_ends_when_a_workers_disk_hangs_on_the_input_that_it_fetched(tmp_p
     source = table(tmp_path, files=16, each=100_000)
     ranked = f"SELECT row_number() OVER (PARTITION BY g ORDER BY md5(CAST(k AS VARCHAR))) AS n FROM '{source}/'"
     with Cluster(tmp_path, memory="400MiB", coordinator_arguments=SHORT_GRACE) as cluster:
-        add_sick_worker(cluster, "read", "{name}/*staged")
+        _, sickness = add_sick_worker(cluster, "read", "{name}/*staged")
         job = cluster.submit(f"SELECT max(n) FROM ({ranked})", options={"task_bytes": 2_000_000})
         assert answer(job.wait(patience_s=60)) == 1600
+        assert sickness.struck()
 
 
 def test_a_job_ends_when_two_disks_of_three_hang(tmp_path):
     """Workers that share a machine share its disk, so most may hang together. One sound worker is enough."""
     with Cluster(tmp_path, workers=1, coordinator_arguments=SHORT_GRACE) as cluster:
-        add_sick_worker(cluster, "write")
-        add_sick_worker(cluster, "write")
+        sicknesses = [add_sick_worker(cluster, "write")[1] for _ in range(2)]
         assert answer(cluster.submit(shuffle(tmp_path), options=SMALL_TASKS).wait(patience_s=60)) == 240_000
+        assert all(sickness.struck() for sickness in sicknesses)
+
+
+def test_a_standby_takes_over_from_a_coordinator_whose_only_worker_hangs(tmp_path):
+    """The sound worker reaches only the standby. That the active coordinator still hears a worker is of no use."""
+    with Cluster(tmp_path, workers=0, coordinators=2, coordinator_arguments=SHORT_GRACE) as cluster:
+        _, sickness = add_sick_worker(cluster, "write")
+        job = cluster.submit(shuffle(tmp_path), options=SMALL_TASKS)
+        wait_for(sickness.struck, "the disk to hang")
+        sound = cluster.add_worker(start=False)
+        sound.arguments[sound.arguments.index("--coordinator") + 1] = cluster.coordinators[1].address
+        sound.start()
+        result = job.wait(patience_s=90)
+    assert answer(result) == 240_000 and result.events.of("job_resumed")
 
 
 # Mounts that hang, or are missing
@@ -406,6 +420,19 @@ def test_one_worker_that_keeps_crashing_does_not_fail_a_job(tmp_path, victim):
                         with contextlib.suppress(psutil.NoSuchProcess):
                             child.send_signal(signal.SIGABRT)
         assert answer(job.wait()) == 480_000 and crashes
+
+
+@pytest.mark.long
+def test_a_worker_that_keeps_crashing_under_new_names_does_not_fail_a_job(tmp_path):
+    """Without `--name` or a fixed port, each restart has another name. The sound worker is busy, so it never asks first."""
+    with Cluster(tmp_path, workers=2) as cluster:
+        sick = cluster.workers["w2"]
+        job = cluster.submit(long_tasks(tmp_path, 2), options=ONE_FILE_EACH)
+        while not ends_within(job, 0.1):
+            if cluster.events(job).of("task_started", worker=sick.name):
+                sick.process.kill()
+                sick = cluster.add_worker()
+        assert answer(job.wait()) == 80_000 and sick.name != "w2"
 
 
 @pytest.mark.long

@@ -8,7 +8,11 @@
 have kept calling it for 6 s. Having the holder resign by itself was rejected: with no standby, or no workers at all, that would only
 interrupt the clients.
 
-**Cost.** The entries of the job log have one more field. A coordinator that still hears a single worker is not replaced.
+**Cost.** The entries of the job log have one more field. A coordinator that still hears a single working worker is not replaced.
 
 **Tests.** `test_a_standby_takes_over_from_a_coordinator_that_reaches_its_store_but_no_worker`,
 `test_a_standby_leaves_a_coordinator_without_workers_alone_while_none_calls`.
+
+**One useless worker was enough.** A coordinator whose only worker had a hung disk was not replaced, although sound workers kept calling
+its standby. A heartbeat that tells of a stall or a full disk now does not count
+(`test_a_standby_takes_over_from_a_coordinator_whose_only_worker_hangs`). A worker whose mount hangs still does.

@@ -18,3 +18,8 @@ in slots that its job has no other use for. Two stalls of 15 s within a minute n
 
 **Tests.** The hung mounts and the stalls in `tests/test_bad_workers.py`, `scenarios/bad-workers.txt`, and the simulator's
 `three_thousand_seeds_with_broken_workers_keep_the_promises`, in which up to all workers but one stay broken.
+
+**Two more hangs.** The later attempts took turns, and each lived for 60 s. So if the first hung for good, a task that needed longer
+from a slow store never ended. Now the second is kept twice as long each time, and the third moves on as before. And an attempt that was
+queued behind a hung one counted as merely waiting, so two hung workers held each other's retries for as long as other jobs left no
+slot free. That wait now counts as being held up, at the cost of input that is fetched again. Both have transcripts in `bad-workers.txt`.

@@ -61,7 +61,7 @@ pub struct CoordinatorState {
     /// The time until which the first job waits for the expected workers. There is no deadline until one of them has
     /// joined.
     wait_for_workers_until: Millis,
-    /// When a worker last said anything.
+    /// When a worker last said anything, other than that it is stalled or that its disk is full.
     last_news: Millis,
 }
 
@@ -490,7 +490,7 @@ impl CoordinatorState {
         Ok(id)
     }
 
-    /// Whether no worker has been heard for so long that a standby which they can reach should take over.
+    /// Whether no working worker has been heard for so long that a standby which they can reach should take over.
     pub fn is_alone(&self) -> bool {
         self.now() >= self.last_news + ALONE_AFTER_MS
     }
@@ -520,7 +520,9 @@ impl CoordinatorState {
         let names_unknown_worker =
             matches!(news, News::SourceUnreachable { source, .. } if !self.workers.contains_key(&source));
         if self.is_current(worker, sender) && !names_unknown_worker {
-            self.last_news = self.now();
+            if !matches!(&news, News::Heartbeat(it) if it.stalled_ms > 0 || it.disk_full) {
+                self.last_news = self.now();
+            }
             let finished = if let News::Finished(attempt, _) = news { Some(attempt) } else { None };
             self.step_with_report(Event::News(worker, news), report);
             if let Some(attempt) = finished {

@@ -141,7 +141,7 @@ impl Dispatcher {
     /// A small job does better to wait for a slot in the lane.
     fn may_queue_ahead(&self, state: &State, QueuedTask { urgency, task, .. }: QueuedTask) -> bool {
         // An idle worker would take back a task that it is too small for, again and again.
-        let is_choosy = state.task(task).is_suspect() || state.task(task).failures.needed_memory > 0;
+        let is_choosy = state.task(task).failures.needed_memory > 0;
         // Other jobs may never leave a slot free, and a task that is held up must not wait for that.
         let can_wait = urgency == Urgency::Backup && !state.attempts_of(task).iter().any(|it| it.is_held_up);
         !can_wait && !is_choosy && !self.lane.admits(state, task)

@@ -102,6 +102,11 @@ pub(crate) struct Failures {
     /// How many workers died while it ran, and how many of those were running another task too.
     pub deaths: u32,
     pub shared_deaths: u32,
+    /// When the first of those deaths was, and the latest.
+    pub first_death: Option<Millis>,
+    pub last_death: Option<Millis>,
+    /// The workers that died under it, and may only have been restarts of the one that had died before.
+    pub likely_restarts: Vec<WorkerId>,
     /// How many attempts met a full disk or an outdated input. That is not the task's fault, but must have a limit.
     pub excused: u32,
     pub failed_copies: u32,

@@ -32,7 +32,10 @@ pub(crate) fn charge(state: &mut State, Attempt { id: AttemptId { task, .. }, wo
     state.stale_tasks.insert(task);
     // The oldest attempt always stays, so a task ends even if it is this slow everywhere.
     let all = state.attempts_of(task);
-    if let Some(&later) = all.iter().skip(1).find(|it| it.is_held_up).filter(|_| all.len() >= MOST_ATTEMPTS) {
-        attempts::withdraw(state, later);
+    let mut later = all.iter().skip(1).filter(|it| it.is_held_up && all.len() >= MOST_ATTEMPTS);
+    // But that one may hang for good while the others are only slow, so the second stays twice as long each time.
+    let is_seconds_turn = (state.task(task).failures.held_up_on.len() - 1).is_power_of_two();
+    if let Some(&leaving) = if is_seconds_turn { later.next() } else { later.next_back() } {
+        attempts::withdraw(state, leaving);
     }
 }

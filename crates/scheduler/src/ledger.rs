@@ -157,7 +157,7 @@ fn count_ending(state: &mut State, id: TaskId, worker: WorkerId, had_started: bo
     if had_started {
         state.task_mut(id).rerun_reason = Some(reason);
     }
-    let now = state.now;
+    let (now, may_be_restart) = (state.now, state.workers[&worker].joined_since(state.task(id).failures.last_death));
     let failures = &mut state.task_mut(id).failures;
     if matches!(ending, Ending::Died | Ending::Failed(_)) && !matches!(ending, Ending::Failed(Failure::NeedsMemory(_)))
     {
@@ -167,6 +167,8 @@ fn count_ending(state: &mut State, id: TaskId, worker: WorkerId, had_started: bo
     match ending {
         Ending::Died => {
             failures.deaths += 1;
+            (failures.first_death, failures.last_death) = (failures.first_death.or(Some(now)), Some(now));
+            failures.likely_restarts.extend(may_be_restart.then_some(worker));
             // A dead worker's attempts end one by one, so the last of them must be told that there were others.
             let worker = state.worker_mut(worker);
             worker.liveness.died_under_several |= worker.busy_slots() > 1;

@@ -2,17 +2,22 @@
 //!
 //! A broken worker is the idlest, so by load alone it would get every retry. So a task that has failed or was held up
 //! goes to a worker that has not had it, and its failures count against its job only once several workers agree. A
-//! process that is restarted under its old name is the same worker here.
+//! process that is restarted under its old name is the same worker here. One without a `--name` or a fixed port comes
+//! back under a new one, so a worker that has joined since the last death under a task is doubted too.
 
 use std::collections::BTreeSet;
 
+use crate::api::Evidence;
 use crate::state::State;
 use crate::vocabulary::*;
-use crate::worker::Attempt;
+use crate::worker::{Attempt, Worker};
 
 /// After a task has failed on this many workers, it goes to one whose last attempt succeeded. The idle ones may all
-/// share a fault, or be one process that keeps crashing and gets a new name each time.
+/// share a fault.
 const FAILED_ON_MANY: usize = 4;
+/// A worker that is left may hang on the task, or never get to it, so none is waited for beyond this many failures. If
+/// it takes work, the waits for it have by then added up to an hour.
+const MOST_FAILURES: usize = 16;
 
 /// Remembers that the attempt came to nothing on its worker, although it did not fail.
 pub(crate) fn note_holdup(state: &mut State, attempt: Attempt) {
@@ -43,24 +48,32 @@ pub(crate) fn suits(state: &State, task: TaskId, worker: WorkerId) -> bool {
     }
     let tried = distinct(state, failures.failed_on.iter().chain(&failures.held_up_on));
     let doubts = |id: WorkerId| {
-        let is_unproven = tried.len() >= FAILED_ON_MANY && !state.workers[&id].last_attempt_succeeded;
-        (tried.contains(&state.first_id(id)), is_unproven)
+        let worker = &state.workers[&id];
+        [
+            tried.contains(&state.first_id(id)),
+            worker.joined_since(failures.last_death),
+            worker.joined_since(failures.first_death),
+            tried.len() >= FAILED_ON_MANY && !worker.last_attempt_succeeded,
+        ]
     };
     let own = doubts(worker);
-    own == (false, false)
+    !own.contains(&true)
         || !state.schedulable_workers().any(|(id, other)| other.memory >= least_memory && doubts(id) < own)
 }
 
 /// Whether the task has failed on `enough` different workers, or on all that could take it. A worker that has been out
 /// of use for the grace is not waited for.
 pub(crate) fn has_failed_widely(state: &State, task: TaskId, enough: usize) -> bool {
-    let (failed, least_memory) = (distinct(state, &state.task(task).failures.failed_on), least_memory(state, task));
-    let is_left = |id: &WorkerId| {
-        let worker = &state.workers[id];
+    let (failures, least_memory) = (&state.task(task).failures, least_memory(state, task));
+    let failed = distinct(state, &failures.failed_on);
+    let is_left = |(&id, worker): (&WorkerId, &Worker)| {
         let is_in_use = worker.is_schedulable() || state.now < worker.last_schedulable + state.config.grace_ms;
-        is_in_use && worker.memory >= least_memory && !failed.contains(&state.first_id(*id))
+        // The end of a cut that was excluded may be the sound one, so only a majority overrules it.
+        let is_cut_off = worker.evidence() == Some(Evidence::Partitioned) && failed.len() * 2 <= state.workers.len();
+        (is_in_use || is_cut_off) && worker.memory >= least_memory && !failed.contains(&state.first_id(id))
     };
-    failed.len() >= enough || !state.workers.keys().any(is_left)
+    let witnesses = distinct(state, failures.failed_on.iter().filter(|id| !failures.likely_restarts.contains(id)));
+    witnesses.len() >= enough || failures.failed_on.len() >= MOST_FAILURES || !state.workers.iter().any(is_left)
 }
 
 fn distinct<'a>(state: &State, workers: impl IntoIterator<Item = &'a WorkerId>) -> BTreeSet<WorkerId> {

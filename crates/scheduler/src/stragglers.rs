@@ -344,10 +344,12 @@ impl Stragglers {
         let (worker, heartbeat) = (&state.workers[&id], &self.histories[&id].heartbeat);
         let is_cut = heartbeat.overdue_sources.iter().any(|&source| self.cuts.contains(&(id, source)));
         let cannot_fetch = (is_cut || heartbeat.stalled_ms > 0) && worker.has_idle_slot();
+        let hangs = |attempt: &Attempt| attempt.is_held_up && heartbeat.idle_attempts.contains(&attempt.id);
+        let is_jammed = !worker.has_idle_slot() && worker.attempts.values().filter(|it| it.has_started()).all(hangs);
         let is_held_up = |attempt: &&Attempt| match attempt.has_started() {
             _ if is_quiet(state, id) => is_silent && !attempt.is_blocked,
             true => heartbeat.idle_attempts.contains(&attempt.id),
-            false => cannot_fetch && !attempt.is_blocked,
+            false => (cannot_fetch || is_jammed) && !attempt.is_blocked,
         };
         for attempt in worker.attempts.values().filter(is_held_up).copied().collect::<Vec<_>>() {
             holdups::charge(state, attempt, elapsed_ms);

@@ -13,6 +13,7 @@ pub(crate) struct Worker {
     pub outputs: BTreeSet<TaskId>,
     pub slots: Slots,
     pub memory: u64,
+    pub joined_at: Millis,
     pub speed: Speed,
 
     pub liveness: Liveness,
@@ -119,7 +120,7 @@ impl Worker {
     /// A worker that has yet to connect.
     pub fn awaited(now: Millis) -> Self {
         let liveness = Liveness { last_heard: now, suspicion: Some(Evidence::Disconnected), ..Liveness::default() };
-        Worker { liveness, last_schedulable: now, ..Worker::default() }
+        Worker { liveness, last_schedulable: now, joined_at: now, ..Worker::default() }
     }
 
     /// The gravest evidence against it.
@@ -158,6 +159,10 @@ impl Worker {
     /// Whether it may be given new work.
     pub fn is_schedulable(&self) -> bool {
         self.hindrance().is_none()
+    }
+
+    pub fn joined_since(&self, time: Option<Millis>) -> bool {
+        time.is_some_and(|time| self.joined_at >= time)
     }
 
     pub fn has_work(&self) -> bool {

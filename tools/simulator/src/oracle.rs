@@ -16,6 +16,8 @@ use crate::{Outcome, Setup};
 pub const SLACK_MS: Millis = 3_000;
 /// For how long guarantee 5 has a stall waited out.
 const LONGEST_STALL_MS: Millis = 25_000;
+/// How much a readmitted worker computes before its probation is over.
+const PROBATION_MS: Millis = 10_000;
 /// Only a verdict with these words puts a worker's outputs out of reach.
 const BYPASSED: &str = "what it holds is redone";
 
@@ -34,8 +36,8 @@ pub struct Oracle<'a> {
     slow: BTreeSet<WorkerId>,
     /// The workers that hold up every task, so that it may need its input again for another attempt.
     unreliable: BTreeSet<WorkerId>,
-    /// The workers that have rightly been excluded, and so may be on probation.
-    offenders: BTreeSet<WorkerId>,
+    /// The workers that have rightly been excluded, and may still be on probation.
+    offenders: BTreeMap<WorkerId, Probation>,
     slow_attempts: BTreeSet<AttemptId>,
     /// For each sick worker, the peers that it has had trouble with.
     troubled_peers: BTreeMap<WorkerId, BTreeSet<WorkerId>>,
@@ -47,6 +49,13 @@ pub struct Oracle<'a> {
     coordinator_absence_ms: Millis,
     failed: BTreeSet<TaskId>,
     misread: BTreeSet<TaskId>,
+}
+
+/// What a worker has been given since its last exclusion, and for how long it has computed at that.
+#[derive(Default)]
+struct Probation {
+    attempts: BTreeSet<AttemptId>,
+    compute_ms: Millis,
 }
 
 /// The workers whose work may count as out of reach. A worker that the log calls silent is in both sets.
@@ -90,7 +99,7 @@ impl<'a> Oracle<'a> {
             rerunnable: BTreeSet::new(),
             slow: BTreeSet::new(),
             unreliable: BTreeSet::new(),
-            offenders: BTreeSet::new(),
+            offenders: BTreeMap::new(),
             slow_attempts: BTreeSet::new(),
             troubled_peers: BTreeMap::new(),
             waits: BTreeSet::new(),
@@ -146,8 +155,8 @@ impl<'a> Oracle<'a> {
 
     pub fn note_stall(&mut self, worker: WorkerId, ms: Millis) {
         self.stalls_ms.entry(worker).or_default().push(ms);
-        // Guarantee 5 waits out no stall of a worker that has rightly been excluded before.
-        if self.offenders.contains(&worker) {
+        // Guarantee 5 waits out no stall of a worker that is on probation.
+        if self.offenders.contains_key(&worker) {
             self.excuse_reruns(worker);
         }
     }
@@ -231,6 +240,7 @@ impl<'a> Oracle<'a> {
             Record::JobEnded { job } => _ = self.ended.insert(job),
             Record::TaskLaunched { attempt, worker } => {
                 self.check_launch(attempt);
+                self.offenders.entry(worker).and_modify(|probation| _ = probation.attempts.insert(attempt));
                 let task = self.task_mut(attempt.task);
                 task.attempts.insert(attempt.number, (worker, false));
                 task.last_attempt = attempt.number;
@@ -258,6 +268,10 @@ impl<'a> Oracle<'a> {
                 );
             }
             Record::TaskFinished { attempt, worker, product, .. } => {
+                if let Some(probation) = self.offenders.get_mut(&worker).filter(|it| it.attempts.contains(&attempt)) {
+                    probation.compute_ms += product.compute_ms;
+                }
+                self.offenders.retain(|_, probation| probation.compute_ms < PROBATION_MS + SLACK_MS);
                 let task = self.task_mut(attempt.task);
                 task.attempts.remove(&attempt.number);
                 (task.maker, task.abandoned) = (worker, false);
@@ -298,7 +312,7 @@ impl<'a> Oracle<'a> {
                 self.require(has_excuse, "no false alarms: a sound worker was excluded", record);
                 self.doubted.outputs.extend(detail.contains(BYPASSED).then_some(worker));
                 self.doubted.attempts.extend(is_at_fault.then_some(worker));
-                self.offenders.extend(is_at_fault.then_some(worker));
+                self.offenders.extend(is_at_fault.then_some((worker, Probation::default())));
             }
             Record::WorkerSuspected { .. } => {}
             Record::WorkerReturned { worker } => self.doubted.remove(worker),

@@ -27,6 +27,19 @@ fn the_scheduler_does_what_the_transcripts_say() {
     }
 }
 
+/// A known issue, so this is expected to fail. Both reports are of the first copy, but a report does not say which it read.
+#[test]
+#[should_panic(expected = "drop map/0 on w1")]
+fn a_late_report_of_a_bad_output_reruns_nothing() {
+    let transcript = play(
+        "= Two readers find one copy bad, and the second is heard only after the rerun
+given 1 workers, stage map 1, finish all of map, w2 joins, stage out 2 reads map durable, w2 is full
+given w1 finds map/0 bad on w1, finish map/0#2
+w2 finds map/0 bad on w1",
+    );
+    assert!(transcript.ends_with("nothing\n"), "{transcript}");
+}
+
 fn play(script: &str) -> String {
     let (mut player, mut transcript) = (Player::default(), String::new());
     for line in script.lines().filter(|line| !line.starts_with(' ')) {

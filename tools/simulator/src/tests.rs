@@ -38,11 +38,17 @@ fn a_job_ends_when_most_workers_are_broken_in_two_ways() {
     run(&seeds::setup(2_000_019_400)).unwrap();
 }
 
+/// Four workers lack a mount, and the two sound ones are excluded for the sake of two that reach nobody.
+#[test]
+fn refusals_wait_for_workers_that_are_only_cut_off() {
+    run(&seeds::setup(2_000_022_321)).unwrap();
+}
+
 /// A known issue, so this is expected to fail. With most workers broken, the sound ones may be out of use for the grace.
 #[test]
 #[should_panic(expected = "only a job's own fault fails it")]
 fn a_job_succeeds_when_most_workers_are_broken_in_two_ways() {
-    run(&seeds::setup(2_000_022_321)).unwrap();
+    run(&seeds::setup(2_000_020_606)).unwrap();
 }
 
 /// A known issue, so this is expected to fail. The source is blamed because its only reader is the last worker left.
@@ -50,13 +56,6 @@ fn a_job_succeeds_when_most_workers_are_broken_in_two_ways() {
 #[should_panic(expected = "reran the output of a sound worker")]
 fn a_sound_source_is_not_blamed_for_a_sick_reader() {
     run(&seeds::setup(1_022_543)).unwrap();
-}
-
-/// A known issue, so this is expected to fail. A late report that an output is missing hits the rerun's on the same worker.
-#[test]
-#[should_panic(expected = "reran the output of a sound worker")]
-fn a_late_report_of_a_bad_output_reruns_nothing() {
-    run(&seeds::setup(1_000_027_865)).unwrap();
 }
 
 /// A slow worker is excluded twice, and then stalls for 4 s.
