@@ -368,6 +368,10 @@ These tests changed with [that fix](bugs/once-rested-on-the-job-log.md). Somebod
 | The cases of outages are one test of seven stores, which demands exit 0 from the first client | No | **Nearly.** Every table was new, where one case had an old one, as two have now. Each outage also lasted until the last cluster had started, and is now timed by itself |
 | The cases of a job that is set aside are one test, and so are those of a table that is deleted or made anew | No | Yes: each demands one outcome where two were allowed, in the same time |
 
+The new tests were also run on the unmended program. The one of a query's rows passed there, since it chose the files to lose from the
+folder of second copies, which did not exist. It now chooses them from the first. The one of twenty appends beside a writer that cleans
+its log passed too, since it needs luck to meet the race, which `test_exit_0_means_the_rows_are_in_the_table_even_if_its_log_was_cleaned_meanwhile` forces.
+
 ## The tests of bad workers
 
 Somebody who had written none of them read every change to the fault tests and the simulator since c7543f7. `test_worker_faults.py`, the old

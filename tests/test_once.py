@@ -425,7 +425,7 @@ def test_a_query_that_has_succeeded_keeps_its_rows_whichever_file_of_the_job_log
         (cluster.state / "events/query/file").touch()
         rows = cluster.query("SELECT random() AS r", id="query").rows
         cluster.coordinator.process.kill()
-        for number, file in enumerate(sorted((cluster.state / "log-copy").glob("0*"))):
+        for number, file in enumerate(sorted((cluster.state / "log").glob("0*"))):
             lose(cluster, file.name, ["log" if number % 2 else "log-copy"])
         cluster.coordinator.start()
         assert cluster.query("SELECT random() AS r", id="query").rows == rows
