@@ -1,6 +1,7 @@
 """A cast that the script does not write keeps its value or fails the job, and functions keep all of theirs."""
 
 import datetime
+import zoneinfo
 
 import pyarrow as pa
 import pytest
@@ -300,7 +301,91 @@ def test_padding_to_a_negative_length_gives_empty_text(answer, query, expected):
     assert answer(query) == expected
 
 
-@pytest.mark.xfail(reason="DataFusion's running median adds the two middle values before it halves them", strict=True)
+def test_substr_counts_a_negative_start_from_the_end(answer):
+    texts = "(VALUES (''), ('a'), ('hello'), ('ünï ß')) v(s), range(-7, 8) a(start), range(8) b(n)"
+    found = answer(
+        f"SELECT s, start, n, '[' || substr(s, start, n) || ']', '[' || substr(s, start) || ']' FROM {texts}"
+    )
+    assert len(found) == 4 * 15 * 8
+    for text, start, length, part, rest in (line.split(",") for line in found):
+        text, start = text.strip('"'), int(start)
+        first = len(text) + start if start < 0 else start - 1
+        assert part[1:-1] == text[max(first, 0) : max(first + int(length), 0)]
+        assert rest[1:-1] == text[max(first, 0) :]
+
+
+@cases(
+    ("value", "expected"),
+    [
+        ("substr(code, -4), substring(code FROM -4 FOR 2), substr(code, -id, NULL) IS NULL", "0993,09,true"),
+        ("regexp_replace('aA' || id, 'a', 'b', 'igs')", "bb1"),
+        ("regexp_replace(amount, '(?P<whole>[0-9]+)', '$whole! $net')", "0! $net.40"),
+        (r"""'{"id": 7, "text": "\ud83d"}' ->> 'id', '{"text": "\ud83d", "id": 7}' ->> 'id'""", "7,7"),
+        (r"""'{"text": "\ud83d\ude00\\ud83d\ud83d"}' ->> 'text'""", "\U0001f600\\ud83d\ufffd"),
+        ("log(10, id * 1000), log(5, 125), log(2, 0.125), log(4, 2)", "3.0,3.0,-3.0,0.5"),
+        ("trunc(id * 1e300, 20), trunc(f, 400), trunc(f, -400), trunc(f, 1)", "1e300,129.95,0.0,129.9"),
+        ("list_sort([2, NULL, id], 'ASC')[1], list_sort([2, NULL, id], 'DESC')[1]", "1,2"),
+        ("split(amount, '.')[array_length(split(amount, '.'))], [5, 6][list_position([0, 1], id)]", "40,6"),
+        ("[map([1], [id]), map([1], [code])][1][1]", "1"),
+        ("(SELECT sum(m[1]) FROM (VALUES (map([1], [2])), (map([1], [2.5]))) v(m))", "4.5"),
+        ("lag(f::FLOAT, 1, 16777217) OVER (ORDER BY id)", "16777217.0"),
+        ("(lag(ts::TIMESTAMP(0), 1, '2027-01-01 10:00:00.25') OVER (ORDER BY id))::VARCHAR", "2027-01-01 10:00:00.25"),
+    ],
+)
+def test_a_function_is_right_in_its_corners(answer, value, expected):
+    assert answer(f"SELECT {value} FROM t WHERE id = 1") == [expected]
+
+
+@cases("zone", ["Asia/Tokyo", "Asia/Kolkata", "America/New_York", "America/Sao_Paulo"])
+@cases("part", ["hour", "day", "month"])
+def test_date_trunc_goes_by_the_clocks_of_the_zone_that_a_time_has(answer, zone, part):
+    """In 2017 the clocks of Sao Paulo changed at midnight."""
+    cut = f"to_unixtime(date_trunc('{part}', from_unixtime(n, '{zone}')))"
+    found = answer(f"SELECT n, {cut} FROM range(1483228800, 1514764800, 3000) r(n)")
+    assert len(found) > 10_000
+    for seconds, start in (line.split(",") for line in found):
+        time = datetime.datetime.fromtimestamp(int(seconds), zoneinfo.ZoneInfo(zone)).replace(minute=0, second=0)
+        if part != "hour":
+            time = time.replace(hour=0, fold=0, day=1 if part == "month" else time.day)
+        assert int(start) == time.timestamp(), seconds
+
+
+@cases(
+    ("query", "code", "words"),
+    [
+        ("SELECT range(until::TIMESTAMP, until + INTERVAL '25 hours', INTERVAL '1 day') FROM t", 1, "Timestamp(ns)"),
+        ("SELECT left(split(amount, '.'), 1) FROM t", 2, "left takes text"),
+        ("SELECT to_char(ts - day, '%H:%M') FROM t", 2, "has no format"),
+        ("SELECT lag(id, 1, 2.000000000000000001) OVER (ORDER BY id) FROM t", 2, "has a fraction"),
+        ("SELECT lag(id, 1.5) OVER (ORDER BY id) FROM t", 2, "not a whole number"),
+        (
+            "WITH RECURSIVE r (x) AS (SELECT 1::FLOAT UNION ALL SELECT 16777217 FROM r WHERE x < 2) FROM r",
+            1,
+            "cannot hold all of it",
+        ),
+        (
+            """WITH RECURSIVE r (x) AS (SELECT '2027-01-04'::TIMESTAMP(0)
+            UNION ALL SELECT '2027-01-05 10:00:00.5' FROM r WHERE x < '2027-01-05') FROM r""",
+            1,
+            "cannot hold all of it",
+        ),
+    ],
+)
+def test_what_would_be_bent_to_fit_is_an_error(cluster, tables, query, code, words):
+    assert words in cluster.run(tables.declarations + query, code=code).stderr
+
+
+@cases(("condition", "files"), [("hub = 2.0", 1), ("hub < 2.5", 3), ("hub >= -0.0", 8)])
+def test_an_integer_beside_a_fraction_skips_partitions(cluster, tmp_path, condition, files):
+    for hub in range(8):
+        (tmp_path / f"hub={hub}").mkdir()
+        (tmp_path / f"hub={hub}/rows.csv").write_text("n\n1\n")
+    table = f"CREATE EXTERNAL TABLE p (n INT, hub INT) STORED AS CSV LOCATION '{tmp_path}' PARTITIONED BY (hub);"
+    query = f"SELECT sum(n) AS n FROM p WHERE {condition}"
+    assert cluster.query(table + query).rows["n"].to_pylist() == [files]
+    assert f"reads {files} of 8 files" in str(cluster.query(f"{table} EXPLAIN {query}").rows.to_pylist())
+
+
 def test_a_running_median_of_the_largest_doubles_is_finite(answer):
     medians = "SELECT median(x) OVER (ORDER BY x) AS m FROM (VALUES (1.7e308), (1.6e308)) v(x)"
     assert answer(f"SELECT max(m) < 1.7e308 FROM ({medians})") == ["true"]

@@ -18,3 +18,8 @@ script that cast a number to a time must say which unit it means. A filter on a 
 
 **Tests.** `test_a_time_keeps_its_hours_and_its_year`, `test_date_trunc_agrees_with_duckdb_in_every_era` and
 `test_a_value_that_has_no_right_reading_is_refused`, in `tests/test_implied_casts.py`.
+
+**Found by attacking the fix.** Our `date_trunc` cut every time in UTC, so the day of `from_unixtime(n, 'Asia/Tokyo')` began at nine.
+It now goes by the zone's clocks, as DataFusion's did (`test_date_trunc_goes_by_the_clocks_of_the_zone_that_a_time_has`). The list
+`range` of timestamps after 2262 was NULL, and `to_char` ignored the format of a difference of times. Both are now errors
+(`test_what_would_be_bent_to_fit_is_an_error`).

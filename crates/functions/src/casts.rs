@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, make_array, new_empty_array};
 use datafusion::arrow::compute::kernels::cmp::distinct;
-use datafusion::arrow::datatypes::{DataType, FieldRef, Fields, Int64Type};
+use datafusion::arrow::datatypes::{DataType, FieldRef, Fields, Int64Type, TimeUnit};
 use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::logical_expr::{Expr, lit};
@@ -25,10 +25,20 @@ pub fn prepared(value: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
     Ok(match preparation(from, to) {
         Some(function) => function.call([value]),
         None if has_part(from, to, |from, to| preparation(from, to).is_some() || is_coarser(from, to)) => {
-            PREPARED_ITEMS.call([value, lit(ScalarValue::new_default(to)?)])
+            PREPARED_ITEMS.call([value, any_value_of(to)?])
         }
         None => value,
     })
+}
+
+/// A constant that tells a function a type. It is not NULL where that can be helped, which would make the call nullable.
+fn any_value_of(data_type: &DataType) -> Result<Expr> {
+    // DataFusion panics as it makes a default map.
+    fn has_map(data_type: &DataType) -> bool {
+        let has_inner = |fields: Vec<(FieldRef, DataType)>| fields.iter().any(|(_, inner)| has_map(inner));
+        matches!(data_type, DataType::Map(..)) || paired_fields(data_type, data_type).is_some_and(has_inner)
+    }
+    if has_map(data_type) { ScalarValue::try_new_null(data_type) } else { ScalarValue::new_default(data_type) }.map(lit)
 }
 
 fn preparation(from: &DataType, to: &DataType) -> Option<Simple> {
@@ -79,7 +89,7 @@ pub(crate) fn prepare(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
 /// `value`, which fails the job if a cast to `to` would change it.
 pub fn checked(value: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
     Ok(match has_part(from, to, may_lose) {
-        true => UNCHANGED_BY_CAST.call([value, lit(ScalarValue::new_default(to)?)]),
+        true => UNCHANGED_BY_CAST.call([value, any_value_of(to)?]),
         false => value,
     })
 }
@@ -91,9 +101,10 @@ fn may_lose(from: &DataType, to: &DataType) -> bool {
             from.is_string() || from.is_floating() || scale(from).is_some_and(|given| given > kept)
         }
         (DataType::Int64 | DataType::UInt64, DataType::Float64) => true,
+        (_, DataType::Float32) => from.is_integer() && from.primitive_width() > Some(2),
         _ if is_coarser(from, to) => true,
         (DataType::Timestamp(..), DataType::Date32) => true,
-        (_, DataType::Date32) => from.is_string(),
+        (_, DataType::Date32 | DataType::Timestamp(TimeUnit::Second | TimeUnit::Millisecond, _)) => from.is_string(),
         _ => false,
     }
 }

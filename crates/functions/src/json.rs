@@ -3,13 +3,14 @@
 //! The result is NULL if there is no such value, or if the text is malformed anywhere, since a number that was
 //! cut off looks like a whole one.
 
+use std::borrow::Cow;
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, StringBuilder};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, exec_err};
 use jiter::{Jiter, Peek};
-use regex::Regex;
+use regex::{Captures, Regex};
 
 use crate::simple::{Body::Arrays, Naming, Simple, cast};
 
@@ -39,7 +40,13 @@ const ARRAY_LENGTH: Simple = Simple {
     result: |arguments| matches!(arguments, [text] if text.is_string() || text.is_null()).then_some(DataType::Int64),
     body: Arrays(|values, _| {
         let texts = cast(&values[0], &DataType::Utf8)?;
-        Ok(Arc::new(texts.as_string::<i32>().iter().map(|text| array_length(text?)).collect::<Int64Array>()))
+        Ok(Arc::new(
+            texts
+                .as_string::<i32>()
+                .iter()
+                .map(|text| array_length(&with_whole_letters(text?)))
+                .collect::<Int64Array>(),
+        ))
     }),
 };
 
@@ -56,6 +63,19 @@ fn array_length(text: &str) -> Option<i64> {
 /// Python writes `NaN` and `Infinity`, which are not strictly JSON.
 fn reader(text: &str) -> Jiter<'_> {
     Jiter::new(text.as_bytes()).with_allow_inf_nan()
+}
+
+/// JSON allows half of a surrogate pair, as JavaScript writes it when it cuts a text inside an emoji. The reader does not,
+/// so such a half becomes the replacement character.
+fn with_whole_letters(text: &str) -> Cow<'_, str> {
+    static ESCAPE: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"\\u[dD][89abAB]..\\u[dD][c-fC-F]..|(\\u[dD][89a-fA-F][[:xdigit:]]{2})|\\.")
+            .expect("a valid pattern")
+    });
+    if !text.contains('\\') || !(text.contains(r"\ud") || text.contains(r"\uD")) {
+        return text.into();
+    }
+    ESCAPE.replace_all(text, |found: &Captures| found.get(1).map_or(&found[0], |_| r"\ufffd").to_owned())
 }
 
 fn is_well_formed(text: &str) -> bool {
@@ -79,6 +99,7 @@ fn extract(values: &[ArrayRef], as_text: bool) -> Result<ArrayRef> {
         if last_path.replace(path) != Some(path) {
             steps = parse_path(path, values[1].data_type().is_integer())?;
         }
+        let text = &*with_whole_letters(text);
         let mut json = reader(text);
         results.append_option(match find(&mut json, &steps).filter(|_| is_well_formed(text)) {
             Some(Peek::Null) if as_text => None,

@@ -14,7 +14,7 @@ mod moments;
 pub mod nested;
 pub mod numbers;
 mod parsing;
-mod patterns;
+pub mod patterns;
 mod percentiles;
 mod periods;
 pub mod precision;
@@ -75,7 +75,7 @@ fn build() -> Result<SessionState> {
         state.register_udwf(function)?;
     }
     let moments = state.aggregate_functions().values().filter_map(moments::for_groups);
-    let aggregates: Vec<_> = moments.chain([sum::function(), percentiles::function()]).collect();
+    let aggregates: Vec<_> = moments.chain([sum::function(), percentiles::function(), percentiles::median()]).collect();
     for function in min_max::functions().into_iter().chain(aggregates).chain(rewritten_aggregates::functions()) {
         state.register_udaf(function)?;
     }

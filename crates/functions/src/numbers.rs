@@ -12,7 +12,9 @@ use datafusion::common::Result;
 use crate::casts::map_parts;
 use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 
-pub(crate) const ALL: [Simple; 11] = [
+pub(crate) const ALL: [Simple; 13] = [
+    LOG,
+    TRUNC_FLOAT,
     NOT_NEGATIVE,
     CANONICAL_FLOAT,
     NEAREST_WHOLE,
@@ -76,19 +78,56 @@ pub const ROUND_FLOAT: Simple = Simple {
     name: "round_float",
     naming: Naming::CallOf("round"),
     result: as_first,
-    body: Arrays(|values, result| {
-        let (floats, digits) = (cast(&values[0], &Float64)?, cast(&values[1], &DataType::Int32)?);
-        let round = |value: f64, digits: i32| {
-            let rounded = match result {
-                Float32 => f64::from((value as f32 * 10_f32.powi(digits)).round() / 10_f32.powi(digits)),
-                _ => (value * 10_f64.powi(digits)).round() / 10_f64.powi(digits),
-            };
-            let fallback = if value.is_finite() && digits < 0 { 0.0 } else { value };
-            if rounded.is_finite() { rounded } else { fallback }
+    body: Arrays(|values, result| keep_digits(values, result, f32::round, f64::round)),
+};
+
+/// `trunc(float, digits)`, which treats an overflow as `round` does.
+pub const TRUNC_FLOAT: Simple = Simple {
+    name: "trunc_float",
+    naming: Naming::CallOf("trunc"),
+    result: as_first,
+    body: Arrays(|values, result| keep_digits(values, result, f32::trunc, f64::trunc)),
+};
+
+fn keep_digits(
+    values: &[ArrayRef],
+    result: &DataType,
+    whole_float: fn(f32) -> f32,
+    whole_double: fn(f64) -> f64,
+) -> Result<ArrayRef> {
+    let (floats, digits) = (cast(&values[0], &Float64)?, cast(&values[1], &DataType::Int32)?);
+    let round = |value: f64, digits: i32| {
+        let rounded = match result {
+            Float32 => f64::from(whole_float(value as f32 * 10_f32.powi(digits)) / 10_f32.powi(digits)),
+            _ => whole_double(value * 10_f64.powi(digits)) / 10_f64.powi(digits),
         };
-        let rounded =
-            binary::<Float64Type, Int32Type, _, Float64Type>(floats.as_primitive(), digits.as_primitive(), round)?;
-        cast(&(Arc::new(rounded) as ArrayRef), result)
+        let fallback = if value.is_finite() && digits < 0 { 0.0 } else { value };
+        if rounded.is_finite() { rounded } else { fallback }
+    };
+    let rounded =
+        binary::<Float64Type, Int32Type, _, Float64Type>(floats.as_primitive(), digits.as_primitive(), round)?;
+    cast(&(Arc::new(rounded) as ArrayRef), result)
+}
+
+/// `log(base, x)`. DataFusion's is a bare quotient of two logarithms, which makes that of 1000 to the base 10 less than 3.
+const LOG: Simple = Simple {
+    name: "log",
+    naming: Naming::Call,
+    result: |arguments| {
+        (arguments.len() == 2 && arguments.iter().all(|given| given.is_numeric() || *given == Null)).then_some(Float64)
+    },
+    body: Arrays(|values, _| {
+        let (bases, numbers) = (cast(&values[0], &Float64)?, cast(&values[1], &Float64)?);
+        let log = |base: f64, number: f64| {
+            let quotient = number.log10() / base.log10();
+            let whole = quotient.round();
+            if base.powf(whole) == number { whole } else { quotient }
+        };
+        Ok(Arc::new(binary::<Float64Type, Float64Type, _, Float64Type>(
+            bases.as_primitive(),
+            numbers.as_primitive(),
+            log,
+        )?))
     }),
 };
 

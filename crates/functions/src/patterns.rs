@@ -11,9 +11,9 @@ use itertools::izip;
 use regex::Regex;
 
 use crate::casts::prepare;
-use crate::simple::{Body::Arrays, Naming, Simple, cast};
+use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 
-pub(crate) const ALL: [Simple; 4] = [REGEXP_EXTRACT, REGEXP_MATCH, REGEXP_REPLACE, SPLIT];
+pub(crate) const ALL: [Simple; 5] = [REGEXP_EXTRACT, REGEXP_MATCH, REGEXP_REPLACE, SPLIT, SUBSTR_FROM_END];
 
 fn is_text(given: &DataType) -> bool {
     given.is_string() || given.is_null()
@@ -70,6 +70,9 @@ const REGEXP_MATCH: Simple = Simple {
         let (mut lists, mut compiled) = (ListBuilder::new(StringBuilder::new()), Compiled::default());
         for row in izip!(&texts, &patterns, &flags) {
             let groups = match row {
+                (_, _, Some(flags)) if flags.contains('g') => {
+                    return exec_err!("regexp_match gives the first match, and does not take the flag g");
+                }
                 (Some(text), Some(pattern), Some(flags)) => compiled.get(pattern, flags)?.captures(text),
                 _ => None,
             };
@@ -96,7 +99,7 @@ const REGEXP_REPLACE: Simple = Simple {
                 results.append_null();
                 continue;
             };
-            let regex = compiled.get(pattern, flags.trim_matches('g'))?;
+            let regex = compiled.get(pattern, flags)?;
             let most = usize::from(!flags.contains('g'));
             results.append_value(regex.replacen(text, most, template(replacement, regex)?));
         }
@@ -105,7 +108,8 @@ const REGEXP_REPLACE: Simple = Simple {
 };
 
 /// A replacement in the notation of the `regex` crate, to which `$net` and `$1st` would name groups. As in PostgreSQL,
-/// `\1` is a group and `\\` is a backslash. As in Spark, `$1` is a group too, if the pattern has it.
+/// `\1` is a group and `\\` is a backslash. As in Spark, `$1` is a group too, if the pattern has it, and so
+/// is `$name`.
 fn template(replacement: &str, regex: &Regex) -> Result<String> {
     let (mut template, mut letters) = (String::new(), replacement.chars().peekable());
     let has_groups = regex.captures_len() > 1;
@@ -120,7 +124,10 @@ fn template(replacement: &str, regex: &Regex) -> Result<String> {
                 return exec_err!("the pattern of regexp_replace has no group {group}");
             }
             ('\\', _) => template.push(letters.next_if_eq(&'\\').unwrap_or(letter)),
-            ('$', _) => template.push_str("$$"),
+            ('$', _) => {
+                let word: String = letters.clone().take_while(|&next| next.is_alphanumeric() || next == '_').collect();
+                template.push_str(if regex.capture_names().any(|name| name == Some(&word)) { "$" } else { "$$" })
+            }
             _ => template.push(letter),
         }
     }
@@ -150,6 +157,7 @@ impl<'a> Compiled<'a> {
         Ok(match self.0.entry((pattern, flags)) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => {
+                let flags = flags.replace('g', "");
                 let regex = Regex::new(&if flags.is_empty() { pattern.into() } else { format!("(?{flags}){pattern}") });
                 place.insert(regex.map_err(|error| exec_datafusion_err!("{error}"))?)
             }
@@ -179,3 +187,32 @@ const SPLIT: Simple = Simple {
         Ok(Arc::new(lists.finish()))
     }),
 };
+
+/// `substr(text, start, length)`, where a start of -1 is the last letter. The length counts from the start, even if
+/// that lies before the text.
+pub const SUBSTR_FROM_END: Simple = Simple {
+    name: "substr_from_end",
+    naming: Naming::CallOf("substr"),
+    result: as_first,
+    body: Arrays(|values, result| {
+        let (texts, starts) = (cast(&values[0], &DataType::Utf8)?, cast(&values[1], &DataType::Int64)?);
+        let lengths = values.get(2).map(|lengths| cast(lengths, &DataType::Int64)).transpose()?;
+        let lengths = lengths.iter().flat_map(|it| it.as_primitive::<Int64Type>());
+        let lengths = lengths.map(|length| length.map(Some)).chain(std::iter::repeat(Some(None)));
+        let rows = izip!(texts.as_string::<i32>(), starts.as_primitive::<Int64Type>(), lengths);
+        let parts = rows.map(|row| match row {
+            (Some(text), Some(start), Some(length)) => part_of(text, start, length).map(Some),
+            _ => Ok(None),
+        });
+        cast(&(Arc::new(parts.collect::<Result<StringArray>>()?) as ArrayRef), result)
+    }),
+};
+
+fn part_of(text: &str, start: i64, length: Option<i64>) -> Result<&str> {
+    if let Some(length @ ..0) = length {
+        return exec_err!("the length of substr must not be negative, but is {length}");
+    }
+    let first = if start < 0 { start + text.chars().count() as i64 } else { start - 1 };
+    let offset = |letters: i64| text.char_indices().nth(letters.max(0) as usize).map_or(text.len(), |(at, _)| at);
+    Ok(&text[offset(first)..length.map_or(text.len(), |length| offset(first.saturating_add(length)))])
+}

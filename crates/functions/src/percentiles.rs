@@ -1,11 +1,13 @@
 //! `percentile_cont` where it cannot be rewritten as windows and plain aggregates, as over a running frame.
-//! DataFusion's cuts the weight of its interpolation off after six places.
+//! DataFusion's cuts the weight of its interpolation off after six places. Its `median` adds two floats before it
+//! halves them, which can overflow.
 
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{ArrayRef, AsArray, ListArray};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Float64Type};
 use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::functions_aggregate::median::median_udaf;
 use datafusion::functions_aggregate::percentile_cont::percentile_cont_udaf;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature};
@@ -44,7 +46,7 @@ impl AggregateUDFImpl for PercentileCont {
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
-        Ok(vec![Field::new(call.name, DataType::new_list(DataType::Float64, true), true).into()])
+        Ok(Values::state_fields(call.name))
     }
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
@@ -63,12 +65,51 @@ impl AggregateUDFImpl for PercentileCont {
     }
 }
 
+pub fn median() -> Arc<AggregateUDF> {
+    Arc::new(Median(median_udaf()).into())
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Median(Arc<AggregateUDF>);
+
+impl AggregateUDFImpl for Median {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn signature(&self) -> &Signature {
+        self.0.signature()
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        self.0.return_type(arguments)
+    }
+
+    fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        if call.return_type().is_floating() { Ok(Values::state_fields(call.name)) } else { self.0.state_fields(call) }
+    }
+
+    fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let (result, is_distinct) = (call.return_type().clone(), call.is_distinct);
+        match result.is_floating() {
+            true => Ok(Box::new(Values { values: Vec::new(), fraction: 0.5, is_distinct, result })),
+            false => self.0.accumulator(call),
+        }
+    }
+}
+
 #[derive(Debug)]
 struct Values {
     values: Vec<f64>,
     fraction: f64,
     is_distinct: bool,
     result: DataType,
+}
+
+impl Values {
+    fn state_fields(name: &str) -> Vec<FieldRef> {
+        vec![Field::new(name, DataType::new_list(DataType::Float64, true), true).into()]
+    }
 }
 
 impl Accumulator for Values {

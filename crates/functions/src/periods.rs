@@ -3,7 +3,8 @@
 
 use std::sync::Arc;
 
-use chrono::{DateTime, Datelike, Months, NaiveDate, NaiveDateTime, NaiveTime};
+use chrono::{DateTime, Datelike, Months, NaiveDate, NaiveDateTime, NaiveTime, Offset, TimeZone};
+use datafusion::arrow::array::timezone::Tz;
 use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array};
 use datafusion::arrow::datatypes::{DataType, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit};
 use datafusion::common::{Result, exec_datafusion_err, exec_err};
@@ -12,7 +13,7 @@ use itertools::izip;
 use crate::casts::prepare;
 use crate::intervals::INTERVAL;
 use crate::simple::{Body::Arrays, Naming, Simple, cast};
-use crate::times::{TIMESTAMP, is_time, tick_of};
+use crate::times::{TIMESTAMP, UTC, instant_of, is_time, tick_of};
 
 pub(crate) const ALL: [Simple; 2] = [DATE_TRUNC, DATE_BIN];
 
@@ -26,7 +27,7 @@ enum Stride {
     Months(i32),
 }
 
-/// `date_trunc('month', time)`. A week begins on Monday.
+/// `date_trunc('month', time)`. A week begins on Monday. A time that has a zone is cut by the clocks there.
 const DATE_TRUNC: Simple = Simple {
     name: "date_trunc",
     naming: Naming::Call,
@@ -44,9 +45,43 @@ const DATE_TRUNC: Simple = Simple {
             };
             Ok(Some(period))
         });
-        starts(periods, &values[1], result)
+        match result {
+            DataType::Timestamp(_, Some(zone)) if &**zone != UTC => {
+                starts_in_zone(periods, &values[1], zone.parse()?, result)
+            }
+            _ => starts(periods, &values[1], result),
+        }
     }),
 };
+
+fn starts_in_zone(
+    periods: impl Iterator<Item = Result<Option<(Stride, i128)>>>,
+    times: &ArrayRef,
+    zone: Tz,
+    result: &DataType,
+) -> Result<ArrayRef> {
+    let second = (SECOND / tick_of(result)) as i64;
+    let out_of_range = || exec_datafusion_err!("a timestamp is out of range");
+    let clock = |ticks: i64| {
+        DateTime::from_timestamp(ticks.div_euclid(second), 0).map(|it| it.naive_utc()).ok_or_else(out_of_range)
+    };
+    let offset = |ticks: i64| {
+        Result::<_>::Ok(i64::from(zone.offset_from_utc_datetime(&clock(ticks)?).fix().local_minus_utc()) * second)
+    };
+    let times = ticks(times, result)?;
+    let shown = times.try_unary::<_, Int64Type, _>(|time| time.checked_add(offset(time)?).ok_or_else(out_of_range))?;
+    let shown = ticks(&starts(periods, &cast(&(Arc::new(shown) as ArrayRef), result)?, result)?, result)?;
+    let start = |(time, shown): (i64, i64)| {
+        // Of an hour that the clocks show twice, this is the one in which the time lies.
+        let start = shown.checked_sub(offset(time)?).ok_or_else(out_of_range)?;
+        match offset(start)? == offset(time)? {
+            true => Ok(start),
+            false => instant_of(clock(shown)?, zone).and_utc().timestamp().checked_mul(second).ok_or_else(out_of_range),
+        }
+    };
+    let starts = izip!(&times, &shown).map(|(time, shown)| time.zip(shown).map(start).transpose());
+    cast(&(Arc::new(starts.collect::<Result<Int64Array>>()?) as ArrayRef), result)
+}
 
 /// The length of such periods, and the start of one of them.
 fn period_named(part: &str) -> Result<(Stride, i128)> {

@@ -59,6 +59,7 @@ const BEFORE_OPTIMIZER: &[Pass] = &[
     Expressions(fixes::values_under_nulls::clear_in_arguments),
     Operators(dialect::averages::add_whole_numbers),
     Expressions(dialect::casts::prepare_values),
+    Expressions(dialect::substrings::count_from_end),
     Expressions(fixes::nested_sort_keys::encode_keys),
     Expressions(fixes::type_of_round::keep_type),
     Expressions(fixes::overflow_in_round::keep_finite),

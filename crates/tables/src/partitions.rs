@@ -7,11 +7,13 @@ use arrow::array::{ArrayRef, AsArray, NullArray, RecordBatch, StringArray, UInt3
 use arrow::compute::{cast_with_options, take};
 use arrow::datatypes::{DataType, Decimal128Type, DecimalType, Schema};
 use arrow::error::ArrowError;
+use datafusion::physical_expr::expressions::{CastExpr, Literal};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExpr, split_conjunction};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
+use crate::pruning::keeps_order;
 use crate::types::strictly;
 use crate::{File, Layout, decimals};
 
@@ -78,7 +80,7 @@ pub(crate) fn may_match(layout: &Layout, files: &[File], predicate: &Arc<dyn Phy
     let mut verdicts = vec![true; files.len()];
     for condition in split_conjunction(predicate) {
         let is_known = collect_columns(condition).iter().all(|column| partition_columns.contains(&column.index()));
-        if is_known && !is_volatile(condition) && !has_floats(condition, &layout.schema) {
+        if is_known && !is_volatile(condition) && !may_have_odd_floats(condition, &layout.schema) {
             let passed = condition.evaluate(&batch).ok()?.into_array(batch.num_rows()).ok()?;
             for (verdict, passed) in verdicts.iter_mut().zip(passed.as_boolean_opt()?) {
                 *verdict &= passed == Some(true);
@@ -89,6 +91,12 @@ pub(crate) fn may_match(layout: &Layout, files: &[File], predicate: &Arc<dyn Phy
 }
 
 /// A scan's predicate compares floats by their bits, which places -0.0 and some NaNs otherwise than SQL does.
-fn has_floats(expr: &Arc<dyn PhysicalExpr>, schema: &Schema) -> bool {
-    expr.data_type(schema).is_ok_and(|it| it.is_floating()) || expr.children().iter().any(|it| has_floats(it, schema))
+fn may_have_odd_floats(expr: &Arc<dyn PhysicalExpr>, schema: &Schema) -> bool {
+    let is_of =
+        |expr: &Arc<dyn PhysicalExpr>, kind: fn(&DataType) -> bool| expr.data_type(schema).is_ok_and(|it| kind(&it));
+    let is_plain = match expr.downcast_ref::<CastExpr>() {
+        Some(cast) => is_of(cast.expr(), DataType::is_integer),
+        None => expr.is::<Literal>() && keeps_order(expr, schema),
+    };
+    is_of(expr, DataType::is_floating) && !is_plain || expr.children().iter().any(|it| may_have_odd_floats(it, schema))
 }

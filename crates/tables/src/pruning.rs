@@ -110,7 +110,7 @@ pub(crate) fn prunable_part(predicate: &PhysicalExprRef, schema: &Schema) -> Phy
     if operands.into_iter().all(|operand| keeps_order(operand, schema)) { predicate.clone() } else { lit(true) }
 }
 
-fn keeps_order(operand: &PhysicalExprRef, schema: &Schema) -> bool {
+pub(crate) fn keeps_order(operand: &PhysicalExprRef, schema: &Schema) -> bool {
     if let Some(literal) = operand.downcast_ref::<Literal>() {
         // A scan's predicate compares floats by their bits, which places these two otherwise than SQL does.
         let is_odd = |x: f64| x.is_nan() || x == 0.0 && x.is_sign_negative();

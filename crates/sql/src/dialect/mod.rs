@@ -9,4 +9,5 @@ pub mod json;
 pub mod spark;
 pub mod spellings;
 pub mod subquery_order;
+pub mod substrings;
 pub mod typing;

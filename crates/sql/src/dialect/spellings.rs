@@ -346,9 +346,12 @@ pub fn definition(name: &str, arguments: usize) -> Option<String> {
         ("position", 2) => "strpos($2, $1)",
         ("to_unixtime", 1) => "to_unixtime(to_timestamp_seconds($1))",
         ("to_unixtime", 2) => "to_unixtime(to_timestamp_seconds($1, $2))",
-        // DataFusion's `log` divides two logarithms, which makes that of 1000 less than 3.
         ("log", 1) => "log10($1)",
         ("array_sort" | "list_sort", 1) => "array_sort($1, 'ASC', 'NULLS LAST')",
+        ("array_sort" | "list_sort", 2) => "array_sort($1, $2, 'NULLS LAST')",
+        // DataFusion's are unsigned, which no position in a list or a text may be.
+        ("array_length" | "list_length" | "cardinality", 1) => return Some(format!("CAST({name}($1) AS BIGINT)")),
+        ("array_position" | "list_position", 2) => return Some(format!("CAST({name}($1, $2) AS BIGINT)")),
         ("mod", 2) => "(($1) % ($2))",
         _ => return None,
     };

@@ -41,7 +41,10 @@ pub fn refuse_variables(part: &mut Expr, schema: &DFSchema) -> Result<()> {
 }
 
 fn loses_fraction(default: &ScalarValue, values: &Expr, schema: &DFSchema) -> bool {
-    let has_fraction = default.cast_to(&DataType::Float64).and_then(f64::try_from).is_ok_and(|it| it.fract() != 0.0);
+    let has_fraction = match *default {
+        ScalarValue::Decimal128(Some(digits), _, scale @ 1..) => digits % 10_i128.pow(scale as u32) != 0,
+        _ => default.cast_to(&DataType::Float64).and_then(f64::try_from).is_ok_and(|it| it.fract() != 0.0),
+    };
     has_fraction && values.get_type(schema).is_ok_and(|found| found.is_integer())
 }
 

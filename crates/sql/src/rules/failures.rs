@@ -22,7 +22,7 @@ const TOTAL_FUNCTIONS: &str = "array_has array_has_all array_has_any ascii btrim
     as_nanoseconds";
 /// These can fail only for a bad pattern, path or position, so with constant ones they fail for every row or for none.
 const TOTAL_WITH_CONSTANTS: &str = "array_length json_array_length json_extract json_extract_string regexp_extract \
-    regexp_like regexp_match regexp_replace split split_part substr";
+    regexp_like regexp_match regexp_replace split split_part substr substr_from_end";
 
 /// Whether evaluating it could fail for some row.
 pub fn may_fail(expr: &Expr, schema: &DFSchema) -> bool {

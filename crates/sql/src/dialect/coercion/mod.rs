@@ -191,12 +191,20 @@ fn in_expression(part: &mut Expr, schema: &DFSchema) -> Result<()> {
 
 /// `lag` and `lead` cast their default to the type of their values, whatever that loses.
 fn in_lag(arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
+    if let Some(offset) = arguments.get(1)
+        && digits_of(offset).is_some_and(|(_, places)| places > 0)
+    {
+        return plan_err!("the offset {} of lag or lead is not a whole number", offset.human_display());
+    }
     let [values, _, default] = arguments else { return Ok(()) };
     match values.get_type(schema)? {
         given if given.is_temporal() && default.get_type(schema)?.is_numeric() => {
             plan_err!("the default {} is a number, where a date or a time is needed", default.human_display())
         }
-        given if is_date(&given) || given.is_decimal() => {
+        DataType::Float32 if default.get_type(schema)?.is_integer() => {
+            unify(vec![values, default], Meeting::Chosen, schema)
+        }
+        given if is_date(&given) || given.is_decimal() || matches!(given, DataType::Timestamp(..)) => {
             // The first round makes a decimal of a constant. The second widens both, which `lag` would not ask for.
             (0..2).try_for_each(|_| unify(vec![&mut *values, &mut *default], Meeting::Chosen, schema))
         }
@@ -270,6 +278,14 @@ fn in_call(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<
         ("lpad" | "rpad", [_, length, ..]) if length.get_type(schema)?.is_integer() => {
             *length = NOT_NEGATIVE.call([std::mem::take(length)])
         }
+        // These make NULL of a timestamp that nanoseconds cannot reach, where a cast fails.
+        ("range" | "generate_series", [first, last, _]) => {
+            for bound in [first, last] {
+                if let DataType::Timestamp(_, zone) = bound.get_type(schema)? {
+                    convert(bound, &DataType::Timestamp(TimeUnit::Nanosecond, zone), schema)?
+                }
+            }
+        }
         // A NULL is not an item that two lists share.
         ("array_has_any", [_, items]) if items.get_type(schema)?.is_list() => {
             *items = array_compact(std::mem::take(items))
@@ -305,7 +321,10 @@ fn convert_arguments(function: &impl UDFCoercionExt, arguments: &mut [Expr], sch
                 *value = cast(std::mem::take(value), DataType::Float64)
             }
             // A function of doubles is not exact anyway.
-            (given, DataType::Float64) if given.is_integer() => {}
+            (given, DataType::Float32 | DataType::Float64) if given.is_integer() => {}
+            (given, wanted) if given.is_nested() && wanted.is_string() => {
+                return plan_err!("{} takes text, not {given}", function.name());
+            }
             (given, wanted) => *value = checked(std::mem::take(value), given, wanted)?,
         }
     }
