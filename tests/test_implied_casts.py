@@ -329,6 +329,7 @@ def test_substr_counts_a_negative_start_from_the_end(answer):
         ("[map([1], [id]), map([1], [code])][1][1]", "1"),
         ("(SELECT sum(m[1]) FROM (VALUES (map([1], [2])), (map([1], [2.5]))) v(m))", "4.5"),
         ("lag(f::FLOAT, 1, 16777217) OVER (ORDER BY id)", "16777217.0"),
+        ("f::FLOAT IN (SELECT 129.95), f::FLOAT < 1e20, f::FLOAT < ALL (SELECT 1e20)", "true,true,true"),
         ("(lag(ts::TIMESTAMP(0), 1, '2027-01-01 10:00:00.25') OVER (ORDER BY id))::VARCHAR", "2027-01-01 10:00:00.25"),
     ],
 )
@@ -357,6 +358,12 @@ def test_date_trunc_goes_by_the_clocks_of_the_zone_that_a_time_has(answer, zone,
         ("SELECT left(split(amount, '.'), 1) FROM t", 2, "left takes text"),
         ("SELECT to_char(ts - day, '%H:%M') FROM t", 2, "has no format"),
         ("SELECT lag(id, 1, 2.000000000000000001) OVER (ORDER BY id) FROM t", 2, "has a fraction"),
+        ("SELECT map_extract(map([16777216::FLOAT], [1]), big) FROM t WHERE id > 1", 1, "cannot hold all of it"),
+        (
+            "WITH RECURSIVE r (x) AS (SELECT 1::FLOAT UNION ALL SELECT x * 1.1 FROM r WHERE x < 2) FROM r",
+            1,
+            "cannot hold all of it",
+        ),
         ("SELECT lag(id, 1.5) OVER (ORDER BY id) FROM t", 2, "not a whole number"),
         (
             "WITH RECURSIVE r (x) AS (SELECT 1::FLOAT UNION ALL SELECT 16777217 FROM r WHERE x < 2) FROM r",

@@ -23,6 +23,7 @@ with a column that has the year 9999.
 `test_values_of_different_types_meet_without_a_loss`.
 
 **Found by attacking the fix.** A checked cast of a map panicked, since DataFusion cannot make a default value of one. Casts of long
-integers to `FLOAT`, and of text to a timestamp of seconds or milliseconds, were not checked, which showed in recursive queries and
-`map_extract`. The default of `lag` was cut to fit a coarse timestamp or a `FLOAT`. See `test_a_function_is_right_in_its_corners` and
+integers and doubles to `FLOAT`, and of text to a timestamp of seconds or milliseconds, were not checked, which showed in recursive queries and
+`map_extract`. So a recursive query whose first round is a `FLOAT` now fails for a double that this cannot hold.
+The default of `lag` was cut to fit a coarse timestamp or a `FLOAT`. See `test_a_function_is_right_in_its_corners` and
 `test_what_would_be_bent_to_fit_is_an_error`.

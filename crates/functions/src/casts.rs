@@ -101,6 +101,7 @@ fn may_lose(from: &DataType, to: &DataType) -> bool {
             from.is_string() || from.is_floating() || scale(from).is_some_and(|given| given > kept)
         }
         (DataType::Int64 | DataType::UInt64, DataType::Float64) => true,
+        (DataType::Float64, DataType::Float32) => true,
         (_, DataType::Float32) => from.is_integer() && from.primitive_width() > Some(2),
         _ if is_coarser(from, to) => true,
         (DataType::Timestamp(..), DataType::Date32) => true,

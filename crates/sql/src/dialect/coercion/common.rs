@@ -94,6 +94,10 @@ impl Operand {
         self.literal.as_ref()?.try_as_str()?.map(str::trim)
     }
 
+    pub fn is_literal(&self) -> bool {
+        self.literal.is_some()
+    }
+
     pub fn is_float_constant(&self) -> bool {
         self.data_type.is_floating() && self.digits.is_some()
     }

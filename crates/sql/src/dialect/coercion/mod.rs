@@ -286,6 +286,13 @@ fn in_call(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<
                 }
             }
         }
+        // The key is cast to the type of the map's keys.
+        ("map_extract", [map, key])
+            if let DataType::Map(entries, _) = map.get_type(schema)?
+                && let DataType::Struct(parts) = entries.data_type() =>
+        {
+            convert(key, parts[0].data_type(), schema)?
+        }
         // A NULL is not an item that two lists share.
         ("array_has_any", [_, items]) if items.get_type(schema)?.is_list() => {
             *items = array_compact(std::mem::take(items))
@@ -322,7 +329,7 @@ fn convert_arguments(function: &impl UDFCoercionExt, arguments: &mut [Expr], sch
             }
             // A function of doubles is not exact anyway.
             (given, DataType::Float32 | DataType::Float64) if given.is_integer() => {}
-            (given, wanted) if given.is_nested() && wanted.is_string() => {
+            (given, wanted) if given.is_nested() && wanted.is_string() && function.name() != "string_agg" => {
                 return plan_err!("{} takes text, not {given}", function.name());
             }
             (given, wanted) => *value = checked(std::mem::take(value), given, wanted)?,
@@ -395,6 +402,8 @@ fn convert(value: &mut Expr, to: &DataType, schema: &DFSchema) -> Result<()> {
             constant if to.is_numeric() && digits_of(&constant).is_some_and(|(_, scale)| holds(to, scale)) => {
                 cast(constant, to.clone())
             }
+            // A constant that is compared with a FLOAT becomes one.
+            constant @ Expr::Literal(..) if *to == DataType::Float32 => cast(constant, to.clone()),
             other => checked(other, &from, to)?.cast_to(to, schema)?,
         };
     }
@@ -410,7 +419,8 @@ fn convert_rows(rows: &mut Arc<LogicalPlan>, types: &[DataType]) -> Result<()> {
     if schema.fields().iter().zip(types).any(|(field, to)| field.data_type() != to) {
         let mut values = columns_of(&schema).collect_vec();
         for (position, (value, to)) in values.iter_mut().zip(types).enumerate() {
-            match Operand::in_rows(rows, position).is_float_constant() && to.is_decimal() {
+            let operand = Operand::in_rows(rows, position);
+            match operand.is_float_constant() && to.is_decimal() || operand.is_literal() && *to == DataType::Float32 {
                 true => *value = cast(std::mem::take(value), to.clone()),
                 false => convert(value, to, &schema)?,
             }
