@@ -231,6 +231,7 @@ impl Grammar {
             return format!("SELECT {items} FROM (SELECT {items} FROM ({}))", self.rows(shape, outer, depth - 1));
         }
         let (from, own) = self.from(outer, depth);
+        let outer = &unambiguous(outer, &own);
         let mut scope = Scope { own, outer: outer.to_vec(), is_plain: false };
         let mut conditions = Vec::new();
         if !outer.is_empty() && self.random.percent(70) {
@@ -335,7 +336,8 @@ impl Grammar {
             columns.extend(added);
             let join = self.random.pick(&["JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]);
             if self.random.percent(30) {
-                let scope = Scope { own: columns.clone(), outer: outer.to_vec(), is_plain: join != "JOIN" };
+                let outer = unambiguous(outer, &columns);
+                let scope = Scope { own: columns.clone(), outer, is_plain: join != "JOIN" };
                 condition += &format!(" {} {}", self.random.pick(&["AND", "AND", "OR"]), self.condition(&scope, depth));
             }
             from += &format!(" {join} {table} ON {condition}");
@@ -404,6 +406,7 @@ impl Grammar {
             };
         }
         let (from, own) = self.from(&outer, depth - 1);
+        let outer = unambiguous(&outer, &own);
         let link = self.link(&own, &outer);
         let mut inner = Scope { own, outer, is_plain: false };
         let condition =
@@ -542,6 +545,15 @@ impl Grammar {
         };
         template.split(['<', '>']).enumerate().map(fill).collect()
     }
+}
+
+/// A bare name that two of a SELECT's `own` tables have is an error there, so the last of those takes its place.
+fn unambiguous(outer: &[Column], own: &[Column]) -> Vec<Column> {
+    let stand_in = |column: &Column| {
+        let ending = format!(".{}", column.text);
+        own.iter().filter(|it| it.text.ends_with(&ending)).skip(1).last().unwrap_or(column).clone()
+    };
+    outer.iter().map(stand_in).collect()
 }
 
 fn constant_one() -> Column {

@@ -31,14 +31,8 @@ use super::runner::{answer, prepared};
 const SEEDS_FOR_EACH_SET_OF_TABLES: u64 = 20;
 /// Tasks of a few rows, with nothing broadcast.
 const SPLIT: &str = "task_bytes=100 broadcast_limit=0";
-/// Words of the errors that some of the grammar's queries deserve. Any other error is a finding. The grammar may
-/// write an outer column without its table, inside a subquery that has two of that name.
-const FAIR_ERRORS: [&str; 4] = [
-    "Ambiguous reference to unqualified field",
-    "more than one row",
-    "cannot be turned into a join",
-    "must be in GROUP BY",
-];
+/// Words of the errors that some of the grammar's queries deserve. Any other error is a finding.
+const FAIR_ERRORS: [&str; 3] = ["more than one row", "cannot be turned into a join", "must be in GROUP BY"];
 
 /// The same random rows as Parquet with tiny row groups, as CSV, and in the interpreter's memory.
 struct Tables {
