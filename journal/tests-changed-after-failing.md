@@ -386,3 +386,18 @@ transcripts and the old seeds' workloads are unchanged, and `tests/faults` has o
 | The crashing worker is killed whenever a task starts on it, and a stall pauses the children too | Yes. Neither fault reached a task in a child process | Yes. The first also demands that a crash happened |
 | The hung disk under fetched input, and two disks of three | No | **No.** Both would have passed if no disk had hung. Now each demands that every fault struck |
 | Two planted bugs follow the scheduler's new lines | No | Yes. Each plants the same mistake |
+
+## The oracles and ambiguous names
+
+Once [an ambiguous name became an error](bugs/names-bound-to-the-wrong-table.md), seeds 225, 247, 350 and 390 of the
+oracle that splits a condition in three failed. The grammar wrote an outer column without its table, inside a subquery
+that had two columns of that name. So the test was wrong: PostgreSQL and DuckDB refuse that too.
+
+The first change (46274a7) **was not as strict**. It added that error to the fair ones, so that any wrong refusal of a name
+would have passed. Somebody else took it out again, and changed the grammar instead: one of the subquery's own columns
+takes the place of such a name. Nor does the grammar write a bare outer name that is also an alias of the subquery, which
+is now refused, and had left four more cases without a reference. The seeds and their number are the same, and all 3,500
+pass with the three fair errors that there were before.
+
+A test of names demanded the refusal of an EXCEPT whose side has two columns of one name, which is now answered. That
+query's rows are checked instead, and the refusal is demanded of `UNION BY NAME`, where it remains.

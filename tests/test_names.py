@@ -119,7 +119,7 @@ def test_a_table_with_a_schema_can_be_joined_with_using(cluster, tmp_path):
     beside_a_selected_one=("SELECT s.pay FROM staff s, staff b GROUP BY s.pay HAVING sum(pay) > 0", "Ambiguous"),
     two_outputs=("SELECT s.id, b.id FROM staff s, staff b ORDER BY id", "Ambiguous"),
     an_alias_or_an_outer_column=("SELECT (SELECT n AS pay FROM (SELECT 1 AS n) WHERE pay = 1) FROM staff", "Ambiguous"),
-    two_columns_of_one_side=("SELECT * FROM edges a, edges b EXCEPT SELECT 1, 2, 3, 4", "two columns named src"),
+    two_columns_of_one_side=("SELECT * FROM edges a, edges b UNION BY NAME FROM edges", "two columns named src"),
     a_field_or_an_outer_column=(
         "SELECT id FROM staff WHERE id IN (SELECT id FROM (SELECT unnest({'id': 1, 'n': 2})))",
         "Ambiguous",
@@ -459,6 +459,10 @@ ROWS = "STORED AS JSON LOCATION 'rows.json'; SELECT * FROM t"
     lock=("(SELECT id FROM staff FOR UPDATE)", "locks nothing"),
     settings=("SELECT id FROM staff SETTINGS join_use_nulls = 0", "SETTINGS"),
     filtered_unnest=("SELECT unnest([1, 2]) FILTER (WHERE false)", "not an aggregate"),
+    named_argument=("SELECT log(100, base => 2)", "named arguments"),
+    named_argument_of_another_spelling=("SELECT max_by(id, pay, n => 2) FROM staff", "max_by"),
+    side_of_a_trim=("SELECT trim(LEADING 'xax', 'x')", "write ltrim"),
+    any_join=("SELECT count(*) FROM staff ANY LEFT JOIN staff s USING (dept)", "ANY JOIN"),
     schema_of_a_path=('SELECT * FROM archive."rows.json"', "no table named"),
 )
 def test_what_is_parsed_and_not_obeyed_is_refused(cluster, tmp_path, script, words):
@@ -539,6 +543,60 @@ def test_sort_keys_mean_what_they_do_in_duckdb(cluster, tables, query):
 )
 def test_colliding_names_mean_what_they_do_in_duckdb(cluster, tables, query):
     tables.check(cluster, query)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT v FROM (SELECT v, -v AS v FROM t)",
+        "SELECT v, v_1 FROM (SELECT *, -v AS v FROM t)",
+        "SELECT v, v_1 FROM (SELECT -v AS v, * FROM t)",
+        "SELECT k FROM (SELECT u.k, * FROM t)",
+        "SELECT k FROM (SELECT o.k, * FROM t FULL JOIN u o USING (k))",
+        "SELECT k FROM (SELECT t.k, o.* FROM t JOIN u o USING (id) UNION ALL SELECT 7, 8, 9, 10)",
+        "SELECT t.id FROM t JOIN (SELECT k, -w AS k FROM u) USING (k)",
+    ],
+)
+def test_the_first_of_two_namesakes_keeps_the_name(cluster, tables, query):
+    tables.check(cluster, query)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT *, -w AS w FROM u ORDER BY w",
+        "SELECT w, -w AS w FROM u ORDER BY w + 0",
+        "SELECT w, w FROM (SELECT w, -w AS w_1 FROM u) ORDER BY w_1",
+        "SELECT k, sum(v) AS v FROM t GROUP BY k HAVING v > 50 AND min(v) > 0 ORDER BY k",
+        "SELECT k, count(*) AS v FROM t GROUP BY k, v HAVING v > 15 ORDER BY k",
+        "SELECT DISTINCT UPPER(user) FROM t ORDER BY upper(user)",
+        "SELECT * FROM u, u o WHERE u.k = o.k EXCEPT SELECT * FROM u, u o WHERE u.w < o.w ORDER BY 1, 4",
+        "SELECT t.k, o.* FROM (SELECT k, sum(w) FROM u GROUP BY k) o LEFT JOIN t USING (k) ORDER BY 2",
+        "SELECT unnest(l), v FROM t ORDER BY 2, 1",
+        "SELECT DISTINCT ON (k) k, id FROM (FROM t ORDER BY v DESC) ORDER BY k",
+        """SELECT id, last_value(id) OVER (PARTITION BY k RANGE BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)
+        FROM (FROM t ORDER BY v) ORDER BY id""",
+    ],
+)
+def test_everyday_uses_of_names_and_orders_are_answered(cluster, tables, query):
+    tables.check(cluster, query, ordered=True)
+
+
+def test_except_compares_both_of_two_namesakes(cluster):
+    pairs, rows = EDGES + "SELECT * FROM edges a, edges b", ["1,10,1,10", "1,10,2,20", "2,20,1,10", "2,20,2,20"]
+    assert answer(cluster, pairs + " EXCEPT SELECT 1, 2, 3, 4") == rows
+    assert answer(cluster, pairs + " EXCEPT SELECT 1, 10, 1, 10") == rows[1:]
+
+
+def test_a_position_never_counts_an_unnested_struct_as_one_column(cluster, tables):
+    assert "unnest on struct" in refusal(cluster, tables.declarations + "SELECT unnest(u), v FROM t ORDER BY 2")
+    query = "SELECT unnest(l) AS item, count(*) FROM t WHERE id < 2 GROUP BY 1 ORDER BY 2 DESC LIMIT 1"
+    assert answer(cluster, tables.declarations + query) == ["1,2"]
+
+
+def test_a_key_in_another_case_does_not_garble_a_columns_name(cluster, tables):
+    query = "SELECT k, COUNT(*) FROM t GROUP BY k ORDER BY count(*)"
+    assert cluster.run(tables.declarations + query).rows.column_names[1].lower() == "count(*)"
 
 
 def test_the_names_that_planning_adds_are_not_shown(cluster, tables):

@@ -8,7 +8,11 @@ and DuckDB. Nor was `row_number() OVER ()`, or what DISTINCT ON kept.
 **Fix.** `dialect/subquery_order.rs` carries the sort's keys up as columns, and makes them the order of each call that
 depends on one and has none.
 
+At first it missed a DISTINCT ON with an ORDER BY of its own, whose ties the subquery's order now decides, and a `RANGE`
+over the whole partition.
+
 **Cost.** Such a call now sorts. A `WITH` query that is stored for several uses is stored with its keys, and sorted again
 where that shows. As the standard allows, the order is still not carried through a join, a UNION or an `unnest`.
 
-**Tests.** `test_what_depends_on_the_order_of_its_rows_gets_that_of_a_sorted_subquery` in `tests/test_names.py`.
+**Tests.** `test_what_depends_on_the_order_of_its_rows_gets_that_of_a_sorted_subquery` and
+`test_everyday_uses_of_names_and_orders_are_answered` in `tests/test_names.py`.

@@ -11,6 +11,10 @@ we had met.
 refuses what is not obeyed. `fixes/recursive_clauses.rs` keeps the clauses of a UNION that does not recur, and refuses
 those of one that does. Operators and units that the parser takes for aliases are refused.
 
+A later reading of calls and joins found more. A call that we respell lost its named arguments, so `log(100, base => 2)`
+was 2. The parser dropped the side of `trim(LEADING text, 'x')`, and took the `ANY` of `ANY JOIN` for an alias. These are
+refused too.
+
 **Cost.** Some scripts that ran are refused, such as a table declared with a PRIMARY KEY.
 
 **Tests.** `test_what_is_parsed_and_not_obeyed_is_refused`,

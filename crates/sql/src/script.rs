@@ -9,6 +9,7 @@ use datafusion::sql::planner::{IdentNormalizer, object_name_to_table_reference};
 use datafusion::sql::sqlparser::ast::{ObjectName, Statement as Sql, Value};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use itertools::Itertools;
 use reweave_tables::WriteOptions;
 use serde::{Deserialize, Serialize};
 
@@ -218,6 +219,7 @@ fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
     }
     interval_as_column(&mut tokens);
     refuse_bare_units(&tokens)?;
+    refuse_one_sided_trim_with_comma(&tokens)?;
     let mut statements = DFParserBuilder::new(tokens).build()?.parse_statements()?;
     statements.pop_front().map_or_else(refuse, Ok)
 }
@@ -238,6 +240,26 @@ fn refuse_bare_units(tokens: &[TokenWithSpan]) -> DataFusionResult<()> {
             && !unit.value.to_lowercase().starts_with("day")
         {
             return plan_err!("write INTERVAL '{count} {unit}', or AS {unit} if that is an alias");
+        }
+    }
+    Ok(())
+}
+
+/// The parser drops the LEADING or TRAILING of `trim(LEADING text, 'x')`.
+fn refuse_one_sided_trim_with_comma(tokens: &[TokenWithSpan]) -> DataFusionResult<()> {
+    let mut open_brackets = Vec::new();
+    let tokens = tokens.iter().map(|it| &it.token).filter(|it| !matches!(it, Token::Whitespace(_)));
+    let keyword = |token: &Token| if let Token::Word(word) = token { word.keyword } else { Keyword::NoKeyword };
+    for (before, token, after) in tokens.tuple_windows() {
+        match token {
+            Token::LParen | Token::LBracket | Token::LBrace => open_brackets.push(
+                keyword(before) == Keyword::TRIM && matches!(keyword(after), Keyword::LEADING | Keyword::TRAILING),
+            ),
+            Token::RParen | Token::RBracket | Token::RBrace => drop(open_brackets.pop()),
+            Token::Comma if open_brackets.last() == Some(&true) => {
+                return plan_err!("write ltrim(text, characters) or rtrim(text, characters)");
+            }
+            _ => {}
         }
     }
     Ok(())

@@ -23,6 +23,8 @@ pub struct Output {
     pub item: Option<usize>,
     /// Whether it is a struct's field without an alias. As in DuckDB, a key takes the input's column of that name first.
     pub is_field: bool,
+    /// Its alias, if an earlier column has that name, so that this one has been given another.
+    pub lost_alias: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq)]

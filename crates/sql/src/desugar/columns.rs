@@ -9,7 +9,7 @@ use std::collections::HashSet;
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, Ident, JoinConstraint, ObjectName, OrderBy, Query, Select, SelectItem,
+    CastKind, Distinct, Expr, Ident, JoinConstraint, ObjectName, ObjectNamePart, OrderBy, Query, Select, SelectItem,
     SelectItemQualifiedWildcardKind as Qualifier, SetExpr, SetOperator, TableAlias, TableFactor, TableWithJoins,
     VisitMut,
 };
@@ -19,7 +19,7 @@ use super::sight::{Level, Sight, Table};
 use crate::fixes::duplicate_names::{self, Branch, Item};
 use crate::fixes::using_joins::{self, Sides};
 use crate::fixes::{group_by_keys, order_by_names, star_options, unnamed_subqueries};
-use crate::syntax::{Naming, Output, column_name, each_own_expression, identifier, is_by_name, last_name, normalized};
+use crate::syntax::{Naming, Output, column_name, each_own_expression, identifier, is_by_name, last_name, normalized, position, query_of, select_from, with_subquery};
 
 /// The columns of a table or view. An unknown one has none.
 pub type Declared<'a> = &'a dyn Fn(&ObjectName) -> Vec<String>;
@@ -92,10 +92,18 @@ impl Walk<'_> {
                 let second =
                     self.body(right, None, if is_by_name { branch.max(Branch::Naming) } else { Branch::Later })?;
                 // DataFusion finds the columns of these by their names.
-                if (is_by_name || *op != SetOperator::Union)
-                    && let Some(name) = columns.iter().duplicates().chain(second.iter().duplicates()).next()
-                {
-                    return plan_err!("one side of this {op} has two columns named {name}; give them aliases");
+                for (side, names) in [(left, &columns), (right, &second)] {
+                    match names.iter().duplicates().next() {
+                        Some(name) if is_by_name => {
+                            return plan_err!("one side of this {op} has two columns named {name}; give them aliases");
+                        }
+                        // The columns of a subquery are numbered where they repeat.
+                        Some(_) if *op != SetOperator::Union => {
+                            let around = select_from(&format!("(SELECT 1) {}", unnamed_subqueries::name_for(0)));
+                            **side = SetExpr::Select(with_subquery(around, query_of((**side).clone())).into());
+                        }
+                        _ => {}
+                    }
                 }
                 if is_by_name {
                     columns = columns.into_iter().chain(second).unique().collect();
@@ -114,7 +122,8 @@ impl Walk<'_> {
         let mut sides = Sides::new(select.from.iter_mut().any(using_joins::shares_columns));
         select.from.iter_mut().try_for_each(|tables| self.joins(tables, &mut sides))?;
         let mut level = sides.level(0);
-        let mut items = self.items(std::mem::take(&mut select.projection), &sides, &mut level)?;
+        let items = self.items(std::mem::take(&mut select.projection), &sides, &mut level)?;
+        let mut items = duplicate_names::write_out_later_stars(items, &sides, branch);
         self.expressions(&mut select.selection, &mut level)?;
         group_by_keys::spell_out_all(&mut select.group_by, &mut items);
         let outputs = duplicate_names::name_items(&mut items, &sides, branch, order.is_some());
@@ -122,6 +131,10 @@ impl Walk<'_> {
 
         let aliases = outputs.iter().filter(|output| output.naming == Naming::Alias);
         level.aliases = aliases.map(|output| output.name.clone()).collect();
+        // Where two items have one alias, it is ambiguous.
+        for name in outputs.iter().filter_map(|output| output.lost_alias.clone()) {
+            level.inputs.entry(name).or_default();
+        }
         group_by_keys::each_key(&mut select.group_by, |key, is_in_set| {
             match group_by_keys::as_output(key, is_in_set, &level, &outputs)? {
                 Some(output) => *key = output,
@@ -129,7 +142,7 @@ impl Walk<'_> {
             }
             Ok(())
         })?;
-        self.expressions(&mut select.having, &mut level)?;
+        group_by_keys::bind_having(select, &outputs, &mut level, |condition, level| self.expressions(condition, level))?;
         self.expressions(&mut select.qualify, &mut level)?;
         self.expressions(&mut select.distribute_by, &mut level)?;
 
@@ -177,6 +190,8 @@ impl Walk<'_> {
         level: &mut Level,
     ) -> Result<Vec<String>> {
         order_by_names::spell_out_all(order, outputs);
+        let positions = order_by_names::keys(order).iter().filter_map(|key| position(&key.expr));
+        order_by_names::keep_positions(positions, select, outputs);
         let keys = order_by_names::keys(order).iter_mut().map(|key| &mut key.expr);
         if let Some(Distinct::On(distinct)) = &mut select.distinct {
             for key in keys.chain(distinct) {
@@ -291,6 +306,13 @@ impl Walk<'_> {
             Expr::Subquery(subquery) | Expr::Exists { subquery, .. } | Expr::InSubquery { subquery, .. } => {
                 self.query(subquery, None, Branch::Alone)?;
             }
+            // Keys are compared with items, which must not depend on how a call or a cast is spelled.
+            Expr::Function(call) => {
+                if let [ObjectNamePart::Identifier(name)] = &mut call.name.0[..] {
+                    *name = Ident { span: name.span, ..identifier(&normalized(name)) }
+                }
+            }
+            Expr::Cast { kind: kind @ CastKind::DoubleColon, .. } => *kind = CastKind::Cast,
             _ => {}
         }
         Ok(())

@@ -245,10 +245,14 @@ fn in_call(call: &mut Function) -> Option<Expr> {
         call.name = ObjectName::from(Ident::with_span(span, known));
         return None;
     }
+    // What follows would drop a named argument, which DataFusion refuses in a function that has none.
+    if matches!(&call.args, FunctionArguments::List(list) if list.args.iter().any(|it| !matches!(it, FunctionArg::Unnamed(_)))) {
+        return None;
+    }
     // DataFusion's `any_value` ignores an ORDER BY.
     if name == "any_value" && matches!(&call.args, FunctionArguments::List(list) if !list.clauses.is_empty()) {
         call.name = ObjectName::from(Ident::with_span(span, "first_value"));
-        call.null_treatment = Some(NullTreatment::IgnoreNulls);
+        call.null_treatment.get_or_insert(NullTreatment::IgnoreNulls);
         return None;
     }
     if matches!(name.as_str(), "max_by" | "min_by" | "arg_max" | "arg_min") && as_first_value(call, &name).is_some() {

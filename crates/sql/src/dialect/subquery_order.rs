@@ -8,7 +8,7 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{
-    Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr, WindowFrameUnits, WindowFunctionDefinition,
+    Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr, WindowFrame, WindowFrameUnits, WindowFunctionDefinition,
 };
 use datafusion::optimizer::OptimizerConfig;
 
@@ -23,7 +23,7 @@ pub fn hand_to_calls(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<
     let input = match &node {
         LogicalPlan::Aggregate(step) if step.aggr_expr.iter().any(wants_order) => &step.input,
         LogicalPlan::Window(step) if stays_sorted || step.window_expr.iter().any(wants_order) => &step.input,
-        LogicalPlan::Distinct(Distinct::On(step)) if step.sort_expr.is_none() => &step.input,
+        LogicalPlan::Distinct(Distinct::On(step)) => &step.input,
         _ => return Ok(Transformed::no(node)),
     };
     let Some((rows, order)) = with_keys(input, config)? else { return Ok(Transformed::no(node)) };
@@ -37,7 +37,9 @@ pub fn hand_to_calls(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<
         // The calls of one step must have one order.
         LogicalPlan::Window(step) => step.window_expr.into_iter().try_fold(rows, |rows, call| rows.window([call]))?,
         LogicalPlan::Distinct(Distinct::On(step)) => {
-            let order = step.on_expr.iter().map(|key| key.clone().sort(true, false)).chain(order.clone()).collect();
+            let by_keys = || step.on_expr.iter().map(|key| key.clone().sort(true, false)).collect();
+            // The subquery's order decides among the rows that tie in this step's own.
+            let order = [step.sort_expr.unwrap_or_else(by_keys), order.clone()].concat();
             rows.distinct_on(step.on_expr, step.select_expr, Some(order))?
         }
         _ => unreachable!("the step is of the same kind"),
@@ -66,8 +68,13 @@ fn missing_order(part: &mut Expr) -> Option<&mut Vec<SortExpr>> {
             (!call.params.distinct).then_some(&mut call.params.order_by)
         }
         Expr::WindowFunction(call) => {
-            let (name, frame) = (call.fun.name(), &call.params.window_frame);
+            let (name, frame) = (call.fun.name(), &mut call.params.window_frame);
             let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
+            // DataFusion gives a RANGE without an order a constant one. The whole partition is the same in any unit.
+            if is_whole && depends(name) && call.params.order_by.iter().all(|key| key.expr.as_literal().is_some()) {
+                *frame = WindowFrame::new(None);
+                call.params.order_by.clear();
+            }
             // Without an order all rows are peers, which a rank or a frame that is not of ROWS would show.
             let depends = match call.fun {
                 _ if matches!(name, "row_number" | "ntile" | "lag" | "lead") => true,

@@ -44,13 +44,49 @@ pub struct Item {
     pub varies: bool,
 }
 
-/// Gives an alias to each item whose name would be wrong or taken, and returns the SELECT's columns.
+/// Writes out each `*` that shows a namesake of an earlier item, since no column of a `*` can be given another name.
+pub fn write_out_later_stars(items: Vec<Item>, sides: &Sides, branch: Branch) -> Vec<Item> {
+    let (mut written, mut earlier) = (Vec::new(), Vec::<(String, Expr, bool)>::new());
+    for item in items {
+        let shown = sides.outputs(&item.syntax, None);
+        let gives_way = |output: &Output| {
+            let may_repeat = output.naming == Naming::Column && branch == Branch::Alone && !sides.shares(&output.name);
+            let mut namesakes = earlier.iter().filter(|(name, ..)| *name == output.name);
+            namesakes.any(|(_, value, is_own)| *value != output.value && !(may_repeat && *is_own))
+        };
+        match &item.syntax {
+            SelectItem::UnnamedExpr(expr) => {
+                let value = unbracketed(expr);
+                earlier.extend(item.column.clone().map(|name| (name, value.clone(), sides.has_column(value))));
+            }
+            SelectItem::ExprWithAlias { .. } => {
+                earlier.extend(shown.into_iter().map(|it| (it.name, it.value, it.naming == Naming::Column)))
+            }
+            // Only DataFusion knows its name for a call without an alias.
+            _ if shown.iter().any(|output| output.name.contains('(')) => {}
+            _ if shown.iter().any(gives_way) => {
+                written.extend(shown.into_iter().map(|Output { name, value, .. }| {
+                    Item { syntax: SelectItem::UnnamedExpr(value), text: name.clone(), column: Some(name), varies: true }
+                }));
+                continue;
+            }
+            _ => {}
+        }
+        written.push(item);
+    }
+    written
+}
+
+/// Gives an alias to each item whose name would be wrong or taken, and returns the SELECT's columns. As in DuckDB, the
+/// first of two namesakes keeps the name, by which an outer query then finds it.
 pub fn name_items(items: &mut [Item], sides: &Sides, branch: Branch, is_sorted: bool) -> Vec<Output> {
-    let fixed = items.iter().flat_map(|item| sides.outputs(&item.syntax, None)).collect::<Vec<_>>();
+    let fixed = items.iter().zip(0..).flat_map(|(item, index)| sides.outputs(&item.syntax, Some(index)));
+    let fixed = fixed.collect::<Vec<_>>();
     let mut taken: HashSet<String> = fixed.iter().map(|output| output.name.clone()).collect();
     taken.extend(items.iter().filter_map(|item| item.column.clone()));
     let mut numbered = |stem: &str| {
-        (1..).map(|number| format!("{stem}_{number}")).find(|name| taken.insert(name.clone())).expect("one is free")
+        let mut names = (1..).map(|number| format!("{stem}_{number}"));
+        names.find(|name| !sides.shows(name) && taken.insert(name.clone())).expect("one is free")
     };
     // A column keeps its name, and a cast of it gives way.
     let columns = items.iter().filter_map(|item| match &item.syntax {
@@ -60,19 +96,26 @@ pub fn name_items(items: &mut [Item], sides: &Sides, branch: Branch, is_sorted: 
     let in_stars = fixed.iter().filter(|output| output.naming == Naming::Column).map(|output| &output.value);
     let mut computed: HashSet<String> = columns.chain(in_stars).map(name_of).collect();
     let mut seen: HashMap<String, Vec<Output>> = HashMap::new();
-    fixed.into_iter().for_each(|output| seen.entry(output.name.clone()).or_default().push(output));
+    for output in fixed.into_iter().filter(|output| output.item.is_none()) {
+        seen.entry(output.name.clone()).or_default().push(output);
+    }
 
     let (is_alone, mut outputs) = (items.len() == 1 && !is_sorted && branch != Branch::Later, Vec::<Output>::new());
     for (index, item) in items.iter_mut().enumerate() {
-        let SelectItem::UnnamedExpr(expr) = &mut item.syntax else {
-            outputs.extend(sides.outputs(&item.syntax, Some(index)));
-            continue;
+        let (expr, alias) = match &mut item.syntax {
+            SelectItem::UnnamedExpr(expr) => (expr, None),
+            SelectItem::ExprWithAlias { expr, alias } => (expr, Some(normalized(alias))),
+            star => {
+                outputs.extend(sides.outputs(star, Some(index)));
+                continue;
+            }
         };
         let value = unbracketed(expr).clone();
-        let (name, naming) = match item.column.clone() {
+        let (name, naming) = match alias.clone().or(item.column.clone()) {
             Some(name) => {
-                // DataFusion has other names for a field, an outer column and the key of a FULL JOIN.
-                let is_own = sides.has_column(&value);
+                // DataFusion has other names for a field, an outer column and the key of a FULL JOIN. It drops an alias
+                // that only repeats a column's name.
+                let is_own = sides.has_column(&value) && column_name(&value).as_ref() == Some(&name);
                 let may_repeat = is_own && branch == Branch::Alone && !sides.shares(&name);
                 let clashes = |other: &Output| !may_repeat || other.naming == Naming::Alias || other.value == value;
                 match seen.get(&name).is_some_and(|others| others.iter().any(clashes)) {
@@ -85,11 +128,12 @@ pub fn name_items(items: &mut [Item], sides: &Sides, branch: Branch, is_sorted: 
             None if !computed.insert(name_of(expr)) => (numbered(&item.text), Naming::Alias),
             None => (item.text.clone(), if branch == Branch::Later { Naming::Alias } else { Naming::Text }),
         };
-        if naming == Naming::Alias {
+        if naming == Naming::Alias && alias.as_ref() != Some(&name) {
             item.syntax = SelectItem::ExprWithAlias { expr: take(expr), alias: identifier(&name) };
         }
         let is_field = item.column.is_some() && matches!(value, Expr::CompoundFieldAccess { .. });
-        let output = Output { name, value, naming, item: Some(index), is_field };
+        let lost_alias = alias.filter(|alias| *alias != name);
+        let output = Output { name, value, naming, item: Some(index), is_field, lost_alias };
         seen.entry(output.name.clone()).or_default().push(output.clone());
         outputs.push(output);
     }
@@ -241,7 +285,7 @@ fn is_test(part: &Expr) -> bool {
         || matches!(part, Between { .. } | InList { .. } | Like { .. } | ILike { .. } | UnaryOp { .. })
 }
 
-fn group_keys(select: &mut Select) -> Vec<Expr> {
+pub fn group_keys(select: &mut Select) -> Vec<Expr> {
     let mut keys = Vec::new();
     let _ = group_by_keys::each_key(&mut select.group_by, |key, _| {
         keys.push(key.clone());

@@ -4,16 +4,16 @@
 //!
 //! Each is written out as a plain list of keys.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::LazyLock;
 
 use datafusion::common::{Result, plan_err};
-use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, SelectItem};
+use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, SelectItem, Value};
 
-use super::duplicate_names::Item;
+use super::duplicate_names::{Item, group_keys};
 use super::order_by_names;
 use crate::desugar::Level;
-use crate::syntax::{Naming, Output, bare_name, has_part, name_of_call, number, position};
+use crate::syntax::{Naming, Output, bare_name, each_own_expression, has_part, identifier, is_draw, name_of_call, number, position};
 
 pub fn unpack_rows(group_by: &mut GroupByExpr) {
     let GroupByExpr::Expressions(keys, _) = group_by else { return };
@@ -51,6 +51,45 @@ pub fn as_output(key: &mut Expr, is_in_set: bool, inputs: &Level, outputs: &[Out
         _ if !is_in_set && position(&output.value).is_some() => return Ok(None),
         _ => output.value.clone(),
     }))
+}
+
+/// Binds HAVING with `bind`. In `SELECT sum(v) AS v ... HAVING v > 1` the input's `v` would be an error, so the name means
+/// the total, as in DuckDB. Inside an aggregate it means the input's.
+pub fn bind_having(
+    select: &mut Select,
+    outputs: &[Output],
+    inputs: &mut Level,
+    bind: impl FnOnce(&mut Expr, &mut Level) -> Result<()>,
+) -> Result<()> {
+    let Some(mut condition) = select.having.take() else { return Ok(()) };
+    let mut keys = group_keys(select);
+    keys.retain_mut(|key| !has_part(key, is_aggregate));
+    let mut totals = HashMap::new();
+    for output in outputs.iter().filter(|output| output.naming == Naming::Alias) {
+        let mut value = order_by_names::as_value(output);
+        let is_hidden = inputs.inputs.get(&output.name).is_some_and(|input| {
+            !keys.iter_mut().any(|key| has_part(key, |part| Some(part) == input.as_ref()))
+        });
+        if is_hidden && has_part(&mut value, is_aggregate) && !has_part(&mut value, is_draw) {
+            totals.insert(output.name.clone(), value);
+        }
+    }
+    // A total is bound already, so a placeholder stands for it meanwhile.
+    let total_named = |part: &Expr| match part {
+        Expr::Value(value) if let Value::Placeholder(name) = &value.value => totals.get_key_value(name),
+        _ => None,
+    };
+    each_own_expression(&mut condition, |part| match bare_name(part) {
+        Some(name) if totals.contains_key(&name) => *part = Expr::value(Value::Placeholder(name)),
+        _ if is_aggregate(part) => each_own_expression(part, |inner| {
+            total_named(inner).into_iter().for_each(|(name, _)| *inner = Expr::Identifier(identifier(name)))
+        }),
+        _ => {}
+    });
+    bind(&mut condition, inputs)?;
+    each_own_expression(&mut condition, |part| total_named(part).into_iter().for_each(|(_, total)| *part = total.clone()));
+    select.having = Some(condition);
+    Ok(())
 }
 
 /// Whether it is a call of an aggregate, and has no window.

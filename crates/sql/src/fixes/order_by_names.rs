@@ -13,13 +13,13 @@
 
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, Ident, OrderBy, OrderByExpr, OrderByKind, Query, Select, SelectItem, SetExpr,
+    Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByExpr, OrderByKind, Query, Select, SelectItem, SetExpr,
 };
 use itertools::Itertools;
 
 use crate::desugar::Level;
 use crate::syntax::{
-    Naming, Output, ambiguous, bare_name, column_name, each_own_expression, has_part, has_subquery, identifier,
+    Naming, Output, ambiguous, bare_name, column_name, each_own_expression, fill, has_part, has_subquery, identifier,
     is_by_name, is_call_of, normalized, number, parser, position, query_of, take, with_subquery,
 };
 
@@ -54,9 +54,29 @@ pub fn output_named<'a>(key: &mut Expr, inputs: &Level, outputs: &'a [Output]) -
         };
     }
     let Some(name) = bare_name(key) else { return Ok(None) };
-    let named = outputs.iter().filter(|output| output.name == name && output.naming != Naming::Text);
+    // As in DuckDB, an alias comes before a column of its name.
+    let has_lost = |output: &Output| output.lost_alias.as_ref() == Some(&name);
+    let is_hidden = |output: &Output| output.naming == Naming::Column && outputs.iter().any(has_lost);
+    let named = outputs.iter().filter(|it| has_lost(it) || it.name == name && it.naming != Naming::Text && !is_hidden(it));
     let named = named.filter(|output| !(output.is_field && inputs.inputs.contains_key(&name)));
     named.unique_by(|output| &output.value).at_most_one().or_else(|_| ambiguous(&name))
+}
+
+/// The `unnest` of a struct is several columns, which DataFusion counts as one. It refuses that inside a call, so an
+/// `unnest` before one of the `positions` is put there. One that is a group's key must stay as it is, and is of a list.
+pub fn keep_positions(positions: impl Iterator<Item = usize>, select: &mut Select, outputs: &[Output]) {
+    if !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty()) {
+        return;
+    }
+    let last = positions.max().unwrap_or(1);
+    for output in outputs.iter().take(last.saturating_sub(1)).filter(|it| is_call_of(&it.value, &["unnest"])) {
+        if let Some(item) = output.item.map(|index| &mut select.projection[index])
+            && let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
+        {
+            let expr = fill("spelled_out($1)", [expr]);
+            *item = SelectItem::ExprWithAlias { expr, alias: identifier(&output.name) };
+        }
+    }
 }
 
 /// Makes `key` something that DataFusion can take only for `output`.

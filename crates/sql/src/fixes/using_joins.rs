@@ -96,6 +96,10 @@ impl Sides {
         }
     }
 
+    pub fn shows(&self, name: &str) -> bool {
+        self.columns.iter().any(|column| column.name == name)
+    }
+
     pub fn shares(&self, name: &str) -> bool {
         self.are_written_out && self.columns.iter().any(|column| column.name == name && !column.shared.is_empty())
     }
@@ -171,7 +175,7 @@ impl Sides {
                 // DataFusion drops an alias that only repeats a column's name.
                 let is_column = self.has_column(&value) && column_name(&value).as_ref() == Some(&name);
                 let naming = if is_column { Naming::Column } else { Naming::Alias };
-                return vec![Output { name, value, naming, item: index, is_field: false }];
+                return vec![Output { name, value, naming, item: index, is_field: false, lost_alias: None }];
             }
             SelectItem::Wildcard(options) => {
                 let is_own = |it: &Column| self.sources(it) == [self.own(it)];
@@ -188,7 +192,7 @@ impl Sides {
         let output = |(name, value, is_own): (&String, Expr, bool)| {
             let naming = if is_own && !replaced.contains_key(name) { Naming::Column } else { Naming::Alias };
             let value = replaced.get(name).map_or(value, |other| unbracketed(other).clone());
-            Output { name: name.clone(), value, naming, item: None, is_field: false }
+            Output { name: name.clone(), value, naming, item: None, is_field: false, lost_alias: None }
         };
         shown.map(output).collect()
     }

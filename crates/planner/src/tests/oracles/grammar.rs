@@ -231,11 +231,15 @@ impl Grammar {
             return format!("SELECT {items} FROM (SELECT {items} FROM ({}))", self.rows(shape, outer, depth - 1));
         }
         let (from, own) = self.from(outer, depth);
-        let outer = &unambiguous(outer, &own);
-        let mut scope = Scope { own, outer: outer.to_vec(), is_plain: false };
+        // An outer name that is also an alias here means one thing to DuckDB and another to PostgreSQL, and is refused.
+        let is_alias = |name: &str| shape.iter().any(|&column| COLUMNS[column].0 == name);
+        let is_input = |name: &str| own.iter().any(|column| column.text.rsplit('.').next() == Some(name));
+        let mut outer = unambiguous(outer, &own);
+        outer.retain(|column| is_input(&column.text) || !is_alias(&column.text));
+        let mut scope = Scope { own, outer: outer.clone(), is_plain: false };
         let mut conditions = Vec::new();
         if !outer.is_empty() && self.random.percent(70) {
-            conditions.push(self.link(&scope.own, outer));
+            conditions.push(self.link(&scope.own, &outer));
         }
         if self.random.percent(45) {
             conditions.push(self.condition(&scope, depth));
