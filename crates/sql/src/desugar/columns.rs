@@ -19,7 +19,10 @@ use super::sight::{Level, Sight, Table};
 use crate::fixes::duplicate_names::{self, Branch, Item};
 use crate::fixes::using_joins::{self, Sides};
 use crate::fixes::{group_by_keys, order_by_names, star_options, unnamed_subqueries};
-use crate::syntax::{Naming, Output, column_name, each_own_expression, identifier, is_by_name, last_name, normalized, position, query_of, select_from, with_subquery};
+use crate::syntax::{
+    Naming, Output, column_name, each_own_expression, identifier, is_by_name, last_name, normalized, position,
+    query_of, select_from, with_subquery,
+};
 
 /// The columns of a table or view. An unknown one has none.
 pub type Declared<'a> = &'a dyn Fn(&ObjectName) -> Vec<String>;
@@ -142,7 +145,9 @@ impl Walk<'_> {
             }
             Ok(())
         })?;
-        group_by_keys::bind_having(select, &outputs, &mut level, |condition, level| self.expressions(condition, level))?;
+        group_by_keys::bind_having(select, &outputs, &mut level, |condition, level| {
+            self.expressions(condition, level)
+        })?;
         self.expressions(&mut select.qualify, &mut level)?;
         self.expressions(&mut select.distribute_by, &mut level)?;
 

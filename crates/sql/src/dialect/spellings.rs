@@ -246,7 +246,8 @@ fn in_call(call: &mut Function) -> Option<Expr> {
         return None;
     }
     // What follows would drop a named argument, which DataFusion refuses in a function that has none.
-    if matches!(&call.args, FunctionArguments::List(list) if list.args.iter().any(|it| !matches!(it, FunctionArg::Unnamed(_)))) {
+    if matches!(&call.args, FunctionArguments::List(list) if list.args.iter().any(|it| !matches!(it, FunctionArg::Unnamed(_))))
+    {
         return None;
     }
     // DataFusion's `any_value` ignores an ORDER BY.

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{
-    Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr, WindowFrame, WindowFrameUnits, WindowFunctionDefinition,
+    Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr, WindowFrame, WindowFrameUnits,
+    WindowFunctionDefinition,
 };
 use datafusion::optimizer::OptimizerConfig;
 

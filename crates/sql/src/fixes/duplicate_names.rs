@@ -65,8 +65,11 @@ pub fn write_out_later_stars(items: Vec<Item>, sides: &Sides, branch: Branch) ->
             // Only DataFusion knows its name for a call without an alias.
             _ if shown.iter().any(|output| output.name.contains('(')) => {}
             _ if shown.iter().any(gives_way) => {
-                written.extend(shown.into_iter().map(|Output { name, value, .. }| {
-                    Item { syntax: SelectItem::UnnamedExpr(value), text: name.clone(), column: Some(name), varies: true }
+                written.extend(shown.into_iter().map(|Output { name, value, .. }| Item {
+                    syntax: SelectItem::UnnamedExpr(value),
+                    text: name.clone(),
+                    column: Some(name),
+                    varies: true,
                 }));
                 continue;
             }

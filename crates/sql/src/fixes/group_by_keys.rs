@@ -13,7 +13,9 @@ use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, SelectItem, Val
 use super::duplicate_names::{Item, group_keys};
 use super::order_by_names;
 use crate::desugar::Level;
-use crate::syntax::{Naming, Output, bare_name, each_own_expression, has_part, identifier, is_draw, name_of_call, number, position};
+use crate::syntax::{
+    Naming, Output, bare_name, each_own_expression, has_part, identifier, is_draw, name_of_call, number, position,
+};
 
 pub fn unpack_rows(group_by: &mut GroupByExpr) {
     let GroupByExpr::Expressions(keys, _) = group_by else { return };
@@ -67,9 +69,10 @@ pub fn bind_having(
     let mut totals = HashMap::new();
     for output in outputs.iter().filter(|output| output.naming == Naming::Alias) {
         let mut value = order_by_names::as_value(output);
-        let is_hidden = inputs.inputs.get(&output.name).is_some_and(|input| {
-            !keys.iter_mut().any(|key| has_part(key, |part| Some(part) == input.as_ref()))
-        });
+        let is_hidden = inputs
+            .inputs
+            .get(&output.name)
+            .is_some_and(|input| !keys.iter_mut().any(|key| has_part(key, |part| Some(part) == input.as_ref())));
         if is_hidden && has_part(&mut value, is_aggregate) && !has_part(&mut value, is_draw) {
             totals.insert(output.name.clone(), value);
         }
@@ -87,7 +90,9 @@ pub fn bind_having(
         _ => {}
     });
     bind(&mut condition, inputs)?;
-    each_own_expression(&mut condition, |part| total_named(part).into_iter().for_each(|(_, total)| *part = total.clone()));
+    each_own_expression(&mut condition, |part| {
+        total_named(part).into_iter().for_each(|(_, total)| *part = total.clone())
+    });
     select.having = Some(condition);
     Ok(())
 }

@@ -180,7 +180,10 @@ fn in_alias(TableAlias { explicit, name, columns, at }: &TableAlias) -> Result<(
     refuse([
         // The parser takes the word for an alias, and what follows for another kind of join.
         (!explicit && is_word(name, &["positional"]), "POSITIONAL JOIN is not supported; join on row_number()"),
-        (!explicit && is_word(name, &["any", "paste"]), "ANY JOIN and PASTE JOIN are not supported; such an alias needs AS"),
+        (
+            !explicit && is_word(name, &["any", "paste"]),
+            "ANY JOIN and PASTE JOIN are not supported; such an alias needs AS",
+        ),
         (at.is_some(), "AT is not supported after a table"),
         (columns.iter().any(|it| it.data_type.is_some()), "an alias gives its columns no types; cast them"),
     ])

@@ -57,7 +57,8 @@ pub fn output_named<'a>(key: &mut Expr, inputs: &Level, outputs: &'a [Output]) -
     // As in DuckDB, an alias comes before a column of its name.
     let has_lost = |output: &Output| output.lost_alias.as_ref() == Some(&name);
     let is_hidden = |output: &Output| output.naming == Naming::Column && outputs.iter().any(has_lost);
-    let named = outputs.iter().filter(|it| has_lost(it) || it.name == name && it.naming != Naming::Text && !is_hidden(it));
+    let named =
+        outputs.iter().filter(|it| has_lost(it) || it.name == name && it.naming != Naming::Text && !is_hidden(it));
     let named = named.filter(|output| !(output.is_field && inputs.inputs.contains_key(&name)));
     named.unique_by(|output| &output.value).at_most_one().or_else(|_| ambiguous(&name))
 }
