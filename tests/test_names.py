@@ -572,6 +572,7 @@ def test_the_first_of_two_namesakes_keeps_the_name(cluster, tables, query):
         "SELECT DISTINCT UPPER(user) FROM t ORDER BY upper(user)",
         "SELECT * FROM u, u o WHERE u.k = o.k EXCEPT SELECT * FROM u, u o WHERE u.w < o.w ORDER BY 1, 4",
         "SELECT t.k, o.* FROM (SELECT k, sum(w) FROM u GROUP BY k) o LEFT JOIN t USING (k) ORDER BY 2",
+        "SELECT k, sum(v) AS v FROM t GROUP BY k UNION ALL SELECT 9, sum(v) FROM t ORDER BY sum(v), k",
         "SELECT unnest(l), v FROM t ORDER BY 2, 1",
         "SELECT DISTINCT ON (k) k, id FROM (FROM t ORDER BY v DESC) ORDER BY k",
         """SELECT id, last_value(id) OVER (PARTITION BY k RANGE BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)

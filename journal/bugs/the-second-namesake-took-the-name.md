@@ -4,6 +4,7 @@
 had been refused until names were bound. `SELECT *, -v AS v` was refused, and so was `sum(v) AS v ... HAVING v > 5`.
 `SELECT COUNT(*) ... ORDER BY count(*)` named its column `count(Int64(1)) AS count(*)`. An EXCEPT of two joins' `*` was
 newly refused. `SELECT unnest(a_struct), v ... ORDER BY 2` sorted by `v`, and not by the second column.
+`sum(v) AS v ... UNION ... ORDER BY sum(v)` failed its job.
 
 **Cause.** Aliases and stars claimed their names first, so a plain column before them was the one to be numbered. Keys
 were compared with items in the case in which they were written. DataFusion counts an unnested struct as one column.
@@ -11,7 +12,7 @@ were compared with items in the case in which they were written. DataFusion coun
 **Fix.** `fixes/duplicate_names.rs` gives out names from left to right, and writes out a `*` that has to give way. Within
 the same SELECT, ORDER BY still takes the alias. In HAVING, a name that would be an error as the input's column means
 the aggregate of that alias. Binding writes calls and casts in one way. The sides of an EXCEPT become subqueries where
-their names repeat. A position after an unnested struct is refused.
+their names repeat. An aggregate after a UNION means the branches' item. A position after an unnested struct is refused.
 
 **Cost.** An aggregate without an alias is named as it was written if it is sorted by, now also where the key has another
 case. A `*` over a call without an alias is not written out, so there the earlier column is still the one that is numbered.

@@ -17,6 +17,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 
+use super::group_by_keys::is_aggregate;
 use crate::desugar::Level;
 use crate::syntax::{
     Naming, Output, ambiguous, bare_name, column_name, each_own_expression, fill, has_part, has_subquery, identifier,
@@ -216,7 +217,8 @@ pub fn keep_to_result(keys: &mut [OrderByExpr], positions: Vec<Option<usize>>, c
         };
         let has_unknown = has_part(key, is_unknown);
         let has_no_name = !has_part(key, |part| column_name(part).is_some());
-        match position(key).or(in_branch.filter(|_| has_unknown || has_no_name)) {
+        let has_aggregate = has_part(key, is_aggregate);
+        match position(key).or(in_branch.filter(|_| has_unknown || has_no_name || has_aggregate)) {
             Some(position) => *key = number(position),
             None if has_unknown => {
                 return plan_err!(
