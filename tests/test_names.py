@@ -583,6 +583,18 @@ def test_everyday_uses_of_names_and_orders_are_answered(cluster, tables, query):
     tables.check(cluster, query, ordered=True)
 
 
+@pytest.mark.xfail(reason="the names of these columns are not known when names are bound", strict=True)
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT k FROM (SELECT t.k, o.* FROM (SELECT k, sum(w) FROM u GROUP BY k) o LEFT JOIN t USING (k))",
+        "SELECT count(*) FROM (SELECT v AS w, unnest(u) FROM t) NATURAL JOIN u",
+    ],
+)
+def test_columns_without_aliases_are_matched_as_in_duckdb(cluster, tables, query):
+    tables.check(cluster, query)
+
+
 def test_except_compares_both_of_two_namesakes(cluster):
     pairs, rows = EDGES + "SELECT * FROM edges a, edges b", ["1,10,1,10", "1,10,2,20", "2,20,1,10", "2,20,2,20"]
     assert answer(cluster, pairs + " EXCEPT SELECT 1, 2, 3, 4") == rows

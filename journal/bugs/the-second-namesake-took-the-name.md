@@ -17,4 +17,5 @@ their names repeat. An aggregate after a UNION means the branches' item. A posit
 **Cost.** An aggregate without an alias is named as it was written if it is sorted by, now also where the key has another
 case. A `*` over a call without an alias is not written out, so there the earlier column is still the one that is numbered.
 
-**Tests.** `test_the_first_of_two_namesakes_keeps_the_name` and the four tests after it in `tests/test_names.py`.
+**Tests.** `test_the_first_of_two_namesakes_keeps_the_name` and the tests after it in `tests/test_names.py`.
+`test_columns_without_aliases_are_matched_as_in_duckdb` is expected to fail.
