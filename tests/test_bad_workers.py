@@ -168,16 +168,24 @@ def test_a_job_ends_when_two_disks_of_three_hang(tmp_path):
         assert all(sickness.struck() for sickness in sicknesses)
 
 
-def test_a_standby_takes_over_from_a_coordinator_whose_only_worker_hangs(tmp_path):
+MOUNT_LOOKS_SLOW = pytest.mark.xfail(reason="a hung mount looks like a slow store", raises=TimeoutError, strict=True)
+
+
+@pytest.mark.parametrize(
+    "call, files, patience_s",
+    [("write", None, 90), pytest.param("read", "in/*", 30, marks=MOUNT_LOOKS_SLOW)],
+    ids=["disk", "mount"],
+)
+def test_a_standby_takes_over_from_a_coordinator_whose_only_worker_hangs(tmp_path, call, files, patience_s):
     """The sound worker reaches only the standby. That the active coordinator still hears a worker is of no use."""
     with Cluster(tmp_path, workers=0, coordinators=2, coordinator_arguments=SHORT_GRACE) as cluster:
-        _, sickness = add_sick_worker(cluster, "write")
+        _, sickness = add_sick_worker(cluster, call, files)
         job = cluster.submit(shuffle(tmp_path), options=SMALL_TASKS)
-        wait_for(sickness.struck, "the disk to hang")
+        wait_for(sickness.struck, "the worker to hang")
         sound = cluster.add_worker(start=False)
         sound.arguments[sound.arguments.index("--coordinator") + 1] = cluster.coordinators[1].address
         sound.start()
-        result = job.wait(patience_s=90)
+        result = job.wait(patience_s=patience_s)
     assert answer(result) == 240_000 and result.events.of("job_resumed")
 
 
