@@ -34,6 +34,15 @@ def test_a_with_query_has_the_same_sums_at_each_use(cluster, sales, named, total
     assert answer(cluster, sales + named.format(SHOPS.replace("sum(amount)", total)) + query) == [(500, 2, True)]
 
 
+@pytest.mark.parametrize("order", ["", "ORDER BY total"], ids=["unsorted", "sorted"])
+def test_subqueries_that_compute_with_an_outer_sum_of_doubles_find_their_rows(cluster, sales, order):
+    query = f"""SELECT count(*), count(tier), max(customers) > 0, bool_and(has_tier) FROM (
+                    SELECT customers, EXISTS (SELECT 1 FROM tiers WHERE least <= abs(total)) AS has_tier,
+                           (SELECT max(tier) FROM tiers WHERE least <= abs(total)) AS tier
+                    FROM ({SHOPS} {order}) shops)"""
+    assert answer(cluster, sales + query) == [(500, 500, True, True)]
+
+
 def test_a_subquery_finds_its_rows_for_an_outer_sum_of_doubles(cluster, sales):
     """The outer rows are read twice and joined on `total`, and every total is above the least tier."""
     query = f"""SELECT count(*), count(tier), max(customers) > 0 FROM (
@@ -121,20 +130,49 @@ def test_a_value_that_would_be_drawn_again_is_refused(cluster, query):
 
 
 def test_two_aggregates_of_random_are_not_taken_for_one(cluster):
-    """They have one name, so they may be refused."""
-    result = cluster.run("SELECT sum(random()) <> sum(random()) AS differ FROM range(100)", code=None)
-    assert result.code == 2 or result.rows["differ"].to_pylist() == [True]
+    assert answer(cluster, "SELECT sum(random()) <> sum(random()) FROM range(100)") == [(True,)]
+    assert cluster.query("SELECT sum(random()) FROM range(100)").rows.column_names == ["sum(random())"]
 
 
-@pytest.mark.xfail(reason="a correlated subquery is computed once for outer rows that look alike to it", strict=True)
-@pytest.mark.parametrize(
-    "value",
-    ["(SELECT random() + i * 0)", "(SELECT max(zero::TEXT || j) FROM range(1) s(j))"],
-    ids=["random", "negative_zero"],
-)
+FOR_EACH_ROW = {
+    "random": "(SELECT random() + i * 0)",
+    "random_for_equal_rows": "(SELECT random() + zero)",
+    "random_after_an_aggregate": "(SELECT max(j) + random() FROM range(3) s(j) WHERE j = zero)",
+    "random_choice": "(SELECT sum(random()) FROM range(9) s(j) WHERE j % 3 = zero AND random() < 2)",
+    "negative_zero": "(SELECT max(zero::TEXT || j) FROM range(1) s(j))",
+    "negative_zero_in_a_condition": "(SELECT count(*) FROM range(1) s(j) WHERE atan2(zero, -1) < j)",
+}
+ZEROS = "(VALUES (1, 0::DOUBLE), (2, '-0.0'::DOUBLE)) t (i, zero)"
+
+
+@pytest.mark.parametrize("value", FOR_EACH_ROW.values(), ids=FOR_EACH_ROW)
 def test_a_correlated_subquery_is_computed_for_each_outer_row(cluster, value):
-    rows = "(VALUES (1, 0::DOUBLE), (2, '-0.0'::DOUBLE)) t (i, zero)"
-    assert answer(cluster, f"SELECT count(DISTINCT {value}) FROM {rows}") == [(2,)]
+    assert answer(cluster, f"SELECT count(DISTINCT {value}) FROM {ZEROS}") == [(2,)]
+
+
+@pytest.mark.xfail(reason="the distinct outer values are found by grouping, which drops the sign of zero", strict=True)
+def test_a_correlated_subquery_sees_a_negative_zero_in_a_struct(cluster):
+    value = "(SELECT max(point['x']::TEXT || j) FROM range(1) s(j))"
+    assert answer(cluster, f"SELECT count(DISTINCT {value}) FROM (SELECT {{'x': zero}} AS point FROM {ZEROS})") == [
+        (2,)
+    ]
+
+
+def test_each_outer_row_gets_a_sample_of_its_own(cluster, sales):
+    """A shop has 800 sales, and 20 of the outer rows. One choice for each shop would make 1,000 in all."""
+    query = """SELECT count(*), count(DISTINCT chosen) > 15000 FROM (SELECT * FROM sales WHERE id < 10000) a,
+                   LATERAL (SELECT id AS chosen FROM sales b WHERE b.shop = a.shop ORDER BY random() LIMIT 2)"""
+    assert answer(cluster, sales + query) == [(20_000, True)]
+
+
+def test_a_with_query_does_not_draw_again_for_each_outer_row(cluster):
+    query = f"WITH w AS (SELECT random() AS r) SELECT count(DISTINCT (SELECT r + i * 0 FROM w)) FROM {ZEROS}"
+    assert answer(cluster, query) == [(1,)]
+
+
+def test_a_subquery_that_would_draw_again_to_look_for_nulls_is_refused(cluster):
+    query = f"SELECT i IN (SELECT j FROM range(9) s(j) WHERE j >= i AND random() < 0.5) FROM {ZEROS}"
+    assert "Write the join yourself" in cluster.run(query, code=2).stderr
 
 
 IS_ITSELF = "CREATE FUNCTION is_itself(x DOUBLE) RETURNS BOOLEAN RETURN x = x;"

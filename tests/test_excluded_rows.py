@@ -17,6 +17,7 @@ QUERIES = {
     "to_date_in_a_case": """
         SELECT id FROM raw WHERE CASE WHEN day LIKE '20%' THEN to_date(day) < '2027-01-06' ELSE false END""",
     "guard_that_may_fail_too": "SELECT id FROM raw WHERE id * 2 <> 4 AND amount::INT < 50",
+    "remainder": "SELECT id FROM raw WHERE id <> 2 AND 3 % (id - 2) = 0 AND id < 3",
     "guard_that_is_null": "SELECT id FROM raw WHERE TRY_CAST(amount AS INT) > 0 AND amount::INT < 50",
     "or": "SELECT id FROM raw WHERE NOT (amount = 'n/a' OR amount::INT > 50)",
     "overflow": "SELECT id FROM raw WHERE id < 2 AND id * 9000000000000000000 > 0",
@@ -41,6 +42,8 @@ QUERIES = {
         WHERE EXISTS (SELECT 1 FROM raw WHERE raw.id = good.id AND amount::INT = 12)""",
     "not_looked_up_by_in": """
         SELECT id FROM (VALUES (1), (3)) good (id) WHERE 12 IN (SELECT amount::INT FROM raw WHERE raw.id = good.id)""",
+    "in_under_or": "SELECT count(*) - 1 FROM raw WHERE amount = 'n/a' OR amount::INT IN (SELECT 12)",
+    "not_in_under_case": "SELECT sum(CASE WHEN id <> 2 THEN amount::INT NOT IN (SELECT 12) END::INT) FROM raw",
     "beside_random": "SELECT sum((amount <> 'n/a' AND amount::INT + random() < 50)::INT) FROM raw",
     "after_having": "SELECT min(id) FROM raw GROUP BY amount HAVING min(day) <> 'unknown' AND amount::INT < 50",
     "after_a_window": """
@@ -61,22 +64,62 @@ def test_a_row_that_was_filtered_out_does_not_fail_the_job(cluster, tmp_path, qu
     assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(1,)]
 
 
-def test_a_row_that_is_not_excluded_still_fails_the_job(cluster, tmp_path):
-    query = "SELECT id FROM raw JOIN (VALUES (1), (2)) good (id) USING (id) WHERE id > 0 AND amount::INT < 50"
-    assert "n/a" in cluster.run(csv_table(tmp_path, "raw", RAW) + query, code=1).stderr
-
-
-@pytest.mark.xfail(reason="a key is computed for all rows of its side, before any are paired", strict=True)
 @cases(
     "query",
     [
-        "SELECT raw.id FROM raw JOIN (VALUES (1, 12)) good (id, n) ON raw.id = good.id AND amount::INT = n",
-        "SELECT count(*) - 1 FROM raw WHERE amount = 'n/a' OR amount::INT IN (SELECT 12)",
+        "SELECT id FROM raw JOIN (VALUES (1), (2)) good (id) USING (id) WHERE id > 0 AND amount::INT < 50",
+        "SELECT * FROM (VALUES (1), (2)) good (id) LEFT JOIN raw ON raw.id = good.id AND amount::INT < 50",
+        "SELECT id FROM raw WHERE id = 1 OR amount::INT IN (SELECT 12)",
     ],
-    ids=["second_key", "in_under_or"],
+    ids=["after_a_join", "in_the_condition_of_a_join", "in_under_or"],
 )
-def test_a_key_does_not_fail_on_rows_that_need_no_partner(cluster, tmp_path, query):
+def test_a_row_that_is_not_excluded_still_fails_the_job(cluster, tmp_path, query):
+    assert "n/a" in cluster.run(csv_table(tmp_path, "raw", RAW) + query, code=1).stderr
+
+
+PAIRS = {
+    "next_row": ("big a JOIN big b ON a.g = b.g WHERE a.id = b.id + 3", 299_997),
+    "next_minute": ("big a JOIN big b ON a.id > b.id WHERE a.ts = b.ts + INTERVAL '1 minute'", 299_999),
+    "key_in_each_alternative": (
+        "big a JOIN big b ON (a.id = b.id + 1 AND a.g = 1) OR (a.id = b.id + 1 AND b.g = 1)",
+        200_000,
+    ),
+    "key_with_a_subquery": ("big a JOIN big b ON a.id = coalesce(b.id, (SELECT max(g) FROM big))", 300_000),
+    "beside_random": ("big a, big b WHERE a.id = b.id + 1 AND random() < 2", 299_999),
+    "below_unnest": ("(SELECT a.id AS i, b.id AS j, unnest([1]) FROM big a, big b) WHERE i = j + 1", 299_999),
+    "few_rows_of_each": (
+        "big a, big b WHERE date_trunc('hour', a.ts) = '2027-01-02 03:00' AND b.id * 2 = 8 AND a.id > b.id",
+        60,
+    ),
+    "few_rows_in_the_condition": ("big a JOIN big b ON a.g = b.g AND a.id + 1 = 4 AND b.id::TEXT::INT < 9", 3),
+}
+
+
+@cases("tables, count", PAIRS.values(), ids=PAIRS)
+def test_a_condition_that_may_fail_still_keeps_a_join_from_pairing_all_rows(cluster, tables, count):
+    """Tens of billions of pairs would outlast the test."""
+    big = """WITH big AS (SELECT i AS id, i % 3 AS g, to_timestamp(1798761600 + i * 60)::TIMESTAMP AS ts
+                          FROM range(300000) r(i))"""
+    query = f"{big} SELECT count(*) FROM {tables}"
+    assert answer(cluster, query) == [(count,)]
+
+
+def test_a_key_that_overflows_has_no_partner(cluster):
+    tables = "(VALUES (9223372036854775807), (1)) a (x), (VALUES (2), (NULL), (-9223372036854775807 - 1)) b (y)"
+    assert answer(cluster, f"SELECT x FROM {tables} WHERE y = x + 1") == [(1,)]
+
+
+@pytest.mark.xfail(reason="a key is computed for all rows of its side, before any are paired", strict=True)
+def test_a_key_does_not_fail_on_rows_that_need_no_partner(cluster, tmp_path):
+    query = "SELECT raw.id FROM raw JOIN (VALUES (1, 12)) good (id, n) ON raw.id = good.id AND amount::INT = n"
     assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(1,)]
+
+
+def test_deeply_nested_conditions_that_may_fail_can_be_planned(cluster):
+    levels = "".join(f"(a + {level} > b {'OR' if level % 2 else 'AND'} " for level in range(20))
+    values = "(VALUES (0), (NULL), (3)) a (a), (VALUES (-1), (0), (NULL), (9), (40)) b (b)"
+    query = f"SELECT a, b, {levels} a + b > 0 {')' * 20} AS holds FROM {values}"
+    assert answer(cluster, query) == sorted(connect().sql(query).fetchall(), key=repr)
 
 
 def test_a_guarded_and_or_or_is_null_where_it_should_be(cluster):

@@ -258,6 +258,16 @@ def test_distinct_on_reads_its_keys_as_order_by_does(cluster, query, expected):
     assert answer(cluster, STAFF + query) == expected
 
 
+@cases(
+    "condition",
+    bare="EXISTS (SELECT 1 FROM (SELECT 'Ann' AS customer, 1 AS buyer) orders WHERE buyer = id)",
+    beside_a_struct="EXISTS (SELECT 1 FROM (SELECT {'id': 5} AS customer, 1 AS buyer) orders WHERE buyer = id)",
+    beside_an_alias="EXISTS (SELECT count(*) AS customer FROM range(1) HAVING count(*) = id)",
+)
+def test_an_inner_column_does_not_hide_the_columns_of_an_outer_table_of_its_name(cluster, condition):
+    assert answer(cluster, f"SELECT id FROM (VALUES (1), (2)) customer (id) WHERE {condition}") == ["1"]
+
+
 def test_a_with_query_keeps_its_outer_row_wherever_it_is_used(cluster):
     """`staff.id` in `team` is the outer row's, although the SELECT that uses `team` has a `staff` of its own."""
     query = """SELECT id, (WITH team AS (SELECT dept FROM staff s WHERE s.boss = staff.id)

@@ -9,11 +9,11 @@ column each time that it was chosen. Calls were told apart only by their SELECT.
 
 **Fix.** `may_vary` lists what repeats, and the rest is computed once, for the rows and columns that some use wants. A task
 evaluates each column once. A call is labelled with its place in the script, and drawn after an `unnest`. Where the parser
-would copy a call, the query is refused with the way out. Still open: a correlated subquery is computed for each distinct
-outer value at most, and some of its draws are made before that. One run for each row would need a join of all pairs.
+would copy a call, the query is refused with the way out. An aggregate's argument that draws is named by its labels.
+Correlated subqueries have [a page of their own](outer-rows-that-looked-alike.md).
 
-**Cost.** Those refusals, and that of two `sum(random())` in one SELECT, which have one name.
+**Cost.** Those refusals.
 A view with a sum of doubles that is used twice is stored, and no runtime filter reaches into it.
-A subquery that needs such outer rows twice is refused if they are also sorted or correlated.
+A subquery that needs such outer rows twice is refused if they are also correlated.
 
 **Tests.** `tests/test_computed_once.py`.

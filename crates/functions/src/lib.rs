@@ -66,7 +66,7 @@ fn build() -> Result<SessionState> {
         &[blame::CAST, precision::CHECKED, OF_ONE_ROW, nested::WITHOUT_HIDDEN_VALUES, nested::SORT_KEY],
     ]
     .concat();
-    let markers = [Marker::Sealed, Marker::SpelledOut, Marker::Nullable].map(Marker::function);
+    let markers = [Marker::Sealed, Marker::SpelledOut, Marker::Nullable, Marker::OrElse].map(Marker::function);
     let ours = simple.into_iter().map(Simple::function).chain(markers);
     for function in ours.chain(random::functions()) {
         state.register_udf(function)?;

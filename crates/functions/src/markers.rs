@@ -36,6 +36,8 @@ pub enum Marker {
     SpelledOut,
     /// The call's type says that it may be NULL, whatever its argument's says.
     Nullable,
+    /// For a row whose value fails, a task takes the second argument, which is a constant of the same type.
+    OrElse,
 }
 
 impl Marker {
@@ -43,9 +45,10 @@ impl Marker {
         self.function().call(vec![value])
     }
 
-    pub(crate) fn function(self) -> Arc<ScalarUDF> {
+    pub fn function(self) -> Arc<ScalarUDF> {
         let signature = match self {
             Marker::SpelledOut => Signature::variadic_any(Volatility::Immutable),
+            Marker::OrElse => Signature::any(2, Volatility::Immutable),
             _ => Signature::any(1, Volatility::Immutable),
         };
         Arc::new(Marked(self, signature).into())
@@ -98,12 +101,14 @@ impl ScalarUDFImpl for Marked {
             Marker::Sealed => "sealed",
             Marker::SpelledOut => "spelled_out",
             Marker::Nullable => "nullable",
+            Marker::OrElse => "or_else",
         }
     }
 
     fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
         Ok(match self.0 {
             Marker::Sealed | Marker::Nullable => arguments[0].schema_name().to_string(),
+            Marker::OrElse => format!("or_else({}, {})", arguments[0].schema_name(), arguments[1]),
             Marker::SpelledOut => match arguments {
                 [_, _, Expr::Literal(name, _)] => name.to_string(),
                 [value, Expr::Literal(number, _)] => format!("{}__unique_{number}", in_full(value.clone())?),
@@ -122,12 +127,13 @@ impl ScalarUDFImpl for Marked {
 
     fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
         let field = &arguments.arg_fields[0];
-        Ok(if self.0 == Marker::Nullable { Arc::new((**field).clone().with_nullable(true)) } else { field.clone() })
+        let adds_nulls = matches!(self.0, Marker::Nullable | Marker::OrElse);
+        Ok(if adds_nulls { Arc::new((**field).clone().with_nullable(true)) } else { field.clone() })
     }
 
     fn simplify(&self, mut arguments: Vec<Expr>, _: &SimplifyContext) -> Result<ExprSimplifyResult> {
         Ok(match self.0 {
-            Marker::Sealed | Marker::Nullable => ExprSimplifyResult::Original(arguments),
+            Marker::Sealed | Marker::Nullable | Marker::OrElse => ExprSimplifyResult::Original(arguments),
             Marker::SpelledOut => ExprSimplifyResult::Simplified(arguments.remove(0)),
         })
     }

@@ -25,6 +25,7 @@ mod files;
 mod indexed;
 mod join;
 mod memory;
+mod or_else;
 mod packed_join;
 mod packed_keys;
 mod pipeline;

@@ -128,6 +128,17 @@ pub fn find_node(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> Result<bool>
     Ok(found)
 }
 
+/// How many parts the expression has.
+pub fn size_of(expr: &Expr) -> usize {
+    let mut parts = 0;
+    let count = |_: &Expr| {
+        parts += 1;
+        Ok(TreeNodeRecursion::Continue)
+    };
+    expr.apply(count).expect("counting cannot fail");
+    parts
+}
+
 /// The divisor, if this is a division or a remainder.
 pub fn divisor(part: &Expr) -> Option<&Expr> {
     match part {

@@ -32,12 +32,12 @@ pub type Declared<'a> = &'a dyn Fn(&ObjectName) -> Vec<String>;
 /// A table may share its name with one further out, unless a subquery reads that one, which a first walk finds out. To
 /// rename every such table would hide from the stage planner that two parts of a query are the same.
 pub fn resolve(query: &mut Query, declared: Declared) -> Result<Vec<String>> {
-    let walk = |query: &mut Query, reserved| {
-        let mut walk = Walk { declared, named: Vec::new(), sight: Sight::default(), reserved, renamed: 0 };
-        walk.query(query, None, Branch::Alone).map(|columns| (columns, walk.sight.read_from_inside))
+    let walk = |query: &mut Query, reserved, hidden| {
+        let mut walk = Walk { declared, named: Vec::new(), sight: Sight::default(), reserved, hidden, renamed: 0 };
+        walk.query(query, None, Branch::Alone).map(|columns| (columns, walk.sight))
     };
-    let (_, reserved) = walk(&mut query.clone(), HashSet::new())?;
-    Ok(walk(query, reserved)?.0)
+    let (_, seen) = walk(&mut query.clone(), HashSet::new(), HashSet::new())?;
+    Ok(walk(query, seen.read_from_inside, seen.hidden_by_columns)?.0)
 }
 
 struct Walk<'a> {
@@ -47,6 +47,8 @@ struct Walk<'a> {
     sight: Sight,
     /// The aliases that no table may take from one further out.
     reserved: HashSet<Ident>,
+    /// The aliases that no table may have at all.
+    hidden: HashSet<Ident>,
     /// How many tables have been given another alias.
     renamed: usize,
 }
@@ -273,7 +275,9 @@ impl Walk<'_> {
             (None, None) => unnamed_subqueries::name_for(position),
         };
         let mut given = identifier(&name);
-        let is_taken = sides.has_table(&given) || self.reserved.contains(&given) && self.sight.has_table(&given);
+        let is_taken = sides.has_table(&given)
+            || self.hidden.contains(&given)
+            || self.reserved.contains(&given) && self.sight.has_table(&given);
         if is_taken {
             self.renamed += 1;
             given = identifier(&unnamed_subqueries::made_unique(&name, self.renamed));

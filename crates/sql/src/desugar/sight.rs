@@ -63,6 +63,10 @@ impl Level {
         }
     }
 
+    fn has_name(&self, name: &String) -> bool {
+        self.aliases.contains(name) || self.tables.iter().any(|table| table.columns.contains(name))
+    }
+
     /// If that is of a struct, its fields are columns whose names only their types would tell.
     fn has_unnamed_unnest(&self) -> bool {
         self.inputs.keys().any(|name| name.starts_with("unnest("))
@@ -90,6 +94,8 @@ pub struct Sight {
     pub levels: Vec<Level>,
     /// The aliases of the tables that a subquery has read from outside itself.
     pub read_from_inside: HashSet<Ident>,
+    /// Those of them that are also the name of a nearer column. DataFusion would look for a field of that.
+    pub hidden_by_columns: HashSet<Ident>,
 }
 
 impl Sight {
@@ -102,9 +108,11 @@ impl Sight {
         let parts = written.iter().map(normalized).collect_vec();
         let mut may_be_nearer =
             parts.len() == 1 && self.levels.last().is_some_and(|own| own.early_aliases.contains(&parts[0]));
+        let mut nearer: Vec<&Level> = Vec::new();
         for (distance, level) in self.levels.iter_mut().rev().enumerate() {
             let Some((mut value, length)) = level.find(&parts)? else {
                 may_be_nearer |= parts.len() == 1 && level.has_unnamed_unnest();
+                nearer.push(level);
                 continue;
             };
             if may_be_nearer && distance > 0 {
@@ -114,6 +122,8 @@ impl Sight {
             each_expression(&mut value, |part| {
                 if let Expr::CompoundIdentifier(names) = part {
                     self.read_from_inside.extend((distance > 0).then(|| names[0].clone()));
+                    let is_hidden = nearer.iter().any(|level| level.has_name(&normalized(&names[0])));
+                    self.hidden_by_columns.extend(is_hidden.then(|| names[0].clone()));
                     (names[0].span, names[1].span) = (written[0].span, written[length - 1].span);
                 }
             });

@@ -13,6 +13,8 @@ use datafusion::logical_expr::{BinaryExpr, Expr};
 use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
 use reweave_functions::{Marker, has_unwritten_brackets};
 
+use super::unnamed_subqueries::made_unique;
+
 #[derive(Debug)]
 pub struct SpellOut;
 
@@ -37,7 +39,14 @@ fn spell_out(arguments: Vec<Expr>) -> Result<Vec<Expr>> {
             return Ok(argument.alias(name));
         }
         let is_ambiguous = argument.any_column_refs() && argument.exists(|part| Ok(is_left_out_of_names(part)))?;
-        Ok(if is_ambiguous { Marker::SpelledOut.around(argument) } else { argument })
+        let argument = if is_ambiguous { Marker::SpelledOut.around(argument) } else { argument };
+        if !argument.is_volatile() {
+            return Ok(argument);
+        }
+        // Two calls of `random()` differ only in their labels, which names leave out too.
+        let label = BuildHasherDefault::<DefaultHasher>::new().hash_one(argument.to_string());
+        let name = made_unique(&argument.schema_name().to_string(), label as usize);
+        Ok(argument.alias(name))
     };
     arguments.into_iter().map(spell).collect()
 }

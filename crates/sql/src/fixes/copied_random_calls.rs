@@ -7,11 +7,14 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, Result, plan_err};
+use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Distinct, Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Union, Window, lit};
 use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 
-use crate::plans::{columns_of, compared_parts, edit_expressions, fresh_column, project_as, rewrite_expressions};
+use crate::plans::{
+    columns_of, compared_parts, edit_expressions, filtered, fresh_column, project_as, rewrite_expressions,
+};
 
 /// DataFusion writes an alias out wherever HAVING, QUALIFY or DISTINCT ON uses it, and each copy would draw for itself.
 pub fn refuse_copied_aliases(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
@@ -76,6 +79,16 @@ pub fn compute_once(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<T
                 return plan_err!("only an inner join may have random() in its condition; draw it in a subquery");
             };
             return compute_once(LogicalPlanBuilder::new(LogicalPlan::Join(join)).filter(condition)?.build()?, config);
+        }
+        // The other conditions may be what joins the tables, or what looks up the outer row.
+        (LogicalPlan::Filter(filter), &[input])
+            if let (drawn, others) = split_conjunction_owned(filter.predicate.clone())
+                .into_iter()
+                .partition::<Vec<_>, _>(Expr::is_volatile)
+                && !drawn.is_empty()
+                && !others.is_empty() =>
+        {
+            return compute_once(filtered(filtered(input.clone(), others)?, drawn)?, config);
         }
         // The keys of a grouping set are found by name, and LIMIT's numbers cannot be columns.
         (LogicalPlan::Aggregate(total), _)

@@ -10,9 +10,10 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::split_binary_owned;
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, binary_expr, lit};
+use reweave_functions::Marker;
 
 use super::simplify::keeps_every_value;
-use crate::plans::{compares, divisor};
+use crate::plans::{compares, divisor, size_of};
 
 /// These give a result for all arguments of the types that they take.
 const TOTAL_FUNCTIONS: &str = "array_has array_has_all array_has_any ascii btrim canonical_float cardinality ceil \
@@ -29,7 +30,7 @@ pub fn may_fail(expr: &Expr, schema: &DFSchema) -> bool {
     let mut found = false;
     let visited = expr.apply(|part| {
         if !is_total(part, schema) {
-            if is_bound_of_subquery(part) {
+            if is_bound_of_subquery(part) || is_caught(part) {
                 return Ok(TreeNodeRecursion::Jump);
             }
             found = true;
@@ -53,6 +54,48 @@ fn is_bound_of_subquery(part: &Expr) -> bool {
     !part.any_column_refs()
         && part.contains_scalar_subquery()
         && !part.exists(|inner| Ok(divisor(inner).is_some())).unwrap_or(true)
+}
+
+fn is_caught(part: &Expr) -> bool {
+    matches!(part, Expr::ScalarFunction(call) if call.name() == "or_else")
+}
+
+/// A copy of the condition that may go anywhere, since it keeps the rows for which it fails. The original comes later.
+pub fn lenient(condition: &Expr) -> Expr {
+    Marker::OrElse.function().call(vec![condition.clone(), lit(true)])
+}
+
+/// Turns an equality such as `a.rank = b.rank + 1` into one that cannot fail. Its one risk is a result that does not
+/// fit the type, and that is not equal to the other side.
+pub fn without_overflow(condition: &Expr, schema: &DFSchema) -> Option<Expr> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else { return None };
+    let (risky, safe) = if may_fail(left, schema) { (left, right) } else { (right, left) };
+    let data_type = risky.get_type(schema).ok()?;
+    let operands = match &**risky {
+        // Outside UTC, a time can also fall into a gap of the clock.
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right })
+            if keeps_every_value(&DataType::Date32, &data_type) =>
+        {
+            vec![&**left, right]
+        }
+        Expr::ScalarFunction(call)
+            if matches!(call.name(), "checked_add" | "checked_subtract" | "checked_multiply") =>
+        {
+            call.args.iter().collect()
+        }
+        _ => return None,
+    };
+    let is_pair = risky.any_column_refs() && safe.any_column_refs() && may_fail(risky, schema);
+    if !is_pair || operands.into_iter().chain([&**safe]).any(|part| may_fail(part, schema)) {
+        return None;
+    }
+    Some((**safe).clone().eq(or_null(risky, schema).ok()?))
+}
+
+/// The value, or NULL where it fails.
+pub fn or_null(value: &Expr, schema: &DFSchema) -> Result<Expr> {
+    let null = lit(ScalarValue::try_new_null(&value.get_type(schema)?)?);
+    Ok(Marker::OrElse.function().call(vec![value.clone(), null]))
 }
 
 /// Whether this one step gives a result whenever its operands do.
@@ -112,11 +155,12 @@ fn is_total_cast(from: &DataType, to: &DataType) -> bool {
 pub fn guarded(expr: Expr, is_condition: bool, schema: &DFSchema) -> Result<Expr> {
     match expr {
         Expr::BinaryExpr(BinaryExpr { op: op @ (Operator::And | Operator::Or), .. }) => {
-            if !may_fail(&expr, schema) {
+            // A failure that is caught is slow, so it is worth a guard too.
+            let waits = |part: &Expr| may_fail(part, schema) || part.exists(|it| Ok(is_caught(it))).unwrap_or(true);
+            if !waits(&expr) {
                 return Ok(expr);
             }
-            let (risky, safe): (Vec<_>, Vec<_>) =
-                split_binary_owned(expr, op).into_iter().partition(|part| may_fail(part, schema));
+            let (risky, safe): (Vec<_>, Vec<_>) = split_binary_owned(expr, op).into_iter().partition(waits);
             let combine = |left, right| binary_expr(left, op, right);
             let steps = safe.into_iter().reduce(combine).map(Ok).into_iter();
             let mut steps = steps
@@ -124,8 +168,13 @@ pub fn guarded(expr: Expr, is_condition: bool, schema: &DFSchema) -> Result<Expr
                 .collect::<Result<Vec<_>>>()?;
             let settled = lit(op == Operator::Or);
             if !is_condition {
-                // Each row takes one branch, so no step is evaluated twice.
                 let then = |so_far: Expr, step: Expr| {
+                    // The smaller of the two is written twice, or nested conditions would double with each level.
+                    if size_of(&so_far) < size_of(&step) && !so_far.is_volatile() {
+                        let is_open = binary_expr(so_far.clone(), Operator::IsDistinctFrom, settled.clone());
+                        return combine(so_far, Expr::Case(Case::new(None, vec![(is_open.into(), step.into())], None)));
+                    }
+                    // Each row takes one branch, so the step is not evaluated twice.
                     let unknown = combine(lit(ScalarValue::Boolean(None)), step.clone());
                     let branches = [(settled.clone(), settled.clone()), (lit(op == Operator::And), step)];
                     let branches = branches.map(|(when, then)| (when.into(), then.into()));

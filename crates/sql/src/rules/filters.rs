@@ -2,7 +2,8 @@
 //!
 //! Columns are traced by their positions. A condition that [may fail](super::failures) passes only the operators that
 //! drop no rows, and never overtakes another condition. Where it must stay, a copy goes on as a *hint*. A hint ends among
-//! a scan's filters, which skip what they can and ignore their own failures.
+//! a scan's filters, which skip what they can and ignore their own failures. Below a join it also leaves a
+//! [lenient] copy, so that the join does not pair rows that would then be dropped.
 //!
 //! The one exception is a condition that makes a join feasible, such as `a.day + 1 = b.day`. Like any key, each of its
 //! sides is computed for all rows of its table that the table's own conditions leave.
@@ -10,7 +11,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, HashMap, NullEquality, Result};
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
@@ -20,9 +21,11 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use itertools::Itertools;
+use reweave_functions::Marker;
 
-use super::failures::may_fail;
+use super::failures::{lenient, may_fail, without_overflow};
 use super::simplify::Simplifier;
+use crate::plans::size_of;
 
 /// A condition that uses a computed column several times gets a copy of the computation for each. It may grow by this
 /// many parts at one operator, or else a chain of projections would make it grow exponentially.
@@ -54,7 +57,7 @@ impl Pusher<'_> {
     fn push(&self, plan: LogicalPlan, mut conditions: Conditions) -> Result<LogicalPlan> {
         let schema = plan.schema().clone();
         let parts = conditions.required.into_iter().flat_map(split_conjunction_owned);
-        conditions.required = parts.filter(|part| *part != lit(true)).unique().collect();
+        conditions.required = parts.filter(|part| part.as_literal() != lit(true).as_literal()).unique().collect();
         if conditions.required.iter().any(|part| part.as_literal().is_some()) {
             return Ok(LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema }));
         }
@@ -67,11 +70,17 @@ impl Pusher<'_> {
             LogicalPlan::TableScan(mut scan) => {
                 let hints = conditions.hints.iter().flat_map(split_conjunction);
                 let usable = conditions.required.iter().chain(hints).filter(|part| !part.contains_scalar_subquery());
-                scan.filters = scan.filters.iter().chain(usable).unique().cloned().collect();
+                let usable = usable.flat_map(|part| split_conjunction_owned(Marker::OrElse.remove(part.clone()).data));
+                scan.filters = scan.filters.into_iter().chain(usable).unique().collect();
                 filtered(LogicalPlan::TableScan(scan), conditions.required)
             }
             LogicalPlan::Join(join) => {
                 let join = self.without_useless_padding(join, &conditions.required)?;
+                let with_keys = |part: Expr| match without_overflow(&part, &schema) {
+                    Some(key) => vec![key],
+                    None => [common_keys(&part, &schema), vec![part]].concat(),
+                };
+                conditions.required = conditions.required.into_iter().flat_map(with_keys).collect();
                 if is_plain(&join) {
                     self.through_inner_joins(join, conditions)
                 } else {
@@ -97,6 +106,7 @@ impl Pusher<'_> {
             if can_pass(&part) && (keeps_rows || !may_fail(&part, schema)) {
                 passing.required.push(part);
             } else {
+                passing.required.extend(common_keys(&part, schema).into_iter().filter(can_pass));
                 hints.push(part.clone());
                 staying.push(part);
             }
@@ -194,6 +204,9 @@ impl Pusher<'_> {
 
         let (mut below, mut staying) = ([Conditions::default(), Conditions::default()], Vec::new());
         let mut on = join.filter.take().map(split_conjunction_owned).unwrap_or_default();
+        let alternatives = on.iter().filter(|part| without_overflow(part, &both).is_none());
+        on.extend(alternatives.flat_map(|part| common_keys(part, &both)).collect_vec());
+        let can_join = |part: &Expr| !part.contains_scalar_subquery() || is_key(part, [&schemas[0], &schemas[1]]);
         // What is known of every pair that matters.
         let mut known = on.clone();
         let mut hints = conditions.hints;
@@ -204,8 +217,12 @@ impl Pusher<'_> {
                     known.push(part.clone());
                     below[side].required.push(part);
                 }
-                None if is_safe && join.join_type == Inner && !part.contains_scalar_subquery() => on.push(part),
-                _ => {
+                None if is_safe && join.join_type == Inner && can_join(&part) => on.push(part),
+                own => {
+                    if let Some(side) = own {
+                        known.push(lenient(&part));
+                        below[side].required.push(lenient(&part));
+                    }
                     for side in (0..2).filter(|&side| is_unpadded[side]) {
                         below[side].required.extend(implied(&part, &schemas[side]));
                     }
@@ -248,7 +265,9 @@ impl Pusher<'_> {
                 for side in (0..2).filter(|&side| needs_match[side]) {
                     below[side].required.extend(implied(part, &schemas[side]));
                 }
-                own.filter(|_| !part.is_volatile()).into_iter().for_each(|side| below[side].hints.push(part.clone()));
+                own.filter(|_| !part.is_volatile())
+                    .into_iter()
+                    .for_each(|side| below[side].required.push(lenient(part)));
                 true
             }
         });
@@ -307,12 +326,7 @@ fn can_trace(condition: &Expr, schema: &DFSchema, sources: &[Option<Expr>]) -> b
     let mut uses = HashMap::new();
     condition.add_column_ref_counts(&mut uses);
     let growth = uses.into_iter().map(|(column, uses)| {
-        let mut parts = 0;
-        let count = |_: &Expr| {
-            parts += 1;
-            Ok(TreeNodeRecursion::Continue)
-        };
-        sources[schema.maybe_index_of_column(column)?].as_ref()?.apply(count).ok()?;
+        let parts = size_of(sources[schema.maybe_index_of_column(column)?].as_ref()?);
         Some((uses - 1) * (parts - 1))
     });
     growth.sum::<Option<usize>>().is_some_and(|growth| growth <= MAX_GROWTH)
@@ -376,6 +390,20 @@ fn with_guarded_keys(on: &[Expr], index: usize, sides: &[DFSchemaRef; 2], both: 
             binary_expr(guard(*left), op, guard(*right))
         }
         other => other,
+    }
+}
+
+/// The equalities [without overflow](without_overflow) that hold in every alternative of the condition.
+fn common_keys(condition: &Expr, schema: &DFSchema) -> Vec<Expr> {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) => {
+            let [left, right] = [left, right].map(|side| common_keys(side, schema));
+            match op {
+                Operator::And => [left, right].concat(),
+                _ => left.into_iter().filter(|key| right.contains(key)).collect(),
+            }
+        }
+        other => without_overflow(other, schema).into_iter().collect(),
     }
 }
 

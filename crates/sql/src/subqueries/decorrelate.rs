@@ -24,6 +24,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 
+use super::alike_rows::adds_only_signs;
 use super::{can_wait, is_correlated, refuse};
 use crate::plans::{columns_of, filtered, find_node, fresh_column, may_vary, named_as, row_number};
 use crate::rules::failures::may_fail_for_a_row;
@@ -138,7 +139,11 @@ pub fn varying_outer_rows(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
         }
         _ => Ok(false),
     })?;
-    Ok(domain.map(|domain| domain.inputs()[0].clone()))
+    let Some(mut rows) = domain.as_ref().map(|domain| domain.inputs()[0]) else { return Ok(None) };
+    while adds_only_signs(rows) {
+        rows = rows.inputs()[0];
+    }
+    Ok(Some(rows.clone()))
 }
 
 /// The query in which a subquery stands.
@@ -163,7 +168,7 @@ impl OuterQuery<'_> {
     }
 
     /// All of this query's columns that the subquery uses.
-    fn columns(&self) -> Vec<Column> {
+    pub fn columns(&self) -> Vec<Column> {
         self.own(self.subquery.all_out_ref_exprs())
     }
 
@@ -265,7 +270,7 @@ impl OuterQuery<'_> {
 
     /// The two copies of some outer rows would be decorrelated in turn, and then no longer be recognized as equal.
     fn has_domain(&self) -> Result<bool> {
-        Ok(!((is_correlated(self.rows) || is_sorted(self.rows)) && may_vary(self.rows)?))
+        Ok(!(is_correlated(self.rows) && may_vary(self.rows)?))
     }
 
     /// Joins the domain to `input` on its conditions. Returns the domain's columns too, which are the new keys.
@@ -402,7 +407,12 @@ impl OuterQuery<'_> {
         };
         let keys = plan.on.iter().map(|(left, right)| binary_expr(left.clone(), equality, right.clone()));
         let on = conjunction(keys.chain(plan.filter.clone())).unwrap_or(lit(true));
-        let (left, right) = (self.decorrelate(&plan.left)?, self.decorrelate(&plan.right)?);
+        // A join keeps no order. A side that is left as it is stays equal to its copy in a domain.
+        let side = |rows: &LogicalPlan| match self.own(rows.all_out_ref_exprs()).is_empty() {
+            true => Ok(Decorrelated::new(rows.clone(), Vec::new())),
+            false => self.decorrelate(rows),
+        };
+        let (left, right) = (side(&plan.left)?, side(&plan.right)?);
         let keeps_right =
             matches!(plan.join_type, JoinType::Right | JoinType::RightSemi | JoinType::RightAnti | JoinType::Full);
         if plan.join_type == JoinType::Inner {

@@ -14,11 +14,13 @@
 //!
 //! A value that does not depend on the outer row stays a subquery. The stage planner runs it first.
 
+mod alike_rows;
 mod decorrelate;
 pub mod unnest;
 
 use std::sync::Arc;
 
+use alike_rows::{draws, tell_apart, with_columns};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions_aggregate::expr_fn::{bool_or, count, first_value};
@@ -34,7 +36,7 @@ pub use decorrelate::varying_outer_rows;
 use reweave_functions::OF_ONE_ROW;
 
 use crate::plans::{columns_of, filtered, find_node, fresh_column, project_as, rewrite_expressions};
-use crate::rules::failures::may_fail_for_a_row;
+use crate::rules::failures::{may_fail_for_a_row, or_null};
 
 /// This must be applied from the leaves up, so that a subquery's own subqueries are joins already. Types must be
 /// coerced.
@@ -105,9 +107,11 @@ fn lateral_join(join: &Join, subquery: &LogicalPlan, config: &dyn OptimizerConfi
     if !matches!(join.join_type, JoinType::Inner | JoinType::Left) {
         return refuse("LATERAL takes only an inner or a left join");
     }
-    let right = OuterQuery { rows: &join.left, subquery, config }.decorrelate(subquery)?;
+    let (added, subquery) = &tell_apart(OuterQuery { rows: &join.left, subquery, config })?;
+    let left = with_columns((*join.left).clone(), added)?;
+    let right = OuterQuery { rows: &left, subquery, config }.decorrelate(subquery)?;
     let right = right.project_as(columns_of(subquery.schema()).collect(), join.right.schema())?;
-    right.join_to((*join.left).clone(), join.join_type, join.filter.clone())
+    right.join_to(left, join.join_type, join.filter.clone())
 }
 
 fn in_filter(condition: Expr, input: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
@@ -195,6 +199,17 @@ struct Joins<'a> {
 }
 
 impl Joins<'_> {
+    /// Gives the rows the columns that [tell them apart](alike_rows), and returns the subquery that uses those.
+    fn prepare_for(&mut self, subquery: &LogicalPlan) -> Result<LogicalPlan> {
+        let (added, subquery) = tell_apart(OuterQuery { rows: &self.outer, subquery, config: self.config })?;
+        self.rows = with_columns(std::mem::take(&mut self.rows), &added)?;
+        self.outer = match added.iter().any(Expr::is_volatile) {
+            true => self.rows.clone(),
+            false => with_columns(std::mem::take(&mut self.outer), &added)?,
+        };
+        Ok(subquery)
+    }
+
     /// If `part` is a subquery, joins it and returns an expression over the joined columns.
     fn replace(&mut self, part: Expr) -> Result<Transformed<Expr>> {
         Ok(match (&part, Test::of(&part)?) {
@@ -240,6 +255,15 @@ impl Joins<'_> {
             let first_row = LogicalPlanBuilder::new(rows.clone()).limit(0, Some(1))?;
             return Ok(total_of(first_row, count(lit(1)))?.gt(lit(0_i64)));
         }
+        if let Some((value, operator)) = comparison
+            && !needs_join(value)
+            && may_fail_for_a_row(value, self.rows.schema())
+        {
+            // The join sees every row. The value fails only where the test stands, perhaps under a CASE or an OR.
+            self.join_matches(rows, Some(&(or_null(value, self.rows.schema())?, *operator)), JoinType::LeftMark)?;
+            let mark = columns_of(self.rows.schema()).last().expect("a mark join adds a column");
+            return when(value.clone().is_null(), mark.clone()).otherwise(mark);
+        }
         self.join_matches(rows, comparison, JoinType::LeftMark)?;
         Ok(columns_of(self.rows.schema()).last().expect("a mark join adds a column"))
     }
@@ -250,6 +274,9 @@ impl Joins<'_> {
         let is_null = first_column(&test.rows).is_null();
         let value = value.clone().transform_up(|part| self.replace(part))?.data;
         if is_correlated(&test.rows) {
+            if draws(&test.rows)? {
+                return refuse("it calls random() or uuid(), and would be read again to look for NULLs");
+            }
             let has_null = self.has_match(&filtered(test.rows.clone(), vec![is_null])?, None)?;
             return Ok(Some(has_null.or(value.is_null().and(self.has_match(&test.rows, None)?))));
         }
@@ -264,7 +291,7 @@ impl Joins<'_> {
         comparison: Option<&(Expr, Operator)>,
         kind: JoinType,
     ) -> Result<()> {
-        let subquery = if comparison.is_none() { as_far_as_exists_looks(rows)? } else { rows };
+        let subquery = &self.prepare_for(if comparison.is_none() { as_far_as_exists_looks(rows)? } else { rows })?;
         let mut matches = OuterQuery { rows: &self.outer, subquery, config: self.config }.decorrelate(subquery)?;
         let item = fresh_column("item", self.config);
         let (mut value, mut condition) = (lit(true), None);
@@ -284,6 +311,7 @@ impl Joins<'_> {
         if subquery.schema().fields().len() != 1 {
             return plan_err!("a subquery that is used as a value must have one column");
         }
+        let subquery = &self.prepare_for(subquery)?;
         let outer = OuterQuery { rows: &self.outer, subquery, config: self.config };
         let mut value = first_column(subquery);
         let (totals, value) = if let Some(total) = below_expression(subquery, &mut value)? {

@@ -1,0 +1,121 @@
+//! A correlated subquery is computed once for all outer rows whose columns are equal. That is too seldom if it calls
+//! `random()`, or if it can tell -0.0 from 0.0.
+//!
+//! The outer rows then get columns that tell them apart, and the subquery is made to use those.
+
+use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::execution::FunctionRegistry;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, LogicalPlanBuilder, Operator, cast, lit, when};
+
+use super::decorrelate::{OuterQuery, varying_outer_rows};
+use super::{is_correlated, refuse};
+use crate::plans::{columns_of, compares, fresh_column};
+
+/// Returns the columns that the outer rows need, and the subquery that uses them.
+pub fn tell_apart(outer: OuterQuery) -> Result<(Vec<Expr>, LogicalPlan)> {
+    let (columns, mut added, mut subquery) = (outer.columns(), Vec::new(), outer.subquery.clone());
+    let mut add = |purpose: &str, value: Expr, data_type: DataType| {
+        let column = fresh_column(purpose, outer.config);
+        added.push(value.alias(&column.name));
+        Expr::OuterReferenceColumn(Field::new(&column.name, data_type, true).into(), column)
+    };
+    if !columns.is_empty() && draws(&subquery)? {
+        if varying_outer_rows(&subquery)?.is_some() {
+            return refuse("it calls random() or uuid(), and has a correlated subquery of its own");
+        }
+        let label = lit(fresh_column("draw", outer.config).name.as_bytes());
+        let id = reweave_functions::session_state().udf("uuid")?.call(vec![label]);
+        let is_row = add("row", id, DataType::Utf8).is_not_null();
+        subquery = replace_parts(subquery, |part| match part.is_volatile_node() {
+            true => when(is_row.clone(), part.clone()).end().map(Some),
+            false => Ok(None),
+        })?;
+    }
+    for column in columns {
+        let data_type = outer.rows.schema().qualified_field_from_column(&column)?.1.data_type();
+        if !data_type.is_floating() {
+            continue;
+        }
+        let [zero, negative_zero] = [0.0, -0.0].map(|zero: f64| ScalarValue::from(zero).cast_to(data_type).map(lit));
+        let (value, negative_zero, mut is_negative) = (Expr::Column(column.clone()), negative_zero?, None);
+        let has_minus = when(value.clone().eq(zero?), cast(value, DataType::Utf8).like(lit("-%"))).end()?;
+        subquery = replace_parts(subquery, |part| match part {
+            Expr::OuterReferenceColumn(_, used) if *used == column => {
+                let is_negative = is_negative.get_or_insert_with(|| add("sign", has_minus.clone(), DataType::Boolean));
+                when(is_negative.clone(), negative_zero.clone()).otherwise(part.clone()).map(Some)
+            }
+            _ => Ok(ignores_sign_of_zero(part)?.then(|| part.clone())),
+        })?;
+    }
+    Ok((added, subquery))
+}
+
+pub fn with_columns(rows: LogicalPlan, added: &[Expr]) -> Result<LogicalPlan> {
+    if added.is_empty() {
+        return Ok(rows);
+    }
+    let columns = columns_of(rows.schema()).chain(added.iter().cloned());
+    LogicalPlanBuilder::new(rows).project(columns)?.build()
+}
+
+/// The outer rows and their domain each get such a projection, but the former may have been joined by then.
+pub fn adds_only_signs(step: &LogicalPlan) -> bool {
+    let LogicalPlan::Projection(projection) = step else { return false };
+    let mut added = projection.expr.iter().filter(|value| value.try_as_col().is_none()).peekable();
+    added.peek().is_some() && added.all(|value| matches!(value, Expr::Alias(it) if it.name.starts_with("__sign")))
+}
+
+/// Whether the subquery draws anew for each outer row.
+pub fn draws(subquery: &LogicalPlan) -> Result<bool> {
+    let mut found = false;
+    subquery.apply(|step| {
+        found |= step.expressions().iter().any(Expr::is_volatile);
+        Ok(if is_shared(step) { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
+    })?;
+    Ok(found)
+}
+
+/// A table in a FROM that uses no outer column, such as a WITH query, is the same for all outer rows.
+fn is_shared(step: &LogicalPlan) -> bool {
+    matches!(step, LogicalPlan::SubqueryAlias(_)) && !is_correlated(step)
+}
+
+/// Whether it only compares sums and products.
+fn ignores_sign_of_zero(test: &Expr) -> Result<bool> {
+    use Operator::*;
+    let may_tell = |part: &Expr| match part {
+        Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::Literal(..) => Ok(false),
+        Expr::BinaryExpr(BinaryExpr { op, .. }) => Ok(!(compares(*op) || matches!(op, Plus | Minus | Multiply))),
+        Expr::Cast(cast) => Ok(!cast.field.data_type().is_numeric()),
+        Expr::Between(_) => Ok(false),
+        _ => Ok(true),
+    };
+    let is_comparison = matches!(test, Expr::Between(_)) || matches!(test, Expr::BinaryExpr(it) if compares(it.op));
+    Ok(is_comparison && !test.exists(may_tell)?)
+}
+
+/// Replaces the outermost parts of expressions for which `replacement` has one.
+fn replace_parts(
+    subquery: LogicalPlan,
+    mut replacement: impl FnMut(&Expr) -> Result<Option<Expr>>,
+) -> Result<LogicalPlan> {
+    let mut in_part = |part: Expr| match replacement(&part)? {
+        Some(new) => Ok(Transformed::new(new, true, TreeNodeRecursion::Jump)),
+        None => Ok(Transformed::no(part)),
+    };
+    let in_step = |step: LogicalPlan| {
+        if is_shared(&step) {
+            return Ok(Transformed::new(step, false, TreeNodeRecursion::Jump));
+        }
+        let names = NamePreserver::new(&step);
+        let in_expression = |expr: Expr| {
+            let name = names.save(&expr);
+            Ok(Transformed::yes(name.restore(expr.transform_down(&mut in_part)?.data)))
+        };
+        step.map_expressions(in_expression)
+    };
+    subquery.transform_down(in_step).data()
+}

@@ -1,0 +1,13 @@
+# A subquery's column hid an outer table of the same name
+
+**Showed.** `FROM customer WHERE EXISTS (SELECT 1 FROM orders WHERE buyer = id)` was refused if `orders` had a column
+`customer`. If that was a struct with a field `id`, the field was compared in place of the outer column.
+
+**Cause.** [Binding](names-bound-to-the-wrong-table.md) writes `id` as `customer.id`, and DataFusion takes that for a field of
+the nearer column.
+
+**Fix.** The outer table is given another alias.
+
+**Cost.** None. A script that itself writes `customer.id` there still means the field, and is refused if there is none.
+
+**Tests.** `test_an_inner_column_does_not_hide_the_columns_of_an_outer_table_of_its_name` in `tests/test_names.py`.

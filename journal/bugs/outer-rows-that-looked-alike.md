@@ -1,0 +1,15 @@
+# A correlated subquery gave one result to outer rows that only looked alike
+
+**Showed.** `(SELECT id FROM u WHERE u.k = t.k ORDER BY random() LIMIT 1)` chose the same row for all outer rows of one key, and
+`(SELECT random() + t.i * 0)` drew once for all. An outer -0.0 became 0.0.
+
+**Cause.** A subquery is joined to the distinct values of the outer columns that it uses, and its draws were made before that.
+
+**Fix.** `subqueries/alike_rows.rs` gives the outer rows a column that tells them apart, and makes the subquery use it: a
+`uuid()` if it draws, and the sign of zero for a float that it does more with than compare. The outer rows are then computed
+once. Still open: the sign of a zero inside a struct or a list, since grouping drops it and no CASE can put it back in a list.
+
+**Cost.** A subquery that draws reads its matching rows once for each outer row. It is refused if it is nested in another
+correlated one, or if NOT IN, ALL, or an IN outside a WHERE would read it again to look for NULLs.
+
+**Tests.** In `tests/test_computed_once.py`: `test_a_correlated_subquery_is_computed_for_each_outer_row` and the four after it.
