@@ -401,3 +401,17 @@ pass with the three fair errors that there were before.
 
 A test of names demanded the refusal of an EXCEPT whose side has two columns of one name, which is now answered. That
 query's rows are checked instead, and the refusal is demanded of `UNION BY NAME`, where it remains.
+
+## When the optimizer's rules and the binding of names were replaced
+
+Somebody who had written none of these changes read them.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `GROUP BY ROLLUP (1)` over `-k AS k` is compared with DuckDB, where it had to be refused | Yes: it demanded a refusal of a query that is now answered | Stricter |
+| The cases of names that allowed the right rows or a refusal demand one of the two | No, only lax | Stricter. No test in `test_names.py` leaves its exit code open |
+| `every_rule_that_we_change_exists_and_no_rule_is_new` is gone | It guarded against a new rule running unread, and now only listed rules run | Yes. A listed rule that is missing fails every query |
+| The queries of six deleted fixes, and the WHERE of `eager_evaluation`, moved | They tested code that is gone | Yes. Each has its like in `test_optimizer.py` or `tests/queries.rs`. They no longer show that DataFusion still has the bug, which nothing now depends on |
+| The unit tests' `run` guards filters | Yes: it ran plans without a step that every task takes | Yes, but the guard there is the test's own call. So the remainder by zero now also runs on a cluster, in `test_excluded_rows.py` |
+| The cases of identities demand the rows, and those of a macro's argument the refusal | No, only lax | Stricter. But two `sum(random())` could still be refused, and must now be answered |
+| The oracles excused "Ambiguous reference to unqualified field" | Yes: four seeds demanded that an ambiguous name be read from the outer row | **No.** Any needless refusal with those words passed. The grammar now writes no such name, and the excuse is gone |

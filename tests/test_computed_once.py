@@ -165,6 +165,12 @@ def test_each_outer_row_gets_a_sample_of_its_own(cluster, sales):
     assert answer(cluster, sales + query) == [(20_000, True)]
 
 
+def test_a_subquery_draws_only_for_the_rows_that_it_looks_up(cluster, sales):
+    """A draw for each pair of sales would outlast the test."""
+    sample = "SELECT 1 FROM sales b JOIN tiers ON tier = b.day AND random() < 2 WHERE b.id = a.id AND random() < 2"
+    assert answer(cluster, f"{sales} SELECT count(*) FROM sales a WHERE EXISTS ({sample})") == [(400_000,)]
+
+
 def test_a_with_query_does_not_draw_again_for_each_outer_row(cluster):
     query = f"WITH w AS (SELECT random() AS r) SELECT count(DISTINCT (SELECT r + i * 0 FROM w)) FROM {ZEROS}"
     assert answer(cluster, query) == [(1,)]

@@ -12,4 +12,4 @@ once. Still open: the sign of a zero inside a struct or a list, since grouping d
 **Cost.** A subquery that draws reads its matching rows once for each outer row. It is refused if it is nested in another
 correlated one, or if NOT IN, ALL, or an IN outside a WHERE would read it again to look for NULLs.
 
-**Tests.** In `tests/test_computed_once.py`: `test_a_correlated_subquery_is_computed_for_each_outer_row` and the four after it.
+**Tests.** In `tests/test_computed_once.py`: `test_a_correlated_subquery_is_computed_for_each_outer_row` and the five after it.

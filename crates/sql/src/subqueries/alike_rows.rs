@@ -8,11 +8,11 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, LogicalPlanBuilder, Operator, cast, lit, when};
+use datafusion::logical_expr::{BinaryExpr, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, cast, lit, when};
 
 use super::decorrelate::{OuterQuery, varying_outer_rows};
 use super::{is_correlated, refuse};
-use crate::plans::{columns_of, compares, fresh_column};
+use crate::plans::{columns_of, compares, filtered, fresh_column};
 
 /// Returns the columns that the outer rows need, and the subquery that uses them.
 pub fn tell_apart(outer: OuterQuery) -> Result<(Vec<Expr>, LogicalPlan)> {
@@ -29,6 +29,7 @@ pub fn tell_apart(outer: OuterQuery) -> Result<(Vec<Expr>, LogicalPlan)> {
         let label = lit(fresh_column("draw", outer.config).name.as_bytes());
         let id = reweave_functions::session_state().udf("uuid")?.call(vec![label]);
         let is_row = add("row", id, DataType::Utf8).is_not_null();
+        subquery = subquery.transform_down(look_up_first)?.data;
         subquery = replace_parts(subquery, |part| match part.is_volatile_node() {
             true => when(is_row.clone(), part.clone()).end().map(Some),
             false => Ok(None),
@@ -76,6 +77,22 @@ pub fn draws(subquery: &LogicalPlan) -> Result<bool> {
         Ok(if is_shared(step) { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
     })?;
     Ok(found)
+}
+
+/// Moves a WHERE on the outer row one step below the draws of an ON, or every outer row would draw for all rows.
+fn look_up_first(step: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Filter(Filter { predicate, input, .. }) = &step else { return Ok(Transformed::no(step)) };
+    let can_pass = match &**input {
+        LogicalPlan::Projection(values) => {
+            values.expr.iter().all(|value| value.try_as_col().is_some() || value.is_volatile())
+                && predicate.column_refs().into_iter().all(|column| values.expr.contains(&column.clone().into()))
+        }
+        other => matches!(other, LogicalPlan::Filter(_)),
+    };
+    if !(can_pass && predicate.contains_outer() && draws(input)?) {
+        return Ok(Transformed::no(step));
+    }
+    (**input).clone().map_children(|rows| filtered(rows, vec![predicate.clone()]).map(Transformed::yes))
 }
 
 /// A table in a FROM that uses no outer column, such as a WITH query, is the same for all outer rows.
