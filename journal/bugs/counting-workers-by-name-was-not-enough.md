@@ -17,5 +17,5 @@ task up were given up on. In the simulator, workers that kept stalling then stil
 **Cost.** A job that must fail takes some five minutes to do so while a worker hangs on its task or is `partitioned`, and up to an hour
 while an untried one is busy with a single task. A worker that keeps crashing fails a job if no sound one has started the task by then.
 
-**Tests.** `test_a_worker_that_keeps_crashing_under_new_names_does_not_fail_a_job`, the last four transcripts of
+**Tests.** `test_a_worker_that_keeps_crashing_under_new_names_does_not_fail_a_job`, the transcripts of deaths and refusals in
 `scenarios/bad-workers.txt`, and the simulator's `refusals_wait_for_workers_that_are_only_cut_off`.

@@ -39,6 +39,8 @@ const PATIENCE_ON_PROBATION_MS: Millis = 500;
 const CHARGED_STALL_MS: Millis = 2_000;
 /// Delay fades by a millisecond in this many.
 const FADING_ONE_IN: Millis = 10;
+/// Orders are late for most workers when all are short of CPU, so then only a millisecond in this many is charged.
+const COMMON_DEAFNESS_ONE_IN: Millis = 4;
 /// For how long a wait is remembered, to tell which end of a later one is at fault.
 const MEMORY_MS: Millis = 30_000;
 const FIRST_EXCLUSION_MS: Millis = 30_000;
@@ -313,6 +315,7 @@ impl Stragglers {
                 _ if symptom == Symptom::Stuck => {
                     PATIENCE_MS.saturating_sub(self.histories[&id].delay_ms).max(1) as f64
                 }
+                ..=CHARGED_STALL_MS if is_common && is_deaf => (elapsed_ms / COMMON_DEAFNESS_ONE_IN) as f64,
                 ..=CHARGED_STALL_MS => elapsed_ms as f64 * lag,
                 _ => 0.0,
             };

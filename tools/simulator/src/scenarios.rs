@@ -205,6 +205,7 @@ impl Player {
             }),
             ["idles"] => self.change_heartbeat(id, |it| *it = Heartbeat { elapsed_ms: 1_000, ..Heartbeat::default() }),
             ["hangs"] => self.change_heartbeat(id, |it| it.stalled_ms = 1),
+            ["hears", "nothing"] => self.change_heartbeat(id, |it| it.silence_ms = 2_000),
             ["is", "full"] => self.change_heartbeat(id, |it| it.disk_full = true),
             ["hangs", "on", "its", "mount", "in", attempt] => {
                 let attempt = self.attempt(attempt);
