@@ -6,7 +6,8 @@ ran again though a sound worker held their output.
 **Cause.** Workers that hear no orders must be gone round however many they are. That rule acted after 4 s, which overload also reaches.
 A worker that was excluded for it had its outputs redone as soon as it next paused.
 
-**Fix.** While most workers are behind, late orders are charged at a quarter of the rate, so they must go on for about 25 s.
+**Fix.** While most workers are behind, late orders are charged at a quarter of the rate, so they must go on for about 25 s. One more run
+of that case, on a machine with other load, had 19 false verdicts and 2 needless reruns. Those that we read were for slow transfers, which is still open.
 
 **Cost.** When most workers do lose their orders, a job waits that much longer. Overload that makes orders late for so long still
 excludes workers.
