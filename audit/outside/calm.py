@@ -260,7 +260,7 @@ def p23_p38_p39_p40_definitions():
     assert "timeMachine" in run("SELECT * FROM './reader'", code=(1, 2))
 
 
-def p24_p25_a_table_that_changes():
+def p24_a_table_that_changes():
     coordinator()
     for name in ("retyped", "constrained"):
         write_deltalake(name, pa.table({"id": [1]}))
@@ -270,6 +270,20 @@ def p24_p25_a_table_that_changes():
     worker()
     assert [client.wait(60) for client in clients] == [1, 1]
     assert all(len(DeltaTable(name).to_pyarrow_table()) == 1 for name in ("retyped", "constrained"))
+
+
+def p25_files_deleted_before_the_commit():
+    for step in ("before_intent", "after_intent"):
+        os.mkdir(step), os.chdir(step), os.environ.pop("REWEAVE_COORDINATOR", 0)
+        write_deltalake("t", pa.table({"n": [0]}))
+        head, _ = coordinator(REWEAVE_CRASH_AT=step), worker()
+        client = submit("one", copy("SELECT 1 AS n", "t", "'mode' 'append'"))
+        head.wait(60)
+        assert DeltaTable("t").vacuum(0, dry_run=False, enforce_retention_duration=False, full=True)
+        start(*head.args[1:])
+        code = client.wait(60)
+        assert code in (0, 1) and len(DeltaTable("t").to_pyarrow_table()) == 2 - code
+        stop(), os.chdir("..")
 
 
 def p26_synced_before_exit():
@@ -686,6 +700,17 @@ def p98_a_cancel_frees_the_slot():
     assert client.wait(10) == 1 and submit("next", "SELECT 1").wait(10) == 0
 
 
+def p99_rows_that_would_fill_the_state():
+    os.mkdir("state"), subprocess.run("mount -t tmpfs -o size=50m none state".split(), check=True)
+    try:
+        head, _ = coordinator(), worker()
+        run("SELECT md5(value::text), md5((-value)::text) FROM range(3000000)", code=1)
+        run(copy("SELECT 1 AS n", "t")), run("SELECT 1")
+        assert head.poll() is None
+    finally:
+        subprocess.run(["umount", "--lazy", "state"], check=True)
+
+
 def p100_exact_values():
     coordinator(), worker()
     run(copy("SELECT to_timestamp_nanos(1001) AS t", "new"), code=1)
@@ -716,6 +741,16 @@ def p103_a_name_that_is_taken():
     before = until(lambda: records("workers"))[0]["address"]
     worker("--name", "w"), time.sleep(3)
     assert [it["address"] for it in records("workers")] == [before]
+
+
+def p104_more_workers_than_descriptors():
+    os.environ["REWEAVE_COORDINATOR"] = address = free_address()
+    head = start("--nofile=96", PROGRAM, "coordinator", "--listen", address, "--state", "state", program="prlimit")
+    for _ in range(50):
+        worker(slots=1)
+    until(lambda: re.search("turned|open files", head.said()))
+    run(copy("SELECT count(*) AS n FROM range(1000000)", "t"))
+    assert head.poll() is None and 0 < len(records("workers")) < 50
 
 
 def p105_p106_strangers():
