@@ -560,6 +560,16 @@ def p77_encryption():
         stop(), os.chdir("..")
 
 
+def p78_rows_that_the_cluster_forgets():
+    head, _ = coordinator(), worker()
+    command = [PROGRAM, "sql", "--format", "csv", "-c", "SELECT md5(value::text) FROM range(3000000)"]
+    started.append(client := subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
+    client.stdout.readline()
+    head.kill(), head.wait(), shutil.rmtree("state"), start(*head.args[1:])
+    client.stdout.read()
+    assert client.wait() == 75, client.returncode
+
+
 def p81_p82_flight():
     Path("catalog.sql").write_text("CREATE VIEW v AS SELECT 1 AS n;")
     head, _ = coordinator("--catalog", "catalog.sql"), worker()

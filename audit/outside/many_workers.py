@@ -24,6 +24,7 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--workers", type=int, default=300)
 parser.add_argument("--scans", type=int, default=20_000_000)
+parser.add_argument("--events", type=Path, help="where to save the job's events")
 args = parser.parse_args()
 nemesis.isolate()
 os.environ["REWEAVE_COORDINATOR"] = "127.0.0.1:7420"
@@ -97,7 +98,9 @@ with tempfile.TemporaryDirectory() as folder, open(Path(folder, "log"), "w") as 
         *nemesis.judge_recovery(job, events, hits),
         *(("no crash", name) for name, node in nodes.items() if node.poll() is not None),
     ]
-    print(*violations[:10], sep="\n")
+    print(*sorted(violations, reverse=True)[:10], sep="\n")
+    print(f"the machine's load is {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores")
+    args.events and args.events.write_text("".join(json.dumps(event) + "\n" for event in events))
     print(
         "tasks started:",
         dict(collections.Counter(event["reason"] for event in events if event["event"] == "task_started")),
