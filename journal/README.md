@@ -111,6 +111,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [The simulator, and how far to trust it](simulator.md)
 - [Oracles that need no other engine](oracles.md)
 - [Fault tests move the job in lockstep](fault-tests-in-lockstep.md)
+- [The bugs that were mended](bugs/README.md), and [what the fixes cost](what-the-fixes-cost.md)
 - [What the audits found](what-the-audits-found.md)
 - [Tests that were changed after they failed](tests-changed-after-failing.md)
 - [Where CI's time went](where-cis-time-went.md)

@@ -1,0 +1,32 @@
+# What the fixes cost
+
+[The bugs](bugs/README.md) were mended without regard to speed, and nothing was tuned afterwards. Each bug's page has its own cost.
+
+## Time
+
+Commit c7543f7 is before the fixes, and 96ac100 after most of them. They took turns on a quiet 32-core EPYC, with 16 workers:
+`benchmarks/run faults --only 'Silent loss' --seeds 1` and `benchmarks/run tpch --repeats 1`. Every answer was right.
+
+| Seconds, each run | c7543f7 | 96ac100 | Ratio of medians |
+|---|---|---|---|
+| The nightly job on 100M scans, calm | 5.06, 4.89, 5.41 | 5.13, 5.01, 5.27 | 1.01 |
+| The same, with three silent losses | 8.50, 8.68, 9.65 | 8.74, 8.53, 9.54 | 1.01 |
+| TPC-H at scale 10 | 9.88, 9.68, 9.27 | 10.65, 10.19, 11.01 | 1.10 |
+| DuckDB on the same TPC-H | 6.88, 6.82, 6.52 | 6.89, 6.92, 7.24 | 1.01 |
+
+The nightly job's difference is within its noise. TPC-H is a tenth slower, and takes 1.5 times as long as in DuckDB, where it took 1.4.
+
+Not timed: TPC-DS, small queries, and anything on S3. There the job log now makes two writes for one, a `COPY` reads its table's log
+three more times, and pinning a Delta table asks for its files' ETags.
+
+## Formats and protocols
+
+| Change | What an upgrade needs |
+|---|---|
+| The job log has format 7, and each of its files is stored twice. Stored rows have checksums | Let the jobs end, and start on a fresh `--state` |
+| Workers' messages and stages' plans have new fields and functions | Upgrade the coordinators and all workers together |
+| Each commit has `txn` actions that name its job, and an abort is a commit that changes no row | Nothing. An id that committed before the upgrade is not known to its table, so do not retry one afterwards |
+| Old versions' files are no longer deleted | [Run a `VACUUM`](../docs/tables.md#old-versions) now and then |
+| A port without tokens serves only its owner and root | Give `--users` to share a cluster |
+| CSV output tells NULL from empty text, and JSON has NaN as text | Check the programs that read them |
+| `now()` and `to_timestamp` give microseconds, and a selected `s.k` is named `k` | Check each `COPY` that writes such a column without an alias or a cast |
