@@ -415,3 +415,53 @@ Somebody who had written none of these changes read them.
 | The unit tests' `run` guards filters | Yes: it ran plans without a step that every task takes | Yes, but the guard there is the test's own call. So the remainder by zero now also runs on a cluster, in `test_excluded_rows.py` |
 | The cases of identities demand the rows, and those of a macro's argument the refusal | No, only lax | Stricter. But two `sum(random())` could still be refused, and must now be answered |
 | The oracles excused "Ambiguous reference to unqualified field" | Yes: four seeds demanded that an ambiguous name be read from the outer row | **No.** Any needless refusal with those words passed. The grammar now writes no such name, and the excuse is gone |
+
+## The judge of the checks from outside
+
+Somebody who had written none of it compared the judge in `audit/outside` with the one that first found the bugs. It was
+read, not run. Nothing below has been tightened yet.
+
+| Change | Was the old judge wrong? | Is the new one as strict? |
+|---|---|---|
+| A version that no job claims may be an abort | Only since guarantee 3 allows one for any job that must fail | Nearly. It must touch no file, and name one job of that table that did not succeed. Nothing checks that a try of the commit was under way |
+| Damage to the job log excuses a failure only if both copies were struck. Jobs must outlive cuts of most workers, and of the coordinator from all | No, only lax | Stricter |
+| A pause also stops a node's children | Yes. It no longer reached the tasks | Yes. Half of the plain stalls still stop only the parent |
+| Reruns are not judged in a job where one differed | Yes, for input that is reordered on purpose: guarantee 4 redoes what came of it | **No.** The excuse holds for any job with an `input_changed`, not only the `restless` ones. So a task that fails to repeat byte for byte now turns off the checks for needless reruns in its job, where it used to trip them. Rows are still checked |
+| Once `--state` is put back, a failed or cancelled job may run anew, and one that was live may fail | The fault is new, and the old guarantees excluded it | Yes without that fault. With it, **wider than guarantee 8:** a cancelled job may commit even though workers remember the log, any error with "state" in it will do, and a job may succeed beside its own abort |
+| After that, "had already committed" may come with any count of skipped lines | The fault is new | **No guarantee says so.** Only a missing count needs the excuse |
+| A job that reads its table may fail when the log is cleaned, and so may a read by `deltalake` | The fault is new | Yes. A cleaning of that table must overlap it. But guarantee 2 gained this cause of failure only with the fix |
+| A source that keeps restarting may be reported again, a killed slot may stop its task, and times are taken modulo days | These faults are new | Yes. Guarantees 6 and 7 already allowed the first two, and no old fault has these excuses |
+
+## The last changes since c7543f7
+
+The same reader judged these. The simulator's seeds were run on builds from before and after, and the rest was read.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `test_a_mistaken_query` refuses `(who, name)` over the header `name,delay` | Yes. It demanded that `name` holds the delays | Yes. It demands the refusal with the header's order, and that a plain renaming succeeds |
+| The oracles' grammar writes no ambiguous outer name, nor one that is also an alias | Yes for the first. The second used to be accepted, and is now refused | Yes. The three fair errors and the seeds are the old ones, though some seeds now give other queries. `test_names.py` demands both refusals |
+| `two_columns_of_one_side` uses `UNION BY NAME` | It demanded the refusal of a query that is now answered | Stricter. The old query's rows are checked, and so is one that removes a row |
+| The expected failure of a job among broken workers has another seed | Yes: its bug was mended | Stricter. The old seed failed before and must now pass. The new one fails in the same way on both builds, so the fix did not cause it |
+| The expected failure of a late report is a script | Yes. Its seed now passes, though the bug remains | Yes. It forces the race, and must fail by dropping that very output |
+| `test_a_view_never_calls_a_function_that_has_been_replaced` is gone (96ac100) | It contradicted older tests in `test_functions.py` and `test_shell.py`, which are unchanged | Those pin the old function's answer, also through another function. But **DuckDB calls the new function**, so such a script gets another answer here, without an error. The guide now lists that difference |
+
+No other assertion in `tests`, `audit` or `tools/simulator` lost a line without a verdict above. The rest are imports, names, comments and layout.
+
+## Promises that are weaker than at c7543f7
+
+Most of [the guarantees](../docs/guarantees.md) became stronger. These did not:
+
+- **7.** A single worker without a mount cost only retries. Now it fails the job if a new table's folder is the mount point. That
+  is an open bug, and the exception does not mend it.
+- **1, 2 and 7** list more ways to fail: a file gets other permissions or a hard link, the table's log is cleaned, other writers win
+  every race, the listing keeps failing, or an output is corrupt 8 times. There are new limits on plans, tasks, a task's files and a
+  `SELECT`'s rows. A job that must fail may take an hour to do so.
+- **3.** A job with a logged intent could fail only if its version was taken or its files deleted, and waited out any outage. Now it is
+  only promised that it cannot be cancelled, and its clients exit with 75 after 90 s of outage or 10 s of refusals. Any job that fails
+  then may leave an empty commit, or an empty table.
+- **4 and 5** allow more reruns. Stalls are added together towards the 25 s, an attempt that is held up for 30 s gets a twin and has
+  its input redone, and several sources may make way at once.
+- **1** admits that damage to a Parquet footer may go unnoticed.
+
+Guarantee 1 also says too much: it dropped its caveat on changed files, but a Delta table's file in a bucket can still be
+[overwritten unnoticed](../README.md#known-issues).
