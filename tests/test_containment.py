@@ -14,6 +14,7 @@ import deltalake
 import psutil
 import pyarrow as pa
 import pytest
+from faults import disks
 from harness import Cluster, assert_same_rows, job_files, read_delta, run_local, wait_for
 from harness.clients import TOKENS, flight, guarded_cluster
 
@@ -362,6 +363,18 @@ def test_a_local_query_may_fill_most_of_its_disk_and_is_told_if_that_is_too_smal
     arguments = ["--dir", small_disk]
     assert len(run_local(tmp_path, "SELECT * FROM range(9000000)", arguments=arguments).rows) == 9_000_000
     assert "do not fit in --dir" in run_local(tmp_path, HASHES.format(20_000_000), arguments=arguments, code=1).stderr
+
+
+@pytest.mark.xfail(reason="a full output folder uses up a task's attempts at once", strict=True)
+def test_a_copy_waits_for_room_in_its_output_folder(tmp_path, small_disk):
+    with Cluster(tmp_path, workers=2) as cluster:
+        assert disks.fill(small_disk)
+        job = cluster.submit(APPEND.format(small_disk / "t"))
+        wait_for(lambda: not job.client.running or cluster.events(job).of("task_failed"), "a write to fail")
+        time.sleep(5)
+        disks.free(small_disk)
+        job.wait()
+        assert read_delta(small_disk / "t")["n"].to_pylist() == [1]
 
 
 def test_the_rows_of_a_cancelled_query_are_deleted_and_no_others(tmp_path):

@@ -154,6 +154,18 @@ def test_a_malformed_record_is_skipped_with_all_the_lines_of_its_values(rows, tm
     assert rows(table + "SELECT * FROM t", **SKIP) == [("x", "y")]
 
 
+@pytest.mark.xfail(reason="a quote that opens after a line's first fault is not seen", strict=True)
+@pytest.mark.parametrize("newlines", ["true", "false"])
+def test_a_line_that_is_malformed_before_its_quote_opens_makes_no_rows(cluster, tmp_path, newlines):
+    write(tmp_path / "t.csv", 'a,b\nx,y\n"bad"!,"one\np,q\ntwo"\n')
+    table = declared("a VARCHAR, b VARCHAR", "CSV", "t.csv", f"OPTIONS ('newlines_in_values' '{newlines}')")
+    result = cluster.run(table + "SELECT a FROM t", cwd=tmp_path, options=SKIP, code=None)
+    if result.code:
+        assert "spans lines" in result.stderr
+    else:
+        assert result.rows["a"].to_pylist() == ["x"]
+
+
 def test_numbers_are_inferred_from_lines_that_end_in_a_delimiter(rows, tmp_path):
     write(tmp_path / "t.csv", "a,b\n9,1,\n10,2,\n")
     assert rows("SELECT max(a) FROM 't.csv'") == [(10,)]

@@ -115,6 +115,16 @@ def test_a_key_does_not_fail_on_rows_that_need_no_partner(cluster, tmp_path):
     assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(1,)]
 
 
+@pytest.mark.xfail(reason="the cast may fail on rows that the join excludes, so it waits for the pairs", strict=True)
+def test_an_equality_with_a_cast_of_text_in_where_is_a_key_of_the_join(cluster, tmp_path):
+    """Otherwise all rows with one `g` are paired."""
+    tables = csv_table(tmp_path, "a", ["g,t", "1,12"], "(g INT, t VARCHAR)") + csv_table(tmp_path, "b", ["g,n", "1,12"])
+    query = "SELECT count(*) FROM a JOIN b ON a.g = b.g WHERE a.t::INT = b.n"
+    plan = cluster.command("explain", "-", input=tables + query).stdout
+    (join,) = [line for line in plan.splitlines() if "inner join on" in line]
+    assert "b.n" in join, plan
+
+
 def test_deeply_nested_conditions_that_may_fail_can_be_planned(cluster):
     levels = "".join(f"(a + {level} > b {'OR' if level % 2 else 'AND'} " for level in range(20))
     values = "(VALUES (0), (NULL), (3)) a (a), (VALUES (-1), (0), (NULL), (9), (40)) b (b)"

@@ -605,6 +605,33 @@ def test_columns_without_aliases_are_matched_as_in_duckdb(cluster, tables, query
     tables.check(cluster, query)
 
 
+@pytest.mark.xfail(reason="the table's name is taken for the subquery's column, and `id` for its field", strict=True)
+def test_a_subquerys_column_does_not_hide_an_outer_table_of_its_name(cluster):
+    query = """SELECT id FROM (VALUES (1), (2)) customer (id)
+        WHERE EXISTS (SELECT 1 FROM (VALUES (1)) orders (customer) WHERE orders.customer = customer.id)"""
+    assert answer(cluster, query) == ["1"]
+
+
+@pytest.mark.xfail(reason="the name is refused as ambiguous", strict=True)
+def test_exclude_drops_a_name_from_both_joined_tables(cluster, tables):
+    tables.check(cluster, "SELECT * EXCLUDE (k) FROM (SELECT k, v FROM t) a JOIN u ON a.k = u.k")
+
+
+@pytest.mark.xfail(reason="the key is refused as a duplicate column", strict=True)
+def test_a_rollup_may_repeat_a_key(cluster, tables):
+    tables.check(cluster, "SELECT k, count(*) FROM t GROUP BY ROLLUP (k, k)")
+
+
+@pytest.mark.xfail(reason="the first selected column of that name is taken", strict=True)
+def test_a_using_key_that_is_selected_from_both_sides_sorts_as_in_duckdb_or_is_refused(cluster):
+    query = "SELECT a.k, b.k FROM (VALUES (2)) a (k) RIGHT JOIN (VALUES (1), (2), (3)) b (k) USING (k) ORDER BY k"
+    result = cluster.run(query, code=None)
+    if result.code:
+        assert "ambiguous" in result.stderr.lower()
+    else:
+        assert result.rows[1].to_pylist() == [1, 2, 3]
+
+
 def test_except_compares_both_of_two_namesakes(cluster):
     pairs, rows = EDGES + "SELECT * FROM edges a, edges b", ["1,10,1,10", "1,10,2,20", "2,20,1,10", "2,20,2,20"]
     assert answer(cluster, pairs + " EXCEPT SELECT 1, 2, 3, 4") == rows

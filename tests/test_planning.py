@@ -63,6 +63,15 @@ def test_a_plan_that_is_given_up_leaves_nothing_behind(tmp_path, much_memory):
         assert_serves(cluster)
 
 
+@pytest.mark.xfail(reason="each level of coalesce doubles the expression", strict=True)
+def test_deeply_nested_calls_of_coalesce_are_quick_to_plan(tmp_path):
+    """Sixteen levels are slow already, but a fast machine might plan those in time."""
+    value = "coalesce(" * 20 + "x" + "".join(f", y + {level})" for level in range(20))
+    with Cluster(tmp_path, workers=1, coordinator_arguments=["--planning-time", "2s"]) as cluster:
+        result = cluster.query(f"SELECT {value} AS v FROM (VALUES (1, 2), (NULL, 3)) t (x, y) ORDER BY v")
+        assert result.rows["v"].to_pylist() == [1, 3]
+
+
 def test_a_plan_that_took_much_memory_gives_it_back(tmp_path):
     with Cluster(tmp_path, workers=1) as cluster:
         assert cluster.query("SELECT cardinality(range(15000000)) AS n").rows["n"].to_pylist() == [15_000_000]
