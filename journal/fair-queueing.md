@@ -3,7 +3,7 @@
 **The problem.** Sharing had grown by [one](sharing-slots.md) [patch](forty-analysts.md) at a time. It had shares counted in
 attempts, a feedback controller that corrected them, a fixed lane of workers that nothing queued ahead on, a deep queue
 in that lane with two passes over it, and a slot kept between stages unless small jobs abounded. Those took nine named
-constants. The targets are issue 7's: beside 40 clients the nightly job takes at most 1.25 times as long, and 99% of
+constants. The targets are these: beside 40 clients the nightly job takes at most 1.25 times as long, and 99% of
 the queries take under 2 s.
 
 **Both candidates divide slots by fair queueing** ([`shares.rs`](../crates/scheduler/src/shares.rs)). Each priority, user
