@@ -240,7 +240,7 @@ pub async fn print_rows(client: &Client, status: &JobStatus, format: Format, mos
     let is_same_run = match client.status(&status.id, Duration::ZERO).await {
         Ok(now) => now.ended_ms == status.ended_ms,
         Err(Problem { kind: ProblemKind::NotFound, .. }) => printed.is_ok(),
-        Err(problem) => return printed.and(Err(Problem::new(ProblemKind::Unavailable, problem.message).into())),
+        Err(problem) => return Err(Problem::new(ProblemKind::Unavailable, problem.message).into()),
     };
     if is_same_run {
         return printed;
@@ -251,13 +251,7 @@ pub async fn print_rows(client: &Client, status: &JobStatus, format: Format, mos
 }
 
 async fn fetch_and_print(client: &Client, status: &JobStatus, format: Format, most: Option<usize>) -> Result<()> {
-    // Only damage is final. A coordinator that has forgotten the job, or our token, may serve another try.
-    let unless_damaged = |problem: Problem| match problem.kind {
-        ProblemKind::Failed => problem,
-        _ => Problem::new(ProblemKind::Unavailable, format!("cannot fetch the rows: {problem}")),
-    };
-    let parts = stream::iter(0..status.row_parts).map(|part| client.rows(&status.id, part)).buffered(4);
-    let mut parts = parts.map_err(unless_damaged);
+    let mut parts = stream::iter(0..status.row_parts).map(|part| client.rows(&status.id, part)).buffered(4);
     let (mut printer, mut room, mut is_cut) = (None, most.unwrap_or(usize::MAX), false);
     while !is_cut && let Some(part) = parts.try_next().await? {
         let reader = StreamReader::try_new(part.as_slice(), None).context("cannot read the rows")?;
