@@ -22,6 +22,9 @@ def shard(data, roots):
             folder.mkdir(parents=True, exist_ok=True)
             (folder / file.name).symlink_to(file)
             sizes[store] += file.stat().st_size
+        for store, root in enumerate(roots):
+            (root / f"in{store}" / table).mkdir(parents=True, exist_ok=True)
+            (root / f"in{store}" / table / "_SUCCESS").touch()
     return sizes
 
 

@@ -191,6 +191,8 @@ def test_a_decimal_partition_value_with_an_exponent_is_read_and_replaced(cluster
         ("abs(hub - 3) * 2 > 1 AND abs(hub - 3) * 2 < 3", [2, 3]),
         ("weight = 0.7", [1]),
         ("weight = 0", [2, 3]),
+        ("hub = '2'", [2, 3]),
+        ("rate IN ('1.2', '3')", [1, 4]),
         ("name LIKE '%'", [1, 2, 3]),
         ("name = 'it' || '''s'", [2]),
         ("name || 'x' <> 'ax'", [2, 3]),

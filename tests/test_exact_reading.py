@@ -1,6 +1,7 @@
 """A file is read as what it holds, or the job fails and names it. No value is dropped, moved or bent to fit."""
 
 import gzip
+import json
 import math
 from datetime import date, datetime
 from decimal import Decimal
@@ -154,7 +155,6 @@ def test_a_malformed_record_is_skipped_with_all_the_lines_of_its_values(rows, tm
     assert rows(table + "SELECT * FROM t", **SKIP) == [("x", "y")]
 
 
-@pytest.mark.xfail(reason="a quote that opens after a line's first fault is not seen", strict=True)
 @pytest.mark.parametrize("newlines", ["true", "false"])
 def test_a_line_that_is_malformed_before_its_quote_opens_makes_no_rows(cluster, tmp_path, newlines):
     write(tmp_path / "t.csv", 'a,b\nx,y\n"bad"!,"one\np,q\ntwo"\n')
@@ -164,6 +164,121 @@ def test_a_line_that_is_malformed_before_its_quote_opens_makes_no_rows(cluster, 
         assert "spans lines" in result.stderr
     else:
         assert result.rows["a"].to_pylist() == ["x"]
+
+
+def test_a_line_with_too_many_fields_is_followed_to_the_end_of_its_quote(rows, tmp_path):
+    write(tmp_path / "t.csv", "a,b\nx,y\n" + "," * 20_000 + '"one\np,q\ntwo"\n')
+    table = declared("a VARCHAR, b VARCHAR", "CSV", "t.csv", "OPTIONS ('newlines_in_values' 'true')")
+    assert rows(table + "SELECT a FROM t", **SKIP) == [("x",)]
+
+
+def test_a_file_that_ends_inside_a_value_makes_no_rows_of_its_lines(rows, tmp_path):
+    write(tmp_path / "t.csv", 'a,b\nx,y\nz,"dear sir\nplease,deliver\n')
+    table = declared("a VARCHAR, b VARCHAR", "CSV", "t.csv", "OPTIONS ('newlines_in_values' 'true')")
+    assert rows(table + "SELECT a FROM t", **SKIP) == [("x",)]
+
+
+def test_every_line_that_a_stray_quote_swallows_counts_as_skipped(error, tmp_path):
+    """As one bad record, half of the file would pass within `max_malformed`."""
+    good = "x,y\n" * 1000
+    write(tmp_path / "t.csv", f'a,b\n{good}z,"cut\n{good}z,"whole"\n')
+    table = declared("a VARCHAR, b VARCHAR", "CSV", "t.csv", "OPTIONS ('newlines_in_values' 'true')")
+    assert "1002 of 2002 lines" in error(table + "SELECT count(a) FROM t", **SKIP)
+
+
+@pytest.mark.parametrize(
+    "format, text, problem",
+    [
+        ("JSON", b'[\n{"a": "1"},\n{"a": "2"}\n]\n', "one JSON array"),
+        ("JSON", b'{\n  "b": [\n    {"a": "1"}\n  ]\n}\n', "spans several"),
+        ("CSV", b"x\ry\r", "carriage return"),
+        ("CSV", "x\ny\n".encode("utf-16-le"), "UTF-8"),
+    ],
+    ids=["array", "indented", "carriage returns", "UTF-16"],
+)
+def test_a_file_whose_lines_are_not_its_records_is_refused(error, tmp_path, format, text, problem):
+    """Some of its lines could pass for rows."""
+    (tmp_path / "t").write_bytes(text)
+    table = declared("a VARCHAR", format, "t", "OPTIONS ('has_header' 'false')" * (format == "CSV"))
+    assert problem in error(table + "SELECT * FROM t", **SKIP)
+
+
+@pytest.mark.parametrize(
+    "options, line, expected",
+    [
+        (r"'escape' '\'", r'"C:\data","\"x\\"', (r"C:\data", '"x\\')),
+        ("'null_regex' 'NA|NULL'", "CANADA,NA", ("CANADA", None)),
+        ("'schema_infer_max_rec' '1'", "1,Infinity", (1, math.inf)),
+    ],
+    ids=["an escape is dropped only where it escapes", "null_regex is for a whole field", "a header is no record"],
+)
+def test_an_option_of_csv_changes_no_other_value(rows, tmp_path, options, line, expected):
+    write(tmp_path / "t.csv", f"a,b\n{line}\n")
+    assert rows(declared("", "CSV", "t.csv", f"OPTIONS ({options})") + "SELECT * FROM t") == [expected]
+
+
+@pytest.mark.parametrize("word", ["NULL", "null"])
+def test_a_folder_named_null_does_not_make_text_of_numbers(rows, tmp_path, word):
+    for hub in (9, 10, word):
+        write(tmp_path / f"t/hub={hub}/name={word}/a.csv", "v\n1\n")
+    assert rows("SELECT max(hub), count(hub), max(name) FROM 't/'") == [(10, 2, word)]
+
+
+@pytest.mark.parametrize("format", ["PARQUET", "JSON"])
+def test_a_folder_in_the_location_gives_a_declared_column_its_value(rows, tmp_path, format):
+    """Braces must give what a star gives. A folder whose value does not fit the column is not about it."""
+    for day, columns in ((4, {"v": 4}), (5, {"v": 5, "day": "2027-01-06"})):
+        file = tmp_path / f"w=x/day=2027-01-0{day}/a"
+        if format == "PARQUET":
+            write_parquet(file, **{name: [value] for name, value in columns.items()})
+        else:
+            write(file, json.dumps(columns))
+    table = declared("v INT, day DATE, w INT", format, "w=x/day=2027-01-0{4,5}/")
+    assert rows(table + "SELECT * FROM t ORDER BY v") == [(4, date(2027, 1, 4), None), (5, date(2027, 1, 6), None)]
+    assert rows(table + "SELECT v FROM t WHERE day = '2027-01-04'") == [(4,)]
+
+
+def test_a_folders_time_may_lack_its_seconds(rows, tmp_path):
+    write(tmp_path / "t/at=2027-01-04 10%3A30/a.json", '{"v": 1}')
+    assert rows(declared("v INT, at TIMESTAMP", "JSON") + "SELECT at FROM t") == [(datetime(2027, 1, 4, 10, 30),)]
+
+
+def test_a_parquet_column_does_not_stand_in_for_its_twin_of_another_case(rows, tmp_path):
+    write_parquet(tmp_path / "t/1.parquet", a=[1], A=[2], s=[{"a": 1, "A": 2}])
+    write_parquet(tmp_path / "t/2.parquet", a=[3], s=[{"a": 3}])
+    assert rows("SELECT * FROM 't/' WHERE \"A\" IS NULL") == [(3, None, {"a": 3, "A": None})]
+
+
+def test_names_are_matched_in_any_case_beyond_ascii(rows, tmp_path):
+    write_parquet(tmp_path / "t.parquet", Änderung=[1])
+    write(tmp_path / "t.json", '{"Änderung": 1}')
+    for format in ("parquet", "json"):
+        assert rows(declared("änderung INT", format, f"t.{format}") + "SELECT * FROM t") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "stored, kind", [(1799020800, "TIMESTAMP"), (20270104, "DATE"), (datetime(2027, 1, 4), "BIGINT")], ids=str
+)
+def test_a_declared_type_makes_no_time_of_a_number(error, tmp_path, stored, kind):
+    """Nothing says what the number counts, so a query's cast is refused too."""
+    write_parquet(tmp_path / "t/a.parquet", v=[stored])
+    assert "a.parquet: column v" in error(declared(f"v {kind}", "PARQUET") + "SELECT * FROM t")
+
+
+@pytest.mark.parametrize(
+    "stored, kind",
+    [
+        (pa.array([-1], pa.timestamp("ns")), "TIMESTAMP"),
+        ([datetime(2027, 1, 4)], "VARCHAR"),
+        ([["a", None]], "VARCHAR"),
+        (["2027-01-04 10:30"], "TIMESTAMP"),
+        (["1e2"], "DECIMAL(5, 1)"),
+    ],
+    ids=["before 1970", "time as text", "list as text", "no seconds", "exponent"],
+)
+def test_a_declared_type_is_the_cast_that_a_query_makes(rows, tmp_path, stored, kind):
+    write_parquet(tmp_path / "t/a.parquet", v=stored)
+    assert rows(declared(f"v {kind}", "PARQUET") + "SELECT v FROM t") == rows(f"SELECT v::{kind} FROM 't/'")
 
 
 def test_numbers_are_inferred_from_lines_that_end_in_a_delimiter(rows, tmp_path):
@@ -208,8 +323,9 @@ def test_json_keys_that_differ_in_case_are_one_inferred_column(rows, tmp_path):
         ("t.csv", "id\n1234567890123456789\nNaN\n1234567890123456790\n"),
         ("t.json", '{"id": 0.5}\n' * 20_000 + '{"id": 9007199254740993}\n' + '{"id": 0.5}\n' * 100),
         ("t.csv", "id\n" + "0.5\n" * 20_000 + "12e4567\n"),
+        ("t.csv", "id\n1234567890123456789.0\n1234567890123456790.0\n"),
     ],
-    ids=["beside NaN", "after the sample", "too large"],
+    ids=["beside NaN", "after the sample", "too large", "with a point"],
 )
 def test_ids_are_not_merged_because_their_column_is_inferred_as_doubles(error, tmp_path, name, text):
     write(tmp_path / name, text)
@@ -269,6 +385,19 @@ def test_a_flipped_bit_in_a_footers_count_of_rows_is_noticed(cluster, tmp_path):
         path.write_bytes(whole[:at] + bytes([whole[at] ^ 0x10]) + whole[at + 1 :])
         result = cluster.run(f"SELECT count(*) AS n FROM '{path}'", code=None)
         assert "t.parquet" in result.stderr if result.code else result.rows["n"].to_pylist() == [1000]
+
+
+def test_statistics_that_differ_from_their_copy_skip_no_rows(rows, tmp_path):
+    """Most writers give each bound of a number twice, and damage seldom strikes both."""
+    pq.write_table(pa.table({"s": ["x"] * 2000, "v": range(2000)}), path := tmp_path / "t.parquet", row_group_size=1000)
+    whole = path.read_bytes()
+    footer = len(whole) - 8 - int.from_bytes(whole[-8:-4], "little")
+    for bound, bit, condition in ((999, 512, "v BETWEEN 900 AND 999"), (1000, 1024, "v BETWEEN 1000 AND 1099")):
+        places = [at for at in range(footer, len(whole)) if whole.startswith(bound.to_bytes(8, "little"), at)]
+        assert len(places) == 2
+        for at in places:
+            path.write_bytes(whole[:at] + (bound ^ bit).to_bytes(8, "little") + whole[at + 8 :])
+            assert rows(f"SELECT count(*) FROM 't.parquet' WHERE {condition}") == [(100,)]
 
 
 @pytest.mark.xfail(reason="a Parquet footer has no checksum", strict=True)

@@ -5,6 +5,7 @@ import hashlib
 import http.server
 import os
 import re
+import shutil
 import subprocess
 import threading
 import urllib.parse
@@ -101,13 +102,24 @@ def test_a_file_that_is_named_like_an_unfinished_upload_is_not_passed_over(clust
 
 
 def test_a_bucket_without_the_file_or_the_folder_is_named(tmp_path, s3):
-    """A table that is spread over buckets may have no file in one of them, so a missing folder is only a note."""
+    """A region that has not delivered yet must not give a short answer. A marker says that it has nothing to deliver."""
     write(s3.bucket("east") / "2027-01-04/scans.csv", "n\n1\n")
     write(s3.bucket("west") / "2027-01-03/scans.csv", "n\n2\n")
     with Cluster(tmp_path, workers=1, env=s3.env) as cluster:
-        for name, code in (("scans.csv", FAILED), ("", 0), ("*.csv", 0)):
+        for name in ("scans.csv", "", "*.csv"):
             script = f"SELECT n FROM 's3://{{east,west}}/2027-01-04/{name}'"
-            assert "s3://west" in cluster.run(script, code=code).stderr
+            assert "s3://west" in cluster.run(script, code=FAILED).stderr
+        write(s3.bucket("west") / "2027-01-04/_SUCCESS", "")
+        assert values(cluster.query("SELECT n FROM 's3://{east,west}/2027-01-04/'")) == [1]
+
+
+def test_a_shard_of_the_generator_has_a_file_of_each_table(cluster, tmp_path):
+    """There are only four files of parcels, and a bucket cannot hold an empty folder."""
+    reweave("generate", tmp_path, "--scans", 1000, "--shard", "99999/100000")
+    for table, format in (("scans", "JSON"), ("parcels", "PARQUET")):
+        assert list((tmp_path / table).glob("part-*"))
+        script = f"CREATE EXTERNAL TABLE t (parcel_id BIGINT) STORED AS {format} LOCATION '{tmp_path / table}'"
+        assert values(cluster.query(f"{script}; SELECT * FROM t")) == []
 
 
 def test_an_empty_folder_is_pointed_out(cluster, tmp_path):
@@ -253,6 +265,58 @@ def test_braces_before_a_long_name_do_not_kill_the_coordinator(tmp_path):
 
         cluster.coordinator.process.wait_until(has_ended, "the job to end")
         assert "MiB of names" in job.wait(BAD_SCRIPT).stderr
+
+
+def run_around(change, folder, script, **how):
+    """Makes the change after the job has pinned its files, and before a task has read any."""
+    with Cluster(folder, workers=0) as cluster:
+        job = cluster.submit(script, cwd=folder, **how)
+        job.client.wait_until(lambda: cluster.events(job).of("job_submitted"), "the job to be accepted")
+        change()
+        cluster.add_worker()
+        return job.wait(None)
+
+
+def test_an_input_may_get_other_permissions_links_and_inodes(tmp_path):
+    """A backup makes links, and a copy stands for a mount that numbers its inodes in its own way."""
+    write(tmp_path / "in/a.csv", "n\n" + "1\n" * 1_500_000)
+    write(tmp_path / "in/b.csv", "n\n10\n")
+    deltalake.write_deltalake(tmp_path / "delta", pa.table({"n": [100]}))
+
+    def change():
+        (tmp_path / "in/a.csv").chmod(0o600)
+        os.link(tmp_path / "in/b.csv", tmp_path / "backup")
+        (file,) = (tmp_path / "delta").glob("*.parquet")
+        os.replace(shutil.copy2(file, tmp_path / "copy"), file)
+
+    script = "SELECT sum(n) FROM (SELECT n FROM 'in/' UNION ALL SELECT n FROM 'delta/')"
+    result = run_around(change, tmp_path, script, options={"task_bytes": 1_200_000})
+    assert result.code == 0 and values(result) == [1_500_110]
+
+
+def write_lines(file, megabytes):
+    write(file, "n\n" + ("x" * 1023 + "\n") * (megabytes << 10))
+
+
+@pytest.mark.xfail(reason="only a checksum tells a chmod from a rewrite, and large inputs get none", strict=True)
+def test_a_large_input_may_get_other_permissions(tmp_path):
+    write_lines(file := tmp_path / "a.csv", 65)
+    assert run_around(lambda: file.chmod(0o600), tmp_path, "SELECT count(n) FROM 'a.csv'").code == 0
+
+
+@pytest.mark.parametrize("megabytes", [3, 65])
+def test_other_permissions_do_not_hide_a_rewrite(tmp_path, megabytes):
+    write_lines(file := tmp_path / "a.csv", megabytes)
+    before = file.stat()
+
+    def change():
+        with file.open("r+b") as opened:
+            os.pwrite(opened.fileno(), b"y", 2_000_000)
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+        file.chmod(0o600)
+
+    result = run_around(change, tmp_path, "SELECT max(n) FROM 'a.csv'")
+    assert result.code == FAILED and "a.csv: the file has changed" in result.stderr
 
 
 def test_an_input_that_is_rewritten_with_the_same_size_and_time_is_noticed(tmp_path):

@@ -8,7 +8,7 @@ followed. Inference had its own idea of a whole line. Arrow's parser was asked f
 
 **Fix.** Each header is compared with the declared names and with the first file's, and is refused unless its order is plain.
 A skipped quote is followed to its end, into later pieces if need be, and fails the job if it ends as a value's quote does.
-`'newlines_in_values' 'false'` turns that off. Inference and the reader share one rule. Decimals have a parser of their own.
+Inference and the reader share one rule. Decimals have a parser of their own.
 
 A later attack found three gaps. One declared name could sit in another place of the header, so `billing` was read from `ship_to`:
 that is refused now. `Change ($)` and `Change (%)` counted as one name, so their swap went unseen: signs now count where only they

@@ -7,8 +7,8 @@ and the marker of a Delta table's partition let that folder be read without its 
 **Cause.** Each rule of `tables/src/listing.rs` guessed where it could not tell. Files were told apart by name alone, the current
 folder was joined to the pattern as text, and braces were limited in names but not in bytes.
 
-**Fix.** `**` is any depth. A file that some bucket lacks is an error, and a folder a note, since a table may be spread over more
-buckets than it has files. Names that resolve to one file count once, and are refused if they give it different partitions. A
+**Fix.** `**` is any depth. A file that some bucket lacks is an error, and [now a folder is too](a-bucket-without-its-folder.md).
+Names that resolve to one file count once, and are refused if they give it different partitions. A
 marker is known by what follows it, or by asking the store. A relative input is refused in a folder whose name is a pattern.
 Braces may make 64 MiB of names.
 

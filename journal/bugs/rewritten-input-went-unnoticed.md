@@ -14,5 +14,6 @@ but there is nothing to compare it with: our clock may be wrong, and a copied ta
 local Delta file that a query needs is looked at while it is planned, and all machines must see the same inode and times for it,
 as they must for plain files. In a bucket, that is a request for each file, or for each thousand in their folder. Versions
 have another format, so a job that an older build pinned to local files fails if a newer one resumes it.
+[Some of these costs are gone](a-chmod-failed-a-job.md).
 
 **Tests.** The last two of `tests/test_listings.py`.

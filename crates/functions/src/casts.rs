@@ -71,7 +71,8 @@ const PREPARED_ITEMS: Simple = Simple {
     body: Arrays(|values, _| map_parts(&values[0], values[1].data_type(), prepare)),
 };
 
-pub(crate) fn prepare(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+/// The same for values that are at hand, and not nested.
+pub fn prepare(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     match preparation(values.data_type(), to) {
         Some(Simple { result, body: Arrays(body), .. }) if let Some(result) = result(&[values.data_type().clone()]) => {
             body(std::slice::from_ref(values), &result)

@@ -191,6 +191,8 @@ fn check_cast(part: &Expr, schema: &DFSchema, kind: ConditionKind) -> Result<()>
     let has_fraction = from.is_floating() || matches!(from, DataType::Decimal128(_, 1..));
     match value {
         Expr::Literal(..) if !from.is_numeric() => Ok(()),
+        // A number in quotes, as `hub = '${hub}'` gives, is wrapped in a check before it is cast.
+        _ if kind == ConditionKind::ReplaceWhere && from.is_string() && !value.any_column_refs() => Ok(()),
         // It is a number of days that is added to a date.
         _ if from.is_integer() && matches!(to, DataType::Duration(_) | DataType::Interval(_)) => Ok(()),
         // Without quotes, `day >= 2027-01-04` is a subtraction, whose cast to a date would select every day.

@@ -27,6 +27,10 @@ fn format_of(name: &str) -> Option<Format> {
 async fn inspect_folder(location: &str, stores: &Stores) -> Result<Format> {
     let first = expand_braces(location)?.into_iter().next().unwrap_or_default();
     let url = parse_location(&first)?;
+    if first.contains('*') {
+        let remedy = "end it in *.json, *.csv or *.parquet, or declare it with CREATE EXTERNAL TABLE";
+        return Err(Error::Data(format!("{location} does not say what format its files have: {remedy}")).into());
+    }
     let (store, folder) = stores.open(&url, Access::Read)?;
     if store.head(&folder).await.is_ok_and(|file| file.size > 0) {
         let declare = "declare it with CREATE EXTERNAL TABLE name STORED AS CSV LOCATION '...'";

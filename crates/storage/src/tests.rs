@@ -123,3 +123,11 @@ async fn what_a_server_says_in_a_refusal_is_not_repeated() {
     assert!(!is_transient(&error) && format!("{error}").contains("SignatureDoesNotMatch"), "{error}");
     assert!(!format!("{error} {error:?}").contains("hunter2"));
 }
+
+#[test]
+fn inodes_tell_files_apart_only_on_one_disk() {
+    use crate::is_same_version_on_disk as is_same;
+    assert!(!is_same("801/1/state", "801/2/state"));
+    assert!(is_same("801/1/state", "34/2/state") && is_same("34/1/state", "34/2/state"));
+    assert!(!is_same("34/1/state", "34/1/other"));
+}

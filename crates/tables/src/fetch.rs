@@ -11,7 +11,8 @@
 //! taken from its connection a chunk at a time, as room is made, and meanwhile the server waits.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::{BufMut, Bytes, BytesMut};
 use futures::channel::{mpsc, oneshot};
@@ -21,7 +22,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{GetOptions, GetResult, GetResultPayload, ObjectStore};
-use reweave_storage::{Access, Stores, show_location, version_on_disk};
+use reweave_storage::{Access, Stores, is_same_version_on_disk, show_location, version_on_disk};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -39,6 +40,10 @@ const REQUEST_BYTES: u64 = 16 << 20;
 /// Chunks that are fetched on demand start small, since one is often enough, and grow, since each costs a wait.
 const CHUNK_BYTES_ON_DEMAND: Range<u64> = 256 << 10..8 << 20;
 
+/// Of each table, so many bytes in so many local files get a checksum. Each query pays for reading them.
+const CHECKSUMMED_BYTES: u64 = 64 << 20;
+const CHECKSUMMED_FILES: usize = 1024;
+
 const CHANGED: &str = "the file has changed since the job was submitted";
 const MISSING: &str = "the file has been deleted, or is not mounted here";
 
@@ -50,8 +55,10 @@ pub(crate) struct Source {
     pub store: Arc<dyn ObjectStore>,
     pub path: Path,
     pub runtime: Handle,
-    /// A local file as the first request opened it, and its version then.
-    pub opened: Arc<OnceLock<(std::fs::File, Option<String>)>>,
+    /// A local file as the first request opened it.
+    opened: Arc<OnceLock<std::fs::File>>,
+    /// The latest version of a local file that is known to have the pinned contents.
+    known_version: Arc<Mutex<Option<String>>>,
 }
 
 impl Source {
@@ -63,6 +70,7 @@ impl Source {
             path,
             runtime: stores.runtime().clone(),
             opened: Arc::default(),
+            known_version: Arc::new(Mutex::new(file.version.clone())),
         })
     }
 
@@ -77,11 +85,11 @@ impl Source {
     /// store would open the file again and pass the request between four threads, which costs more than the copy.
     #[cfg(target_os = "linux")]
     fn read_cached(&self, range: &Range<u64>) -> Option<Bytes> {
-        let (file, _) = self.opened.get().filter(|_| range.start <= range.end && range.end <= self.file.size)?;
+        let file = self.opened.get().filter(|_| range.start <= range.end && range.end <= self.file.size)?;
         let mut bytes = vec![0; Some(range.end - range.start).filter(|&length| length <= REQUEST_BYTES)? as usize];
         let flags = rustix::io::ReadWriteFlags::NOWAIT;
         let read = rustix::io::preadv2(file, &mut [std::io::IoSliceMut::new(&mut bytes)], range.start, flags).ok()?;
-        (read == bytes.len() && !self.has_changed()).then(|| bytes.into())
+        (read == bytes.len() && self.is_known(file)).then(|| bytes.into())
     }
 
     #[cfg(not(target_os = "linux"))]
@@ -89,9 +97,37 @@ impl Source {
         None
     }
 
-    /// Whether a local file has been changed or deleted since it was opened. Unlike an object, it can change during a read.
-    fn has_changed(&self) -> bool {
-        self.opened.get().is_some_and(|(file, then)| file.metadata().ok().map(|now| version_on_disk(&now)) != *then)
+    /// Whether a local file is at the known version. Unlike an object it can change during a read, so this is asked afterwards.
+    fn is_known(&self, file: &std::fs::File) -> bool {
+        let Ok(now) = file.metadata().map(|now| version_on_disk(&now)) else { return false };
+        let mut known = self.known_version.lock().expect("nothing panics with the lock");
+        is_same_version_on_disk(known.get_or_insert_with(|| now.clone()), &now)
+    }
+
+    /// Reads a range of a local file whose version has changed. A `chmod`, a new link and a rewrite whose time was set back
+    /// all look alike, so only the checksum can tell. The range is taken from the very bytes that are checked.
+    fn read_by_checksum(&self, file: &std::fs::File, range: Range<u64>) -> Result<Bytes> {
+        let File { url, size, checksum, .. } = &*self.file;
+        let explain = |error: std::io::Error| match error.kind() {
+            std::io::ErrorKind::UnexpectedEof => Error::inaccessible(url, CHANGED),
+            _ => Error::caused(url, &error),
+        };
+        let version = version_on_disk(&file.metadata().map_err(explain)?);
+        let doubt = || Error::inaccessible(url, format!("{CHANGED}, if only in its permissions or links"));
+        let expected = checksum.ok_or_else(doubt)?;
+        let (mut found, mut wanted) = (flate2::Crc::new(), Vec::new());
+        for chunk in divided(0..*size, CHUNK_BYTES) {
+            let mut bytes = vec![0; (chunk.end - chunk.start) as usize];
+            file.read_exact_at(&mut bytes, chunk.start).map_err(explain)?;
+            found.update(&bytes);
+            let [start, end] = [range.start, range.end].map(|at| at.clamp(chunk.start, chunk.end) - chunk.start);
+            wanted.extend_from_slice(&bytes[start as usize..end as usize]);
+        }
+        if found.sum() != expected {
+            return Err(Error::inaccessible(url, CHANGED));
+        }
+        *self.known_version.lock().expect("nothing panics with the lock") = Some(version);
+        Ok(wanted.into())
     }
 
     async fn get(self, range: Range<u64>) -> Result<Bytes> {
@@ -99,27 +135,38 @@ impl Source {
             return Ok(Bytes::new());
         }
         let found = self.request(range.clone()).await?;
-        if let GetResultPayload::Stream(body) = found.payload {
-            // The store's client gives up on a body after a fixed time, even if bytes keep coming. A download does not.
-            let length = range.end - range.start;
-            return Download { source: self, range, body: Some(body), received: Bytes::new() }.take(length).await;
+        let (file, path) = match found.payload {
+            GetResultPayload::File(file, path) => (file, path),
+            GetResultPayload::Stream(body) => {
+                // The store's client gives up on a body after a fixed time, even if bytes keep coming. A download does not.
+                let length = range.end - range.start;
+                return Download { source: self, range, body: Some(body), received: Bytes::new() }.take(length).await;
+            }
+        };
+        if self.is_known(&file) {
+            let copy = file.try_clone().map_err(|error| Error::caused(&self.file.url, &error))?;
+            let found = GetResult { payload: GetResultPayload::File(copy, path), range: range.clone(), ..found };
+            let bytes = found.bytes().await;
+            if self.is_known(&file) {
+                let _ = self.opened.set(file);
+                return bytes.map_err(|error| self.explain(error));
+            }
         }
-        let bytes = found.bytes().await.map_err(|error| self.explain(error))?;
-        if self.has_changed() { Err(Error::inaccessible(&self.file.url, CHANGED)) } else { Ok(bytes) }
+        let read = tokio::task::spawn_blocking(move || self.read_by_checksum(&file, range));
+        read.await.map_err(|error| Error::Transient(error.to_string()))?
     }
 
+    /// A local file is only opened: its range and its version are the caller's business.
     async fn request(&self, range: Range<u64>) -> Result<GetResult> {
         let File { url, size, version, .. } = &*self.file;
         if range.end > *size {
             return Err(Error::about(url, "the file is corrupt: it points past its own end"));
         }
-        let options = GetOptions::new().with_range(Some(range)).with_if_match(version.clone());
+        let options = match url.has_host() {
+            true => GetOptions::new().with_range(Some(range)).with_if_match(version.clone()),
+            false => GetOptions::new(),
+        };
         let found = self.store.get_opts(&self.path, options).await.map_err(|error| self.explain(error))?;
-        if let GetResultPayload::File(file, _) = &found.payload
-            && let Ok(file) = file.try_clone()
-        {
-            self.opened.get_or_init(|| (file, found.meta.e_tag.clone()));
-        }
         if found.meta.size == *size { Ok(found) } else { Err(Error::inaccessible(url, CHANGED)) }
     }
 
@@ -131,6 +178,28 @@ impl Source {
             error => Error::caused(url, &error),
         }
     }
+}
+
+/// Gives a table's smallest local files their checksums, as far as the budget goes. A file that cannot be read gets none,
+/// and is the business of the task that needs it.
+pub(crate) async fn note_checksums(files: &mut [File], stores: &Stores) {
+    let note = async |file: &mut File| {
+        let source = Source::open(file, stores).ok()?;
+        let mut checksum = flate2::Crc::new();
+        for chunk in divided(0..file.size, CHUNK_BYTES) {
+            checksum.update(&source.fetch(chunk).await.ok()?);
+        }
+        file.checksum = Some(checksum.sum());
+        Some(())
+    };
+    let mut bytes = 0;
+    let local = files.iter_mut().filter(|file| !file.url.has_host() && file.version.is_some() && file.size > 0);
+    let chosen = local.sorted_by_key(|file| file.size).take(CHECKSUMMED_FILES).take_while(|file| {
+        bytes += file.size.min(CHECKSUMMED_BYTES + 1);
+        bytes <= CHECKSUMMED_BYTES
+    });
+    let notes: Vec<_> = chosen.map(note).collect();
+    futures::stream::iter(notes).buffer_unordered(REQUESTS_AHEAD).count().await;
 }
 
 /// The requests that fetch these ranges.

@@ -39,6 +39,9 @@ pub struct File {
     pub size: u64,
     /// The ETag when the table was pinned.
     pub(crate) version: Option<String>,
+    /// The CRC-32 of its contents then. Only some [small files in a folder](crate::fetch::note_checksums) have one.
+    #[serde(default)]
+    pub(crate) checksum: Option<u32>,
     /// The value of each partition column, as text, and then the folder's value for each of the layout's repeated columns.
     pub(crate) partition_values: Vec<Option<String>>,
     /// An estimate of its size once it is decompressed, which is taken for the cost of reading it.
@@ -72,6 +75,7 @@ impl File {
             url,
             size,
             version,
+            checksum: None,
             partition_values: Vec::new(),
             scan_bytes: size,
             is_splittable: true,

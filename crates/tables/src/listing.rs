@@ -16,6 +16,7 @@ use reweave_storage::{
 use url::Url;
 
 use crate::delta::LOG_FOLDER;
+use crate::types::is_same_name;
 use crate::{Error, File, Format, Result, partitions};
 
 const LISTINGS_AT_ONCE: usize = 64;
@@ -38,8 +39,13 @@ impl Listed {
         Self { file, labels: folders.filter_map(partitions::from_folder).collect(), labels_in_location }
     }
 
+    /// The labels below the table's location.
+    pub fn own_labels(&self) -> &[(String, Option<String>)] {
+        &self.labels[self.labels_in_location..]
+    }
+
     pub fn label(&self, column: &str) -> Option<&Option<String>> {
-        self.labels.iter().rev().find(|(name, _)| name.eq_ignore_ascii_case(column)).map(|(_, value)| value)
+        self.labels.iter().rev().find(|(name, _)| is_same_name(name, column)).map(|(_, value)| value)
     }
 }
 
@@ -61,28 +67,22 @@ pub(crate) fn expand(locations: &[String]) -> Result<Vec<Url>> {
 pub(crate) async fn list(locations: &[Url], format: Format, stores: &Stores) -> Result<(Vec<Listed>, Vec<String>)> {
     let mut listings =
         stream::iter(0..locations.len()).map(|at| list_one(&locations[at], format, stores)).buffered(LISTINGS_AT_ONCE);
-    let (mut files, mut missing, mut folders_in_buckets) = (Vec::new(), Vec::new(), HashSet::new());
     // An empty folder may be a disk that is not mounted.
-    let mut empty = Vec::new();
+    let (mut files, mut empty) = (Vec::new(), Vec::new());
     for location in locations {
         let Some(found) = listings.next().await.expect("each location has one")? else {
-            missing.push(location);
-            continue;
+            // A bucket has no empty folders, so one that has no share of a table looks like one whose share is late.
+            let remedy = "; if it is meant to be an empty folder, put an empty file named _SUCCESS in it";
+            let is_share = location.has_host() && locations.len() > 1 && !location.path().contains('*');
+            return Err(Error::about(location, format!("no such file or folder{}", if is_share { remedy } else { "" })));
         };
-        if location.has_host() && found.iter().all(|listed| listed.file.url != *location) {
-            folders_in_buckets.insert(location.path());
-        }
         empty.extend(found.is_empty().then_some(location));
         files.extend(found);
         if files.len() > MAX_FILES {
             return Err(Error::about(location, format!("its table has more than {MAX_FILES} files")));
         }
     }
-    // S3 has no empty folders. When a table is spread over buckets, one that holds none of its files may be no mistake.
-    if let Some(missing) = missing.iter().find(|url| !(url.has_host() && folders_in_buckets.contains(url.path()))) {
-        return Err(Error::about(missing, "no such file or folder"));
-    }
-    let without_files = missing.into_iter().chain(empty).map(show_location).join(", ");
+    let without_files = empty.into_iter().map(show_location).join(", ");
     let notice = (!without_files.is_empty()).then(|| format!("there are no files at {without_files}"));
     Ok((each_once(files)?, Vec::from_iter(notice)))
 }

@@ -38,20 +38,27 @@ pub(crate) fn to_folder(column: &str, value: Option<&str>) -> String {
     format!("{}={}", encode(column), encode(value.unwrap_or(NULL)))
 }
 
-/// Parses values from folders' names. An empty one is empty text in a text column, and NULL in any other.
+/// Whether a folder's value is NULL in any column but one of text. DuckDB has written the word for a NULL.
+pub(crate) fn is_null_unless_text(value: &str) -> bool {
+    matches!(value, "" | "NULL" | "null")
+}
+
+/// Parses values from folders' names.
 pub(crate) fn parse<'a>(
     values: impl IntoIterator<Item = &'a Option<String>>,
     data_type: &DataType,
 ) -> Result<ArrayRef, ArrowError> {
     let texts =
-        values.into_iter().map(|value| value.as_deref().filter(|text| !text.is_empty() || data_type.is_string()));
+        values.into_iter().map(|value| value.as_deref().filter(|text| !is_null_unless_text(text) || data_type.is_string()));
     // Spark writes a small decimal with an exponent, such as `0E-18`, which Arrow's cast does not take.
     let without_exponent = |text: &'a str| match data_type {
         &DataType::Decimal128(_, scale) if text.contains(['e', 'E']) => decimals::parse_exactly(text, scale)
             .map_or(Cow::from(text), |digits| Decimal128Type::format_decimal(digits, u8::MAX, scale).into()),
         _ => text.into(),
     };
-    cast_with_options(&texts.map(|text| text.map(without_exponent)).collect::<StringArray>(), data_type, &strictly())
+    let texts: ArrayRef = Arc::new(texts.map(|text| text.map(without_exponent)).collect::<StringArray>());
+    let texts = if data_type.is_temporal() { reweave_functions::casts::prepare(&texts, data_type)? } else { texts };
+    cast_with_options(&texts, data_type, &strictly())
 }
 
 /// What stands for a stored column in rows that lack it: their folder's value if that repeats the column, and else NULL.

@@ -82,8 +82,10 @@ impl TextOptions {
             (Csv, "truncated_rows") => self.truncated_rows = flag()?,
             (Csv, "null_value") => self.null_regex = Some(format!("^{}$", regex::escape(value))),
             (Csv, "null_regex") => {
-                regex::Regex::new(value).map_err(|_| "must be a regular expression")?;
-                self.null_regex = Some(value.to_owned());
+                // `NA|NULL` is not meant for CANADA.
+                let whole = format!("^(?:{value})$");
+                regex::Regex::new(&whole).map_err(|_| "must be a regular expression")?;
+                self.null_regex = Some(whole);
             }
             // A Parquet file says how it is compressed.
             (Parquet, "compression") => {}

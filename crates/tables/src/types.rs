@@ -50,7 +50,18 @@ pub(crate) fn map_of(key: DataType, value: DataType) -> DataType {
 /// Finds a field by its exact name, or else in any case, since SQL lowers names and files often do not.
 pub(crate) fn find(fields: &[impl Borrow<Field>], name: &str) -> Option<usize> {
     let names = || fields.iter().map(|field| field.borrow().name());
-    names().position(|other| other == name).or_else(|| names().position(|other| other.eq_ignore_ascii_case(name)))
+    names().position(|other| other == name).or_else(|| names().position(|other| is_same_name(other, name)))
+}
+
+/// Whether two names differ at most in case, in any alphabet.
+pub(crate) fn is_same_name(first: &str, second: &str) -> bool {
+    let [ours, theirs] = [first, second].map(|name| name.chars().flat_map(char::to_lowercase));
+    first.eq_ignore_ascii_case(second) || !first.is_ascii() && ours.eq(theirs)
+}
+
+/// Finds the stored field for one of the `wanted`. Of the columns `a` and `A`, a file with only `a` lacks the other.
+pub(crate) fn find_stored(stored: &Fields, wanted: &Fields, name: &str) -> Option<usize> {
+    find(stored, name).filter(|&at| stored[at].name() == name || wanted.find(stored[at].name()).is_none())
 }
 
 /// Adds another file's columns to `fields`, and widens those that both have.
@@ -86,7 +97,7 @@ pub(crate) fn unknown_field(stored: &Fields, known: &Fields) -> Option<String> {
     for (at, field) in known.iter().enumerate() {
         // Files mostly have the table's order, and a search for each of thousands of columns would be slow.
         let is_in_order = stored.get(at).is_some_and(|stored| stored.name() == field.name());
-        if let Some(at) = if is_in_order { Some(at) } else { find(stored, field.name()) } {
+        if let Some(at) = if is_in_order { Some(at) } else { find_stored(stored, known, field.name()) } {
             places[at] = Some(field.data_type());
         }
     }
@@ -130,7 +141,7 @@ pub(crate) fn adapt(column: &ArrayRef, to: &DataType, is_inferred: bool) -> Resu
         _ if from == to => column.clone(),
         _ if is_encoded(column, &plain(from)) => adapt(&expanded(column, &plain(from))?, to, is_inferred)?,
         (Struct(stored), Struct(fields)) => {
-            let child = |field: &FieldRef| match find(stored, field.name()) {
+            let child = |field: &FieldRef| match find_stored(stored, fields, field.name()) {
                 Some(at) => inner(column.as_struct().column(at), field),
                 None => Ok(new_null_array(field.data_type(), column.len())),
             };
@@ -150,13 +161,19 @@ pub(crate) fn adapt(column: &ArrayRef, to: &DataType, is_inferred: bool) -> Resu
         (FixedSizeBinary(12), Interval(_)) => {
             Arc::new(IntervalMonthDayNanoArray::from_unary(column.as_fixed_size_binary(), parquet_interval))
         }
+        // As in a query, since nothing says what the number counts.
+        _ if from.is_numeric() && to.is_temporal() || from.is_temporal() && to.is_numeric() => {
+            return exec_err!("it is {from}, but the table has {to}: declare it as it is stored, and convert it in the query");
+        }
         _ => {
-            let adapted = cast_column(column, to, &strictly())?;
+            // The cast is a query's, except that it rounds nothing to an integer.
+            let prepared = if to.is_integer() { column.clone() } else { reweave_functions::casts::prepare(column, to)? };
+            let adapted = cast_column(&prepared, to, &strictly())?;
             let is_changed = || cast_column(&adapted, from, &strictly()).ok().as_ref() != Some(column);
             if to.is_integer() && from.is_numeric() && !from.is_integer() && is_changed() {
                 return exec_err!("its {from} values are not whole numbers, but the table has {to}");
             }
-            // Some casts can be undone and still change the meaning, as that of a number to a date does.
+            // Some casts can be undone and still change the meaning, as that of a Boolean to a number does.
             if is_inferred && *from != Null && (widen(to, &plain(from)).is_none() || is_changed()) {
                 return exec_err!("its {from} values do not fit in {to}, which other files have: declare the columns");
             }

@@ -86,6 +86,7 @@ pub fn generate(folder: &Path, options: &Options) -> Result<Written> {
     let totals = Mutex::new(Totals::new(&world, &scan_files));
     let doubled = parcels::doubled_ids(&world);
     let mut written = scans.write(options.shard, |number, file| {
+        let Some(number) = number else { return Ok(zstd::Encoder::new(file, 0)?.finish().map(drop)?) };
         let sums = scans::write(&world, &doubled, number, &scan_files[number], file)?;
         let mut totals = totals.lock().expect("a writer panicked");
         sums.into_iter().for_each(|(hub, sums)| totals.add(hub, sums));
@@ -95,8 +96,9 @@ pub fn generate(folder: &Path, options: &Options) -> Result<Written> {
 
     let rows = parcel_files.iter().map(|rows| rows.end - rows.start);
     let parcels = Table { folder: &folder.join("parcels"), ending: "parquet", rows };
-    let more =
-        parcels.write(options.shard, |number, file| parcels::write(&world, parcel_files[number].clone(), file))?;
+    let more = parcels.write(options.shard, |number, file| {
+        parcels::write(&world, number.map_or(0..0, |number| parcel_files[number].clone()), file)
+    })?;
 
     written.files += more.files;
     written.bytes += more.bytes;
@@ -112,7 +114,8 @@ struct Table<'a, Rows> {
 }
 
 impl<Rows: ExactSizeIterator<Item = u64>> Table<'_, Rows> {
-    fn write(self, shard: Shard, fill: impl Fn(usize, File) -> Result<()> + Sync) -> Result<Written> {
+    /// A shard that gets none of the numbers has `fill` make a file without rows, since a bucket has no empty folders.
+    fn write(self, shard: Shard, fill: impl Fn(Option<usize>, File) -> Result<()> + Sync) -> Result<Written> {
         let Self { folder, ending, rows } = self;
         let name = |number: usize| format!("part-{number:06}.{ending}");
         fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
@@ -126,11 +129,16 @@ impl<Rows: ExactSizeIterator<Item = u64>> Table<'_, Rows> {
         let mut queue: Vec<_> = rows.enumerate().skip(shard.index).step_by(shard.count).collect();
         queue.sort_by_key(|&(_, rows)| Reverse(rows));
         let next = AtomicUsize::new(0);
+        if queue.is_empty() && shard.count > 1 {
+            let empty = folder.join(format!("part-empty-{}.{ending}", shard.index));
+            fill(None, File::create(&empty)?)?;
+            return Ok(Written { files: 1, bytes: empty.metadata()?.len(), ..Written::default() });
+        }
 
         let write_one = |number: usize| -> Result<u64> {
             // Tables ignore names that start with a dot, so a file cut short by Ctrl-C is never read.
             let hidden = folder.join(format!(".{}.partial", name(number)));
-            fill(number, File::create(&hidden)?)?;
+            fill(Some(number), File::create(&hidden)?)?;
             let bytes = hidden.metadata()?.len();
             fs::rename(&hidden, folder.join(name(number)))?;
             Ok(bytes)

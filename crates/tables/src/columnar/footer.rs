@@ -1,5 +1,6 @@
 //! A Parquet file's footer: its row groups, and its columns in types that hold their values exactly.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ use parquet::file::metadata::{
 use parquet::file::statistics::Statistics;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
 
+use super::bounds::doubted_leaves;
 use crate::column_mapping::ColumnMapping;
 use crate::fetch::Source;
 
@@ -75,6 +77,8 @@ impl MetadataFetch for &Tail {
 pub(super) struct Footer {
     pub metadata: ParquetMetaData,
     pub fields: Fields,
+    /// The columns whose statistics contradict themselves.
+    pub doubted_leaves: BTreeSet<usize>,
     /// The schema as the library is to decode it, which knows nothing of a table's column mapping.
     decoded_as: SchemaDescPtr,
     decoded_fields: Fields,
@@ -84,7 +88,8 @@ impl Footer {
     pub async fn read(tail: &Tail) -> Result<Footer> {
         let no_footer = || ParquetError::General("it does not end in a footer, or is encrypted".into());
         let range = tail.footer_start().ok_or_else(no_footer)?..tail.source.file.size - ENDING_BYTES as u64;
-        let metadata = ParquetMetaDataReader::decode_metadata(&tail.fetch(range).await?)?;
+        let bytes = tail.fetch(range).await?;
+        let metadata = ParquetMetaDataReader::decode_metadata(&bytes)?;
         check_row_counts(&metadata)?;
         let schema = metadata.file_metadata().schema_descr_ptr();
         let mut leaves = schema.columns().iter();
@@ -94,7 +99,7 @@ impl Footer {
             true => Arc::new(SchemaDescriptor::new(with_intervals_as_bytes(&schema.root_schema_ptr())?)),
             false => schema.clone(),
         };
-        Ok(Footer { metadata, decoded_fields: fields.clone(), fields, decoded_as })
+        Ok(Footer { metadata, decoded_fields: fields.clone(), fields, doubted_leaves: doubted_leaves(&bytes), decoded_as })
     }
 
     /// Adds the pages' offsets, and by `bounds` their least and greatest values, if the file has them.

@@ -3,6 +3,7 @@
 //! A piece of a file is a range of its rows, moved to the nearest edge of a row group if one is near. Columns
 //! are matched by name and cast to the table's types, and one that a file lacks is null.
 
+mod bounds;
 mod footer;
 mod pages;
 mod prefilter;
@@ -257,7 +258,7 @@ pub(crate) async fn infer(
     let expansion = (total / sampled.iter().map(|file| file.size as f64).sum::<f64>().max(1.0)).max(1.0);
     let absent =
         fields.iter().zip(&found).filter(|(_, found)| found.is_none()).map(|(field, _)| field.name()).join(", ");
-    let remedy = "it is NULL where a file lacks it, unless PARTITIONED BY takes it from the folders";
+    let remedy = "it is NULL where a file lacks it, unless a folder's name gives it";
     let notice = format!("no file that was sampled has {absent}; {remedy}");
     let notices = Vec::from_iter((!absent.is_empty() && !sampled.is_empty()).then_some(notice));
     for file in files {

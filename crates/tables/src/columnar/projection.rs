@@ -12,7 +12,7 @@ use crate::column_mapping::with_names_of;
 use crate::encoded::is_encoded;
 use crate::partitions::stand_in;
 use crate::scan::Decoded;
-use crate::types::{adapt, find, has_infinite_time};
+use crate::types::{adapt, find_stored, has_infinite_time};
 use crate::{Error, File, Result, Scan};
 
 pub(super) struct Projection {
@@ -31,8 +31,9 @@ impl Projection {
     /// Partition columns among `columns` are left out.
     pub fn new(scan: Arc<Scan>, file: Arc<File>, footer: Arc<Footer>, columns: &[usize]) -> Self {
         let wanted = scan.layout.stored_columns().filter(|column| columns.contains(column));
+        let fields = scan.layout.schema.fields();
         let places: Vec<_> =
-            wanted.map(|column| (column, find(&footer.fields, scan.layout.schema.field(column).name()))).collect();
+            wanted.map(|column| (column, find_stored(&footer.fields, fields, fields[column].name()))).collect();
         let mut roots: Vec<usize> = places.iter().filter_map(|(_, root)| *root).collect();
         roots.sort_unstable();
         roots.dedup();

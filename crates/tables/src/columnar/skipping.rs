@@ -25,7 +25,7 @@ use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use super::footer::{Footer, Tail};
 use crate::fetch::{SMALL_GAP_BYTES, without_small_gaps};
 use crate::pruning::{ColumnStatistics, Pruner, cast_keeps_order};
-use crate::types::{adapt, find, has_infinite_time};
+use crate::types::{adapt, find, find_stored, has_infinite_time};
 use crate::{File, Scan};
 
 /// An index is read only if the rows that it could skip take this many times as much as it and its requests.
@@ -193,14 +193,15 @@ impl<'a> Skipper<'a> {
     fn column(&self, name: &str) -> Option<StoredColumn<'_>> {
         let layout = &self.scan.layout;
         let field = layout.stored_columns().map(|at| layout.schema.field(at)).find(|field| field.name() == name)?;
-        let stored = self.schema.field(find(&self.footer.fields, name)?);
+        let stored = self.schema.field(find_stored(&self.footer.fields, layout.schema.fields(), name)?);
         let (from, to) = (stored.data_type(), field.data_type());
         if from != to && !cast_keeps_order(from, to) || from.is_floating() != to.is_floating() || to.is_nested() {
             return None;
         }
         let converter = StatisticsConverter::try_new(stored.name(), &self.schema, self.footer.schema());
         let converter = converter.ok()?.with_missing_null_counts_as_zero(false);
-        Some(StoredColumn { leaf: converter.parquet_column_index()?, converter, stored_type: from, table_type: to })
+        let leaf = converter.parquet_column_index().filter(|leaf| !self.footer.doubted_leaves.contains(leaf))?;
+        Some(StoredColumn { leaf, converter, stored_type: from, table_type: to })
     }
 
     /// Whether an index that lies in these ranges of the file costs little beside the rows that it could skip.

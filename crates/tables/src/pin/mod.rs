@@ -14,6 +14,7 @@ use reweave_storage::{Stores, show_location};
 use url::Url;
 
 use self::cache::Listing;
+use crate::fetch::note_checksums;
 use crate::listing::{self, Listed};
 use crate::pruning::Pruner;
 use crate::text::InferredType;
@@ -37,8 +38,8 @@ impl Table {
         }
 
         let options = TextOptions::parse(format, &definition.options)?;
-        let (mut found, notices) = listing::list(&locations, format, stores).await?;
-        let partition_names = partition_names(definition, &fields, &mut found);
+        let (found, notices) = listing::list(&locations, format, stores).await?;
+        let partition_names = partition_names(definition, &fields, &found);
         let listing = Listing { definition: definition.clone(), fields, partition_names, found };
         let mut table = match cache::recall(&listing) {
             Some(table) => table,
@@ -81,6 +82,7 @@ impl Table {
         let mut files = needed.iter().map(|&file| self.files[file].clone()).collect_vec();
         delta::check_large_sizes(&files, stores).await?;
         delta::note_versions(&mut files, self.files.len(), stores).await?;
+        note_checksums(&mut files, stores).await;
         let stored = self.layout.stored_columns().map(|column| self.schema.field(column).clone()).collect();
         let inferred = columnar::infer(stored, self.layout.column_mapping.as_ref(), &mut files, stores).await?;
         let (skipped_files, delta_version) = (self.files.len() - files.len(), self.delta_version.clone());
@@ -96,6 +98,7 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
     options.is_inferred = stored.is_empty();
 
     let mut files: Vec<File> = found.iter().map(|found| found.file.clone()).collect();
+    note_checksums(&mut files, stores).await;
     let inferred = match format {
         Format::Json | Format::Csv => text::infer(format, &mut options, stored, &mut files, stores).await?,
         Format::Parquet | Format::Delta => columnar::infer(stored, None, &mut files, stores).await?,
@@ -119,6 +122,15 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
             (repeated_names, partition_names) =
                 partition_names.into_iter().partition(|name| find(&inferred.fields, name).is_some());
         }
+    } else if format != Format::Csv {
+        // A location such as `day=2027-01-{04,05}/` gives a declared column its value where the files have none.
+        let in_location = found.iter().flat_map(|file| &file.labels).map(|(name, _)| name).unique();
+        let stored = in_location.filter_map(|name| Some(&inferred.fields[find(&inferred.fields, name)?]));
+        // A folder far above the table may have such a name by chance.
+        let fits = |field: &&Field| {
+            partitions::parse(found.iter().filter_map(|file| file.label(field.name())), field.data_type()).is_ok()
+        };
+        repeated_names = stored.filter(fits).map(|field| field.name().clone()).unique().collect();
     }
 
     let partition_columns = partition_names
@@ -146,13 +158,12 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
 
 /// Unless the partition columns are given, they are those that any folder below the location names. A file that lacks
 /// such a folder is then refused, since leaving the column out would lose the values of all the others.
-fn partition_names(definition: &Definition, declared: &[Field], found: &mut [Listed]) -> Vec<String> {
+fn partition_names(definition: &Definition, declared: &[Field], found: &[Listed]) -> Vec<String> {
     if !definition.partition_columns.is_empty() {
         return definition.partition_columns.clone();
     }
-    found.iter_mut().for_each(|file| drop(file.labels.drain(..file.labels_in_location)));
-    let labels = found.iter().flat_map(|file| &file.labels).map(|(name, _)| name);
-    let labels = labels.unique_by(|name| name.to_ascii_lowercase());
+    let labels = found.iter().flat_map(Listed::own_labels).map(|(name, _)| name);
+    let labels = labels.unique_by(|name| name.to_lowercase());
     match definition.format {
         _ if declared.is_empty() => labels.cloned().collect(),
         // The declared columns of a CSV file are its fields, by position.
@@ -169,7 +180,7 @@ fn add_partition_column(name: &str, fields: &mut Vec<Field>, found: &[Listed], f
     }
     let values = || files.iter().filter_map(|file| file.partition_values.last());
     let column = find(fields, name).unwrap_or_else(|| {
-        let values = values().flatten().filter(|value| !value.is_empty());
+        let values = values().flatten().filter(|value| !partitions::is_null_unless_text(value));
         let guess = values.fold(InferredType::Unknown, |guess, value| guess.or(InferredType::of_text(value)));
         let data_type = Some(guess.data_type()).filter(|guess| matches!(guess, DataType::Int64 | DataType::Date32));
         fields.push(Field::new(name, data_type.unwrap_or(DataType::Utf8), true));

@@ -59,6 +59,7 @@ async fn a_table_is_read_from_several_servers_through_faults() {
     (0..1100).for_each(|n| {
         place.put(&format!("in2/in2/t/{n:04}.json"), if n == 1099 { lines(200_000..200_001) } else { String::new() })
     });
+    place.put("in1/in1/t/_SUCCESS", "");
     place.put("in0/in0/p/a.parquet", columnar::parquet(&numbers(0..50_000), 10_000));
 
     servers[0].faults("throttle=0.1&fail=0.1&cut=0.3");

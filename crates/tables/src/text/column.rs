@@ -314,6 +314,7 @@ fn integer(text: &str) -> Option<i64> {
 /// Whether a double would make infinity of this number, or round this integer and so merge it with its neighbours. Some
 /// programs write a large double as its shortest digits and then zeros, which loses nothing.
 fn is_beyond_doubles(text: &str) -> bool {
+    let text = text.trim_end_matches('0').strip_suffix('.').unwrap_or(text);
     let is_long_integer = text.len() > 15 && text.bytes().all(|byte| byte.is_ascii_digit());
     if is_long_integer {
         return !text.parse().is_ok_and(|value: f64| format!("{value:.0}") == text || value.to_string() == text);

@@ -15,6 +15,7 @@ use super::{Record, TextOptions};
 use crate::sample::MAX_COLUMNS;
 
 pub(super) const SPANS_LINES: &str = "a quoted value spans lines: set 'format.newlines_in_values' 'true'";
+pub(super) const ONLY_CARRIAGE_RETURNS: &str = "its lines end in a carriage return alone; convert them to line feeds";
 
 pub(super) struct Csv {
     options: TextOptions,
@@ -55,7 +56,7 @@ impl Csv {
         if std::mem::take(&mut self.awaits_header) {
             // The whole file would pass for its header.
             if self.texts().zip(&self.fields).any(|(name, (_, is_quoted))| !is_quoted && name.contains('\r')) {
-                return Record::Fatal("its lines end in a carriage return alone; convert them to line feeds".into());
+                return Record::Fatal(ONLY_CARRIAGE_RETURNS.into());
             }
             return self.check_header(columns).map_or_else(Record::Fatal, |()| Record::Ignored(length));
         }
@@ -71,6 +72,11 @@ impl Csv {
         let Some(length) = self.unquote(lines) else { return false };
         self.has_open_quote = false;
         matches!(lines[length..], [b'\n', ..] | [b'\r', b'\n', ..]) || lines[length] == self.options.delimiter
+    }
+
+    pub fn has_bare_carriage_return(&self, line: &[u8]) -> bool {
+        let mut outside_quotes = line.split(|&byte| byte == self.options.quote).step_by(2);
+        outside_quotes.any(|text| text.contains(&b'\r'))
     }
 
     /// Declared columns may rename the header's. But nothing in it may suggest that its columns are in another order.
@@ -170,26 +176,21 @@ impl Csv {
         let text = if newlines_in_values { text } else { &text[..line_length] };
         self.unquoted.clear();
         self.fields.clear();
-        let mut at = 0;
+        // A faulty record is followed to its end too, since a later value of it may open a quote.
+        let (mut at, mut fault) = (0, None);
         loop {
             let (start, is_quoted) = (self.unquoted.len(), text[at] == quote);
-            // The lines of the record's earlier values go with it.
-            let malformed = move |problem: &str| {
-                Record::Malformed(
-                    at + memchr(b'\n', &text[at..]).expect("a block is whole lines") + 1,
-                    problem.to_owned(),
-                )
-            };
             if is_quoted {
                 match self.unquote(&text[at + 1..]) {
                     Some(length) => at += 1 + length,
                     None if !newlines_in_values => {
-                        self.has_open_quote = !self.options.forbids_newlines;
-                        return malformed(
-                            "a quote is not closed; if a value may span lines, set 'format.newlines_in_values' 'true'",
-                        );
+                        self.has_open_quote = true;
+                        let remedy = "if a value may span lines, set 'format.newlines_in_values' 'true'";
+                        let problem = fault.unwrap_or_else(|| format!("a quote is not closed; {remedy}"));
+                        return Record::Malformed(text.len(), problem);
                     }
-                    None if is_last => return malformed("a quote is not closed"),
+                    // The file may have been cut inside the value, whose lines are then no rows.
+                    None if is_last => return Record::Malformed(text.len(), "a quote is not closed".into()),
                     None => return Record::Incomplete,
                 }
             }
@@ -197,17 +198,18 @@ impl Csv {
             let rest = &text[at..end];
             let rest = if text[end] == b'\n' { rest.strip_suffix(b"\r").unwrap_or(rest) } else { rest };
             if is_quoted && !rest.is_empty() {
-                return malformed("there is text after a closing quote");
+                fault.get_or_insert_with(|| "there is text after a closing quote".into());
             }
             self.unquoted.extend_from_slice(rest);
-            self.fields.push((start..self.unquoted.len(), is_quoted));
-            if self.fields.len() > MAX_COLUMNS {
-                return malformed(&format!("there are more than {MAX_COLUMNS} fields"));
+            if self.fields.len() < MAX_COLUMNS {
+                self.fields.push((start..self.unquoted.len(), is_quoted));
+            } else {
+                fault.get_or_insert_with(|| format!("there are more than {MAX_COLUMNS} fields"));
             }
             at = end + 1;
             if text[end] == b'\n' {
-                let is_utf8 = std::str::from_utf8(&text[..at]).is_ok();
-                return if is_utf8 { Record::Row(at) } else { Record::Malformed(at, super::NOT_UTF8.into()) };
+                let fault = fault.or_else(|| std::str::from_utf8(&text[..at]).err().map(|_| super::NOT_UTF8.into()));
+                return fault.map_or(Record::Row(at), |problem| Record::Malformed(at, problem));
             }
         }
     }
@@ -222,6 +224,10 @@ impl Csv {
             let next = *text.get(special + 1)?;
             if text[special] == quote && next != quote {
                 return Some(special + 1);
+            }
+            // As in PostgreSQL and Spark, `C:\data` keeps its backslash.
+            if next != quote && next != text[special] {
+                self.unquoted.push(text[special]);
             }
             self.unquoted.push(next);
             at = special + 2;

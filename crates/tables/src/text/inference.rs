@@ -19,7 +19,7 @@ use super::{Record, Rows, TextOptions};
 use crate::fetch::Source;
 use crate::sample::{Inferred, MAX_COLUMNS, sample, too_many_columns};
 use crate::text_options::Compression;
-use crate::types::bytes_of;
+use crate::types::{bytes_of, is_same_name};
 use crate::{Error, File, FilePart, Format, Result};
 
 /// How many files are sampled, and how much of each.
@@ -217,7 +217,7 @@ fn infer_csv(heads: &[Head], options: &TextOptions, notices: &mut Vec<String>) -
             }
             records += 1;
             let is_whole = csv.has_width(columns.len()) || options.truncated_rows;
-            if is_whole && (records > 1 || !options.has_header) && records <= options.inference_records {
+            if is_whole && (1..=options.inference_records).contains(&(records - usize::from(options.has_header))) {
                 for (index, ((_, guess), value)) in columns.iter_mut().zip(csv.values()).enumerate() {
                     let Some(value) = value.filter(|value| !value.is_empty()) else { continue };
                     match NULL_WORDS.into_iter().find(|&word| word == value) {
@@ -297,7 +297,7 @@ impl InferredType {
                 }
             }
             [b'0'..=b'9' | b'.', ..] if text.parse().is_ok_and(f64::is_finite) => InferredType::Float,
-            b"NaN" | b"nan" | b"inf" => InferredType::Float,
+            b"NaN" | b"nan" | b"inf" | b"Inf" | b"Infinity" => InferredType::Float,
             _ if matches!(text, "true" | "True" | "TRUE" | "false" | "False" | "FALSE") => InferredType::Boolean,
             _ => InferredType::of_string(text),
         }
@@ -368,7 +368,7 @@ impl InferredType {
                     let (guess, name) = (std::mem::take(&mut more[at].1), &more[at].0);
                     // Keys that differ only in case are one column, unless an object has both.
                     let is_variant =
-                        |known: &String| known.eq_ignore_ascii_case(name) && more.iter().all(|it| it.0 != *known);
+                        |known: &String| is_same_name(known, name) && more.iter().all(|it| it.0 != *known);
                     let exact = fields.iter().position(|(known, _)| known == name);
                     match exact.or_else(|| fields.iter().position(|(known, _)| is_variant(known))) {
                         Some(known) => fields[known].1 = std::mem::take(&mut fields[known].1).or(guess),

@@ -21,7 +21,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field};
 use arrow::error::ArrowError;
 use futures::{FutureExt, StreamExt, stream};
-use memchr::memchr_iter;
+use memchr::{memchr, memchr_iter};
 use reweave_storage::show_location;
 
 pub(crate) use inference::{InferredType, infer};
@@ -67,6 +67,7 @@ struct Rows {
     examples: Vec<(usize, String)>,
     /// Parsing stopped before the end of the text, because the batch has values enough.
     is_full: bool,
+    is_file_start: bool,
 }
 
 impl Rows {
@@ -81,11 +82,14 @@ impl Rows {
             Format::Csv => Syntax::Csv(csv::Csv::new(options, is_file_start && options.has_header)),
             _ => Syntax::Json(json::Json::default()),
         };
-        Rows { syntax, columns, count: 0, skip_malformed, skipped: 0, examples: Vec::new(), is_full: false }
+        Rows { syntax, columns, count: 0, skip_malformed, skipped: 0, examples: Vec::new(), is_full: false, is_file_start }
     }
 
     /// Returns how many bytes were whole records, or where a malformed one starts and what is wrong with it.
     fn parse(&mut self, text: &[u8], is_last: bool) -> Result<usize, (usize, String)> {
+        if !text.is_empty() && std::mem::take(&mut self.is_file_start) {
+            self.check_start(text, is_last).map_err(|problem| (0, problem.to_owned()))?;
+        }
         // No line is shorter than a byte, so between two counts the values grow by a batch's worth at most.
         let step = BATCH_VALUES / self.columns.iter().map(|column| column.width).sum::<usize>().max(1);
         let (mut at, mut next_count) = (0, 0);
@@ -111,7 +115,9 @@ impl Rows {
                         self.examples.push((at, problem));
                     }
                     take_back(&mut self.columns, self.count);
-                    (at, self.skipped) = (at + length, self.skipped + 1);
+                    // Every line counts, since a stray quote makes one record of any number of good lines.
+                    self.skipped += memchr_iter(b'\n', &text[at..at + length]).count() as u64;
+                    at += length;
                 }
                 Record::Malformed(_, problem) => {
                     let remedy = "declare columns that fit it, or give --option on_malformed=skip";
@@ -123,6 +129,22 @@ impl Rows {
         }
         take_back(&mut self.columns, self.count);
         Ok(at)
+    }
+
+    /// Refuses a file whose lines are not its records. Some of them could pass for rows, so it cannot be skipped line by line.
+    fn check_start(&self, text: &[u8], is_last: bool) -> Result<(), &'static str> {
+        let (line, rest) = text.split_at(memchr(b'\n', text).expect("a block is whole lines") + 1);
+        match (&self.syntax, line.trim_ascii_end(), rest) {
+            _ if matches!(text, [1..=255, 0, 1..=255, 0, ..] | [0, 1..=255, 0, 1..=255, ..]) => Err(NOT_UTF8),
+            (Syntax::Json(_), b"[", [_, ..]) => Err("the file is one JSON array: `jq -c '.[]'` makes lines of it"),
+            (Syntax::Json(_), b"{", [b' ' | b'\t' | b'"', ..]) => {
+                Err("not valid JSON lines, since an object spans several: `jq -c .` puts each on one")
+            }
+            (Syntax::Csv(csv), line, []) if is_last && csv.has_bare_carriage_return(line) => {
+                Err(csv::ONLY_CARRIAGE_RETURNS)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The wanted columns.

@@ -10,6 +10,7 @@ use std::ops::Range;
 use jiter::{Jiter, JiterError, Peek};
 
 use super::column::{Column, Kind, MAX_VALUES};
+use crate::types::is_same_name;
 
 /// Where a line has a value, and which column that belongs to, unless its key is unknown.
 pub(super) type Gap = (Range<usize>, Option<usize>);
@@ -51,7 +52,7 @@ fn read_object(parser: &mut Jiter, columns: &mut [Column], mut gaps: Option<&mut
             return Err(Problem::Other(format!("{name} is there twice")));
         }
         if found.is_none() {
-            let variant = columns.iter().position(|column| column.field.name().eq_ignore_ascii_case(name));
+            let variant = columns.iter().position(|column| is_same_name(column.field.name(), name));
             let is_inferred = columns.first().is_some_and(|column| column.is_inferred);
             let unknown = is_inferred.then(|| name[..name.floor_char_boundary(40)].to_owned());
             if let Some(at) = variant

@@ -1,0 +1,18 @@
+# Skipping made rows of lines that were no records, and hid how many it left out
+
+**Showed.** With `on_malformed=skip`, the lines inside a quoted value became rows if its record had a fault before the quote opened, or
+if the file ended inside it. With `newlines_in_values`, a stray quote swallowed any number of good lines, which counted as one. Of
+an indented JSON file, the few lines that happened to be objects became rows. Without a header, a file with carriage returns
+alone was one row, and UTF-16 without its mark was read with a NUL beside each letter.
+
+**Cause.** The CSV parser stopped at a record's first fault, and went on at the next line. Records were counted, not lines. Nothing
+asked whether a file's lines are its records at all.
+
+**Fix.** A faulty record is parsed to its end, and all its lines are skipped and counted. An open quote is followed even if the script
+says `'newlines_in_values' 'false'`. A file that starts as one of those other kinds is refused, whatever `on_malformed` says.
+
+**Cost.** With `newlines_in_values`, a quote that is never closed costs the rest of its file, and so usually fails the job by
+`max_malformed`. With `'false'`, a cut line fails the job if the next quote in the file looks like its end.
+
+**Tests.** In `tests/test_exact_reading.py`, from `test_a_line_that_is_malformed_before_its_quote_opens_makes_no_rows` to
+`test_a_file_whose_lines_are_not_its_records_is_refused`.
