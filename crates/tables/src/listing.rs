@@ -74,7 +74,10 @@ pub(crate) async fn list(locations: &[Url], format: Format, stores: &Stores) -> 
             // A bucket has no empty folders, so one that has no share of a table looks like one whose share is late.
             let remedy = "; if it is meant to be an empty folder, put an empty file named _SUCCESS in it";
             let is_share = location.has_host() && locations.len() > 1 && !location.path().contains('*');
-            return Err(Error::about(location, format!("no such file or folder{}", if is_share { remedy } else { "" })));
+            return Err(Error::about(
+                location,
+                format!("no such file or folder{}", if is_share { remedy } else { "" }),
+            ));
         };
         empty.extend(found.is_empty().then_some(location));
         files.extend(found);

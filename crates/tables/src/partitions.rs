@@ -48,8 +48,9 @@ pub(crate) fn parse<'a>(
     values: impl IntoIterator<Item = &'a Option<String>>,
     data_type: &DataType,
 ) -> Result<ArrayRef, ArrowError> {
-    let texts =
-        values.into_iter().map(|value| value.as_deref().filter(|text| !is_null_unless_text(text) || data_type.is_string()));
+    let texts = values
+        .into_iter()
+        .map(|value| value.as_deref().filter(|text| !is_null_unless_text(text) || data_type.is_string()));
     // Spark writes a small decimal with an exponent, such as `0E-18`, which Arrow's cast does not take.
     let without_exponent = |text: &'a str| match data_type {
         &DataType::Decimal128(_, scale) if text.contains(['e', 'E']) => decimals::parse_exactly(text, scale)

@@ -163,11 +163,14 @@ pub(crate) fn adapt(column: &ArrayRef, to: &DataType, is_inferred: bool) -> Resu
         }
         // As in a query, since nothing says what the number counts.
         _ if from.is_numeric() && to.is_temporal() || from.is_temporal() && to.is_numeric() => {
-            return exec_err!("it is {from}, but the table has {to}: declare it as it is stored, and convert it in the query");
+            return exec_err!(
+                "it is {from}, but the table has {to}: declare it as it is stored, and convert it in the query"
+            );
         }
         _ => {
             // The cast is a query's, except that it rounds nothing to an integer.
-            let prepared = if to.is_integer() { column.clone() } else { reweave_functions::casts::prepare(column, to)? };
+            let prepared =
+                if to.is_integer() { column.clone() } else { reweave_functions::casts::prepare(column, to)? };
             let adapted = cast_column(&prepared, to, &strictly())?;
             let is_changed = || cast_column(&adapted, from, &strictly()).ok().as_ref() != Some(column);
             if to.is_integer() && from.is_numeric() && !from.is_integer() && is_changed() {

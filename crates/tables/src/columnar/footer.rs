@@ -99,7 +99,13 @@ impl Footer {
             true => Arc::new(SchemaDescriptor::new(with_intervals_as_bytes(&schema.root_schema_ptr())?)),
             false => schema.clone(),
         };
-        Ok(Footer { metadata, decoded_fields: fields.clone(), fields, doubted_leaves: doubted_leaves(&bytes), decoded_as })
+        Ok(Footer {
+            metadata,
+            decoded_fields: fields.clone(),
+            fields,
+            doubted_leaves: doubted_leaves(&bytes),
+            decoded_as,
+        })
     }
 
     /// Adds the pages' offsets, and by `bounds` their least and greatest values, if the file has them.

@@ -367,8 +367,7 @@ impl InferredType {
                 for at in 0..more.len() {
                     let (guess, name) = (std::mem::take(&mut more[at].1), &more[at].0);
                     // Keys that differ only in case are one column, unless an object has both.
-                    let is_variant =
-                        |known: &String| is_same_name(known, name) && more.iter().all(|it| it.0 != *known);
+                    let is_variant = |known: &String| is_same_name(known, name) && more.iter().all(|it| it.0 != *known);
                     let exact = fields.iter().position(|(known, _)| known == name);
                     match exact.or_else(|| fields.iter().position(|(known, _)| is_variant(known))) {
                         Some(known) => fields[known].1 = std::mem::take(&mut fields[known].1).or(guess),

@@ -82,7 +82,16 @@ impl Rows {
             Format::Csv => Syntax::Csv(csv::Csv::new(options, is_file_start && options.has_header)),
             _ => Syntax::Json(json::Json::default()),
         };
-        Rows { syntax, columns, count: 0, skip_malformed, skipped: 0, examples: Vec::new(), is_full: false, is_file_start }
+        Rows {
+            syntax,
+            columns,
+            count: 0,
+            skip_malformed,
+            skipped: 0,
+            examples: Vec::new(),
+            is_full: false,
+            is_file_start,
+        }
     }
 
     /// Returns how many bytes were whole records, or where a malformed one starts and what is wrong with it.
