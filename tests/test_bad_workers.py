@@ -168,14 +168,7 @@ def test_a_job_ends_when_two_disks_of_three_hang(tmp_path):
         assert all(sickness.struck() for sickness in sicknesses)
 
 
-MOUNT_LOOKS_SLOW = pytest.mark.xfail(reason="a hung mount looks like a slow store", raises=TimeoutError, strict=True)
-
-
-@pytest.mark.parametrize(
-    "call, files, patience_s",
-    [("write", None, 90), pytest.param("read", "in/*", 30, marks=MOUNT_LOOKS_SLOW)],
-    ids=["disk", "mount"],
-)
+@pytest.mark.parametrize("call, files, patience_s", [("write", None, 90), ("read", "in/*", 30)], ids=["disk", "mount"])
 def test_a_standby_takes_over_from_a_coordinator_whose_only_worker_hangs(tmp_path, call, files, patience_s):
     """The sound worker reaches only the standby. That the active coordinator still hears a worker is of no use."""
     with Cluster(tmp_path, workers=0, coordinators=2, coordinator_arguments=SHORT_GRACE) as cluster:
@@ -186,6 +179,19 @@ def test_a_standby_takes_over_from_a_coordinator_whose_only_worker_hangs(tmp_pat
         sound.arguments[sound.arguments.index("--coordinator") + 1] = cluster.coordinators[1].address
         sound.start()
         result = job.wait(patience_s=patience_s)
+    assert answer(result) == 240_000 and result.events.of("job_resumed")
+
+
+def test_a_standby_takes_over_from_a_coordinator_whose_only_worker_keeps_failing(tmp_path):
+    """The worker is lively and its heartbeats tell of no trouble, but nothing that it writes can be read."""
+    with Cluster(tmp_path, workers=0, coordinators=2, coordinator_arguments=SHORT_GRACE) as cluster:
+        _, sickness = add_sick_worker(cluster, "garble")
+        job = cluster.submit(shuffle(tmp_path))
+        wait_for(sickness.struck, "an output to be garbled")
+        sound = cluster.add_worker(start=False)
+        sound.arguments[sound.arguments.index("--coordinator") + 1] = cluster.coordinators[1].address
+        sound.start()
+        result = job.wait(patience_s=90)
     assert answer(result) == 240_000 and result.events.of("job_resumed")
 
 
@@ -475,3 +481,17 @@ def test_silent_losses_do_not_count_as_deaths_when_the_replacement_has_the_same_
                 drop_packets(kept[-2:])
                 wait_for(lambda: has("worker_suspected", evidence="silent"), "the silence to be noticed")
         assert not cluster.events(job).of("job_failed")
+
+
+def test_a_draining_worker_hands_over_although_its_replacement_has_its_name(tmp_path):
+    """A replacement may be started as soon as notice is given. It must wait for the name, or the drain is cut short."""
+    with Cluster(tmp_path, workers=2) as cluster:
+        job = cluster.submit(long_tasks(tmp_path, 2), options=ONE_FILE_EACH)
+        wait_for(lambda: cluster.events(job).of("task_started", worker="w1"), "a task on w1")
+        old, new = cluster.workers["w1"], cluster.add_worker(start=False)
+        old.process.signal(signal.SIGTERM)
+        new.arguments[new.arguments.index("--name") + 1] = "w1"
+        new.start()
+        result = job.wait()
+        wait_for(lambda: not old.running and states(cluster).get("w1") == "ready", "the replacement to have the name")
+    assert answer(result) == 80_000 and not result.events.of("task_started", reason="interrupted")

@@ -15,4 +15,10 @@ interrupt the clients.
 
 **One useless worker was enough.** A coordinator whose only worker had a hung disk was not replaced, although sound workers kept calling
 its standby. A heartbeat that tells of a stall or a full disk now does not count
-(`test_a_standby_takes_over_from_a_coordinator_whose_only_worker_hangs`). A worker whose mount hangs still does.
+(`test_a_standby_takes_over_from_a_coordinator_whose_only_worker_hangs`).
+
+**So was one whose mount hung, or whose disk garbled.** Listing ailments could not end, so `stagnation.rs` measures the effect: the time in
+which jobs have work and no worker computes or moves anything, since a task last had its first result. At 30 s the holder counts as
+alone. A slow store looks the same from both coordinators, and they could take turns for ever. So the patience grows by 30 s with each
+term of a process. The tests are the `mount` case above and `test_a_standby_takes_over_from_a_coordinator_whose_only_worker_keeps_failing`.
+A job that the only worker refuses, for want of a mount, still fails at once.

@@ -98,6 +98,7 @@ impl Active {
     /// Appends each batch of records to the log, and then sends its messages. It returns only when the log is lost.
     pub async fn write_log(&self, log: &mut Log) -> Result<std::convert::Infallible> {
         let mut compaction = Compaction::default();
+        let earlier_terms = self.process.terms.fetch_add(1, Ordering::Relaxed);
         loop {
             let lease_due = *self.last_write.lock() + LEASE_INTERVAL;
             if timeout_at(lease_due, self.has_outbox_work.notified()).await.is_ok() {
@@ -109,7 +110,7 @@ impl Active {
                     self.process.panics.lock().push((Instant::now(), panic));
                     return Err(panic.into());
                 }
-                log.set_alone(state.is_alone());
+                log.set_alone(state.is_alone(earlier_terms));
                 std::mem::take(&mut state.outbox)
             };
             if is_outdated {

@@ -51,7 +51,7 @@ struct Entry {
     /// The snapshot that stands for the entries below the floor, if any of them are needed.
     snapshot: Option<Snapshot>,
     content: Content,
-    /// Whether the holder has heard from no worker for a while.
+    /// Whether the holder has heard from no working worker for a while.
     is_alone: bool,
 }
 

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -50,6 +51,8 @@ pub struct Process {
     pub counters: Mutex<Counters>,
     /// The recent times at which an invariant was broken, by which a repeat is recognized.
     pub panics: Mutex<Vec<(Instant, BrokenInvariant)>>,
+    /// How often it has been the active coordinator.
+    pub terms: AtomicU64,
     /// Since when workers have kept calling this standby, and when one last did.
     worker_calls: Mutex<Option<(Instant, Instant)>>,
     pub drivers: TaskTracker,
@@ -110,6 +113,7 @@ impl Process {
             rows,
             counters: Mutex::default(),
             panics: Mutex::default(),
+            terms: AtomicU64::new(0),
             worker_calls: Mutex::default(),
             drivers: TaskTracker::new(),
             connected_workers: TaskTracker::new(),

@@ -462,7 +462,12 @@ impl CoordinatorState {
             }
         }
         // Two live workers with one name or address would replace each other for ever, so the first keeps it.
-        let is_alive = |id| self.scheduler.workers().iter().any(|it| it.id == id && it.hindrance.is_none());
+        // One that drains keeps it too, while there is a worker to which it can hand its outputs.
+        let is_alive = |id| {
+            let workers = self.scheduler.workers();
+            let can_hand_over = workers.iter().any(|it| it.hindrance.is_none());
+            workers.iter().any(|it| it.id == id && it.hindrance.is_none_or(|it| it == "draining" && can_hand_over))
+        };
         if let Some(live) = replaced.iter().find(|&&id| is_alive(id)) {
             let WorkerIdentity { name, address, .. } = &*self.workers[live].identity;
             return Err(format!("the live worker {name} at {address} has its name or its address"));
@@ -491,8 +496,12 @@ impl CoordinatorState {
     }
 
     /// Whether no working worker has been heard for so long that a standby which they can reach should take over.
-    pub fn is_alone(&self) -> bool {
-        self.now() >= self.last_news + ALONE_AFTER_MS
+    ///
+    /// Workers that get nowhere may only be waiting for a slow store, and so may the standby's. The patience with them
+    /// grows with each of this process's earlier terms, or two coordinators could take turns and never finish a task.
+    pub fn is_alone(&self, earlier_terms: u64) -> bool {
+        let patience_ms = self.options.scheduler_config().holdup_ms().max(ALONE_AFTER_MS) * (1 + earlier_terms);
+        self.now() >= self.last_news + ALONE_AFTER_MS || self.scheduler.stagnation_ms() >= patience_ms
     }
 
     /// Whether `sender` belongs to the worker's current connection. Nothing from an earlier one may count.

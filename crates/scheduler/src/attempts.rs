@@ -4,11 +4,11 @@
 //! ignored.
 
 use crate::api::*;
-use crate::config::MAX_DEATHS;
+use crate::config::{HEARTBEAT_MS, MAX_DEATHS};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability};
-use crate::{ledger, retries};
+use crate::{fallback, ledger, retries};
 
 /// A task fails its job when it has met this many errors of storage or disk. The retries span about a minute.
 pub(crate) const MAX_ERRORS: u32 = 8;
@@ -62,7 +62,12 @@ pub(crate) fn handle_inventory(state: &mut State, worker: WorkerId, running: &[A
 }
 
 pub(crate) fn handle_loss(state: &mut State, worker: WorkerId, evidence: Evidence) {
-    state.last_loss = Some(state.now);
+    // A worker whose address refuses connections is lost as soon as it joins, and joins again, for ever.
+    let lost = &state.workers[&worker];
+    let was_never_there = state.now < lost.joined_at + HEARTBEAT_MS && lost.slots.last_start == 0;
+    if !(was_never_there && lost.joined_since(state.last_loss)) {
+        state.last_loss = Some(state.now);
+    }
     // No task silences a host, so a worker that is found gone only when its replacement comes has not died of one.
     let has_died = evidence == Evidence::Gone && !state.workers[&worker].liveness.fell_silent;
     for attempt in state.attempts_on(worker) {
@@ -74,17 +79,21 @@ pub(crate) fn handle_loss(state: &mut State, worker: WorkerId, evidence: Evidenc
 /// Records the attempt's end, and fails the job if the task has had too many such endings.
 pub(crate) fn end(state: &mut State, Attempt { id, worker, run, .. }: Attempt, ending: Ending) {
     ledger::record(state, Record::AttemptEnded { attempt: id, run, worker, ending: ending.clone() });
+    if matches!(ending, Ending::Failed(_) | Ending::InputChanged) {
+        fallback::note_setback(state, id.task, worker);
+    }
     let failures = &state.task(id.task).failures;
     let excused_too_often = failures.excused >= 3 * MAX_ERRORS;
     let deaths = failures.deaths - failures.shared_deaths.div_ceil(2);
     let has_failed_on = |enough| retries::has_failed_widely(state, id.task, enough);
-    // One refusal may be all that it takes, so the replacement of a worker that has just gone is waited for.
-    let expects_worker = state.expects_a_replacement() && failures.denied_on.len() < WITNESSES;
+    // The worker that has just gone may have been the only sound one, so its replacement is waited for.
+    let expects_worker = state.expects_a_replacement() && !retries::waits_for_nobody(state, id.task, WITNESSES);
+    let kills = || format!("keeps killing its workers: {} died while it ran", failures.deaths);
     let complaint = match ending {
-        Ending::Died if deaths >= MAX_DEATHS && has_failed_on(MAX_DEATHS as usize) => {
-            format!("keeps killing its workers: {} died while it ran", failures.deaths)
-        }
-        Ending::Failed(Failure::Transient(error)) if failures.errors >= MAX_ERRORS && has_failed_on(WITNESSES) => {
+        Ending::Died if deaths >= MAX_DEATHS && has_failed_on(MAX_DEATHS as usize) => kills(),
+        Ending::Failed(Failure::Transient(error))
+            if failures.errors >= MAX_ERRORS && !expects_worker && has_failed_on(WITNESSES) =>
+        {
             format!("failed {} times, last with: {error}", failures.errors)
         }
         Ending::Failed(Failure::Access(error)) if !expects_worker && has_failed_on(WITNESSES) => {
@@ -109,6 +118,13 @@ pub(crate) fn end(state: &mut State, Attempt { id, worker, run, .. }: Attempt, e
         Ending::InputChanged if excused_too_often => "keeps reading input that does not match its digest".into(),
         _ => return,
     };
+    // A task that kills the sound workers has its last failure on a broken one.
+    let complaint = if deaths >= MAX_DEATHS { kills() } else { complaint };
+    // A backup's failures say nothing against an attempt that is getting on.
+    let gets_on = |it: &Attempt| it.has_started() && !it.is_held_up && state.workers[&it.worker].is_schedulable();
+    if state.attempts_of(id.task).iter().any(gets_on) {
+        return;
+    }
     state.fail_job(id.task.job, format!("task {} of stage {} {complaint}", id.task.index, id.task.stage));
 }
 

@@ -102,7 +102,6 @@ impl Copier {
 
     pub fn handle_tick(&mut self, state: &mut State) {
         self.transfers.retain(|_, transfer| state.reachability(transfer.to) == Reachability::Reachable);
-        fail_a_job_if_all_disks_stay_full(state);
         for worker in state.workers_where(|worker| worker.drain.is_some()) {
             self.continue_drain(state, worker);
         }
@@ -216,21 +215,26 @@ pub(crate) fn handle_disk_state(state: &mut State, id: WorkerId, is_full: bool) 
     }
 }
 
-/// When every disk stays full, only ending a job can make room.
-fn fail_a_job_if_all_disks_stay_full(state: &mut State) {
+/// When every disk stays full, but for those that hang, only ending a job can make room.
+pub(crate) fn fail_a_job_if_all_disks_stay_full(state: &mut State, hangs: impl Fn(&State, WorkerId) -> bool) {
     // What a worker said before an absence may no longer hold, so only the time during which it keeps saying so counts.
     let stays_full = |worker: &Worker| {
         let since = worker.disk_full_since.map(|since| since.max(worker.liveness.steady_since));
         since.is_some_and(|since| worker.liveness.last_heard >= since + state.config.grace_ms)
     };
-    if state.workers.is_empty() || state.expects_a_replacement() || !state.workers.values().all(stays_full) {
+    let has_no_room = |(&id, worker): (&WorkerId, &Worker)| stays_full(worker) || hangs(state, id);
+    if state.expects_a_replacement()
+        || !state.workers.iter().all(has_no_room)
+        || !state.workers.values().any(stays_full)
+    {
         return;
     }
     if let Some(job) = state.job_that_makes_room() {
         state.fail_job(job, "every worker's disk is full".into());
         // The next job is given time to use the room that this one leaves, if it leaves any.
         if state.jobs[&job].shuffle_bytes > 0 {
-            state.workers.values_mut().for_each(|worker| worker.disk_full_since = Some(state.now));
+            let full = state.workers.values_mut().filter_map(|worker| worker.disk_full_since.as_mut());
+            full.for_each(|since| *since = state.now);
         }
     }
 }

@@ -77,6 +77,8 @@ pub(crate) struct Task {
     /// How many of its attempts were launched, and how many of them started.
     pub launches: u32,
     pub runs: u32,
+    /// How many of those since its last result came to nothing, though no worker died.
+    pub launches_in_vain: u32,
     /// The reason that will be given if it starts again.
     pub rerun_reason: Option<Reason>,
     pub failures: Failures,
@@ -92,6 +94,8 @@ pub(crate) struct Task {
     pub was_taken_back: bool,
     /// The holder of each copy of its output that proved bad. Unlike its failures, these outlast a rerun's success.
     pub bad_copies: Vec<WorkerId>,
+    /// The readers that are known to have given up the last of those copies, so that they can only mean a newer one.
+    pub past_the_bad_copy: Vec<WorkerId>,
 }
 
 /// What has gone wrong with a task since it last finished.

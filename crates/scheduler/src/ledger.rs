@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use crate::api::*;
 use crate::graph::{Failures, Job, Stage};
-use crate::invariants;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Worker};
+use crate::{fallback, invariants};
 
 /// Applies a new record, and has it appended to the job log.
 pub(crate) fn record(state: &mut State, record: Record) {
@@ -76,6 +76,7 @@ fn add_stage(state: &mut State, job: JobId, stage: StageId, shape: &Arc<StageSha
 
 fn remove_job(state: &mut State, id: JobId) {
     let Some(job) = state.jobs.remove(&id) else { return };
+    fallback::handle_job_ended(state, id);
     for (task_id, task) in job.tasks(id) {
         state.stale_tasks.remove(&task_id);
         for &holder in &task.holders {
@@ -112,7 +113,8 @@ fn start_attempt(state: &mut State, task: TaskId, worker: WorkerId, run: u32) {
     state.set_blocked(worker, task, false);
     let now = state.now;
     let attempt = state.attempt_mut(worker, task);
-    (attempt.run, attempt.started_at) = (Some(run), now);
+    // Its wait for input is over, and must not shorten the time for which a stall is waited out.
+    (attempt.run, attempt.started_at, attempt.held_up_ms) = (Some(run), now, 0);
     if let Some(since) = attempt.fetching_since {
         let totals = &mut state.stage_mut(task).totals;
         (totals.fetches, totals.fetch_ms) = (totals.fetches + 1, totals.fetch_ms + now - since);
@@ -133,6 +135,7 @@ fn add_product(state: &mut State, id: TaskId, worker: WorkerId, product: Product
     let task = state.task_mut(id);
     let is_new = task.product.is_none();
     (task.rerun_reason, task.failures) = (Some(Reason::OutputLost), Failures::default());
+    task.launches_in_vain = 0;
     state.job_mut(id.job).compute_ms += product.compute_ms;
     let stage = state.stage_mut(id);
     stage.set_product(id, Some(product));
@@ -148,6 +151,7 @@ fn add_product(state: &mut State, id: TaskId, worker: WorkerId, product: Product
 
 /// Called while the attempt is still on its worker.
 fn count_ending(state: &mut State, id: TaskId, worker: WorkerId, had_started: bool, ending: &Ending) {
+    state.task_mut(id).launches_in_vain += u32::from(*ending != Ending::Died);
     let reason = match ending {
         Ending::Withdrawn => return,
         Ending::Interrupted | Ending::Died => Reason::Interrupted,

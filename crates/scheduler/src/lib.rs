@@ -12,6 +12,7 @@
 //! | `shares`               | Which job goes next                                          | Each job's slot time |
 //! | `results`              | Whether a result counts, and what a failure leads to         |                      |
 //! | `backoff`              | How long a task or a worker waits after an error             | The waits            |
+//! | `stagnation`           | Whether a standby's workers should have the jobs instead     | The time lost        |
 //! | `stragglers`           | Which workers hold the others up, and are excluded           | Each worker's delay  |
 //! | `holdups`              | Which attempts are no longer counted on, whoever is at fault |                      |
 //! | `health`               | Which workers are suspected or lost                          | Mass silence         |
@@ -20,6 +21,7 @@
 //! | `need`                 | Which tasks must run, first or again. **Read this first**    |                      |
 //! | `attempts`, `ledger`   | Nothing: they change the facts, and log each change          |                      |
 //! | `retries`              | Where a retry may go, and when a task is itself at fault     |                      |
+//! | `fallback`             | Which one worker takes the tasks that never end elsewhere    | Whose turn it is     |
 //! | `state`                | Nothing: it holds the jobs (`graph`) and the `worker`s       | What all parts share |
 //!
 //! The tests are in `reweave-simulator`, whose `scenarios` show all of this at work.
@@ -46,6 +48,7 @@ mod copies;
 mod dispatch;
 mod estimates;
 mod express;
+mod fallback;
 mod graph;
 mod health;
 mod holdups;
@@ -61,6 +64,7 @@ mod results;
 mod retries;
 mod shares;
 mod speed;
+mod stagnation;
 mod state;
 mod stragglers;
 mod sums;
@@ -84,6 +88,7 @@ pub struct Scheduler {
     state: state::State,
     health: health::Health,
     stragglers: stragglers::Stragglers,
+    stagnation: stagnation::Stagnation,
     copier: copies::Copier,
     backoff: backoff::Backoff,
     dispatcher: dispatch::Dispatcher,
@@ -154,7 +159,9 @@ impl Scheduler {
             }
             News::SourceUnreachable { source, retries } => stragglers.handle_cut(state, worker, source, retries),
             News::SourceReachable { source } => stragglers.handle_healed_cut(state, health, worker, source),
-            News::OutputBad { task, holder } => results::handle_bad_copy(state, &mut self.backoff, task, holder),
+            News::OutputBad { task, holder } => {
+                results::handle_bad_copy(state, &mut self.backoff, worker, task, holder)
+            }
             News::Copied { task, digest } => copier.handle_copy_ended(state, worker, task, Some(digest)),
             News::CopyFailed { task } => copier.handle_copy_ended(state, worker, task, None),
             News::Draining => copier.handle_drain_notice(state, worker),
@@ -162,9 +169,14 @@ impl Scheduler {
     }
 
     fn handle_result(&mut self, worker: WorkerId, attempt: AttemptId, product: Product) {
-        let (Scheduler { state, health, stragglers, copier, backoff, dispatcher, .. }, task) = (self, attempt.task);
+        let (Scheduler { state, health, stragglers, stagnation, copier, backoff, dispatcher, .. }, task) =
+            (self, attempt.task);
         let was_finished = state.is_finished(task.job, task.stage);
+        let is_first = state.find_task(task).is_some_and(|task| task.product.is_none());
         if results::handle_result(state, copier, backoff, worker, attempt, product) {
+            if is_first {
+                stagnation.ms = 0;
+            }
             if !was_finished && state.is_finished(task.job, task.stage) {
                 state.commands.push(Command::StageFinished { job: task.job, stage: task.stage });
                 homes::handle_stage_finished(state, task.job, task.stage);
@@ -183,8 +195,10 @@ impl Scheduler {
         }
         let Scheduler { state, health, stragglers, copier, dispatcher, .. } = self;
         stragglers.handle_tick(state, health);
+        self.stagnation.handle_tick(state, stragglers);
         state.workers.values_mut().filter(|it| it.is_schedulable()).for_each(|it| it.last_schedulable = state.now);
         self.backoff.handle_tick(state);
+        copies::fail_a_job_if_all_disks_stay_full(state, |state, id| stragglers.hangs(state, id));
         copier.handle_tick(state);
         dispatcher.handle_tick(state);
         state.publish_due_locations();
@@ -278,6 +292,11 @@ impl Scheduler {
     /// Whether no worker can take work. Full disks are another matter: a job fails if they stay full.
     pub fn is_waiting_for_workers(&self) -> bool {
         !self.state.workers.values().any(|worker| worker.is_schedulable() || worker.disk_full_since.is_some())
+    }
+
+    /// For how long jobs have had work that no worker has got on with.
+    pub fn stagnation_ms(&self) -> Millis {
+        self.stagnation.ms
     }
 
     /// Panics if its tables disagree with each other. This looks at every task, so only tests call it.

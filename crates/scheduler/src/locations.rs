@@ -54,6 +54,11 @@ impl LocationTable {
         }
     }
 
+    /// Has the subscribers told of the producer's location again, although it has not changed.
+    pub fn repeat(&mut self, producer: u32) {
+        self.unpublished.insert(producer);
+    }
+
     /// Returns the lists that the worker must be sent, which are none if it has subscribed before.
     pub fn subscribe(&mut self, worker: WorkerId) -> Vec<Entries> {
         if !self.subscribers.insert(worker) {

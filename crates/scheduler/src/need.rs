@@ -7,11 +7,11 @@
 //! Whatever changes a fact marks the task as stale, and [`review_stale_tasks`] applies the rule until none is left.
 //! A review may make other tasks stale: need flows from readers to producers, and readiness from producers to readers.
 
-use crate::attempts;
 use crate::queue::Urgency;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability};
+use crate::{attempts, fallback};
 
 /// How many attempts may wait on a worker for an output that cannot be read.
 const BLOCKED_PER_SLOT: u32 = 3;
@@ -22,6 +22,7 @@ pub(crate) fn review_stale_tasks(state: &mut State) {
         while let Some(task) = state.stale_tasks.pop_last() {
             review(state, task);
         }
+        fallback::take_turns(state);
         // A queued task finds out about a missing input when its turn comes, but all attempts on workers must be
         // reviewed. That is done at most once a millisecond, so that a burst of bad outputs does not repeat it.
         if !state.has_stale_attempts || state.attempts_reviewed_at == Some(state.now) {
@@ -47,6 +48,7 @@ fn review(state: &mut State, id: TaskId) {
     let viable: Vec<Attempt> = attempts.iter().copied().filter(can_deliver).collect();
     let is_computing = viable.iter().any(Attempt::has_started);
     set_needs_input(state, id, must_run && !is_computing);
+    fallback::review(state, id);
 
     let missing_input = if must_run { state.missing_input(id) } else { None };
     // A speculative attempt is not worth recomputing an input for.

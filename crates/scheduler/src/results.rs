@@ -11,7 +11,7 @@ use crate::backoff::Backoff;
 use crate::copies::{self, Copier};
 use crate::state::State;
 use crate::vocabulary::*;
-use crate::{attempts, homes, ledger, retries};
+use crate::{attempts, fallback, homes, ledger, retries};
 
 /// Returns whether the result is accepted.
 pub(crate) fn handle_result(
@@ -114,16 +114,27 @@ pub(crate) fn handle_failure(
 
 /// A reader has found a copy corrupt or missing. Once, that is a loss like any other. If it happens to the same task
 /// again, it is an error of the disk.
-pub(crate) fn handle_bad_copy(state: &mut State, backoff: &mut Backoff, id: TaskId, holder: WorkerId) {
-    if !state.find_task(id).is_some_and(|task| task.holders.contains(&holder)) {
-        return;
+pub(crate) fn handle_bad_copy(
+    state: &mut State,
+    backoff: &mut Backoff,
+    reader: WorkerId,
+    id: TaskId,
+    holder: WorkerId,
+) {
+    let Some(task) = state.find_task(id).filter(|task| task.holders.contains(&holder)) else { return };
+    // The report may be a late one, of the copy that this one has replaced. So the reader is asked to look again.
+    if task.bad_copies.contains(&holder) && !task.past_the_bad_copy.contains(&reader) {
+        state.task_mut(id).past_the_bad_copy.push(reader);
+        return state.stage_mut(id).locations.repeat(id.index);
     }
     copies::drop_copy(state, id, holder);
     let now = state.now;
     let task = state.task_mut(id);
+    task.past_the_bad_copy = vec![reader];
     task.bad_copies.push(holder);
     (task.failures.failed_on, task.failures.last_setback) = (task.bad_copies.clone(), now);
     let count = task.bad_copies.len();
+    fallback::note_setback(state, id, holder);
     if count >= MAX_ERRORS as usize && retries::has_failed_widely(state, id, WITNESSES) {
         let (index, stage) = (id.index, id.stage);
         let error = format!("the output of task {index} of stage {stage} was corrupt or missing {count} times");

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::api::Evidence;
+use crate::fallback;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Worker};
@@ -15,9 +15,9 @@ use crate::worker::{Attempt, Worker};
 /// After a task has failed on this many workers, it goes to one whose last attempt succeeded. The idle ones may all
 /// share a fault.
 const FAILED_ON_MANY: usize = 4;
-/// A worker that is left may hang on the task, or never get to it, so none is waited for beyond this many failures. If
-/// it takes work, the waits for it have by then added up to an hour.
-const MOST_FAILURES: usize = 16;
+/// A worker that is left may hang on the task, or never get to it, so none is waited for once the task has failed this
+/// often where it had failed before. If that worker is only busy, the waits for it have by then added up to an hour.
+const MOST_REPEATS: usize = 15;
 
 /// Remembers that the attempt came to nothing on its worker, although it did not fail.
 pub(crate) fn note_holdup(state: &mut State, attempt: Attempt) {
@@ -25,6 +25,7 @@ pub(crate) fn note_holdup(state: &mut State, attempt: Attempt) {
     let failures = &mut state.task_mut(attempt.id.task).failures;
     failures.held_up_on.push(attempt.worker);
     failures.last_setback = now;
+    fallback::note_setback(state, attempt.id.task, attempt.worker);
 }
 
 /// Whether every worker that takes work has already had the task in vain, so that moving it again is no cure.
@@ -41,9 +42,13 @@ pub(crate) fn suits(state: &State, task: TaskId, worker: WorkerId) -> bool {
     if state.workers[&worker].memory < least_memory || state.task(task).attempt_workers.contains(&worker) {
         return false;
     }
+    if let Some(is_allowed) = fallback::allows(state, task, worker) {
+        return is_allowed;
+    }
     // The better workers may be busy for hours, so the wait for them has a limit, which grows with each setback.
     let setbacks = (failures.failed_on.len() + failures.held_up_on.len()) as u64;
-    if state.now - failures.last_setback >= state.config.holdup_ms().saturating_mul(setbacks) {
+    let waited_ms = state.now - failures.last_setback;
+    if waited_ms >= state.config.holdup_ms().saturating_mul(setbacks) {
         return true;
     }
     let tried = distinct(state, failures.failed_on.iter().chain(&failures.held_up_on));
@@ -57,31 +62,41 @@ pub(crate) fn suits(state: &State, task: TaskId, worker: WorkerId) -> bool {
         ]
     };
     let own = doubts(worker);
-    !own.contains(&true)
-        || !state.schedulable_workers().any(|(id, other)| other.memory >= least_memory && doubts(id) < own)
+    // The wait does not grow for a worker that hangs, since that is not about to have a free slot.
+    let is_worth_a_wait = |other: &Worker| {
+        other.memory >= least_memory
+            && (waited_ms < state.config.holdup_ms() || !other.attempts.values().any(|attempt| attempt.is_held_up))
+    };
+    !own.contains(&true) || !state.schedulable_workers().any(|(id, other)| doubts(id) < own && is_worth_a_wait(other))
 }
 
 /// Whether the task has failed on `enough` different workers, or on all that could take it. A worker that has been out
-/// of use for the grace is not waited for.
+/// of use for the grace is not waited for, unless `fallback` can give it the task.
 pub(crate) fn has_failed_widely(state: &State, task: TaskId, enough: usize) -> bool {
     let (failures, least_memory) = (&state.task(task).failures, least_memory(state, task));
     let failed = distinct(state, &failures.failed_on);
     let is_left = |(&id, worker): (&WorkerId, &Worker)| {
         let is_in_use = worker.is_schedulable() || state.now < worker.last_schedulable + state.config.grace_ms;
-        // The end of a cut that was excluded may be the sound one, so only a majority overrules it.
-        let is_cut_off = worker.evidence() == Some(Evidence::Partitioned) && failed.len() * 2 <= state.workers.len();
-        (is_in_use || is_cut_off) && worker.memory >= least_memory && !failed.contains(&state.first_id(id))
+        (is_in_use || fallback::is_eligible(worker))
+            && worker.memory >= least_memory
+            && !failed.contains(&state.first_id(id))
     };
-    let witnesses = distinct(state, failures.failed_on.iter().filter(|id| !failures.likely_restarts.contains(id)));
-    witnesses.len() >= enough || failures.failed_on.len() >= MOST_FAILURES || !state.workers.iter().any(is_left)
+    waits_for_nobody(state, task, enough) || !state.workers.iter().any(is_left)
 }
 
-fn distinct<'a>(state: &State, workers: impl IntoIterator<Item = &'a WorkerId>) -> BTreeSet<WorkerId> {
+/// Whether the task has failed on `enough` different workers, or so often on fewer that no other is waited for.
+pub(crate) fn waits_for_nobody(state: &State, task: TaskId, enough: usize) -> bool {
+    let failures = &state.task(task).failures;
+    let witnesses = distinct(state, failures.failed_on.iter().filter(|id| !failures.likely_restarts.contains(id)));
+    witnesses.len() >= enough || failures.failed_on.len() >= witnesses.len() + MOST_REPEATS
+}
+
+pub(crate) fn distinct<'a>(state: &State, workers: impl IntoIterator<Item = &'a WorkerId>) -> BTreeSet<WorkerId> {
     workers.into_iter().map(|&id| state.first_id(id)).collect()
 }
 
 /// A task that outgrew a worker goes to one that has what it asked for, or else to the largest.
-fn least_memory(state: &State, task: TaskId) -> u64 {
+pub(crate) fn least_memory(state: &State, task: TaskId) -> u64 {
     match state.task(task).failures.needed_memory {
         0 => 0,
         needed => state.schedulable_workers().map(|(_, worker)| worker.memory).max().unwrap_or(0).min(needed),

@@ -77,6 +77,11 @@ impl Speed {
         *rate = rate.midpoint(Rates::of(heartbeat).transfer_bytes_per_ms);
     }
 
+    /// Whether several peers have waited for it while it moved little, and it has never done better since.
+    pub fn has_proved_slow_to_transfer(&self) -> bool {
+        self.rates.transfer_bytes_per_ms * 3.0 < Rates::default().transfer_bytes_per_ms
+    }
+
     pub fn handle_task_finished(&mut self, usual_ms: Millis, own_ms: Millis) {
         self.usual_ms += usual_ms as f64 - self.usual_ms / REMEMBERED_TASKS;
         self.own_ms += own_ms as f64 - self.own_ms / REMEMBERED_TASKS;

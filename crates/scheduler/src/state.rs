@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::api::Command;
 use crate::config::Config;
+use crate::fallback::Fallback;
 use crate::graph::{Job, Stage, Task};
 use crate::queue::{QueuedTask, Urgency};
 use crate::vocabulary::*;
@@ -25,6 +26,7 @@ pub(crate) struct State {
     /// For each worker that is a restart of another, lost or not, the id of the first.
     pub first_ids: BTreeMap<WorkerId, WorkerId>,
     pub last_loss: Option<Millis>,
+    pub fallback: Fallback,
     /// How many attempts this scheduler has launched, and how often it has reviewed a task.
     pub launches: u64,
     pub reviews: u64,

@@ -25,7 +25,7 @@ use crate::speed::Rates;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Exclusion, Reachability};
-use crate::{attempts, estimates, holdups, homes, ledger, retries};
+use crate::{attempts, estimates, fallback, holdups, homes, ledger, retries};
 
 /// How often the workers are compared.
 const CHECK_MS: Millis = 200;
@@ -41,6 +41,10 @@ const CHARGED_STALL_MS: Millis = 2_000;
 const FADING_ONE_IN: Millis = 10;
 /// Orders are late for most workers when all are short of CPU, so then only a millisecond in this many is charged.
 const COMMON_DEAFNESS_ONE_IN: Millis = 4;
+/// The workers are short of CPU when the usual one has less than one part in this many of a core.
+const STARVED_ONE_IN: f64 = 10.0;
+/// This is more than delay fades by, so that a worker which never gets on is excluded in the end.
+const SLOWEST_PACE: f64 = 0.25;
 /// For how long a wait is remembered, to tell which end of a later one is at fault.
 const MEMORY_MS: Millis = 30_000;
 const FIRST_EXCLUSION_MS: Millis = 30_000;
@@ -305,10 +309,12 @@ impl Stragglers {
         for id in waits.into_keys().filter(|id| self.histories[id].has_trouble_with_several()) {
             state.worker_mut(id).speed.handle_saturation(&self.histories[&id].heartbeat);
         }
+        let pace = self.pace();
         for (id, (symptom, lag)) in findings {
             // A worker that makes no progress must be gone round however many others do, or the job would never end.
             let is_deaf = symptom == Symptom::OrdersDelayed && !is_recent(self.last_common_silence);
-            if is_common && !(symptom.is_cut() || symptom == Symptom::Stuck || is_deaf) {
+            let is_in_the_way = matches!(symptom, Symptom::Serving { .. }) && fallback::worker(state).is_some();
+            if is_common && !(symptom.is_cut() || symptom == Symptom::Stuck || is_deaf || is_in_the_way) {
                 continue;
             }
             let charge_ms = match self.stall_ms(state, id) {
@@ -316,7 +322,7 @@ impl Stragglers {
                     PATIENCE_MS.saturating_sub(self.histories[&id].delay_ms).max(1) as f64
                 }
                 ..=CHARGED_STALL_MS if is_common && is_deaf => (elapsed_ms / COMMON_DEAFNESS_ONE_IN) as f64,
-                ..=CHARGED_STALL_MS => elapsed_ms as f64 * lag,
+                ..=CHARGED_STALL_MS => elapsed_ms as f64 * lag * if lag > 0.0 { pace } else { 1.0 },
                 _ => 0.0,
             };
             let history = self.history_mut(id);
@@ -324,6 +330,15 @@ impl Stragglers {
             if charge_ms > 0.0 {
                 self.apply_verdict(state, health, id, symptom);
             }
+        }
+    }
+
+    /// The part of a delay that is charged. When the usual worker is short of CPU, everything takes longer, and it is
+    /// chance who is kept waiting.
+    fn pace(&self) -> f64 {
+        match self.peers.cpu_fraction {
+            0.0 => 1.0,
+            fraction => (fraction * STARVED_ONE_IN).clamp(SLOWEST_PACE, 1.0),
         }
     }
 
@@ -346,7 +361,14 @@ impl Stragglers {
     fn charge_attempts(&self, state: &mut State, id: WorkerId, is_silent: bool, elapsed_ms: Millis) {
         let (worker, heartbeat) = (&state.workers[&id], &self.histories[&id].heartbeat);
         let is_cut = heartbeat.overdue_sources.iter().any(|&source| self.cuts.contains(&(id, source)));
-        let cannot_fetch = (is_cut || heartbeat.stalled_ms > 0) && worker.has_idle_slot();
+        let is_inert = heartbeat.elapsed_ms > 0
+            && heartbeat.transferred_bytes == 0
+            && heartbeat.computing_ms == 0
+            && worker.busy_slots() == 0;
+        // The fallback worker's sources make way, so its attempts need not.
+        let is_excused = fallback::worker(state) == Some(id) && !heartbeat.overdue_sources.is_empty();
+        let cannot_fetch =
+            (((is_cut || is_inert) && !is_excused) || heartbeat.stalled_ms > 0) && worker.has_idle_slot();
         let hangs = |attempt: &Attempt| attempt.is_held_up && heartbeat.idle_attempts.contains(&attempt.id);
         let is_jammed = !worker.has_idle_slot() && worker.attempts.values().filter(|it| it.has_started()).all(hangs);
         let is_held_up = |attempt: &&Attempt| match attempt.has_started() {
@@ -378,6 +400,20 @@ impl Stragglers {
         self.peers = Rates::median(&state.workers.values().map(|it| it.speed.rates()).collect::<Vec<_>>());
     }
 
+    /// Whether the worker computes or moves anything, by its last heartbeat.
+    pub fn is_working(&self, state: &State, id: WorkerId) -> bool {
+        self.histories.get(&id).is_some_and(|History { heartbeat, .. }| {
+            let computes = |it: &Attempt| it.has_started() && !heartbeat.idle_attempts.contains(&it.id);
+            let is_busy = heartbeat.transferred_bytes > 0 || state.workers[&id].attempts.values().any(computes);
+            is_busy && !is_quiet(state, id)
+        })
+    }
+
+    /// Whether the worker has been stalled for the whole grace.
+    pub fn hangs(&self, state: &State, id: WorkerId) -> bool {
+        self.histories.contains_key(&id) && self.reported_stall_ms(state, id) >= state.config.grace_ms
+    }
+
     /// For how long the worker has said that it makes no progress, and then has said nothing.
     fn stall_ms(&self, state: &State, id: WorkerId) -> Millis {
         let quiet_ms = if is_quiet(state, id) { state.quiet_ms(id) } else { 0 };
@@ -400,13 +436,15 @@ impl Stragglers {
     /// Blames one end of each wait that keeps a slot idle: the end that has lately had trouble with more of its peers.
     /// One reader's word is not enough against a source, so then it is the reader, whose tasks can move without
     /// anything being redone. If the next reader waits too, the source has had trouble with two. If no reader is left to
-    /// try, it is the source's turn.
+    /// try, it is the source's turn. But an end that has proved slow before is blamed first, whichever it is.
     fn attribute_waits(&self, state: &State) -> BTreeMap<WorkerId, Symptom> {
+        let fallback = fallback::worker(state);
+        let is_spared = |id: WorkerId| is_last(state, id) || fallback == Some(id);
         let blame = |id: WorkerId| {
             let is_stalled = is_quiet(state, id) || self.stall_ms(state, id) > CHARGED_STALL_MS;
             let history @ History { troubled_peers, offences, delay_ms, .. } = &self.histories[&id];
             let trouble = history.has_trouble_with_several().then_some((troubled_peers.len(), offences, delay_ms));
-            (is_stalled, !is_last(state, id), trouble)
+            (is_stalled, !is_spared(id), trouble, state.workers[&id].speed.has_proved_slow_to_transfer())
         };
         // After an absence, fetches that are backing off need time to find out that it is over.
         let is_steady = |id: WorkerId| state.now >= state.workers[&id].liveness.steady_since + QUIET_MS;
@@ -418,18 +456,18 @@ impl Stragglers {
                 continue;
             };
             let is_starved = worker.has_idle_slot() && worker.next_to_start().is_some();
-            if !(is_starved && is_steady(reader) && is_steady(source)) {
+            if !(is_starved && is_steady(reader) && (is_steady(source) || fallback == Some(reader))) {
                 continue;
             }
             let unreachable = self.unreachable_sources(state, reader).filter(|&it| is_in_use(&it) && is_steady(it));
-            let unreachable: Vec<WorkerId> = unreachable.filter(|&source| !is_last(state, source)).collect();
+            let unreachable: Vec<WorkerId> = unreachable.filter(|&source| !is_spared(source)).collect();
             if !unreachable.is_empty() {
                 waits.extend(unreachable.into_iter().map(|source| (source, Symptom::Serving { is_cut: true })));
                 continue;
             }
             let is_cut = self.cuts.contains(&(reader, source));
             let has_moved_in_vain = |attempt: Attempt| retries::has_been_everywhere(state, attempt.id.task);
-            let is_sources_turn = !is_last(state, source) && worker.next_to_start().is_some_and(has_moved_in_vain);
+            let is_sources_turn = !is_spared(source) && worker.next_to_start().is_some_and(has_moved_in_vain);
             let (end, symptom) = match source == reader || is_sources_turn || blame(source) > blame(reader) {
                 true => (source, Symptom::Serving { is_cut }),
                 false => (reader, Symptom::Fetching { is_cut, source }),
@@ -552,6 +590,9 @@ impl Stragglers {
     }
 
     fn readmit_those_due(&mut self, state: &mut State, health: &Health) {
+        if let Some(id) = fallback::take_excluded(state) {
+            self.readmit(state, health, id);
+        }
         let nobody_is_left = state.schedulable_workers().next().is_none();
         for id in self.workers_where(|history| history.exclusion.is_some()) {
             let History { exclusion, offences, .. } = self.histories[&id];

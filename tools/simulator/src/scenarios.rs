@@ -27,9 +27,8 @@ fn the_scheduler_does_what_the_transcripts_say() {
     }
 }
 
-/// A known issue, so this is expected to fail. Both reports are of the first copy, but a report does not say which it read.
+/// Both reports are of the first copy, but a report does not say which it read.
 #[test]
-#[should_panic(expected = "drop map/0 on w1")]
 fn a_late_report_of_a_bad_output_reruns_nothing() {
     let transcript = play(
         "= Two readers find one copy bad, and the second is heard only after the rerun

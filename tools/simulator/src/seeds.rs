@@ -19,6 +19,8 @@ const KINDS_OF_FAULT: u32 = 19;
 pub const FIRST_SICK_SEED: u64 = 1_000_000;
 /// The seeds from here on have no other fault than workers that are broken for good, which may be all but one.
 pub const FIRST_WITH_DEFECTS: u64 = 2_000_000_000;
+/// From here on the workers are broken in up to four ways, and the coordinator may crash meanwhile.
+pub const FIRST_WITH_MANY_DEFECTS: u64 = 3_000_000_000;
 
 /// Runs the seeds on all cores, and returns those that broke a promise, in order.
 pub fn check(seeds: Range<u64>) -> Vec<(u64, Violation)> {
@@ -71,10 +73,14 @@ pub fn setup(seed: u64) -> Setup {
     }
     if seed >= FIRST_WITH_DEFECTS {
         setup.workers = random.random_range(2..=12);
-        let kinds = [(); 2].map(|()| pick(random, &Defect::ALL));
+        let ways = if seed >= FIRST_WITH_MANY_DEFECTS { 4 } else { 2 };
+        let kinds: Vec<Defect> = (0..ways).map(|_| pick(random, &Defect::ALL)).collect();
         let broken = 0..random.random_range(1..setup.workers);
         let defect = |id| (random.random_range(0..span / 2), Fault::Break(id, pick(random, &kinds)));
         setup.faults = broken.map(defect).collect();
+        if seed >= FIRST_WITH_MANY_DEFECTS && random.random() {
+            setup.faults.push((random.random_range(0..span + 300_000), Fault::CrashCoordinator(4_000)));
+        }
         // That option waits for a worker that keeps stalling, whatever it costs.
         setup.config.wait_out_silence = false;
     }

@@ -31,9 +31,38 @@ fn three_thousand_seeds_with_broken_workers_keep_the_promises() {
     assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
 }
 
-/// A known issue, so this is expected to fail. Of ten workers, five lack a mount and four cannot be reached.
 #[test]
-#[should_panic(expected = "NeverEnded")]
+fn two_thousand_seeds_with_workers_that_are_broken_in_four_ways_keep_the_promises() {
+    let broken = seeds::check(seeds::FIRST_WITH_MANY_DEFECTS..seeds::FIRST_WITH_MANY_DEFECTS + 2_000);
+    assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
+}
+
+/// Of two workers, one drops large packets. It is out of use whenever it connects anew, which readmits the other.
+#[test]
+fn a_job_ends_when_the_sound_worker_of_two_keeps_making_way() {
+    [2_000_008_754, 2_000_017_810].into_iter().for_each(|seed| _ = run(&seeds::setup(seed)).unwrap());
+}
+
+/// All but one of the workers keep stalling, or drop large packets.
+#[test]
+fn a_job_ends_when_most_workers_keep_coming_and_going() {
+    [2_000_010_111, 2_000_012_308, 2_000_019_638].into_iter().for_each(|seed| _ = run(&seeds::setup(seed)).unwrap());
+}
+
+/// The only other worker hangs on its mount in another task, so it is no use to wait ever longer for it.
+#[test]
+fn a_task_that_kills_workers_fails_its_job_while_another_worker_hangs() {
+    run(&seeds::setup(2_000_026_748)).unwrap();
+}
+
+/// An attempt waits for its input, and then its worker's disk hangs. Neither lasts as long as may be waited out.
+#[test]
+fn a_wait_for_input_does_not_shorten_a_later_stall() {
+    run(&seeds::setup(2_000_011_307)).unwrap();
+}
+
+/// Of ten workers, five lack a mount and four cannot be reached.
+#[test]
 fn a_job_ends_when_most_workers_are_broken_in_two_ways() {
     run(&seeds::setup(2_000_019_400)).unwrap();
 }
@@ -44,16 +73,14 @@ fn refusals_wait_for_workers_that_are_only_cut_off() {
     run(&seeds::setup(2_000_022_321)).unwrap();
 }
 
-/// A known issue, so this is expected to fail. With most workers broken, the sound ones may be out of use for the grace.
+/// With most workers broken, the sound ones may be out of use for the grace.
 #[test]
-#[should_panic(expected = "only a job's own fault fails it")]
 fn a_job_succeeds_when_most_workers_are_broken_in_two_ways() {
     run(&seeds::setup(2_000_020_606)).unwrap();
 }
 
-/// A known issue, so this is expected to fail. The source is blamed because its only reader is the last worker left.
+/// Two workers are left, and only an earlier trouble with a third tells which of them has the slow link.
 #[test]
-#[should_panic(expected = "reran the output of a sound worker")]
 fn a_sound_source_is_not_blamed_for_a_sick_reader() {
     run(&seeds::setup(1_022_543)).unwrap();
 }

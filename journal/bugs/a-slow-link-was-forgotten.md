@@ -1,0 +1,12 @@
+# A sound source was blamed for a reader that had already proved slow
+
+**Showed.** Of three workers, one had a slow link and one was lost. The sound one was then excluded, and its outputs were redone.
+
+**Cause.** Trouble with a peer is forgotten after 30 s, or when that peer goes. The two that were left then looked alike.
+
+**Fix.** Where the two ends of a wait are otherwise equal, the one is blamed that has kept several peers waiting before and has never moved
+more since. Without such a past no fix is possible: a slow link between two workers gives the same heartbeats whichever end is at fault.
+
+**Cost.** None known.
+
+**Tests.** `a_sound_source_is_not_blamed_for_a_sick_reader`.
