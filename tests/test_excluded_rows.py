@@ -1,6 +1,7 @@
 """A row that the query has excluded does not fail the job."""
 
 import pytest
+from answers import Tables
 from answers.small import answer, csv_table, rows_scanned
 from harness import connect
 
@@ -202,3 +203,13 @@ def test_a_runtime_filter_makes_up_no_rows_that_fail_the_job(cluster, days):
 def test_a_condition_that_waits_for_a_join_still_skips_partitions(cluster, days, condition):
     result = cluster.query(f"{days} SELECT count(*) AS n FROM scans JOIN costs ON id % 2 < cost WHERE {condition}")
     assert result.rows["n"].to_pylist() == [3000] and rows_scanned(result) <= 130
+
+
+def test_a_sampling_stage_sees_no_row_that_a_limit_leaves_out(cluster, tmp_path):
+    """The sort above samples a part of the first table, in which the limit would otherwise start anew."""
+    tables = Tables(tmp_path).add(
+        "t", "SELECT CASE WHEN i < 5 THEN '1' ELSE 'x' END AS s FROM range(3000) r(i)", rows_per_file=3000
+    )
+    tables.add("u", "SELECT i FROM range(20000) r(i)", rows_per_file=5000)
+    query = "SELECT s::BIGINT AS n FROM (FROM t LIMIT 5) UNION ALL FROM u ORDER BY n"
+    tables.check(cluster, query, ordered=True, task_bytes=30_000)

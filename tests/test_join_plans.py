@@ -73,7 +73,9 @@ def test_a_range_join_of_a_trillion_pairs_ends(cluster):
 
 
 @pytest.mark.parametrize("kind", ["LEFT", "RIGHT", "FULL"])
-@pytest.mark.parametrize("test", ["b.nation = n.id", "sales.seller = n.id", "b.nation IS NOT DISTINCT FROM nullif(n.id, 1)"])
+@pytest.mark.parametrize(
+    "test", ["b.nation = n.id", "sales.seller = n.id", "b.nation IS NOT DISTINCT FROM nullif(n.id, 1)"]
+)
 def test_an_outer_join_below_an_inner_one(cluster, tables, kind, test):
     outer = f"sales {kind} JOIN buyers b ON buyer = b.id + 300"
     tables.check(cluster, f"SELECT sales.id, b.id AS b, name FROM {outer} JOIN nations n ON {test}")
@@ -90,3 +92,45 @@ def test_a_long_chain_of_filters_with_subqueries_is_planned_once(cluster, tables
     step = "w{} AS (SELECT id, count(*) AS n FROM w{} GROUP BY id HAVING count(*) > (SELECT min(id) FROM nations))"
     query = f"WITH w0 AS (FROM nations), {', '.join(step.format(n + 1, n) for n in range(24))} FROM w24"
     tables.check(cluster, query, reference="SELECT id, 1 AS n FROM nations")
+
+
+def test_one_long_interval_does_not_make_a_range_join_try_every_pair(cluster):
+    query = """SELECT count(*) AS n FROM range(3000000) a JOIN (
+                   SELECT value * 3 AS low, CASE value WHEN 0 THEN 9999999 ELSE value * 3 + 2 END AS high FROM range(1000000)
+               ) b ON a.value BETWEEN low AND high"""
+    assert cluster.query(query).rows["n"].to_pylist() == [5_999_997]
+
+
+@pytest.mark.parametrize(
+    "test, count",
+    [
+        ("EXISTS (SELECT 1 FROM t b WHERE b.k = a.k AND b.v <> a.v)", 1_000_000),
+        ("NOT EXISTS (SELECT 1 FROM t b WHERE b.k = a.k AND b.v > a.v)", 2),
+        ("NOT EXISTS (SELECT 1 FROM t b WHERE a.f - 1 >= b.f)", 1),
+        ("(v = 7 OR NOT EXISTS (SELECT 1 FROM t b WHERE b.k = a.k AND b.f < a.f))", 3),
+    ],
+)
+def test_exists_with_one_inequality_does_not_pair_the_rows_of_a_hot_key(cluster, test, count):
+    """It gives a row or none for each outer row, and must not take a trillion comparisons for that."""
+    rows = "SELECT value % 2 AS k, value AS v, value::DOUBLE AS f FROM range(1000000)"
+    assert cluster.query(f"WITH t AS ({rows}) SELECT count(*) AS n FROM t a WHERE {test}").rows["n"].to_pylist() == [
+        count
+    ]
+
+
+@pytest.fixture(scope="module")
+def mixed(tmp_path_factory):
+    floats = "(['nan', '-nan', '-0.0', '0', 'inf', '-inf', '1', NULL])[1 + i * i // 7 % 8]::DOUBLE"
+    columns = f"i AS id, nullif(i % 90, 5) AS k, nullif(i * i // 11 % 3, 2)::INT AS n, {floats} AS f, 's' || i % 4 AS s"
+    return Tables(tmp_path_factory.mktemp("mixed")).add("t", f"SELECT {columns} FROM range(300) r(i)")
+
+
+@pytest.mark.parametrize("options", [{}, {"broadcast_limit": 0, "task_bytes": 2000}], ids=["whole", "split"])
+@pytest.mark.parametrize("operator", ["<", "<=", ">", ">=", "<>"])
+def test_exists_with_one_inequality_is_exact(cluster, mixed, operator, options):
+    """The references count the pairs."""
+    pairs = [("b.n", "a.n"), ("a.f", "b.f"), ("b.s", "a.s"), ("a.id % 3", "b.n"), ("b.k", "a.id")]
+    matches = [f"FROM t b WHERE b.k = a.k AND {left} {operator} {right}" for left, right in pairs]
+    query = f"SELECT id, {', '.join(f'EXISTS (SELECT 1 {match}) AS c{n}' for n, match in enumerate(matches))} FROM t a"
+    reference = f"SELECT id, {', '.join(f'(SELECT count(*) {match}) > 0' for match in matches)} FROM t a"
+    mixed.check(cluster, query, reference=reference, **options)

@@ -135,3 +135,11 @@ def test_a_slot_ignores_the_sigterm_that_is_meant_for_its_worker(tmp_path, data)
         process.of_each_process(lambda it: it.pid == process.pid or it.terminate())
         trial.finish()
         assert process.of_each_process(lambda it: it.pid) == before
+
+
+def test_a_hot_key_with_few_values_fits_a_list_of_distinct_ones(tmp_path):
+    query = """SELECT string_agg(DISTINCT 'hub ' || value % 3, ',' ORDER BY 'hub ' || value % 3) AS hubs,
+                      cardinality(array_agg(DISTINCT value % 5)) AS n
+               FROM range(2000000) GROUP BY value < 0"""
+    with Cluster(tmp_path, workers=1, memory=SMALL) as cluster:
+        assert cluster.query(query).rows.to_pylist() == [{"hubs": "hub 0,hub 1,hub 2", "n": 5}]

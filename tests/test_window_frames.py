@@ -140,3 +140,72 @@ def test_distinct_lists_are_gathered_in_the_order_of_a_sort(cluster, order):
 def test_a_recursive_union_holds_equal_doubles_once(cluster, start):
     query = f"WITH RECURSIVE r (x) AS (SELECT {start}::DOUBLE UNION SELECT -x FROM r) SELECT count(*) FROM r"
     assert answer(cluster, query) == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        "x RANGE BETWEEN '-3' PRECEDING AND 9 FOLLOWING",
+        "f RANGE 1e400 PRECEDING",
+        "t.at RANGE BETWEEN INTERVAL '-3 days' PRECEDING AND INTERVAL '9 days' FOLLOWING",
+        "t.at RANGE BETWEEN CURRENT ROW AND INTERVAL '1 day -30 hours' FOLLOWING",
+    ],
+)
+def test_a_negative_or_endless_offset_is_refused(cluster, tables, frame):
+    """The pieces of a split key tell each other only of the rows on the side that the frame's words name."""
+    result = cluster.run(f"{tables.declarations} SELECT count(*) OVER (ORDER BY {frame}) FROM t", code=2)
+    assert "finite and not negative" in result.stderr
+
+
+def test_an_offset_may_have_a_negative_part(cluster, tables):
+    query = "SELECT id, count(*) OVER (ORDER BY t.at RANGE INTERVAL '{}' PRECEDING) FROM t"
+    tables.check(cluster, query.format("3 days -4 hours"), reference=query.format("68 hours"), task_bytes=1000)
+
+
+@pytest.mark.parametrize("key", ["s::BYTEA", "{'x': x, 's': s}", "[x]", "t.at::TIME", "t.at - TIMESTAMP '2027-01-01'"])
+def test_a_window_may_be_ordered_by_any_type_that_sorts(cluster, tables, key):
+    """A Parquet UUID is bytes, and is often the last key of an order."""
+    over = f"OVER (PARTITION BY k ORDER BY {key})"
+    tables.check(cluster, f"SELECT id, rank() {over}, sum(id) {over} FROM t", task_bytes=1000)
+
+
+@pytest.mark.parametrize("key", ["NULL", "[NULL]", "[x]", "{'x': x}"])
+def test_a_task_may_have_no_rows_to_sort(cluster, tables, key):
+    rows = f"SELECT id, {key} AS key FROM t WHERE id % 5 > 5"
+    tables.check(cluster, f"SELECT rank() OVER (PARTITION BY key ORDER BY id) FROM ({rows}) ORDER BY key")
+
+
+@pytest.mark.parametrize("options", [{}, {"task_bytes": 1000}], ids=["whole", "split"])
+def test_the_default_of_lag_and_lead_may_be_a_value_of_the_row(cluster, tables, options):
+    calls = ["lag(x, 1, x)", "lead(f, 30, id)", "lag(s, 2, s || '!')", "lag(x, 3, -id IGNORE NULLS)", "lead(id, 0, x)"]
+    columns = ", ".join(f"{call} OVER (PARTITION BY k ORDER BY f, id) AS c{n}" for n, call in enumerate(calls))
+    tables.check(cluster, f"SELECT id, {columns} FROM t", **options)
+
+
+def test_a_default_from_the_row_keeps_its_fraction(cluster):
+    query = "SELECT lag(n, 1, f) OVER (ORDER BY n) FROM (VALUES (1, 0.5::DOUBLE), (2, 7)) v (n, f) ORDER BY n"
+    assert answer(cluster, query) == [(0.5,), (1.0,)]
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        "id",
+        "id ROWS BETWEEN 9 PRECEDING AND 2 PRECEDING",
+        "id ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING",
+        "x GROUPS BETWEEN 1 PRECEDING AND CURRENT ROW",
+        "t.at RANGE BETWEEN INTERVAL '1 month' PRECEDING AND INTERVAL '1 month' FOLLOWING",
+    ],
+)
+def test_percentiles_in_a_moving_frame(cluster, tables, frame):
+    calls = ["median(x)", "median(f) FILTER (WHERE x > 7)", "quantile_cont(f, 0.3)", "median(x::DECIMAL(9, 2))"]
+    columns = ", ".join(f"{call} OVER (PARTITION BY k ORDER BY {frame}) AS c{n}" for n, call in enumerate(calls))
+    tables.check(cluster, f"SELECT id, {columns} FROM t")
+
+
+@pytest.mark.parametrize("kind", ["DOUBLE", "DECIMAL(9, 1)"])
+def test_a_running_median_of_a_million_rows_ends(cluster, kind):
+    """The median of 0 to n is n / 2."""
+    query = f"""SELECT count(*) FROM (SELECT value, median(value::{kind}) OVER (ORDER BY value) AS m FROM range(1000000))
+                WHERE 2 * m = value"""
+    assert answer(cluster, query) == [(1_000_000,)]

@@ -22,7 +22,7 @@ pub(crate) const ALL: [Simple; 3] = [INTERVAL_LENGTH, AS_INTERVAL, SCALE_INTERVA
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 const DAY: i128 = 86_400_000_000_000;
 
-fn length(interval: IntervalMonthDayNano) -> i128 {
+pub fn length(interval: IntervalMonthDayNano) -> i128 {
     (i128::from(interval.months) * 30 + i128::from(interval.days)) * DAY + i128::from(interval.nanoseconds)
 }
 

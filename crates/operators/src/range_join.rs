@@ -1,7 +1,7 @@
 //! Joins rows whose intervals overlap, as in `time BETWEEN start AND finish`, without trying every pair.
 //!
-//! The rows of the build side are sorted by their low ends, so two searches find the candidates for each row of the
-//! probe side. The ends are compared as floats, which keeps their order but may make unequal ones equal. So there may
+//! The rows of the build side are sorted by their low ends, and a tree of their high ends leads from one candidate for a
+//! row of the probe side to the next. The ends are compared as floats, which keeps their order but may make unequal ones equal. So there may
 //! be too many candidates, but never too few, and the join's whole condition decides.
 
 use std::iter;
@@ -39,8 +39,7 @@ pub(crate) struct RangeJoin {
     build: usize,
     ends: [[usize; 2]; 2],
     sides: [Side; 2],
-    /// For each interval of the build side, the greatest high end of it and all those before it.
-    reach: Vec<f64>,
+    reach: Reach,
     /// The probe side's interval that is being joined, and the first of the build side's that it has not yet met.
     cursor: (usize, usize),
     predicate: PhysicalExprRef,
@@ -61,12 +60,7 @@ impl RangeJoin {
         let (build, probe) = (join.build, 1 - join.build);
         let mut held = Side::new(held, ends[build])?;
         held.intervals.sort_by(|a, b| a.low.total_cmp(&b.low));
-        let highs = held.intervals.iter().map(|interval| interval.high);
-        let reach = highs.scan(f64::NEG_INFINITY, |reach, high| {
-            *reach = reach.max(high);
-            Some(*reach)
-        });
-        let reach = reach.collect();
+        let reach = Reach::new(&held.intervals);
         let mut sides = [held, Side::new(RecordBatch::new_empty(schemas[probe].clone()), ends[probe])?];
         sides.rotate_left(build);
 
@@ -105,17 +99,16 @@ impl RangeJoin {
         let mut rows = [Vec::new(), Vec::new()];
         while let Some(own) = streamed.intervals.get(self.cursor.0) {
             let is_settled = needs_one_match && streamed.is_matched[own.row as usize];
-            let start = self.reach.partition_point(|&reach| reach < own.low).max(self.cursor.1);
-            let others = held.intervals.iter().enumerate().skip(start).filter(|_| !is_settled);
-            for (position, other) in others.take_while(|(_, other)| other.low <= own.high) {
+            while !is_settled
+                && let Some(position) = self.reach.first_reaching(own.low, self.cursor.1)
+                && let Some(other) = held.intervals.get(position).filter(|other| other.low <= own.high)
+            {
                 if rows[0].len() == most {
-                    self.cursor.1 = position;
                     return rows;
                 }
-                if other.high >= own.low {
-                    rows[self.build].push(other.row);
-                    rows[1 - self.build].push(own.row);
-                }
+                rows[self.build].push(other.row);
+                rows[1 - self.build].push(own.row);
+                self.cursor.1 = position + 1;
             }
             self.cursor = (self.cursor.0 + 1, 0);
         }
@@ -163,6 +156,37 @@ impl RangeJoin {
             side.rows.columns().iter().map(|values| Indexed::new(values.clone(), rows.clone()))
         });
         materialize(columns.chain(marks.map(Indexed::all)).map(Indexed::whole).collect(), rows[0].len(), output)
+    }
+}
+
+/// A binary tree over the intervals of the build side, in which each node has the greatest high end below it. So one
+/// long interval does not make every row look at all the short ones after it. Node `n` has the children `2n` and `2n + 1`.
+struct Reach(Vec<f64>);
+
+impl Reach {
+    fn new(intervals: &[Interval]) -> Self {
+        let leaves = intervals.len().next_power_of_two();
+        let mut nodes = vec![f64::NEG_INFINITY; 2 * leaves];
+        nodes[leaves..].iter_mut().zip(intervals).for_each(|(leaf, interval)| *leaf = interval.high);
+        (1..leaves).rev().for_each(|node| nodes[node] = nodes[2 * node].max(nodes[2 * node + 1]));
+        Self(nodes)
+    }
+
+    /// The first position from `start` on whose high end is at least `low`. It may lie beyond the last interval.
+    fn first_reaching(&self, low: f64, start: usize) -> Option<usize> {
+        let leaves = self.0.len() / 2;
+        let mut node = leaves + start;
+        while *self.0.get(node)? < low {
+            // This is the largest subtree that begins where this one ends.
+            node = (node + 1) >> node.trailing_ones();
+            if node == 1 {
+                return None;
+            }
+        }
+        while node < leaves {
+            node = 2 * node + usize::from(self.0[2 * node] < low);
+        }
+        Some(node - leaves)
     }
 }
 

@@ -286,6 +286,10 @@ impl Digit {
 
     fn new(column: u16, array: &ArrayRef, options: SortOptions) -> Result<Option<Self>> {
         use DataType::*;
+        // DataFusion's table of distinct values panics if it is left empty.
+        if array.is_empty() {
+            return Ok(None);
+        }
         let has_nulls = array.logical_null_count() > 0;
         let mut ordinals = match array.data_type() {
             Boolean | Int8 | Int16 | Int32 | UInt8 | UInt16 | Date32 | Time32(_) => Some(cast(array, &Int32)?),

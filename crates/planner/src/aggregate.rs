@@ -25,7 +25,7 @@ use crate::columns::{Columns, column, literal, name_of, null};
 use crate::cuts::Distribution;
 use crate::exchange::by_hash;
 use crate::fragment::{Fragment, TaskGroup, first_bucket, unshrunk};
-use crate::nodes::{aggregate_node, extend, project, reader};
+use crate::nodes::{aggregate_node, distinct, extend, project, reader};
 use crate::partition::KeyGroups;
 use crate::runtime_filter::RuntimeFilter;
 
@@ -228,7 +228,7 @@ impl Planner<'_> {
 
     async fn aggregate_whole_keys(
         &self,
-        rows: Fragment,
+        mut rows: Fragment,
         distribution: &Distribution,
         calls: &[&AggregateFunction],
         terms: &[Term],
@@ -242,6 +242,10 @@ impl Planner<'_> {
             term.function.order.iter().map(|key| SortKey { column: term.columns[key.column], ..*key }).collect_vec()
         };
         let orders = presorted.map(|(_, term)| order_of(term)).filter(|order| !order.is_empty()).dedup().collect_vec();
+        // If no call sees a repeated row, a hot key with few values need not fit a task with all its rows.
+        if terms.iter().all(|term| term.function.distinct) {
+            rows = rows.map(|rows| distinct(rows, Some(self.settings.flush_bytes())));
+        }
         let mut rows = self.partition(rows, distribution).await?.read();
         match &orders[..] {
             [] => {}

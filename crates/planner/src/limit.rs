@@ -84,6 +84,9 @@ impl Planner<'_> {
         let max_bytes = end.map_or(u64::MAX, |end| end.saturating_mul(width_of(rows.types())));
         rows.bytes = rows.bytes.min(max_bytes.saturating_mul(rows.task_count()));
         if rows.task_count() == 1 {
+            // A smaller copy of the task would pass other rows than the limit does.
+            let TaskGroup { node, tasks, .. } = rows.groups.remove(0);
+            rows.groups.push(TaskGroup::new(node, tasks, unshrunk));
             return Ok(limited(rows, skip, fetch));
         }
         let ordered = rows.ordered;

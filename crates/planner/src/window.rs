@@ -164,10 +164,14 @@ fn lower_call(call: &LogicalCall, columns: &mut Columns) -> Result<WindowCall> {
         WindowFunctionDefinition::WindowUDF(function) => own_function(function.name(), &params.args, ignore_nulls)?,
         WindowFunctionDefinition::AggregateUDF(_) => None,
     };
-    let (function, arguments) = match own.filter(|_| !steps_by_months(call)) {
+    let (function, arguments) = match own {
         Some(function) => {
-            let takes_values = matches!(function, WindowFunction::Shift { .. } | WindowFunction::Edge { .. });
-            (function, columns.add_all(params.args.iter().take(takes_values.into()))?)
+            let read: &[usize] = match function {
+                WindowFunction::Shift { default: None, .. } => &[0, 2],
+                WindowFunction::Shift { .. } | WindowFunction::Edge { .. } => &[0],
+                _ => &[],
+            };
+            (function, columns.add_all(read.iter().map(|&argument| &params.args[argument]))?)
         }
         None => {
             let positions = columns.add_all(&params.args)?;
@@ -220,10 +224,11 @@ fn own_function(name: &str, arguments: &[Expr], ignore_nulls: bool) -> Result<Op
         "cume_dist" => Some(WindowFunction::CumeDist),
         "ntile" => integer(0).filter(|&tiles| tiles > 0).map(|tiles| WindowFunction::Ntile(tiles as u64)),
         "first_value" | "last_value" => Some(WindowFunction::Edge { last: name == "last_value", ignore_nulls }),
-        "lag" | "lead" => match integer(1).zip(constant(2, ScalarValue::Null)) {
-            Some((by, default)) => {
+        "lag" | "lead" => match integer(1) {
+            Some(by) => {
+                let default = constant(2, ScalarValue::Null).map(Expression::constant).transpose()?;
                 let by = if name == "lag" { by.saturating_neg() } else { by };
-                Some(WindowFunction::Shift { by, default: Expression::constant(default)?, ignore_nulls })
+                Some(WindowFunction::Shift { by, default, ignore_nulls })
             }
             None => None,
         },

@@ -7,12 +7,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, PrimitiveArray, RecordBatch, UInt32Array};
+use arrow::compute::cast;
 use arrow::datatypes::{Float64Type, Int64Type};
 use datafusion::common::Result;
 
 use super::frames::{frames, of_each_row};
 use super::sorted::{Sorted, SummaryColumns};
 use super::{WindowCall, WindowFunction, extremes, ranges};
+use crate::Expression;
 use crate::batches::joined;
 use crate::indexed::{ColumnChunks, Indexed};
 use crate::memory::Memory;
@@ -49,13 +51,21 @@ impl WindowCall {
             WindowFunction::Shift { by, default, ignore_nulls } => {
                 let values = self.argument(own, summary_columns)?;
                 let sources = shifted(&Candidates::new(sorted, &values, *ignore_nulls && *by != 0), *by);
-                let default = default.value()?;
-                if default.is_null() {
-                    Indexed::new(values, sources)
-                } else {
-                    let (data_type, last) = (values.data_type().clone(), values.len() as u32);
-                    let values = joined(&[values, default.cast_to(&data_type)?.to_array()?], &data_type)?;
-                    Indexed::new(values, sources.iter().map(|source| source.unwrap_or(last)).collect())
+                let (data_type, count) = (values.data_type().clone(), values.len());
+                match default.as_ref().map(Expression::value).transpose()? {
+                    Some(default) if default.is_null() => Indexed::new(values, sources),
+                    Some(default) => {
+                        let values = joined(&[values, default.cast_to(&data_type)?.to_array()?], &data_type)?;
+                        Indexed::new(values, sources.iter().map(|source| source.unwrap_or(count as u32)).collect())
+                    }
+                    None => {
+                        let defaults = cast(own.column(self.arguments[1]), &data_type)?;
+                        let default_of = |row| count + sorted.source(row) - sorted.own_sources.start;
+                        let place = |(row, source): (usize, Option<u32>)| {
+                            source.or_else(|| sorted.is_own(row).then(|| default_of(row) as u32))
+                        };
+                        Indexed::new(joined(&[values, defaults], &data_type)?, sources.iter().enumerate().map(place).collect())
+                    }
                 }
             }
             WindowFunction::Edge { last, ignore_nulls } => {

@@ -24,6 +24,7 @@
 mod extremes;
 mod frames;
 mod functions;
+mod percentiles;
 mod ranges;
 mod rank_limit;
 mod sorted;
@@ -80,7 +81,8 @@ pub enum WindowFunction {
     /// `lead`, or `lag` if `by` is negative.
     Shift {
         by: i64,
-        default: Expression,
+        /// The result where there is no such row. Without this constant, it is the call's second argument.
+        default: Option<Expression>,
         ignore_nulls: bool,
     },
     /// `first_value` or `last_value`.

@@ -20,7 +20,7 @@ use itertools::Itertools;
 use super::frames::{SharedFrame, frames, of_each_row};
 use super::functions::Candidates;
 use super::sorted::Sorted;
-use super::{Bound, WindowCall};
+use super::{Bound, WindowCall, percentiles};
 use crate::aggregate::true_rows;
 use crate::batches::{BATCH_BYTES, BATCH_ROWS, joined};
 use crate::expression::{column, schema_of};
@@ -48,6 +48,11 @@ impl WindowCall {
         if let WindowFunctionDefinition::WindowUDF(_) = function.window_definition()? {
             return Ok(self.by_datafusion(function, sorted, arguments)?.whole());
         }
+        let filter = self.filter.as_ref().map(in_order).transpose()?.as_ref().map(true_rows);
+        if let Some(fraction) = percentiles::fraction_of(function)? {
+            let (frames, result) = (frames(self, sorted)?, function.result_type()?);
+            return Ok(percentiles::over_frames(fraction, &arguments[0], filter.as_ref(), &frames, &result)?.whole());
+        }
         let aggregate = function.aggregate()?;
         let mut mover = SlidingAccumulator {
             slides: self.frame.start != Bound::Unbounded
@@ -55,7 +60,7 @@ impl WindowCall {
                 && aggregate.create_sliding_accumulator().is_ok(),
             aggregate,
             arguments,
-            filter: self.filter.as_ref().map(in_order).transpose()?.as_ref().map(true_rows),
+            filter,
             held: None,
         };
         let join = |one: SharedFrame, next: SharedFrame| match one.frame == next.frame {

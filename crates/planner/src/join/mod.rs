@@ -5,6 +5,7 @@
 //! join.
 
 mod buckets;
+mod extremes;
 mod grid;
 pub(crate) mod order;
 mod start;
@@ -22,6 +23,7 @@ use itertools::Itertools;
 use reweave_operators::{Condition, Expression, Join, JoinKind, Node};
 use reweave_shuffle::{NullKeys, Routing};
 
+use self::extremes::Extremes;
 use crate::Planner;
 use crate::columns::{Columns, columns_in, name_of, narrowed, position_of};
 use crate::estimate::{Domain, Estimate, estimate};
@@ -48,6 +50,8 @@ struct Input<'a> {
     expressions: Vec<PhysicalExprRef>,
     /// Whether the join only asks which keys this side has, so that its repeated rows can be dropped.
     is_set: bool,
+    /// Set if the join needs only the least or the greatest value of each key.
+    extremes: Option<Extremes>,
 }
 
 impl Input<'_> {
@@ -126,7 +130,7 @@ impl Planner<'_> {
             let keys = columns.add_all(ends.as_ref().map_or(&on[side][..], |ends| &ends[side]).iter().copied())?;
             let estimate =
                 filters.iter().map(RuntimeFilter::selectivity).fold(estimate(plan, self.state)?, Estimate::filtered);
-            Ok((keys, Input { plan, filters, estimate, expressions: columns.expressions, is_set: false }))
+            Ok((keys, Input { plan, filters, estimate, expressions: columns.expressions, is_set: false, extremes: None }))
         };
         let ((left_keys, left), (right_keys, mut right)) = (input(0)?, input(1)?);
         let mut join = Join {
@@ -143,6 +147,10 @@ impl Planner<'_> {
         if !kind.gives_pairs() {
             right.expressions = join.narrow_right().into_iter().map(|kept| right.expressions[kept].clone()).collect();
             right.is_set = join.condition.is_none();
+            right.extremes = plan.filter.as_ref().and_then(|filter| Extremes::of(filter, plans[1].schema(), &join));
+            if let Some(Extremes { compared, canonical: Some(value), .. }) = &right.extremes {
+                right.expressions[*compared] = self.compile(value, plans[1].schema())?;
+            }
         }
         Ok((join, [left, right], on[0].iter().copied().map(name_of).collect()))
     }
@@ -209,7 +217,11 @@ impl Planner<'_> {
         if input.is_set {
             rows = rows.map(|rows| distinct(rows, Some(self.settings.flush_bytes())));
         }
-        rows.with_runtime_filters(&staying)
+        let rows = rows.with_runtime_filters(&staying)?;
+        match &input.extremes {
+            Some(extremes) => rows.try_map(|rows| extremes.keep(rows, self.settings.flush_bytes())),
+            None => Ok(rows),
+        }
     }
 
     async fn run_filtering_side(

@@ -1,27 +1,48 @@
 //! DataFusion rounds the offsets of a RANGE frame to the type of its key, so that 12 hours over dates are no days. It
 //! takes an offset that does not fit that type for UNBOUNDED, and a bare number over timestamps for months. It also
-//! refuses to order a window by a time of day or by a duration.
+//! takes negative offsets, and refuses to order a window by any type that it cannot add an offset to.
 //!
-//! Offsets that would be changed are refused, unless a wider key holds them, and those keys become numbers. This must come before coercion, while the
-//! offsets are still text.
+//! Offsets that are negative or would be changed are refused, unless a wider key holds them. This must come before
+//! coercion, while the offsets are still text.
 
 use datafusion::arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use datafusion::arrow::datatypes::{DataType, IntervalMonthDayNano, TimeUnit};
 use datafusion::arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{Expr, ExprSchemable, WindowFrame, WindowFrameBound, WindowFrameUnits, cast};
-use reweave_functions::intervals::INTERVAL_LENGTH;
+use reweave_functions::intervals::length;
 
 pub fn check_keys(part: &mut Expr, schema: &DFSchema) -> Result<()> {
-    if let Expr::WindowFunction(call) = part
-        && call.params.window_frame.units == WindowFrameUnits::Range
-        && let Some(key) = call.params.order_by.first_mut().map(|order| &mut order.expr)
-        && let Ok(given) = key.get_type(schema)
-        && let Some(replacement) = checked_key(key, &given, &offsets(&call.params.window_frame))?
-    {
+    let Expr::WindowFunction(call) = part else { return Ok(()) };
+    let (frame, order) = (&mut call.params.window_frame, call.params.order_by.first_mut());
+    let Some(key) = order.map(|order| &mut order.expr).filter(|_| frame.units == WindowFrameUnits::Range) else {
+        return Ok(());
+    };
+    let (Ok(given), offsets) = (key.get_type(schema), offsets(frame)) else { return Ok(()) };
+    if offsets.iter().any(|offset| is_negative_or_endless(offset)) {
+        return plan_err!("the offset of a RANGE must be finite and not negative; swap PRECEDING and FOLLOWING");
+    }
+    if offsets.is_empty() && !takes_offsets(&given) {
+        // Without offsets, both kinds of frame end at the current row's peers.
+        frame.units = WindowFrameUnits::Groups;
+    } else if let Some(replacement) = checked_key(key, &given, &offsets)? {
         *key = replacement;
     }
     Ok(())
+}
+
+/// Such a frame reaches the other way than its words say, so the summaries of a split key would lack its rows.
+fn is_negative_or_endless(offset: &str) -> bool {
+    match offset.trim().parse::<f64>() {
+        Ok(number) => number < 0.0 || !number.is_finite(),
+        Err(_) => parse_interval_month_day_nano(offset).is_ok_and(|span| length(span) < 0),
+    }
+}
+
+/// Whether DataFusion accepts a RANGE over this type.
+fn takes_offsets(key: &DataType) -> bool {
+    use DataType::{Boolean, Date32, Date64, Null, Timestamp};
+    key.is_numeric() || key.is_string() || matches!(key, Boolean | Date32 | Date64 | Null | Timestamp(..))
 }
 
 fn checked_key(key: &Expr, given: &DataType, offsets: &[&str]) -> Result<Option<Expr>> {
@@ -33,12 +54,6 @@ fn checked_key(key: &Expr, given: &DataType, offsets: &[&str]) -> Result<Option<
     let fit = |kind: &DataType| offsets.iter().all(|&offset| ScalarValue::try_from_string(offset.into(), kind).is_ok());
     let digits = offsets.iter().filter_map(|offset| Some(offset.split_once('.')?.1.len())).max().unwrap_or(0);
     Ok(match given {
-        // DataFusion refuses these keys, since it cannot add an offset to one. Without offsets, a number will do.
-        DataType::Interval(_) | DataType::Duration(_) if offsets.is_empty() => {
-            Some(INTERVAL_LENGTH.call([key.clone()]))
-        }
-        DataType::Time64(_) if offsets.is_empty() => Some(cast(key.clone(), DataType::Int64)),
-        DataType::Time32(_) if offsets.is_empty() => Some(cast(key.clone(), DataType::Int32)),
         DataType::Date32 | DataType::Date64 if !are_multiples_of(NANOSECONDS_IN_DAY) => {
             return plan_err!(
                 "a RANGE over dates takes whole days, as in INTERVAL '7 days'; for hours, cast to TIMESTAMP"

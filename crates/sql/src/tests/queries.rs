@@ -148,7 +148,7 @@ fn calls_that_differ_by_a_cast_or_by_brackets_are_told_apart() {
 
 #[test]
 fn a_window_argument_that_is_read_once_must_be_constant() {
-    for call in ["lag(x, k)", "lead(x, 1, k)", "lag(x, NULL)", "nth_value(x, k)", "ntile(k)"] {
+    for call in ["lag(x, k)", "lag(x, NULL)", "nth_value(x, k)", "ntile(k)"] {
         assert!(error_of(&format!("{TABLES} SELECT {call} OVER (ORDER BY x) FROM t")).contains(" must "), "{call}");
     }
     check(

@@ -201,6 +201,13 @@ fn in_lag(arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
         given if given.is_temporal() && default.get_type(schema)?.is_numeric() => {
             plan_err!("the default {} is a number, where a date or a time is needed", default.human_display())
         }
+        _ if default.any_column_refs() => {
+            unify(vec![&mut *values, &mut *default], Meeting::Chosen, schema)?;
+            let Some(common) = type_union_resolution(&[values.get_type(schema)?, default.get_type(schema)?]) else {
+                return plan_err!("the values of lag or lead and its default have different types");
+            };
+            [values, default].into_iter().try_for_each(|value| convert(value, &common, schema))
+        }
         DataType::Float32 if default.get_type(schema)?.is_integer() => {
             unify(vec![values, default], Meeting::Chosen, schema)
         }
