@@ -111,7 +111,10 @@ fn a_window_repeats_a_wide_value_in_short_batches() {
     let rows = batch(vec![texts(iter::once(WIDE).chain([0; 999])), texts([0; 1000])]);
     for (function, arguments) in [
         (WindowFunction::Edge { last: false, ignore_nulls: false }, vec![0]),
-        (WindowFunction::Shift { by: -999, default: Some(constant("x".repeat(WIDE).into())), ignore_nulls: false }, vec![0]),
+        (
+            WindowFunction::Shift { by: -999, default: Some(constant("x".repeat(WIDE).into())), ignore_nulls: false },
+            vec![0],
+        ),
         (WindowFunction::Aggregate(function("max", None)), vec![0]),
         (WindowFunction::WholeKey(function("nth_value", Some(1i64.into()))), vec![0, 1]),
         (WindowFunction::WholeKey(function("string_agg", Some("".into()))), vec![0, 1]),

@@ -64,7 +64,10 @@ impl WindowCall {
                         let place = |(row, source): (usize, Option<u32>)| {
                             source.or_else(|| sorted.is_own(row).then(|| default_of(row) as u32))
                         };
-                        Indexed::new(joined(&[values, defaults], &data_type)?, sources.iter().enumerate().map(place).collect())
+                        Indexed::new(
+                            joined(&[values, defaults], &data_type)?,
+                            sources.iter().enumerate().map(place).collect(),
+                        )
                     }
                 }
             }

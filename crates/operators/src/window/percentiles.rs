@@ -38,7 +38,8 @@ pub fn over_frames(
     result: &DataType,
 ) -> Result<Indexed> {
     let by_rank = sorted_order(&[(values.clone(), SortOptions::default())], values.len())?.rows;
-    let mut counted = Counted { ranks: vec![None; values.len()], tree: vec![0; values.len() + 1], frame: 0..0, size: 0 };
+    let mut counted =
+        Counted { ranks: vec![None; values.len()], tree: vec![0; values.len() + 1], frame: 0..0, size: 0 };
     for (rank, row) in by_rank.iter().map(|&row| row as usize).enumerate() {
         let counts = values.is_valid(row) && filter.is_none_or(|filter| filter.value(row));
         counted.ranks[row] = counts.then_some(rank as u32);

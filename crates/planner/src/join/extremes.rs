@@ -68,7 +68,8 @@ impl Extremes {
         };
         let lists = (0..self.functions.len()).map(row_with).collect_vec();
         // The state of `min` or `max` is its value.
-        let aggregate = Aggregate { keys, calls: self.functions.iter().map(call).collect(), emit: Emit::Partial { flush_bytes } };
+        let aggregate =
+            Aggregate { keys, calls: self.functions.iter().map(call).collect(), emit: Emit::Partial { flush_bytes } };
         project(aggregate_node(rows, &aggregate)?, &lists)
     }
 }
@@ -79,7 +80,9 @@ fn keeps_order(value: &Expr, schema: &DFSchema) -> bool {
     match value {
         Expr::Alias(alias) => keeps_order(&alias.expr, schema),
         Expr::Column(_) => is_of(value, |it| {
-            it.is_integer() || it.is_decimal() || matches!(it, DataType::Utf8 | DataType::Date32 | DataType::Timestamp(..))
+            it.is_integer()
+                || it.is_decimal()
+                || matches!(it, DataType::Utf8 | DataType::Date32 | DataType::Timestamp(..))
         }),
         Expr::Cast(Cast { expr, .. }) => {
             [value, expr].iter().all(|it| is_of(it, DataType::is_integer)) && keeps_order(expr, schema)

@@ -130,7 +130,10 @@ impl Planner<'_> {
             let keys = columns.add_all(ends.as_ref().map_or(&on[side][..], |ends| &ends[side]).iter().copied())?;
             let estimate =
                 filters.iter().map(RuntimeFilter::selectivity).fold(estimate(plan, self.state)?, Estimate::filtered);
-            Ok((keys, Input { plan, filters, estimate, expressions: columns.expressions, is_set: false, extremes: None }))
+            Ok((
+                keys,
+                Input { plan, filters, estimate, expressions: columns.expressions, is_set: false, extremes: None },
+            ))
         };
         let ((left_keys, left), (right_keys, mut right)) = (input(0)?, input(1)?);
         let mut join = Join {

@@ -35,7 +35,8 @@ pub fn refuse_variables(part: &mut Expr, schema: &DFSchema) -> Result<()> {
             }
             None | Some(Expr::Literal(..)) => {}
             // Coercion has given it the type of the values, and our own operator reads it for each row.
-            Some(default) if role == "default" && default.get_type(schema)? == call.params.args[0].get_type(schema)? => {}
+            Some(default)
+                if role == "default" && default.get_type(schema)? == call.params.args[0].get_type(schema)? => {}
             Some(_) => return plan_err!("the {role} of {name} must be a constant"),
         }
     }
