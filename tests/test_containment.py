@@ -3,11 +3,14 @@
 import contextlib
 import json
 import random
+import re
 import shutil
 import socket
 import string
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import adbc_driver_manager as adbc
 import deltalake
@@ -15,7 +18,7 @@ import psutil
 import pyarrow as pa
 import pytest
 from faults import disks
-from harness import Cluster, assert_same_rows, job_files, read_delta, run_local, wait_for
+from harness import ROOT, Cluster, assert_same_rows, job_files, read_delta, run_local, wait_for
 from harness.clients import TOKENS, flight, guarded_cluster
 
 NO_TIME_LIMIT = ["--planning-time", "1h"]
@@ -204,6 +207,108 @@ def test_a_large_commit_of_another_writer_is_followed_in_little_memory(tmp_path,
         assert coordinator.running
         job.wait()
     shutil.rmtree(tmp_path / "t")
+
+
+def peak_mib(node):
+    return int(re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{node.process.pid}/status").read_text())[1]) >> 10
+
+
+def test_jobs_that_commit_to_large_tables_at_once_do_not_add_up(tmp_path, much_memory):
+    add = {"path": "#.parquet", "size": 1, "partitionValues": {}, "modificationTime": 0, "dataChange": True}
+    line = json.dumps({"add": add}) + "\n"
+    commit = "".join(line.replace("#", str(number)) for number in range(160_000))
+
+    def peak_with(count):
+        tables = [tmp_path / f"{count}" / f"t{number}" for number in range(count)]
+        with Cluster(tmp_path / f"{count}", workers=0, slots=4) as cluster:
+            for table in tables:
+                deltalake.write_deltalake(table, pa.table({"n": [1]}))
+                (table / "_delta_log" / f"{1:020}.json").write_text(commit)
+            jobs = [cluster.submit(f"COPY (SELECT 2 AS n) TO '{table}' STORED AS DELTA") for table in tables]
+            wait_for(lambda: all(cluster.events(job) for job in jobs), "the jobs to be accepted")
+            cluster.add_worker()
+            assert all("committed 1 row" in job.wait().stderr for job in jobs)
+            peak = peak_mib(cluster.coordinator)
+        shutil.rmtree(tmp_path / f"{count}")
+        return peak
+
+    alone, together = peak_with(1), peak_with(8)
+    print(alone, together)
+    assert together < 3 * alone
+
+
+def test_a_crowd_of_scripts_that_are_hard_to_plan_shares_one_budget(tmp_path, much_memory):
+    """Each holds much of its own limit until its time is up. None fails for what the others took."""
+    constants = many("repeat('#', 5000000) AS c#", 10)
+    slow = f"SELECT {constants}, levenshtein(repeat('a', 1000000), repeat('b', 1000000))"
+    limits = ["--planning-memory", "192MiB", "--planning-time", "2s"]
+    with Cluster(tmp_path, workers=1, coordinator_arguments=limits) as cluster:
+        jobs, sizes = [cluster.submit(slow) for _ in range(30)], []
+        honest = cluster.submit("SELECT length(repeat('x', 40000000)) AS n")
+        while any(job.client.running for job in jobs):
+            sizes.append(cluster.coordinator.process.resident_bytes() >> 20)
+            time.sleep(0.1)
+        print(sizes)
+        assert all("too much time to plan" in job.wait(2).stderr for job in jobs)
+        assert honest.wait().rows["n"].to_pylist() == [40_000_000]
+        assert max(sizes) < 2300
+
+
+def test_a_job_that_writes_more_files_than_a_commit_can_list_fails_alone(tmp_path, much_memory):
+    """Long names stand in for millions of files, since each file's statistics repeat them three times."""
+    columns = many(f"value AS {'c' * 25_000}#", 30)
+    script = f"""COPY (SELECT value AS k, repeat('x', 2000 + value % 2) AS pad, {columns} FROM range(1500))
+                 TO '{tmp_path}/t' STORED AS DELTA PARTITIONED BY (k)"""
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.coordinator.process.confine(3000)
+        assert "more files than one commit can list" in cluster.run(script, options={"task_bytes": 50_000}, code=1).stderr
+        print(peak_mib(cluster.coordinator))
+        assert_serves(cluster)
+    shutil.rmtree(tmp_path)
+
+
+@pytest.mark.parametrize("kind", ["dictionary", "views in a list"])
+def test_values_that_rows_share_are_not_multiplied_in_the_coordinator(tmp_path, much_memory, kind):
+    value = "arrow_cast(repeat('x', 40000), 'Dictionary(Int32, Utf8)')"
+    if kind == "views in a list":
+        value = "[arrow_cast(repeat('x', 500) || value, 'Utf8View')]"
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.coordinator.process.confine(300)
+        with flight(cluster) as connection, connection.cursor() as cursor:
+            cursor.execute(f"SELECT {value} AS x FROM range(8192)")
+            assert sum(len(batch) for batch in cursor.fetch_record_batch()) == 8192
+    shutil.rmtree(cluster.state)
+
+
+def test_a_row_that_is_too_large_to_store_fails_its_query(tmp_path, much_memory):
+    with Cluster(tmp_path, workers=1, memory="2GiB") as cluster:
+        job = cluster.submit("SELECT repeat('x', 270000000 + value) FROM range(1)")
+        assert "a row of the result takes over" in job.wait(1, patience_s=120).stderr
+
+
+@pytest.mark.parametrize("request_line", ["PUT {rows}/0/part", "POST /api/explain"])
+def test_requests_that_come_at_once_do_not_fill_the_coordinator(tmp_path, much_memory, request_line):
+    """Every slot of a cluster may send rows faster than the state takes them, and a user's requests may be waiting."""
+    rows = re.search(r'ROWS_PATH: &str = "(.*)"', (ROOT / "crates/protocol/src/control.rs").read_text())[1]
+    headers = f"Host: localhost\r\nContent-Type: application/json\r\nContent-Length: {(8 << 20) + 1}"
+    unfinished = f"{request_line.format(rows=rows)} HTTP/1.1\r\n{headers}\r\n\r\n".encode() + b" " * (8 << 20)
+
+    def send(connection):
+        with contextlib.suppress(OSError):
+            connection.sendall(unfinished)
+
+    with Cluster(tmp_path, workers=1) as cluster:
+        with contextlib.ExitStack() as stack, ThreadPoolExecutor(120) as senders:
+            address = cluster.address.split(":")
+            list(senders.map(send, [stack.enter_context(socket.create_connection(address, 4)) for _ in range(120)]))
+            assert peak_mib(cluster.coordinator) < 600
+        assert len(cluster.query(HASHES.format(300_000)).rows) == 300_000
+
+
+def test_the_list_of_jobs_holds_only_the_start_of_a_long_script(cluster):
+    job = cluster.query(script := f"SELECT 1 /* {'x' * 1_000_000} */")
+    assert len(cluster.get("/api/jobs")) < 500_000
+    assert cluster.records("status", job.id)[0]["script"] == script
 
 
 def test_a_tool_can_list_a_catalog_of_stacked_views(tmp_path):

@@ -218,6 +218,21 @@ def test_a_large_result_streams_as_it_is_read(tmp_path):
         assert most_memory < rows * width / 2, "the coordinator holds the result"
 
 
+def test_a_stream_never_goes_on_with_the_rows_of_another_run_of_its_id(tmp_path):
+    """The client reads so slowly that its job expires, and the id is used again."""
+    script = "SELECT value, now() AS run FROM range(8000000)"
+    with Cluster(tmp_path, workers=1, coordinator_arguments=["--retention", "8s"]) as cluster:
+        with flight(cluster) as connection, connection.cursor() as cursor:
+            cursor.execute(script)
+            batches, [job], runs = cursor.fetch_record_batch(), cluster.records("jobs"), set()
+            wait_for(lambda: cluster.query("SELECT 1") and not cluster.get(f"/api/jobs/{job['id']}"), "it to expire")
+            cluster.query(script, id=job["id"])
+            with pytest.raises((adbc.Error, OSError, pa.ArrowException), match="discard them"):
+                for batch in batches:
+                    runs |= set(batch["run"].unique().to_pylist())
+            assert len(runs) <= 1
+
+
 def test_a_query_outlasts_a_killed_worker(tmp_path, data):
     catalog = ["--catalog", write_catalog(tmp_path, data)]
     with Cluster(tmp_path, workers=1, coordinator_arguments=catalog) as cluster, ThreadPoolExecutor() as background:

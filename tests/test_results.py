@@ -4,6 +4,7 @@ import datetime
 import json
 import os
 import zoneinfo
+from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 import adbc_driver_manager as adbc
@@ -53,6 +54,34 @@ def test_csv_reads_back_as_the_same_text(cluster, tmp_path, columns):
     (tmp_path / "t.csv").write_bytes(printed(cluster, f"SELECT {columns} FROM '{tmp_path}/t.parquet'", "csv").stdout)
     read = cluster.query(f"SELECT note FROM '{tmp_path}/t.csv'").rows["note"].to_pylist()
     assert sorted(read, key=repr) == sorted(notes, key=repr)
+
+
+def test_a_part_of_the_rows_is_given_only_for_the_run_that_the_client_waited_for(cluster):
+    """Even the schema and the only other part could come from two runs, of which the second may have more parts."""
+    job = cluster.query("SELECT 1").id
+    ended_ms = cluster.records("status", job)[0]["ended_ms"]
+    assert urlopen(f"http://{cluster.address}/api/jobs/{job}/rows/1?ended_ms={ended_ms}").read()
+    with pytest.raises(HTTPError, match="404"):
+        urlopen(f"http://{cluster.address}/api/jobs/{job}/rows/1?ended_ms={ended_ms - 1}")
+
+
+@pytest.mark.parametrize(
+    "value, expected",
+    [
+        ("array_agg(md5(''))", ["d41d8cd98f00b204e9800998ecf8427e"]),
+        ("[{'a': arrow_cast('x', 'Utf8View')}]", [{"a": "x"}]),
+        ("[arrow_cast('x', 'Dictionary(Int32, Utf8)')]", ["x"]),
+        ("arrow_cast([1], 'ListView(Int64)')", [1]),
+    ],
+)
+def test_a_result_has_types_that_pandas_and_drivers_can_read(cluster, value, expected):
+    rows = cluster.query(script := f"SELECT {value} AS x FROM range(1)").rows
+    assert list(rows.to_pandas()["x"][0]) == expected
+    assert "view" not in str(rows.schema) and "dictionary" not in str(rows.schema)
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        assert cursor.adbc_execute_schema(script).types == rows.schema.types
+        cursor.execute(script)
+        assert cursor.fetch_arrow_table() == rows
 
 
 def test_json_keeps_both_columns_of_one_name(cluster):

@@ -255,6 +255,13 @@ def test_reading_is_confined_to_the_prefixes(cluster):
     assert "outside" in cluster.run("SELECT * FROM 'closed.csv'", cwd=f"{public}-not", code=None).stderr
 
 
+def test_a_link_does_not_reveal_the_names_beyond_it(cluster):
+    (folder := cluster.folder / "public" / "with-link").mkdir()
+    (folder / "link").symlink_to(cluster.folder / "public-not")
+    error = cluster.run(f"SELECT * FROM '{folder}/'", code=1).stderr
+    assert f"{folder}/link is outside" in error and "closed.csv" not in error
+
+
 def test_a_delta_log_cannot_point_outside_the_prefixes(cluster):
     table, secret = cluster.folder / "output" / "forged", cluster.folder / "public-not" / "closed.parquet"
     cluster.run(f"COPY (SELECT 'classified' AS a) TO '{table}' STORED AS DELTA")
@@ -376,6 +383,46 @@ def test_secrets_appear_nowhere(tmp_path):
     assert any("s3://data/in.csv" in text for text in seen), "the search missed the scripts"
     for secret in (key, *TOKENS.values()):
         assert not [text[max(text.find(secret) - 200, 0) :][:300] for text in seen if secret in text]
+
+
+def test_a_secret_under_an_unknown_name_is_shown_only_to_whoever_sent_it(tmp_path):
+    key = "k5b81d0aa"
+    table = "CREATE EXTERNAL TABLE t STORED AS"
+    scripts = [
+        f"SELECT * FROM read_parquet('s3://data/in', pw => '{key}')",
+        f"CREATE SECRET (TYPE gcs, HMAC '{key}')",
+        f"CALL login({key})",
+        f"SELECT {key} FROM range(1)",
+        "SELECT connect('me', '${pw}')",
+        f"SELECT * FROM 's3://data/in.csv?pw={key}'",
+        f"COPY (SELECT 1 AS n) TO 's3://data/out?pw={key}' STORED AS DELTA",
+        f"COPY (SELECT 1 AS n) TO 's3://data/out' STORED AS DELTA OPTIONS ('pw' '{key}')",
+        f"{table} CSV LOCATION 's3://data/in.csv' OPTIONS ('pw' '{key}'); SELECT * FROM t",
+        f"{table} CSV LOCATION 's3://data/in.csv' OPTIONS ('pw' '{key}'); SELECT 1",
+        f"{table} DELTA LOCATION 's3://data/in' OPTIONS ('pw' '{key}'); SELECT 1",
+        f"{table} CSV LOCATION 's3://data/in.csv?pw={key}'; SELECT 1",
+        f"{table} CSV LOCATION 'https://{key}@example.invalid/in.csv'; SELECT 1",
+    ]
+    with S3(tmp_path / "s3") as s3, guarded_cluster(tmp_path, workers=1, write=["s3://data"], env=s3.env) as cluster:
+        jobs = [cluster.run(it, parameters={"pw": key}, code=2, env=as_user("alice")) for it in scripts]
+        assert key in jobs[3].stderr
+        for path in ("/api/jobs", f"/api/jobs/{jobs[3].id}", f"/web/jobs/{jobs[3].id}"):
+            assert all(key in ask(cluster, "GET", path, bearer(user))[1] for user in ("alice", "admin"))
+        with flight(cluster, "alice") as connection, connection.cursor() as cursor:
+            with pytest.raises(adbc.Error, match=key):
+                cursor.executescript(scripts[3])
+        paths = {path.replace("jobs/0", f"jobs/{job.id}") for path in every_route() for job in jobs}
+        seen = [ask(cluster, "GET", path, bearer("bob"))[1] for path in paths]
+        assert any("refused at line 1, column 8" in text for text in seen)
+    kept = [*cluster.folder.glob("*.log"), *cluster.state.rglob("*")]
+    seen += [file.read_bytes().decode("latin-1") for file in kept if file.is_file()]
+    assert not [text[max(text.find(key) - 200, 0) :][:300] for text in seen if key in text]
+
+
+def test_a_key_in_a_comment_is_not_shown_with_its_script(cluster):
+    job = cluster.query("-- SET s3_secret_access_key = 'key-5b81d0aa';\nSELECT 'shown'", env=as_user("alice"))
+    status = ask(cluster, "GET", f"/api/jobs/{job.id}", bearer("bob"))[1]
+    assert "'shown'" in status and "5b81d0aa" not in status
 
 
 def test_scratch_space_is_private(cluster):

@@ -137,6 +137,27 @@ def test_outcomes_are_told_where_sigchld_is_ignored(home, tmp_path):
     python(home, program, tmp_path)
 
 
+def test_a_copy_that_has_committed_raises_nothing_whatever_is_said_beside_it(home, tmp_path):
+    """A caller that took it for a failure would append again."""
+    program = r"""if True:
+        import io, pytest, reweave, sys
+
+        append = "COPY (SELECT 1 AS n) TO '{}' STORED AS DELTA OPTIONS ('mode' 'append')"
+        reweave.sql(append.format("t"), parameters={'a\nerror: b\n{"stages":': 1})
+        with pytest.raises(reweave.Error, match="a job id has"):
+            reweave.sql(append.format("t"), job_id="")
+        closed = io.StringIO()
+        closed.close()
+        for sys.stderr in (None, closed):
+            try:
+                reweave.sql(append.format("t"))
+            finally:
+                sys.stderr = sys.__stderr__
+        assert reweave.sql("SELECT * FROM 't/'").num_rows == 3
+    """
+    python(home, program, tmp_path)
+
+
 def test_a_call_whose_program_is_killed_has_an_unknown_outcome_and_names_its_job(home, cluster, tmp_path):
     program = f"""if True:
         import psutil, pytest, reweave, reweave._progress

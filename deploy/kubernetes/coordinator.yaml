@@ -43,8 +43,8 @@ spec:
             timeoutSeconds: 5
             failureThreshold: 6
           resources:
-            requests: { cpu: "4", memory: 8Gi }
-            limits: { memory: 8Gi }
+            requests: { cpu: "4", memory: 16Gi }
+            limits: { memory: 16Gi }
           securityContext:
             runAsNonRoot: true
             readOnlyRootFilesystem: true

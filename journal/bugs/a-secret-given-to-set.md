@@ -11,7 +11,7 @@ setting's name.
 Thirteen other spellings still showed a key, such as `PRAGMA`, `password = '...'`, an option without quotes, and DuckDB's
 `s3://b/f?s3_secret_access_key=...`. Those are now hidden or refused, and the parser's debug log, which has every word, is off.
 
-**Cost.** Keys are found by the names beside them, so one under a name that we do not know is still shown. A long text that is
+**Cost.** Keys are found by the names beside them, and [other names](a-secret-under-another-name.md) needed another cure. A long text that is
 compared with a column such as `password` is hidden in errors too. A name in a bucket cannot end in a query that holds a key.
 
 **Tests.** `test_secrets_appear_nowhere` in `tests/test_security.py`.

@@ -5,9 +5,14 @@
 
 **Cause.** Parts are asked for by the job's id and their number, and nothing tied them to the run that the client had waited for.
 
-**Fix.** After a result of several parts, or a part that fails, the command checks that the job's time of ending is still the same.
-Otherwise it exits with 75, and says that the rows must be discarded.
+**Fix.** Each request for a part names the time at which its run ended, and the coordinator refuses it for any other run. The client
+then exits with 75, or its stream fails, and says that the rows must be discarded.
 
-**Cost.** One more request for a large result.
+At first only `run` checked, and only afterwards. That left out Flight SQL, whose stream went on with the rows of a later run once
+the job had expired and its id had been used again. It also left out a result of one part, of which a later run may have several.
 
-**Tests.** `test_rows_are_not_mixed_with_those_of_another_run_when_the_state_is_lost_while_they_are_printed` in `tests/test_once.py`.
+**Cost.** The request for a part has one more parameter, which may be left out.
+
+**Tests.** `test_rows_are_not_mixed_with_those_of_another_run_when_the_state_is_lost_while_they_are_printed` in `tests/test_once.py`,
+`test_a_stream_never_goes_on_with_the_rows_of_another_run_of_its_id` in `tests/test_flight.py`, and
+`test_a_part_of_the_rows_is_given_only_for_the_run_that_the_client_waited_for` in `tests/test_results.py`.

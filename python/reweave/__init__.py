@@ -3,6 +3,7 @@
 Each call runs `reweave run`, so it outlasts the same faults, and the engine cannot crash the interpreter.
 """
 
+import contextlib
 import json
 import mmap
 import os
@@ -62,7 +63,7 @@ class Connection:
         command = [_PROGRAM, "run", "-", "--format=arrow", "--embedded"]
         command += [f"--set={name}={value}" for name, value in (parameters or {}).items()]
         command += [f"--option={name}={value}" for name, value in (options or {}).items()]
-        command += [f"--job-id={job_id}"] if job_id else []
+        command += [f"--job-id={job_id}"] if job_id is not None else []
         ours = ("REWEAVE_COORDINATOR", "REWEAVE_JOB_ID", "REWEAVE_LOG_JSON")
         environment = {name: value for name, value in os.environ.items() if name not in ours} | self._settings
         with tempfile.TemporaryFile() as text, tempfile.TemporaryFile() as rows:
@@ -76,17 +77,20 @@ class Connection:
 
 
 def _run(command, progress, **how):
+    told = {}
     # The program gets a session of its own, or it would hear each Ctrl-C twice, and leave without cancelling.
     with subprocess.Popen(command, stderr=subprocess.PIPE, start_new_session=True, **how) as program:
         try:
-            error, told = _follow(program, progress)
+            error = _follow(program, progress, told)
         except BaseException:
             program.send_signal(signal.SIGINT)
             try:
-                _follow(program, progress)
+                _follow(program, progress, told)
             finally:
                 # After a second Ctrl-C, this stops the program waiting for the job to end.
                 program.send_signal(signal.SIGINT)
+                if "job_id" in told and told.get("exit_code", 75) == 75:
+                    _say(f"the outcome is unknown: try again only with job_id={told['job_id']!r}\n")
             raise
     # The program tells its exit code itself, because `returncode` is always 0 in a process that ignores SIGCHLD.
     job_id, exit_code = told.get("job_id"), told.get("exit_code")
@@ -97,17 +101,28 @@ def _run(command, progress, **how):
         raise Error(error or f"reweave ended with status {exit_code}", exit_code, job_id)
 
 
-def _follow(program, progress):
-    """Shows progress and passes notices on until the program ends. Returns its error's message, and what it told us."""
-    error, told = "", {}
+def _follow(program, progress, told):
+    """Shows progress and passes notices on until the program ends. Fills in what it `told` us, and returns its error."""
+    error = ""
     for line in (line.decode(errors="replace") for line in program.stderr):
-        if error or line.startswith("error: "):
+        # Notices and errors quote text, which can look like anything. The true error comes after the exit code, which is
+        # lacking only if the command's flags were wrong.
+        if not told.get("exit_code") and re.fullmatch(r'{"exit_code":\d+}\n|{"job_id":"[^"\\]+"}\n', line):
+            told |= json.loads(line)
+            _say(error)
+            error = ""
+        elif error or line.startswith("error: ") and (told.get("exit_code") or not told):
             error += line
         elif line.startswith('{"stages":'):
-            progress.show(**json.loads(line))
-        elif line.startswith(('{"job_id":', '{"exit_code":')):
-            told |= json.loads(line)
+            with contextlib.suppress(Exception):
+                progress.show(**json.loads(line))
         elif not re.match(r"job \S+ (succeeded|failed) ", line):
             progress.keep()
-            sys.stderr.write(line)
-    return error.removeprefix("error: ").rstrip(), told
+            _say(line)
+    return error.removeprefix("error: ").rstrip()
+
+
+def _say(text):
+    """A stream that is closed, or cannot encode the text, must not make a job that has committed look like a failure."""
+    with contextlib.suppress(Exception):
+        sys.stderr.write(text)

@@ -227,31 +227,11 @@ pub fn conclude(status: &JobStatus) -> Result<()> {
 
 /// Stops after `most` rows, and says so if there were more. It also stops once nobody reads them.
 pub async fn print_rows(client: &Client, status: &JobStatus, format: Format, most: Option<usize>) -> Result<()> {
-    let printed = match fetch_and_print(client, status, format, most).await {
-        Err(error) if is_closed_pipe(&error) => return Ok(()),
-        // The first part is the schema, so these rows all came in one answer.
-        Ok(()) if status.row_parts <= 2 => return Ok(()),
-        Err(error) if error.downcast_ref().is_some_and(|it: &Problem| it.kind == ProblemKind::Unavailable) => {
-            return Err(error);
-        }
-        printed => printed,
-    };
-    // A coordinator that came back on an older state may lack the job, or have run it again and cut its rows otherwise.
-    let is_same_run = match client.status(&status.id, Duration::ZERO).await {
-        Ok(now) => now.ended_ms == status.ended_ms,
-        Err(Problem { kind: ProblemKind::NotFound, .. }) => printed.is_ok(),
-        Err(problem) => return Err(Problem::new(ProblemKind::Unavailable, problem.message).into()),
-    };
-    if is_same_run {
-        return printed;
-    }
-    let problem =
-        format!("the coordinator lost job {} while its rows were printed: discard them, and run it again", status.id);
-    Err(Problem::new(ProblemKind::Unavailable, problem).into())
+    fetch_and_print(client, status, format, most).await.or_else(|it| if is_closed_pipe(&it) { Ok(()) } else { Err(it) })
 }
 
 async fn fetch_and_print(client: &Client, status: &JobStatus, format: Format, most: Option<usize>) -> Result<()> {
-    let mut parts = stream::iter(0..status.row_parts).map(|part| client.rows(&status.id, part)).buffered(4);
+    let mut parts = stream::iter(0..status.row_parts).map(|part| client.rows(status, part)).buffered(4);
     let (mut printer, mut room, mut is_cut) = (None, most.unwrap_or(usize::MAX), false);
     while !is_cut && let Some(part) = parts.try_next().await? {
         let reader = StreamReader::try_new(part.as_slice(), None).context("cannot read the rows")?;

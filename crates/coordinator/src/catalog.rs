@@ -50,7 +50,7 @@ impl CatalogFile {
         {
             let check = async {
                 let catalog: Arc<str> = text.as_deref().map_err(failed)?.into();
-                planners.ask::<()>(Question::CheckCatalog, catalog.clone(), None, drop).await.map(|_| catalog)
+                planners.ask::<()>(Question::CheckCatalog, catalog.clone(), None, 0, drop).await.map(|_| catalog)
             };
             match check.await {
                 Ok(catalog) => {

@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt};
 use reweave_planner::Settings;
 use reweave_protocol::api::{JobState, Problem, ProblemKind, Submission};
 use reweave_scheduler::{JobId, StageId};
-use reweave_tables::Verdict;
+use reweave_tables::{Verdict, WrittenFile};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -89,6 +89,7 @@ impl Driver {
             let computed = tokio::select! {
                 biased;
                 error = wait_for(&self.job, |progress| progress.stopped_by.clone()) => Err(failed(error)),
+                problem = self.too_many_files(), if script.destination.is_some() => Err(problem),
                 computed = self.compute(&script, &settings) => computed,
             };
             if let Err(problem) = computed {
@@ -103,10 +104,23 @@ impl Driver {
         };
         match computing.await {
             Ok(outcome) => outcome,
+            Err(Problem { kind: ProblemKind::BadRequest, message }) if self.job.borrow().script.is_none() => {
+                let error = self.active.process.refusals.keep(&self.job.borrow().status, message);
+                Outcome::Failed { error, bad_script: true }
+            }
             Err(Problem { kind, message: error }) => {
                 Outcome::Failed { error, bad_script: kind == ProblemKind::BadRequest }
             }
         }
+    }
+
+    /// Returns once the job has written more files than a commit can list. The coordinator holds them all until then.
+    async fn too_many_files(&self) -> Problem {
+        // Reports wake nobody, since they are too many.
+        while self.job.borrow().files_weight <= WrittenFile::MAX_WEIGHT || self.job.borrow().has_intent {
+            sleep(Duration::from_millis(100)).await;
+        }
+        failed("the job writes more files than one commit can list; use PARTITIONED BY a column with fewer values")
     }
 
     /// Cancels the job once no client has waited for it for some time, if it was submitted that way. It never returns.
@@ -177,10 +191,11 @@ impl Driver {
             let turn = if priority > 0 { None } else { Some(process.preparing.acquire().await) };
             let (catalog, fault) = process.catalog.current(&process.planners).await;
             self.job.send_modify(|progress| progress.status.notices = Vec::from_iter(fault));
-            let problem = match process.planners.ask(question.clone(), catalog, Some(self.id), waiting_for).await {
-                Err(problem) if problem.kind == ProblemKind::Unavailable => problem,
-                answer => return answer,
-            };
+            let problem =
+                match process.planners.ask(question.clone(), catalog, Some(self.id), priority, waiting_for).await {
+                    Err(problem) if problem.kind == ProblemKind::Unavailable => problem,
+                    answer => return answer,
+                };
             drop(turn);
             errors += 1;
             if first_error.get_or_insert_with(Instant::now).elapsed() >= patience && errors >= STORAGE_ERRORS {
@@ -222,11 +237,12 @@ impl Driver {
 
     /// Runs all stages but the last, and returns that. If the planner process is killed, another plans the same again.
     async fn plan(&self, script: &Script, settings: &Settings) -> Result<(PlannedStage, ResultKind), Problem> {
-        let mut lease = self.active.process.planners.lease(Some(self.id));
+        let priority = self.job.borrow().status.priority;
+        let mut lease = self.active.process.planners.lease(Some(self.id), priority);
         loop {
-            let planner = lease.planner().await?;
+            let (planner, busy) = lease.planner().await?;
             planner.sender.send_with(&Request::Plan(settings.clone()), vec![script.prepared.clone()]);
-            let outcome = self.run_stages(planner).await;
+            let outcome = busy.unless_evicted(self.run_stages(planner)).await;
             if let Some(last) = lease.finish(outcome, None)? {
                 return Ok(last);
             }

@@ -64,7 +64,8 @@ impl Coordinator {
         coordinator.spawn(coordinator.clone().run_terms());
         let process = coordinator.process.clone();
         coordinator.spawn(async move {
-            _ = tokio::join!(process.catalog.watch(&process.planners), process.planners.maintain())
+            let planners = &process.planners;
+            _ = tokio::join!(process.catalog.watch(planners), planners.maintain(), planners.watch_memory())
         });
         coordinator
     }
@@ -197,7 +198,7 @@ impl Coordinator {
             driver::spawn(&active, id, job, Some(submission));
         }
         // The id may be another job's, and the client must not take that job's success for its own.
-        let status = self.status(&name).await?;
+        let status = status_in(&active, &name).await?;
         let conflict = if status.user != request.user {
             format!("job {name} belongs to {}", status.user)
         } else if status.script_hash != request.script_hash {
@@ -241,20 +242,18 @@ impl Coordinator {
         }
     }
 
+    /// The status with what only this user may be told. Every status that goes to a user should pass here.
+    pub fn shown_to(&self, user: &User, status: JobStatus) -> JobStatus {
+        self.process.refusals.show(user, status)
+    }
+
     /// Fails unless the user owns the job, or is an admin.
     pub async fn own_status(&self, name: &str, user: &User) -> Result<JobStatus, Problem> {
         owned_by(user, self.status(name).await?)
     }
 
     pub async fn status(&self, name: &str) -> Result<JobStatus, Problem> {
-        let active = self.active()?;
-        match find(&active, name)? {
-            Found::Past => active.history.status(name).await.map_err(unavailable),
-            Found::Live(_, job) => {
-                let status = job.borrow().full_status();
-                Ok(with_reason_to_wait(status, active.decide(|state| state.is_waiting_for_workers())))
-            }
-        }
+        status_in(&*self.active()?, name).await
     }
 
     /// The status, once the job has ended, its outcome is unknown, or `limit` has passed.
@@ -319,7 +318,7 @@ impl Coordinator {
     pub async fn jobs(&self) -> Result<Vec<JobStatus>, Problem> {
         let active = self.active()?;
         let lacks_workers = active.decide(|state| state.is_waiting_for_workers());
-        let summary = |job: &Job| with_reason_to_wait(job.borrow().status.clone(), lacks_workers);
+        let summary = |job: &Job| with_reason_to_wait(job.borrow().status.summary(), lacks_workers);
         let mut jobs: Vec<_> = active.ledger.lock().jobs.values().map(summary).collect();
         // The two kinds are counted apart, or a few minutes of queries would push last night's job off the list.
         jobs.extend(active.history.newest(LISTED_JOBS, api::is_generated_id).await);
@@ -343,13 +342,19 @@ impl Coordinator {
     }
 
     /// One of a finished query's [`JobStatus::row_parts`], as an Arrow IPC stream. Part 0 has only the schema.
-    pub async fn rows_part(&self, name: &str, part: u32, user: &User) -> Result<Bytes, Problem> {
+    ///
+    /// `ended_ms` names the run that the caller waited for. The id may have run again since, on an older state or once it
+    /// had expired, and that run has other rows or cuts them otherwise.
+    pub async fn rows_part(&self, name: &str, ended_ms: Option<u64>, part: u32, user: &User) -> Result<Bytes, Problem> {
         let active = self.active()?;
         let found = find(&active, name)?;
         let status = match &found {
             Found::Live(_, job) => job.borrow().status.clone(),
             Found::Past => active.history.summary(name).await.map_err(unavailable)?,
         };
+        if ended_ms.is_some() && status.ended_ms != ended_ms {
+            return Err(Problem::new(ProblemKind::NotFound, format!("job {name} has been run again")));
+        }
         let count = owned_by(user, status)?.row_parts;
         if part >= count {
             return Err(Problem::new(ProblemKind::NotFound, format!("job {name} has no part {part} of rows")));
@@ -390,7 +395,19 @@ impl Coordinator {
     async fn preview<T: DeserializeOwned + Send>(&self, question: Question, user: &User) -> Result<T, Problem> {
         let Process { previews, catalog, planners, .. } = &*self.process;
         let _turn = previews.take(&user.name, matches!(question, Question::Explain(..))).await;
-        Ok(planners.ask(question, catalog.current(planners).await.0, None, drop).await?.0)
+        Ok(planners.ask(question, catalog.current(planners).await.0, None, 0, drop).await?.0)
+    }
+}
+
+/// It does not ask for the lease. A job that was just accepted may go on after a lapse, so its client must not be told that
+/// this is a standby, which would be leave to send it again under a new id.
+async fn status_in(active: &Active, name: &str) -> Result<JobStatus, Problem> {
+    match find(active, name)? {
+        Found::Past => active.history.status(name).await.map_err(unavailable),
+        Found::Live(_, job) => {
+            let status = job.borrow().full_status();
+            Ok(with_reason_to_wait(status, active.decide(|state| state.is_waiting_for_workers())))
+        }
     }
 }
 

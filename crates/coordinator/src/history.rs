@@ -182,7 +182,7 @@ impl History {
         if let Some(summary) = self.known.lock().get(name).and_then(|entry| entry.summary.clone()) {
             return Ok(*summary);
         }
-        let summary = JobStatus { stages: Vec::new(), ..self.status(name).await? };
+        let summary = self.status(name).await?.summary();
         self.known.lock().entry(name.to_owned()).and_modify(|entry| entry.summary = Some(Box::new(summary.clone())));
         Ok(summary)
     }

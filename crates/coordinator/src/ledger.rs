@@ -86,6 +86,8 @@ pub struct JobProgress {
     pub events: Vec<Event>,
     /// Whether an attempt ended without a result or was cut short by the job's end. It may still be writing.
     pub may_have_orphans: bool,
+    /// The [weight](reweave_tables::WrittenFile::weight) of the files that its tasks have reported.
+    pub files_weight: u64,
     pub skipped_lines: reweave_tables::SkippedLines,
     /// The workers whose errors of storage or disk are among `status.notices`.
     workers_with_errors: BTreeSet<WorkerId>,
@@ -351,7 +353,11 @@ impl JobProgress {
                 assert!(self.computed.is_none(), "no report may change a result that is fixed");
                 self.status.skipped_lines += self.skipped_lines.merge(&report.skipped_lines);
                 self.status.skipped_examples = self.skipped_lines.examples().cloned().collect();
-                self.stages[attempt.task.stage as usize].accept(attempt.task.index as usize, report);
+                let (stage, index) = (&mut self.stages[attempt.task.stage as usize], attempt.task.index as usize);
+                if stage.tasks[index].first.is_none() {
+                    self.files_weight += report.files.iter().map(|file| file.weight()).sum::<u64>();
+                }
+                stage.accept(index, report);
             }
             (AttemptEnded { worker, ending, .. }, _) => {
                 self.may_have_orphans = true;

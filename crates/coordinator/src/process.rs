@@ -22,11 +22,13 @@ use url::Url;
 
 use crate::catalog::CatalogFile;
 use crate::history::Folder;
+use crate::intake::Intake;
 use crate::log::TAKEOVER_AFTER;
 use crate::metrics::Counters;
 use crate::mirror::Mirrored;
 use crate::options::{Options, PlannerOptions};
 use crate::planning::{Planners, guard_logs};
+use crate::refusals::Refusals;
 use crate::room::Room;
 use crate::state::BrokenInvariant;
 use crate::turns::Turns;
@@ -57,7 +59,9 @@ pub struct Process {
     worker_calls: Mutex<Option<(Instant, Instant)>>,
     pub drivers: TaskTracker,
     pub connected_workers: TaskTracker,
+    pub intake: Intake,
     pub previews: Turns,
+    pub refusals: Refusals,
     /// Limits the planner processes that prepare jobs, so that a burst of submissions does not start hundreds.
     pub preparing: Semaphore,
     /// This is cancelled when no worker is left to write anything, so that ended jobs are cleaned up without a wait.
@@ -117,7 +121,9 @@ impl Process {
             worker_calls: Mutex::default(),
             drivers: TaskTracker::new(),
             connected_workers: TaskTracker::new(),
+            intake: Intake::new(),
             previews: Turns::new(),
+            refusals: Refusals::default(),
             preparing: Semaphore::new(64),
             closing: CancellationToken::new(),
             stopped: CancellationToken::new(),

@@ -13,7 +13,6 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
-use bytes::Bytes;
 use reweave_protocol::api::{JobState, JobStatus, Problem, ProblemKind};
 use reweave_protocol::http::{accept_control, token};
 use reweave_protocol::{Stranger, User, control};
@@ -28,7 +27,6 @@ use crate::{event, link, metrics};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const LARGEST_SCRIPT: usize = 16 << 20;
-const LARGEST_ROWS: usize = 256 << 20;
 const EVENTS_PER_CHUNK: usize = 1000;
 
 type Answer<T> = Result<T, ErrorResponse>;
@@ -45,9 +43,12 @@ pub struct Peer {
 }
 
 pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
-    let jobs = async |here: Here| json(here.jobs().await);
-    let submit = async |here: Here, user: Asker, Json(submission)| json(here.submit(submission, &user).await);
-    let cancel = async |here: Here, user: Asker, job: Path<String>| json(here.cancel(&job, &user).await);
+    let jobs = async |here: Here, user: Asker| {
+        json(here.jobs().await.map(|jobs| jobs.into_iter().map(|job| here.shown_to(&user, job)).collect::<Vec<_>>()))
+    };
+    let submit =
+        async |here: Here, user: Asker, Json(submission)| shown(&here, &user, here.submit(submission, &user).await);
+    let cancel = async |here: Here, user: Asker, job: Path<String>| shown(&here, &user, here.cancel(&job, &user).await);
     let workers = async |here: Here| json(here.workers());
     let explain = async |here: Here, user: Asker, Json(submission)| json(here.explain(submission, &user).await);
     let rows_path = format!("{}/{{job}}/{{part}}", control::ROWS_PATH);
@@ -64,7 +65,7 @@ pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
         .route("/api/explain", post(explain))
         .layer(DefaultBodyLimit::max(LARGEST_SCRIPT))
         .route(control::PATH, get(connect_worker))
-        .route(&rows_path, put(store_rows).layer(DefaultBodyLimit::max(LARGEST_ROWS)))
+        .route(&rows_path, put(store_rows))
         .with_state(coordinator.clone())
         .merge(more_routes)
         .layer(from_fn_with_state(coordinator.clone(), check))
@@ -100,7 +101,10 @@ async fn check(here: Here, peer: Extension<Arc<Peer>>, mut request: Request, nex
         };
         let user = gate.identify(token).ok_or_else(|| Problem::new(ProblemKind::Unauthenticated, reason))?;
         peer.stranger.recognize();
+        let (body, _held) = here.process.intake.count(&user.name, std::mem::take(request.body_mut()));
+        *request.body_mut() = body;
         request.extensions_mut().insert(user);
+        return Ok(next.run(request).await);
     }
     Ok(next.run(request).await)
 }
@@ -135,19 +139,24 @@ fn json<T>(answer: Result<T, Problem>) -> Answer<Json<T>> {
     Ok(Json(answer?))
 }
 
+fn shown(coordinator: &Coordinator, user: &User, status: Result<JobStatus, Problem>) -> Answer<Json<JobStatus>> {
+    Ok(Json(coordinator.shown_to(user, status?)))
+}
+
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct Parameters {
     wait_ms: u64,
     skip: usize,
+    ended_ms: Option<u64>,
 }
 
-async fn status(here: Here, job: Path<String>, query: Query<Parameters>) -> Answer<Json<JobStatus>> {
-    json(here.wait(&job, Duration::from_millis(query.wait_ms).min(LONGEST_WAIT)).await)
+async fn status(here: Here, user: Asker, job: Path<String>, query: Query<Parameters>) -> Answer<Json<JobStatus>> {
+    shown(&here, &user, here.wait(&job, Duration::from_millis(query.wait_ms).min(LONGEST_WAIT)).await)
 }
 
 async fn set_priority(here: Here, user: Asker, Path((job, priority)): Path<(String, i32)>) -> Answer<Json<JobStatus>> {
-    json(here.set_priority(&job, priority, &user).await)
+    shown(&here, &user, here.set_priority(&job, priority, &user).await)
 }
 
 async fn events(here: Here, job: Path<String>, query: Query<Parameters>) -> Answer<Response> {
@@ -159,8 +168,13 @@ async fn events(here: Here, job: Path<String>, query: Query<Parameters>) -> Answ
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(futures::stream::iter(chunks))).into_response())
 }
 
-async fn rows(here: Here, user: Asker, Path((job, part)): Path<(String, u32)>) -> Answer<Response> {
-    let rows = here.rows_part(&job, part, &user).await?;
+async fn rows(
+    here: Here,
+    user: Asker,
+    Path((job, part)): Path<(String, u32)>,
+    query: Query<Parameters>,
+) -> Answer<Response> {
+    let rows = here.rows_part(&job, query.ended_ms, part, &user).await?;
     Ok(([(CONTENT_TYPE, "application/vnd.apache.arrow.stream")], rows).into_response())
 }
 
@@ -183,7 +197,8 @@ async fn connect_worker(here: Here, mut request: Request) -> Answer<Response> {
     Ok(response)
 }
 
-async fn store_rows(here: Here, Path((job, part)): Path<(JobId, String)>, rows: Bytes) -> Answer<()> {
+async fn store_rows(here: Here, Path((job, part)): Path<(JobId, String)>, rows: Body) -> Answer<()> {
+    let (rows, memory) = here.process.intake.read_rows(rows).await?;
     let active = here.active()?;
     let progress = active.ledger.lock().jobs.get(&job).filter(|it| !it.borrow().status.state.has_ended()).cloned();
     let progress = progress.ok_or_else(|| Problem::new(ProblemKind::NotFound, "the job has ended"))?;
@@ -193,7 +208,7 @@ async fn store_rows(here: Here, Path((job, part)): Path<(JobId, String)>, rows: 
     })?;
     // A cancel makes the worker hang up, which would drop this in the middle and leave the file behind.
     let storing = tokio::spawn(async move {
-        let _promise = promise;
+        let _room = (promise, memory);
         if let Err(error) = active.history.store_rows(job, &part, rows).await {
             tracing::warn!("cannot store a query's rows: {error:#}");
             // A standby's worker tries again and keeps its slot. That is right only if the log is held up as well.

@@ -1,8 +1,7 @@
 //! Between record batches and Flight's messages, each of which is one message of an Arrow IPC stream.
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, FieldRef, Schema};
+use arrow::array::RecordBatch;
+use arrow::datatypes::{FieldRef, Schema};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::{
     DictionaryTracker, EncodedData, IpcDataGenerator, IpcWriteContext, IpcWriteOptions, write_message,
@@ -21,7 +20,7 @@ const MESSAGE_BYTES: usize = 2 << 20;
 pub fn encode(batches: Replies<RecordBatch>) -> Replies<FlightData> {
     let mut encoder = None;
     let encode = move |batch: Result<RecordBatch>| -> Result<_> {
-        let (batch, mut messages) = (plain_batch(batch?)?, Vec::new());
+        let (batch, mut messages) = (batch?, Vec::new());
         let encoder = encoder.get_or_insert_with(|| Encoder::start(batch.schema_ref(), &mut messages));
         encoder.add(batch, &mut messages).map_err(internal)?;
         let message = |data: EncodedData| {
@@ -32,26 +31,10 @@ pub fn encode(batches: Replies<RecordBatch>) -> Replies<FlightData> {
     batches.map(encode).try_flatten().boxed()
 }
 
-/// The JDBC driver cannot read views or dictionaries.
-fn plain_type(data_type: &DataType) -> DataType {
-    match data_type {
-        DataType::Utf8View => DataType::Utf8,
-        DataType::BinaryView => DataType::Binary,
-        DataType::Dictionary(_, values) => plain_type(values),
-        other => other.clone(),
-    }
-}
-
+/// The types as a query's result has them.
 fn plain_schema(schema: &Schema) -> Schema {
-    let plain = |field: &FieldRef| field.as_ref().clone().with_data_type(plain_type(field.data_type()));
+    let plain = |field: &FieldRef| field.as_ref().clone().with_data_type(reweave_sql::unshared(field.data_type()));
     Schema::new_with_metadata(schema.fields().iter().map(plain).collect::<Vec<_>>(), schema.metadata().clone())
-}
-
-fn plain_batch(batch: RecordBatch) -> Result<RecordBatch> {
-    let columns = batch.columns().iter().map(|column| cast(column, &plain_type(column.data_type())).map_err(internal));
-    let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    RecordBatch::try_new_with_options(plain_schema(batch.schema_ref()).into(), columns.collect::<Result<_>>()?, &rows)
-        .map_err(internal)
 }
 
 struct Encoder {

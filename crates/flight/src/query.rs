@@ -112,16 +112,18 @@ impl Call {
     /// Streams the job's rows in order, and reads one part ahead. The first batch is empty, and has the schema.
     fn read_parts(&self, job: JobStatus) -> Replies<RecordBatch> {
         let (coordinator, user) = (self.coordinator.clone(), self.user.clone());
+        let (parts, job) = (job.row_parts, Arc::new(job));
         let read = move |part| {
-            let (coordinator, name, user) = (coordinator.clone(), job.id.clone(), user.clone());
+            let (coordinator, job, user) = (coordinator.clone(), job.clone(), user.clone());
             async move {
-                let bytes = coordinator.rows_part(&name, part, &user).await.map_err(status)?;
+                let bytes = coordinator.rows_part(&job.id, job.ended_ms, part, &user).await;
+                let bytes = bytes.map_err(|problem| status(job.explain_missing_rows(problem)))?;
                 let reader = StreamReader::try_new(std::io::Cursor::new(bytes), None).map_err(internal)?;
                 let header = (part == 0).then(|| Ok(RecordBatch::new_empty(reader.schema())));
                 Result::Ok(stream::iter(header.into_iter().chain(reader)).map_err(internal))
             }
         };
-        stream::iter(0..job.row_parts).map(read).buffered(2).try_flatten().boxed()
+        stream::iter(0..parts).map(read).buffered(2).try_flatten().boxed()
     }
 
     pub async fn update(&self, script: String) -> Result<Number> {
@@ -169,6 +171,7 @@ impl Call {
         let waited = waited.await;
         let _ = outlasted.send(());
         waited.map_err(unknown)?;
+        let job = self.coordinator.shown_to(&self.user, job);
         let error = job.error.clone().unwrap_or_default();
         match job.state {
             JobState::Succeeded => Ok(job),

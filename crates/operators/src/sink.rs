@@ -14,8 +14,9 @@ use bytesize::ByteSize;
 use datafusion::common::{Result, exec_err};
 use reweave_shuffle::Writer;
 
-use crate::batches::{Batches, bytes_of};
+use crate::batches::{Batches, at_most, bytes_of};
 use crate::disk::{OnDisk, on_disk};
+use crate::encoded::expand;
 use crate::expression::schema_of;
 use crate::memory::Memory;
 use crate::selection::Selection;
@@ -23,6 +24,8 @@ use crate::streams::as_stream;
 use crate::{Context, Report, Rows, Sink};
 
 const PART_BYTES: usize = 4 << 20;
+/// The coordinator takes no larger part.
+const MAX_PART_BYTES: usize = 256 << 20;
 const SAMPLING_RUN_BYTES: u64 = 4 << 20;
 
 impl Sink {
@@ -91,7 +94,9 @@ fn shuffle(batches: Batches, mut writer: Writer<impl Write>, sample_bytes: u64) 
 
 fn rows(batches: Batches, schema: &SchemaRef, inline_bytes: usize, context: &Context) -> Result<Report> {
     let mut report = Report::default();
-    let mut batches = Selection::all(schema.clone()).of_each(batches).fuse().peekable();
+    let planned = schema.clone();
+    let batches = Selection::all(schema.clone()).of_each(batches).map(move |batch| expand(batch?, &planned));
+    let mut batches = at_most(usize::MAX, Box::new(batches)).fuse().peekable();
     while batches.peek().is_some() {
         let mut part = StreamWriter::try_new(Vec::new(), schema)?;
         while part.get_ref().len() < PART_BYTES
@@ -103,6 +108,9 @@ fn rows(batches: Batches, schema: &SchemaRef, inline_bytes: usize, context: &Con
             }
         }
         let part = Bytes::from(part.into_inner()?);
+        if part.len() > MAX_PART_BYTES {
+            return exec_err!("a row of the result takes over 250 MiB; select a part of it, or COPY it to a table");
+        }
         report.bytes_out += part.len() as u64;
         if part.len() <= inline_bytes {
             report.rows.push(Rows::Inline(part));

@@ -58,6 +58,7 @@ use std::sync::Arc;
 
 pub use cost::CostModel;
 use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::common::DataFusionError;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
@@ -145,10 +146,13 @@ async fn drive_as(
 
     // DataFusion sometimes promises that a column has no NULLs when it can.
     let nullable = fields.iter().map(|field| field.as_ref().clone().with_nullable(true));
-    let schema = Arc::new(datafusion::arrow::datatypes::Schema::new(nullable.collect::<Vec<_>>()));
+    let schema = Arc::new(Schema::new(nullable.collect::<Vec<_>>()));
     let (verb, sink) = match destination {
         None => {
-            ("return", Sink::Rows { schema: schema.clone(), inline_bytes: settings::inline_bytes(rows.task_count()) })
+            let unshared =
+                |it: &Arc<Field>| it.as_ref().clone().with_data_type(reweave_tables::unshared(it.data_type()));
+            let schema = Arc::new(Schema::new(schema.fields().iter().map(unshared).collect::<Vec<_>>()));
+            ("return", Sink::Rows { schema, inline_bytes: settings::inline_bytes(rows.task_count()) })
         }
         Some(destination) => {
             rows = planner.gather_for_files(rows, &schema, &destination.partition_by).await?;

@@ -3,12 +3,12 @@
 //! | Request | Answer |
 //! |---|---|
 //! | `POST /api/jobs` with a [`Submission`] | [`JobStatus`] |
-//! | `GET /api/jobs` | [`JobStatus`] of each recent job, newest first, without stages |
+//! | `GET /api/jobs` | [`JobStatus`] of each recent job, newest first, as a [summary](JobStatus::summary) |
 //! | `GET /api/jobs/ID?wait_ms=N` | [`JobStatus`], once the job has ended or the wait is over |
 //! | `POST /api/jobs/ID/cancel` | [`JobStatus`] |
 //! | `POST /api/jobs/ID/priority/N` | [`JobStatus`] |
 //! | `GET /api/jobs/ID/events` | One JSON object a line |
-//! | `GET /api/jobs/ID/rows/PART` | An Arrow IPC stream |
+//! | `GET /api/jobs/ID/rows/PART?ended_ms=N` | An Arrow IPC stream, if the job is still the run that ended then |
 //! | `GET /api/workers` | [`WorkerStatus`] of each worker |
 //! | `POST /api/explain` with a [`Submission`] | [`StageOutline`] of each stage |
 //!
@@ -18,6 +18,8 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+
+const LISTED_SCRIPT_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -155,6 +157,13 @@ impl JobStatus {
         stages.iter().map(|stage| stage.splits[0].clone()).collect()
     }
 
+    /// As it stands in a list of jobs, of which a coordinator keeps a week's in memory: without its stages, and with only
+    /// the start of a long script.
+    pub fn summary(&self) -> JobStatus {
+        let script = self.script[..self.script.floor_char_boundary(LISTED_SCRIPT_BYTES)].to_owned();
+        JobStatus { script, stages: Vec::new(), ..self.clone() }
+    }
+
     pub fn split_count(&self) -> usize {
         self.stages.iter().map(|stage| stage.splits.len()).sum()
     }
@@ -162,6 +171,16 @@ impl JobStatus {
     /// Whether it may have been cancelled before its table had said if an earlier run of its id has committed.
     pub fn was_cancelled_unprepared(&self) -> bool {
         self.state == JobState::Cancelled && self.script.is_empty()
+    }
+
+    /// What a problem with one part of the job's rows means to a client that may have passed the earlier parts on.
+    pub fn explain_missing_rows(&self, problem: Problem) -> Problem {
+        if problem.kind != ProblemKind::NotFound {
+            return problem;
+        }
+        let reason =
+            format!("the coordinator lost job {} while its rows were read: discard them, and run it again", self.id);
+        Problem::new(ProblemKind::Unavailable, reason)
     }
 
     /// Fails if waiting for the job would not tell its outcome.

@@ -109,8 +109,9 @@ impl Client {
     }
 
     /// One of a finished query's [`JobStatus::row_parts`], as an Arrow IPC stream.
-    pub async fn rows(&self, job: &str, part: u32) -> Result<Vec<u8>, Problem> {
-        self.get(&format!("jobs/{job}/rows/{part}")).await
+    pub async fn rows(&self, job: &JobStatus, part: u32) -> Result<Vec<u8>, Problem> {
+        let path = format!("jobs/{}/rows/{part}?ended_ms={}", job.id, job.ended_ms.unwrap_or_default());
+        self.get(&path).await.map_err(|problem| job.explain_missing_rows(problem))
     }
 
     pub async fn explain(&self, submission: &Submission) -> Result<Vec<StageOutline>, Problem> {

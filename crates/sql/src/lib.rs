@@ -49,6 +49,7 @@ pub use error::{Error, Result};
 pub use information_schema::{CATALOG as DEFAULT_CATALOG, Listing, SCHEMA as DEFAULT_SCHEMA};
 pub use placeholders::{Description, bind, describe};
 pub use plans::is_materialized;
+pub use reweave_tables::unshared;
 pub use rules::failures::{guarded, may_fail};
 use scan::Pinned;
 pub use scan::{predicate_of, scanned_table, scans_text};
@@ -86,6 +87,7 @@ pub async fn prepare(
     let now = Utc::now().trunc_subsecs(3);
     let state = state_at(now);
     let scope = Scope::new(&catalog.script, &script, &state);
+    scope.refuse_foreign_settings(folder)?;
     let mut tables = scope.pin(folder, stores).await?;
     let plan = optimized_plan(&scope, &tables)?;
     let plan = scan::narrow(plan, &mut tables, &state, stores).await?;
@@ -141,9 +143,9 @@ pub async fn unoptimized_plan(script: &str, stores: &Arc<Stores>) -> Result<Logi
 }
 
 impl Prepared {
-    /// The script, with its `${names}` filled.
-    pub fn text(&self) -> &str {
-        &self.script.text
+    /// The script as users may see it: with its `${names}` filled, and without what looks like a key.
+    pub fn text(&self) -> String {
+        self.script.text_without_secrets()
     }
 
     /// What the user should know of how the tables and the script are read.

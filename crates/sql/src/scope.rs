@@ -230,6 +230,19 @@ impl<'a> Scope<'a> {
         tables.try_for_each(|index| self.definition(index, None).map(drop))
     }
 
+    /// Refuses an option or a URL's setting that we do not know, even if the query does not use its table. It may be a key,
+    /// and a script that is accepted is stored, and shown to all users.
+    pub fn refuse_foreign_settings(&self, folder: Option<&Path>) -> Result<()> {
+        for index in self.catalog.declarations.len()..self.declarations.len() {
+            if let Statement::CreateExternalTable(table) = &self.declarations[index].statement
+                && (!table.options.is_empty() || table.locations.iter().any(|it| it.contains(['?', '@', ';'])))
+            {
+                self.definition(index, folder)?.check()?;
+            }
+        }
+        Ok(())
+    }
+
     fn definition(&self, index: usize, folder: Option<&Path>) -> Result<Definition> {
         let Declaration { statement, place, .. } = self.declarations[index];
         let (script, folder) = if self.is_in_catalog(index) { (self.catalog, None) } else { (self.script, folder) };

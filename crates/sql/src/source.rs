@@ -10,7 +10,7 @@ use chrono::NaiveDate;
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer};
 use itertools::{Itertools, Position};
-use regex::{Captures, Regex};
+use regex::{Captures, Match, Regex};
 use serde::{Deserialize, Serialize};
 
 use crate::error::suggest;
@@ -207,10 +207,21 @@ impl Source {
         let shown = format!(
             "{message}\n{margin}--> line {number}, column {column}\n{number} | {line}\n{margin} | {indent}{caret}"
         );
-        // Errors are logged, and shown to other users.
+        // The message may quote the secret too.
+        let hide = |shown: String, secret: Match| shown.replace(secret.as_str(), &"*".repeat(secret.len()));
+        Error::BadScript(self.secrets().fold(shown, hide))
+    }
+
+    pub fn text_without_secrets(&self) -> String {
+        let mut text = self.text.clone().into_bytes();
+        self.secrets().for_each(|secret| text[secret.range()].fill(b'*'));
+        String::from_utf8(text).expect("whole characters were replaced")
+    }
+
+    /// Whatever the text spells as other engines spell a key, even in a comment.
+    fn secrets(&self) -> impl Iterator<Item = Match<'_>> {
         let found = SECRET.captures_iter(&self.text).chain(LIKELY_SECRET.captures_iter(&self.text));
-        let secrets = found.filter_map(|found| found.iter().skip(1).flatten().next());
-        Error::BadScript(secrets.fold(shown, |shown, secret| shown.replace(secret.as_str(), &"*".repeat(secret.len()))))
+        found.filter_map(|found| found.iter().skip(1).flatten().next())
     }
 }
 

@@ -32,7 +32,10 @@ pub fn parse_location(text: &str) -> Result<Url> {
             check_bucket(bucket)?;
             // DuckDB takes keys after a question mark. Here they would be part of a name, and every error would show them.
             let query = key.split_once('?').map(|(_, query)| query.to_lowercase()).unwrap_or_default();
-            if query.contains('=') && ["secret", "token", "sig"].iter().any(|word| query.contains(word)) {
+            let starts_with_setting = query.split_once('=').is_some_and(|(name, _)| !name.contains('/'));
+            if starts_with_setting
+                || query.contains('=') && ["secret", "token", "sig"].iter().any(|it| query.contains(it))
+            {
                 return Err(unsupported());
             }
             (format!("{scheme}://{bucket}/"), key.to_owned())

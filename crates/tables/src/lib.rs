@@ -41,7 +41,7 @@ mod text;
 mod text_options;
 mod types;
 
-pub use delta::{guard_logs, try_decoding};
+pub use delta::{Decoding, guard_logs, try_decoding};
 pub use error::{Error, Result, is_inaccessible, is_transient};
 pub use file::{File, FilePart, Format};
 pub use output::{
@@ -53,3 +53,4 @@ pub use sample::ValueRange;
 pub use scan::{Layout, Scan};
 pub use skipped::SkippedLines;
 pub use table::{Definition, Table, spread_over_stores};
+pub use types::unshared;

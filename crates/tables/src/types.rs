@@ -42,6 +42,21 @@ pub(crate) fn plain(data_type: &DataType) -> DataType {
     }
 }
 
+/// The type in which a query's result has such values. Rows of a dictionary or a view share their values, and so may take
+/// any amount of memory once they are sliced or copied. Many drivers cannot read them either.
+pub fn unshared(data_type: &DataType) -> DataType {
+    fn shares(data_type: &DataType) -> bool {
+        use DataType::*;
+        match data_type {
+            Utf8View | BinaryView | Dictionary(..) | RunEndEncoded(..) | ListView(_) | LargeListView(_) => true,
+            List(item) | LargeList(item) | FixedSizeList(item, _) | Map(item, _) => shares(item.data_type()),
+            Struct(fields) => fields.iter().any(|field| shares(field.data_type())),
+            _ => false,
+        }
+    }
+    if shares(data_type) { plain(data_type) } else { data_type.clone() }
+}
+
 pub(crate) fn map_of(key: DataType, value: DataType) -> DataType {
     let pair = vec![Field::new("key", key, false), Field::new("value", value, true)];
     DataType::Map(Arc::new(Field::new_struct("entries", pair, false)), false)

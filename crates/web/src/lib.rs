@@ -21,9 +21,10 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X
 use axum::http::{HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use parking_lot::Mutex;
 use reweave_coordinator::Coordinator;
+use reweave_protocol::User;
 use reweave_protocol::api::{JobStatus, Problem, ProblemKind, unix_ms};
 use serde_json::{Value, json};
 
@@ -76,9 +77,14 @@ struct TraceKey {
     resumed: u32,
 }
 
-async fn job(State(pages): State<Arc<Pages>>, Path(id): Path<String>, Query(zoom): Query<Zoom>) -> Response {
+async fn job(
+    State(pages): State<Arc<Pages>>,
+    user: Extension<User>,
+    Path(id): Path<String>,
+    Query(zoom): Query<Zoom>,
+) -> Response {
     // Reading a long history must not start over each time that an impatient user reloads.
-    let viewing = tokio::spawn(async move { pages.view(&id, zoom).await });
+    let viewing = tokio::spawn(async move { pages.view(&id, zoom, &user).await });
     match viewing.await.unwrap_or_else(|panic| Err(Problem::new(ProblemKind::Failed, panic))) {
         Ok(view) => (HEADERS, Json(view)).into_response(),
         Err(problem) => {
@@ -89,8 +95,8 @@ async fn job(State(pages): State<Arc<Pages>>, Path(id): Path<String>, Query(zoom
 }
 
 impl Pages {
-    async fn view(&self, id: &str, zoom: Zoom) -> Result<Value, Problem> {
-        let status = self.coordinator.status(id).await?;
+    async fn view(&self, id: &str, zoom: Zoom, user: &User) -> Result<Value, Problem> {
+        let status = self.coordinator.shown_to(user, self.coordinator.status(id).await?);
         let mut trace = self.trace_of(&status).lock_owned().await;
         let events = if trace.has_ended { Vec::new() } else { self.coordinator.events(id, trace.events).await? };
         // This can take long, and must not hold up the threads that also handle the workers' heartbeats.

@@ -48,7 +48,7 @@ impl Session<'_> {
         anyhow::ensure!(status.state == JobState::Succeeded);
         let mut names = Vec::new();
         for part in 0..status.row_parts {
-            for batch in StreamReader::try_new(self.client.rows(&status.id, part).await?.as_slice(), None)? {
+            for batch in StreamReader::try_new(self.client.rows(&status, part).await?.as_slice(), None)? {
                 let texts = arrow::compute::cast(&batch?[column], &DataType::Utf8)?;
                 names.extend(texts.as_string::<i32>().iter().flatten().map(str::to_owned));
             }

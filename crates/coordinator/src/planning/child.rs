@@ -97,8 +97,8 @@ impl Server {
             Request::Plan(settings) => self.plan(&settings, payload).await,
             // The plan that asked for this stage has failed since, or did not need it after all.
             Request::Finished(_) => Ok(()),
-            Request::TryLogFile => {
-                super::checkpoints::try_log_file(payload).map_err(failed)?;
+            Request::TryLogFile(decoding) => {
+                super::checkpoints::try_log_file(payload, decoding).map_err(failed)?;
                 self.sender.send(&Reply::Answer(json(())));
                 Ok(())
             }
@@ -117,7 +117,7 @@ impl Server {
         let answer = match question {
             Question::Prepare(submission) => {
                 let prepared = prepare(&submission).await.map_err(rejected_for_now)?;
-                let (text, destination) = (prepared.text().to_owned(), prepared.destination().cloned());
+                let (text, destination) = (prepared.text(), prepared.destination().cloned());
                 if let Some(destination) = &destination {
                     destination.create_folder(stores).await.map_err(failed)?;
                 }

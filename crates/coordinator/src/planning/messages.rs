@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use reweave_planner::{CostModel, Settings};
 use reweave_protocol::api::{Problem, Submission};
-use reweave_tables::{Destination, JobIdentity};
+use reweave_tables::{Decoding, Destination, JobIdentity};
 use serde::{Deserialize, Serialize};
 
 use crate::record::PlannedStage;
@@ -18,8 +18,9 @@ pub enum Request {
     Plan(Settings),
     /// The stage with this fingerprint has finished. The payload is an encoded [`reweave_planner::Finished`].
     Finished(u128),
-    /// Decodes a file of a Delta log, which is the payload, to see whether that can be survived.
-    TryLogFile,
+    /// Decodes a file of a Delta log, which is the payload, to see whether that can be survived with the memory for such
+    /// a decoding.
+    TryLogFile(Decoding),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -2,18 +2,24 @@
 //!
 //! A process goes back to the pool only once its request has ended cleanly. In every other case, such as a cancel that
 //! drops the future, it is killed.
+//!
+//! Each process has its own limit on memory, but a crowd of them could still fill the machine. So they share a budget too.
+//! When that is spent, the least urgent and youngest request is *evicted*: it loses its process, and starts again once there
+//! is room. The most urgent and oldest is never evicted, so all of them end.
 
-use std::sync::Arc;
+use std::cmp::Reverse;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reweave_child::{Child, Exit, private_bytes};
+use reweave_child::{Child, Exit, exceeds, private_bytes};
 use reweave_protocol::api::{Problem, ProblemKind, StageOutline, Submission};
 use reweave_scheduler::JobId;
 use reweave_storage::StorageOptions;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use super::messages::{Question, Reply, Request};
 use crate::options::PlannerOptions;
@@ -21,6 +27,12 @@ use crate::submission::{failed, settings};
 
 /// What a process may hold in all, as a multiple of `--planning-memory`. Listing millions of files takes this much.
 const MAX_MEMORY_FACTOR: u64 = 16;
+/// What all busy processes but the largest may hold together, as a multiple of `--planning-memory`.
+const SHARED_MEMORY_FACTOR: u64 = 4;
+/// So much of each process does not count towards that, so that an ordinary query is never evicted.
+const FREE_BYTES: u64 = 32 << 20;
+/// The shared budget is watched as closely as if this many processes could grow at once.
+const GROWING_AT_ONCE: u64 = 16;
 /// A process that has grown past this is not reused, so that its memory goes back to the system.
 const MAX_IDLE_BYTES: u64 = 64 << 20;
 /// All idle processes but one end after this time.
@@ -38,6 +50,7 @@ pub enum PlannerError {
     /// The process said no, and can be used again.
     Refused(Problem),
     Exited(Exit),
+    Evicted,
 }
 
 impl From<Exit> for PlannerError {
@@ -50,6 +63,26 @@ pub struct Planners {
     options: PlannerOptions,
     /// The last one is taken first, since it has the warmest caches.
     idle: Mutex<Vec<Idle>>,
+    busy: Mutex<Vec<Weak<Busy>>>,
+    /// Evicted requests wait here, and start again one by one.
+    evicted: tokio::sync::Mutex<()>,
+}
+
+/// A process that serves a request.
+pub struct Busy {
+    process: u32,
+    /// The request with the greatest rank is evicted first.
+    rank: (Reverse<i32>, Instant),
+    eviction: CancellationToken,
+}
+
+impl Busy {
+    pub async fn unless_evicted<T>(
+        &self,
+        talk: impl Future<Output = Result<T, PlannerError>>,
+    ) -> Result<T, PlannerError> {
+        self.eviction.run_until_cancelled(talk).await.unwrap_or(Err(PlannerError::Evicted))
+    }
 }
 
 struct Idle {
@@ -61,7 +94,7 @@ struct Idle {
 
 impl Planners {
     pub fn new(options: PlannerOptions) -> Self {
-        Self { options, idle: Mutex::default() }
+        Self { options, idle: Mutex::default(), busy: Mutex::default(), evicted: Default::default() }
     }
 
     /// Starts a process unless one is idle, so that the next query need not wait for one.
@@ -84,6 +117,35 @@ impl Planners {
         }
     }
 
+    /// Keeps the busy processes within their shared budget. It never returns.
+    pub async fn watch_memory(&self) {
+        loop {
+            exceeds(self.shared_budget(), GROWING_AT_ONCE, || self.shared_bytes()).await;
+            if let Some((last, _)) = self.grown().into_iter().max_by_key(|(busy, _)| busy.rank)
+                && self.shared_bytes() > self.shared_budget()
+            {
+                last.eviction.cancel();
+            }
+        }
+    }
+
+    fn shared_budget(&self) -> u64 {
+        self.options.limits.planning_memory.as_u64() * SHARED_MEMORY_FACTOR
+    }
+
+    /// The largest does not count, since one large job may need more than the whole budget for hours.
+    fn shared_bytes(&self) -> u64 {
+        let sizes: Vec<_> = self.grown().into_iter().map(|(_, bytes)| bytes).collect();
+        sizes.iter().sum::<u64>() - sizes.iter().max().unwrap_or(&0)
+    }
+
+    /// The busy processes that hold more than is free, and how much more.
+    fn grown(&self) -> Vec<(Arc<Busy>, u64)> {
+        let busy: Vec<_> = self.busy.lock().iter().filter_map(Weak::upgrade).collect();
+        let with_bytes = |busy: Arc<Busy>| Some((busy.clone(), private_bytes(busy.process).checked_sub(FREE_BYTES)?));
+        busy.into_iter().filter(|it| !it.eviction.is_cancelled()).filter_map(with_bytes).collect()
+    }
+
     /// Ends the idle processes, and waits until they are gone.
     pub async fn close(&self) {
         let mut idle = std::mem::take(&mut *self.idle.lock());
@@ -96,12 +158,13 @@ impl Planners {
         question: Question,
         catalog: Arc<str>,
         job: Option<JobId>,
+        priority: i32,
         waiting_for: impl Fn(Option<String>) + Sync,
     ) -> Result<(T, Bytes), Problem> {
         let (request, waiting_for) = (&Request::Ask(question, catalog), &waiting_for);
-        let mut lease = self.lease(job);
+        let mut lease = self.lease(job, priority);
         loop {
-            let planner = lease.planner().await?;
+            let (planner, busy) = lease.planner().await?;
             planner.sender.send(request);
             let outcome = async {
                 loop {
@@ -113,7 +176,7 @@ impl Planners {
                     }
                 }
             };
-            let outcome = outcome.await;
+            let outcome = busy.unless_evicted(outcome).await;
             if let Some((answer, payload)) = lease.finish(outcome, job)? {
                 return Ok((
                     serde_json::from_str(&answer).map_err(|_| failed("a type is nested too deeply"))?,
@@ -124,8 +187,15 @@ impl Planners {
     }
 
     /// It prefers the process that prepared `job`, which need not optimize the query again.
-    pub fn lease(&self, job: Option<JobId>) -> Lease<'_> {
-        Lease { pool: self, job, planner: None, kills: 0 }
+    pub fn lease(&self, job: Option<JobId>, priority: i32) -> Lease<'_> {
+        Lease {
+            pool: self,
+            job,
+            rank: (Reverse(priority), Instant::now()),
+            planner: None,
+            kills: 0,
+            was_evicted: false,
+        }
     }
 
     fn take_idle(&self, job: Option<JobId>) -> Option<Planner> {
@@ -152,13 +222,23 @@ impl Planners {
 pub struct Lease<'a> {
     pool: &'a Planners,
     job: Option<JobId>,
+    rank: (Reverse<i32>, Instant),
     planner: Option<(Planner, Instant)>,
     kills: u32,
+    was_evicted: bool,
 }
 
 impl Lease<'_> {
-    /// A process for the next try.
-    pub async fn planner(&mut self) -> Result<&mut Planner, Problem> {
+    /// A process for the next try. It counts as busy for as long as the second value is kept.
+    pub async fn planner(&mut self) -> Result<(&mut Planner, Arc<Busy>), Problem> {
+        if std::mem::take(&mut self.was_evicted) {
+            let _turn = self.pool.evicted.lock().await;
+            // The pause also lets the request before this one grow.
+            sleep(Duration::from_millis(500)).await;
+            while self.pool.shared_bytes() > self.pool.shared_budget() / 4 * 3 {
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
         let began = Instant::now();
         let planner = loop {
             if let Some(planner) = self.pool.take_idle(self.job) {
@@ -171,7 +251,11 @@ impl Lease<'_> {
                 Err(error) => return Err(failed(format!("cannot start a planner process: {error}"))),
             }
         };
-        Ok(&mut self.planner.insert((planner, Instant::now())).0)
+        let busy = Arc::new(Busy { process: planner.id, rank: self.rank, eviction: CancellationToken::new() });
+        let mut all = self.pool.busy.lock();
+        all.retain(|it| it.strong_count() > 0);
+        all.push(Arc::downgrade(&busy));
+        Ok((&mut self.planner.insert((planner, Instant::now())).0, busy))
     }
 
     /// Ends a try. It gives `None` if the request should be tried again.
@@ -184,6 +268,13 @@ impl Lease<'_> {
         let outcome = match outcome {
             Ok(done) => Ok(Some(done)),
             Err(PlannerError::Refused(problem)) => Err(problem),
+            Err(PlannerError::Evicted) => {
+                tracing::warn!(
+                    "the planner processes hold too much together, so one will start again when there is room"
+                );
+                self.was_evicted = true;
+                return Ok(None);
+            }
             Err(PlannerError::Exited(exit)) => {
                 tracing::warn!("a planner process {exit}");
                 self.kills = if taken_at.elapsed() < KILL_MEMORY { self.kills + 1 } else { 0 };
@@ -220,7 +311,7 @@ pub async fn explain_alone(
 ) -> Result<Vec<StageOutline>, Problem> {
     let planners = Planners::new(PlannerOptions { storage, limits: crate::options::Options::default().planning });
     let question = Question::Explain(submission, settings(Default::default(), slots, None));
-    let answer = planners.ask(question, "".into(), None, drop).await;
+    let answer = planners.ask(question, "".into(), None, 0, drop).await;
     planners.close().await;
     Ok(answer?.0)
 }

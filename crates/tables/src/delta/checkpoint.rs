@@ -14,6 +14,7 @@ use futures::future::BoxFuture;
 use itertools::Itertools;
 use object_store::ObjectStoreExt;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
@@ -31,7 +32,14 @@ const ENDLESS_SECONDS: u64 = 365_000 * DAY_SECONDS;
 const HARMLESS_JSON_BYTES: usize = 1 << 20;
 const MAX_DECODED_BYTES: usize = 4 << 30;
 
-type Guard = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+/// Whether a file takes so much memory to decode that only one job at a time should do it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Decoding {
+    Light,
+    Heavy,
+}
+
+type Guard = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<Decoding>> + Send + Sync>;
 static GUARD: OnceLock<Guard> = OnceLock::new();
 
 impl Log {
@@ -83,17 +91,21 @@ fn seconds_in(interval: &str) -> Option<u64> {
 ///
 /// A Parquet file of a few bytes can ask for any amount of memory or stack, and only decoding it tells. So a process that
 /// must not die has another one [try](try_decoding) each such file first.
-pub fn guard_logs(guard: impl Fn(Bytes) -> BoxFuture<'static, Result<()>> + Send + Sync + 'static) {
+pub fn guard_logs(guard: impl Fn(Bytes) -> BoxFuture<'static, Result<Decoding>> + Send + Sync + 'static) {
     GUARD.get_or_init(|| Box::new(guard));
+}
+
+pub(super) fn is_guarded() -> bool {
+    GUARD.get().is_some()
 }
 
 fn is_parquet(file: &[u8]) -> bool {
     file.ends_with(b"PAR1")
 }
 
-pub(super) async fn check(name: &str, file: Bytes) -> Result<()> {
+pub(super) async fn check(name: &str, file: Bytes) -> Result<Decoding> {
     let Some(guard) = GUARD.get().filter(|_| is_parquet(&file) || file.len() > HARMLESS_JSON_BYTES) else {
-        return Ok(());
+        return Ok(Decoding::Light);
     };
     let kind = if is_parquet(&file) { "its checkpoint" } else { "a file of its log" };
     guard(file).await.map_err(|error| match error {

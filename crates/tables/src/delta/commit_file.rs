@@ -82,7 +82,7 @@ impl Log {
         };
         let mut commit = Commit::default();
         for action in serde_json::Deserializer::from_slice(&bytes).into_iter() {
-            cache.add(commit.add(action.map_err(|error| self.explain(error))?) as u64)?;
+            cache.add(commit.add(action.map_err(|error| self.explain(error))?) as u64).await?;
         }
         Ok(Some(commit))
     }

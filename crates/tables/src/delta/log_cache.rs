@@ -18,9 +18,10 @@ use object_store::{
 };
 use url::Url;
 
+use super::{Decoding, Replay};
 use crate::{Error, Result};
 
-const MAX_BYTES: u64 = 1 << 30;
+pub const MAX_BYTES: u64 = 1 << 30;
 
 #[derive(Debug)]
 pub(crate) struct LogCache {
@@ -29,14 +30,24 @@ pub(crate) struct LogCache {
     store: Arc<dyn ObjectStore>,
     files: InMemory,
     bytes: AtomicU64,
+    replay: Option<Arc<Replay>>,
 }
 
 impl LogCache {
-    pub fn new(location: Url, root: Path, store: Arc<dyn ObjectStore>) -> LogCache {
-        LogCache { location, root, store, files: InMemory::new(), bytes: AtomicU64::default() }
+    pub fn new(location: Url, root: Path, store: Arc<dyn ObjectStore>, replay: Option<Arc<Replay>>) -> LogCache {
+        LogCache { location, root, store, files: InMemory::new(), bytes: AtomicU64::default(), replay }
     }
 
-    pub fn add(&self, bytes: u64) -> Result<()> {
+    /// Counts memory that the replay takes, and may wait for its turn.
+    pub async fn add(&self, bytes: u64) -> Result<()> {
+        self.add_to_limit(bytes)?;
+        if let Some(replay) = &self.replay {
+            replay.add(bytes).await;
+        }
+        Ok(())
+    }
+
+    fn add_to_limit(&self, bytes: u64) -> Result<()> {
         if self.bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= MAX_BYTES {
             return Ok(());
         }
@@ -57,11 +68,21 @@ impl LogCache {
     /// Downloads a file and keeps it, if it is within the limit.
     async fn download(&self, path: &Path) -> object_store::Result<()> {
         let refusal = |error: Error| object_store::Error::Generic { store: "Storage", source: error.into() };
-        let found = self.store.get(path).await?;
+        let mut found = self.store.get(path).await?;
         let size = found.meta.size;
-        self.add(size).map_err(refusal)?;
+        self.add_to_limit(size).map_err(refusal)?;
+        // A server does not keep its answer open for as long as the turn may take to come.
+        if let Some(replay) = &self.replay
+            && replay.add(size).await
+        {
+            found = self.store.get(path).await?;
+            self.add_to_limit(found.meta.size.saturating_sub(size)).map_err(refusal)?;
+        }
         let bytes = found.bytes().await?;
-        super::checkpoint::check(path.filename().unwrap_or_default(), bytes.clone()).await.map_err(refusal)?;
+        let decoding = super::checkpoint::check(path.filename().unwrap_or_default(), bytes.clone()).await;
+        if let (Decoding::Heavy, Some(replay)) = (decoding.map_err(refusal)?, &self.replay) {
+            replay.take_turn().await;
+        }
         self.files.put(path, bytes.into()).await.map(drop)
     }
 }

@@ -6,6 +6,7 @@ mod deletion_vector;
 mod log_cache;
 mod no_http;
 mod skipping;
+mod turn;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,16 +29,18 @@ use url::Url;
 
 use crate::column_mapping::ColumnMapping;
 use crate::{Error, Result};
-pub use checkpoint::{guard_logs, try_decoding};
+pub use checkpoint::{Decoding, guard_logs, try_decoding};
 pub(crate) use commit_file::Commit;
 pub(crate) use deletion_vector::DeletedRows;
 use log_cache::LogCache;
+pub(crate) use log_cache::MAX_BYTES as MAX_REPLAY_BYTES;
 use no_http::NoHttp;
 pub(crate) use skipping::FileStatistics;
+pub(crate) use turn::Replay;
 
 pub(crate) const LOG_FOLDER: &str = "_delta_log";
 /// About what a pinned table keeps for each file, besides the text of its entry.
-const FILE_BYTES: usize = 512;
+pub(crate) const FILE_BYTES: usize = 512;
 /// So many partition values are part of [`FILE_BYTES`].
 const USUAL_PARTITIONS: usize = 8;
 /// What a parsed value takes besides its text, as a member of an object.
@@ -54,6 +57,8 @@ pub(crate) struct Log {
     pub store: Arc<dyn ObjectStore>,
     /// The table's folder.
     pub root: Path,
+    /// Only a process that [guards](guard_logs) itself against logs has replays take turns.
+    pub replay: Option<Arc<Replay>>,
 }
 
 /// One version of a table, whose files are not yet replayed.
@@ -115,7 +120,7 @@ impl LiveFile {
 impl Log {
     pub fn open(location: &Url, access: Access, stores: &Stores) -> Result<Log> {
         let (store, root) = stores.open(location, access)?;
-        Ok(Log { location: location.clone(), store, root })
+        Ok(Log { location: location.clone(), store, root, replay: checkpoint::is_guarded().then(Arc::default) })
     }
 
     /// The table's folder on disk, unless it is in an object store.
@@ -178,6 +183,7 @@ impl Log {
         let (engine, cache, location) =
             (self.log_store(cache.clone()).engine(None), cache.clone(), self.location.clone());
         let replay = move || {
+            let count = |bytes: usize| tokio::runtime::Handle::current().block_on(cache.add(bytes as u64));
             let explain = |error: delta_kernel::Error| Error::caused(&location, &error);
             // The libraries would otherwise parse the partition values, and they refuse some that Spark writes.
             let scan = snapshot.scan_builder().without_row_transforms().build().map_err(explain)?;
@@ -186,14 +192,14 @@ impl Log {
                 let live = found.and_then(|found| found.scan_files.apply_selection_vector());
                 let batch = live.and_then(|live| live.try_into_record_batch()).map_err(explain)?;
                 let entries = entries_as_json(&batch).map_err(|error| explain(error.into()))?;
-                cache.add((batch.num_rows() * FILE_BYTES + entries.len()) as u64)?;
+                count(batch.num_rows() * FILE_BYTES + entries.len())?;
                 let mut more: Vec<LiveFile> =
                     serde_json::from_slice(&entries).map_err(|error| explain(error.into()))?;
                 let values = more.iter().filter_map(|file| file.partition_values.as_ref().map(BTreeMap::len));
-                cache.add(
-                    values.map(|count| count.saturating_sub(USUAL_PARTITIONS) * VALUE_BYTES).sum::<usize>() as u64
-                )?;
+                count(values.map(|count| count.saturating_sub(USUAL_PARTITIONS) * VALUE_BYTES).sum())?;
                 let statistics = batch.column_by_name("stats").and_then(|column| column.as_string_opt::<i32>());
+                // A commit has no use for statistics, and a few bytes of a checkpoint can stand for many of them.
+                let statistics = statistics.filter(|_| !checkpoint::is_guarded());
                 for (file, text) in more.iter_mut().zip(statistics.into_iter().flatten()) {
                     statistics_bytes += text.map_or(0, str::len);
                     file.statistics = text.filter(|_| statistics_bytes <= MAX_STATISTICS_BYTES).map(str::to_owned);
@@ -230,7 +236,7 @@ impl Log {
 
     /// The store, for reading as much of the log as one replay may.
     pub fn new_cache(&self) -> Arc<LogCache> {
-        Arc::new(LogCache::new(self.location.clone(), self.root.clone(), self.store.clone()))
+        Arc::new(LogCache::new(self.location.clone(), self.root.clone(), self.store.clone(), self.replay.clone()))
     }
 
     /// The kernel's access to the table. This must be called on a Tokio runtime.

@@ -26,7 +26,7 @@ use super::condition::Condition;
 use super::options::Mode;
 use super::witness::{FoundCommit, JobIdentity, Verdict};
 use super::{Destination, WrittenFile, check_log_folder, header};
-use crate::delta::{Commit, Header, LOG_FOLDER, LiveFile, Log, Version};
+use crate::delta::{Commit, Header, LOG_FOLDER, LiveFile, Log, Replay, Version};
 use crate::types::find;
 use crate::{Error, Result, partitions};
 
@@ -83,6 +83,8 @@ struct TableState {
     /// The table's files, by path. An append that did not read the table does not load them.
     files: BTreeMap<String, LiveFile>,
     anchor: Anchor,
+    /// This holds the job's turn, if its files are so many that it needed one.
+    replay: Option<Arc<Replay>>,
 }
 
 /// What shows that the commits after a version that was loaded are the table's own.
@@ -363,7 +365,13 @@ impl<'a> PendingCommit<'a> {
         let files = if self.is_abort || self.to.is_blind_append() { Vec::new() } else { log.files(&version).await? };
         let files = files.into_iter().map(|file| (file.path.clone(), file)).collect();
         let anchor = Anchor::of(log, &version).await?;
-        Ok(TableState { next_version: version.snapshot.version() + 1, header: Some(version.header), files, anchor })
+        Ok(TableState {
+            next_version: version.snapshot.version() + 1,
+            header: Some(version.header),
+            files,
+            anchor,
+            replay: log.replay.clone(),
+        })
     }
 
     fn actions(&self, base: &TableState) -> Result<Vec<Value>> {
@@ -374,7 +382,8 @@ impl<'a> PendingCommit<'a> {
     /// [`PendingCommit::read_table`] must follow, which also finds again any obstacle that was met here.
     pub async fn try_commit(&mut self) -> Result<()> {
         let Some(mut base) = self.base.take() else { return Ok(()) };
-        let log = Log::open(&self.to.location, Access::Write, self.stores)?;
+        let mut log = Log::open(&self.to.location, Access::Write, self.stores)?;
+        log.replay = base.replay.take().or(log.replay);
         let is_stale = !self.is_abort && self.files_checked.elapsed() > FILE_CHECK_LASTS;
         if is_stale && missing_file(&log, self.files).await?.is_some() {
             return Ok(());

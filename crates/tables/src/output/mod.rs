@@ -66,6 +66,17 @@ pub struct WrittenFile {
     pub statistics: String,
 }
 
+impl WrittenFile {
+    /// The most that a job's files may [weigh](Self::weight). Nobody here could replay a log with more.
+    pub const MAX_WEIGHT: u64 = crate::delta::MAX_REPLAY_BYTES;
+
+    /// About what its entry adds to a replay of the log.
+    pub fn weight(&self) -> u64 {
+        let values: usize = self.partition_values.iter().flatten().map(String::len).sum();
+        (crate::delta::FILE_BYTES + 2 * (self.path.len() + values) + self.statistics.len()) as u64
+    }
+}
+
 impl Destination {
     /// Checks, before any work is done, that a commit could succeed. It leaves nothing behind.
     ///

@@ -153,17 +153,16 @@ async fn listed_versions(files: &[File], stores: &Stores) -> Result<HashMap<Url,
 
 /// The version that the table's OPTIONS ask for, if any. A time without a zone is in UTC.
 async fn chosen_version(log: &Log, newest: &Version, options: &BTreeMap<String, String>) -> Result<Option<u64>> {
-    let Some((name, value)) = options.first_key_value() else { return Ok(None) };
     let bad_option = |problem: &str| Error::Script(format!("the option {problem}"));
-    let name = name.to_ascii_lowercase();
-    match name.strip_prefix("format.").unwrap_or(&name) {
-        "version" if options.len() == 1 => {
+    match version_option(options)? {
+        None => Ok(None),
+        Some(("version", value)) => {
             let version = value.parse().map_err(|_| bad_option("'version' must be a whole number"))?;
             let last = newest.snapshot.version();
             let too_new = || Error::about(&log.location, format!("it has no version {version}; its newest is {last}"));
             (version <= last).then_some(Some(version)).ok_or_else(too_new)
         }
-        "timestamp" if options.len() == 1 => {
+        Some((_, value)) => {
             let time = string_to_datetime(&Utc, value)
                 .map_err(|_| bad_option("'timestamp' must be a time such as '2027-01-04T06:00:00Z'"))?;
             // deltalake's own search answers a time before the first commit with that commit.
@@ -177,8 +176,18 @@ async fn chosen_version(log: &Log, newest: &Version, options: &BTreeMap<String, 
                 other => other,
             })
         }
-        name => {
-            Err(bad_option(&format!("'{name}' is not known for this format, which takes version or else timestamp")))
-        }
+    }
+}
+
+/// The one option that a Delta table may have, which is `version` or `timestamp`, with its value.
+pub(super) fn version_option(options: &BTreeMap<String, String>) -> Result<Option<(&'static str, &str)>> {
+    let Some((name, value)) = options.first_key_value() else { return Ok(None) };
+    let name = name.to_ascii_lowercase();
+    let name = name.strip_prefix("format.").unwrap_or(&name);
+    match ["version", "timestamp"].into_iter().find(|known| *known == name && options.len() == 1) {
+        Some(known) => Ok(Some((known, value))),
+        None => Err(Error::Script(format!(
+            "the option '{name}' is not known for this format, which takes version or else timestamp"
+        ))),
     }
 }

@@ -22,6 +22,17 @@ use crate::text_options::TextOptions;
 use crate::types::{find, plain};
 use crate::{Definition, Error, File, Format, Layout, Result, Table, columnar, partitions, text};
 
+impl Definition {
+    /// Checks the form of the locations and the names of the options, without any I/O.
+    pub fn check(&self) -> Result<()> {
+        listing::expand(&self.locations)?;
+        match self.format {
+            Format::Delta => delta::version_option(&self.options).map(drop),
+            format => TextOptions::parse(format, &self.options).map(drop),
+        }
+    }
+}
+
 impl Table {
     /// Lists the files and notes their versions, and samples a few for the schema and for sizes.
     pub async fn pin(definition: &Definition, stores: &Stores) -> Result<Table> {
