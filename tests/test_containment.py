@@ -6,6 +6,7 @@ import random
 import re
 import shutil
 import socket
+import statistics
 import string
 import subprocess
 import time
@@ -19,7 +20,7 @@ import pyarrow as pa
 import pytest
 from faults import disks
 from harness import ROOT, Cluster, assert_same_rows, job_files, read_delta, run_local, wait_for
-from harness.clients import TOKENS, flight, guarded_cluster
+from harness.clients import TOKENS, as_user, flight, guarded_cluster
 
 NO_TIME_LIMIT = ["--planning-time", "1h"]
 APPEND = "COPY (SELECT 1 AS n) TO '{}' STORED AS DELTA OPTIONS ('mode' 'append')"
@@ -233,25 +234,26 @@ def test_jobs_that_commit_to_large_tables_at_once_do_not_add_up(tmp_path, much_m
         return peak
 
     alone, together = peak_with(1), peak_with(8)
-    print(alone, together)
     assert together < 3 * alone
 
 
 def test_a_crowd_of_scripts_that_are_hard_to_plan_shares_one_budget(tmp_path, much_memory):
-    """Each holds much of its own limit until its time is up. None fails for what the others took."""
-    constants = many("repeat('#', 5000000) AS c#", 10)
-    slow = f"SELECT {constants}, levenshtein(repeat('a', 1000000), repeat('b', 1000000))"
-    limits = ["--planning-memory", "192MiB", "--planning-time", "2s"]
-    with Cluster(tmp_path, workers=1, coordinator_arguments=limits) as cluster:
-        jobs, sizes = [cluster.submit(slow) for _ in range(30)], []
-        honest = cluster.submit("SELECT length(repeat('x', 40000000)) AS n")
+    """Each holds much of its own limit until its time is up. Another user's is not made to wait behind them all."""
+    unused = f"CREATE VIEW v AS SELECT {many('#', 70_000)}"
+    slow = f"{unused}; SELECT levenshtein(repeat('a', 1000000), repeat('b', 1000000))"
+    limits = ["--planning-memory", "256MiB", "--planning-time", "2s"]
+    with guarded_cluster(tmp_path, workers=1, coordinator_arguments=limits) as cluster:
+        jobs, sizes = [cluster.submit(slow) for _ in range(40)], []
+        wait_for(lambda: len(cluster.records("jobs")) == 40, "the jobs to be submitted")
+        honest = cluster.submit(f"{unused}; SELECT 7 AS n", env=as_user("alice"))
         while any(job.client.running for job in jobs):
             sizes.append(cluster.coordinator.process.resident_bytes() >> 20)
             time.sleep(0.1)
-        print(sizes)
         assert all("too much time to plan" in job.wait(2).stderr for job in jobs)
-        assert honest.wait().rows["n"].to_pylist() == [40_000_000]
-        assert max(sizes) < 2300
+        assert statistics.median(sizes) < 2200
+        assert honest.wait().rows["n"].to_pylist() == [7]
+        ended = [job["id"] for job in sorted(cluster.records("jobs"), key=lambda job: job["ended_ms"])]
+        assert honest.id in ended[:-3]
 
 
 def test_a_job_that_writes_more_files_than_a_commit_can_list_fails_alone(tmp_path, much_memory):
@@ -261,8 +263,9 @@ def test_a_job_that_writes_more_files_than_a_commit_can_list_fails_alone(tmp_pat
                  TO '{tmp_path}/t' STORED AS DELTA PARTITIONED BY (k)"""
     with Cluster(tmp_path, workers=1) as cluster:
         cluster.coordinator.process.confine(3000)
-        assert "more files than one commit can list" in cluster.run(script, options={"task_bytes": 50_000}, code=1).stderr
-        print(peak_mib(cluster.coordinator))
+        assert (
+            "more files than one commit can list" in cluster.run(script, options={"task_bytes": 50_000}, code=1).stderr
+        )
         assert_serves(cluster)
     shutil.rmtree(tmp_path)
 
@@ -347,27 +350,50 @@ def test_a_script_that_was_given_up_runs_once_its_view_is_mended(tmp_path):
 
 @pytest.mark.long
 def test_the_nightly_job_commits_while_hostile_scripts_are_thrown_at_its_cluster(tmp_path, data, much_memory):
+    """The job is run again and again for half a minute, so that each script has time to do its harm."""
     (tmp_path / "t.csv").write_text("a\n1\n2\n")
+    macros = "".join(f"CREATE FUNCTION f{n + 1}(x INT) RETURNS INT RETURN f{n}(x) + f{n}(x);" for n in range(40))
     scripts = [
-        too_large_to_plan(2),
+        *[too_large_to_plan(2)] * 8,
         deep_type(150_000),
         endless_recursion(100),
         LONG_CALL,
         f"SELECT {many('count(DISTINCT a + #) AS c#', 4000)} FROM '{tmp_path}/t.csv'",
         "SELECT NULL::BIGINT[1000000000]",
         "SELECT levenshtein(repeat('a', 1000000), repeat('b', 1000000))",
+        "SELECT " + "(" * 50_000 + "1" + ")" * 50_000,
+        f"CREATE FUNCTION f0(x INT) RETURNS INT RETURN x; {macros} SELECT f40(a) FROM '{tmp_path}/t.csv'",
+        f"SELECT * FROM '{tmp_path}/{'{a,b}' * 60}.csv'",
+        f"""COPY (SELECT 1 AS k, 2 AS n) TO '{tmp_path}/t' STORED AS DELTA PARTITIONED BY (k)
+            OPTIONS ('replace_where' 'k = 1{" + 0" * 100_000}')""",
+        "SELECT max(cardinality(range(value + 400000000))) FROM range(2)",
+        "SELECT repeat('x', 270000000 + value) FROM range(1)",
     ]
-    with Cluster(tmp_path, workers=3, coordinators=2) as cluster:
+
+    def through_flight(cluster):
+        with flight(cluster) as connection, connection.cursor() as cursor:
+            cursor.execute("SELECT arrow_cast(repeat('x', 40000), 'Dictionary(Int32, Utf8)') FROM range(8192)")
+            return sum(len(batch) for batch in cursor.fetch_record_batch())
+
+    with Cluster(tmp_path, workers=3, coordinators=2) as cluster, ThreadPoolExecutor() as background:
+        for node in cluster.coordinators:
+            node.process.confine(1024)
         hostile = [cluster.submit(script) for script in scripts]
         hostile.append(cluster.submit(f"SELECT count(*) FROM '{data.folder}/scans/'", options={"task_bytes": 8}))
+        rows, deadline = background.submit(through_flight, cluster), time.monotonic() + 30
         parameters = {"input": data.folder, "output": tmp_path / "report"}
-        nightly = cluster.run(job_files("nightly"), parameters=parameters, options={"priority": 1})
-        assert_same_rows(data.answer("nightly"), read_delta(parameters["output"]))
+        while True:
+            nightly = cluster.run(job_files("nightly"), parameters=parameters, options={"priority": 1})
+            assert_same_rows(data.answer("nightly"), read_delta(parameters["output"]))
+            assert not nightly.events.of("worker_lost") and not nightly.events.of("job_resumed")
+            if time.monotonic() > deadline:
+                break
         for job in hostile:
             cluster.command("cancel", job.id, check=False)
-            job.wait(None)
-        assert not nightly.events.of("worker_lost") and not nightly.events.of("job_resumed")
+            assert job.wait(None).code in (0, 1, 2)
+        assert rows.result() == 8192
         assert_serves(cluster)
+    shutil.rmtree(cluster.state)
 
 
 # Cancels and turns

@@ -6,7 +6,7 @@ one user's 48 jobs could take 24 GiB, where the manifest gave the container 8, a
 **Cause.** Each process had a limit, and their sum had none.
 
 **Fix.** All busy processes but the largest share four times `--planning-memory`, apart from 32 MiB each (`planning/pool.rs`). When that
-is spent, the request of lowest priority, and among those the youngest, loses its process and starts again once there is room. It does
+is spent, the request of lowest priority, of the user who has most, and the youngest, loses its process and starts again once there is room. It does
 not fail, since the fault may be another's.
 
 **Cost.** Scripts that are hard to plan wait for each other, and so do more than three or four jobs of tens of terabytes, unless

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow};
 use reweave_sql::Catalog;
 use tokio::sync::Mutex;
 
-use crate::planning::{Planners, Question};
+use crate::planning::{Asker, Planners, Question};
 use crate::submission::failed;
 
 /// How often the file is read while no query comes, so that whoever broke it is told at once.
@@ -50,7 +50,7 @@ impl CatalogFile {
         {
             let check = async {
                 let catalog: Arc<str> = text.as_deref().map_err(failed)?.into();
-                planners.ask::<()>(Question::CheckCatalog, catalog.clone(), None, 0, drop).await.map(|_| catalog)
+                planners.ask::<()>(Question::CheckCatalog, catalog.clone(), Asker::default(), drop).await.map(|_| catalog)
             };
             match check.await {
                 Ok(catalog) => {

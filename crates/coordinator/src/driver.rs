@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::active::Active;
 use crate::ledger::{self, Job, wait_for};
-use crate::planning::{Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind};
+use crate::planning::{Asker, Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind};
 use crate::record::{Outcome, PlannedStage, Record, Script};
 use crate::state::{CoordinatorState, LastStage};
 use crate::submission::{failed, read_options};
@@ -69,6 +69,11 @@ pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<Submi
 impl Driver {
     fn decide<T>(&self, decide: impl FnOnce(&mut CoordinatorState) -> T) -> T {
         self.active.decide_about(Some(self.id), decide)
+    }
+
+    fn asker(&self) -> Asker {
+        let status = &self.job.borrow().status;
+        Asker { user: status.user.clone(), job: Some(self.id), priority: status.priority }
     }
 
     async fn run(&self, submission: Option<Submission>) -> Outcome {
@@ -192,7 +197,7 @@ impl Driver {
             let (catalog, fault) = process.catalog.current(&process.planners).await;
             self.job.send_modify(|progress| progress.status.notices = Vec::from_iter(fault));
             let problem =
-                match process.planners.ask(question.clone(), catalog, Some(self.id), priority, waiting_for).await {
+                match process.planners.ask(question.clone(), catalog, self.asker(), waiting_for).await {
                     Err(problem) if problem.kind == ProblemKind::Unavailable => problem,
                     answer => return answer,
                 };
@@ -237,8 +242,7 @@ impl Driver {
 
     /// Runs all stages but the last, and returns that. If the planner process is killed, another plans the same again.
     async fn plan(&self, script: &Script, settings: &Settings) -> Result<(PlannedStage, ResultKind), Problem> {
-        let priority = self.job.borrow().status.priority;
-        let mut lease = self.active.process.planners.lease(Some(self.id), priority);
+        let mut lease = self.active.process.planners.lease(self.asker());
         loop {
             let (planner, busy) = lease.planner().await?;
             planner.sender.send_with(&Request::Plan(settings.clone()), vec![script.prepared.clone()]);

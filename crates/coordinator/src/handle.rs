@@ -23,7 +23,7 @@ use crate::history::DamagedRows;
 use crate::holder::Holder;
 use crate::ledger::{Job, Waiters, wait_for};
 use crate::log::{Fenced, Log, TAKEOVER_AFTER, Unreadable};
-use crate::planning::Question;
+use crate::planning::{Asker, Question};
 use crate::process::Process;
 use crate::record::{JobRequest, Outcome};
 use crate::submission::{read_options, script_hash};
@@ -395,7 +395,8 @@ impl Coordinator {
     async fn preview<T: DeserializeOwned + Send>(&self, question: Question, user: &User) -> Result<T, Problem> {
         let Process { previews, catalog, planners, .. } = &*self.process;
         let _turn = previews.take(&user.name, matches!(question, Question::Explain(..))).await;
-        Ok(planners.ask(question, catalog.current(planners).await.0, None, 0, drop).await?.0)
+        let asker = Asker { user: user.name.clone(), ..Asker::default() };
+        Ok(planners.ask(question, catalog.current(planners).await.0, asker, drop).await?.0)
     }
 }
 

@@ -22,4 +22,4 @@ mod pool;
 pub use checkpoints::guard_logs;
 pub use child::serve_as_planner;
 pub use messages::{PreparedScript, Question, Reply, Request, ResultKind};
-pub use pool::{Planner, PlannerError, Planners, explain_alone};
+pub use pool::{Asker, Planner, PlannerError, Planners, explain_alone};

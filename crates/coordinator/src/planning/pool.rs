@@ -4,8 +4,8 @@
 //! drops the future, it is killed.
 //!
 //! Each process has its own limit on memory, but a crowd of them could still fill the machine. So they share a budget too.
-//! When that is spent, the least urgent and youngest request is *evicted*: it loses its process, and starts again once there
-//! is room. The most urgent and oldest is never evicted, so all of them end.
+//! When that is spent, a request is *evicted*: it loses its process, and starts again once there is room. It is one of the
+//! lowest priority, then of the user who has most, and then the youngest. So the oldest of the most urgent always ends.
 
 use std::cmp::Reverse;
 use std::sync::{Arc, Weak};
@@ -68,11 +68,19 @@ pub struct Planners {
     evicted: tokio::sync::Mutex<()>,
 }
 
+/// On whose behalf a process is used. The default is the coordinator itself.
+#[derive(Clone, Default)]
+pub struct Asker {
+    pub user: String,
+    pub job: Option<JobId>,
+    pub priority: i32,
+}
+
 /// A process that serves a request.
 pub struct Busy {
     process: u32,
-    /// The request with the greatest rank is evicted first.
-    rank: (Reverse<i32>, Instant),
+    asker: Asker,
+    since: Instant,
     eviction: CancellationToken,
 }
 
@@ -121,7 +129,10 @@ impl Planners {
     pub async fn watch_memory(&self) {
         loop {
             exceeds(self.shared_budget(), GROWING_AT_ONCE, || self.shared_bytes()).await;
-            if let Some((last, _)) = self.grown().into_iter().max_by_key(|(busy, _)| busy.rank)
+            let grown = self.grown();
+            let count_of = |user: &str| grown.iter().filter(|(busy, _)| busy.asker.user == user).count();
+            let rank = |busy: &Busy| (Reverse(busy.asker.priority), count_of(&busy.asker.user), busy.since);
+            if let Some((last, _)) = grown.iter().max_by_key(|(busy, _)| rank(busy))
                 && self.shared_bytes() > self.shared_budget()
             {
                 last.eviction.cancel();
@@ -157,12 +168,11 @@ impl Planners {
         &self,
         question: Question,
         catalog: Arc<str>,
-        job: Option<JobId>,
-        priority: i32,
+        asker: Asker,
         waiting_for: impl Fn(Option<String>) + Sync,
     ) -> Result<(T, Bytes), Problem> {
         let (request, waiting_for) = (&Request::Ask(question, catalog), &waiting_for);
-        let mut lease = self.lease(job, priority);
+        let (job, mut lease) = (asker.job, self.lease(asker));
         loop {
             let (planner, busy) = lease.planner().await?;
             planner.sender.send(request);
@@ -186,12 +196,11 @@ impl Planners {
         }
     }
 
-    /// It prefers the process that prepared `job`, which need not optimize the query again.
-    pub fn lease(&self, job: Option<JobId>, priority: i32) -> Lease<'_> {
+    /// It prefers the process that prepared the job, which need not optimize the query again.
+    pub fn lease(&self, asker: Asker) -> Lease<'_> {
         Lease {
             pool: self,
-            job,
-            rank: (Reverse(priority), Instant::now()),
+            asker, since: Instant::now(),
             planner: None,
             kills: 0,
             was_evicted: false,
@@ -221,8 +230,8 @@ impl Planners {
 /// The use of the pool by one request, which may go through several processes if they are killed.
 pub struct Lease<'a> {
     pool: &'a Planners,
-    job: Option<JobId>,
-    rank: (Reverse<i32>, Instant),
+    asker: Asker,
+    since: Instant,
     planner: Option<(Planner, Instant)>,
     kills: u32,
     was_evicted: bool,
@@ -241,7 +250,7 @@ impl Lease<'_> {
         }
         let began = Instant::now();
         let planner = loop {
-            if let Some(planner) = self.pool.take_idle(self.job) {
+            if let Some(planner) = self.pool.take_idle(self.asker.job) {
                 break planner;
             }
             match self.pool.start().await {
@@ -251,7 +260,7 @@ impl Lease<'_> {
                 Err(error) => return Err(failed(format!("cannot start a planner process: {error}"))),
             }
         };
-        let busy = Arc::new(Busy { process: planner.id, rank: self.rank, eviction: CancellationToken::new() });
+        let busy = Arc::new(Busy { process: planner.id, asker: self.asker.clone(), since: self.since, eviction: CancellationToken::new() });
         let mut all = self.pool.busy.lock();
         all.retain(|it| it.strong_count() > 0);
         all.push(Arc::downgrade(&busy));
@@ -311,7 +320,7 @@ pub async fn explain_alone(
 ) -> Result<Vec<StageOutline>, Problem> {
     let planners = Planners::new(PlannerOptions { storage, limits: crate::options::Options::default().planning });
     let question = Question::Explain(submission, settings(Default::default(), slots, None));
-    let answer = planners.ask(question, "".into(), None, 0, drop).await;
+    let answer = planners.ask(question, "".into(), Asker::default(), drop).await;
     planners.close().await;
     Ok(answer?.0)
 }
