@@ -50,7 +50,10 @@ impl CatalogFile {
         {
             let check = async {
                 let catalog: Arc<str> = text.as_deref().map_err(failed)?.into();
-                planners.ask::<()>(Question::CheckCatalog, catalog.clone(), Asker::default(), drop).await.map(|_| catalog)
+                planners
+                    .ask::<()>(Question::CheckCatalog, catalog.clone(), Asker::default(), drop)
+                    .await
+                    .map(|_| catalog)
             };
             match check.await {
                 Ok(catalog) => {

@@ -196,11 +196,10 @@ impl Driver {
             let turn = if priority > 0 { None } else { Some(process.preparing.acquire().await) };
             let (catalog, fault) = process.catalog.current(&process.planners).await;
             self.job.send_modify(|progress| progress.status.notices = Vec::from_iter(fault));
-            let problem =
-                match process.planners.ask(question.clone(), catalog, self.asker(), waiting_for).await {
-                    Err(problem) if problem.kind == ProblemKind::Unavailable => problem,
-                    answer => return answer,
-                };
+            let problem = match process.planners.ask(question.clone(), catalog, self.asker(), waiting_for).await {
+                Err(problem) if problem.kind == ProblemKind::Unavailable => problem,
+                answer => return answer,
+            };
             drop(turn);
             errors += 1;
             if first_error.get_or_insert_with(Instant::now).elapsed() >= patience && errors >= STORAGE_ERRORS {

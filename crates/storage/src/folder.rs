@@ -44,7 +44,8 @@ impl Folders {
     fn check(&self, path: &Path) -> Result<()> {
         let Err(mut refusal) = self.allowed.check(None, path) else { return Ok(()) };
         // Only the link that leads out is named, since the names beyond it are not the user's to learn.
-        let above: Vec<_> = std::iter::successors(path.parent(), Path::parent).map(|it| self.allowed.check(None, &it)).collect();
+        let above: Vec<_> =
+            std::iter::successors(path.parent(), Path::parent).map(|it| self.allowed.check(None, &it)).collect();
         if above.iter().any(Result::is_ok) {
             refusal = above.into_iter().map_while(Result::err).last().unwrap_or(refusal);
         }

@@ -198,13 +198,7 @@ impl Planners {
 
     /// It prefers the process that prepared the job, which need not optimize the query again.
     pub fn lease(&self, asker: Asker) -> Lease<'_> {
-        Lease {
-            pool: self,
-            asker, since: Instant::now(),
-            planner: None,
-            kills: 0,
-            was_evicted: false,
-        }
+        Lease { pool: self, asker, since: Instant::now(), planner: None, kills: 0, was_evicted: false }
     }
 
     fn take_idle(&self, job: Option<JobId>) -> Option<Planner> {
@@ -260,7 +254,12 @@ impl Lease<'_> {
                 Err(error) => return Err(failed(format!("cannot start a planner process: {error}"))),
             }
         };
-        let busy = Arc::new(Busy { process: planner.id, asker: self.asker.clone(), since: self.since, eviction: CancellationToken::new() });
+        let busy = Arc::new(Busy {
+            process: planner.id,
+            asker: self.asker.clone(),
+            since: self.since,
+            eviction: CancellationToken::new(),
+        });
         let mut all = self.pool.busy.lock();
         all.retain(|it| it.strong_count() > 0);
         all.push(Arc::downgrade(&busy));
