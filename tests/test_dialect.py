@@ -351,7 +351,6 @@ def test_a_coarse_timestamp_keeps_what_is_added_to_it(cluster):
     assert (row["a"].microsecond, row["b"].microsecond) == (1, 500_000)
 
 
-@pytest.mark.xfail(reason="a median of decimals keeps their type, as in DuckDB", strict=True)
 def test_a_median_of_decimals_is_not_cut_to_their_scale(cluster):
     query = "SELECT median(x::DECIMAL(5, 2))::DOUBLE AS m FROM (VALUES (0.01), (0.02)) v (x)"
     assert cluster.query(query).rows["m"].to_pylist() == pytest.approx([0.015])

@@ -83,6 +83,21 @@ def test_a_parameter_comes_back_unchanged(cursor, value):
     assert cursor.fetchall() == [(value,)]
 
 
+def test_a_parameter_may_be_a_duration_or_bytes_of_a_fixed_length(cursor):
+    span, digest = datetime.timedelta(days=-2, microseconds=5), pa.array([b"\0\xff"], pa.binary(2))
+    query = "SELECT $1 AS span, TIMESTAMP '2027-01-04' + $1 AS time, $2 AS digest"
+    cursor.execute(query, pa.table({"span": [span], "digest": digest}))
+    assert cursor.fetchall() == [(span, datetime.datetime(2027, 1, 4) + span, b"\0\xff")]
+
+
+@pytest.mark.parametrize(
+    ("query", "words"), [("SELECT '%?%', ?", "places for 1"), ("SELECT ?, $1, $2", "all parameters as")]
+)
+def test_values_that_may_be_meant_for_other_places_are_refused(cursor, query, words):
+    with pytest.raises(adbc.ProgrammingError, match=words):
+        cursor.execute(query, [1, 2])
+
+
 def test_errors_say_what_is_wrong(cursor):
     with pytest.raises(adbc.ProgrammingError, match="did you mean hub_id"):
         cursor.execute("SELECT hub FROM scans")

@@ -398,6 +398,5 @@ def test_a_running_median_of_the_largest_doubles_is_finite(answer):
     assert answer(f"SELECT max(m) < 1.7e308 FROM ({medians})") == ["true"]
 
 
-@pytest.mark.xfail(reason="no type of timestamp holds both nanoseconds and the year 9999", strict=True)
 def test_a_column_of_nanoseconds_can_share_a_result_with_the_year_9999(answer):
     assert answer("SELECT year(max(x)) FROM (SELECT ns AS x FROM pandas UNION ALL SELECT until FROM t)") == ["9999"]

@@ -14,7 +14,10 @@ use crate::intervals::AS_INTERVAL;
 use crate::numbers::{DECIMAL_AS_DOUBLE, NEAREST_WHOLE};
 use crate::precision::digits_and_scale;
 use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
-use crate::texts::{LIST_AS_TEXT, TIME_AS_TEXT, WITH_SECONDS, WITHOUT_EXPONENT, WITHOUT_FRACTION, without_exponent};
+use crate::texts::{
+    LIST_AS_TEXT, TIME_AS_TEXT, TIME_OF_DAY, WITH_SECONDS, WITH_UNITS, WITHOUT_EXPONENT, WITHOUT_FRACTION, WRITTEN_DAY,
+    without_exponent,
+};
 use crate::times::{TIMESTAMP, tick_of};
 
 pub(crate) const ALL: [Simple; 2] = [PREPARED_ITEMS, UNCHANGED_BY_CAST];
@@ -43,13 +46,16 @@ fn any_value_of(data_type: &DataType) -> Result<Expr> {
 
 fn preparation(from: &DataType, to: &DataType) -> Option<Simple> {
     Some(match (from, to) {
-        (DataType::Decimal128(_, 1..), _) if to.is_integer() => NEAREST_WHOLE,
+        (DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..), _) if to.is_integer() => NEAREST_WHOLE,
         (DataType::Decimal128(16.., 1..), DataType::Float64) => DECIMAL_AS_DOUBLE,
         _ if from.is_floating() && to.is_integer() => NEAREST_WHOLE,
         _ if from.is_string() && to.is_integer() => WITHOUT_FRACTION,
         _ if from.is_string() && to.is_decimal() => WITHOUT_EXPONENT,
-        (_, DataType::Timestamp(..) | DataType::Date32) if from.is_string() => WITH_SECONDS,
-        (DataType::Timestamp(..) | DataType::Time64(_), _) if to.is_string() => TIME_AS_TEXT,
+        (_, DataType::Timestamp(..)) if from.is_string() => WITH_SECONDS,
+        (_, DataType::Date32) if from.is_string() => WRITTEN_DAY,
+        (_, DataType::Time32(_) | DataType::Time64(_)) if from.is_string() => TIME_OF_DAY,
+        (_, DataType::Interval(_)) if from.is_string() => WITH_UNITS,
+        (DataType::Timestamp(..) | DataType::Time32(_) | DataType::Time64(_), _) if to.is_string() => TIME_AS_TEXT,
         _ if from.is_list() && to.is_string() => LIST_AS_TEXT,
         (DataType::Duration(_), DataType::Interval(_)) => AS_INTERVAL,
         _ => return None,
@@ -137,7 +143,7 @@ fn refuse_changes(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
             };
             cast(values, &DataType::Utf8)?.as_string::<i32>().iter().position(|text| text.is_some_and(is_too_fine))
         }
-        None if values.data_type().is_string() => first_changed(&cast(&prepare(values, &TIMESTAMP)?, &TIMESTAMP)?)?,
+        None if values.data_type().is_string() => first_changed(&cast(&prepare(values, to)?, &TIMESTAMP)?)?,
         _ => first_changed(values)?,
     };
     let Some(row) = changed else { return Ok(values.clone()) };

@@ -7,7 +7,7 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray};
-use datafusion::arrow::compute::try_binary;
+use datafusion::arrow::compute::{binary, try_binary};
 use datafusion::arrow::datatypes::{
     DataType, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
     TimeUnit,
@@ -17,7 +17,7 @@ use datafusion::common::Result;
 
 use crate::simple::{Body::Arrays, Naming, Simple, cast};
 
-pub(crate) const ALL: [Simple; 3] = [INTERVAL_LENGTH, AS_INTERVAL, SCALE_INTERVAL];
+pub(crate) const ALL: [Simple; 5] = [INTERVAL_EPOCH, INTERVAL_TICKS, INTERVAL_LENGTH, AS_INTERVAL, SCALE_INTERVAL];
 
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 const DAY: i128 = 86_400_000_000_000;
@@ -47,6 +47,33 @@ pub const AS_INTERVAL: Simple = Simple {
     naming: Naming::Argument,
     result: |_| Some(INTERVAL),
     body: Arrays(|values, _| Ok(Arc::new(intervals(&values[0])?))),
+};
+
+/// `epoch(interval)`. Here alone a year has 365.25 days, as in PostgreSQL and DuckDB.
+pub const INTERVAL_EPOCH: Simple = Simple {
+    name: "interval_epoch",
+    naming: Naming::CallOf("date_part"),
+    result: |_| Some(DataType::Float64),
+    body: Arrays(|values, _| {
+        let seconds = |it: IntervalMonthDayNano| {
+            let nanoseconds = length(it) + i128::from(it.months / 12) * (21 * DAY / 4);
+            (nanoseconds / 1_000_000_000) as f64 + (nanoseconds % 1_000_000_000) as f64 / 1e9
+        };
+        Ok(Arc::new(intervals(&values[1])?.unary::<_, Float64Type>(seconds)))
+    }),
+};
+
+/// The seconds of an interval, with their fraction, in ticks of so many nanoseconds. DataFusion's `date_part` loses the
+/// fraction from the third second on.
+pub const INTERVAL_TICKS: Simple = Simple {
+    name: "interval_ticks",
+    naming: Naming::Argument,
+    result: |_| Some(DataType::Int64),
+    body: Arrays(|values, _| {
+        let count = |it: IntervalMonthDayNano, tick: i64| it.nanoseconds % 60_000_000_000 / tick;
+        let ticks = values[1].as_primitive::<Int64Type>();
+        Ok(Arc::new(binary::<_, _, _, Int64Type>(&intervals(&values[0])?, ticks, count)?))
+    }),
 };
 
 fn intervals(values: &ArrayRef) -> Result<IntervalMonthDayNanoArray> {

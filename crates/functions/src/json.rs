@@ -103,10 +103,10 @@ fn extract(values: &[ArrayRef], as_text: bool) -> Result<ArrayRef> {
         let mut json = reader(text);
         results.append_option(match find(&mut json, &steps).filter(|_| is_well_formed(text)) {
             Some(Peek::Null) if as_text => None,
-            Some(Peek::String) if as_text => json.known_str().ok(),
+            Some(Peek::String) if as_text => json.known_str().ok().map(Cow::Borrowed),
             Some(value) => {
                 let start = json.current_index();
-                json.known_skip(value).ok().map(|()| &text[start..json.current_index()])
+                json.known_skip(value).ok().map(|()| without_spaces(&text[start..json.current_index()]))
             }
             None => None,
         });
@@ -114,9 +114,19 @@ fn extract(values: &[ArrayRef], as_text: bool) -> Result<ArrayRef> {
     Ok(Arc::new(results.finish()))
 }
 
+/// As in DuckDB and Spark, arrays and objects that differ only in their layout give the same text.
+fn without_spaces(json: &str) -> Cow<'_, str> {
+    static STRING_OR_SPACE: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r#"("(?:[^"\\]|\\.)*")|\s+"#).expect("a valid pattern"));
+    match json.starts_with(['[', '{']) && json.contains([' ', '\t', '\n', '\r']) {
+        true => STRING_OR_SPACE.replace_all(json, "$1"),
+        false => json.into(),
+    }
+}
+
 fn parse_path(path: &str, is_number: bool) -> Result<Vec<Step<'_>>> {
     static STEP: LazyLock<Regex> =
-        LazyLock::new(|| Regex::new(r#"^(?:\.([^.\["*]+)|\."([^"]*)"|\[([0-9]{1,9})\])"#).expect("a valid pattern"));
+        LazyLock::new(|| Regex::new(r#"^(?:\.([^.\["*]+)|\."([^"\\]*)"|\[([0-9]{1,9})\])"#).expect("a valid pattern"));
     // DuckDB reads a leading slash as another kind of path, so such a key must be written in full.
     let mut rest = match path.strip_prefix('$') {
         None if is_number && let Ok(position) = path.parse() => return Ok(vec![Step::Position(position)]),

@@ -71,6 +71,10 @@ fn build() -> Result<SessionState> {
     for function in ours.chain(random::functions()) {
         state.register_udf(function)?;
     }
+    // The first two go round our casts. The last misreads `%f`, and `reweave-sql` spells it in another way.
+    for name in ["cast_to_type", "try_cast_to_type", "to_time"] {
+        state.deregister_udf(name)?;
+    }
     for function in ranks::functions() {
         state.register_udwf(function)?;
     }

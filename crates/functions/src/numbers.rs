@@ -4,15 +4,18 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray};
 use datafusion::arrow::compute::{binary, try_binary};
-use datafusion::arrow::datatypes::DataType::{self, Decimal128, Float32, Float64, Int64, Null};
-use datafusion::arrow::datatypes::{Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type};
+use datafusion::arrow::datatypes::DataType::{self, Decimal128, Decimal256, Float32, Float64, Int64, Null};
+use datafusion::arrow::datatypes::{
+    Decimal128Type, Decimal256Type, Float32Type, Float64Type, Int32Type, Int64Type, i256,
+};
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::Result;
 
 use crate::casts::map_parts;
 use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 
-pub(crate) const ALL: [Simple; 13] = [
+pub(crate) const ALL: [Simple; 14] = [
+    ROOM_FOR_HALF,
     LOG,
     TRUNC_FLOAT,
     NOT_NEGATIVE,
@@ -22,7 +25,7 @@ pub(crate) const ALL: [Simple; 13] = [
     CEIL,
     FLOOR,
     DECIMAL_AS_DOUBLE,
-    UNSCALED,
+    MEAN,
     SHIFT_LEFT,
     SHIFT_RIGHT,
     XOR,
@@ -37,7 +40,7 @@ pub const CANONICAL_FLOAT: Simple = Simple {
     body: Arrays(|values, _| canonical(&values[0])),
 };
 
-pub(crate) fn canonical(values: &ArrayRef) -> Result<ArrayRef> {
+pub fn canonical(values: &ArrayRef) -> Result<ArrayRef> {
     // Adding zero changes nothing but -0.0.
     map_parts(values, values.data_type(), |values, data_type| match data_type {
         Float32 => {
@@ -149,6 +152,7 @@ const FLOOR: Simple = Simple {
 fn whole_type(arguments: &[DataType]) -> Option<DataType> {
     match *arguments {
         [Decimal128(digits, scale)] => Some(Decimal128(digits, scale.min(0))),
+        [Decimal256(_, 1..)] => Some(Decimal128(38, 0)),
         [Float32] => Some(Float32),
         [ref other] => (other.is_numeric() || *other == Null).then_some(Float64),
         _ => None,
@@ -167,6 +171,16 @@ fn round(
         Decimal128(_, scale) => {
             let (decimals, one) = (values.as_primitive::<Decimal128Type>(), 10_i128.pow(scale as u32));
             Ok(Arc::new(decimals.unary::<_, Decimal128Type>(|x| decimal(x, one)).with_data_type(result.clone())))
+        }
+        // All places but the first are dropped. If they were not zero, neither is that one.
+        Decimal256(_, scale @ 1..) => {
+            let (ten, tenth) = (i256::from(10), i256::from(10).wrapping_pow(scale as u32 - 1));
+            let tenths = values.as_primitive::<Decimal256Type>().unary::<_, Decimal256Type>(|x| {
+                let is_hidden = x % tenth != i256::ZERO && x / tenth % ten == i256::ZERO;
+                x / tenth + if is_hidden { x.signum() } else { i256::ZERO }
+            });
+            let tenths: ArrayRef = Arc::new(tenths.with_data_type(Decimal256(76, 1)));
+            round(&cast(&tenths, &Decimal128(38, 1))?, result, float, decimal)
         }
         _ => map_floats(values, result, float),
     }
@@ -196,23 +210,47 @@ pub const DECIMAL_AS_DOUBLE: Simple = Simple {
     }),
 };
 
+/// Gives decimals one more place, so that the median between two of them is exact. It leaves other types alone.
+pub const ROOM_FOR_HALF: Simple = Simple {
+    name: "room_for_half",
+    naming: Naming::Argument,
+    result: |arguments| {
+        Some(match as_first(arguments)? {
+            Decimal128(digits, scale @ ..38) => Decimal128(38.min(digits + 1), scale + 1),
+            Decimal256(digits, scale @ ..76) => Decimal256(76.min(digits + 1), scale + 1),
+            Decimal128(digits, scale) => Decimal256(digits + 1, scale + 1),
+            other => other,
+        })
+    },
+    body: Arrays(|values, result| cast(&values[0], result)),
+};
+
 /// Arrow divides one double by another. If either is not exact, that rounds twice, and 0.07 need not equal 0.07.
 fn nearest_double(digits: i128, scale: i8) -> f64 {
     format!("{digits}e-{scale}").parse().expect("this is a number")
 }
 
-/// A decimal's digits as a double: 125.0 for 1.25. Unlike fractions, such numbers add up without rounding.
-pub const UNSCALED: Simple = Simple {
-    name: "unscaled",
-    naming: Naming::Argument,
-    result: |arguments| matches!(arguments, [Decimal128(..)]).then_some(Float64),
+/// A sum of decimals divided by their count, as the nearest double.
+pub const MEAN: Simple = Simple {
+    name: "exact_mean",
+    naming: Naming::Call,
+    result: |arguments| matches!(arguments, [Decimal128(..), Int64]).then_some(Float64),
     body: Arrays(|values, _| {
-        let digits = values[0].as_primitive::<Decimal128Type>();
-        // The processor converts a 64-bit integer by itself, ten times as fast as a library converts a wider one.
-        Ok(Arc::new(match digits.values().iter().all(|&digits| i64::try_from(digits).is_ok()) {
-            true => digits.unary::<_, Float64Type>(|digits| digits as i64 as f64),
-            false => digits.unary(|digits| digits as f64),
-        }))
+        let (sums, counts) = (values[0].as_primitive::<Decimal128Type>(), values[1].as_primitive::<Int64Type>());
+        let scale = sums.scale();
+        let mean = |sum: i128, count: i64| {
+            let (size, count) = (sum.unsigned_abs(), count.max(1) as u128);
+            let divisor = 10_u128.checked_pow(scale as u32).and_then(|one| one.checked_mul(count));
+            if let Some(divisor) = divisor.filter(|divisor| size.max(*divisor) < 1 << 53) {
+                return sum as i64 as f64 / divisor as i64 as f64;
+            }
+            // Neither is exact as a double, so the quotient is written out, to 38 more places.
+            let (step, rest) = (10_u128.pow(19), size % count);
+            let (first, second) = (rest * step / count, rest * step % count * step / count);
+            let digits = format!("{}.{first:019}{second:019}e{}", size / count, -scale);
+            digits.parse::<f64>().expect("this is a number") * sum.signum() as f64
+        };
+        Ok(Arc::new(binary::<_, _, _, Float64Type>(sums, counts, mean)?))
     }),
 };
 

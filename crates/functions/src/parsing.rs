@@ -124,9 +124,18 @@ fn by_format(text: &str, format: &str) -> Result<NaiveDateTime> {
     })
 }
 
-/// The fields of the time of day that the format lacks are zero, and a clock without AM or PM shows the morning.
+/// The fields that the format lacks are the least that they can be, and a clock without AM or PM shows the morning.
 fn completed(parsed: &mut Parsed) -> ParseResult<NaiveDateTime> {
     if parsed.timestamp().is_none() {
+        // As in POSIX, two digits are a year from 1969 to 2068.
+        if parsed.year_mod_100() == Some(69) && parsed.year_div_100().or(parsed.year()).is_none() {
+            parsed.set_year_div_100(19)?;
+        }
+        let days = [parsed.day(), parsed.ordinal(), parsed.isoweek(), parsed.week_from_mon(), parsed.week_from_sun()];
+        if days.iter().all(Option::is_none) && parsed.weekday().is_none() && parsed.quarter().is_none() {
+            parsed.set_month(parsed.month().unwrap_or(1).into())?;
+            parsed.set_day(1)?;
+        }
         if parsed.hour_div_12().is_none() {
             parsed.set_ampm(false)?;
         }

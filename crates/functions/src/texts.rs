@@ -1,20 +1,32 @@
 //! Casts to and from text, where Arrow's write or accept other spellings than DuckDB's and PostgreSQL's.
 
 use std::borrow::Cow;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::temporal_conversions::date32_to_datetime;
 use datafusion::arrow::array::{ArrayRef, AsArray, StringArray};
-use datafusion::arrow::compute::kernels::cast_utils::Parser;
-use datafusion::arrow::datatypes::{DataType, Date32Type};
+use datafusion::arrow::compute::kernels::length::length;
+use datafusion::arrow::datatypes::DataType;
 use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::common::Result;
 use itertools::Itertools;
+use regex::{Captures, Regex};
 
 use crate::simple::{Body::Arrays, Naming, Simple, cast};
 
-pub(crate) const ALL: [Simple; 6] =
-    [AS_TO_CHAR_READS, WITHOUT_EXPONENT, TIME_AS_TEXT, LIST_AS_TEXT, WITH_SECONDS, WITHOUT_FRACTION];
+pub(crate) const ALL: [Simple; 12] = [
+    AS_TO_CHAR_READS,
+    WITHOUT_EXPONENT,
+    TIME_AS_TEXT,
+    LIST_AS_TEXT,
+    WITH_SECONDS,
+    WITHOUT_FRACTION,
+    WRITTEN_DAY,
+    TIME_OF_DAY,
+    WITH_UNITS,
+    PLAIN_CAPITAL_I,
+    WITHOUT_EXTENSIONS,
+    LENGTH_OF_BYTES,
+];
 
 /// Writes a time as `2027-01-04 10:30:15.5`, where Arrow writes `2027-01-04T10:30:15.500`.
 pub const TIME_AS_TEXT: Simple = respelling("time_as_text", |values, _| {
@@ -34,21 +46,72 @@ pub const LIST_AS_TEXT: Simple = respelling("list_as_text", |values, _| {
     Ok(Arc::new((0..values[0].len()).map(text).collect::<Result<StringArray, _>>()?))
 });
 
-/// Trims a time and adds missing seconds, since Arrow does not read `2027-01-04 10:30`, or a time with spaces around
-/// it. It reads `2027-1-4` as a date, but not as a timestamp.
-pub const WITH_SECONDS: Simple = respelling("with_seconds", |values, _| {
-    respell(&values[0], |text| match text.trim() {
-        text if matches!(text.as_bytes().get(10..), Some([b' ' | b'T', _, _, b':', _, _])) => {
-            format!("{text}:00").into()
+/// Writes a timestamp in full, since Arrow does not read `2027-01-04 9:30`, `2027/1/4`, or a time with spaces around it.
+pub const WITH_SECONDS: Simple = respelling("with_seconds", |values, _| respell(&values[0], in_full));
+
+fn in_full(text: &str) -> Cow<'_, str> {
+    static TIME: LazyLock<Regex> = LazyLock::new(|| {
+        let day = "([0-9]{4})[-/]([0-9]{1,2})[-/]([0-9]{1,2})";
+        let clock = "([0-9]{1,2}):([0-9]{1,2})(?::([0-9]{1,2})(\\.[0-9]+)?)?";
+        Regex::new(&format!("^{day}(?:(?:T| +){clock}([-+ Z].*)?)?$")).expect("a valid pattern")
+    });
+    let text = text.trim();
+    let is_full = match text.as_bytes() {
+        [_, _, _, _, b'-', _, _, b'-', _, _, rest @ ..] => {
+            matches!(rest, [] | [b' ' | b'T', b'0'..=b'9', _, b':', _, _, b':', _, b'0'..=b'9', ..])
         }
-        text if text.len() < 10
-            && let Some(day) = Date32Type::parse(text).and_then(date32_to_datetime) =>
-        {
-            day.date().to_string().into()
+        _ => false,
+    };
+    let Some(parts) = (!is_full).then(|| TIME.captures(text)).flatten() else { return text.into() };
+    let [year, month, day, hour, minute, second, fraction, zone] =
+        std::array::from_fn(|at| parts.get(at + 1).map_or("", |part| part.as_str()));
+    format!("{year}-{month:0>2}-{day:0>2} {hour:0>2}:{minute:0>2}:{second:0>2}{fraction}{zone}").into()
+}
+
+/// Drops the offset or the zone of a timestamp that is to become a date. Arrow would give the day in UTC, and not the one
+/// that is written.
+pub const WRITTEN_DAY: Simple = respelling("written_day", |values, _| {
+    respell(&values[0], |text| {
+        let full = in_full(text);
+        match full.get(19..).map(|rest| rest.trim_start_matches(|it: char| it == '.' || it.is_ascii_digit())) {
+            Some(zone) if zone.starts_with(['-', '+', ' ']) => full[..full.len() - zone.len()].to_owned().into(),
+            _ => full,
         }
-        text => text.into(),
     })
 });
+
+/// Drops the day of a timestamp that is to become a time of day. A bare number such as 1030 gets a space, which makes it
+/// unreadable, since Arrow would count nanoseconds.
+pub const TIME_OF_DAY: Simple = respelling("time_of_day", |values, _| {
+    respell(&values[0], |text| match in_full(text) {
+        number if number.parse::<i64>().is_ok() => format!("{number} ").into(),
+        full if text.contains(':')
+            && let Some([_, _, _, _, b'-', _, _, b'-', _, _, b' ' | b'T']) = full.as_bytes().get(..11) =>
+        {
+            full[11..].to_owned().into()
+        }
+        other => other,
+    })
+});
+
+/// Gives units to the end of an interval. Arrow does not read `1:30:00`, and takes a bare number for months, where
+/// PostgreSQL, DuckDB and our own literals count seconds.
+pub const WITH_UNITS: Simple = respelling("with_units", |values, _| respell(&values[0], with_units));
+
+pub fn with_units(interval: &str) -> Cow<'_, str> {
+    static CLOCK: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(^| )(-?)([0-9]+):([0-5][0-9])(?::([0-5][0-9](?:\.[0-9]+)?))?$").expect("a valid pattern")
+    });
+    let spelled = CLOCK.replace(interval.trim(), |parts: &Captures| {
+        let (sign, seconds) = (&parts[2], parts.get(5).map_or("0", |it| it.as_str()));
+        format!(" {sign}{} hours {sign}{} minutes {sign}{seconds}", &parts[3], &parts[4])
+    });
+    if spelled.ends_with(|last: char| last.is_ascii_digit()) {
+        format!("{} seconds", spelled.trim()).into()
+    } else {
+        spelled
+    }
+}
 
 /// Writes `1.5e3` as `1500`, since Arrow does not read an exponent in a decimal.
 pub const WITHOUT_EXPONENT: Simple = respelling("without_exponent", |values, _| respell(&values[0], without_exponent));
@@ -69,20 +132,61 @@ pub fn without_exponent(text: &str) -> Cow<'_, str> {
     plain().map_or(text.into(), Cow::Owned)
 }
 
-/// Rounds a number that is written as text, since Arrow does not read `12.0` or `12.5` as an integer.
+/// Rounds a number that is written as text, since Arrow does not read `12.0`, `.5` or `1e3` as an integer.
 pub const WITHOUT_FRACTION: Simple = respelling("without_fraction", |values, _| {
-    if values[0].as_string_opt::<i32>().is_some_and(|texts| !texts.values().contains(&b'.')) {
+    if values[0].as_string_opt::<i32>().is_some_and(|texts| !b".eE".iter().any(|mark| texts.values().contains(mark))) {
         return Ok(values[0].clone());
     }
-    respell(&values[0], |text| rounded(text.trim()).map_or(text.into(), |whole| whole.to_string().into()))
+    respell(&values[0], |text| {
+        rounded(&without_exponent(text.trim())).map_or(text.into(), |whole| whole.to_string().into())
+    })
 });
 
 /// Rounds the text of a number that has a point. A half is rounded away from zero.
 fn rounded(text: &str) -> Option<i128> {
     let (whole, fraction) = text.split_once('.').filter(|(_, last)| last.bytes().all(|byte| byte.is_ascii_digit()))?;
     let carry = i128::from(fraction >= "5");
-    whole.parse::<i128>().ok()?.checked_add(if whole.starts_with('-') { -carry } else { carry })
+    let is_bare = matches!(whole, "" | "+" | "-") && !fraction.is_empty();
+    (if is_bare { 0 } else { whole.parse::<i128>().ok()? }).checked_add(if whole.starts_with('-') {
+        -carry
+    } else {
+        carry
+    })
 }
+
+/// `İ` as `I`. Unicode folds it to two letters, so that to Arrow's ILIKE it would be no case of `i`.
+pub const PLAIN_CAPITAL_I: Simple = respelling("plain_capital_i", |values, _| {
+    if values[0].as_string_opt::<i32>().is_some_and(|texts| texts.values().is_ascii()) {
+        return Ok(values[0].clone());
+    }
+    respell(&values[0], |text| if text.contains('İ') { text.replace('İ', "I").into() } else { text.into() })
+});
+
+/// To the `regex` crate alone, `\<` and `\>` are the edges of a word, and `--` and `~~` combine classes of letters.
+pub const WITHOUT_EXTENSIONS: Simple =
+    respelling("without_extensions", |values, _| respell(&values[0], without_extensions));
+
+pub fn without_extensions(pattern: &str) -> Cow<'_, str> {
+    static SIGNS: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"\\.|--|~~").expect("a valid pattern"));
+    SIGNS.replace_all(pattern, |found: &Captures| {
+        match &found[0] {
+            r"\<" => r"\x3C",
+            r"\>" => r"\x3E",
+            "--" => r"-\-",
+            "~~" => r"\~\~",
+            other => other,
+        }
+        .to_owned()
+    })
+}
+
+/// `length` of bytes, which DataFusion would read as text.
+pub const LENGTH_OF_BYTES: Simple = Simple {
+    name: "length_of_bytes",
+    naming: Naming::CallOf("character_length"),
+    result: |_| Some(DataType::Int32),
+    body: Arrays(|values, result| cast(&length(&values[0])?, result)),
+};
 
 /// Some of DuckDB's letters mean something else to DataFusion.
 pub fn as_to_char_reads(format: &str) -> String {

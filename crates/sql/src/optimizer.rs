@@ -57,8 +57,9 @@ const BETWEEN_COERCIONS: &[Pass] = &[
 const BEFORE_OPTIMIZER: &[Pass] = &[
     Expressions(fixes::numbers_as_dates::refuse),
     Expressions(fixes::values_under_nulls::clear_in_arguments),
-    Operators(dialect::averages::add_whole_numbers),
+    Operators(dialect::averages::add_exactly),
     Expressions(dialect::casts::prepare_values),
+    Expressions(dialect::patterns::respell),
     Expressions(dialect::substrings::count_from_end),
     Expressions(fixes::nested_sort_keys::encode_keys),
     Expressions(fixes::type_of_round::keep_type),

@@ -46,14 +46,14 @@ pub async fn describe(script: &str, catalog: &Catalog, stores: &Stores) -> Resul
 /// Without its values a statement may have no plan, since the parameters' types are only guessed from their neighbours.
 /// It is then taken on trust, and checked when it runs. Its one column tells drivers that it gives rows.
 fn undescribed(source: &Source) -> Option<Description> {
-    let number = |token: &TokenWithSpan| match &token.token {
-        Token::Placeholder(name) => name[1..].parse::<u16>().ok(),
-        _ => None,
-    };
-    let count = source.tokens().ok()?.iter().filter_map(number).max()?;
+    let count = source.tokens().ok()?.iter().filter_map(number_of).max()?;
     let parameters: Vec<_> = (1..=count).map(|number| Field::new(format!("${number}"), DataType::Null, true)).collect();
     let rows = vec![Field::new("unknown", DataType::Null, true)];
     Some(Description { parameters: Arc::new(Schema::new(parameters)), rows: Arc::new(Schema::new(rows)) })
+}
+
+fn number_of(token: &TokenWithSpan) -> Option<u16> {
+    if let Token::Placeholder(name) = &token.token { name[1..].parse().ok() } else { None }
 }
 
 fn describe_plan(plan: LogicalPlan, scope: &Scope) -> DataFusionResult<Description> {
@@ -74,6 +74,12 @@ pub fn bind(script: &str, values: &[ScalarValue]) -> Result<String> {
     let tokens = source.tokens()?;
     let mut lines: Vec<Vec<char>> = script.split('\n').map(|line| line.chars().collect()).collect();
     let mut length = script.len();
+    // Most likely a `?` is inside quotes, so that the later ones would get the wrong values.
+    let places = tokens.iter().filter_map(number_of).max().unwrap_or(0);
+    if values.len() > places.into() {
+        let message = format!("{} values were given, but the statement has places for {places}", values.len());
+        return Err(source.error_at(SourceSpan::START, message));
+    }
     // Placeholders are replaced from the end, so that the positions of the earlier ones stay right.
     for token in tokens.iter().rev() {
         let Token::Placeholder(name) = &token.token else { continue };
@@ -110,8 +116,14 @@ fn literal(value: &ScalarValue) -> DataFusionResult<String> {
             format!("({})", quoted(&text).replace("${", "$' || '{"))
         }
         DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => format!(" {} ", quoted(&text)),
-        DataType::Binary | DataType::LargeBinary | DataType::BinaryView => format!("(X{})", quoted(&text)),
+        DataType::Binary | DataType::LargeBinary | DataType::BinaryView | DataType::FixedSizeBinary(_) => {
+            format!("(X{})", quoted(&text))
+        }
         DataType::Int64 => format!("({text})"),
+        // Arrow cannot read a duration from text.
+        span @ DataType::Duration(_) => {
+            format!("(arrow_cast({}, {}))", value.cast_to(&DataType::Int64)?, quoted(&span.to_string()))
+        }
         other => format!("(arrow_cast({}, {}))", quoted(&text), quoted(&other.to_string())),
     })
 }

@@ -155,6 +155,13 @@ impl Source {
         let mut tokens = Tokenizer::new(&GenericDialect, &self.text)
             .tokenize_with_location()
             .map_err(|error| self.error_at(Span::new(error.location, error.location).into(), error.message))?;
+        let kinds = tokens.iter().filter_map(|token| match &token.token {
+            Token::Placeholder(name) => Some((name == "?", token.span)),
+            _ => None,
+        });
+        if let Some(((_, place), _)) = kinds.tuple_windows().find(|(one, next)| one.0 != next.0) {
+            return Err(self.error_at(place.into(), "write all parameters as ?, or all as $1, $2 and so on"));
+        }
         let unnumbered =
             tokens.iter_mut().filter(|token| matches!(&token.token, Token::Placeholder(name) if name == "?"));
         for (token, number) in unnumbered.zip(1..) {

@@ -25,6 +25,7 @@ pub(crate) fn plain(data_type: &DataType) -> DataType {
     use DataType::*;
     let child = |field: &FieldRef| Arc::new(Field::new(field.name(), plain(field.data_type()), true));
     match data_type {
+        Float16 => Float32,
         Utf8View | LargeUtf8 => Utf8,
         BinaryView | LargeBinary => Binary,
         Dictionary(_, values) => plain(values),

@@ -39,6 +39,7 @@ pub fn rewrite(statement: &mut Statement, declared: columns::Declared, labels: &
         _ => Vec::new(),
     };
     sql.visit(&mut AfterNames).break_value().map_or(Ok(()), Err)?;
+    each_expression(sql, spellings::row_as_struct);
     labels.attach(sql);
     Ok(columns)
 }

@@ -1,27 +1,27 @@
 //! Casts, written or implied, that give what DuckDB's and PostgreSQL's give. Arrow's cut off a fraction where those
 //! round, and spell times in another way. Each such cast stays, and is handed a value that it gets right.
 
+use datafusion::arrow::compute::kernels::cast_utils::IntervalUnit;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
-use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, TryCast, cast};
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, TryCast, cast, lit};
 use reweave_functions::casts;
-use reweave_functions::intervals::AS_INTERVAL;
-use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
+use reweave_functions::intervals::{AS_INTERVAL, INTERVAL_EPOCH, INTERVAL_TICKS};
+use reweave_functions::numbers::{DECIMAL_AS_DOUBLE, ROOM_FOR_HALF};
 use reweave_functions::texts::WITHOUT_EXPONENT;
 
-use super::typing::{is_date, may_have_hours};
+use super::typing::{is_date, is_span, may_have_hours};
 
 pub fn prepare_values(part: &mut Expr, schema: &DFSchema) -> Result<()> {
-    let converts_decimals = DECIMAL_AS_DOUBLE.is_called_by(part);
+    let converts_decimals = DECIMAL_AS_DOUBLE.is_called_by(part) || ROOM_FOR_HALF.is_called_by(part);
     match part {
         Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
             **expr = prepared(std::mem::take(expr), field.data_type(), schema)?
         }
-        Expr::ScalarFunction(call) if call.name() == "date_part" => {
-            if let [_, value] = &mut call.args[..]
-                && matches!(value.get_type(schema)?, DataType::Duration(_))
-            {
-                *value = AS_INTERVAL.call([std::mem::take(value)]);
+        Expr::ScalarFunction(call) if call.name() == "date_part" && is_span(&call.args[1].get_type(schema)?) => {
+            call.args[1] = AS_INTERVAL.call([std::mem::take(&mut call.args[1])]);
+            if let Some(ours) = part_of_span(call.args.clone()) {
+                *part = ours.cast_to(&part.get_type(schema)?, schema)?;
             }
         }
         // Now that types are known, it is clear where this does nothing.
@@ -37,6 +37,18 @@ pub fn prepare_values(part: &mut Expr, schema: &DFSchema) -> Result<()> {
     Ok(())
 }
 
+/// A call of `date_part` on an interval, or on a difference of timestamps.
+fn part_of_span(mut arguments: Vec<Expr>) -> Option<Expr> {
+    let unit = arguments[0].as_literal()?.try_as_str()??.trim_matches(['\'', '"']).to_lowercase();
+    let tick: i64 = match unit.parse() {
+        Ok(IntervalUnit::Millisecond) => 1_000_000,
+        Ok(IntervalUnit::Microsecond) => 1_000,
+        Ok(IntervalUnit::Nanosecond) => 1,
+        _ => return (unit == "epoch").then(|| INTERVAL_EPOCH.call(arguments)),
+    };
+    Some(INTERVAL_TICKS.call([arguments.pop()?, lit(tick)]))
+}
+
 fn prepared(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
     match (&mut value, to) {
         (Expr::ScalarFunction(list), DataType::List(items))
@@ -49,6 +61,10 @@ fn prepared(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
         _ => {}
     }
     let from = value.get_type(schema)?;
+    // Arrow would make a list of one item, even of '[1, 2]' and of a NULL.
+    if casts::has_part(&from, to, |from, to| to.is_list() && !from.is_nested() && !from.is_null()) {
+        return plan_err!("{from} cannot be cast to a list; write [x] for a list of one item, or split(text, ',')");
+    }
     casts::prepared(value, &from, to)
 }
 

@@ -6,6 +6,7 @@ pub mod casts;
 pub mod coercion;
 pub mod error_context;
 pub mod json;
+pub mod patterns;
 pub mod spark;
 pub mod spellings;
 pub mod subquery_order;

@@ -2,14 +2,15 @@
 //! `year(d)`.
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArg, FunctionArgumentClause, FunctionArguments, Ident, JoinOperator,
-    LimitClause, NullTreatment, ObjectName, OrderByExpr, OrderByKind, OrderByOptions, Query, Select, SelectFlavor,
-    SelectItem, SetExpr, TableAliasColumnDef, TableFactor, Value, ValueWithSpan, WindowType,
+    BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgumentClause, FunctionArguments, Ident,
+    JoinOperator, LimitClause, NullTreatment, ObjectName, OrderByExpr, OrderByKind, OrderByOptions, Query, Select,
+    SelectFlavor, SelectItem, SetExpr, TableAliasColumnDef, TableFactor, UnaryOperator, Value, ValueWithSpan,
+    WindowType,
 };
 use itertools::Itertools;
-use reweave_functions::texts::as_to_char_reads;
+use reweave_functions::texts::{as_to_char_reads, with_units};
 
-use crate::syntax::{fill, number, plain_arguments, select_from, take, text_of};
+use crate::syntax::{fill, is_call_of, number, plain_arguments, select_from, take, text_of};
 
 pub fn in_query(query: &mut Query) {
     fetch_as_limit(query);
@@ -202,12 +203,18 @@ pub fn in_expression(expr: &mut Expr) {
         Expr::Like { pattern, escape_char, .. } | Expr::ILike { pattern, escape_char, .. } => {
             escape_by_backslash(pattern, escape_char)
         }
+        // DataFusion would negate only the first part of `-INTERVAL '1 day 2 hours'`.
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr: span } if matches!(**span, Expr::Interval(_)) => {
+            **span = Expr::Nested(take(span).into())
+        }
+        Expr::Cast { expr: value, data_type, .. } if !is_text(data_type) => read_without_quotes(value),
         Expr::Interval(interval) => match (&mut *interval.value, &interval.leading_field) {
             (count @ Expr::Nested(_), Some(unit)) => *expr = fill(&format!("(INTERVAL '1' {unit} * $1)"), [count]),
             // In a window's frame, DataFusion accepts an interval's number only in quotes.
             (Expr::Value(count), Some(_)) if let Value::Number(digits, _) = &count.value => {
                 count.value = Value::SingleQuotedString(digits.clone())
             }
+            (value, None) => text_of(value).into_iter().for_each(|text| *text = with_units(text).into_owned()),
             _ => {}
         },
         Expr::Function(call) => {
@@ -216,6 +223,30 @@ pub fn in_expression(expr: &mut Expr) {
             }
         }
         _ => {}
+    }
+}
+
+fn is_text(data_type: &DataType) -> bool {
+    ["CHAR", "TEXT", "STRING"].iter().any(|word| data_type.to_string().contains(word))
+}
+
+/// As in DuckDB, the JSON string "5" can be cast to a number, and JSON's null gives NULL.
+fn read_without_quotes(value: &mut Expr) {
+    let is_json = is_call_of(value, &["json_extract"]);
+    match value {
+        Expr::Nested(inner) => read_without_quotes(inner),
+        Expr::Function(call) if is_json => call.name = ObjectName::from(Ident::new("json_extract_string")),
+        _ => {}
+    }
+}
+
+/// DataFusion plans a row only if it begins with a name or a literal. This must come after rows have become keys.
+pub fn row_as_struct(expr: &mut Expr) {
+    if let Expr::Tuple(values) = expr
+        && let [first, ..] = &values[..]
+        && !matches!(first, Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_))
+    {
+        *expr = Expr::Struct { values: std::mem::take(values), fields: Vec::new() }
     }
 }
 
@@ -237,10 +268,18 @@ fn escape_by_backslash(pattern: &mut Expr, escape: &mut Option<ValueWithSpan>) {
     (*pattern, *escape) = (respelled, None);
 }
 
+const ORDERLESS: &str = "approx_distinct avg bit_ corr count covar mean regr_ stddev var";
+
 /// Renames the call, or returns what stands for it.
 fn in_call(call: &mut Function) -> Option<Expr> {
     let Ident { value, span, .. } = call.name.0.last()?.as_ident()?.clone();
     let name = value.to_lowercase();
+    // An order cannot change these, and DataFusion's would panic at its keys.
+    if ORDERLESS.split(' ').any(|start| name.starts_with(start))
+        && let FunctionArguments::List(list) = &mut call.args
+    {
+        list.clauses.retain(|clause| !matches!(clause, FunctionArgumentClause::OrderBy(_)));
+    }
     if let Some(known) = synonym(&name) {
         call.name = ObjectName::from(Ident::with_span(span, known));
         return None;
@@ -270,6 +309,17 @@ fn in_call(call: &mut Function) -> Option<Expr> {
         **test = fill("CASE WHEN $1 THEN 1 END", [&mut **test]);
         call.name = ObjectName::from(Ident::with_span(span, "count"));
         return None;
+    }
+    // Most readers of base64 insist on the padding, which DataFusion leaves out.
+    if let ("encode", [_, format]) = (name.as_str(), &mut arguments[..])
+        && let Some(format) = text_of(format).filter(|format| *format == "base64")
+    {
+        format.push_str("pad");
+    }
+    // DataFusion gives [NULL] for a key that is missing, as for one whose value is NULL.
+    if let ("map_extract", [map, key]) = (name.as_str(), &mut arguments[..]) {
+        let mut found = fill("array_has(map_keys($1), $2)", [&mut map.clone(), &mut key.clone()]);
+        return Some(fill("array_slice(map_extract($1, $2), 1, CAST($3 AS BIGINT))", [&mut **map, key, &mut found]));
     }
     if let ("strftime", [_, format]) = (name.as_str(), &mut arguments[..]) {
         match text_of(format) {
@@ -351,6 +401,8 @@ pub fn definition(name: &str, arguments: usize) -> Option<String> {
         ("position", 2) => "strpos($2, $1)",
         ("to_unixtime", 1) => "to_unixtime(to_timestamp_seconds($1))",
         ("to_unixtime", 2) => "to_unixtime(to_timestamp_seconds($1, $2))",
+        ("to_time", 1) => "CAST($1 AS TIME)",
+        ("to_time", 2) => "CAST(to_timestamp_nanos('1970-01-01 ' || ($1), '%F ' || ($2)) AS TIME)",
         ("log", 1) => "log10($1)",
         ("array_sort" | "list_sort", 1) => "array_sort($1, 'ASC', 'NULLS LAST')",
         ("array_sort" | "list_sort", 2) => "array_sort($1, $2, 'NULLS LAST')",

@@ -12,7 +12,7 @@ use datafusion::logical_expr::planner::{
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, cast, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
 use reweave_functions::intervals::SCALE_INTERVAL;
-use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
+use reweave_functions::numbers::{DECIMAL_AS_DOUBLE, ROOM_FOR_HALF};
 use reweave_functions::times::{DATE_OR_TIME, TIMESTAMP, UTC};
 
 /// A double holds every number of this many digits.
@@ -84,12 +84,12 @@ impl ExprPlanner for Typing {
     }
 
     fn plan_aggregate(&self, mut call: RawAggregateExpr) -> Result<PlannerResult<RawAggregateExpr>> {
-        call.args = averaged_as_doubles(call.func.name(), call.args);
+        call.args = with_room_for_fractions(call.func.name(), call.args);
         Ok(PlannerResult::Original(call))
     }
 
     fn plan_window(&self, mut call: RawWindowExpr) -> Result<PlannerResult<RawWindowExpr>> {
-        call.args = averaged_as_doubles(call.func_def.name(), call.args);
+        call.args = with_room_for_fractions(call.func_def.name(), call.args);
         Ok(PlannerResult::Original(call))
     }
 }
@@ -107,7 +107,7 @@ fn text_of_time<'a>(value: &'a Expr, schema: &DFSchema) -> Option<&'a Expr> {
     (text.get_type(schema).ok()?.is_string() && !is_day).then_some(text)
 }
 
-fn is_span(data_type: &DataType) -> bool {
+pub fn is_span(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Interval(_) | DataType::Duration(_))
 }
 
@@ -193,8 +193,32 @@ pub fn digits_of(value: &Expr) -> Option<(i8, i8)> {
     (whole <= DOUBLE_DIGITS - scale).then_some((whole, scale))
 }
 
+/// `0.1 + 0.2` as the double that is nearest to 0.3, where doubles would give 0.30000000000000004.
+pub fn computed_as_written(value: &Expr) -> Option<f64> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = value else { return None };
+    let exact = |operand: &Expr| {
+        let digits = operand.as_literal()?.to_string().replace('.', "").parse::<i128>().ok()?;
+        digits_of(operand).filter(|(whole, scale)| whole + scale <= DOUBLE_DIGITS).map(|(_, scale)| (digits, scale))
+    };
+    let ((left, left_scale), (right, right_scale)) = (exact(left)?, exact(right)?);
+    let scale = Some(left_scale.max(right_scale)).filter(|&scale| scale > 0)?;
+    let aligned = |digits: i128, own: i8| digits * 10_i128.pow((scale - own) as u32);
+    let (digits, scale) = match op {
+        Operator::Plus => (aligned(left, left_scale) + aligned(right, right_scale), scale),
+        Operator::Minus => (aligned(left, left_scale) - aligned(right, right_scale), scale),
+        Operator::Modulo => (aligned(left, left_scale).checked_rem(aligned(right, right_scale))?, scale),
+        Operator::Multiply => (left * right, left_scale + right_scale),
+        _ => return None,
+    };
+    format!("{digits}e-{scale}").parse().ok()
+}
+
 /// An average is a quotient too. [`super::averages`] later has its sum taken without rounding.
-fn averaged_as_doubles(function: &str, arguments: Vec<Expr>) -> Vec<Expr> {
-    let as_double = |argument| if function == "avg" { DECIMAL_AS_DOUBLE.call([argument]) } else { argument };
-    arguments.into_iter().map(as_double).collect()
+fn with_room_for_fractions(function: &str, arguments: Vec<Expr>) -> Vec<Expr> {
+    let widen = |argument| match function {
+        "avg" => DECIMAL_AS_DOUBLE.call([argument]),
+        "median" => ROOM_FOR_HALF.call([argument]),
+        _ => argument,
+    };
+    arguments.into_iter().map(widen).collect()
 }

@@ -1,17 +1,21 @@
 //! DataFusion hands a list to a function of text by writing the list out, so that `length([1, 2])` is 6.
 //!
-//! `length` counts the items instead, and other such calls are refused. This must come before coercion.
+//! `length` counts the items instead, or the bytes of a binary value, and other such calls are refused. This must come before coercion.
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions_nested::expr_fn::array_length;
 use datafusion::logical_expr::{Expr, ExprSchemable, cast};
+use reweave_functions::texts::LENGTH_OF_BYTES;
 
 pub fn check_arguments(part: &mut Expr, schema: &DFSchema) -> Result<()> {
     let Expr::ScalarFunction(call) = part else { return Ok(()) };
     let has_list = || call.args.iter().any(|value| value.get_type(schema).is_ok_and(|found| found.is_list()));
     match call.name() {
         "character_length" if has_list() => *part = cast(array_length(call.args[0].clone()), DataType::Int32),
+        "character_length" if call.args[0].get_type(schema).is_ok_and(|found| found.is_binary()) => {
+            *part = LENGTH_OF_BYTES.call(std::mem::take(&mut call.args))
+        }
         name @ ("concat" | "reverse") if has_list() => {
             return plan_err!("{name} takes text; for a list, write list_{name}");
         }

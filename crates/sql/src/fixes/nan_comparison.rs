@@ -13,7 +13,7 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan};
 use datafusion::optimizer::OptimizerConfig;
 use reweave_functions::casts::has_part;
-use reweave_functions::numbers::CANONICAL_FLOAT;
+use reweave_functions::numbers::{CANONICAL_FLOAT, canonical};
 
 use crate::plans::{columns_of, compared_parts, edit_expressions, fresh_column, project_as};
 
@@ -24,14 +24,11 @@ pub fn make_constants_canonical(expr: &mut Expr) {
 }
 
 fn make_literal_canonical(value: &mut Expr) {
-    match value {
-        Expr::Literal(ScalarValue::Float64(Some(float)), _) => {
-            *float = if float.is_nan() { f64::NAN } else { *float + 0.0 }
-        }
-        Expr::Literal(ScalarValue::Float32(Some(float)), _) => {
-            *float = if float.is_nan() { f32::NAN } else { *float + 0.0 }
-        }
-        _ => {}
+    if let Expr::Literal(constant, _) = value
+        && has_floats(&constant.data_type())
+        && let Ok(same) = constant.to_array().and_then(|it| ScalarValue::try_from_array(&canonical(&it)?, 0))
+    {
+        *constant = same;
     }
 }
 

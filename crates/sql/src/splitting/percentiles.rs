@@ -20,7 +20,6 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::OptimizerConfig;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use itertools::Itertools;
-use reweave_functions::precision::digits_and_scale;
 
 use crate::plans::{columns_of, fresh_column, project_as};
 
@@ -102,14 +101,10 @@ impl Percentile {
 
     /// The value `weight` of the way from `low` to `high`.
     fn interpolate(&self, low: Expr, high: Expr, weight: Expr) -> Result<Expr> {
-        let between = match digits_and_scale(&self.result) {
-            // Only a median keeps decimals. It rounds towards zero, where a cast would round to the nearest.
-            Some((_, scale)) => {
-                let two_units = lit(ScalarValue::Decimal128(Some(2), scale.max(1) as u8, scale));
-                let sum = low.clone() + high.clone();
-                (sum.clone() - sum % two_units) / lit(2)
-            }
-            _ => {
+        let between = match self.result.is_decimal() {
+            // Only a median keeps decimals, and it has given them a place for the half.
+            true => (low.clone() + high.clone()) / lit(2),
+            false => {
                 let [low, high] = [low.clone(), high.clone()].map(|value| cast(value, DataType::Float64));
                 low * (lit(1.0) - weight.clone()) + high * weight
             }

@@ -214,7 +214,7 @@ fn percentiles_come_from_positions() {
         "1.5 3.5 5.0 6.0",
     );
     check("SELECT median(x), count(*) FROM t WHERE x > 9", "NULL 0");
-    check("SELECT median(CAST(column1 AS DECIMAL(5, 2))) FROM (VALUES (-0.01), (-0.02))", "-0.01");
+    check("SELECT median(CAST(column1 AS DECIMAL(5, 2))) FROM (VALUES (-0.01), (-0.02))", "-0.015");
     check(
         "SELECT k, grouping(k), median(x) FROM t GROUP BY ROLLUP (k)",
         "1 0 1.5; 2 0 3.0; 3 0 7.0; NULL 0 1.0; NULL 1 1.5",

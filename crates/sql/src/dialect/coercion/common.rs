@@ -8,6 +8,7 @@
 //! | A number and a number in quotes | Numbers, as if the quotes were not there |
 //! | A number and other text that it is compared with | Numbers that have room for a fraction |
 //! | A date, and a timestamp or text that may have a time of day | Timestamps, in microseconds unless one is finer |
+//! | Nanoseconds, and a coarser time that may have the year 9999 | Microseconds, if they become one result |
 
 use std::sync::Arc;
 
@@ -45,12 +46,14 @@ pub struct Operand {
     /// The value, if it is a literal.
     literal: Option<ScalarValue>,
     /// Whether it is a constant whose year nanoseconds cannot reach.
-    pub is_far: bool,
+    is_far: bool,
+    /// Whether it comes from rows, so that nothing is known of its value.
+    is_column: bool,
 }
 
 impl Operand {
     fn new(data_type: &DataType) -> Operand {
-        Operand { data_type: data_type.clone(), digits: None, literal: None, is_far: false }
+        Operand { data_type: data_type.clone(), digits: None, literal: None, is_far: false, is_column: true }
     }
 
     pub fn of(value: &Expr, schema: &DFSchema) -> Result<Operand> {
@@ -65,6 +68,7 @@ impl Operand {
             digits: digits_of(value),
             literal: value.as_literal().cloned(),
             is_far: year.is_some_and(|year| !(1678..2262).contains(&year)),
+            is_column: value.any_column_refs() || value.contains_outer() || value.contains_scalar_subquery(),
         })
     }
 
@@ -106,6 +110,10 @@ impl Operand {
         matches!(self.data_type, DataType::Timestamp(TimeUnit::Nanosecond, _))
     }
 
+    pub fn may_be_far(&self) -> bool {
+        self.is_far || self.is_column && !self.is_in_nanoseconds() && !self.data_type.is_null()
+    }
+
     pub fn may_be_timestamp(&self) -> bool {
         let given = &self.data_type;
         matches!(given, DataType::Timestamp(..) | DataType::Null) || is_date(given) || given.is_string()
@@ -125,6 +133,11 @@ pub fn choose_types(operands: &mut [Operand], meeting: Meeting) -> Result<()> {
     }
     if operands.iter().all(Operand::may_be_timestamp) {
         for_times(operands, meeting);
+    } else if operands.iter().all(|it| is_time_of_day(it) || it.data_type.is_string() || it.data_type.is_null()) {
+        // DataFusion would cut text to the unit of a coarse time.
+        if operands.iter().any(is_time_of_day) {
+            operands.iter_mut().for_each(|it| it.data_type = DataType::Time64(TimeUnit::Nanosecond));
+        }
     } else if operands.iter().any(|it| it.data_type.is_numeric()) {
         for_texts(operands, meeting)?;
         if meeting == Meeting::Compared {
@@ -184,6 +197,10 @@ fn for_fields(operands: &mut [Operand], meeting: Meeting) -> Result<()> {
     Ok(())
 }
 
+fn is_time_of_day(operand: &Operand) -> bool {
+    matches!(operand.data_type, DataType::Time32(_) | DataType::Time64(_))
+}
+
 fn for_times(operands: &mut [Operand], meeting: Meeting) {
     let stamps = operands.iter().filter_map(|operand| match &operand.data_type {
         DataType::Timestamp(unit, zone) => Some((*unit, zone.clone())),
@@ -195,8 +212,11 @@ fn for_times(operands: &mut [Operand], meeting: Meeting) {
     let may_have_hours = |it: &Operand| {
         it.data_type.is_string() && it.text().map_or(meeting == Meeting::Compared, |text| text.contains(':'))
     };
+    // No type holds both. Files have the year 9999 far more often than a part of a microsecond, for which the cast fails.
+    let needs_years =
+        |it: &Operand| it.is_far || meeting != Meeting::Compared && it.may_be_far() && !it.data_type.is_string();
     let common = match finest {
-        Some((TimeUnit::Nanosecond, zone)) if operands.iter().any(|it| it.is_far) => {
+        Some((TimeUnit::Nanosecond, zone)) if operands.iter().any(needs_years) => {
             DataType::Timestamp(TimeUnit::Microsecond, zone)
         }
         Some((unit, zone)) if has_text => DataType::Timestamp(unit.max(TimeUnit::Microsecond), zone),

@@ -26,11 +26,11 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use itertools::Itertools;
 use reweave_functions::casts::{checked, scale};
 use reweave_functions::numbers::NOT_NEGATIVE;
-use reweave_functions::times::NANOSECONDS;
+use reweave_functions::times::{NANOSECONDS, TIMESTAMP, UTC};
 
 pub use self::common::types_of_columns;
 use self::common::{Meeting, Operand, choose_types, in_microseconds, narrow_constants};
-use super::typing::{digits_of, is_date, make_exact};
+use super::typing::{DOUBLE_DIGITS, computed_as_written, digits_of, is_date, make_exact};
 use crate::plans::{columns_of, compared_parts, compares, project_as, rewrite_expressions};
 
 pub fn coerce(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -81,7 +81,7 @@ fn in_operator(mut node: LogicalPlan) -> Result<LogicalPlan> {
         }
         LogicalPlan::Join(join) => {
             let schema = merge_schema(&[&join.left, &join.right]);
-            join.on.iter_mut().try_for_each(|(left, right)| unify(vec![left, right], Meeting::Compared, &schema))?
+            join.on.iter_mut().try_for_each(|(left, right)| compare(vec![left, right], &schema))?
         }
         LogicalPlan::Union(union) => {
             let mut branches = vec![Vec::new(); union.inputs.len()];
@@ -158,6 +158,9 @@ fn with_types(schema: &DFSchema, types: &[DataType]) -> Result<DFSchemaRef> {
 }
 
 fn in_expression(part: &mut Expr, schema: &DFSchema) -> Result<()> {
+    if let Some(exact) = computed_as_written(part) {
+        *part = lit(exact);
+    }
     match part {
         Expr::BinaryExpr(operation) if !compares(operation.op) => in_operation(operation, schema),
         Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => compare(compared_parts(part), schema),
@@ -169,6 +172,14 @@ fn in_expression(part: &mut Expr, schema: &DFSchema) -> Result<()> {
         Expr::InSubquery(InSubquery { expr, subquery, .. })
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
             let mut operands = [Operand::of(expr, schema)?, Operand::in_rows(&subquery.subquery, 0)];
+            if let Some(coarse) = beside_nanoseconds(&operands) {
+                let (rows, columns) = (subquery.subquery.clone(), subquery.subquery.schema().clone());
+                let mut values = columns_of(&columns).collect_vec();
+                count_nanoseconds(expr, &coarse, schema)?;
+                count_nanoseconds(&mut values[0], &coarse, &columns)?;
+                subquery.subquery = project_as(rows.into(), values, &columns)?.data.into();
+                return Ok(());
+            }
             choose_types(&mut operands, Meeting::Compared)?;
             convert(expr, &operands[0].data_type, schema)?;
             convert_rows(&mut subquery.subquery, std::slice::from_ref(&operands[1].data_type))
@@ -235,7 +246,7 @@ fn in_operation(BinaryExpr { left, op, right }: &mut BinaryExpr, schema: &DFSche
     let mut operands = [&mut **left, &mut **right];
     match &types {
         [one, other] if one.is_temporal() && other.is_temporal() && *op == Minus => {
-            unify(operands.into(), Meeting::Chosen, schema)
+            unify(operands.into(), Meeting::Compared, schema)
         }
         // DataFusion would compute with decimals, whose quotient has a fraction.
         [DataType::UInt64, signed] | [signed, DataType::UInt64] if signed.is_signed_integer() => {
@@ -274,6 +285,9 @@ pub fn alike_arguments(function: &str) -> Option<(usize, Meeting)> {
     })
 }
 
+const OF_DOUBLES: &str = "acos acosh asin asinh atan atan2 atanh cbrt cos cosh cot degrees exp ln log10 log2 radians sin \
+    sinh sqrt tan tanh";
+
 fn in_call(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
     match (function, &mut *arguments) {
         ("nullif", values) => {
@@ -310,6 +324,32 @@ fn in_call(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<
                 && (items.data_type().is_temporal() || items.data_type().is_floating()) =>
         {
             convert(list, &DataType::new_list(DataType::Utf8, true), schema)?
+        }
+        // 1.005 rounds as it is written, not as the double just below it.
+        ("round" | "trunc", [value @ Expr::Literal(ScalarValue::Float64(_), _), _])
+            if let Some((whole, scale @ 1..)) = digits_of(value)
+                && whole + scale <= DOUBLE_DIGITS =>
+        {
+            convert(value, &DataType::Decimal128((whole + scale + 1) as u8, scale), schema)?
+        }
+        // DataFusion would compute only the seven digits of a FLOAT.
+        (_, values) if OF_DOUBLES.split(' ').any(|name| name == function) => {
+            for value in values {
+                if value.get_type(schema)? == DataType::Float32 {
+                    convert(value, &DataType::Float64, schema)?
+                }
+            }
+        }
+        // Any timestamp with a zone would be cast to nanoseconds, which end in 2262.
+        ("to_char", [time, Expr::Literal(format, _)])
+            if matches!(time.get_type(schema)?, DataType::Timestamp(unit, Some(zone)) if unit < TimeUnit::Nanosecond && &*zone == UTC)
+                && !format.to_string().contains(['z', 'Z', '+']) =>
+        {
+            convert(time, &TIMESTAMP, schema)?
+        }
+        // Going backwards, DataFusion gives too few items if a bound lies outside the list, and too many for a bound of 0.
+        ("array_slice", [_, _, _, step]) if !matches!(step, Expr::Literal(ScalarValue::Int64(Some(1..)), _)) => {
+            return plan_err!("the step of a slice must be a positive constant; to go backwards, write list_reverse");
         }
         // As a double, an integer of over 15 digits would be rounded.
         ("trunc", [value, ..]) if value.get_type(schema)?.is_integer() => {
@@ -358,25 +398,27 @@ fn with_usual_type(part: Expr, schema: &DFSchema) -> Result<Expr> {
     })
 }
 
-fn compare(mut values: Vec<&mut Expr>, schema: &DFSchema) -> Result<()> {
+fn compare(values: Vec<&mut Expr>, schema: &DFSchema) -> Result<()> {
     let operands: Vec<_> = values.iter().map(|value| Operand::of(value, schema)).try_collect()?;
-    let may_be_far = |(value, operand): (&&mut Expr, &Operand)| {
-        let is_column = value.any_column_refs() || value.contains_outer();
-        operand.is_far || is_column && !operand.is_in_nanoseconds() && !operand.data_type.is_null()
-    };
-    if let Some(fine) = operands.iter().find(|operand| operand.is_in_nanoseconds())
-        && operands.iter().all(Operand::may_be_timestamp)
-        && values.iter().zip(&operands).any(may_be_far)
-    {
-        for (value, operand) in values.iter_mut().zip(&operands) {
-            if !operand.is_in_nanoseconds() {
-                convert(value, &in_microseconds(&fine.data_type), schema)?;
-            }
-            **value = NANOSECONDS.call([std::mem::take(*value)]);
-        }
-        return Ok(());
+    match beside_nanoseconds(&operands) {
+        Some(coarse) => values.into_iter().try_for_each(|value| count_nanoseconds(value, &coarse, schema)),
+        None => unify(values, Meeting::Compared, schema),
     }
-    unify(values, Meeting::Compared, schema)
+}
+
+/// The type for the other times, if some are in nanoseconds and others may lie beyond what those reach.
+fn beside_nanoseconds(operands: &[Operand]) -> Option<DataType> {
+    let fine = operands.iter().find(|operand| operand.is_in_nanoseconds())?;
+    let applies = operands.iter().all(Operand::may_be_timestamp) && operands.iter().any(Operand::may_be_far);
+    applies.then(|| in_microseconds(&fine.data_type))
+}
+
+fn count_nanoseconds(time: &mut Expr, coarse: &DataType, schema: &DFSchema) -> Result<()> {
+    if !Operand::of(time, schema)?.is_in_nanoseconds() {
+        convert(time, coarse, schema)?;
+    }
+    *time = NANOSECONDS.call([std::mem::take(time)]);
+    Ok(())
 }
 
 /// Casts values that must have one type, so far that DataFusion can finish without a loss.

@@ -1,0 +1,14 @@
+# Casts misread text, and made lists of anything
+
+**Showed.** `'90'::INTERVAL` was 90 months, and `'1030'::TIME` 1,030 nanoseconds. `'2027-01-04 23:30:00-05:00'::DATE` was the 5th.
+`TRY_CAST` gave NULL for `2027-01-04 9:05`, `2027/1/4`, `.5` and `1e3`, and for the JSON string `"5"`. `'[a,b]'::VARCHAR[]` was a list of
+one text. Text was cut to the unit of a coarse time that it was compared with. Decimals of over 38 digits were cut and not rounded.
+
+**Cause.** Arrow's casts have defaults of their own, and `cast_to_type` went round what we do about them.
+
+**Fix.** Such text is respelled before the cast. A cast of one value to a list is refused, and so is `cast_to_type`.
+
+**Cost.** Those refusals. Text that is cast to a date is the day that is written, which may differ from the day of that text as a
+timestamp, as in Spark.
+
+**Tests.** `test_a_constant_and_a_column_give_what_duckdb_does` and `test_what_would_be_wrong_is_an_error`, in `tests/test_corners.py`.

@@ -1,0 +1,16 @@
+# Nanoseconds could not meet the year 9999
+
+**Showed.** A column that pandas wrote failed the job beside one with `9999-12-31`, in `UNION`, `CASE`, `coalesce`, `USING`, `EXCEPT`
+and `IN (SELECT ...)`. `date_format` and `dayname` failed for that year in any timestamp with a zone, as Delta's are.
+
+**Cause.** The values met as nanoseconds, which end in 2262.
+
+**Fix.** Keys and subqueries are compared as counts of nanoseconds, as other comparisons were. Where the two become one result, that
+has microseconds, by a cast that checks each value. `to_char` is given a time in UTC without its zone, unless the format shows it.
+
+**Cost.** No type holds both, and the type is chosen before any row is read. So a value with a part of a microsecond now fails the job
+if it shares a result with a coarser column, where it passed before. Cast that column to `TIMESTAMP(9)`. A join by `USING` of the two
+gets no runtime filter.
+
+**Tests.** `test_nanoseconds_meet_the_year_9999` in `tests/test_corners.py`, and
+`test_a_column_of_nanoseconds_can_share_a_result_with_the_year_9999` in `tests/test_implied_casts.py`.

@@ -1,0 +1,11 @@
+# Bound values went to other places than were meant
+
+**Showed.** `name LIKE '%?%' AND id = ?` with two values compared `id` with the first. `SELECT ?, $1` gave the first value twice.
+
+**Cause.** Values without a place were ignored, and each `?` was numbered without regard to a `$1`.
+
+**Fix.** Both are refused.
+
+**Cost.** Those refusals.
+
+**Tests.** `test_values_that_may_be_meant_for_other_places_are_refused`, in `tests/test_flight.py`.

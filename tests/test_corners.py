@@ -1,0 +1,143 @@
+"""Casts, literals and functions in the corners where Arrow's and DataFusion's give other values than users expect."""
+
+import datetime
+from decimal import Decimal
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from answers import Tables
+
+cases = pytest.mark.parametrize
+
+MORNING = datetime.datetime(2027, 1, 4, 10)
+
+
+@pytest.fixture(scope="module")
+def declaration(tmp_path_factory):
+    columns = {
+        "id": [1, 2],
+        "ns": pa.array([MORNING, None], pa.timestamp("ns")),
+        "fine": pa.array([1_799_056_800_000_000_001, None], pa.timestamp("ns")),
+        "until": pa.array([MORNING, datetime.datetime(9999, 12, 31)], pa.timestamp("us", "UTC")),
+        "clock": pa.array([datetime.time(10), None], pa.time32("ms")),
+        "half": pa.array([2.5, float("nan")]).cast(pa.float16()),
+        "price": pa.array([Decimal("-0.07"), Decimal("-0.08")], pa.decimal128(5, 2)),
+        "huge": pa.array([Decimal("1.55"), Decimal("-2." + "0" * 37 + "1")], pa.decimal256(76, 38)),
+    }
+    file = tmp_path_factory.mktemp("tables") / "t.parquet"
+    pq.write_table(pa.table(columns), file)
+    return f"CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION '{file}';"
+
+
+@pytest.fixture
+def answer(cluster, declaration):
+    """The sorted lines of a query's CSV, without the header."""
+
+    def lines(query):
+        done = cluster.run(declaration + query, arguments=["--format", "csv"])
+        return sorted(done.stdout.decode().splitlines()[1:])
+
+    return lines
+
+
+@cases(
+    ("value", "texts"),
+    [
+        ("TRY_CAST({} AS INT)", [".5", "-.5", "1e3", "1.5E1", "1e-2", "e", ".", "1e30"]),
+        ("TRY_CAST({} AS DATE)", ["2027-01-04 23:30:00-05:00", "2027-01-04T00:30:00.5+02", "2027/1/4", "2027-13-4"]),
+        ("TRY_CAST({} AS TIMESTAMP)", ["2027-01-04 9:05", "2027-1-4 9:05:07.25", "2027/01/04", "2027-01-04 9:05 PM"]),
+        ("TRY_CAST({} AS TIME)::VARCHAR", ["1030", "0", "10:30", "2027-01-04 10:30:15.5"]),
+        ("epoch(TRY_CAST({} AS INTERVAL))", ["90", "1.5", "01:30:00", "1 day -01:30:05.5", "14 months", "-1 year"]),
+        ("extract(millisecond FROM {}::INTERVAL)", ["7.5 seconds", "-61.25 seconds", "1 day 59.999 seconds"]),
+        ("extract(microsecond FROM {}::TIMESTAMP - TIMESTAMP '2027-01-04')", ["2027-01-04 10:30:15.123456"]),
+        ("{} ILIKE 'istanbul'", ["İSTANBUL", "İstanbul", "Istanbul", "ıstanbul"]),
+        ("'izmir ç' ILIKE {}", ["İZ%", "%İ_ Ç", "İİ%"]),
+        ("regexp_replace('<b>x</b> ~-', {}, '', 'g')", [r"\<[^>]*\>", "[b~~x]", "[+--]", r"\\<"]),
+        ("regexp_matches('a', {})", [r"\<a\>", "a"]),
+        ("({} -> 'a')::VARCHAR", ['{"a": [1, {"b" : "x y"}]}', r'{"a": ["\" " , 2]}', '{"a": "x y"}']),
+        ("TRY_CAST({} -> 'a' AS INT)", ['{"a": "5"}', '{"a": 5}', '{"a": null}']),
+        ("map_extract(MAP {{'a': 1, 'b': NULL}}, {})", ["a", "b", "c"]),
+        ("list_position(['-0.0'::DOUBLE], {}::DOUBLE)", ["0", "-0.0", "1"]),
+        ("sqrt({}::FLOAT)::DECIMAL(20, 12)", ["2"]),
+        ("({}::INT + 1, 2) IN ((2, 2), (-1, 2))", ["1", "-2", "5"]),
+    ],
+)
+def test_a_constant_and_a_column_give_what_duckdb_does(cluster, tmp_path, value, texts):
+    tables = Tables(tmp_path).add("texts", pa.table({"s": texts}))
+    tables.check(cluster, f"SELECT s, {value.format('s')} AS v FROM texts")
+    constants = [value.format(f"'{text}'") + f" AS v{at}" for at, text in enumerate(texts)]
+    tables.check(cluster, f"SELECT {', '.join(constants)}")
+
+
+@cases(
+    ("value", "expected"),
+    [
+        ("epoch(-INTERVAL '1 day 2 hours'), epoch(INTERVAL '-01:30')", "-93600.0,-5400.0"),
+        ("0.1 + 0.2 = 0.3, floor(0.29 * 100), 0.3 % 0.1, 0.1 * 0.1 * 0.1 = 0.001", "true,29.0,0.0,true"),
+        ("round(1.005, 2)::DOUBLE, trunc(0.29, 2)::DOUBLE, round(9.99, 1)::DOUBLE", "1.01,0.29,10.0"),
+        ("to_date('2027-02', '%Y-%m'), to_date('01/02/69', '%m/%d/%y')", "2027-02-01,1969-01-02"),
+        ("to_time('10:00:01.5', '%T.%f')::VARCHAR, to_time('1 PM', '%I %p')::VARCHAR", "10:00:01.5,13:00:00"),
+        ("encode('a', 'base64'), length(X'C3A9'), length(X'FF')", "YQ==,2,1"),
+        ("'ΟΔΟΣ' ILIKE 'οδος'", "true"),
+    ],
+)
+def test_a_constant_means_what_is_written(answer, value, expected):
+    assert answer(f"SELECT {value}") == [expected]
+
+
+@cases(
+    ("query", "expected"),
+    [
+        ("SELECT median(price), median(DISTINCT price) = -0.075 FROM t", ["-0.075,true"]),
+        ("SELECT median(price) OVER (ORDER BY id) FROM t", ["-0.070", "-0.075"]),
+        ("SELECT median(price) OVER () FROM t", ["-0.075", "-0.075"]),
+        ("SELECT count(id ORDER BY ns), avg(id ORDER BY ns), bit_or(id ORDER BY ns) FROM t", ["2,1.5,3"]),
+        ("SELECT huge::INT, floor(huge), ceil(huge) FROM t", ["-2,-3,-2", "2,1,2"]),
+        ("SELECT max(half) OVER (), half * 2 FROM t", ["NaN,5.0", "NaN,NaN"]),
+        ("SELECT clock >= '10:00:00.0001' FROM t WHERE id = 1", ["false"]),
+        ("SELECT date_format(until, '%Y'), dayname(until) FROM t", ["2027,Monday", "9999,Friday"]),
+        ("SELECT count(*) FROM t GROUP BY ROLLUP (id * (0.1 + 0.2), extract(millisecond FROM ns - ns))", [*"11112"]),
+    ],
+)
+def test_a_column_keeps_its_digits(answer, query, expected):
+    assert answer(query) == expected
+
+
+@cases(
+    "call", ["avg(x)", "avg(DISTINCT x)", "avg(x) FILTER (WHERE x <> 1)", "avg(x) OVER ()", "avg(x::DECIMAL(30, 5))"]
+)
+def test_an_average_of_exact_numbers_is_not_rounded_on_the_way(answer, call):
+    values = "(VALUES (9223372036854775807), (256), (NULL), (-9223372036854775808)) v(x)"
+    assert set(answer(f"SELECT {call} FROM {values}")) == {"85.0"}
+
+
+@cases(
+    ("query", "expected"),
+    [
+        ("SELECT year(coalesce(ns, until)) FROM t", "2027 9999"),
+        ("SELECT year(CASE WHEN id = 1 THEN ns ELSE until::DATE END) FROM t", "2027 9999"),
+        ("SELECT year(until) FROM t FULL JOIN (SELECT ns AS until FROM t WHERE id = 1) n USING (until)", "2027 9999"),
+        ("SELECT id FROM t WHERE until IN (SELECT ns FROM t)", "1"),
+        ("SELECT count(*) FROM t WHERE fine IN (SELECT until FROM t)", "0"),
+        ("SELECT count(*) FROM (SELECT until FROM t EXCEPT SELECT fine FROM t)", "2"),
+        ("SELECT extract(nanosecond FROM fine - until) FROM t WHERE id = 1", "1"),
+    ],
+)
+def test_nanoseconds_meet_the_year_9999(answer, query, expected):
+    assert answer(query) == expected.split()
+
+
+@cases(
+    ("value", "code", "words"),
+    [
+        ("coalesce(fine, until)", 1, "cannot hold all of it"),
+        ("'[a,b]'::VARCHAR[]", 2, "cannot be cast to a list"),
+        ("TRY_CAST(id AS INT[])", 2, "cannot be cast to a list"),
+        ("list_slice([1, 2], 5, 1, -1)", 2, "positive constant"),
+        ("cast_to_type(2.7, id)", 2, "cast_to_type"),
+        (r"""json_extract_string('{"a\\b": ' || id || '}', '$."a\\b"')""", 1, "a JSON path is"),
+    ],
+)
+def test_what_would_be_wrong_is_an_error(cluster, declaration, value, code, words):
+    assert words in cluster.run(f"{declaration}SELECT {value} FROM t", code=code).stderr
