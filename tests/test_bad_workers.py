@@ -228,10 +228,7 @@ def test_a_task_that_hangs_on_several_workers_mounts_gets_another_attempt(tmp_pa
         assert answer(job.wait(patience_s=60)) == sum(range(20_000))
 
 
-MOUNT_LOOKS_NEW = pytest.mark.xfail(reason="a bare mount point looks like a new table's empty folder", strict=True)
-
-
-@pytest.mark.parametrize("table_is", ["old", "new", "the mount", pytest.param("a new mount", marks=MOUNT_LOOKS_NEW)])
+@pytest.mark.parametrize("table_is", ["old", "new", "the mount", "a new mount"])
 def test_one_worker_without_the_outputs_mount_costs_only_retries(tmp_path, table_is):
     """For one worker of three the table's path leads to a folder of its own, where no file of the job may count."""
     for folder in ("in", "out", "elsewhere/out/t" if "mount" in table_is else "elsewhere/out"):

@@ -87,6 +87,29 @@ def test_exit_0_means_the_rows_are_in_the_table_even_if_its_log_was_cleaned_mean
     assert who_is_in(table).count("job") == (not reads_it)
 
 
+@pytest.mark.parametrize("others_day, code", [(2, 0), (3, 0), (1, 1)])
+def test_a_job_that_reads_its_table_needs_no_old_log_to_tell_that_its_partition_is_unchanged(
+    tmp_path, others_day, code
+):
+    table = tmp_path / "t"
+
+    def add(day, **how):
+        deltalake.write_deltalake(table, pa.table({"who": ["other"], "day": [day]}), mode="append", **how)
+
+    add(1, partition_by=["day"], configuration=SHORT_LOG), add(2)
+    query = f"SELECT 'job' AS who, day FROM '{table}' WHERE day = 1"
+    with Cluster(tmp_path, workers=0) as cluster:
+        job = cluster.submit(f"COPY ({query}) TO '{table}' STORED AS DELTA OPTIONS ('replace_where' 'day = 1')")
+        wait_for_state(cluster, job, "queued")
+        add(others_day)
+        while (table / f"_delta_log/{2:020}.json").exists():
+            add(2)
+        cluster.add_worker()
+        job.wait(code)
+    in_day_1 = [row["who"] for row in read_delta(table).to_pylist() if row["day"] == 1]
+    assert in_day_1 == (["other", "other"] if code else ["job"])
+
+
 def test_an_overwrite_is_not_misled_by_late_commits_under_names_that_were_cleaned(tmp_path, s3):
     """No reader sees those commits. A job that followed them would miss the true ones, and leave their rows in the table."""
     table, reached, go_on = s3.bucket("out") / "t", threading.Event(), threading.Event()
@@ -187,16 +210,118 @@ def test_a_vacuum_while_the_intent_is_being_logged_fails_the_job(tmp_path, s3):
     assert who_is_in(table) == ["other"]
 
 
-@pytest.mark.xfail(reason="no store can create a commit on condition that other files exist", strict=True)
-def test_a_vacuum_while_the_commit_is_on_its_way_does_not_break_the_table(tmp_path, s3):
+def vacuum_in_silence(table):
+    """As a VACUUM does that writes no commit of its own, or has written it before."""
+    files = list(table.rglob("reweave.*"))
+    assert files
+    files[0].unlink()
+
+
+@pytest.mark.parametrize("write", [append, overwrite])
+@pytest.mark.parametrize("harm", [vacuum, vacuum_in_silence])
+def test_a_vacuum_while_the_commit_is_on_its_way_does_not_break_the_table(tmp_path, s3, harm, write):
+    """The job fails, the table has its earlier rows, and the id has not committed."""
+    table, held = s3.bucket("out") / "t", HeldCommit()
+    append_as_another_program(table)
+    with proxy_before(s3, held) as env, Cluster(tmp_path, workers=1, env=env) as cluster:
+        job = cluster.submit(write("s3://out/t"))
+        assert held.reached.wait(120)
+        harm(table)
+        held.go_on.set()
+        assert "VACUUM" in job.wait(1).stderr
+        assert who_is_in(table) == ["other"]
+        cluster.run(write("s3://out/t"), id=job.id, code=1)
+    deltalake.DeltaTable(table).create_checkpoint()
+    with Cluster(tmp_path / "another", workers=1, env=s3.env) as cluster:
+        cluster.run(write("s3://out/t"), id=job.id)
+    assert who_is_in(table) == (["job", "other"] if write is append else ["job"])
+
+
+@pytest.mark.parametrize("is_new", [False, True], ids=["old-table", "new-table"])
+@pytest.mark.parametrize("held_at", [".tried", ".json"])
+def test_a_job_that_a_successor_has_failed_is_not_committed_by_a_late_request(tmp_path, s3, held_at, is_new):
+    """Only a commit that is already on its way takes an empty version to bar."""
+    table, reached, go_on = s3.bucket("out") / "t", threading.Event(), threading.Event()
+    append_as_another_program(table, times=not is_new)
+
+    def hold(method, path, _):
+        if method == "PUT" and path.endswith(held_at):
+            reached.set()
+            go_on.wait(120)
+
+    with (
+        proxy_before(s3, hold) as env,
+        Cluster(tmp_path, workers=1, coordinators=2, env=s3.env, coordinator_env=env) as cluster,
+    ):
+        job = cluster.submit(append("s3://out/t"))
+        assert reached.wait(120)
+        vacuum_in_silence(table)
+        cluster.coordinator.process.pause()
+        assert "VACUUM" in job.wait(1).stderr
+        go_on.set()
+        cluster.coordinator.process.resume()
+        wait_for(lambda: "standing by" in cluster.coordinator.process.output(), "it to find out")
+    versions = len(list(table.glob("_delta_log/*.json")))
+    assert versions == (not is_new) + (held_at == ".json")
+    assert not versions or who_is_in(table) == ["other"] * (not is_new)
+
+
+def test_a_commit_that_is_undone_gives_back_the_tables_columns_and_partitions(tmp_path):
+    table = tmp_path / "t"
+    deltalake.write_deltalake(table, pa.table({"day": ["a b%", None], "n": [1, 2]}), partition_by=["day"])
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_commit")) as cluster:
+        job = cluster.submit(overwrite(table) + " OPTIONS ('overwrite_schema' 'true')")
+        cluster.coordinator.process.wait()
+        vacuum_in_silence(table)
+        cluster.coordinator.start()
+        assert "undone" in job.wait(1).stderr
+        rows = [{"day": "a b%", "n": 1}, {"day": None, "n": 2}]
+        assert cluster.query(f"SELECT day, n FROM '{table}' ORDER BY n").rows.to_pylist() == rows
+    assert read_delta(table).sort_by("n").to_pylist() == rows
+
+
+def test_a_broken_commit_that_others_have_built_on_is_no_success_until_its_file_is_back(tmp_path):
+    table = tmp_path / "t"
+    append_as_another_program(table)
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_commit")) as cluster:
+        job = cluster.submit(overwrite(table))
+        cluster.coordinator.process.wait()
+        append_as_another_program(table, "later")
+        (file,) = table.glob("reweave.*")
+        file.rename(tmp_path / "backup")
+        cluster.coordinator.start()
+        assert "to be repaired" in job.wait(75).stderr
+        (tmp_path / "backup").rename(file)
+        cluster.run("SELECT 1")
+        wait_for_state(cluster, job, "succeeded")
+    assert who_is_in(table) == ["job", "later"]
+
+
+def test_a_commit_whose_files_were_rightly_replaced_and_vacuumed_is_a_success(tmp_path):
+    table = tmp_path / "t"
+    append_as_another_program(table)
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_commit")) as cluster:
+        job = cluster.submit(append(table))
+        cluster.coordinator.process.wait()
+        deltalake.DeltaTable(table).optimize.compact()
+        vacuum(table)
+        cluster.coordinator.start()
+        job.wait()
+    assert who_is_in(table) == ["job", "other"]
+
+
+@pytest.mark.xfail(reason="nothing tells a writer what a VACUUM has resolved to delete", strict=True)
+def test_a_vacuum_that_listed_the_table_before_the_commit_does_not_break_it_afterwards(tmp_path, s3):
     table, held = s3.bucket("out") / "t", HeldCommit()
     append_as_another_program(table)
     with proxy_before(s3, held) as env, Cluster(tmp_path, workers=1, env=env) as cluster:
         job = cluster.submit(append("s3://out/t"))
         assert held.reached.wait(120)
-        vacuum(table)
+        spare = deltalake.DeltaTable(table).vacuum(0, dry_run=True, enforce_retention_duration=False, full=True)
         held.go_on.set()
-        job.wait(None)
+        job.wait()
+    for file in spare:
+        (table / file).unlink()
     assert "LOST" not in who_is_in(table)
 
 
@@ -228,15 +353,20 @@ def test_a_job_whose_table_is_deleted_while_it_commits_lets_its_client_and_its_p
     assert sorted(table.rglob("*")) == files
 
 
-@pytest.mark.xfail(reason="a deleted table cannot be told from an absent mount", strict=True)
-def test_a_job_whose_table_is_deleted_for_good_ends(tmp_path):
+@pytest.mark.parametrize("step", ["after_intent", "after_commit"])
+def test_a_job_whose_table_is_deleted_for_good_is_forgotten_as_an_ended_one_is(tmp_path, step):
+    """Both steps leave the same evidence, so neither 0 nor 1 may be given. But the job must not be kept for ever."""
     append_as_another_program(tmp_path / "t")
-    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_intent")) as cluster:
+    how = {"coordinator_env": crash_at(step), "coordinator_arguments": ["--retention", "5s"]}
+    with Cluster(tmp_path, workers=1, **how) as cluster:
         job = cluster.submit(overwrite(tmp_path / "t"))
         cluster.coordinator.process.wait()
         shutil.rmtree(tmp_path / "t")
         cluster.coordinator.start()
-        job.wait(1)
+        job.wait(75)
+        wait_for(lambda: not cluster.records("jobs"), "the job to be forgotten", patience_s=60)
+        assert not (tmp_path / "t").exists()
+        cluster.run(overwrite(tmp_path / "t"), id=job.id)
 
 
 @pytest.mark.parametrize("is_new", [False, True], ids=["old-table", "new-table"])

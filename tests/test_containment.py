@@ -496,12 +496,11 @@ def test_a_local_query_may_fill_most_of_its_disk_and_is_told_if_that_is_too_smal
     assert "do not fit in --dir" in run_local(tmp_path, HASHES.format(20_000_000), arguments=arguments, code=1).stderr
 
 
-@pytest.mark.xfail(reason="a full output folder uses up a task's attempts at once", strict=True)
 def test_a_copy_waits_for_room_in_its_output_folder(tmp_path, small_disk):
     with Cluster(tmp_path, workers=2) as cluster:
         assert disks.fill(small_disk)
         job = cluster.submit(APPEND.format(small_disk / "t"))
-        wait_for(lambda: not job.client.running or cluster.events(job).of("task_failed"), "a write to fail")
+        wait_for(lambda: not job.client.running or cluster.events(job).of("task_stopped"), "a write to fail")
         time.sleep(5)
         disks.free(small_disk)
         job.wait()

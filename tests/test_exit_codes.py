@@ -13,6 +13,7 @@ import urllib.request
 
 import adbc_driver_manager as adbc
 import pytest
+from faults.proxy import proxy_before
 from harness import REWEAVE, Cluster, Process, read_delta, reweave, wait_for
 from harness.clients import TOKENS, flight, guarded_cluster
 from harness.processes import PATIENCE_S, environment
@@ -133,6 +134,29 @@ def test_the_shell_goes_on_once_nobody_reads_its_rows(tmp_path):
 def test_the_shell_does_not_deny_an_earlier_statements_commit(cluster, tmp_path, later):
     done = cluster.command("sql", "-c", f"{append_to(tmp_path / 't')}; {later}", check=False)
     assert done.returncode == 75 and "already made 1 commit" in done.stderr
+
+
+def test_a_signal_that_is_too_late_for_one_file_stops_the_shell_before_the_next(tmp_path, s3):
+    s3.bucket("out")
+    (tmp_path / "first.sql").write_text(append_to("s3://out/t"))
+    reached, go_on = threading.Event(), threading.Event()
+
+    def hold_the_commit(method, path, _):
+        if method == "PUT" and path.endswith(".json"):
+            reached.set()
+            go_on.wait(120)
+
+    command = [REWEAVE, "sql", "--workers=1", "first.sql", "-c", append_to("next")]
+    with (
+        proxy_before(s3, hold_the_commit) as env,
+        Process(command, tmp_path / "shell.log", env=env, cwd=tmp_path) as shell,
+    ):
+        assert reached.wait(120)
+        shell.signal(signal.SIGTERM)
+        wait_for(lambda: "too late" in shell.output(), "the cancel to be refused")
+        go_on.set()
+        assert shell.wait() == 75
+    assert not (tmp_path / "next/_delta_log").exists()
 
 
 def test_a_new_id_is_advised_only_if_the_old_one_committed_nothing(cluster, tmp_path):

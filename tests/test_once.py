@@ -139,6 +139,26 @@ def test_a_cluster_does_not_repeat_a_failure_of_an_id_that_has_committed(tmp_pat
     assert who_is_in(table) == ["job", "other"]
 
 
+@pytest.mark.parametrize("trouble, code", [("slow", 0), ("denied", 75)])
+def test_a_failure_is_not_repeated_until_the_table_has_answered(tmp_path, s3, trouble, code):
+    table, has_trouble = s3.bucket("out") / "t", threading.Event()
+    append_as_another_program(table)
+    script = append("s3://out/t").replace("'job' AS who", f"* FROM '{tmp_path}/in.csv'")
+
+    def misbehave(method, path, _):
+        if has_trouble.is_set() and trouble == "slow" and path.endswith("_last_checkpoint"):
+            time.sleep(6)
+        return 403 if has_trouble.is_set() and trouble == "denied" else None
+
+    with proxy_before(s3, misbehave) as env, Cluster(tmp_path / "a", 0, env=env) as cluster:
+        cluster.run(script, id="monday", code=1)
+        (tmp_path / "in.csv").write_text("who\njob\n")
+        with Cluster(tmp_path / "b", 1, env=s3.env) as other:
+            other.run(script, id="monday")
+        has_trouble.set()
+        cluster.run(script, id="monday", code=code)
+
+
 @pytest.mark.parametrize("store", ["folder", "bucket"])
 def test_an_id_is_not_called_failed_while_its_table_may_not_be_read(tmp_path, s3, store):
     """An id that was made up for the run has no past, so there the denial is a plain failure."""
@@ -150,6 +170,29 @@ def test_an_id_is_not_called_failed_while_its_table_may_not_be_read(tmp_path, s3
         assert "may have committed" in run_local(tmp_path, script, id="monday", env=env, code=75).stderr
         assert reweave("sql", "-c", script, "--workers", 1, env=env, check=False).returncode == 1
     assert who_is_in(table) == ["job"]
+
+
+@pytest.mark.parametrize("harm", ["cut", "unknown_feature"])
+def test_an_id_that_has_committed_is_not_called_failed_while_a_later_commit_cannot_be_read(tmp_path, table, harm):
+    run_local(tmp_path, append(table), id="monday")
+    protocol = {"minReaderVersion": 3, "minWriterVersion": 7, "readerFeatures": ["new"], "writerFeatures": ["new"]}
+    later = json.dumps({"protocol": protocol})
+    (table / f"_delta_log/{2:020}.json").write_text(later[:20] if harm == "cut" else later)
+    run_local(tmp_path, append(table), id="monday", code=75)
+    run_local(tmp_path, append(table), id="mon", code=1)
+
+
+def test_an_id_that_has_committed_is_not_called_failed_when_the_log_is_cleaned_as_it_is_read(tmp_path, s3):
+    append_as_another_program(s3.bucket("out") / "t")
+    run_local(tmp_path, append("s3://out/t"), id="monday", env=s3.env)
+    misses = [404] * 3
+
+    def miss_a_commit(method, path, _):
+        return misses.pop() if misses and method == "GET" and path.endswith(f"{1:020}.json") else None
+
+    with proxy_before(s3, miss_a_commit) as env:
+        run_local(tmp_path, append("s3://out/t"), id="monday", env=env)
+    assert not misses
 
 
 @pytest.mark.parametrize("earlier, code", [(None, 1), ("cluster", 0), ("local", 2)])
@@ -174,6 +217,16 @@ def test_a_cancel_does_not_give_exit_1_until_the_table_has_answered(tmp_path, s3
             lambda: codes.append(cluster.run(script, id="monday", code=None).code) or codes[-1] != 75, "an outcome"
         )
     assert (codes[-1], who_is_in(table)) == (code, ["job", "other"] if earlier else ["other"])
+
+
+def test_a_cancelled_run_reports_the_commit_that_another_run_of_its_id_has_made(tmp_path, table):
+    with Cluster(tmp_path / "a", 0) as a, Cluster(tmp_path / "b", 1) as b:
+        late = a.submit(append(table), id="monday")
+        wait_for_state(a, late, "queued")
+        b.run(append(table), id="monday")
+        a.command("cancel", late.id)
+        assert "had already committed" in late.wait().stderr
+    assert who_is_in(table) == ["job", "other"]
 
 
 @pytest.mark.parametrize("is_cancelled", [False, True])
@@ -284,12 +337,9 @@ def test_an_older_state_does_not_replay_an_overwrite_over_newer_rows(tmp_path, t
     assert (who_is_in(table), deltalake.DeltaTable(table).version()) == (["tuesday"], 2)
 
 
-no_evidence = pytest.mark.xfail(reason="nothing that outlives the state knows of the cancel", strict=True)
-
-
-@pytest.mark.parametrize("worker", ["remembering", pytest.param("forgetful", marks=no_evidence)])
+@pytest.mark.parametrize("worker", ["remembering", "forgetful"])
 def test_an_older_state_does_not_run_a_job_that_was_cancelled_since(tmp_path, table, worker):
-    """No table knows of a cancel. But the worker has heard of later entries of the log, so the state must be old."""
+    """No table's log knows of a cancel. But the job's marker is gone, and a worker may have heard of later entries."""
     with Cluster(tmp_path, workers=1, coordinator_arguments=["--max-running", 1]) as cluster:
         blocker = cluster.submit("SELECT max(md5(CAST(value AS VARCHAR))) FROM range(10000000000)")
         wait_for_state(cluster, blocker, "running")
@@ -309,6 +359,80 @@ def test_an_older_state_does_not_run_a_job_that_was_cancelled_since(tmp_path, ta
         wait_for_state(cluster, job, "failed", "cancelled", "succeeded")
         cluster.query("SELECT 1")
     assert who_is_in(table) == ["other"]
+
+
+@pytest.mark.parametrize("is_new", [False, True], ids=["old-table", "new-table"])
+@pytest.mark.parametrize("store", ["folder", "bucket", "bucket-without-deletes"])
+def test_an_older_state_does_not_run_a_job_that_has_failed_since(tmp_path, s3, store, is_new):
+    """Its user has been told to run it again under a new id. It leaves neither a version nor a table behind."""
+    table = s3.bucket("out") / "t"
+    append_as_another_program(table, times=not is_new)
+    (s3.bucket("input") / "0.csv").write_text("who\njob\n")
+    script = append(table if store == "folder" else "s3://out/t").replace("'job' AS who", "* FROM 's3://input/0.csv'")
+
+    def refuse_deletes(method, *_):
+        return 403 if store == "bucket-without-deletes" and method in ("DELETE", "POST") else None
+
+    with proxy_before(s3, refuse_deletes) as env, Cluster(tmp_path, workers=0, env=env) as cluster:
+        job = cluster.submit(script)
+        wait_for_state(cluster, job, "queued")
+        copy_state(cluster)
+        (s3.root / "input").rename(s3.root / "away")
+        worker = cluster.add_worker()
+        job.wait(1)
+        worker.process.kill()
+        (s3.root / "away").rename(s3.root / "input")
+        restart_on_the_copy(cluster)
+        worker.start()
+        cluster.run(script, id=job.id, code=1)
+    assert len(list(table.glob("_delta_log/*.json"))) == (not is_new)
+
+
+@pytest.mark.xfail(reason="only the state and the table's folder can know of a cancel", strict=True)
+def test_an_older_state_does_not_run_a_job_that_was_cancelled_while_its_table_was_down(tmp_path, s3):
+    table, is_down = s3.bucket("out") / "t", threading.Event()
+    append_as_another_program(table)
+    with (
+        proxy_before(s3, lambda *_: 503 if is_down.is_set() else None) as env,
+        Cluster(tmp_path, 0, env=env) as cluster,
+    ):
+        job = cluster.submit(append("s3://out/t"))
+        wait_for_state(cluster, job, "queued")
+        copy_state(cluster)
+        is_down.set()
+        cluster.command("cancel", job.id)
+        restart_on_the_copy(cluster)
+        is_down.clear()
+        cluster.add_worker()
+        wait_for_state(cluster, job, "failed", "cancelled", "succeeded")
+    assert who_is_in(table) == ["other"]
+
+
+def test_a_worker_shows_that_a_state_is_old_which_was_saved_while_no_coordinator_ran(tmp_path):
+    """Each start from that backup gives its term the same number, and its jobs the same numbers as those that are lost."""
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.coordinator.process.kill()
+        shutil.copytree(cluster.state, cluster.folder / "saved-state")
+        cluster.coordinator.start()
+        cluster.query("SELECT 1")
+        restart_on_the_copy(cluster)
+        assert cluster.query("SELECT 2 AS n").rows.to_pylist() == [{"n": 2}]
+        assert "--state is older" in cluster.coordinator.process.output()
+
+
+@pytest.mark.parametrize("harm", ["deleted", "emptied", "flipped"])
+def test_an_id_whose_record_in_the_history_is_lost_asks_its_table(tmp_path, table, harm):
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.run(append(table), id="monday")
+        wait_for((record := cluster.state / "jobs/monday").exists, "the job to be archived")
+        archived = int(newest_entry(cluster))
+        wait_for(lambda: int(newest_entry(cluster)) > archived + 1, "the log to let go of the job")
+        record.write_text(record.read_text().replace('"state"', '"stale"') if harm == "flipped" else "")
+        if harm == "deleted":
+            record.unlink()
+        for _ in range(2):
+            assert "had already committed" in cluster.submit(append(table), id="monday").wait(patience_s=45).stderr
+    assert who_is_in(table) == ["job", "other"]
 
 
 @pytest.mark.parametrize("then", ["forgotten", "run_again"])
@@ -386,6 +510,12 @@ def test_a_clock_that_is_two_days_ahead_does_not_hide_a_jobs_commit(tmp_path, ta
         cluster.coordinator.start()
         job.wait()
     assert (who_is_in(table), deltalake.DeltaTable(table).version()) == (["job", "later"], 2)
+
+
+def test_a_clock_that_is_behind_does_not_let_a_vacuum_take_the_version_that_was_just_replaced(tmp_path, table):
+    with Cluster(tmp_path, workers=1, coordinator_env=FailingCalls(tmp_path, days_ahead=-8).env) as cluster:
+        cluster.run(overwrite(table))
+    assert not deltalake.DeltaTable(table).vacuum(dry_run=True)
 
 
 def test_a_job_whose_whole_log_is_lost_does_not_commit_again(tmp_path, table):
@@ -482,7 +612,9 @@ def test_a_copy_that_was_live_when_the_job_log_was_damaged_ends_without_another_
         cluster.coordinator.start()
         code, rows = (0, ["job", *before]) if len(folders) == 1 else (1, before)
         job.wait(code, patience_s=60)
-        assert who_is_in(table) == rows
+        assert (who_is_in(table) if rows else []) == rows
+        # No try of its commit had begun, so its failure takes neither a version nor a table.
+        assert len(list(table.glob("_delta_log/*.json"))) == len(rows)
 
 
 # Names on disk

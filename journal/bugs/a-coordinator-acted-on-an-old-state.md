@@ -8,7 +8,7 @@ workers knew nothing of how far the log had got.
 
 **Fix.** Workers are told the log's newest entry, and name it when they join. If it is not below this term's claim, the coordinator
 sets aside every job that it inherited, gives the log a new identity and begins a new term. One that has merely been replaced is
-fenced by that write. If every worker has restarted too there is no evidence, and a cancel can be undone. That is left open.
+fenced by that write. If every worker has restarted too they have no evidence, and [the job's marker](an-old-state-undid-a-cancel.md) decides.
 
 **Cost.** One more message and one more field in the workers' protocol. The inherited jobs fail unless their tables have their commits.
 

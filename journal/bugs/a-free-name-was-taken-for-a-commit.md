@@ -8,7 +8,7 @@ tried whether the store could create a file only if absent.
 
 **Fix.** Only a fresh reading of the table that names the job is success. If it does not, the job tries again on top of that reading.
 Outputs and `--state` are probed before any work. The job's files are checked again if the commit is delayed by 2 s. A `VACUUM` can
-still delete them during the write itself, or after it from an earlier listing. No check can exclude that, so it is left open.
+still delete them during the write itself, or after it from an earlier listing. That has [its own page](a-vacuum-broke-a-commit.md).
 
 **Cost.** One reading of the log after each commit, and two requests for each probe. A write that came too late stays in the log,
 below the checkpoint, until the next cleaning. A job that read its table fails if the versions since then were cleaned away.

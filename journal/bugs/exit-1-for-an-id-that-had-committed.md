@@ -13,8 +13,8 @@ failure or a cancel, it asks the table, and a commit there replaces the record. 
 the table does not answer, the exit code is 75.
 
 **Cost.** With `--job-id`, wrong keys for the output give 75 where they gave 1, and the job runs once they are mended, unless it is
-cancelled. Repeating a failed `COPY` costs a reading of its table, for at most 4 s. If the table is slower, a failure is repeated as it
-was recorded. Submissions have the new field `has_new_id`.
+cancelled. Repeating a failed `COPY` costs a reading of its table, [however slow](a-failure-was-repeated-unchecked.md).
+Submissions have the new field `has_new_id`.
 
 **Tests.** `test_an_id_is_not_called_failed_while_its_table_may_not_be_read`, `test_a_cancel_does_not_give_exit_1_until_the_table_has_answered`
 and `test_a_cluster_does_not_repeat_a_failure_of_an_id_that_has_committed` in `tests/test_once.py`, and

@@ -148,12 +148,15 @@ pub async fn follow(
             loop {
                 // The submission may still be on its way, and must not start the job after all.
                 client.submit(submission).await?;
-                match client.cancel(id).await {
+                let status = match client.cancel(id).await {
                     Err(Problem { kind: ProblemKind::NotFound, .. }) => continue,
-                    Err(Problem { kind: ProblemKind::Failed, message }) => progress.say(&message),
-                    other => drop(other?),
-                }
-                return wait(client, submission, client.submit(submission).await?, &mut progress).await;
+                    Err(Problem { kind: ProblemKind::Failed, message }) => {
+                        progress.say(&message);
+                        client.submit(submission).await?
+                    }
+                    cancelled => cancelled?,
+                };
+                return wait(client, submission, status, &mut progress).await;
             }
         };
         tokio::select! {
@@ -182,12 +185,17 @@ async fn wait(
     progress: &mut Progress,
 ) -> Result<JobStatus, Problem> {
     let again = Submission { has_new_id: false, ..submission.clone() };
-    let mut is_in_doubt = submission.may_have_committed();
+    let mut has_asked_table = false;
     loop {
         progress.show(&status);
-        // A submission has the table asked about earlier runs of the id, which this one may not have lived to do.
-        if status.was_cancelled_unprepared() && std::mem::take(&mut is_in_doubt) {
-            status = client.submit(&again).await?;
+        // A submission has the table asked about other runs of the id, and about what a lost part of the job log knew.
+        let is_in_doubt = submission.may_have_committed() || (status.resumed > 0 && again.may_have_committed());
+        if status.state == JobState::Cancelled && is_in_doubt && !std::mem::replace(&mut has_asked_table, true) {
+            match client.submit(&again).await {
+                // The table had no commit when this run began, and only this coordinator has had the job since.
+                Err(_) if !status.was_cancelled_unprepared() && status.resumed == 0 => {}
+                answer => status = answer?,
+            }
         }
         if status.state.has_ended() {
             return Ok(status);

@@ -5,13 +5,13 @@
 //!
 //! The table's log cannot be fenced. So a coordinator tries only after an *intent* is in the job log, and a successor
 //! that inherits one cannot simply fail the job, since its predecessor may yet wake. It first *aborts* the job in the
-//! table, by a commit that changes no row and bars every later try.
+//! table's folder, which bars every later try: by removing its marker, or, if a try has begun, by a commit that changes no row.
 
 use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
 use futures::FutureExt;
-use reweave_protocol::api::{Commit, JobState};
+use reweave_protocol::api::{Commit, JobState, unix_ms};
 use reweave_scheduler::JobId;
 use reweave_storage::show_location;
 use reweave_tables::{self as tables, CommitCheck, FoundCommit, PendingCommit, Verdict, WrittenFile};
@@ -54,7 +54,18 @@ async fn decide_in_table(active: &Active, id: JobId, job: &Job, mut failure: Opt
     let (identity, files) = (request.identity(), files(job));
     let mut pending = PendingCommit::new(&destination, &identity, &files, stores);
     pending.may_have_landed = has_intent;
-    let mut delays = Delays { active, id, job, errors: None, races: None, pause: Backoff::default() };
+    let computed_for =
+        Duration::from_millis(job.borrow().status.started_ms.map_or(0, |ms| unix_ms().saturating_sub(ms)));
+    let mut delays = Delays {
+        active,
+        id,
+        job,
+        computed_for,
+        errors: None,
+        races: None,
+        table_awaited_since: None,
+        pause: Backoff::default(),
+    };
     let mut was_missing = false;
     let outcome = loop {
         if failure.is_some() {
@@ -81,9 +92,21 @@ async fn decide_in_table(active: &Active, id: JobId, job: &Job, mut failure: Opt
             }
             Ok(CommitCheck::TableMissing) => {
                 let table = show_location(&destination.location);
-                delays.leave_unknown(format!("its table {table}, which is deleted, replaced or not mounted"));
-                delays.pause.wait().await;
+                delays.wait_for_table(format!("its table {table}, which is deleted, replaced or not mounted")).await;
                 continue;
+            }
+            Ok(CommitCheck::Broken { file, can_be_undone }) => {
+                let table = show_location(&destination.location);
+                let loss = format!("the job's new file {file} was deleted during the commit, as by a VACUUM");
+                if !can_be_undone || delays.is_starved(&pending) {
+                    delays.wait_for_table(format!("its table {table} to be repaired: {loss}")).await;
+                }
+                failure = Some(format!("{table}: {loss}, so the commit was undone"));
+                match without_panics(pending.try_commit()).await {
+                    Ok(()) if can_be_undone => delays.note_try(),
+                    Ok(()) => None,
+                    Err(error) => delays.wait_out(error, has_intent, true).await,
+                }
             }
             // Only a protocol that Reweave cannot write refuses an abort, and that stops every other try as well.
             Ok(CommitCheck::Refused(error)) if failure.is_some() => {
@@ -130,10 +153,12 @@ struct Delays<'a> {
     active: &'a Active,
     id: JobId,
     job: &'a Job,
+    computed_for: Duration,
     /// When the present run of errors began, and whether they are those of an outage.
     errors: Option<(Instant, bool)>,
     /// When the first try without an error ended, and how many there have been.
     races: Option<(Instant, u32)>,
+    table_awaited_since: Option<Instant>,
     pause: Backoff,
 }
 
@@ -146,7 +171,7 @@ impl Delays<'_> {
 
     fn is_starved(&self, pending: &PendingCommit) -> bool {
         let is_in_crowd = pending.last_saw_a_job.is_some_and(|seen| seen.elapsed() < RACE_PATIENCE);
-        let patience = if is_in_crowd { CROWD_PATIENCE } else { RACE_PATIENCE };
+        let patience = patience_with_races(is_in_crowd, self.computed_for);
         self.races.is_some_and(|(since, tries)| tries >= RACE_READINGS && since.elapsed() >= patience)
     }
 
@@ -170,11 +195,24 @@ impl Delays<'_> {
         None
     }
 
+    /// Pauses for a table that may never tell. The job is remembered for as long as one that has ended.
+    async fn wait_for_table(&mut self, awaited: String) {
+        let waited = self.table_awaited_since.get_or_insert_with(Instant::now).elapsed();
+        self.leave_unknown(awaited);
+        self.job.send_modify(|progress| progress.is_past_retention = waited > self.active.process.options.retention);
+        self.pause.wait().await;
+    }
+
     /// Lets the job's clients go, and another job have its place.
     fn leave_unknown(&self, awaited: String) {
         self.active.decide(|state| state.free_place(self.id));
         self.job.send_modify(|it| (it.status.state, it.status.waiting_for) = (JobState::Unknown, Some(awaited)));
     }
+}
+
+/// Hours of work are not given up for half a minute of lost races.
+fn patience_with_races(is_in_crowd: bool, computed_for: Duration) -> Duration {
+    computed_for.max(if is_in_crowd { CROWD_PATIENCE } else { RACE_PATIENCE })
 }
 
 /// A table's log is anybody's to write, and a panic while reading it says as little about the commit as an error does.
@@ -193,6 +231,21 @@ pub fn outcome_of(verdict: Verdict, location: String) -> Outcome {
     }
 }
 
+/// The outcome of a job that is resumed, if it must not go on.
+pub async fn resume(active: &Active, id: JobId, job: &Job) -> Option<Outcome> {
+    let (request, target) = {
+        let progress = job.borrow();
+        (progress.request(), progress.target().filter(|_| !progress.has_intent && !progress.is_damaged))
+    };
+    if let Some(target) = target
+        && through_outages(job, || target.has_moved_on(&active.process.stores)).await
+    {
+        active.decide(|state| state.set_aside(id, request, target));
+        wait_for(job, |progress| progress.is_damaged.then_some(())).await;
+    }
+    settle(active, id, job).await
+}
+
 /// The outcome that the table has for a job which is resumed or about to fail, if any.
 ///
 /// A log that has lost its end looks whole, so the table is asked even about a job that has no intent.
@@ -205,19 +258,25 @@ pub async fn settle(active: &Active, id: JobId, job: &Job) -> Option<Outcome> {
         return Some(abort(active, id, job, DAMAGED).await);
     }
     let table = &target.filter(|_| !has_intent)?.location;
+    let verdict = through_outages(job, || tables::find_commit(table, &identity, &active.process.stores)).await;
+    Some(outcome_of(verdict?, show_location(table)))
+}
+
+/// Repeats a look at the table while its storage is down. Any other error finds nothing: the commit looks again, and says what
+/// is wrong with the table.
+async fn through_outages<T: Default, F: Future<Output = tables::Result<T>>>(job: &Job, look: impl Fn() -> F) -> T {
     let look = || async {
-        match without_panics(tables::find_commit(table, &identity, &active.process.stores)).await {
+        match without_panics(look()).await {
             Err(error) if error.is_transient() => Err(error),
-            // The commit looks again, and says what is wrong with the table.
             found => Ok(found.unwrap_or_default()),
         }
     };
     let on_error = |error| {
         job.send_modify(|progress| progress.status.waiting_for = Some(format!("the output's storage: {error}")));
     };
-    let verdict = retry_forever(look, on_error).await;
+    let found = retry_forever(look, on_error).await;
     job.send_modify(|progress| progress.status.waiting_for = None);
-    Some(outcome_of(verdict?, show_location(table)))
+    found
 }
 
 /// Deletes what an ended job wrote and did not commit. Anything that this misses is invisible to readers, and is left to
@@ -279,5 +338,17 @@ impl Backoff {
     pub async fn wait(&mut self) {
         self.0 = (self.0 * 2).clamp(Duration::from_millis(100), Duration::from_secs(5));
         sleep(self.0.mul_f64(rand::random_range(0.5..1.0))).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_job_outlasts_a_busy_spell() {
+        let night = Duration::from_secs(3 * 3600);
+        assert_eq!(patience_with_races(false, night), night);
+        assert_eq!(patience_with_races(false, Duration::from_secs(1)), RACE_PATIENCE);
     }
 }

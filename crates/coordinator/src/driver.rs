@@ -13,8 +13,9 @@ use futures::{FutureExt, StreamExt};
 use reweave_planner::Settings;
 use reweave_protocol::api::{JobState, Problem, ProblemKind, Submission};
 use reweave_scheduler::{JobId, StageId};
-use reweave_tables::{Verdict, WrittenFile};
+use reweave_tables::{Destination, Verdict, WrittenFile};
 use serde::de::DeserializeOwned;
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::active::Active;
@@ -32,17 +33,22 @@ const STORAGE_ERRORS: u32 = 8;
 const STORAGE_PATIENCE: Duration = Duration::from_secs(60);
 /// A table that was without the job's commit when the job began may hold up the news of its failure for this long.
 const LAST_LOOK: Duration = Duration::from_secs(5);
+/// How long the news of a job's end waits for its marker to be removed. The removal goes on afterwards.
+const MARKER_WAIT: Duration = Duration::from_secs(3);
 const PANICKED: &str = "the job's driver panicked; please report this bug";
 
 struct Driver {
     active: Arc<Active>,
     id: JobId,
     job: Job,
+    /// The table that may have the job's marker. It is locked while the marker is being made.
+    marked: Arc<Mutex<Option<Arc<Destination>>>>,
 }
 
 /// A resumed job has no submission, since its script is in the ledger.
 pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<Submission>) {
-    let driver = Driver { active: active.clone(), id, job };
+    let marked = Arc::new(Mutex::new(job.borrow().target()));
+    let driver = Driver { active: active.clone(), id, job, marked };
     active.spawn(active.process.drivers.track_future(async move {
         let run = async {
             // Without its driver the job would never end, so a broken invariant here fails this job, and no other.
@@ -58,11 +64,15 @@ pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<Submi
         tokio::select! {
             biased;
             () = wait_for(&driver.job, |progress| progress.status.state.has_ended().then_some(())) => {}
+            () = wait_for(&driver.job, |progress| progress.is_past_retention.then_some(())) => {
+                return driver.decide(|state| state.forget(id));
+            }
             () = run => {}
             () = driver.cancel_if_abandoned() => {}
             () = time_left::keep_estimating(&driver.active, id, &driver.job) => {}
         }
-        driver.archive().await;
+        tokio::join!(driver.remove_markers(), driver.archive());
+        driver.decide(|state| state.record(Record::Archived(id)));
     }));
 }
 
@@ -80,7 +90,7 @@ impl Driver {
         let computing = async {
             let known = match &submission {
                 Some(submission) => self.find_commit(submission).await?,
-                None => commit::settle(&self.active, self.id, &self.job).await,
+                None => commit::resume(&self.active, self.id, &self.job).await,
             };
             if let Some(outcome) = known {
                 return Ok(outcome);
@@ -213,11 +223,54 @@ impl Driver {
     /// Prepares the script, and puts the job in the queue.
     async fn enqueue(&self, submission: Submission) -> Result<(), Problem> {
         let (_, options) = read_options(&submission)?;
+        let needs_marker = !self.active.process.options.throwaway;
+        let question = Question::Prepare { submission: submission.clone(), needs_marker };
         let (PreparedScript { text, notices, destination }, prepared) =
-            self.ask(Question::Prepare(submission.clone()), &submission, STORAGE_PATIENCE).await?;
+            self.ask(question, &submission, STORAGE_PATIENCE).await?;
         let script = Arc::new(Script { text, options, notices, destination: destination.map(Arc::new), prepared });
+        if let Some(destination) = &script.destination {
+            self.put_marker(destination).await?;
+        }
         self.decide(|state| state.enqueue(self.id, script));
         Ok(())
+    }
+
+    async fn put_marker(&self, destination: &Arc<Destination>) -> Result<(), Problem> {
+        let (began, mut pause) = (Instant::now(), commit::Backoff::default());
+        loop {
+            let (mut marked, stores) = (self.marked.clone().lock_owned().await, self.active.process.stores.clone());
+            *marked = Some(destination.clone());
+            // A cancel drops this future, and must not remove the marker before it has arrived.
+            let put = tokio::spawn(async move { marked.as_ref().expect("it was just set").put_marker(&stores).await });
+            match put.await.map_err(failed)? {
+                Err(error) if error.is_transient() && began.elapsed() < STORAGE_PATIENCE => {
+                    self.job.send_modify(|it| it.status.waiting_for = Some(format!("the output's storage: {error}")));
+                }
+                put => return put.map_err(failed),
+            }
+            pause.wait().await;
+        }
+    }
+
+    /// Outlasts any outage, so that a coordinator on an older state will not run the ended job again.
+    async fn remove_markers(&self) {
+        let remove = || async {
+            let Some(destination) = self.marked.lock().await.clone() else { return Ok(()) };
+            match destination.remove_markers(&self.active.process.stores).await {
+                Err(error) if error.is_transient() => Err(error),
+                Err(error) => {
+                    tracing::warn!("cannot remove a job's marker: {error}");
+                    Ok(())
+                }
+                Ok(()) => Ok(()),
+            }
+        };
+        let mut removal = std::pin::pin!(commit::retry_forever(remove, drop).fuse());
+        let is_late = timeout(MARKER_WAIT, &mut removal).await.is_err();
+        self.job.send_modify(|progress| progress.may_tell_end = true);
+        if is_late {
+            removal.await;
+        }
     }
 
     /// Returns once the job's result is fixed.
@@ -326,6 +379,5 @@ impl Driver {
         }
         let on_error = |error| tracing::warn!(job = status.id, "cannot archive the job: {error:#}");
         commit::retry_forever(|| self.active.history.add(self.id, &self.job), on_error).await;
-        self.decide(|state| state.record(Record::Archived(self.id)));
     }
 }

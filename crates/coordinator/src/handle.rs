@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::active::Active;
 use crate::driver;
 use crate::event::Event;
-use crate::history::DamagedRows;
+use crate::history::{DamagedRows, Forgotten};
 use crate::holder::Holder;
 use crate::ledger::{Job, Waiters, wait_for};
 use crate::log::{Fenced, Log, TAKEOVER_AFTER, Unreadable};
@@ -185,7 +185,8 @@ impl Coordinator {
         };
         let replaces = match self.status(&name).await {
             Ok(known) => is_impostor(&known) || self.has_committed_despite(&known, &submission, &request, user).await?,
-            Err(_) => false,
+            Err(Problem { kind: ProblemKind::NotFound, .. }) => false,
+            Err(problem) => return Err(problem),
         };
         let opened = active.decide(|state| match (find(&active, &name), replaces) {
             (Ok(Found::Live(..)), true) => Err(Problem::new(ProblemKind::Unavailable, "the id is being freed")),
@@ -226,19 +227,30 @@ impl Coordinator {
         if !has_failed || known.user != request.user || !submission.may_have_committed() {
             return Ok(false);
         }
+        let (coordinator, user) = (self.clone(), user.clone());
         let question = Question::FindCommit(submission.clone(), request.identity());
-        match timeout(REPEAT_WAITS_FOR_TABLE, self.preview::<Option<(String, Verdict)>>(question, user)).await {
+        let key = (request.name.clone(), request.identity().fingerprint);
+        let lookup = self.process.lookups.share(key, async move {
+            // An outage is told at once, and is not waited out while the client is kept.
+            let (outages, mut outage) = tokio::sync::mpsc::unbounded_channel();
+            let waiting_for = |server: Option<String>| drop(server.map(|server| outages.send(server)));
+            tokio::select! {
+                answer = coordinator.ask(question, &user, waiting_for) => answer,
+                Some(server) = outage.recv() => Err(Problem::new(ProblemKind::Unavailable, format!("waiting for {server}"))),
+            }
+        });
+        let in_doubt = |kind, why: &str| {
+            let (id, state) = (&known.id, known.state.name());
+            let doubt = "its table has not said whether another run of that id has committed";
+            Err(Problem::new(kind, format!("job {id} is on record as {state}, but {doubt}: {why}")))
+        };
+        match timeout(REPEAT_WAITS_FOR_TABLE, lookup).await {
             Ok(Ok(Some((_, Verdict::IdTaken)))) => Ok(known.script_hash == request.script_hash && !known.id_was_taken),
             Ok(Ok(found)) => Ok(matches!(found, Some((_, Verdict::Committed(_))))),
             Ok(Err(Problem { kind: ProblemKind::BadRequest | ProblemKind::Failed, .. })) => Ok(false),
-            _ if known.was_cancelled_unprepared() => {
-                let reason = format!(
-                    "job {} was cancelled, but its table does not answer whether an earlier run of that id has committed",
-                    known.id
-                );
-                Err(Problem::new(ProblemKind::Busy, reason))
-            }
-            _ => Ok(false),
+            Ok(Err(problem)) => in_doubt(ProblemKind::Busy, &problem.message),
+            // The client asks again, and finds the lookup further on.
+            Err(_) => in_doubt(ProblemKind::Unavailable, "it is slow to answer"),
         }
     }
 
@@ -393,10 +405,19 @@ impl Coordinator {
     }
 
     async fn preview<T: DeserializeOwned + Send>(&self, question: Question, user: &User) -> Result<T, Problem> {
+        self.ask(question, user, drop).await
+    }
+
+    async fn ask<T: DeserializeOwned + Send>(
+        &self,
+        question: Question,
+        user: &User,
+        waiting_for: impl Fn(Option<String>) + Sync,
+    ) -> Result<T, Problem> {
         let Process { previews, catalog, planners, .. } = &*self.process;
         let _turn = previews.take(&user.name, matches!(question, Question::Explain(..))).await;
         let asker = Asker { user: user.name.clone(), ..Asker::default() };
-        Ok(planners.ask(question, catalog.current(planners).await.0, asker, drop).await?.0)
+        Ok(planners.ask(question, catalog.current(planners).await.0, asker, waiting_for).await?.0)
     }
 }
 
@@ -406,7 +427,8 @@ async fn status_in(active: &Active, name: &str) -> Result<JobStatus, Problem> {
     match find(active, name)? {
         Found::Past => active.history.status(name).await.map_err(unavailable),
         Found::Live(_, job) => {
-            let status = job.borrow().full_status();
+            let status = wait_for(&job, |it| (it.may_tell_end || !it.status.state.has_ended()).then(|| it.full_status()));
+            let status = active.term_ended.run_until_cancelled(status).await.ok_or_else(standby)?;
             Ok(with_reason_to_wait(status, active.decide(|state| state.is_waiting_for_workers())))
         }
     }
@@ -447,6 +469,7 @@ pub(crate) fn unavailable(error: anyhow::Error) -> Problem {
     if error.is::<DamagedRows>() {
         return Problem::new(ProblemKind::Failed, DamagedRows);
     }
-    let is_missing = matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }));
+    let is_missing =
+        error.is::<Forgotten>() || matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }));
     Problem::new(if is_missing { ProblemKind::NotFound } else { ProblemKind::Unavailable }, format!("{error:#}"))
 }

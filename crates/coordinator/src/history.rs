@@ -84,12 +84,13 @@ impl Folder {
         })
     }
 
-    async fn put_unless_foreign(&self, kind: &str, name: &str, bytes: impl Into<Bytes>) -> Result<()> {
+    /// Returns whether it was written.
+    async fn put_unless_foreign(&self, kind: &str, name: &str, bytes: impl Into<Bytes>) -> Result<bool> {
         if self.may_touch(kind, name).await? {
-            return self.put(kind, name, bytes).await;
+            return self.put(kind, name, bytes).await.map(|()| true);
         }
         tracing::warn!(job = name, "cannot keep {kind}/{name} in --state, since another file has that name");
-        Ok(())
+        Ok(false)
     }
 
     async fn delete_unless_foreign(&self, kind: &str, name: &str) -> Result<()> {
@@ -121,6 +122,10 @@ fn checked<'a>(name: &str, stored: &'a [u8]) -> Option<&'a [u8]> {
 #[derive(Debug, thiserror::Error)]
 #[error("the query's stored rows are damaged or gone: run it again, under a new id")]
 pub struct DamagedRows;
+
+#[derive(Debug, thiserror::Error)]
+#[error("there is no job {0}")]
+pub struct Forgotten(String);
 
 /// Where a finished query's rows are.
 #[derive(Clone, Serialize, Deserialize)]
@@ -168,13 +173,28 @@ impl History {
             let parts = postcard::to_stdvec(&Parts { job: id, parts })?;
             self.state.put_unless_foreign("results", &status.id, with_checksum(&status.id, &parts)).await?;
         }
-        self.state.put_unless_foreign("jobs", &status.id, serde_json::to_vec(&status)?).await?;
-        self.known.lock().insert(status.id, Entry { archived_ms: unix_ms(), summary: None });
+        let is_stored = self.state.put_unless_foreign("jobs", &status.id, serde_json::to_vec(&status)?).await?;
+        let summary = (!is_stored).then(|| Box::new(JobStatus { stages: Vec::new(), ..status.clone() }));
+        self.known.lock().insert(status.id, Entry { archived_ms: unix_ms(), summary });
         Ok(())
     }
 
+    /// A job whose file is lost, damaged or somebody else's is forgotten, so that its id asks its table again.
     pub async fn status(&self, name: &str) -> Result<JobStatus> {
-        Ok(serde_json::from_slice(&self.state.get("jobs", name).await?)?)
+        let stored = match self.state.store.get(&self.state.path("jobs", name)).await {
+            Err(object_store::Error::NotFound { .. }) => None,
+            found => Some(found?.bytes().await?),
+        };
+        let status = stored.and_then(|bytes| serde_json::from_slice::<JobStatus>(&bytes).ok());
+        if let Some(status) = status.filter(|status| status.id == name && status.state.has_ended()) {
+            return Ok(status);
+        }
+        let mut known = self.known.lock();
+        if let Some(summary) = known.get(name).and_then(|entry| entry.summary.clone()) {
+            return Ok(*summary);
+        }
+        known.remove(name);
+        Err(Forgotten(name.to_owned()).into())
     }
 
     /// The status without its stages, which is read from the store only once.

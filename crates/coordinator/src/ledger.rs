@@ -72,6 +72,10 @@ pub struct JobProgress {
     pub stopped_by: Option<String>,
     /// Whether this coordinator knows that the job's table, if it writes one, did not have its commit already.
     pub has_asked_table: bool,
+    /// Whether clients may hear of its end, since its marker is gone or the storage is slow to remove it.
+    pub may_tell_end: bool,
+    /// Whether its table has been missing or broken for so long that the job is to be forgotten without an outcome.
+    pub is_past_retention: bool,
     /// Whether its table may hold files of this run that the log does not know as its result. None may then be deleted.
     pub may_have_unknown_files: bool,
     /// How many [`Record::Replan`]s it has had.

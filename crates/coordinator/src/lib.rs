@@ -41,6 +41,7 @@ mod intake;
 mod ledger;
 mod link;
 mod log;
+mod lookups;
 mod metrics;
 mod mirror;
 mod options;

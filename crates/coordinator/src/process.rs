@@ -24,6 +24,7 @@ use crate::catalog::CatalogFile;
 use crate::history::Folder;
 use crate::intake::Intake;
 use crate::log::TAKEOVER_AFTER;
+use crate::lookups::Lookups;
 use crate::metrics::Counters;
 use crate::mirror::Mirrored;
 use crate::options::{Options, PlannerOptions};
@@ -62,6 +63,7 @@ pub struct Process {
     pub intake: Intake,
     pub previews: Turns,
     pub refusals: Refusals,
+    pub lookups: Lookups,
     /// Limits the planner processes that prepare jobs, so that a burst of submissions does not start hundreds.
     pub preparing: Semaphore,
     /// This is cancelled when no worker is left to write anything, so that ended jobs are cleaned up without a wait.
@@ -124,6 +126,7 @@ impl Process {
             intake: Intake::new(),
             previews: Turns::new(),
             refusals: Refusals::default(),
+            lookups: Lookups::default(),
             preparing: Semaphore::new(64),
             closing: CancellationToken::new(),
             stopped: CancellationToken::new(),

@@ -56,6 +56,8 @@ pub struct CoordinatorState {
     next_job: JobId,
     workers: HashMap<WorkerId, Worker>,
     next_worker: WorkerId,
+    /// The incarnations of the workers that have joined in this term.
+    welcomed: HashSet<u64>,
     /// The workers whose identity has been logged since the last job was submitted.
     logged_workers: HashSet<WorkerId>,
     /// The time until which the first job waits for the expected workers. There is no deadline until one of them has
@@ -162,6 +164,7 @@ impl CoordinatorState {
             next_job: first_job_of(term),
             workers: ledger.workers.iter().map(|(&id, identity)| (id, worker(identity))).collect(),
             next_worker: ledger.workers.keys().max().map_or(0, |last| last + 1),
+            welcomed: HashSet::new(),
             logged_workers: HashSet::new(),
             wait_for_workers_until: Millis::MAX,
             last_news: 0,
@@ -418,6 +421,23 @@ impl CoordinatorState {
         }
     }
 
+    /// Runs nothing more of a job that has got further than the log shows.
+    pub fn set_aside(&mut self, id: JobId, request: JobRequest, target: Arc<Destination>) {
+        let Some(job) = self.jobs.get_mut(&id) else { return };
+        if let Phase::Running { .. } = std::mem::replace(&mut job.phase, Phase::SetAside) {
+            self.step(Event::JobEnded(id));
+        }
+        self.record(Record::SetAside(id, request, Some(target)));
+        self.admit();
+    }
+
+    /// Drops a job whose outcome nobody can tell any more. Its id is then as one that has expired.
+    pub fn forget(&mut self, id: JobId) {
+        self.jobs.remove(&id);
+        self.record(Record::Archived(id));
+        self.admit();
+    }
+
     /// The first outcome stands. While an intent holds only success is possible, and anything else returns false.
     pub fn end(&mut self, id: JobId, outcome: Outcome) -> bool {
         match (self.jobs.get(&id).map(|job| &job.phase), &outcome) {
@@ -449,7 +469,9 @@ impl CoordinatorState {
         let same_log = hello.term.filter(|term| term.log == self.term.log);
         // This term's claim follows every entry of an earlier term, unless some have been lost.
         let epoch = self.term.epoch;
-        if same_log.is_some_and(|term| term.epoch != epoch && hello.newest_entry.max(term.epoch) >= epoch) {
+        // A state that was saved between two terms gives its next term the same number each time that it is restored.
+        let is_of_this_term = |term: Term| term.epoch == epoch && self.welcomed.contains(&hello.incarnation);
+        if same_log.is_some_and(|term| !is_of_this_term(term) && hello.newest_entry.max(term.epoch) >= epoch) {
             (self.outbox.is_outdated, self.outbox.is_awaited) = (true, true);
             return Err("it knows of later entries of the job log than this coordinator does".into());
         }
@@ -481,6 +503,7 @@ impl CoordinatorState {
             self.scheduler.note_restart(id, first);
         }
         let Hello { name, incarnation, address, slots, slot_memory, inventory, .. } = hello;
+        self.welcomed.insert(incarnation);
         let identity =
             Arc::new(WorkerIdentity { name: name.into(), incarnation, address, slot_memory, joined_ms: unix_ms() });
         self.workers.entry(id).or_insert(Worker { identity, link: None, probe: None }).link = Some(link);

@@ -101,6 +101,7 @@ pub async fn prepare(
             let destination = Destination::prepare(&location, rows, partition_by, options, plan_condition, stores);
             let mut destination = limits::lifted_for(destination).await?;
             scan::for_each_scan(&plan, |table, filters| destination.add_scan(table, filters));
+            limits::lifted_for(destination.note_read_files(stores)).await?;
             Some(destination)
         }
     };
@@ -156,6 +157,11 @@ impl Prepared {
     /// The table that the job commits to. Neither a SELECT nor an EXPLAIN has one.
     pub fn destination(&self) -> Option<&Destination> {
         self.copy_target().filter(|_| self.explain.is_none())
+    }
+
+    /// See [`Destination::require_marker`].
+    pub fn require_marker(&mut self) {
+        self.destination.iter_mut().for_each(Destination::require_marker);
     }
 
     /// The table that the script's COPY names, even if it is only explained.

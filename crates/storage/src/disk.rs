@@ -30,7 +30,8 @@ pub(crate) fn failure(path: impl Into<PathBuf>, source: io::Error) -> Error {
     Error::Generic { store: "Storage", source: Box::new(DiskError { path: path.into(), source }) }
 }
 
-/// Whether a file system may stop giving this error by itself, as one on a network does when its server is back.
+/// Whether a file system may stop giving this error by itself, as one on a network does when its server is back, or a
+/// full one when somebody makes room.
 pub(crate) fn may_pass(error: &io::Error) -> bool {
     use ErrorKind::*;
     // EIO, ENFILE and EMFILE have no kinds of their own.
@@ -38,6 +39,7 @@ pub(crate) fn may_pass(error: &io::Error) -> bool {
         || matches!(error.kind(), StaleNetworkFileHandle | TimedOut | Interrupted | WouldBlock | ResourceBusy)
         || matches!(error.kind(), NotConnected | ConnectionAborted | ConnectionReset | ConnectionRefused)
         || matches!(error.kind(), HostUnreachable | NetworkUnreachable | NetworkDown | OutOfMemory)
+        || matches!(error.kind(), StorageFull | QuotaExceeded)
 }
 
 /// A file's ETag. It holds the time of the last change, which unlike the time of modification cannot be set back.

@@ -132,18 +132,6 @@ impl Stores {
         Ok(())
     }
 
-    /// Makes the folder at `url`, unless it is there. The first put in it syncs its name. A bucket has no folders.
-    pub async fn create_folder(&self, url: &Url, access: Access) -> Result<()> {
-        let folder = location::on_disk(&self.open(url, access)?.1);
-        if !url.has_host() {
-            let created = tokio::task::spawn_blocking(move || std::fs::create_dir_all(folder)).await;
-            let failed =
-                |error: std::io::Error| object_store::Error::Generic { store: "Storage", source: error.into() };
-            created.map_err(object_store::Error::from)?.map_err(failed)?;
-        }
-        Ok(())
-    }
-
     /// The server that requests are being retried on, if any, and why.
     pub fn awaited(&self) -> Option<String> {
         self.buckets.awaited()

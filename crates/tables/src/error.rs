@@ -22,6 +22,9 @@ pub enum Error {
     /// The storage did not answer, or not well. It may later.
     #[error("{0}")]
     Transient(String),
+    /// A table cannot be read, but one of its commits names the job that asks.
+    #[error("{0}")]
+    InDoubt(String),
 }
 
 impl Error {
@@ -32,7 +35,8 @@ impl Error {
     /// Whether the storage withholds what it may well hold. A bucket or a file that does not exist is no such case.
     pub fn is_denied(&self) -> bool {
         let signs = ["401 Unauthorized", "403 Forbidden", "(os error 13)"];
-        matches!(self, Error::Access(message) if signs.iter().any(|sign| message.contains(sign)))
+        matches!(self, Error::InDoubt(_))
+            || matches!(self, Error::Access(message) if signs.iter().any(|sign| message.contains(sign)))
     }
 
     pub fn is_bad_script(&self) -> bool {

@@ -65,7 +65,8 @@ pub async fn sql(arguments: Arguments) -> Result<()> {
     let commits = Cell::new(0);
     let converse = async |client: &Client| {
         let (declarations, known_names) = Default::default();
-        let mut session = Session { client, settings, format, declarations, known_names, commits: &commits };
+        let mut session =
+            Session { client, settings, format, declarations, known_names, commits: &commits, was_interrupted: false };
         for text in &texts {
             session.run_all(text).await?;
         }
@@ -122,6 +123,8 @@ struct Session<'a> {
     known_names: names::Known,
     /// How many of its statements have committed.
     commits: &'a Cell<u64>,
+    /// Whether a signal came too late to cancel the statement before, and so must stop the next.
+    was_interrupted: bool,
 }
 
 impl Session<'_> {
@@ -130,6 +133,7 @@ impl Session<'_> {
         let mut editor = editor::Editor::open();
         let is_whole = |text: &str| is_meta(text) || reweave_sql::split(text).1.is_empty();
         while let Some(text) = editor.read(is_whole, async |text| self.names(text).await).await? {
+            self.was_interrupted = false;
             let outcome = match text.trim().trim_end_matches(';').split_whitespace().collect::<Vec<_>>()[..] {
                 _ if !is_meta(&text) => self.run_all(&text).await,
                 [".quit" | ".exit" | "\\q" | "quit" | "exit"] => break,
@@ -149,9 +153,9 @@ impl Session<'_> {
         // The listener is new, so that a Ctrl-C that was meant for earlier text cannot cancel this.
         let mut interrupts = Interrupts::listen()?;
         for statement in statements.into_iter().chain([last]).filter(|statement| !statement.is_empty()) {
-            // It came too late to cancel the statement before.
-            ensure!(!interrupts.has_come, "interrupted");
+            ensure!(!self.was_interrupted, "interrupted");
             self.run(statement, &mut interrupts).await?;
+            self.was_interrupted = interrupts.has_come;
         }
         Ok(())
     }

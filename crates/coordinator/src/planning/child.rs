@@ -115,12 +115,12 @@ impl Server {
         };
         let mut payload = Vec::new();
         let answer = match question {
-            Question::Prepare(submission) => {
-                let prepared = prepare(&submission).await.map_err(rejected_for_now)?;
-                let (text, destination) = (prepared.text(), prepared.destination().cloned());
-                if let Some(destination) = &destination {
-                    destination.create_folder(stores).await.map_err(failed)?;
+            Question::Prepare { submission, needs_marker } => {
+                let mut prepared = prepare(&submission).await.map_err(rejected_for_now)?;
+                if needs_marker && prepared.destination().is_some() {
+                    prepared.require_marker();
                 }
+                let (text, destination) = (prepared.text(), prepared.destination().cloned());
                 let answer = json(PreparedScript { text, notices: prepared.notices(), destination });
                 let encoded = Bytes::from(postcard::to_stdvec(&prepared).map_err(failed)?);
                 payload.push(encoded.clone());

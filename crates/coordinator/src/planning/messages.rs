@@ -26,7 +26,10 @@ pub enum Request {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Question {
     /// The answer is a [`PreparedScript`], and its payload is the encoded [`reweave_sql::Prepared`].
-    Prepare(Submission),
+    Prepare {
+        submission: Submission,
+        needs_marker: bool,
+    },
     /// The answer is the table that the script commits to and its verdict on the job, if it has one.
     FindCommit(Submission, JobIdentity),
     Explain(Submission, Settings),

@@ -96,7 +96,7 @@ pub(crate) struct Protocol {
 }
 
 /// The parts of an `add` action that we use.
-#[derive(Clone, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(crate) struct LiveFile {
     /// A URI, exactly as the log spells it: a `remove` with another spelling would remove nothing.

@@ -14,6 +14,7 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{FieldRef, Schema};
 use arrow::row::{RowConverter, SortField};
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::path::Path;
@@ -21,11 +22,13 @@ use object_store::{ObjectMeta, ObjectStoreExt};
 use reweave_storage::{Access, Stores, create_if_absent};
 use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
+use twox_hash::XxHash3_64;
 
 use super::condition::Condition;
+use super::marker::Marker;
 use super::options::Mode;
-use super::witness::{FoundCommit, JobIdentity, Verdict};
-use super::{Destination, WrittenFile, check_log_folder, header};
+use super::witness::{FoundCommit, JobIdentity, Verdict, find_commit};
+use super::{Destination, WrittenFile, check_log_folder, header, marker, undo};
 use crate::delta::{Commit, Header, LOG_FOLDER, LiveFile, Log, Replay, Version};
 use crate::types::find;
 use crate::{Error, Result, partitions};
@@ -41,9 +44,9 @@ const COMMITS_READ_AT_ONCE: u64 = 32;
 const CATCH_UP_ROUNDS: u32 = 12;
 /// How long lost races are repeated on the strength of one reading of the table.
 const RACE_TIME: Duration = Duration::from_secs(5);
-const LOG_RETENTION: &str = "delta.logRetentionDuration";
+pub(super) const LOG_RETENTION: &str = "delta.logRetentionDuration";
 const JOB_TAG: &str = "reweaveJob";
-const ENGINE: &str = concat!("Reweave ", env!("CARGO_PKG_VERSION"));
+pub(super) const ENGINE: &str = concat!("Reweave ", env!("CARGO_PKG_VERSION"));
 
 /// What a fresh reading of the table means for a commit.
 #[derive(Debug)]
@@ -55,6 +58,11 @@ pub enum CommitCheck {
     Refused(Error),
     /// The commit may have been made, and this is not the table that could tell. Its storage may not be mounted.
     TableMissing,
+    /// The commit was made, but the table lacks this file of it. If that `can_be_undone`, [`PendingCommit::try_commit`] tries to.
+    Broken {
+        file: String,
+        can_be_undone: bool,
+    },
 }
 
 /// A commit that is not yet known to be made, and what it knows of the table.
@@ -70,7 +78,13 @@ pub struct PendingCommit<'a> {
     pub last_saw_a_job: Option<Instant>,
     /// What the next try builds on. There is none while the table must be read again.
     base: Option<TableState>,
+    /// The version and the actions of the commit that would undo the job's, if the next try is for that.
+    undo: Option<(u64, Vec<Value>)>,
+    was_broken: bool,
+    has_begun_tries: bool,
     files_checked: Instant,
+    /// The store's own time for when the job began. This machine's clock is behind if it shows an earlier one.
+    began_ms: i64,
     /// The version that was last created here, and whether it is large.
     created: Option<(u64, bool)>,
 }
@@ -117,7 +131,49 @@ impl Anchor {
     }
 }
 
+/// For the values of each partition, as JSON, a digest of the files that hold its rows.
+pub(super) type PartitionDigests = BTreeMap<String, u64>;
+
+fn digests<'a>(files: impl IntoIterator<Item = &'a LiveFile>) -> PartitionDigests {
+    let mut digests = PartitionDigests::new();
+    for file in files {
+        let digest = digests.entry(json!(file.partition_values).to_string()).or_default();
+        *digest =
+            digest.wrapping_add(XxHash3_64::oneshot(json!([file.path, file.deletion_vector]).to_string().as_bytes()));
+    }
+    digests
+}
+
 impl Destination {
+    /// Lets the commit find what has changed since the job read the table, even if the log is cleaned meanwhile. Call it after
+    /// [`Destination::add_scan`].
+    pub async fn note_read_files(&mut self, stores: &Stores) -> Result<()> {
+        let Some(read) = self.read_version.as_ref().filter(|_| self.has_own_log_retention) else { return Ok(()) };
+        let log = Log::open(&self.location, Access::Write, stores)?;
+        let files = async {
+            OptionFuture::from(log.load(Some(read.number)).await?.as_ref().map(|it| log.files(it))).await.transpose()
+        };
+        self.read_files = match files.await {
+            Err(error) if error.is_transient() => return Err(error),
+            files => files.ok().flatten().as_ref().map(digests),
+        };
+        Ok(())
+    }
+
+    /// Whether the partitions that the job read or would replace are known to have the very files that it saw.
+    fn has_same_files(&self, table: &TableState, written: &[WrittenFile]) -> bool {
+        let Some(before) = &self.read_files else { return false };
+        let now = digests(table.files.values());
+        let changed = before.keys().chain(now.keys()).filter(|values| before.get(*values) != now.get(*values));
+        let changed = changed
+            .map(|values| LiveFile {
+                partition_values: serde_json::from_str(values).unwrap_or_default(),
+                ..Default::default()
+            })
+            .collect_vec();
+        !self.conflicts_with(&changed.iter().collect_vec(), written)
+    }
+
     fn is_blind_append(&self) -> bool {
         self.options.mode == Mode::Append && self.read_version.is_none()
     }
@@ -145,11 +201,10 @@ impl Destination {
         }
     }
 
-    fn actions(&self, base: &TableState, job: &JobIdentity, files: &[WrittenFile]) -> Result<Vec<Value>> {
+    fn actions(&self, base: &TableState, job: &JobIdentity, files: &[WrittenFile], now: i64) -> Result<Vec<Value>> {
         let header = self.header_after(base).map_err(|problem| {
             Error::about(&self.location, format!("the table was changed while the job ran: {problem}"))
         })?;
-        let now = chrono::Utc::now().timestamp_millis();
         let mut info = json!({
             "timestamp": now,
             "operation": "WRITE",
@@ -171,22 +226,12 @@ impl Destination {
         }
         actions.extend(job.commit_actions(base.next_version, files));
         let live = base.files.values().collect_vec();
-        actions.extend(self.replaces(&live, files)?.set_indices().map(|index| live[index]).map(|file| {
-            json!({"remove": {
-                "path": file.path,
-                "deletionTimestamp": now,
-                "dataChange": true,
-                "extendedFileMetadata": true,
-                "partitionValues": file.partition_values.clone().unwrap_or_default(),
-                "size": file.size,
-                "deletionVector": file.deletion_vector,
-            }})
-        }));
+        actions
+            .extend(self.replaces(&live, files)?.set_indices().map(|index| live[index]).map(|file| removal(file, now)));
         actions.extend(files.iter().map(|file| {
             let values = self.partition_by.iter().cloned().zip(file.partition_values.iter().map(|value| json!(value)));
             json!({"add": {
-                // The log holds URIs, and this is the only character of our paths that a URI escapes.
-                "path": file.path.replace('%', "%25"),
+                "path": file.uri(),
                 "partitionValues": Value::Object(values.collect()),
                 "size": file.bytes,
                 "modificationTime": now,
@@ -281,6 +326,10 @@ impl<'a> PendingCommit<'a> {
             may_have_landed,
             last_saw_a_job: None,
             base: None,
+            undo: None,
+            was_broken: false,
+            has_begun_tries: false,
+            began_ms: 0,
             files_checked,
             created: None,
         }
@@ -293,15 +342,14 @@ impl<'a> PendingCommit<'a> {
 
     /// Reads the table afresh, and makes every check. An error decides nothing, and the call may be repeated.
     pub async fn read_table(&mut self) -> Result<CommitCheck> {
-        self.base = None;
+        (self.base, self.undo) = (None, None);
         let log = Log::open(&self.to.location, Access::Write, self.stores)?;
         let refuse = |problem: String| Ok(CommitCheck::Refused(Error::about(&log.location, problem)));
         let newest = log.load(None).await?;
         if let Some(newest) = &newest
             && let Some(verdict) = self.job.verdict(&log, newest).await?
         {
-            self.finish(&log, verdict).await?;
-            return Ok(CommitCheck::Decided(verdict));
+            return self.conclude(&log, newest, verdict).await;
         }
 
         let table_id = newest.as_ref().map(|newest| newest.snapshot.metadata().id());
@@ -309,8 +357,13 @@ impl<'a> PendingCommit<'a> {
         let is_same_table = table_id.is_some() && table_id == self.to.table_id.as_deref();
         let missing = if self.is_abort && is_same_table { None } else { missing_file(&log, self.files).await? };
         self.files_checked = Instant::now();
+        let marker = self.to.marker(&log);
+        let marked = OptionFuture::from(marker.as_ref().map(Marker::find)).await.transpose()?.flatten();
+        self.began_ms = marked.as_ref().map_or(0, |file| file.last_modified.timestamp_millis());
         // The job's own files show that this is the place where it ran, even if the table is new.
-        let is_same_place = if self.files.is_empty() { self.to.table_id.is_none() } else { missing.is_none() };
+        let has_new_folder = || self.to.table_id.is_none() && (marker.is_none() || marker::has_folder(&log));
+        let is_same_place =
+            marked.is_some() || if self.files.is_empty() { has_new_folder() } else { missing.is_none() };
         if self.may_have_landed && (is_gone || !(is_same_table || is_same_place)) {
             return Ok(CommitCheck::TableMissing);
         }
@@ -326,38 +379,64 @@ impl<'a> PendingCommit<'a> {
         if read.is_some_and(|read| Some(read.table_id.as_str()) != table_id) {
             return refuse("the table was deleted and made again after the job read it".into());
         }
+        match &marker {
+            Some(marker) if self.is_abort && marker.bar_tries().await? => {
+                // The markers are also gone if another coordinator has committed the job since the table was read.
+                let verdict = find_commit(&self.to.location, self.job, self.stores).await?;
+                return Ok(CommitCheck::Decided(verdict.unwrap_or(Verdict::Aborted)));
+            }
+            Some(_) if !self.is_abort && marked.is_none() => {
+                return refuse(
+                    "the job's marker is gone: the table's folder was emptied while the job ran, or the job had ended \
+                     and --state is older than that"
+                        .into(),
+                );
+            }
+            _ => {}
+        }
         log.folder().map_or(Ok(()), |folder| check_log_folder(&log, &folder))?;
 
         let end = newest.as_ref().map_or(0, |newest| newest.snapshot.version() + 1);
-        let start = match read {
-            Some(read) if read.number + 1 != end => match log.load(Some(read.number)).await {
-                Err(Error::Data(_)) => {
-                    return refuse(format!("its log no longer has version {}, which the job read", read.number));
-                }
-                loaded => loaded?,
+        let base = match read.filter(|read| read.number + 1 != end) {
+            None => self.state_at(&log, newest).await?,
+            Some(read) => match self.follow(&log, read.number, end).await? {
+                Some(Ok(base)) => base,
+                Some(Err(conflict)) => return Ok(CommitCheck::Refused(conflict)),
+                None => match self.state_at(&log, newest).await? {
+                    base if self.to.has_same_files(&base, self.files) => base,
+                    _ => {
+                        return refuse(format!(
+                            "its log no longer has version {} and all since, which may have changed what the job read",
+                            read.number
+                        ));
+                    }
+                },
             },
-            _ => newest,
         };
-        let mut base = self.state_at(&log, start).await?;
-        let cache = log.new_cache();
-        while base.next_version < end {
-            // The table has no verdict, so a commit that names the job only stands in for one that was cleaned away.
-            let commit = log.commit_at(base.next_version, &cache).await?;
-            let Some(commit) = commit.filter(|it| !self.job.is_named_in(it)) else {
-                let version = base.next_version;
-                return refuse(format!(
-                    "its log no longer has version {version}, which may have changed what the job read"
-                ));
-            };
-            if let Err(conflict) = self.apply(&mut base, commit) {
-                return Ok(CommitCheck::Refused(conflict));
-            }
-        }
         if let Err(unsuitable) = self.actions(&base) {
             return Ok(CommitCheck::Refused(unsuitable));
         }
         self.base = Some(base);
         Ok(CommitCheck::Open)
+    }
+
+    /// Goes from the version that the job read to the one before `end`, or to a conflict. It gives `None` if the log has been
+    /// cleaned of any of them.
+    async fn follow(&self, log: &Log, read: u64, end: u64) -> Result<Option<Result<TableState>>> {
+        let mut base = match log.load(Some(read)).await {
+            Err(Error::Data(_)) => return Ok(None),
+            loaded => self.state_at(log, loaded?).await?,
+        };
+        let cache = log.new_cache();
+        while base.next_version < end {
+            // The table has no verdict, so a commit that names the job only stands in for one that was cleaned away.
+            let commit = log.commit_at(base.next_version, &cache).await?;
+            let Some(commit) = commit.filter(|it| !self.job.is_named_in(it)) else { return Ok(None) };
+            if let Err(conflict) = self.apply(&mut base, commit) {
+                return Ok(Some(Err(conflict)));
+            }
+        }
+        Ok(base.anchor.holds(log).await?.then_some(Ok(base)))
     }
 
     async fn state_at(&self, log: &Log, version: Option<Version>) -> Result<TableState> {
@@ -375,15 +454,28 @@ impl<'a> PendingCommit<'a> {
     }
 
     fn actions(&self, base: &TableState) -> Result<Vec<Value>> {
-        if self.is_abort { self.to.abort_actions(base, self.job) } else { self.to.actions(base, self.job, self.files) }
+        if self.is_abort {
+            return self.to.abort_actions(base, self.job);
+        }
+        // A VACUUM counts the retention of the files that are replaced from this time.
+        self.to.actions(base, self.job, self.files, chrono::Utc::now().timestamp_millis().max(self.began_ms))
     }
 
     /// Tries for the table's next version, a few times if others get there first. Whatever comes of it,
     /// [`PendingCommit::read_table`] must follow, which also finds again any obstacle that was met here.
     pub async fn try_commit(&mut self) -> Result<()> {
-        let Some(mut base) = self.base.take() else { return Ok(()) };
         let mut log = Log::open(&self.to.location, Access::Write, self.stores)?;
+        if let Some((version, actions)) = self.undo.take() {
+            create_if_absent(&*log.store, &log.commit_path(version), lines_of(&actions).into()).await?;
+        }
+        let Some(mut base) = self.base.take() else { return Ok(()) };
         log.replay = base.replay.take().or(log.replay);
+        if let Some(marker) = self.to.marker(&log).filter(|_| !self.is_abort && !self.has_begun_tries) {
+            self.has_begun_tries = marker.begin_tries().await?;
+            if !self.has_begun_tries {
+                return Ok(());
+            }
+        }
         let is_stale = !self.is_abort && self.files_checked.elapsed() > FILE_CHECK_LASTS;
         if is_stale && missing_file(&log, self.files).await?.is_some() {
             return Ok(());
@@ -391,7 +483,7 @@ impl<'a> PendingCommit<'a> {
         let (began, mut lost) = (Instant::now(), None);
         while self.catch_up(&log, &mut base).await? && lost != Some(base.next_version) {
             let Ok(actions) = self.actions(&base) else { break };
-            let lines: String = actions.iter().map(|action| format!("{action}\n")).collect();
+            let lines = lines_of(&actions);
             let (version, is_large) = (base.next_version, lines.len() >= LARGE_COMMIT_BYTES);
             let earlier = std::mem::replace(&mut self.may_have_landed, true);
             if create_if_absent(&*log.store, &log.commit_path(version), lines.into()).await? {
@@ -418,7 +510,9 @@ impl<'a> PendingCommit<'a> {
                 if JobIdentity::is_any_named_in(&commit) {
                     self.last_saw_a_job = Some(Instant::now());
                 }
-                if self.job.is_named_in(&commit) || self.apply(base, commit).is_err() {
+                // A VACUUM may have taken the job's files, which a fresh reading checks.
+                let is_vacuum = commit.operation.as_ref().is_some_and(|name| name.starts_with("VACUUM"));
+                if is_vacuum || self.job.is_named_in(&commit) || self.apply(base, commit).is_err() {
                     return Ok(false);
                 }
             }
@@ -426,9 +520,18 @@ impl<'a> PendingCommit<'a> {
         Ok(base.next_version == start || base.anchor.holds(log).await?)
     }
 
-    /// Makes the verdict durable, and writes a checkpoint if the commit was made here and one is due.
-    async fn finish(&mut self, log: &Log, verdict: Verdict) -> Result<()> {
+    /// Makes the verdict durable, checks that readers can read a commit, and writes a checkpoint if it was made here and one
+    /// is due.
+    async fn conclude(&mut self, log: &Log, newest: &Version, verdict: Verdict) -> Result<CommitCheck> {
         sync_log_folder(log).await?;
+        if let Verdict::Committed(found) = verdict
+            && let Some(file) = undo::lost_file(log, newest, self.files, self.was_broken).await?
+        {
+            self.was_broken = true;
+            let actions = undo::actions(log, newest, self.job, found.version).await?;
+            self.undo = actions.map(|actions| (newest.snapshot.version() + 1, actions));
+            return Ok(CommitCheck::Broken { file, can_be_undone: self.undo.is_some() });
+        }
         if let (Verdict::Committed(found), Some((version, is_large))) = (verdict, self.created.take())
             && found.version == version
             && (is_large || (version > 0 && version.is_multiple_of(VERSIONS_BETWEEN_CHECKPOINTS)))
@@ -436,7 +539,7 @@ impl<'a> PendingCommit<'a> {
             // The commit is valid whether or not the checkpoint is written.
             let _ = log.write_checkpoint().await;
         }
-        Ok(())
+        Ok(CommitCheck::Decided(verdict))
     }
 
     /// Whether the job's commit is proved to hold these very files, and not those of another run of its id.
@@ -444,7 +547,7 @@ impl<'a> PendingCommit<'a> {
         let Ok(log) = Log::open(&self.to.location, Access::Write, self.stores) else { return false };
         let Ok(Some(commit)) = log.commit_at(found.version, &log.new_cache()).await else { return false };
         let added = commit.added.iter().map(|(file, _)| file.path.as_str());
-        self.job.is_named_in(&commit) && added.eq(self.files.iter().map(|file| file.path.replace('%', "%25")))
+        self.job.is_named_in(&commit) && added.eq(self.files.iter().map(WrittenFile::uri))
     }
 
     /// Follows another writer's commit, unless the job's result depends on rows that it changed. A compaction changes
@@ -478,15 +581,35 @@ impl<'a> PendingCommit<'a> {
     }
 }
 
+fn lines_of(actions: &[Value]) -> String {
+    actions.iter().map(|action| format!("{action}\n")).collect()
+}
+
+pub(super) fn removal(file: &LiveFile, now: i64) -> Value {
+    json!({"remove": {
+        "path": file.path,
+        "deletionTimestamp": now,
+        "dataChange": true,
+        "extendedFileMetadata": true,
+        "partitionValues": file.partition_values.clone().unwrap_or_default(),
+        "size": file.size,
+        "deletionVector": file.deletion_vector,
+    }})
+}
+
 /// Whoever wrote a commit may have died between naming the file and syncing its folder.
 pub(super) async fn sync_log_folder(log: &Log) -> Result<()> {
     let Some(table) = log.folder() else { return Ok(()) };
-    let sync = move || std::fs::File::open(table.join(LOG_FOLDER))?.sync_all();
+    sync_folder(log, table.join(LOG_FOLDER)).await
+}
+
+pub(super) async fn sync_folder(log: &Log, folder: std::path::PathBuf) -> Result<()> {
+    let sync = move || std::fs::File::open(folder)?.sync_all();
     let synced = spawn_blocking(sync).await.map_err(|error| log.explain(error))?;
     synced.map_err(|error| Error::Transient(log.explain(error).to_string()))
 }
 
-async fn head(log: &Log, file: &Path) -> Result<Option<ObjectMeta>> {
+pub(super) async fn head(log: &Log, file: &Path) -> Result<Option<ObjectMeta>> {
     match log.store.head(file).await {
         Err(object_store::Error::NotFound { .. }) => Ok(None),
         found => found.map(Some).map_err(|error| log.explain(error)),
@@ -494,7 +617,7 @@ async fn head(log: &Log, file: &Path) -> Result<Option<ObjectMeta>> {
 }
 
 /// The path of one of the job's files that is no longer as it was written.
-async fn missing_file<'a>(log: &Log, files: &'a [WrittenFile]) -> Result<Option<&'a str>> {
+pub(super) async fn missing_file<'a>(log: &Log, files: &'a [WrittenFile]) -> Result<Option<&'a str>> {
     let check = |index: usize| async move {
         let WrittenFile { path, bytes, .. } = &files[index];
         let target = Path::parse(format!("{}/{path}", log.root)).map_err(|error| log.explain(error))?;

@@ -7,9 +7,11 @@ mod cleanup;
 mod commit;
 mod condition;
 mod header;
+mod marker;
 mod options;
 mod schema;
 mod statistics;
+mod undo;
 mod witness;
 mod write;
 
@@ -46,6 +48,10 @@ pub struct Destination {
     options: WriteOptions,
     /// The id of the table that was there when the job was prepared.
     table_id: Option<String>,
+    /// Whether the table may keep its commits for less than the usual month.
+    has_own_log_retention: bool,
+    /// The name of the job's [marker], if it has one.
+    marker: Option<String>,
     replace_where: Option<Condition>,
     /// The table's CHECK constraints, which the workers enforce.
     constraints: Vec<Condition>,
@@ -53,6 +59,8 @@ pub struct Destination {
     read_version: Option<PinnedVersion>,
     /// For each scan of that table, the partitions that it reads.
     read_partitions: Vec<Condition>,
+    /// The table's files at `read_version`, if its log may lose that version while the job runs.
+    read_files: Option<commit::PartitionDigests>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +82,11 @@ impl WrittenFile {
     pub fn weight(&self) -> u64 {
         let values: usize = self.partition_values.iter().flatten().map(String::len).sum();
         (crate::delta::FILE_BYTES + 2 * (self.path.len() + values) + self.statistics.len()) as u64
+    }
+
+    /// The log holds URIs, and this is the only character of our paths that a URI escapes.
+    fn uri(&self) -> String {
+        self.path.replace('%', "%25")
     }
 }
 
@@ -131,32 +144,14 @@ impl Destination {
             schema: Arc::new(schema),
             partition_by,
             options: options.clone(),
+            has_own_log_retention: header.property(commit::LOG_RETENTION).is_some(),
             table_id: table.and_then(|table| Some(table.metadata["id"].as_str()?.to_owned())),
+            marker: None,
             constraints,
             read_version: None,
             read_partitions: Vec::new(),
+            read_files: None,
         })
-    }
-
-    /// Makes a new table's folder, by which workers can tell that they have its mount.
-    pub async fn create_folder(&self, stores: &Stores) -> Result<()> {
-        if self.table_id.is_some() {
-            return Ok(());
-        }
-        stores.create_folder(&self.location, Access::Write).await.map_err(|error| Error::caused(&self.location, &error))
-    }
-
-    /// Without the mount, a worker would write its files to a folder of its own, and report success.
-    pub async fn check_mount(&self, stores: &Stores) -> Result<()> {
-        let Some(table) = Log::open(&self.location, Access::Write, stores)?.folder() else { return Ok(()) };
-        let folder = if self.table_id.is_some() { table.join(LOG_FOLDER) } else { table };
-        if stores.runtime().spawn_blocking(move || folder.is_dir()).await.unwrap_or(false) {
-            return Ok(());
-        }
-        Err(Error::inaccessible(
-            &self.location,
-            "the table is not there; it was deleted, or this worker lacks its mount",
-        ))
     }
 
     /// Notes that the job reads `table` with these filters. If that is the table which it writes, the commit will check

@@ -5,20 +5,27 @@
 //!
 //! | `appId` | `version` |
 //! |---|---|
-//! | `reweave/ID` | A hash of the job's script, values and user |
+//! | `reweave/ID` | A hash of the job's script, values and user, or -1 once its commit is [undone](super::undo) |
 //! | `reweave/ID/version`, `reweave/ID/files`, `reweave/ID/rows` | What it committed |
 //! | `reweave/ID/aborted/SUBMISSION` | The version that bars this submission of the id from committing |
 
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
 use reweave_storage::{Access, Stores};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use url::Url;
 
 use super::WrittenFile;
-use crate::Result;
 use crate::delta::{Commit, Log, Version};
+use crate::{Error, Result};
 
 const PREFIX: &str = "reweave/";
+const UNDONE: i64 = -1;
+const LOOKS: u32 = 8;
+/// A commit's `txn` actions come before its files, and so within this many bytes.
+const COMMIT_START_BYTES: u64 = 1 << 20;
+const COMMITS_SEARCHED_AT_ONCE: usize = 32;
 /// The last day of the year 9999.
 const NEVER_EXPIRES_MS: i64 = 253_402_214_400_000;
 
@@ -33,7 +40,7 @@ pub struct JobIdentity {
     pub submission: u64,
 }
 
-/// What a table has on record of a job. None of these is ever taken back.
+/// What a table has on record of a job. None of these is taken back, except a commit that no reader could read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     Committed(FoundCommit),
@@ -53,12 +60,24 @@ pub struct FoundCommit {
 /// What the newest version of the table says of the job. A table that does not exist says nothing.
 pub async fn find_commit(table: &Url, job: &JobIdentity, stores: &Stores) -> Result<Option<Verdict>> {
     let log = Log::open(table, Access::Write, stores)?;
-    let Some(newest) = log.load(None).await? else { return Ok(None) };
-    let verdict = job.verdict(&log, &newest).await?;
-    if verdict.is_some() {
-        super::commit::sync_log_folder(&log).await?;
+    let look = async || {
+        let Some(newest) = log.load(None).await? else { return Ok(None) };
+        job.verdict(&log, &newest).await
+    };
+    let mut verdict = look().await;
+    // A file of the log may be cleaned away between its listing and its reading.
+    for _ in 1..LOOKS {
+        if matches!(&verdict, Err(error @ Error::Access(_)) if !error.is_denied()) {
+            verdict = look().await;
+        }
     }
-    Ok(verdict)
+    match verdict {
+        Ok(Some(_)) => super::commit::sync_log_folder(&log).await.and(verdict),
+        Err(error) if !error.is_transient() && !error.is_denied() && job.is_mentioned_in(&log).await? => {
+            Err(Error::InDoubt(format!("its log names job {}, but cannot be read: {error}", job.id)))
+        }
+        verdict => verdict,
+    }
 }
 
 impl JobIdentity {
@@ -73,7 +92,7 @@ impl JobIdentity {
     pub(super) async fn verdict(&self, log: &Log, table: &Version) -> Result<Option<Verdict>> {
         let detail = async |name| log.transaction(table, self.app_id(name)).await.map(|it| it.unwrap_or(0) as u64);
         Ok(match log.transaction(table, self.app_id("")).await? {
-            None => log.transaction(table, self.abort_id()).await?.map(|_| Verdict::Aborted),
+            None | Some(UNDONE) => log.transaction(table, self.abort_id()).await?.map(|_| Verdict::Aborted),
             Some(fingerprint) if fingerprint != self.fingerprint => Some(Verdict::IdTaken),
             Some(_) => {
                 let (version, files, rows) =
@@ -81,6 +100,23 @@ impl JobIdentity {
                 Some(Verdict::Committed(FoundCommit { version, files, rows }))
             }
         })
+    }
+
+    /// Searches the text of each commit, for a log that cannot be replayed. One that cannot be listed mentions nothing.
+    async fn is_mentioned_in(&self, log: &Log) -> Result<bool> {
+        let name = &json!(self.app_id("")).to_string();
+        let search = |path, size: u64| async move {
+            match log.store.get_range(&path, 0..size.min(COMMIT_START_BYTES)).await {
+                Err(error) if reweave_storage::is_transient(&error) => Err(log.explain(error)),
+                start => Ok(start.is_ok_and(|start| String::from_utf8_lossy(&start).contains(name))),
+            }
+        };
+        let commits = match log.commits().await {
+            Err(error) if error.is_transient() => return Err(error),
+            commits => commits.unwrap_or_default(),
+        };
+        let searches: Vec<_> = commits.into_iter().map(|(_, file)| search(file.location, file.size)).collect();
+        stream::iter(searches).buffer_unordered(COMMITS_SEARCHED_AT_ONCE).try_any(std::future::ready).await
     }
 
     /// Whether this commit gives the job a verdict.
@@ -98,6 +134,10 @@ impl JobIdentity {
         let (rows, files) = (files.iter().map(|file| file.rows).sum::<u64>(), files.len() as u64);
         [("", self.fingerprint), ("/version", version as i64), ("/files", files as i64), ("/rows", rows as i64)]
             .map(|(detail, value)| transaction(self.app_id(detail), value))
+    }
+
+    pub(super) fn undo_actions(&self, version: u64) -> [Value; 2] {
+        [transaction(self.app_id(""), UNDONE), self.abort_action(version)]
     }
 
     pub(super) fn abort_action(&self, version: u64) -> Value {

@@ -1,0 +1,43 @@
+//! Questions to a table that may take longer than a client waits for one answer. Each goes on between the client's requests.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use reweave_protocol::api::Problem;
+use reweave_tables::Verdict;
+use tokio::time::Instant;
+
+use crate::submission::failed;
+
+/// An answer that came between two requests is kept for the second, but not until it may be stale.
+const ANSWER_LASTS: Duration = Duration::from_secs(5);
+
+/// A job's id and fingerprint.
+type Key = (String, i64);
+/// A table, and what it has on record of a job.
+type Answer = Result<Option<(String, Verdict)>, Problem>;
+type Lookup = Shared<BoxFuture<'static, (Answer, Instant)>>;
+
+#[derive(Default)]
+pub struct Lookups(Mutex<HashMap<Key, Lookup>>);
+
+impl Lookups {
+    /// Runs `look`, unless an earlier one for this job has an answer to come, or one that nobody has had.
+    pub async fn share(&self, key: Key, look: impl Future<Output = Answer> + Send + 'static) -> Answer {
+        let lookup = {
+            let mut lookups = self.0.lock();
+            lookups.retain(|_, it| it.clone().now_or_never().is_none_or(|(_, at)| at.elapsed() < ANSWER_LASTS));
+            let start = || {
+                let running = tokio::spawn(look.map(|answer| (answer, Instant::now())));
+                running.map(|ended| ended.unwrap_or_else(|error| (Err(failed(error)), Instant::now()))).boxed().shared()
+            };
+            lookups.entry(key.clone()).or_insert_with(start).clone()
+        };
+        let (answer, _) = lookup.await;
+        self.0.lock().remove(&key);
+        answer
+    }
+}

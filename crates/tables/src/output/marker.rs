@@ -1,0 +1,130 @@
+//! The marker: an empty, hidden file in the table's folder, which is there for as long as its job may commit.
+//!
+//! The table's log knows only of commits, and a job log can come back older than a cancel. So a coordinator makes the
+//! marker before it logs the job, and removes it before anybody hears of the job's end. No try is made without it.
+//!
+//! Before its first try a coordinator writes a second file, the *try marker*, and then looks for the marker. One that wants
+//! the job to fail removes the marker, and then looks for the try marker. At least one of them sees what the other did. So
+//! a job that no try was begun for is aborted without a commit, and leaves nothing behind.
+
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStoreExt};
+use reweave_storage::{Access, Stores, is_transient};
+
+use super::Destination;
+use super::commit::head;
+use crate::delta::{LOG_FOLDER, Log};
+use crate::{Error, Result};
+
+pub(super) struct Marker<'a> {
+    log: &'a Log,
+    path: Path,
+    try_path: Path,
+}
+
+impl Destination {
+    /// Gives the job a marker, which [`Destination::put_marker`] must then make. A job whose coordinator keeps no state, and
+    /// has only workers on its own machine, needs none.
+    pub fn require_marker(&mut self) {
+        self.marker = Some(format!(".reweave-{}", uuid::Uuid::new_v4().simple()));
+    }
+
+    pub(super) fn marker<'a>(&self, log: &'a Log) -> Option<Marker<'a>> {
+        let name = self.marker.as_deref()?;
+        Some(Marker {
+            log,
+            path: log.root.clone().join(name),
+            try_path: log.root.clone().join(format!("{name}.tried")),
+        })
+    }
+
+    pub async fn put_marker(&self, stores: &Stores) -> Result<()> {
+        let log = Log::open(&self.location, Access::Write, stores)?;
+        let Some(marker) = self.marker(&log) else { return Ok(()) };
+        log.store.put(&marker.path, "".into()).await.map(drop).map_err(|error| log.explain(error))
+    }
+
+    /// Call it once the job has ended.
+    pub async fn remove_markers(&self, stores: &Stores) -> Result<()> {
+        let log = Log::open(&self.location, Access::Write, stores)?;
+        let Some(marker) = self.marker(&log) else { return Ok(()) };
+        marker.remove().await?;
+        delete(&log, &marker.try_path).await.map_err(|error| log.explain(error))
+    }
+
+    /// Whether the job has got further than a job log without its intent shows: it has begun to commit, or has ended.
+    pub async fn has_moved_on(&self, stores: &Stores) -> Result<bool> {
+        let log = Log::open(&self.location, Access::Write, stores)?;
+        let Some(marker) = self.marker(&log) else { return Ok(false) };
+        if marker.find().await?.is_some() {
+            return marker.is_tried().await;
+        }
+        // Under an absent mount the marker is missing too.
+        Ok(if self.table_id.is_some() { log.load(None).await?.is_some() } else { has_folder(&log) })
+    }
+
+    /// Without the mount, a worker would write its files to a folder of its own, and report success.
+    pub async fn check_mount(&self, stores: &Stores) -> Result<()> {
+        let log = Log::open(&self.location, Access::Write, stores)?;
+        let Some(table) = log.folder() else { return Ok(()) };
+        let sign = if self.table_id.is_some() { Some(LOG_FOLDER) } else { self.marker.as_deref() };
+        let Some(sign) = sign.map(|name| table.join(name)) else { return Ok(()) };
+        if stores.runtime().spawn_blocking(move || sign.exists()).await.unwrap_or(false) {
+            return Ok(());
+        }
+        Err(Error::inaccessible(
+            &self.location,
+            "the table is not there; it was deleted, or this worker lacks its mount",
+        ))
+    }
+}
+
+impl Marker<'_> {
+    pub async fn find(&self) -> Result<Option<ObjectMeta>> {
+        Ok(head(self.log, &self.path).await?.filter(|found| found.size == 0))
+    }
+
+    async fn is_tried(&self) -> Result<bool> {
+        Ok(head(self.log, &self.try_path).await?.is_some())
+    }
+
+    /// Whether the job's commit may be tried.
+    pub async fn begin_tries(&self) -> Result<bool> {
+        self.log.store.put(&self.try_path, "".into()).await.map_err(|error| self.log.explain(error))?;
+        Ok(self.find().await?.is_some())
+    }
+
+    /// Whether it is now certain that no try is under way, and that none will be begun.
+    pub async fn bar_tries(&self) -> Result<bool> {
+        if self.is_tried().await? {
+            return Ok(false);
+        }
+        self.remove().await?;
+        Ok(!self.is_tried().await?)
+    }
+
+    async fn remove(&self) -> Result<()> {
+        let removed = match delete(self.log, &self.path).await {
+            // A policy may allow writing but not deleting. A marker that is not empty counts as gone.
+            Err(error) if !is_transient(&error) => self.log.store.put(&self.path, "ended".into()).await.map(drop),
+            deleted => deleted,
+        };
+        removed.map_err(|error| self.log.explain(error))?;
+        match self.log.folder().filter(|folder| folder.is_dir()) {
+            Some(folder) => super::commit::sync_folder(self.log, folder).await,
+            None => Ok(()),
+        }
+    }
+}
+
+/// Whether the table's folder is there, as the marker left it. A bucket has no folders, and no mount to lack.
+pub(super) fn has_folder(log: &Log) -> bool {
+    log.folder().is_none_or(|folder| folder.is_dir())
+}
+
+async fn delete(log: &Log, file: &Path) -> object_store::Result<()> {
+    match log.store.delete(file).await {
+        Err(object_store::Error::NotFound { .. }) => Ok(()),
+        deleted => deleted,
+    }
+}

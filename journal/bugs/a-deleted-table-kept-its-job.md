@@ -1,0 +1,13 @@
+# A job whose table was deleted for good was kept for ever
+
+**Showed** as a job that stayed `unknown` through every restart.
+
+**Cause.** Its outcome cannot be known. The commit is one write to the table, and no other record can be made in the same step. A coordinator
+that dies just before it and one that dies just after it leave the same job log. Once the table is deleted or moved, they leave the same of
+everything, and exit 0 would be false for one and exit 1 for the other.
+
+**Fix.** The job keeps giving 75. When its table has been missing for `--retention`, it is forgotten, as a job with an outcome is.
+
+**Cost.** The time starts again with each new coordinator. If the table comes back later still, the id finds its commit there or runs anew.
+
+**Tests.** `test_a_job_whose_table_is_deleted_for_good_is_forgotten_as_an_ended_one_is` in `tests/test_commit_faults.py`.
