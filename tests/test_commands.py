@@ -249,7 +249,7 @@ def test_drafts_that_killed_writers_left_are_deleted(tmp_path):
 def test_the_job_log_forgets_jobs_that_have_ended(tmp_path):
     with Cluster(tmp_path, workers=1) as cluster:
         cluster.run("SELECT 1")
-        written = set((cluster.state / "log").iterdir())
+        written = set((cluster.state / "log").glob("0*"))
         cluster.command("sql", "-c", "SELECT 1;" * 50)
         # A coordinator's first slot stays, as the fence against those before it.
         wait_for(lambda: {file for file in written if file.exists()} == {min(written)}, "the old slots to go")

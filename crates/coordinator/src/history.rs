@@ -313,6 +313,7 @@ mod tests {
         for (id, name) in jobs {
             let job = Job::default();
             job.send_modify(|progress| {
+                progress.status.state = reweave_protocol::api::JobState::Succeeded;
                 (progress.status.id, progress.rows) = (name.into(), vec![Rows::Inline(name.into())])
             });
             history.add(id, &job).await.unwrap();

@@ -67,7 +67,7 @@ pub async fn find_commit(table: &Url, job: &JobIdentity, stores: &Stores) -> Res
     let mut verdict = look().await;
     // A file of the log may be cleaned away between its listing and its reading.
     for _ in 1..LOOKS {
-        if matches!(&verdict, Err(error @ Error::Access(_)) if !error.is_denied()) {
+        if verdict.as_ref().is_err_and(|error| error.to_string().contains("not found")) {
             verdict = look().await;
         }
     }
