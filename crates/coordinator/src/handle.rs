@@ -427,7 +427,8 @@ async fn status_in(active: &Active, name: &str) -> Result<JobStatus, Problem> {
     match find(active, name)? {
         Found::Past => active.history.status(name).await.map_err(unavailable),
         Found::Live(_, job) => {
-            let status = wait_for(&job, |it| (it.may_tell_end || !it.status.state.has_ended()).then(|| it.full_status()));
+            let status =
+                wait_for(&job, |it| (it.may_tell_end || !it.status.state.has_ended()).then(|| it.full_status()));
             let status = active.term_ended.run_until_cancelled(status).await.ok_or_else(standby)?;
             Ok(with_reason_to_wait(status, active.decide(|state| state.is_waiting_for_workers())))
         }

@@ -178,7 +178,16 @@ impl Log {
         Ok(Some(Version { snapshot, header: Header { protocol, metadata }, cache }))
     }
 
-    pub async fn files(&self, Version { snapshot, cache, .. }: &Version) -> Result<Vec<LiveFile>> {
+    pub async fn files(&self, version: &Version) -> Result<Vec<LiveFile>> {
+        // A commit has no use for statistics, and a few bytes of a checkpoint can stand for many of them.
+        self.replay_files(version, !checkpoint::is_guarded()).await
+    }
+
+    pub async fn replay_files(
+        &self,
+        Version { snapshot, cache, .. }: &Version,
+        with_statistics: bool,
+    ) -> Result<Vec<LiveFile>> {
         let snapshot = snapshot.scan_builder().build().map_err(|error| self.explain(error))?.snapshot().clone();
         let (engine, cache, location) =
             (self.log_store(cache.clone()).engine(None), cache.clone(), self.location.clone());
@@ -198,8 +207,7 @@ impl Log {
                 let values = more.iter().filter_map(|file| file.partition_values.as_ref().map(BTreeMap::len));
                 count(values.map(|count| count.saturating_sub(USUAL_PARTITIONS) * VALUE_BYTES).sum())?;
                 let statistics = batch.column_by_name("stats").and_then(|column| column.as_string_opt::<i32>());
-                // A commit has no use for statistics, and a few bytes of a checkpoint can stand for many of them.
-                let statistics = statistics.filter(|_| !checkpoint::is_guarded());
+                let statistics = statistics.filter(|_| with_statistics);
                 for (file, text) in more.iter_mut().zip(statistics.into_iter().flatten()) {
                     statistics_bytes += text.map_or(0, str::len);
                     file.statistics = text.filter(|_| statistics_bytes <= MAX_STATISTICS_BYTES).map(str::to_owned);

@@ -27,7 +27,7 @@ use twox_hash::XxHash3_64;
 use super::condition::Condition;
 use super::marker::Marker;
 use super::options::Mode;
-use super::witness::{FoundCommit, JobIdentity, Verdict, find_commit};
+use super::witness::{FoundCommit, JobIdentity, Verdict};
 use super::{Destination, WrittenFile, check_log_folder, header, marker, undo};
 use crate::delta::{Commit, Header, LOG_FOLDER, LiveFile, Log, Replay, Version};
 use crate::types::find;
@@ -382,8 +382,12 @@ impl<'a> PendingCommit<'a> {
         match &marker {
             Some(marker) if self.is_abort && marker.bar_tries().await? => {
                 // The markers are also gone if another coordinator has committed the job since the table was read.
-                let verdict = find_commit(&self.to.location, self.job, self.stores).await?;
-                return Ok(CommitCheck::Decided(verdict.unwrap_or(Verdict::Aborted)));
+                if let Some(newest) = log.load(None).await?
+                    && let Some(verdict) = self.job.verdict(&log, &newest).await?
+                {
+                    return self.conclude(&log, &newest, verdict).await;
+                }
+                return Ok(CommitCheck::Decided(Verdict::Aborted));
             }
             Some(_) if !self.is_abort && marked.is_none() => {
                 return refuse(

@@ -71,7 +71,7 @@ pub(super) async fn actions(
     };
     actions.extend(changed_metadata.then(|| json!({"metaData": before.header.metadata})));
     let removed: HashSet<&str> = commit.removed.iter().map(|(path, _)| path.as_str()).collect();
-    for file in log.files(&before).await?.into_iter().filter(|file| removed.contains(file.path.as_str())) {
+    for file in log.replay_files(&before, true).await?.into_iter().filter(|file| removed.contains(file.path.as_str())) {
         // A shallow clone's files lie elsewhere, where no VACUUM of this table reaches.
         let url = log.resolve(&file.path)?;
         let path = Path::from_url_path(url.path()).map_err(|error| log.explain(error))?;
