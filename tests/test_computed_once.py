@@ -150,12 +150,37 @@ def test_a_correlated_subquery_is_computed_for_each_outer_row(cluster, value):
     assert answer(cluster, f"SELECT count(DISTINCT {value}) FROM {ZEROS}") == [(2,)]
 
 
-@pytest.mark.xfail(reason="the distinct outer values are found by grouping, which drops the sign of zero", strict=True)
 def test_a_correlated_subquery_sees_a_negative_zero_in_a_struct(cluster):
     value = "(SELECT max(point['x']::TEXT || j) FROM range(1) s(j))"
     assert answer(cluster, f"SELECT count(DISTINCT {value}) FROM (SELECT {{'x': zero}} AS point FROM {ZEROS})") == [
         (2,)
     ]
+
+
+@pytest.mark.parametrize(
+    "nested, zero", [("[zero]", "outer_value[1]"), ("[{'x': zero::FLOAT}]", "outer_value[1]['x']")]
+)
+def test_a_correlated_subquery_sees_a_negative_zero_in_a_list(cluster, nested, zero):
+    value = f"(SELECT max({zero}::TEXT || j) FROM range(1) s(j))"
+    query = f"SELECT count(DISTINCT {value}) FROM (SELECT {nested} AS outer_value FROM {ZEROS})"
+    assert answer(cluster, query) == [(2,)]
+
+
+@pytest.mark.parametrize("key, groups", [("zero", 1), ("ROLLUP (zero)", 2)])
+def test_an_aggregate_of_its_own_key_sees_a_negative_zero(cluster, key, groups):
+    assert answer(cluster, f"SELECT count(DISTINCT zero::TEXT) FROM {ZEROS} GROUP BY {key}") == [(2,)] * groups
+
+
+def test_not_in_looks_for_its_value_and_for_nulls_in_the_same_rows(cluster):
+    """Each subquery gives either the value or NULL, so that no test can hold."""
+    tests = (f"{n} NOT IN (SELECT CASE WHEN random() < 0.5 THEN {n} END FROM range(1))" for n in range(24))
+    assert answer(cluster, f"SELECT count(*) FROM range(1) WHERE {' OR '.join(tests)}") == [(0,)]
+
+
+def test_an_arg_max_that_would_draw_twice_is_refused(cluster):
+    query = "SELECT arg_max(CASE WHEN random() < 0.5 THEN 1 END, i) FROM range(9) r(i)"
+    assert "select that in a subquery" in cluster.run(query, code=2).stderr
+    assert answer(cluster, "SELECT arg_max(i, random()) < 9 FROM range(9) r(i)") == [(True,)]
 
 
 def test_each_outer_row_gets_a_sample_of_its_own(cluster, sales):

@@ -56,6 +56,42 @@ QUERIES = {
     "filter_of_an_aggregate": """
         SELECT count(*) FILTER (WHERE TRY_CAST(amount AS INT) > 0 AND amount::INT < 50) FROM raw""",
     "order_of_an_aggregate": "SELECT first_value(id ORDER BY amount::INT) FILTER (WHERE amount <> 'n/a') FROM raw",
+    "second_key_of_a_left_join": """
+        SELECT count(n) FROM raw LEFT JOIN (VALUES (1, 12)) good (id, n) ON raw.id = good.id AND amount::INT = n""",
+    "second_key_of_a_full_join": """
+        SELECT count(*) - 2 FROM (VALUES (1, 12)) good (id, n) FULL JOIN raw ON amount::INT = n AND raw.id = good.id""",
+    "second_key_that_takes_nulls": """
+        SELECT raw.id FROM raw JOIN (VALUES (1, 12), (4, NULL)) good (id, n)
+        ON raw.id IS NOT DISTINCT FROM good.id AND amount::INT IS NOT DISTINCT FROM n""",
+    "second_key_of_exists": """
+        SELECT id FROM (VALUES (1, 12), (3, 0)) good (id, n)
+        WHERE EXISTS (SELECT 1 FROM raw WHERE raw.id = good.id AND amount::INT = n)""",
+    "second_key_of_a_count": """
+        SELECT (SELECT count(*) FROM raw WHERE raw.id = good.id AND amount::INT = n) FROM (VALUES (1, 12)) good (id, n)""",
+    "key_whose_row_a_later_join_drops": """
+        SELECT raw.id FROM raw JOIN (VALUES (1, '12'), (2, '0'), (2, 'none')) g (id, n) ON raw.id = g.id
+        JOIN (VALUES (1), (3)) good (id) ON good.id = raw.id WHERE amount::INT = n::INT""",
+    "subquery_under_case": """
+        SELECT sum(CASE WHEN amount <> 'n/a' THEN (SELECT count(*) FROM (VALUES (12)) g (n) WHERE n = amount::INT) END)
+        FROM raw""",
+    "subquery_under_or": """
+        SELECT count(*) - 1 FROM raw
+        WHERE amount = 'n/a' OR EXISTS (SELECT 1 FROM (VALUES (12)) g (n) WHERE n = amount::INT)""",
+    "subquery_under_coalesce": """
+        SELECT min(coalesce(CASE WHEN id = 2 THEN 1 END, (SELECT max(n + amount::INT) FROM (VALUES (12)) g (n))))
+        FROM raw""",
+    "subquery_after_a_subquery": """
+        SELECT id FROM raw
+        WHERE id IN (SELECT 1 UNION SELECT 3) AND (SELECT count(*) FROM (VALUES (50)) g (n) WHERE n > amount::INT) > 0""",
+    "subquery_in_a_lateral": """
+        SELECT id FROM raw, LATERAL (SELECT max(i + amount::INT) AS most FROM range(2) r (i)) l
+        WHERE id <> 2 AND most < 50""",
+    "subquery_below_a_filter": """
+        SELECT id FROM (SELECT id, (SELECT max(i + amount::INT) FROM range(2) r (i)) AS most FROM raw)
+        WHERE id <> 2 AND most < 50""",
+    "only_key_after_another_table": """
+        SELECT raw.id FROM (VALUES (12)) wanted (n), raw, (VALUES (1), (3)) good (id)
+        WHERE raw.id = good.id AND amount::INT = n""",
     "and_as_a_value": "SELECT sum((amount <> 'n/a' AND amount::INT < 50)::INT) FROM raw",
 }
 
@@ -71,8 +107,22 @@ def test_a_row_that_was_filtered_out_does_not_fail_the_job(cluster, tmp_path, qu
         "SELECT id FROM raw JOIN (VALUES (1), (2)) good (id) USING (id) WHERE id > 0 AND amount::INT < 50",
         "SELECT * FROM (VALUES (1), (2)) good (id) LEFT JOIN raw ON raw.id = good.id AND amount::INT < 50",
         "SELECT id FROM raw WHERE id = 1 OR amount::INT IN (SELECT 12)",
+        "SELECT * FROM raw JOIN (VALUES (2, 12)) good (id, n) ON raw.id = good.id AND amount::INT = n",
+        "SELECT * FROM raw JOIN (VALUES (2, 12)) good (id, n) ON raw.id = good.id WHERE amount::INT = n",
+        "SELECT * FROM (VALUES (2, 12)) good (id, n) LEFT JOIN raw ON raw.id = good.id AND amount::INT = n",
+        "SELECT * FROM raw WHERE NOT EXISTS (SELECT 1 FROM range(3) r (i) WHERE i = id AND i = amount::INT)",
+        "SELECT CASE WHEN id > 1 THEN (SELECT count(*) FROM range(3) r (i) WHERE i = amount::INT) END FROM raw",
     ],
-    ids=["after_a_join", "in_the_condition_of_a_join", "in_under_or"],
+    ids=[
+        "after_a_join",
+        "in_the_condition_of_a_join",
+        "in_under_or",
+        "second_key",
+        "second_key_in_where",
+        "second_key_of_a_left_join",
+        "second_key_of_not_exists",
+        "subquery_under_case",
+    ],
 )
 def test_a_row_that_is_not_excluded_still_fails_the_job(cluster, tmp_path, query):
     assert "n/a" in cluster.run(csv_table(tmp_path, "raw", RAW) + query, code=1).stderr
@@ -92,6 +142,18 @@ PAIRS = {
         "big a, big b WHERE date_trunc('hour', a.ts) = '2027-01-02 03:00' AND b.id * 2 = 8 AND a.id > b.id",
         60,
     ),
+    "cast_of_text": ("big a JOIN big b ON a.g = b.g WHERE a.id::TEXT::INT = b.id", 300_000),
+    "cast_of_text_below_a_join": (
+        "big a JOIN big b ON a.g = b.g JOIN range(3) r (i) ON i = a.g WHERE a.id::TEXT::INT = b.id",
+        300_000,
+    ),
+    "cast_of_text_in_each_alternative": (
+        """big a JOIN big b ON a.g = b.g
+           WHERE (a.id::TEXT::INT = b.id AND a.g = 1) OR (a.id::TEXT::INT = b.id AND b.g = 2)""",
+        200_000,
+    ),
+    "keys_through_a_third_table": ("big a CROSS JOIN big b JOIN big c ON a.id = c.id AND b.id = c.id * 2 / 2", 300_000),
+    "second_key_that_takes_nulls": ("big a JOIN big b ON a.g = b.g AND a.id IS NOT DISTINCT FROM b.id", 300_000),
     "few_rows_in_the_condition": ("big a JOIN big b ON a.g = b.g AND a.id + 1 = 4 AND b.id::TEXT::INT < 9", 3),
 }
 
@@ -110,13 +172,11 @@ def test_a_key_that_overflows_has_no_partner(cluster):
     assert answer(cluster, f"SELECT x FROM {tables} WHERE y = x + 1") == [(1,)]
 
 
-@pytest.mark.xfail(reason="a key is computed for all rows of its side, before any are paired", strict=True)
 def test_a_key_does_not_fail_on_rows_that_need_no_partner(cluster, tmp_path):
     query = "SELECT raw.id FROM raw JOIN (VALUES (1, 12)) good (id, n) ON raw.id = good.id AND amount::INT = n"
     assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(1,)]
 
 
-@pytest.mark.xfail(reason="the cast may fail on rows that the join excludes, so it waits for the pairs", strict=True)
 def test_an_equality_with_a_cast_of_text_in_where_is_a_key_of_the_join(cluster, tmp_path):
     """Otherwise all rows with one `g` are paired."""
     tables = csv_table(tmp_path, "a", ["g,t", "1,12"], "(g INT, t VARCHAR)") + csv_table(tmp_path, "b", ["g,n", "1,12"])
@@ -213,3 +273,25 @@ def test_a_sampling_stage_sees_no_row_that_a_limit_leaves_out(cluster, tmp_path)
     tables.add("u", "SELECT i FROM range(20000) r(i)", rows_per_file=5000)
     query = "SELECT s::BIGINT AS n FROM (FROM t LIMIT 5) UNION ALL FROM u ORDER BY n"
     tables.check(cluster, query, ordered=True, task_bytes=30_000)
+
+
+@cases(
+    "tables",
+    [
+        "(SELECT *, rank() OVER (PARTITION BY day ORDER BY id) AS place FROM scans) WHERE place = 1",
+        "(SELECT day FROM scans GROUP BY day HAVING count(*) > 1) WHERE true",
+    ],
+    ids=["window", "having"],
+)
+def test_a_condition_that_waits_for_another_still_skips_partitions(cluster, days, tables):
+    result = cluster.query(f"{days} SELECT count(*) AS n FROM {tables} AND day + 1 = '2027-01-05'")
+    assert result.rows["n"].to_pylist() == [1] and rows_scanned(result) <= 100
+
+
+def test_the_key_of_a_small_side_does_not_fail_on_rows_that_need_no_partner(cluster, tmp_path, days):
+    """A small side is run ahead of the rest of the plan."""
+    query = (
+        "SELECT count(*) FROM scans JOIN raw ON raw.id = CASE WHEN scans.id < 50 THEN 1 END AND amount::INT = scans.id"
+    )
+    script = days + csv_table(tmp_path, "raw", RAW) + query
+    assert answer(cluster, script, options={"broadcast_limit": "4KiB"}) == [(1,)]

@@ -134,3 +134,14 @@ def test_exists_with_one_inequality_is_exact(cluster, mixed, operator, options):
     query = f"SELECT id, {', '.join(f'EXISTS (SELECT 1 {match}) AS c{n}' for n, match in enumerate(matches))} FROM t a"
     reference = f"SELECT id, {', '.join(f'(SELECT count(*) {match}) > 0' for match in matches)} FROM t a"
     mixed.check(cluster, query, reference=reference, **options)
+
+
+@pytest.mark.parametrize("last", ["c.id = b.id", "c.buyer = b.buyer"], ids=["implied_key", "few_values"])
+def test_no_join_has_only_a_key_with_few_values_if_that_can_be_helped(cluster, tmp_path, last):
+    """Either `a.id = b.id` follows, or the files' statistics tell that `nation` has three values."""
+    tables = Tables(tmp_path).add(
+        "t", "SELECT i AS id, i % 3 AS nation, i AS buyer FROM range(600) r(i)", rows_per_file=600
+    )
+    query = f"SELECT count(*) AS n FROM t a JOIN t b ON a.nation = b.nation JOIN t c ON c.id = a.id AND {last}"
+    result = tables.check(cluster, query, broadcast_limit=0)
+    assert sum(task["rows_out"] for task in result.events.of("task_finished")) < 20_000

@@ -272,3 +272,78 @@ def test_a_median_may_use_a_scalar_subquery(cluster, tmp_path):
     """This is the median absolute deviation."""
     table = csv_table(tmp_path, "t", ["x", "1", "2", "4", "8", "100"])
     assert answer(cluster, f"{table} SELECT median(abs(x - (SELECT median(x) FROM t)))::INT FROM t") == [(3,)]
+
+
+@cases(
+    "step",
+    ["coalesce(@ + 1, k)", "ifnull(@, id)", "coalesce(x, @, 1)", "(@ BETWEEN 1 AND k)::INT", "pow(@, 1)"],
+    ids=["coalesce", "ifnull", "middle_argument", "between", "second_name"],
+)
+def test_a_deeply_nested_operand_is_not_copied_at_each_level(cluster, tables, step):
+    value = "x"
+    for _ in range(22):
+        value = step.replace("@", value)
+    # DuckDB doubles some of these, so it is given one step at a time.
+    steps = "SELECT id, k, x, x AS value FROM t"
+    for _ in range(22):
+        steps = f"WITH s AS MATERIALIZED ({steps}) SELECT id, k, x, {step.replace('@', 'value')} AS value FROM s"
+    expected = tables.db.sql(f"SELECT id, value::BIGINT FROM ({steps})").fetchall()
+    assert answer(cluster, f"{tables.declarations} SELECT id, ({value})::BIGINT AS n FROM t") == sorted(
+        expected, key=repr
+    )
+
+
+def test_a_large_coalesce_evaluates_a_later_argument_only_where_it_is_needed(cluster, tmp_path):
+    large = "n" + " + 0" * 40
+    script = csv_table(tmp_path, "t", ["n,text", "1,n/a", ",2", ",", "4,"], "(n INT, text VARCHAR)")
+    assert answer(cluster, f"{script} SELECT coalesce({large}, text::INT, 3) FROM t") == [(1,), (2,), (3,), (4,)]
+
+
+def test_many_lateral_aggregates_can_be_planned(cluster, tables):
+    laterals = (f"LATERAL (SELECT max(y + {n}) AS most{n} FROM u WHERE u.k = t.k) l{n}" for n in range(14))
+    tables.check(cluster, f"SELECT id, {' + '.join(f'most{n}' for n in range(14))} AS n FROM t, {', '.join(laterals)}")
+
+
+@cases(
+    "query, same_as",
+    [
+        (
+            "SELECT t.id, u.id AS other FROM t LEFT JOIN u ON t.k = u.k AND y = (SELECT max(y) FROM u w WHERE w.k = t.k)",
+            None,
+        ),
+        ("SELECT t.id, u.id AS other FROM t LEFT JOIN u ON t.k = u.k AND y NOT IN (SELECT z FROM v WHERE z > 1)", None),
+        (
+            "SELECT t.id, u.id AS other FROM t FULL JOIN u ON t.k = u.k AND EXISTS (SELECT 1 FROM v WHERE z = t.id)",
+            "SELECT t.id, u.id AS other FROM t FULL JOIN u ON t.k = u.k AND t.id < 8",
+        ),
+        ("SELECT id, (SELECT count(*) FROM unnest([t.k, t.x]) z (item) WHERE item > 1) AS n FROM t", None),
+        ("SELECT DISTINCT ON (k, k) k, x FROM t ORDER BY k, k, id", None),
+        (
+            "SELECT count(*) AS n FROM (SELECT id FROM t UNION ALL SELECT id FROM u LIMIT 9223372036854775807 OFFSET 2)",
+            "SELECT 53 AS n",
+        ),
+    ],
+    ids=["latest_row", "not_in_an_on", "exists_in_an_on", "unnest_in_a_subquery", "repeated_key", "endless_limit"],
+)
+def test_a_valid_query_is_answered(cluster, tables, query, same_as):
+    assert answer(cluster, tables.declarations + query) == sorted(tables.db.sql(same_as or query).fetchall(), key=repr)
+
+
+@cases(
+    "condition, rows",
+    [
+        ("year(day) IN (2001, 2003)", 730),
+        ("starts_with(code, 'k001')", 100),
+        ("code ~ '^k001'", 100),
+        ("(id < 5) = true", 5),
+        ("(id >= 5) = false", 5),
+        ("id = ANY([1, 2])", 2),
+    ],
+)
+def test_an_everyday_condition_skips_row_groups(cluster, tmp_path, condition, rows):
+    ids = range(40_000)
+    days = [datetime.date(2000, 1, 1) + datetime.timedelta(number) for number in ids]
+    table = pa.table({"id": ids, "day": days, "code": [f"k{number:05}" for number in ids]})
+    pq.write_table(table, tmp_path / "t.parquet", row_group_size=2000)
+    result = cluster.query(f"SELECT count(*) AS n FROM '{tmp_path}/t.parquet' WHERE {condition}")
+    assert result.rows["n"].to_pylist() == [rows] and rows_scanned(result) < 5000

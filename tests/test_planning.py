@@ -63,7 +63,6 @@ def test_a_plan_that_is_given_up_leaves_nothing_behind(tmp_path, much_memory):
         assert_serves(cluster)
 
 
-@pytest.mark.xfail(reason="each level of coalesce doubles the expression", strict=True)
 def test_deeply_nested_calls_of_coalesce_are_quick_to_plan(tmp_path):
     """Sixteen levels are slow already, but a fast machine might plan those in time."""
     value = "coalesce(" * 20 + "x" + "".join(f", y + {level})" for level in range(20))

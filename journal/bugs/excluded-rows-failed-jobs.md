@@ -11,10 +11,9 @@ filter that drops only some rows of a key makes up rows below an aggregate or an
 drop no rows, and a copy goes on to the scan, which skips what it can and ignores failures. AND and OR become CASE when the
 stage planner compiles them, after every other rewrite. A correlated subquery looks its rows up before it computes what may
 fail. A runtime filter that has passed something that may fail makes up no rows. A join's key is guarded by the conditions
-on its own table. It is not guarded by another key, since a join on fewer keys can be quadratic: that is still open.
+on its own table. [A second key](keys-that-may-fail.md) is guarded by the first in another way.
 
 The value before `IN (SELECT ...)` under an OR or a CASE is NULL for the join where it fails, and fails where the test stands.
-The same would not do for a second key, which would then drop in silence a row that should fail.
 
 **Cost.** A condition with integer arithmetic, a cast of text or an unlisted function is applied both
 [before and after](conditions-that-came-after-their-join.md) an inner join. A join with such a key is not reordered. Such a subquery reads the outer rows twice.

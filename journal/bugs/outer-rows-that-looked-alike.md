@@ -6,10 +6,11 @@
 **Cause.** A subquery is joined to the distinct values of the outer columns that it uses, and its draws were made before that.
 
 **Fix.** `subqueries/alike_rows.rs` gives the outer rows a column that tells them apart, and makes the subquery use it: a
-`uuid()` if it draws, and the sign of zero for a float that it does more with than compare. The outer rows are then computed
-once. Still open: the sign of a zero inside a struct or a list, since grouping drops it and no CASE can put it back in a list.
+`uuid()` if it draws, and the bits of a float that it does more with than compare. The outer rows are then computed
+once. A first fix carried only the sign of zero, which no CASE could put back inside a list. Now `float_bits` turns each float in a
+struct or a list into an integer, which grouping keeps, and the subquery turns it back.
 
 **Cost.** A subquery that draws reads its matching rows once for each outer row. It is refused if it is nested in another
 correlated one, or if NOT IN, ALL, or an IN outside a WHERE would read it again to look for NULLs.
 
-**Tests.** In `tests/test_computed_once.py`: `test_a_correlated_subquery_is_computed_for_each_outer_row` and the five after it.
+**Tests.** In `tests/test_computed_once.py`: `test_a_correlated_subquery_is_computed_for_each_outer_row` and those after it.

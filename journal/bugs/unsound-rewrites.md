@@ -12,8 +12,8 @@ and the flattening of unions are our own (`sql/src/rules`). They use no algebra,
 function rewrite its own calls, except those such as `coalesce` that have no other meaning. Six patches are gone. Pruning
 itself leaves out the casts that DataFusion would misread. `array_has_all` and `array_has_any` get a CASE.
 
-**Cost.** An expression that is written twice is computed twice, and a join under DISTINCT stays a join. `starts_with` and
-regular expressions skip no row groups, and nor does a timestamp beside a finer constant. Plans differ, so let running jobs
+**Cost.** An expression that is written twice is computed twice, and a join under DISTINCT stays a join. A timestamp beside a finer
+constant skips no row groups. Plans differ, so let running jobs
 end before an upgrade. None of this was timed.
 
 **Tests.** `tests/test_optimizer.py`.

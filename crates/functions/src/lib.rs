@@ -27,6 +27,7 @@ mod sum;
 mod tests;
 pub mod texts;
 pub mod times;
+pub mod uncopied;
 mod wording;
 
 pub use wording::reword;
@@ -64,6 +65,7 @@ fn build() -> Result<SessionState> {
         &parsing::ALL,
         &casts::ALL,
         &[blame::CAST, precision::CHECKED, OF_ONE_ROW, nested::WITHOUT_HIDDEN_VALUES, nested::SORT_KEY],
+        &[uncopied::FIRST_KNOWN, uncopied::IS_BETWEEN, nested::FLOAT_BITS, nested::FROM_FLOAT_BITS],
     ]
     .concat();
     let markers = [Marker::Sealed, Marker::SpelledOut, Marker::Nullable, Marker::OrElse].map(Marker::function);

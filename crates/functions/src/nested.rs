@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, AsArray, StructArray, UInt32Array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, StructArray, UInt32Array, new_empty_array};
 use datafusion::arrow::compute::{SortOptions, is_null, nullif, take};
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::arrow::row::{RowConverter, SortField};
+use datafusion::common::Result;
 
+use crate::casts::map_parts;
 use crate::numbers::canonical;
-use crate::simple::{Body::Arrays, Naming, Simple, as_first};
+use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 
 /// Returns the same values, laid out so that a NULL struct has NULL fields, and a NULL list or map has no items.
 pub const WITHOUT_HIDDEN_VALUES: Simple = Simple {
@@ -43,5 +45,44 @@ pub const SORT_KEY: Simple = Simple {
         let converter =
             RowConverter::new(vec![SortField::new_with_options(values[0].data_type().clone(), nulls_last)])?;
         Ok(nullif(&converter.convert_columns(&[canonical(&values[0])?])?.try_into_binary()?, &is_null(&values[0])?)?)
+    }),
+};
+
+/// The value with the bits of each float in its place. Unlike floats, those are equal only if they are identical.
+pub const FLOAT_BITS: Simple = Simple {
+    name: "float_bits",
+    naming: Naming::Call,
+    result: |arguments| {
+        let [given] = arguments else { return None };
+        Some(map_parts(&new_empty_array(given), given, bits_of).ok()?.data_type().clone())
+    },
+    body: Arrays(|values, _| map_parts(&values[0], values[0].data_type(), bits_of)),
+};
+
+fn bits_of(values: &ArrayRef, data_type: &DataType) -> Result<ArrayRef> {
+    if !data_type.is_floating() {
+        return Ok(values.clone());
+    }
+    let doubles = cast(values, &DataType::Float64)?;
+    Ok(Arc::new(doubles.as_primitive::<Float64Type>().unary::<_, Int64Type>(|x| x.to_bits() as i64)))
+}
+
+/// Undoes [`FLOAT_BITS`]. The second argument is any value of the original type.
+pub const FROM_FLOAT_BITS: Simple = Simple {
+    name: "from_float_bits",
+    naming: Naming::Call,
+    result: |arguments| {
+        let [bits, original] = arguments else { return None };
+        let expected = (FLOAT_BITS.result)(std::slice::from_ref(original))?;
+        bits.equals_datatype(&expected).then(|| original.clone())
+    },
+    body: Arrays(|values, result| {
+        let floats = map_parts(&values[0], result, |bits, data_type| match bits.as_primitive_opt::<Int64Type>() {
+            Some(bits) if data_type.is_floating() => {
+                cast(&(Arc::new(bits.unary::<_, Float64Type>(|x| f64::from_bits(x as u64))) as _), data_type)
+            }
+            _ => Ok(bits.clone()),
+        });
+        cast(&floats?, result)
     }),
 };

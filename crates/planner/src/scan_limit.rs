@@ -45,7 +45,9 @@ impl Planner<'_> {
             let bytes = rows.bytes / tasks.len() as u64 * count as u64;
             let trial = Fragment::new(vec![TaskGroup::new(limited, tasks[..count].to_vec(), unshrunk)], bytes);
             let (first, found) = self.materialize(trial.step("scan the first files")).await?;
-            if found >= wanted && !self.is_empty(&self.limit(first.clone(), wanted - 1, Some(1)).await?).await? {
+            if found >= wanted
+                && !self.is_empty(&self.limit(first.clone(), wanted - 1, Some(1)).await?, "check the end").await?
+            {
                 return Ok(first);
             }
             count *= TRIAL_GROWTH;

@@ -205,9 +205,9 @@ impl Planner<'_> {
 
     /// Runs a stage to find out whether there are no rows. Statistics could tell, but they describe only a task's first
     /// run. If a rerun changes a [`Sink::Value`], the job is planned again.
-    pub(crate) async fn is_empty(&self, rows: &Fragment) -> Result<bool> {
+    pub(crate) async fn is_empty(&self, rows: &Fragment, verb: &str) -> Result<bool> {
         let first = self.limit(rows.clone().truncate(0), 0, Some(1)).await?;
-        let finished = self.run(first, "check the end", |_| Sink::Value { max_bytes: self.value_bytes }).await?;
+        let finished = self.run(first, verb, |_| Sink::Value { max_bytes: self.value_bytes }).await?;
         Ok(finished.reports.iter().all(|report| report.rows_out == 0))
     }
 
@@ -231,7 +231,7 @@ impl Planner<'_> {
             }
             let (round, count) = self.materialize(added).await?;
             let so_far = all.map_or(Ok(round.clone()), |all| all.union(round.clone()))?;
-            if count == 0 && self.is_empty(&round).await? {
+            if count == 0 && self.is_empty(&round, "check the end").await? {
                 return Ok(so_far);
             }
             all = Some(match plan.is_distinct && so_far.groups.len() >= MAX_ROUNDS_APART {

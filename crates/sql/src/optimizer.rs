@@ -49,6 +49,7 @@ const BEFORE_COERCION: &[Pass] = &[
 const BETWEEN_COERCIONS: &[Pass] = &[
     Operators(fixes::copied_random_calls::compute_once),
     Operators(fixes::except_all::count_copies),
+    Operators(subqueries::guards::filter_outer_rows),
     Operators(subqueries::to_joins),
     Expressions(fixes::empty_scalar_subqueries::make_nullable),
 ];
@@ -108,6 +109,7 @@ const FOLD: &[Step] = &[
     FORGET_KEYS,
     Theirs("eliminate_duplicated_expr"),
     Theirs("eliminate_filter"),
+    Ours("drop_endless_limits", BottomUp, rules::drop_endless_limits),
     Theirs("eliminate_limit"),
     Theirs("propagate_empty_relation"),
 ];
@@ -145,7 +147,7 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
 }
 
 fn optimize_analyzed(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
-    if let Some(part) = subqueries::varying_outer_rows(&plan)? {
+    if let Some(part) = subqueries::varying_and_read_twice(&plan)? {
         return fixes::copied_ctes::optimize_apart(&part, part.schema(), plan, state, optimize_analyzed);
     }
     let plan = apply(BEFORE_OPTIMIZER, plan, state)?;

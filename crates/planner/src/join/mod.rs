@@ -8,9 +8,10 @@ mod buckets;
 mod extremes;
 mod grid;
 pub(crate) mod order;
+mod risky_keys;
 mod start;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{JoinType, NullEquality, Result, not_impl_err};
@@ -52,6 +53,9 @@ struct Input<'a> {
     is_set: bool,
     /// Set if the join needs only the least or the greatest value of each key.
     extremes: Option<Extremes>,
+    /// A test of whether a row's [keys fail](risky_keys), and then whether those of any row do.
+    fails: Option<Expr>,
+    has_failures: OnceLock<bool>,
 }
 
 impl Input<'_> {
@@ -72,12 +76,14 @@ impl Input<'_> {
 }
 
 impl Planner<'_> {
-    pub(crate) async fn lower_join(
+    /// Also tells for each side whether any of its rows passes the test in `fails`.
+    async fn lower_join_on_keys(
         &self,
         plan: &logical_expr::Join,
         filters: &[Vec<RuntimeFilter>],
-    ) -> Result<Fragment> {
-        let (join, inputs, names) = self.read_join(plan, filters)?;
+        fails: [Option<Expr>; 2],
+    ) -> Result<(Fragment, [bool; 2])> {
+        let (join, inputs, names) = self.read_join(plan, filters, fails)?;
         let estimates = inputs.each_ref().map(|input| input.estimate);
         let joined = if let Some(side) = self.filtering_side(&join, &inputs) {
             let (first, filter) = self.run_filtering_side(&inputs, side, &join).await?;
@@ -96,7 +102,9 @@ impl Planner<'_> {
         // The keys that were computed for the join are no part of its result.
         let [left, right] = inputs.each_ref().map(|input| input.plan.schema().fields().len());
         let added = if join.kind.gives_pairs() { right } else { usize::from(join.kind == JoinKind::Mark) };
-        Ok(joined.select(&(0..left).chain((inputs[0].expressions.len()..).take(added)).collect_vec()))
+        let joined = joined.select(&(0..left).chain((inputs[0].expressions.len()..).take(added)).collect_vec());
+        let is_mirrored = matches!(plan.join_type, JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark);
+        Ok((joined, [0, 1].map(|side| inputs[side ^ usize::from(is_mirrored)].has_failures.get() == Some(&true))))
     }
 
     /// Translates the logical join to column positions, and returns it with its inputs and its keys' names. A semi,
@@ -105,6 +113,7 @@ impl Planner<'_> {
         &self,
         plan: &'a logical_expr::Join,
         filters: &[Vec<RuntimeFilter>],
+        fails: [Option<Expr>; 2],
     ) -> Result<(Join, [Input<'a>; 2], Vec<String>)> {
         if plan.null_aware {
             return not_impl_err!("this form of NOT IN cannot be spread over workers; write it with NOT EXISTS");
@@ -130,9 +139,10 @@ impl Planner<'_> {
             let keys = columns.add_all(ends.as_ref().map_or(&on[side][..], |ends| &ends[side]).iter().copied())?;
             let estimate =
                 filters.iter().map(RuntimeFilter::selectivity).fold(estimate(plan, self.state)?, Estimate::filtered);
+            let (expressions, fails, has_failures) = (columns.expressions, fails[order[side]].clone(), OnceLock::new());
             Ok((
                 keys,
-                Input { plan, filters, estimate, expressions: columns.expressions, is_set: false, extremes: None },
+                Input { plan, filters, estimate, expressions, is_set: false, extremes: None, fails, has_failures },
             ))
         };
         let ((left_keys, left), (right_keys, mut right)) = (input(0)?, input(1)?);
@@ -216,7 +226,13 @@ impl Planner<'_> {
         let pushed = filter.as_ref().and_then(|filter| Some(filter.on(input.columns_of(&filter.keys)?)));
         let staying = filter.filter(|_| pushed.is_none());
         let filters = input.filters.iter().cloned().chain(pushed).collect_vec();
-        let mut rows = self.lower_filtered(input.plan, &filters).await?.project(input.expressions.clone())?;
+        let rows = self.lower_filtered(input.plan, &filters).await?;
+        if let Some(fails) = &input.fails {
+            let failing = rows.clone().filter(&self.compile_condition(fails, input.plan.schema())?)?;
+            let is_empty = self.is_empty(&failing, "look for keys that fail").await?;
+            input.has_failures.get_or_init(|| !is_empty && self.runner.gives_values());
+        }
+        let mut rows = rows.project(input.expressions.clone())?;
         if input.is_set {
             rows = rows.map(|rows| distinct(rows, Some(self.settings.flush_bytes())));
         }

@@ -2,11 +2,12 @@
 //!
 //! Runtime filters already bring a selective table's keys to the others, whatever the order. What is left to avoid is a
 //! join that multiplies rows, as that of customers and suppliers by their nation does. Keys that are equal to each
-//! other form an equivalence *class*, which is assumed to have as many values as its smallest table has rows. The order
-//! is greedy: the join that gives the fewest rows comes next.
+//! other form an equivalence *class*, which is assumed to have as many values as its smallest table has rows,
+//! unless statistics show fewer. The order is greedy: the join that gives the fewest rows comes next.
 //!
 //! Outer joins are never moved, and nor are joins whose conditions are volatile or may fail.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult};
@@ -17,7 +18,7 @@ use datafusion::logical_expr::{Expr, Join, LogicalPlan, Projection};
 use itertools::Itertools;
 use reweave_sql::may_fail;
 
-use crate::estimate::{Estimate, estimate};
+use crate::estimate::{Domain, Estimate, estimate};
 
 const MAX_TABLES: usize = 24;
 /// Estimates are rough, so the written order stays unless it seems to cost this many times as much as the best.
@@ -36,6 +37,8 @@ struct Graph<'a> {
     estimates: Vec<Estimate>,
     equalities: Vec<[Key<'a>; 2]>,
     classes: Vec<Vec<Key<'a>>>,
+    /// At most how many values each key has, which is infinite where statistics do not tell.
+    distinct: HashMap<Key<'a>, f64>,
     conditions: Vec<(&'a Expr, Tables)>,
     written: Order,
 }
@@ -48,10 +51,14 @@ pub fn reorder_joins(plan: LogicalPlan, state: &SessionState) -> Result<LogicalP
             return Ok(Transformed::no(plan));
         }
         graph.estimates = graph.leaves.iter().map(|leaf| estimate(leaf, state)).try_collect()?;
-        let order = graph.greedy_order();
-        if graph.cost(&graph.written) <= MIN_GAIN * graph.cost(&order) || !graph.has_distinct_names() {
+        let greedy = graph.greedy_order();
+        let keeps_order = graph.cost(&graph.written) <= MIN_GAIN * graph.cost(&greedy);
+        // A cost counts on the keys that others imply, which a join has only once it is built anew.
+        let has_all_keys = graph.written.iter().all(|&sides| graph.implied_keys(sides).next().is_none());
+        if keeps_order && has_all_keys || !graph.has_distinct_names() {
             return Ok(Transformed::no(plan));
         }
+        let order = if keeps_order { graph.written.clone() } else { greedy };
         let joined = graph.build(Tables::MAX >> (Tables::BITS - graph.leaves.len() as u32), &order, plan.schema())?;
         Ok(Transformed::yes(LogicalPlan::Projection(Projection::new_from_schema(joined, plan.schema().clone()))))
     };
@@ -117,6 +124,11 @@ impl<'a> Graph<'a> {
             let merged = merged.flatten().chain(keys).unique().collect();
             self.classes.push(merged);
             self.equalities.push(keys);
+            for (key, table) in keys {
+                let leaf = self.leaves[table.trailing_zeros() as usize];
+                let column = key.try_as_col().and_then(|column| leaf.schema().maybe_index_of_column(column));
+                self.distinct.insert((key, table), column.map_or(f64::INFINITY, |it| Domain::of(leaf, &[it]).distinct));
+            }
         }
         for condition in join.filter.iter().flat_map(split_conjunction) {
             // A condition that reads fewer than two tables belongs to no particular join, so it stays where these two
@@ -152,6 +164,14 @@ impl<'a> Graph<'a> {
         })
     }
 
+    /// The equalities between the two sides that were not written, but follow from others.
+    fn implied_keys(&self, sides: [Tables; 2]) -> impl Iterator<Item = [Key<'a>; 2]> {
+        let is_between = move |[a, b]: &[Key; 2]| sides.iter().all(|side| (a.1 | b.1) & side != 0);
+        let is_written =
+            move |class: &Vec<Key<'a>>| self.equalities.iter().any(|keys| is_between(keys) && class.contains(&keys[0]));
+        self.shared_classes(sides).filter(move |(class, _)| !is_written(class)).map(|(_, keys)| keys)
+    }
+
     /// The estimated number of rows from joining these tables in this order.
     fn rows(&self, tables: Tables, order: &Order) -> f64 {
         match order.iter().find(|[left, right]| left | right == tables) {
@@ -164,7 +184,10 @@ impl<'a> Graph<'a> {
 
     fn joined_rows(&self, sides: [Tables; 2], order: &Order) -> f64 {
         let sizes = |tables| self.estimates_of(tables).map(|estimate| estimate.unfiltered_rows.max(1.0));
-        let values_of = |class: &Vec<Key>| class.iter().flat_map(|(_, table)| sizes(*table)).fold(f64::MAX, f64::min);
+        let values_of = |class: &Vec<Key<'a>>| {
+            let distinct = class.iter().map(|key| self.distinct[key]).fold(1.0, f64::max);
+            class.iter().flat_map(|(_, table)| sizes(*table)).fold(distinct, f64::min)
+        };
         let values: f64 = self.shared_classes(sides).map(|(class, _)| values_of(class)).product();
         // Several keys together are assumed to be a foreign key, which has no more values than the smaller side has
         // rows.
@@ -199,14 +222,9 @@ impl<'a> Graph<'a> {
             return Ok(Arc::new(self.leaves[tables.trailing_zeros() as usize].clone()));
         };
         let is_first_met = |used: Tables| used & !tables == 0 && sides.iter().all(|side| used & side != 0);
-        let mut keys = self.equalities.iter().copied().filter(|[a, b]| is_first_met(a.1 | b.1)).collect_vec();
-        for (class, implied) in self.shared_classes(sides) {
-            if !keys.iter().any(|[key, _]| class.contains(key)) {
-                keys.push(implied);
-            }
-        }
-        let on = keys
-            .into_iter()
+        let written = self.equalities.iter().copied().filter(|[a, b]| is_first_met(a.1 | b.1));
+        let on = written
+            .chain(self.implied_keys(sides))
             .map(|[a, b]| if a.1 & sides[0] != 0 { (a.0.clone(), b.0.clone()) } else { (b.0.clone(), a.0.clone()) });
         let filter = conjunction(self.conditions.iter().filter(|(_, used)| is_first_met(*used)).map(|it| it.0.clone()));
         let (left, right) = (self.build(sides[0], order, result)?, self.build(sides[1], order, result)?);

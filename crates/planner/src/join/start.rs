@@ -14,6 +14,7 @@ use futures::{FutureExt, try_join};
 use itertools::Itertools;
 use reweave_operators::Join;
 
+use super::risky_keys::RiskyKeys;
 use super::{Input, keeps_unmatched};
 use crate::Planner;
 use crate::fragment::Fragment;
@@ -33,6 +34,7 @@ impl Planner<'_> {
             let inputs = plan.inputs();
             let below = |input| filtered.iter().filter_map(|keys| columns_below(plan, input, keys)).collect_vec();
             let mut below = (0..inputs.len()).map(below).collect_vec();
+            let risky = if let LogicalPlan::Join(join) = plan { RiskyKeys::of(join)? } else { None };
             let mut work = Vec::new();
             plan.apply_subqueries(|part| {
                 if let LogicalPlan::Subquery(subquery) = part {
@@ -51,7 +53,8 @@ impl Planner<'_> {
             if let LogicalPlan::Join(logical) = plan
                 && work.is_empty()
             {
-                let (join, sides, _) = self.read_join(logical, &[Vec::new(), Vec::new()])?;
+                let logical = risky.as_ref().map_or(logical, |risky| &risky.keyed);
+                let (join, sides, _) = self.read_join(logical, &[Vec::new(), Vec::new()], Default::default())?;
                 let is_mirrored = !std::ptr::eq(sides[0].plan, inputs[0]);
                 let place = |side: usize| side ^ usize::from(is_mirrored);
                 let first = self.certain_first_side(&join, &sides);

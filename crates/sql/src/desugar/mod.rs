@@ -88,6 +88,7 @@ impl VisitorMut for BeforeNames {
         flow(if let Expr::Function(call) = expr {
             spark::check_name(&name_of_call(call), plain_arguments(&mut call.args).len())
                 .and_then(|()| ignored_arguments::check(call))
+                .and_then(|()| spellings::refuse_copied_draws(call))
         } else {
             Ok(())
         })

@@ -1,6 +1,10 @@
 //! Accepts the common spellings of things that DataFusion knows only under another, such as `FETCH FIRST` and
 //! `year(d)`.
 
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgumentClause, FunctionArguments, Ident,
     JoinOperator, LimitClause, NullTreatment, ObjectName, OrderByExpr, OrderByKind, OrderByOptions, Query, Select,
@@ -10,7 +14,9 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use reweave_functions::texts::{as_to_char_reads, with_units};
 
-use crate::syntax::{fill, is_call_of, number, plain_arguments, select_from, take, text_of};
+use crate::syntax::{
+    each_expression, fill, has_part, is_call_of, is_draw, name_of_call, number, plain_arguments, select_from, take, text_of,
+};
 
 pub fn in_query(query: &mut Query) {
     fetch_as_limit(query);
@@ -185,6 +191,11 @@ pub fn in_expression(expr: &mut Expr) {
             let positions = (1..=list.elem.len()).map(|position| format!("${position}")).join(", ");
             *expr = fill(&format!("make_array({positions})"), &mut list.elem)
         }
+        // A scan can skip row groups by an IN.
+        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } if let Some(list) = items_of(right) => {
+            let mut test = Expr::InList { expr: take(left).into(), list, negated: false };
+            *expr = fill("($1)", [&mut test])
+        }
         // DataFusion's ANY passes over a NULL in a list, and its ALL does not.
         Expr::AnyOp { left, compare_op, right, .. }
             if !matches!(**right, Expr::Subquery(_))
@@ -217,11 +228,10 @@ pub fn in_expression(expr: &mut Expr) {
             (value, None) => text_of(value).into_iter().for_each(|text| *text = with_units(text).into_owned()),
             _ => {}
         },
-        Expr::Function(call) => {
-            if let Some(other) = in_call(call) {
-                *expr = other;
-            }
-        }
+        Expr::Function(call) => match in_call(call) {
+            Some(other) => *expr = other,
+            None => use_first_name(call),
+        },
         _ => {}
     }
 }
@@ -247,6 +257,31 @@ pub fn row_as_struct(expr: &mut Expr) {
         && !matches!(first, Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_))
     {
         *expr = Expr::Struct { values: std::mem::take(values), fields: Vec::new() }
+    }
+}
+
+/// The items of a list that is written out, if it has any.
+fn items_of(list: &Expr) -> Option<Vec<Expr>> {
+    let Expr::Function(call) = list else { return None };
+    let mut call = Some(call).filter(|call| name_of_call(call) == "make_array")?.clone();
+    Some(plain_arguments(&mut call.args).into_iter().map(take).collect_vec()).filter(|items| !items.is_empty())
+}
+
+/// DataFusion names a call by a function's second name, such as `pow`, with its arguments and all of their names. Those
+/// double with each level, so a call that holds several others is made by the function's first name.
+fn use_first_name(call: &mut Function) {
+    static FIRST_NAMES: LazyLock<HashMap<String, String>> = LazyLock::new(|| {
+        let state = reweave_functions::session_state();
+        let names = state.scalar_functions().iter().map(|(name, function)| (name.clone(), function.name().to_owned()));
+        names.filter(|(name, first)| name != first).collect()
+    });
+    let Some(first) = FIRST_NAMES.get(&name_of_call(call)) else { return };
+    let mut inner = 0;
+    each_expression(&mut call.args, |part| {
+        inner += usize::from(matches!(part, Expr::Function(it) if FIRST_NAMES.contains_key(&name_of_call(it))))
+    });
+    if inner >= 6 {
+        call.name = ObjectName::from(Ident::new(first));
     }
 }
 
@@ -328,6 +363,22 @@ fn in_call(call: &mut Function) -> Option<Expr> {
         }
     }
     Some(fill(&definition(&name, arguments.len())?, arguments))
+}
+
+/// `max_by` and its like write their key twice, and `arg_max` its value too, to pass over NULLs. Each copy would draw for
+/// itself, which does no harm only to a bare `random()`.
+pub fn refuse_copied_draws(call: &mut Function) -> Result<()> {
+    let name = name_of_call(call);
+    let first_copied = match name.as_str() {
+        "arg_max" | "arg_min" => 0,
+        "max_by" | "min_by" => 1,
+        _ => return Ok(()),
+    };
+    let mut arguments = plain_arguments(&mut call.args).into_iter().skip(first_copied);
+    match arguments.any(|argument| !is_draw(argument) && has_part(argument, is_draw)) {
+        true => plan_err!("{name} would draw its argument twice; select that in a subquery, and pass its column"),
+        false => Ok(()),
+    }
 }
 
 /// Gives a call of `max_by` or its like the arguments of `first_value`: the first value in the order of the key, among the

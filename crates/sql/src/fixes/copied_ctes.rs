@@ -18,7 +18,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection
 use itertools::Itertools;
 
 use crate::plans::{columns_of, find_node, fresh_column, is_materialized, may_vary, project_as};
-use crate::rules::failures::may_fail;
+use crate::rules::failures::{lenient, may_fail};
 
 /// Runs `optimize` on `part`, and on the rest of the plan. `types` has the types that the part's columns will have.
 ///
@@ -51,8 +51,8 @@ pub fn optimize_apart(
             && scan.table_name.table() == name
         {
             wanted_columns.extend(scan.projected_schema.columns());
-            let safe = scan.filters.iter().filter(|filter| !may_fail(filter, table.schema()));
-            wanted_rows.push(conjunction(safe.cloned()));
+            let safe = |filter: &Expr| if may_fail(filter, table.schema()) { lenient(filter) } else { filter.clone() };
+            wanted_rows.push(conjunction(scan.filters.iter().map(safe)));
         }
         Ok(TreeNodeRecursion::Continue)
     })?;

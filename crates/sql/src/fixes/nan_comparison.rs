@@ -7,15 +7,16 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, Projection};
 use datafusion::optimizer::OptimizerConfig;
 use reweave_functions::casts::has_part;
 use reweave_functions::numbers::{CANONICAL_FLOAT, canonical};
 
-use crate::plans::{columns_of, compared_parts, edit_expressions, fresh_column, project_as};
+use crate::plans::{columns_of, compared_parts, edit_expressions, fresh_column, named_as, project_as};
 
 /// The simplifier calls this for each part, since it compares constants itself and hands them to scans.
 pub fn make_constants_canonical(expr: &mut Expr) {
@@ -52,7 +53,7 @@ pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result
             }
         }
         LogicalPlan::Sort(sort) => sort.expr.iter_mut().try_for_each(|order| wrap(&mut order.expr, &schema))?,
-        LogicalPlan::Aggregate(aggregate) => wrap_groups(aggregate, &schema)?,
+        LogicalPlan::Aggregate(aggregate) => wrap_groups(aggregate, &schema, config)?,
         LogicalPlan::RecursiveQuery(query) if query.is_distinct => {
             for term in [&mut query.static_term, &mut query.recursive_term] {
                 let mut columns: Vec<_> = columns_of(term.schema()).collect();
@@ -106,7 +107,7 @@ fn wrap(value: &mut Expr, schema: &DFSchema) -> Result<()> {
 }
 
 /// A key in a grouping set cannot have an alias, so keys that are columns are replaced below the aggregate.
-fn wrap_groups(aggregate: &mut Aggregate, schema: &DFSchema) -> Result<()> {
+fn wrap_groups(aggregate: &mut Aggregate, schema: &DFSchema, config: &dyn OptimizerConfig) -> Result<()> {
     let mut columns: Vec<_> = columns_of(schema).collect();
     for key in group_keys(aggregate) {
         match key {
@@ -116,9 +117,25 @@ fn wrap_groups(aggregate: &mut Aggregate, schema: &DFSchema) -> Result<()> {
             _ => wrap(key, schema)?,
         }
     }
-    if columns.iter().any(|column| !matches!(column, Expr::Column(_))) {
-        aggregate.input = Arc::new(project_as(aggregate.input.clone().into(), columns, schema)?.data);
+    if columns.iter().all(|column| matches!(column, Expr::Column(_))) {
+        return Ok(());
     }
+    // The calls must still see such a column as it was.
+    let (mut columns, mut originals) = (named_as(columns, schema), Vec::new());
+    for call in &mut aggregate.aggr_expr {
+        let to_original = |part: Expr| {
+            if part.try_as_col().is_none() || columns.contains(&part) {
+                return Ok(Transformed::no(part));
+            }
+            let original = fresh_column("original", config);
+            originals.push(part.alias(&original.name));
+            Ok(Transformed::yes(Expr::Column(original)))
+        };
+        let name = NamePreserver::new_for_projection().save(call);
+        *call = name.restore(std::mem::take(call).transform_up(to_original)?.data);
+    }
+    columns.extend(originals);
+    aggregate.input = Arc::new(LogicalPlan::Projection(Projection::try_new(columns, aggregate.input.clone())?));
     Ok(())
 }
 

@@ -13,6 +13,7 @@ use datafusion::logical_expr::{Distinct, LogicalPlan};
 use datafusion::optimizer::replace_distinct_aggregate::ReplaceDistinctWithAggregate;
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::{Expr, TableFactor, TableWithJoins, Value};
+use itertools::Itertools;
 
 /// This never reports a change, since the optimizer would then work out the schemas above it again.
 fn forget(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
@@ -38,7 +39,12 @@ pub fn forget_in_rule(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Tran
 }
 
 /// This rule of DataFusion's makes new unique keys as it goes, so they are forgotten at each operator.
-pub fn replace_distinct(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+pub fn replace_distinct(mut node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    // The rule miscounts its columns if a key is repeated.
+    if let LogicalPlan::Distinct(Distinct::On(select)) = &mut node {
+        select.on_expr = select.on_expr.drain(..).unique().collect();
+        select.sort_expr.iter_mut().for_each(|keys| *keys = keys.drain(..).unique_by(|key| key.expr.clone()).collect());
+    }
     ReplaceDistinctWithAggregate::new().rewrite(node.map_children(forget)?.data, config)
 }
 

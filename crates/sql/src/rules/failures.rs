@@ -20,7 +20,7 @@ const TOTAL_FUNCTIONS: &str = "array_has array_has_all array_has_any ascii btrim
     character_length coalesce concat concat_ws contains decimal_as_double ends_with floor get_field greatest initcap \
     interval_length isnan iszero least left lower ltrim md5 nanvl nullable nullif nvl octet_length random replace \
     reverse right rtrim sealed signum spelled_out starts_with strpos translate upper uuid without_hidden_values \
-    as_nanoseconds exact_mean plain_capital_i length_of_bytes";
+    as_nanoseconds exact_mean plain_capital_i length_of_bytes first_known float_bits from_float_bits is_between";
 /// These can fail only for a bad pattern, path or position, so with constant ones they fail for every row or for none.
 const TOTAL_WITH_CONSTANTS: &str = "array_length json_array_length json_extract json_extract_string regexp_extract \
     regexp_like regexp_match regexp_replace split split_part substr substr_from_end";
@@ -44,7 +44,7 @@ pub fn may_fail(expr: &Expr, schema: &DFSchema) -> bool {
 pub fn may_fail_for_a_row(expr: &Expr, schema: &DFSchema) -> bool {
     let fails = |part: &Expr| match part {
         Expr::AggregateFunction(_) | Expr::WindowFunction(_) => Ok(false),
-        _ => Ok(part.any_column_refs() && !is_total(part, schema)),
+        _ => Ok(!is_total(part, schema) && (part.any_column_refs() || part.contains_outer())),
     };
     expr.exists(fails).unwrap_or(true)
 }
@@ -63,6 +63,14 @@ fn is_caught(part: &Expr) -> bool {
 /// A copy of the condition that may go anywhere, since it keeps the rows for which it fails. The original comes later.
 pub fn lenient(condition: &Expr) -> Expr {
     Marker::OrElse.function().call(vec![condition.clone(), lit(true)])
+}
+
+/// The condition of which this is a [lenient] copy.
+pub fn original_of_lenient(copy: &Expr) -> Option<&Expr> {
+    match copy {
+        Expr::ScalarFunction(call) if is_caught(copy) && call.args.get(1) == Some(&lit(true)) => call.args.first(),
+        _ => None,
+    }
 }
 
 /// Turns an equality such as `a.rank = b.rank + 1` into one that cannot fail. Its one risk is a result that does not

@@ -1,29 +1,29 @@
 //! Moves each condition as far towards the scans as it can go, and orders inner joins so that each has a key.
 //!
 //! Columns are traced by their positions. A condition that [may fail](super::failures) passes only the operators that
-//! drop no rows, and never overtakes another condition. Where it must stay, a copy goes on as a *hint*. A hint ends among
-//! a scan's filters, which skip what they can and ignore their own failures. Below a join it also leaves a
-//! [lenient] copy, so that the join does not pair rows that would then be dropped.
+//! drop no rows, and never overtakes another condition. Where it must stay, a [lenient] copy goes on, so that scans can
+//! skip by it, and joins do not pair rows that would then be dropped. The stage planner makes a key of a lenient
+//! equality.
 //!
-//! The one exception is a condition that makes a join feasible, such as `a.day + 1 = b.day`. Like any key, each of its
-//! sides is computed for all rows of its table that the table's own conditions leave.
+//! The one exception is a condition that makes a join feasible, such as `a.code::INT = b.code` where there is no other
+//! key. Each of its sides is computed for all rows of its table that the table's own conditions leave.
 
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Column, DFSchema, DFSchemaRef, HashMap, NullEquality, Result};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, HashMap, NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    BinaryExpr, Case, EmptyRelation, Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Operator, Projection,
-    binary_expr, lit,
+    BinaryExpr, Case, EmptyRelation, Expr, ExprSchemable, Filter, Join, JoinConstraint, JoinType, LogicalPlan,
+    Operator, Projection, binary_expr, lit,
 };
 use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use itertools::Itertools;
-use reweave_functions::Marker;
+use reweave_functions::uncopied::FIRST_KNOWN;
 
-use super::failures::{lenient, may_fail, without_overflow};
+use super::failures::{lenient, may_fail, original_of_lenient, without_overflow};
 use super::simplify::Simplifier;
 use crate::plans::size_of;
 
@@ -31,17 +31,8 @@ use crate::plans::size_of;
 /// many parts at one operator, or else a chain of projections would make it grow exponentially.
 const MAX_GROWTH: usize = 256;
 
-/// The conditions on the rows of an operator.
-#[derive(Clone, Default)]
-struct Conditions {
-    /// These must be applied, and those that may fail in this order.
-    required: Vec<Expr>,
-    /// Rows that fail these are dropped further up, or change nothing.
-    hints: Vec<Expr>,
-}
-
 pub fn push_down(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
-    let from_top = |plan| Pusher { config }.push(plan, Conditions::default());
+    let from_top = |plan| Pusher { config }.push(plan, Vec::new());
     let in_subquery = |node| match node {
         LogicalPlan::Subquery(_) => node.map_children(|rows| from_top(rows).map(Transformed::yes)),
         other => Ok(Transformed::no(other)),
@@ -54,33 +45,51 @@ struct Pusher<'a> {
 }
 
 impl Pusher<'_> {
-    fn push(&self, plan: LogicalPlan, mut conditions: Conditions) -> Result<LogicalPlan> {
+    /// Applies the conditions to the plan's rows, and those that may fail in their order.
+    fn push(&self, plan: LogicalPlan, conditions: Vec<Expr>) -> Result<LogicalPlan> {
         let schema = plan.schema().clone();
-        let parts = conditions.required.into_iter().flat_map(split_conjunction_owned);
-        conditions.required = parts.filter(|part| part.as_literal() != lit(true).as_literal()).unique().collect();
-        if conditions.required.iter().any(|part| part.as_literal().is_some()) {
+        let parts = conditions.into_iter().flat_map(split_conjunction_owned);
+        let mut conditions = parts.filter(|part| part.as_literal() != lit(true).as_literal()).unique().collect_vec();
+        if conditions.iter().any(|part| part.as_literal().is_some()) {
             return Ok(LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema }));
         }
-        conditions.required.sort_by_cached_key(|part| may_fail(part, &schema));
+        conditions.sort_by_cached_key(|part| may_fail(part, &schema));
         match plan {
             LogicalPlan::Filter(filter) if !filter.predicate.is_volatile() => {
-                conditions.required.insert(0, filter.predicate);
+                conditions.insert(0, filter.predicate);
                 self.push(Arc::unwrap_or_clone(filter.input), conditions)
             }
             LogicalPlan::TableScan(mut scan) => {
-                let hints = conditions.hints.iter().flat_map(split_conjunction);
-                let usable = conditions.required.iter().chain(hints).filter(|part| !part.contains_scalar_subquery());
-                let usable = usable.flat_map(|part| split_conjunction_owned(Marker::OrElse.remove(part.clone()).data));
-                scan.filters = scan.filters.into_iter().chain(usable).unique().collect();
-                filtered(LogicalPlan::TableScan(scan), conditions.required)
+                // A scan skips what it can, and ignores its filters' failures.
+                for part in conditions.iter().filter(|part| !part.contains_scalar_subquery()) {
+                    let bare = part.clone().transform_up(|it| Ok(without_leniency(it))).data()?;
+                    scan.filters.extend(split_conjunction_owned(bare));
+                }
+                scan.filters = scan.filters.into_iter().unique().collect();
+                let is_needless = |part: &Expr| original_of_lenient(part).is_some_and(|it| conditions.contains(it));
+                let needed = conditions.iter().filter(|part| !is_needless(part)).cloned().collect();
+                filtered(LogicalPlan::TableScan(scan), needed)
             }
             LogicalPlan::Join(join) => {
-                let join = self.without_useless_padding(join, &conditions.required)?;
+                let mut join = self.without_useless_padding(join, &conditions)?;
+                let both = merge_schema(&[&join.left, &join.right]);
+                let own = join.filter.take().map(split_conjunction_owned).unwrap_or_default();
+                join.filter = conjunction(own.into_iter().map(|part| without_overflow(&part, &both).unwrap_or(part)));
+                // The tables of a cross join may have keys only through this ON, which is then as good as a WHERE.
+                let own = conjunction(conditions_of(&join)).unwrap_or_default();
+                if join.join_type == JoinType::Inner
+                    && !is_plain(&join)
+                    && !own.is_volatile()
+                    && (spans_cross_join(&own, &join.left) || spans_cross_join(&own, &join.right))
+                {
+                    conditions.splice(0..0, split_conjunction_owned(own));
+                    (join.on, join.filter) = (Vec::new(), None);
+                }
                 let with_keys = |part: Expr| match without_overflow(&part, &schema) {
                     Some(key) => vec![key],
                     None => [common_keys(&part, &schema), vec![part]].concat(),
                 };
-                conditions.required = conditions.required.into_iter().flat_map(with_keys).collect();
+                let conditions = conditions.into_iter().flat_map(with_keys).unique().collect();
                 if is_plain(&join) {
                     self.through_inner_joins(join, conditions)
                 } else {
@@ -92,38 +101,29 @@ impl Pusher<'_> {
     }
 
     /// Passes conditions through an operator whose columns come from the same places in each of its inputs.
-    fn through(&self, plan: LogicalPlan, conditions: Conditions) -> Result<LogicalPlan> {
+    fn through(&self, plan: LogicalPlan, conditions: Vec<Expr>) -> Result<LogicalPlan> {
         let schema = plan.schema();
         let sources = plan.inputs().into_iter().map(|input| sources_of_columns(&plan, input)).collect_vec();
         let can_pass = |part: &Expr| {
             !sources.is_empty() && sources.iter().all(|it| it.as_ref().is_some_and(|it| can_trace(part, schema, it)))
         };
-        let (mut passing, mut staying) = (Conditions::default(), Vec::new());
-        let mut hints = conditions.hints;
-        for part in conditions.required {
+        let (mut passing, mut staying) = (Vec::new(), Vec::new());
+        for part in conditions {
             // A row with an empty list leaves no row behind.
             let keeps_rows = staying.is_empty() && !matches!(plan, LogicalPlan::Unnest(_));
             if can_pass(&part) && (keeps_rows || !may_fail(&part, schema)) {
-                passing.required.push(part);
+                passing.push(part);
             } else {
-                passing.required.extend(common_keys(&part, schema).into_iter().filter(can_pass));
-                hints.push(part.clone());
+                passing.extend(common_keys(&part, schema).into_iter().chain([lenient(&part)]).filter(can_pass));
                 staying.push(part);
             }
-        }
-        // A hint may drop only some rows of a group, and what is computed from the others might then fail.
-        if !matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
-            passing.hints = hints.into_iter().filter(can_pass).collect();
         }
         let (schema, mut sources) = (schema.clone(), sources.into_iter());
         let plan = plan.map_children(|input| {
             let (sources, simplifier) =
                 (sources.next().flatten().unwrap_or_default(), Simplifier::new(input.schema().clone(), self.config));
-            let traced = |parts: &[Expr]| {
-                let source = |column: &Column| sources[schema.maybe_index_of_column(column)?].clone();
-                parts.iter().map(|part| simplifier.simplify(substituted(part, source)?)).collect::<Result<_>>()
-            };
-            let below = Conditions { required: traced(&passing.required)?, hints: traced(&passing.hints)? };
+            let source = |column: &Column| sources[schema.maybe_index_of_column(column)?].clone();
+            let below = passing.iter().map(|part| simplifier.simplify(substituted(part, source)?)).try_collect()?;
             self.push(input, below).map(Transformed::yes)
         });
         filtered(plan?.data, staying)
@@ -142,10 +142,9 @@ impl Pusher<'_> {
     }
 
     /// Joins the tables of a tree of inner joins from left to right, except that one with a key goes before one without.
-    fn through_inner_joins(&self, join: Join, conditions: Conditions) -> Result<LogicalPlan> {
+    fn through_inner_joins(&self, join: Join, conditions: Vec<Expr>) -> Result<LogicalPlan> {
         let schema = join.schema.clone();
-        let (mut risky, mut safe): (Vec<_>, Vec<_>) =
-            conditions.required.into_iter().partition(|part| may_fail(part, &schema));
+        let (mut risky, mut safe): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|part| may_fail(part, &schema));
         let (mut open, mut tables, mut has_comma) = (vec![Arc::new(LogicalPlan::Join(join))], Vec::new(), false);
         while let Some(plan) = open.pop() {
             match &*plan {
@@ -165,18 +164,25 @@ impl Pusher<'_> {
             };
             let with_key = |among: &[Expr]| tables.iter().position(|table| has_key(table, among));
             let next = with_key(&safe).or_else(|| with_key(&risky).filter(|_| has_comma)).unwrap_or(0);
-            let table = tables.remove(next);
+            let mut table = tables.remove(next);
+            // A key that may fail must not see the rows that other tables' keys exclude, so those are joined first.
+            while has_comma
+                && has_key(&table, &risky)
+                && !has_key(&table, &safe)
+                && let Some(other) =
+                    tables.iter().position(|it| safe.iter().any(|part| is_key(part, [table.schema(), it.schema()])))
+            {
+                table = LogicalPlan::Join(inner_join(table, tables.remove(other), None)?).into();
+            }
             // The WHERE of tables that are listed with commas is their ON.
             let (sides, lacks_key) = ([&**joined.schema(), &**table.schema()], !has_key(&table, &safe));
-            let is_needed = |part: &mut Expr| match is_key(part, sides) {
-                true => has_comma,
-                false => lacks_key && (has_comma || tables.is_empty()) && spans(part, sides),
+            let is_needed = |part: &mut Expr| {
+                lacks_key && spans(part, sides) && (has_comma || tables.is_empty() && !is_key(part, sides))
             };
             let needed = conjunction(risky.extract_if(.., is_needed).collect_vec());
-            let (kind, nulls) = (JoinType::Inner, NullEquality::NullEqualsNothing);
-            let join = Join::try_new(joined, table, Vec::new(), needed, kind, JoinConstraint::On, nulls, false)?;
+            let join = inner_join(joined, table, needed)?;
             if tables.is_empty() {
-                let plan = self.through_join(join, Conditions { required: [safe, risky].concat(), ..conditions })?;
+                let plan = self.through_join(join, [safe, risky].concat())?;
                 return Ok(match plan.schema().columns() == schema.columns() {
                     true => plan,
                     false => LogicalPlan::Projection(Projection::new_from_schema(plan.into(), schema)),
@@ -186,7 +192,7 @@ impl Pusher<'_> {
         }
     }
 
-    fn through_join(&self, mut join: Join, conditions: Conditions) -> Result<LogicalPlan> {
+    fn through_join(&self, mut join: Join, conditions: Vec<Expr>) -> Result<LogicalPlan> {
         use JoinType::*;
         let schemas = [join.left.schema().clone(), join.right.schema().clone()];
         let both = merge_schema(&[&join.left, &join.right]);
@@ -202,37 +208,36 @@ impl Pusher<'_> {
         let keeps_rows = matches!(join.join_type, Left | Right | LeftMark | RightMark);
         let side_of = |part: &Expr, among: [bool; 2]| (0..2).find(|&side| among[side] && reads(part, &schemas[side]));
 
-        let (mut below, mut staying) = ([Conditions::default(), Conditions::default()], Vec::new());
+        let (mut below, mut staying) = ([Vec::new(), Vec::new()], Vec::new());
         let mut on = join.filter.take().map(split_conjunction_owned).unwrap_or_default();
-        let alternatives = on.iter().filter(|part| without_overflow(part, &both).is_none());
-        on.extend(alternatives.flat_map(|part| common_keys(part, &both)).collect_vec());
+        on.extend(on.iter().flat_map(|part| common_keys(part, &both)).collect_vec());
         let can_join = |part: &Expr| !part.contains_scalar_subquery() || is_key(part, [&schemas[0], &schemas[1]]);
         // What is known of every pair that matters.
         let mut known = on.clone();
-        let mut hints = conditions.hints;
-        for part in conditions.required {
+        for part in conditions {
             let is_safe = !may_fail(&part, &join.schema);
             match side_of(&part, is_unpadded) {
                 Some(side) if is_safe || keeps_rows && staying.is_empty() => {
                     known.push(part.clone());
-                    below[side].required.push(part);
+                    below[side].push(part);
                 }
                 None if is_safe && join.join_type == Inner && can_join(&part) => on.push(part),
                 own => {
                     if let Some(side) = own {
                         known.push(lenient(&part));
-                        below[side].required.push(lenient(&part));
+                        below[side].push(lenient(&part));
                     }
                     for side in (0..2).filter(|&side| is_unpadded[side]) {
-                        below[side].required.extend(implied(&part, &schemas[side]));
+                        below[side].extend(implied(&part, &schemas[side]));
                     }
-                    hints.push(part.clone());
                     staying.push(part);
                 }
             }
         }
-        for hint in hints {
-            side_of(&hint, is_unpadded).into_iter().for_each(|side| below[side].hints.push(hint.clone()));
+        let exact = on.clone();
+        on.retain(|part| original_of_lenient(part).is_none_or(|original| !exact.contains(original)));
+        if join.null_equality == NullEquality::NullEqualsNothing {
+            on.extend(keys_for_null_safe_equalities(&on, !join.on.is_empty(), &schemas, &both));
         }
 
         let equalities = on.iter().filter_map(|part| match part {
@@ -250,7 +255,7 @@ impl Pusher<'_> {
                 // A copy of a subquery pays only where it bounds the key. NOT IN's would multiply with each level.
                 let pays = |part: &&Expr| matches!(part, Expr::BinaryExpr(_)) || !part.contains_scalar_subquery();
                 for part in known.iter().filter(is_of_key).filter(pays) {
-                    below[side].required.push(substituted(part, |_| Some(to.clone()))?);
+                    below[side].push(substituted(part, |_| Some(to.clone()))?);
                 }
             }
         }
@@ -258,16 +263,14 @@ impl Pusher<'_> {
         on.retain(|part| match side_of(part, needs_match) {
             _ if *part == lit(true) => false,
             Some(side) if !part.is_volatile() && !may_fail(part, &both) => {
-                below[side].required.push(part.clone());
+                below[side].push(part.clone());
                 false
             }
             own => {
                 for side in (0..2).filter(|&side| needs_match[side]) {
-                    below[side].required.extend(implied(part, &schemas[side]));
+                    below[side].extend(implied(part, &schemas[side]));
                 }
-                own.filter(|_| !part.is_volatile())
-                    .into_iter()
-                    .for_each(|side| below[side].required.push(lenient(part)));
+                own.filter(|_| !part.is_volatile()).into_iter().for_each(|side| below[side].push(lenient(part)));
                 true
             }
         });
@@ -277,6 +280,18 @@ impl Pusher<'_> {
         let plan = LogicalPlan::Join(join)
             .map_children(|side| self.push(side, below.next().unwrap_or_default()).map(Transformed::yes))?;
         filtered(plan.data, staying)
+    }
+}
+
+fn inner_join(left: Arc<LogicalPlan>, right: Arc<LogicalPlan>, on: Option<Expr>) -> Result<Join> {
+    let (kind, nulls) = (JoinType::Inner, NullEquality::NullEqualsNothing);
+    Join::try_new(left, right, Vec::new(), on, kind, JoinConstraint::On, nulls, false)
+}
+
+fn without_leniency(part: Expr) -> Transformed<Expr> {
+    match original_of_lenient(&part) {
+        Some(original) => Transformed::yes(original.clone()),
+        None => Transformed::no(part),
     }
 }
 
@@ -343,6 +358,15 @@ fn is_plain(join: &Join) -> bool {
     join.join_type == JoinType::Inner && conditions_of(join).iter().all(is_safe)
 }
 
+/// Whether the condition uses both sides of a cross join in this tree of inner joins.
+fn spans_cross_join(condition: &Expr, plan: &LogicalPlan) -> bool {
+    let LogicalPlan::Join(join @ Join { join_type: JoinType::Inner, .. }) = plan else { return false };
+    let sides = [&join.left, &join.right];
+    let is_used = |side: &&Arc<LogicalPlan>| condition.column_refs().iter().any(|it| side.schema().has_column(it));
+    conditions_of(join).is_empty() && sides.iter().all(is_used)
+        || sides.iter().any(|side| spans_cross_join(condition, side))
+}
+
 fn conditions_of(join: &Join) -> Vec<Expr> {
     let equality = match join.null_equality {
         NullEquality::NullEqualsNull => Operator::IsNotDistinctFrom,
@@ -393,7 +417,24 @@ fn with_guarded_keys(on: &[Expr], index: usize, sides: &[DFSchemaRef; 2], both: 
     }
 }
 
-/// The equalities [without overflow](without_overflow) that hold in every alternative of the condition.
+/// Either all keys of a join take NULLs for equal, or none does. So beside an ordinary key, IS NOT DISTINCT FROM stays a
+/// condition, and gives a key in which some value stands for NULL.
+fn keys_for_null_safe_equalities(on: &[Expr], has_key: bool, sides: &[DFSchemaRef; 2], both: &DFSchema) -> Vec<Expr> {
+    let keys = on.iter().filter(|part| is_key(part, [&sides[0], &sides[1]])).filter_map(|part| match part {
+        Expr::BinaryExpr(key) => Some(key),
+        _ => None,
+    });
+    let (ordinary, null_safe): (Vec<_>, Vec<_>) = keys.partition(|key| key.op == Operator::Eq);
+    let without_null = |value: &Expr| {
+        let data_type = value.get_type(both).ok().filter(|it| it.is_primitive() || it.is_string())?;
+        let stand_in = lit(ScalarValue::new_default(&data_type).ok()?);
+        (!may_fail(value, both)).then(|| FIRST_KNOWN.call([value.clone(), stand_in]))
+    };
+    let needed = null_safe.into_iter().filter(|_| has_key || !ordinary.is_empty());
+    needed.filter_map(|key| Some(without_null(&key.left)?.eq(without_null(&key.right)?))).collect()
+}
+
+/// The equalities that hold in every alternative of the condition and may fail, in forms that cannot.
 fn common_keys(condition: &Expr, schema: &DFSchema) -> Vec<Expr> {
     match condition {
         Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) => {
@@ -403,7 +444,12 @@ fn common_keys(condition: &Expr, schema: &DFSchema) -> Vec<Expr> {
                 _ => left.into_iter().filter(|key| right.contains(key)).collect(),
             }
         }
-        other => without_overflow(other, schema).into_iter().collect(),
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })
+            if left.any_column_refs() && right.any_column_refs() && may_fail(condition, schema) =>
+        {
+            vec![without_overflow(condition, schema).unwrap_or_else(|| lenient(condition))]
+        }
+        _ => Vec::new(),
     }
 }
 

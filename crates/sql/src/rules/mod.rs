@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
-use datafusion::logical_expr::{Distinct, LogicalPlan, Projection, Union};
+use datafusion::logical_expr::{Distinct, FetchType, LogicalPlan, Projection, Union};
 use datafusion::optimizer::OptimizerConfig;
 
 use crate::plans::{columns_of, named_as};
@@ -45,4 +45,15 @@ pub fn flatten_unions(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Tran
         }
         _ => Transformed::no(node),
     })
+}
+
+/// Drops a LIMIT that no table can reach, as clients write to have an OFFSET alone. DataFusion adds the two, and overflows.
+pub fn drop_endless_limits(mut node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    if let LogicalPlan::Limit(limit) = &mut node
+        && matches!(limit.get_fetch_type()?, FetchType::Literal(Some(rows)) if rows >= 1 << 62)
+    {
+        limit.fetch = None;
+        return Ok(Transformed::yes(node));
+    }
+    Ok(Transformed::no(node))
 }

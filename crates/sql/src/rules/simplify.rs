@@ -24,16 +24,21 @@ use datafusion::physical_expr::create_physical_expr;
 use itertools::Itertools;
 use reweave_functions::precision::digits_and_scale;
 use reweave_functions::times::UTC;
+use reweave_functions::uncopied::{FIRST_KNOWN, IS_BETWEEN};
 
 use super::failures::may_fail;
 use crate::fixes::nan_comparison::make_constants_canonical;
-use crate::plans::compares;
+use crate::plans::{compares, size_of};
 
 /// These cannot be evaluated, and say for themselves what they stand for. No other function may rewrite its calls.
 const SHORTHANDS: &str = "arrow_cast arrow_try_cast cast_to_type coalesce current_date current_time now nvl nvl2 \
     spelled_out try_cast_to_type";
 /// Up to this many comparisons are quicker than a lookup in a list.
 const SHORT_LIST: usize = 3;
+/// Up to this many years in a list become ranges of times.
+const MAX_YEARS: usize = 16;
+/// An operand of more parts than this is never written twice, or nested expressions would double with each level.
+const MAX_COPIED: usize = 64;
 
 pub fn in_operator(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     // A scan's filters were simplified on their way to it.
@@ -92,6 +97,13 @@ impl Simplifier {
         let schema = self.context.schema();
         make_constants_canonical(&mut part);
         let simpler = match &part {
+            Expr::ScalarFunction(call)
+                if call.name() == "coalesce"
+                    && call.args.iter().rev().skip(1).any(|copied| size_of(copied) > MAX_COPIED)
+                    && !part.is_volatile() =>
+            {
+                return Ok(Transformed::yes(FIRST_KNOWN.call(call.args.clone())));
+            }
             Expr::ScalarFunction(call) if SHORTHANDS.split(' ').contains(&call.name()) => {
                 // Every other call has become a column by now. This one might be copied.
                 if part.is_volatile() {
@@ -110,6 +122,7 @@ impl Simplifier {
             {
                 return Ok(Transformed::yes(lit(value)));
             }
+            _ if let Some(test) = as_like(&part, schema) => Some(test),
             Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) => {
                 let settles = lit(*op == Operator::Or);
                 let is_neutral = lit(*op == Operator::And);
@@ -124,16 +137,27 @@ impl Simplifier {
             Expr::BinaryExpr(BinaryExpr { left, op, right }) if compares(*op) => {
                 match (left.as_literal(), right.as_literal(), op.swap()) {
                     (Some(_), None, Some(swapped)) => Some(binary_expr((**right).clone(), swapped, (**left).clone())),
+                    (None, Some(ScalarValue::Boolean(Some(holds))), _)
+                        if *op == Operator::Eq && matches!(**left, Expr::BinaryExpr(_)) =>
+                    {
+                        Some(if *holds { (**left).clone() } else { Expr::Not(left.clone()) })
+                    }
                     _ if let Some(range) = self.as_range_of_times(left, *op, right) => Some(range),
                     _ => self.without_cast(left, [&**right]).map(|(left, mut it)| binary_expr(left, *op, it.remove(0))),
                 }
             }
             Expr::Between(Between { expr, negated, low, high }) if !expr.is_volatile() => {
-                let within = expr.clone().gt_eq((**low).clone()).and(expr.clone().lt_eq((**high).clone()));
+                let (value, low, high) = ((**expr).clone(), (**low).clone(), (**high).clone());
+                let within = match size_of(&value) > MAX_COPIED && !may_fail(&low, schema) && !may_fail(&high, schema) {
+                    true => IS_BETWEEN.call([value, low, high]),
+                    false => value.clone().gt_eq(low).and(value.lt_eq(high)),
+                };
                 Some(if *negated { Expr::Not(within.into()) } else { within })
             }
             Expr::InList(InList { expr, list, negated }) => {
-                if list.len() == 1 || list.len() <= SHORT_LIST && expr.try_as_col().is_some() {
+                let is_range = |item| self.as_range_of_times(expr, Operator::Eq, item).is_some();
+                let is_short = list.len() == 1 || list.len() <= SHORT_LIST && expr.try_as_col().is_some();
+                if is_short || list.len() <= MAX_YEARS && list.iter().all(is_range) {
                     let any = disjunction(list.iter().map(|item| (**expr).clone().eq(item.clone())));
                     any.map(|any| if *negated { Expr::Not(any.into()) } else { any })
                 } else {
@@ -273,6 +297,24 @@ fn negated(test: &Expr) -> Option<Expr> {
         },
         _ => return None,
     })
+}
+
+/// Turns a test for a prefix of letters and digits into a LIKE, by which a scan can skip row groups.
+fn as_like(test: &Expr, schema: &DFSchema) -> Option<Expr> {
+    let (text, prefix, is_pattern) = match test {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::RegexMatch, right }) => (&**left, &**right, true),
+        Expr::ScalarFunction(call) if let [text, prefix] = &call.args[..] => {
+            (text, prefix, (call.name() == "starts_with").then_some(false)?)
+        }
+        _ => return None,
+    };
+    let Expr::Literal(typed, _) = prefix else { return None };
+    let prefix = typed.try_as_str()??.strip_prefix(if is_pattern { "^" } else { "" })?;
+    let is_plain = prefix.chars().all(|letter| letter.is_ascii_alphanumeric() || "-/: ".contains(letter));
+    let pattern = ScalarValue::from(format!("{prefix}%"))
+        .cast_to(&text.get_type(schema).ok().filter(DataType::is_string)?)
+        .ok()?;
+    (is_plain && text.try_as_col().is_some()).then(|| text.clone().like(lit(pattern)))
 }
 
 /// Turns `x = 1 OR x = 2 OR ...` into one IN, which SQL defines as just that.

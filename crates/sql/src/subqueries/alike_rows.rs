@@ -8,7 +8,11 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{BinaryExpr, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, cast, lit, when};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, ExprSchemable, Filter, LogicalPlan, LogicalPlanBuilder, Operator, lit, when,
+};
+use reweave_functions::casts::has_part;
+use reweave_functions::nested::{FLOAT_BITS, FROM_FLOAT_BITS};
 
 use super::decorrelate::{OuterQuery, varying_outer_rows};
 use super::{is_correlated, refuse};
@@ -37,16 +41,15 @@ pub fn tell_apart(outer: OuterQuery) -> Result<(Vec<Expr>, LogicalPlan)> {
     }
     for column in columns {
         let data_type = outer.rows.schema().qualified_field_from_column(&column)?.1.data_type();
-        if !data_type.is_floating() {
+        if !has_part(data_type, data_type, |part, _| part.is_floating()) {
             continue;
         }
-        let [zero, negative_zero] = [0.0, -0.0].map(|zero: f64| ScalarValue::from(zero).cast_to(data_type).map(lit));
-        let (value, negative_zero, mut is_negative) = (Expr::Column(column.clone()), negative_zero?, None);
-        let has_minus = when(value.clone().eq(zero?), cast(value, DataType::Utf8).like(lit("-%"))).end()?;
+        let (bits, mut carried) = (FLOAT_BITS.call([Expr::Column(column.clone())]), None);
+        let (type_of_bits, sample) = (bits.get_type(outer.rows.schema())?, lit(ScalarValue::try_new_null(data_type)?));
         subquery = replace_parts(subquery, |part| match part {
             Expr::OuterReferenceColumn(_, used) if *used == column => {
-                let is_negative = is_negative.get_or_insert_with(|| add("sign", has_minus.clone(), DataType::Boolean));
-                when(is_negative.clone(), negative_zero.clone()).otherwise(part.clone()).map(Some)
+                let carried = carried.get_or_insert_with(|| add("sign", bits.clone(), type_of_bits.clone()));
+                Ok(Some(FROM_FLOAT_BITS.call([carried.clone(), sample.clone()])))
             }
             _ => Ok(ignores_sign_of_zero(part)?.then(|| part.clone())),
         })?;
@@ -63,10 +66,11 @@ pub fn with_columns(rows: LogicalPlan, added: &[Expr]) -> Result<LogicalPlan> {
 }
 
 /// The outer rows and their domain each get such a projection, but the former may have been joined by then.
-pub fn adds_only_signs(step: &LogicalPlan) -> bool {
+pub fn adds_only_for_subquery(step: &LogicalPlan) -> bool {
     let LogicalPlan::Projection(projection) = step else { return false };
     let mut added = projection.expr.iter().filter(|value| value.try_as_col().is_none()).peekable();
-    added.peek().is_some() && added.all(|value| matches!(value, Expr::Alias(it) if it.name.starts_with("__sign")))
+    let is_ours = |name: &str| name.starts_with("__sign") || name.starts_with("__guarded");
+    added.peek().is_some() && added.all(|value| matches!(value, Expr::Alias(it) if is_ours(&it.name)))
 }
 
 /// Whether the subquery draws anew for each outer row.
@@ -115,7 +119,7 @@ fn ignores_sign_of_zero(test: &Expr) -> Result<bool> {
 }
 
 /// Replaces the outermost parts of expressions for which `replacement` has one.
-fn replace_parts(
+pub fn replace_parts(
     subquery: LogicalPlan,
     mut replacement: impl FnMut(&Expr) -> Result<Option<Expr>>,
 ) -> Result<LogicalPlan> {

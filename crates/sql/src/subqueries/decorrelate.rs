@@ -24,7 +24,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 
-use super::alike_rows::adds_only_signs;
+use super::alike_rows::adds_only_for_subquery;
 use super::{can_wait, is_correlated, refuse};
 use crate::plans::{columns_of, filtered, find_node, fresh_column, may_vary, named_as, row_number};
 use crate::rules::failures::may_fail_for_a_row;
@@ -140,10 +140,21 @@ pub fn varying_outer_rows(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
         _ => Ok(false),
     })?;
     let Some(mut rows) = domain.as_ref().map(|domain| domain.inputs()[0]) else { return Ok(None) };
-    while adds_only_signs(rows) {
+    while adds_only_for_subquery(rows) && may_vary(rows.inputs()[0])? {
         rows = rows.inputs()[0];
     }
     Ok(Some(rows.clone()))
+}
+
+/// The smallest part of `rows` that has the very same values of these columns. Without this, the domain of each LATERAL
+/// would hold a copy of all those before it.
+fn source_of<'a>(columns: &[Column], rows: &'a LogicalPlan) -> &'a LogicalPlan {
+    let is_kept = |column: &Column| match rows {
+        LogicalPlan::Projection(values) => values.expr.contains(&Expr::Column(column.clone())),
+        LogicalPlan::Join(join) => join.join_type == JoinType::Left && join.left.schema().has_column(column),
+        _ => false,
+    };
+    if !columns.is_empty() && columns.iter().all(is_kept) { source_of(columns, rows.inputs()[0]) } else { rows }
 }
 
 /// The query in which a subquery stands.
@@ -190,6 +201,7 @@ impl OuterQuery<'_> {
         };
         match plan {
             LogicalPlan::SubqueryAlias(alias) => input.project_as(columns_of(alias.input.schema()).collect(), schema),
+            LogicalPlan::Subquery(_) => Ok(input),
             LogicalPlan::Filter(filter) => self.filter(input, filter.predicate.clone()),
             LogicalPlan::Projection(projection) => {
                 let (input, values) = self.provide_for(input, &projection.expr)?;
@@ -243,8 +255,13 @@ impl OuterQuery<'_> {
             columns.push(value.alias(&column.name));
             Expr::Column(column)
         };
-        let is_pair =
-            |inner: &Expr, outer: &Expr| !self.is_used_by(inner) && self.is_used_by(outer) && !outer.any_column_refs();
+        // A value that may fail is left to the join, if that has another condition to exclude rows by.
+        let is_alone = lifted.len() + input.conditions.len() == 1 || !is_looked_up;
+        let schema = input.rows.schema().clone();
+        let is_pair = |inner: &Expr, outer: &Expr| {
+            let is_early = is_alone || !may_fail_for_a_row(inner, &schema);
+            is_early && !self.is_used_by(inner) && self.is_used_by(outer) && !outer.any_column_refs()
+        };
         for test in lifted {
             let test = match test {
                 Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_equality(op) && is_pair(&left, &right) => {
@@ -283,7 +300,8 @@ impl OuterQuery<'_> {
         let outer = self.columns();
         let keys = outer.iter().map(|_| fresh_column("domain", self.config)).collect_vec();
         let values = outer.iter().zip(&keys).map(|(column, key)| Expr::Column(column.clone()).alias(&key.name));
-        let domain = LogicalPlanBuilder::new(self.rows.clone()).aggregate(values, Vec::<Expr>::new())?.build()?;
+        let domain = LogicalPlanBuilder::new(source_of(&outer, self.rows).clone());
+        let domain = domain.aggregate(values, Vec::<Expr>::new())?.build()?;
         let on: Vec<_> = input.conditions.into_iter().map(|it| replace_outer(it.test, &outer, &keys)).try_collect()?;
         let rows = join(domain, input.rows, kind, on)?;
         Ok((Decorrelated { rows, conditions: self.equal_to_outer(&keys)?, order: input.order }, keys))

@@ -16,27 +16,49 @@
 
 mod alike_rows;
 mod decorrelate;
+pub mod guards;
 pub mod unnest;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use alike_rows::{draws, tell_apart, with_columns};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions_aggregate::expr_fn::{bool_or, count, first_value};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Distinct, DistinctOn, Expr, FetchType, Filter, Join, JoinType, LogicalPlan,
-    LogicalPlanBuilder, Operator, Subquery, binary_expr, case, lit, when,
+    Aggregate, Distinct, DistinctOn, Expr, FetchType, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder,
+    Operator, Subquery, binary_expr, case, lit, when,
 };
 use datafusion::optimizer::OptimizerConfig;
-use decorrelate::OuterQuery;
-pub use decorrelate::varying_outer_rows;
+use decorrelate::{OuterQuery, varying_outer_rows};
 use reweave_functions::OF_ONE_ROW;
 
-use crate::plans::{columns_of, filtered, find_node, fresh_column, project_as, rewrite_expressions};
+use crate::plans::{columns_of, filtered, find_node, fresh_column, may_vary, project_as};
 use crate::rules::failures::{may_fail_for_a_row, or_null};
+
+/// The alias that marks the rows of an IN, if a second look at them might find others.
+const VARYING_ITEMS: &str = "__items";
+
+/// Rows that are read twice for one subquery, and might not be the same then. They must be computed once.
+pub fn varying_and_read_twice(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    if let Some(outer_rows) = varying_outer_rows(plan)? {
+        return Ok(Some(outer_rows));
+    }
+    let (mut seen, mut repeated) = (HashSet::new(), None);
+    plan.apply_with_subqueries(|step| {
+        let is_marked = matches!(step, LogicalPlan::SubqueryAlias(it) if it.alias.table() == VARYING_ITEMS);
+        if is_marked && !seen.insert(step.clone()) {
+            repeated = Some(step.clone());
+            return Ok(TreeNodeRecursion::Stop);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(repeated)
+}
 
 /// This must be applied from the leaves up, so that a subquery's own subqueries are joins already. Types must be
 /// coerced.
@@ -46,7 +68,7 @@ pub fn to_joins(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Trans
     let joined = match node {
         LogicalPlan::Join(join) if has_subqueries => {
             let (JoinType::Inner, Some(condition)) = (join.join_type, join.filter.clone()) else {
-                return refuse("it stands in the condition of an outer join");
+                return project_as(in_outer_join(join, config)?.into(), columns_of(&schema).collect(), &schema);
             };
             in_filter(condition, to_joins(LogicalPlan::Join(Join { filter: None, ..join }), config)?.data, config)?
         }
@@ -65,8 +87,9 @@ pub fn to_joins(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Trans
         }
         other => {
             let [input] = other.inputs()[..] else { return refuse("it stands in VALUES") };
-            let mut joins = Joins { rows: input.clone(), outer: input.clone(), config };
-            match rewrite_expressions(other, |part, _| joins.replace(part))?.data {
+            let (mut joins, names) = (Joins::new(input.clone(), config), NamePreserver::new(&other));
+            let replace = |expr: Expr| Ok(Transformed::yes(names.save(&expr).restore(joins.replace_all(expr, false)?)));
+            match other.map_expressions(replace)?.data {
                 // `with_new_exprs` panics if this has an order.
                 LogicalPlan::Distinct(Distinct::On(DistinctOn { on_expr, select_expr, sort_expr, .. })) => {
                     LogicalPlanBuilder::new(joins.rows).distinct_on(on_expr, select_expr, sort_expr)?.build()?
@@ -111,7 +134,18 @@ fn lateral_join(join: &Join, subquery: &LogicalPlan, config: &dyn OptimizerConfi
     let left = with_columns((*join.left).clone(), added)?;
     let right = OuterQuery { rows: &left, subquery, config }.decorrelate(subquery)?;
     let right = right.project_as(columns_of(subquery.schema()).collect(), join.right.schema())?;
-    right.join_to(left, join.join_type, join.filter.clone())
+    // An aggregate without GROUP BY has a row for each outer row. A left join says that none is dropped.
+    let is_total = below_projections(subquery).is_some_and(|total| total.group_expr.is_empty());
+    let keeps_rows = is_total && join.filter.iter().all(|condition| *condition == lit(true));
+    right.join_to(left, if keeps_rows { JoinType::Left } else { join.join_type }, join.filter.clone())
+}
+
+fn below_projections(plan: &LogicalPlan) -> Option<&Aggregate> {
+    match plan {
+        LogicalPlan::Projection(values) => below_projections(&values.input),
+        LogicalPlan::Aggregate(total) => Some(total),
+        _ => None,
+    }
 }
 
 fn in_filter(condition: Expr, input: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
@@ -121,15 +155,40 @@ fn in_filter(condition: Expr, input: LogicalPlan, config: &dyn OptimizerConfig) 
         let must_wait = !with_subqueries.is_empty() && can_wait(&part, &input);
         if needs_join(&part) || must_wait { with_subqueries.push(part) } else { plain.push(part) }
     }
-    let outer = filtered(input, plain)?;
-    let (mut joins, mut remaining) = (Joins { rows: outer.clone(), outer, config }, Vec::new());
+    let (mut joins, mut remaining) = (Joins::new(filtered(input, plain)?, config), Vec::new());
     for condition in with_subqueries {
+        joins.guards.clone_from(&remaining);
         remaining.extend(match Test::of(&condition)? {
             Some(test) => joins.keep_passing_rows(&test)?,
-            None => Some(joins.replace_in_condition(condition)?.data),
+            None => Some(joins.replace_all(condition, true)?),
         });
     }
     filtered(joins.rows, remaining)
+}
+
+/// An outer join's condition cannot become a filter above it, so each subquery is joined to the one side that it uses.
+fn in_outer_join(join: Join, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+    if lateral(&join.right).is_some() || may_be_lateral(&join) {
+        return refuse("it stands in the condition of a LEFT JOIN LATERAL");
+    }
+    let mut sides = [&join.left, &join.right].map(|rows| Joins::new((**rows).clone(), config));
+    let replace = |part: Expr| {
+        let rows = match &part {
+            Expr::ScalarSubquery(value) if needs_join(&part) => (*value.subquery).clone(),
+            _ if let Some(test) = Test::of(&part)? => test.rows,
+            _ => return Ok(Transformed::no(part)),
+        };
+        let mut used: Vec<_> = part.column_refs().into_iter().cloned().collect();
+        sides.iter().for_each(|side| used.extend(OuterQuery { rows: &side.rows, subquery: &rows, config }.columns()));
+        match sides.iter_mut().rfind(|side| used.iter().all(|column| side.rows.schema().has_column(column))) {
+            Some(side) => side.replace(part),
+            None => refuse("it stands in the condition of an outer join, and uses both of its sides"),
+        }
+    };
+    let condition = join.filter.map(|condition| condition.transform_up(replace).data()).transpose()?;
+    let [left, right] = sides.map(|side| Arc::new(side.rows));
+    Join::try_new(left, right, join.on, condition, join.join_type, join.join_constraint, join.null_equality, false)
+        .map(LogicalPlan::Join)
 }
 
 /// Whether a condition on these rows may fail, and so should come after others. But the tables of a FROM need the
@@ -186,21 +245,34 @@ impl Test {
             _ => return Ok(None),
         };
         let comparison = comparison.map(|(value, operator)| ((**value).clone(), operator));
-        Ok(Some(Test { rows: (*subquery.subquery).clone(), comparison, is_negated }))
+        let mut rows = (*subquery.subquery).clone();
+        if comparison.is_some() && !is_correlated(&rows) && may_vary(&rows)? {
+            rows = LogicalPlanBuilder::new(rows).alias(VARYING_ITEMS)?.build()?;
+        }
+        Ok(Some(Test { rows, comparison, is_negated }))
     }
 }
 
 /// The input of an operator, to which the subqueries in its expressions are joined one by one.
 struct Joins<'a> {
     rows: LogicalPlan,
-    /// The input as it was before the joins.
+    /// The input as it was before the joins, or before the later ones.
     outer: LogicalPlan,
+    /// Whether a join has dropped some of those rows.
+    has_dropped_rows: bool,
+    /// A row needs the subquery that is being joined only if it meets these [conditions](guards).
+    guards: Vec<Expr>,
     config: &'a dyn OptimizerConfig,
 }
 
-impl Joins<'_> {
+impl<'a> Joins<'a> {
+    fn new(rows: LogicalPlan, config: &'a dyn OptimizerConfig) -> Self {
+        Self { outer: rows.clone(), rows, has_dropped_rows: false, guards: Vec::new(), config }
+    }
+
     /// Gives the rows the columns that [tell them apart](alike_rows), and returns the subquery that uses those.
     fn prepare_for(&mut self, subquery: &LogicalPlan) -> Result<LogicalPlan> {
+        let subquery = &self.guarded(subquery)?;
         let (added, subquery) = tell_apart(OuterQuery { rows: &self.outer, subquery, config: self.config })?;
         self.rows = with_columns(std::mem::take(&mut self.rows), &added)?;
         self.outer = match added.iter().any(Expr::is_volatile) {
@@ -225,19 +297,6 @@ impl Joins<'_> {
         })
     }
 
-    /// A filter drops a row for NULL as it does for FALSE, and AND and OR keep that so.
-    fn replace_in_condition(&mut self, condition: Expr) -> Result<Transformed<Expr>> {
-        match (&condition, Test::of(&condition)?) {
-            (Expr::BinaryExpr(BinaryExpr { op: Operator::And | Operator::Or, .. }), _) => {
-                condition.map_children(|part| self.replace_in_condition(part))
-            }
-            (_, Some(test)) if !test.is_negated => {
-                self.has_match(&test.rows, test.comparison.as_ref()).map(Transformed::yes)
-            }
-            _ => condition.transform_up(|part| self.replace(part)),
-        }
-    }
-
     /// Returns a further condition that the rows must meet, if the join is not enough.
     fn keep_passing_rows(&mut self, test: &Test) -> Result<Option<Expr>> {
         if test.comparison.is_none() && !is_correlated(&test.rows) {
@@ -246,6 +305,7 @@ impl Joins<'_> {
         }
         let kind = if test.is_negated { JoinType::LeftAnti } else { JoinType::LeftSemi };
         self.join_matches(&test.rows, test.comparison.as_ref(), kind)?;
+        self.has_dropped_rows = true;
         Ok(if test.is_negated { self.compares_with_null(test)?.map(|is_unknown| !is_unknown) } else { None })
     }
 

@@ -1,0 +1,17 @@
+# Nested expressions and LATERALs doubled the plan with each level
+
+**Showed.** Twenty nested calls of `coalesce`, `ifnull` or `pow`, as many of BETWEEN, or twelve LATERAL aggregates ran out of
+planning memory.
+
+**Cause.** `coalesce` became a CASE and BETWEEN two comparisons, each of which writes an operand twice. DataFusion names a call by a
+function's second name with its arguments and their names. Each LATERAL's domain was a copy of all before it.
+
+**Fix.** An operand of more than 64 parts stays in one call of `first_known` or `is_between`. A task evaluates the former lazily.
+Nested calls use a function's first name. A domain is taken from below the left joins that cannot change it.
+
+**Cost.** A worker must be as new as its coordinator. Of 73 forms that were nested 22 deep, these still double, and are refused at
+the planning limits: ANY and ALL of a list, `array_has_all`, a CASE inside another's WHEN, and a chain of correlated subqueries that
+each may fail and use the one before. So does a macro that uses its parameter twice.
+
+**Tests.** `test_deeply_nested_calls_of_coalesce_are_quick_to_plan`, and in `tests/test_optimizer.py`
+`test_a_deeply_nested_operand_is_not_copied_at_each_level` and the two after it.

@@ -1,0 +1,14 @@
+# A correlated subquery failed for outer rows that did not need it
+
+**Showed.** `CASE WHEN amount <> 'n/a' THEN (SELECT ... WHERE n = amount::INT) END` failed on "n/a". So did such a subquery after an
+OR, in a `coalesce`, after an IN in the same WHERE, or in a LATERAL before a WHERE.
+
+**Cause.** A subquery is joined to all outer rows, before the expression around it is evaluated.
+
+**Fix.** `subqueries/guards.rs` gathers the conditions under which a subquery is needed. One that may fail is given NULLs in place
+of the other rows' columns, and its domain is taken after the semi joins before it. A filter above it is copied to below it.
+
+**Cost.** The outer rows that are read twice may now include earlier subqueries, up to 200 operators. A subquery that fails for
+NULLs as well, or uses no outer column, still fails the job.
+
+**Tests.** The cases named `subquery_` in `tests/test_excluded_rows.py`.
