@@ -15,7 +15,8 @@ use itertools::Itertools;
 use reweave_functions::texts::{as_to_char_reads, with_units};
 
 use crate::syntax::{
-    each_expression, fill, has_part, is_call_of, is_draw, name_of_call, number, plain_arguments, select_from, take, text_of,
+    each_expression, fill, has_part, is_call_of, is_draw, name_of_call, number, plain_arguments, select_from, take,
+    text_of,
 };
 
 pub fn in_query(query: &mut Query) {
