@@ -106,6 +106,8 @@ def test_one_long_interval_does_not_make_a_range_join_try_every_pair(cluster):
     [
         ("EXISTS (SELECT 1 FROM t b WHERE b.k = a.k AND b.v <> a.v)", 1_000_000),
         ("NOT EXISTS (SELECT 1 FROM t b WHERE b.k = a.k AND b.v > a.v)", 2),
+        ("NOT EXISTS (SELECT 1 FROM t b WHERE b.k = a.k AND b.v > a.f)", 2),
+        ("NOT EXISTS (SELECT 1 FROM t b WHERE b.k = a.k AND b.v > a.v * 1.0)", 2),
         ("NOT EXISTS (SELECT 1 FROM t b WHERE a.f - 1 >= b.f)", 1),
         ("(v = 7 OR NOT EXISTS (SELECT 1 FROM t b WHERE b.k = a.k AND b.f < a.f))", 3),
     ],
@@ -129,7 +131,7 @@ def mixed(tmp_path_factory):
 @pytest.mark.parametrize("operator", ["<", "<=", ">", ">=", "<>"])
 def test_exists_with_one_inequality_is_exact(cluster, mixed, operator, options):
     """The references count the pairs."""
-    pairs = [("b.n", "a.n"), ("a.f", "b.f"), ("b.s", "a.s"), ("a.id % 3", "b.n"), ("b.k", "a.id")]
+    pairs = [("b.n", "a.n"), ("a.f", "b.f"), ("b.s", "a.s"), ("a.id % 3", "b.n"), ("b.k", "a.id"), ("b.n", "a.f")]
     matches = [f"FROM t b WHERE b.k = a.k AND {left} {operator} {right}" for left, right in pairs]
     query = f"SELECT id, {', '.join(f'EXISTS (SELECT 1 {match}) AS c{n}' for n, match in enumerate(matches))} FROM t a"
     reference = f"SELECT id, {', '.join(f'(SELECT count(*) {match}) > 0' for match in matches)} FROM t a"

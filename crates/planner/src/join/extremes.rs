@@ -10,7 +10,7 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator};
 use itertools::Itertools;
-use reweave_functions::numbers::CANONICAL_FLOAT;
+use reweave_functions::numbers::{CANONICAL_FLOAT, DECIMAL_AS_DOUBLE};
 use reweave_operators::{Aggregate, Argument, Call, Emit, Feed, Function, Join, Node};
 
 use crate::columns::column;
@@ -45,8 +45,9 @@ impl Extremes {
             Operator::NotEq => &["min", "max"],
             _ => return None,
         };
-        let canonical = value.get_type(right).is_ok_and(|it| it.is_floating()).then(|| (**value).clone());
-        keeps_order(value, right).then_some(Self { compared, canonical, functions })
+        let source = rising_with(value, right)?;
+        let canonical = source.get_type(right).ok()?.is_floating().then(|| CANONICAL_FLOAT.call([source.clone()]));
+        Some(Self { compared, canonical, functions })
     }
 
     pub fn keep(&self, rows: Node, flush_bytes: u64) -> Result<Node> {
@@ -74,22 +75,22 @@ impl Extremes {
     }
 }
 
-/// Whether the value is a column, or rises with one in the order that `min` and `max` use.
-fn keeps_order(value: &Expr, schema: &DFSchema) -> bool {
-    let is_of = |value: &Expr, kind: fn(&DataType) -> bool| value.get_type(schema).is_ok_and(|it| kind(&it));
+/// The column, if the value is one or never falls as one rises.
+fn rising_with<'a>(value: &'a Expr, schema: &DFSchema) -> Option<&'a Expr> {
+    let result = value.get_type(schema).ok()?;
+    let is_time = |it: &DataType| matches!(it, DataType::Date32 | DataType::Timestamp(_, None));
     match value {
-        Expr::Alias(alias) => keeps_order(&alias.expr, schema),
-        Expr::Column(_) => is_of(value, |it| {
-            it.is_integer()
-                || it.is_decimal()
-                || matches!(it, DataType::Utf8 | DataType::Date32 | DataType::Timestamp(..))
-        }),
+        Expr::Alias(alias) => rising_with(&alias.expr, schema),
+        Expr::Column(_) => {
+            (result.is_numeric() || matches!(result, DataType::Utf8 | DataType::Date32 | DataType::Timestamp(..))).then_some(value)
+        }
         Expr::Cast(Cast { expr, .. }) => {
-            [value, expr].iter().all(|it| is_of(it, DataType::is_integer)) && keeps_order(expr, schema)
+            let given = expr.get_type(schema).ok()?;
+            rising_with(expr, schema).filter(|_| given.is_numeric() && result.is_numeric() || is_time(&given) && is_time(&result))
         }
-        Expr::ScalarFunction(call) if CANONICAL_FLOAT.is_called_by(value) => {
-            call.args[0].try_as_col().is_some() && is_of(value, DataType::is_floating)
+        Expr::ScalarFunction(call) if CANONICAL_FLOAT.is_called_by(value) || DECIMAL_AS_DOUBLE.is_called_by(value) => {
+            rising_with(&call.args[0], schema)
         }
-        _ => false,
+        _ => None,
     }
 }
