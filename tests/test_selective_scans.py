@@ -6,6 +6,7 @@ import struct
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from answers import Tables
 from harness import assert_same_rows, connect
 
 ROWS, FILES, GROUP_ROWS = 120_000, 6, 2_000
@@ -156,3 +157,12 @@ def test_top_rows_are_bounded_only_by_a_narrow_stored_column(cluster, odd_keys, 
     result = cluster.query(script + query, options=SMALL_TASKS)
     assert_same_rows(db.sql(query), result.rows)
     assert (scans_of(result) == 2) == is_bounded
+
+
+def test_a_cast_that_gives_a_negative_zero_costs_no_row(cluster, tmp_path):
+    """As a FLOAT, -1e-60 equals 0. The wide column makes the scan test the condition before it reads the rest."""
+    f = "CASE WHEN i = 1500 THEN -1e-60 ELSE i + 1 END::DOUBLE"
+    tables = Tables(tmp_path).add(
+        "t", f"SELECT {f} AS f, repeat(md5(i::TEXT), 2) AS wide FROM range(2000) r(i)", rows_per_file=2000
+    )
+    assert tables.check(cluster, "SELECT wide FROM t WHERE f::FLOAT IN (0, 1, 2, 3, 4)").rows.num_rows == 5
