@@ -126,7 +126,10 @@ pub(crate) fn keeps_order(operand: &PhysicalExprRef, schema: &Schema) -> bool {
     let to = cast.cast_type();
     // A tiny negative number becomes -0.0 in a narrower float, and a scan's predicate does not take that for 0.0.
     let may_underflow = |from: &DataType| {
-        to.is_floating() && !from.is_integer() && to.primitive_width() < from.primitive_width() && *to != DataType::Float64
+        to.is_floating()
+            && !from.is_integer()
+            && to.primitive_width() < from.primitive_width()
+            && *to != DataType::Float64
     };
     let is_usable = |from: DataType| cast_keeps_order(&from, to) && !is_misread(&from, to) && !may_underflow(&from);
     keeps_order(cast.expr(), schema) && cast.expr().data_type(schema).is_ok_and(is_usable)

@@ -81,12 +81,13 @@ fn rising_with<'a>(value: &'a Expr, schema: &DFSchema) -> Option<&'a Expr> {
     let is_time = |it: &DataType| matches!(it, DataType::Date32 | DataType::Timestamp(_, None));
     match value {
         Expr::Alias(alias) => rising_with(&alias.expr, schema),
-        Expr::Column(_) => {
-            (result.is_numeric() || matches!(result, DataType::Utf8 | DataType::Date32 | DataType::Timestamp(..))).then_some(value)
-        }
+        Expr::Column(_) => (result.is_numeric()
+            || matches!(result, DataType::Utf8 | DataType::Date32 | DataType::Timestamp(..)))
+        .then_some(value),
         Expr::Cast(Cast { expr, .. }) => {
             let given = expr.get_type(schema).ok()?;
-            rising_with(expr, schema).filter(|_| given.is_numeric() && result.is_numeric() || is_time(&given) && is_time(&result))
+            rising_with(expr, schema)
+                .filter(|_| given.is_numeric() && result.is_numeric() || is_time(&given) && is_time(&result))
         }
         Expr::ScalarFunction(call) if CANONICAL_FLOAT.is_called_by(value) || DECIMAL_AS_DOUBLE.is_called_by(value) => {
             rising_with(&call.args[0], schema)
