@@ -21,6 +21,7 @@ import pytest
 from faults import disks
 from harness import ROOT, Cluster, assert_same_rows, job_files, read_delta, run_local, wait_for
 from harness.clients import TOKENS, as_user, flight, guarded_cluster
+from harness.delta import commit, copy
 
 NO_TIME_LIMIT = ["--planning-time", "1h"]
 APPEND = "COPY (SELECT 1 AS n) TO '{}' STORED AS DELTA OPTIONS ('mode' 'append')"
@@ -217,14 +218,14 @@ def peak_mib(node):
 def test_jobs_that_commit_to_large_tables_at_once_do_not_add_up(tmp_path, much_memory):
     add = {"path": "#.parquet", "size": 1, "partitionValues": {}, "modificationTime": 0, "dataChange": True}
     line = json.dumps({"add": add}) + "\n"
-    commit = "".join(line.replace("#", str(number)) for number in range(160_000))
+    large = "".join(line.replace("#", str(number)) for number in range(160_000))
 
     def peak_with(count):
         tables = [tmp_path / f"{count}" / f"t{number}" for number in range(count)]
         with Cluster(tmp_path / f"{count}", workers=0, slots=4) as cluster:
             for table in tables:
                 deltalake.write_deltalake(table, pa.table({"n": [1]}))
-                (table / "_delta_log" / f"{1:020}.json").write_text(commit)
+                (table / "_delta_log" / f"{1:020}.json").write_text(large)
             jobs = [cluster.submit(f"COPY (SELECT 2 AS n) TO '{table}' STORED AS DELTA") for table in tables]
             wait_for(lambda: all(cluster.events(job) for job in jobs), "the jobs to be accepted")
             cluster.add_worker()
@@ -312,6 +313,49 @@ def test_the_list_of_jobs_holds_only_the_start_of_a_long_script(cluster):
     job = cluster.query(script := f"SELECT 1 /* {'x' * 1_000_000} */")
     assert len(cluster.get("/api/jobs")) < 500_000
     assert cluster.records("status", job.id)[0]["script"] == script
+
+
+def add_files(table, count):
+    """They are only in the log."""
+    add = {"size": 1, "partitionValues": {"k": "b" * 200, "p": "7"}, "modificationTime": 0, "dataChange": True}
+    commit(table, *({"add": add | {"path": f"{number}.parquet"}} for number in range(count)))
+
+
+@pytest.fixture
+def partitioned(tmp_path):
+    deltalake.write_deltalake(tmp_path / "t", pa.table({"k": ["a"], "p": [1], "n": [1]}), partition_by=["k", "p"])
+    return tmp_path / "t"
+
+
+def test_replace_where_kills_no_coordinator(tmp_path, partitioned):
+    """The coordinator tests each of the table's files, and so would each successor."""
+    add_files(partitioned, 30_000)
+    row = "SELECT 'a' AS k, 1 AS p, 2 AS n"
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.coordinator.process.confine(400)
+        cluster.run(copy(row, partitioned, replace_where=f"length(k || '{'x' * 15_000}') < 15100"))
+        assert len(deltalake.DeltaTable(partitioned).file_uris()) == 30_001
+        assert (
+            "may use || only"
+            in cluster.run(copy(row, partitioned, replace_where="k ||" * 50 + " k <> ''"), code=2).stderr
+        )
+
+
+@pytest.mark.parametrize("kind", ["joined", "chosen", pytest.param("deep", marks=pytest.mark.long)])
+def test_the_filter_of_a_job_that_reads_its_own_table_kills_no_coordinator(tmp_path, partitioned, kind):
+    """The coordinator tests the files that others have added meanwhile against it."""
+    condition = {
+        "joined": f"k || '{'x' * 500_000}' <> k",
+        "chosen": f"CASE WHEN p < 9 THEN '{'x' * 500_000}' ELSE k END <> k",
+        "deep": " AND ".join(f"p>-{number}" for number in range(5000)),
+    }[kind]
+    with Cluster(tmp_path, workers=0, coordinator_arguments=NO_TIME_LIMIT) as cluster:
+        cluster.coordinator.process.confine(400)
+        job = cluster.submit(copy(f"SELECT * FROM '{partitioned}' WHERE {condition}", partitioned, mode="append"))
+        job.client.wait_until(lambda: cluster.events(job), "the job to be accepted")
+        add_files(partitioned, 3000)
+        cluster.add_worker()
+        assert "conflicts with the rows that the job read" in job.wait(1).stderr
 
 
 def test_a_tool_can_list_a_catalog_of_stacked_views(tmp_path):

@@ -267,7 +267,7 @@ impl Destination {
         let replaced = || match (self.options.mode, &self.replace_where) {
             (Mode::Append, _) => Ok(BooleanBuffer::new_unset(live.len())),
             (Mode::Overwrite, None) => Ok(BooleanBuffer::new_set(live.len())),
-            (Mode::Overwrite, Some(condition)) => condition.evaluate(&self.partitions_of_live(live)?),
+            (Mode::Overwrite, Some(condition)) => condition.evaluate_partitions(&self.partitions_of_live(live)?),
             (Mode::OverwritePartitions, _) => {
                 // Writers spell one timestamp or number in several ways, so the values are compared, not their texts.
                 let theirs = self.partitions_of_live(live)?;
@@ -304,7 +304,7 @@ impl Destination {
     /// Whether a job that read the table has read, or would replace, the partition of any of these files.
     fn conflicts_with(&self, changed: &[&LiveFile], written: &[WrittenFile]) -> bool {
         let is_read = |scan: &Condition| {
-            let read = self.partitions_of_live(changed).and_then(|partitions| scan.evaluate(&partitions));
+            let read = self.partitions_of_live(changed).and_then(|partitions| scan.evaluate_partitions(&partitions));
             read.ok().is_none_or(|read| read.count_set_bits() > 0)
         };
         self.read_version.is_some()

@@ -5,7 +5,7 @@
 use std::fmt::Display;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, BooleanBufferBuilder, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::Schema;
 use arrow::util::display::array_value_to_string;
@@ -15,7 +15,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, DataFusionError, Result, plan_err};
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, ident, lit};
+use datafusion::logical_expr::{Expr, Operator, ident, lit};
 use datafusion_proto::bytes::Serializeable;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,12 @@ use crate::types::find;
 
 static STATE: LazyLock<SessionState> = LazyLock::new(reweave_functions::session_state);
 static FUNCTIONS: LazyLock<Arc<TaskContext>> = LazyLock::new(|| STATE.task_ctx());
+
+/// Decoding and evaluating recurse as deeply as a condition nests. This is twice the stack that it was planned on.
+const STACK_BYTES: usize = 256 << 20;
+/// About what one intermediate result may take while partitions are tested.
+const STEP_BYTES: usize = 16 << 20;
+const MAX_CONCATENATIONS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum ConditionKind {
@@ -58,6 +64,9 @@ impl Condition {
             let is_partition = |name: &str| partition_by.iter().any(|column| column.to_lowercase() == name);
             match expression.column_refs().into_iter().find(|column| !is_partition(&column.name)) {
                 Some(column) => plan_err!("it may use only partition columns, and {column} is not one"),
+                None if concatenations_in(&expression) > MAX_CONCATENATIONS => {
+                    plan_err!("it may use || only {MAX_CONCATENATIONS} times")
+                }
                 None => expression.to_bytes(),
             }
         });
@@ -68,8 +77,7 @@ impl Condition {
     pub fn of_filters(filters: &[Expr], is_partition_column: impl Fn(&str) -> bool) -> Self {
         let usable = filters.iter().flat_map(split_conjunction).filter(|filter| {
             filter.column_refs().iter().all(|column| is_partition_column(&column.name))
-                // A function may cost the coordinator any amount of time or memory.
-                && matches!(filter.exists(|part| Ok(matches!(part, Expr::ScalarFunction(_)))), Ok(false))
+                && matches!(filter.exists(|part| Ok(may_be_costly(part))), Ok(false))
         });
         let in_lower_case = conjunction(usable.cloned()).unwrap_or(lit(true)).transform(|part| match part {
             Expr::Column(column) => Ok(Transformed::yes(ident(column.name.to_lowercase()))),
@@ -81,11 +89,37 @@ impl Condition {
 
     /// The rows for which it is true. In Delta a constraint that gives NULL is broken, too.
     pub fn evaluate(&self, rows: &RecordBatch) -> Result<BooleanBuffer> {
+        self.compile(rows.schema_ref())?(rows)
+    }
+
+    fn compile(&self, schema: &Schema) -> Result<impl Fn(&RecordBatch) -> Result<BooleanBuffer> + use<>> {
         let expression = Expr::from_bytes_with_ctx(&self.expression, &FUNCTIONS)?;
-        let expression = STATE.create_physical_expr(expression, &in_lower_case(rows.schema_ref())?)?;
-        let verdicts = expression.evaluate(rows)?.into_array(rows.num_rows())?;
-        let (verdicts, nulls) = as_boolean_array(&verdicts)?.clone().into_parts();
-        Ok(nulls.map_or(verdicts.clone(), |nulls| &verdicts & nulls.inner()))
+        let expression = STATE.create_physical_expr(expression, &in_lower_case(schema)?)?;
+        Ok(move |rows: &RecordBatch| {
+            let verdicts = expression.evaluate(rows)?.into_array(rows.num_rows())?;
+            let (verdicts, nulls) = as_boolean_array(&verdicts)?.clone().into_parts();
+            Ok(nulls.map_or(verdicts.clone(), |nulls| &verdicts & nulls.inner()))
+        })
+    }
+
+    /// Like [`Condition::evaluate`], for the coordinator, which must survive any condition. A constant in it may be copied
+    /// for each row, and a table may have a million files, so those are taken a few at a time.
+    pub fn evaluate_partitions(&self, partitions: &RecordBatch) -> Result<BooleanBuffer> {
+        let in_steps = || {
+            let texts = partitions.columns().iter().filter_map(|column| column.as_string_opt::<i32>());
+            let widest = texts.flat_map(|texts| texts.offsets().lengths()).max().unwrap_or(0);
+            let step = (STEP_BYTES / (self.expression.len() + 1 + widest * (MAX_CONCATENATIONS + 1))).max(1);
+            let (evaluate, rows) = (self.compile(partitions.schema_ref())?, partitions.num_rows());
+            let mut verdicts = BooleanBufferBuilder::new(rows);
+            for start in (0..rows).step_by(step) {
+                verdicts.append_buffer(&evaluate(&partitions.slice(start, step.min(rows - start)))?);
+            }
+            Ok(verdicts.finish())
+        };
+        std::thread::scope(|scope| {
+            let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, in_steps)?;
+            thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
     }
 
     /// Fails with the first row for which it is not true.
@@ -99,6 +133,26 @@ impl Condition {
         });
         Err(Error::Data(format!("a row with {} does not satisfy {}", values.format(", "), self.title)).into())
     }
+}
+
+/// Whether it could take the coordinator any amount of time or memory.
+fn may_be_costly(part: &Expr) -> bool {
+    use Operator::*;
+    match part {
+        Expr::BinaryExpr(it) => matches!(it.op, StringConcat | RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch),
+        Expr::Cast(cast) => cast.field.data_type().is_nested(),
+        Expr::TryCast(cast) => cast.field.data_type().is_nested(),
+        _ => matches!(part, Expr::ScalarFunction(_) | Expr::HigherOrderFunction(_) | Expr::SimilarTo(_)),
+    }
+}
+
+fn concatenations_in(expression: &Expr) -> usize {
+    let mut count = 0;
+    let _ = expression.exists(|part| {
+        count += usize::from(matches!(part, Expr::BinaryExpr(it) if it.op == Operator::StringConcat));
+        Ok(false)
+    });
+    count
 }
 
 fn in_lower_case(schema: &Schema) -> Result<DFSchema> {
