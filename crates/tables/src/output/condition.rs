@@ -139,7 +139,9 @@ impl Condition {
 fn may_be_costly(part: &Expr) -> bool {
     use Operator::*;
     match part {
-        Expr::BinaryExpr(it) => matches!(it.op, StringConcat | RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch),
+        Expr::BinaryExpr(it) => {
+            matches!(it.op, StringConcat | RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch)
+        }
         Expr::Cast(cast) => cast.field.data_type().is_nested(),
         Expr::TryCast(cast) => cast.field.data_type().is_nested(),
         _ => matches!(part, Expr::ScalarFunction(_) | Expr::HigherOrderFunction(_) | Expr::SimilarTo(_)),
