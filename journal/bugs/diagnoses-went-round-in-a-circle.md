@@ -10,6 +10,7 @@ yet to try a failing task, and failures on different workers used up the limit t
 **Fix.** `fallback.rs`: a task that has been launched in vain 8 times more than there are workers goes, with the reruns that it waits
 for, to one worker alone. That worker is readmitted, and its sources make way. The workers take turns until one does not let the task down.
 At first all launches counted. Then tasks that had merely been lost often fell back, and a sick fallback worker had sound sources blamed.
+Beginning the count anew at each result did not do either, since a result on a worker that nobody reaches is soon lost again.
 A test of "has failed on all workers in use" was dropped too: when all rest in an outage, it would put thousands of tasks on one worker.
 
 Four smaller holes were closed with it. An attempt on a worker that does nothing at all, and has no complaint, now counts as held up.
@@ -22,4 +23,4 @@ workers' outputs redone. With hundreds of workers it takes hours to fall back. A
 15 repeated failures, about five minutes, however many workers there are.
 
 **Tests.** In the simulator, `a_job_ends_when_most_workers_are_broken_in_two_ways` and its neighbours, and
-`two_thousand_seeds_with_workers_that_are_broken_in_four_ways_keep_the_promises`. The last transcripts of `scenarios/bad-workers.txt`.
+`two_thousand_seeds_with_workers_that_are_broken_in_four_ways_keep_the_promises`. Transcripts in `scenarios/bad-workers.txt`.

@@ -96,7 +96,7 @@ pub(crate) fn end(state: &mut State, Attempt { id, worker, run, .. }: Attempt, e
         {
             format!("failed {} times, last with: {error}", failures.errors)
         }
-        Ending::Failed(Failure::Access(error)) if !expects_worker && has_failed_on(WITNESSES) => {
+        Ending::Failed(Failure::Access(error)) if !expects_worker && retries::was_refused_widely(state, id.task) => {
             format!("failed on every worker that tried it, last with: {error}")
         }
         Ending::Failed(Failure::Overrun(what))

@@ -159,6 +159,14 @@ impl Dispatcher {
         let suits = |id: &WorkerId| retries::suits(state, next.task, *id);
         // Only a rerun that readers wait for is worth a search for room. Any other blocked task waits in the queue.
         let fits = |it: &Offer| (next.urgency != Urgency::Blocking || has_room(&it.worker)) && suits(&it.worker);
+        // Workers that joined together have their turns together, and may share a fault. So a task that keeps failing,
+        // and will not get to try them all, takes them in an order of its own.
+        let keeps_failing = state.task(next.task).failures.failed_on.len() >= retries::FAILED_ON_MANY;
+        if keeps_failing && state.workers.len() > attempts::WITNESSES {
+            let mut offers: Vec<Offer> = self.candidates(state, next).collect();
+            offers.sort_by_key(|it| (!it.is_free_slot(), input_term(next.task.index, it.worker, next.task.job)));
+            return offers.into_iter().find(fits).map(|offer| offer.worker).filter(has_room);
+        }
         let mut candidates = self.candidates(state, next).filter(fits);
         // Retries take turns among the workers, however fast one is.
         if state.task(next.task).failures.errors > 0 {

@@ -43,6 +43,8 @@ pub(crate) struct Stage {
     pub totals: Totals,
     /// How long a chain of reruns, one in each earlier stage, takes to restore this stage's input.
     pub lineage_ms: Millis,
+    /// For each worker on which one of its attempts has succeeded or failed, whether the last of those succeeded.
+    pub last_succeeded: BTreeMap<WorkerId, bool>,
 
     pub demand: Demand,
     /// The outputs that cannot be read now.
@@ -77,7 +79,7 @@ pub(crate) struct Task {
     /// How many of its attempts were launched, and how many of them started.
     pub launches: u32,
     pub runs: u32,
-    /// How many of those since its last result came to nothing, though no worker died.
+    /// How many of its attempts came to nothing, though no worker died.
     pub launches_in_vain: u32,
     /// The reason that will be given if it starts again.
     pub rerun_reason: Option<Reason>,
@@ -124,6 +126,8 @@ pub(crate) struct Failures {
     pub failed_on: Vec<WorkerId>,
     pub held_up_on: Vec<WorkerId>,
     pub last_setback: Millis,
+    /// How many of its failures were on a worker whose attempt before, in the same stage, had succeeded.
+    pub failed_where_others_succeed: usize,
 }
 
 impl Job {
@@ -159,6 +163,7 @@ impl Stage {
             terms: Sums::new(len),
             totals: Totals::default(),
             lineage_ms,
+            last_succeeded: BTreeMap::new(),
             demand: Demand::new(len),
             missing: BTreeSet::new(),
             waiters: BTreeMap::new(),

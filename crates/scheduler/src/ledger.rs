@@ -135,10 +135,10 @@ fn add_product(state: &mut State, id: TaskId, worker: WorkerId, product: Product
     let task = state.task_mut(id);
     let is_new = task.product.is_none();
     (task.rerun_reason, task.failures) = (Some(Reason::OutputLost), Failures::default());
-    task.launches_in_vain = 0;
     state.job_mut(id.job).compute_ms += product.compute_ms;
     let stage = state.stage_mut(id);
     stage.set_product(id, Some(product));
+    stage.last_succeeded.insert(worker, true);
     stage.totals.attempts += 1;
     stage.totals.input_bytes += stage.shape.tasks[id.index as usize].input_bytes;
     stage.totals.output_bytes += product.bytes;
@@ -162,12 +162,15 @@ fn count_ending(state: &mut State, id: TaskId, worker: WorkerId, had_started: bo
         state.task_mut(id).rerun_reason = Some(reason);
     }
     let (now, may_be_restart) = (state.now, state.workers[&worker].joined_since(state.task(id).failures.last_death));
-    let failures = &mut state.task_mut(id).failures;
     if matches!(ending, Ending::Died | Ending::Failed(_)) && !matches!(ending, Ending::Failed(Failure::NeedsMemory(_)))
     {
+        let had_succeeded = state.stage_mut(id).last_succeeded.insert(worker, false) == Some(true);
+        let failures = &mut state.task_mut(id).failures;
+        failures.failed_where_others_succeed += usize::from(had_succeeded);
         failures.failed_on.push(worker);
         failures.last_setback = now;
     }
+    let failures = &mut state.task_mut(id).failures;
     match ending {
         Ending::Died => {
             failures.deaths += 1;

@@ -134,6 +134,8 @@ pub(crate) fn handle_bad_copy(
     task.bad_copies.push(holder);
     (task.failures.failed_on, task.failures.last_setback) = (task.bad_copies.clone(), now);
     let count = task.bad_copies.len();
+    state.stage_mut(id).last_succeeded.insert(holder, false);
+    state.worker_mut(holder).last_attempt_succeeded = false;
     fallback::note_setback(state, id, holder);
     if count >= MAX_ERRORS as usize && retries::has_failed_widely(state, id, WITNESSES) {
         let (index, stage) = (id.index, id.stage);

@@ -5,16 +5,17 @@
 //! process that is restarted under its old name is the same worker here. One without a `--name` or a fixed port comes
 //! back under a new one, so a worker that has joined since the last death under a task is doubted too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use crate::attempts::WITNESSES;
 use crate::fallback;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Worker};
 
-/// After a task has failed on this many workers, it goes to one whose last attempt succeeded. The idle ones may all
-/// share a fault.
-const FAILED_ON_MANY: usize = 4;
+/// After a task has failed on this many workers, it goes to one that is known to work. The idle ones may all share a
+/// fault. It must also fail on as many of those that work, before the others' failures count.
+pub(crate) const FAILED_ON_MANY: usize = 4;
 /// A worker that is left may hang on the task, or never get to it, so none is waited for once the task has failed this
 /// often where it had failed before. If that worker is only busy, the waits for it have by then added up to an hour.
 const MOST_REPEATS: usize = 15;
@@ -51,15 +52,18 @@ pub(crate) fn suits(state: &State, task: TaskId, worker: WorkerId) -> bool {
     if waited_ms >= state.config.holdup_ms().saturating_mul(setbacks) {
         return true;
     }
-    let tried = distinct(state, failures.failed_on.iter().chain(&failures.held_up_on));
+    let tried = failures.failed_on.iter().chain(&failures.held_up_on);
+    let mut tries = BTreeMap::<WorkerId, usize>::new();
+    tried.for_each(|&id| *tries.entry(state.first_id(id)).or_default() += 1);
     let doubts = |id: WorkerId| {
         let worker = &state.workers[&id];
-        [
-            tried.contains(&state.first_id(id)),
+        let others = [
             worker.joined_since(failures.last_death),
             worker.joined_since(failures.first_death),
-            tried.len() >= FAILED_ON_MANY && !worker.last_attempt_succeeded,
-        ]
+            tries.len() >= FAILED_ON_MANY && !is_promising(state, task, id),
+            tries.len() >= FAILED_ON_MANY && !worker.last_attempt_succeeded,
+        ];
+        (tries.get(&state.first_id(id)).copied().unwrap_or(0), others)
     };
     let own = doubts(worker);
     // The wait does not grow for a worker that hangs, since that is not about to have a free slot.
@@ -67,28 +71,52 @@ pub(crate) fn suits(state: &State, task: TaskId, worker: WorkerId) -> bool {
         other.memory >= least_memory
             && (waited_ms < state.config.holdup_ms() || !other.attempts.values().any(|attempt| attempt.is_held_up))
     };
-    !own.contains(&true) || !state.schedulable_workers().any(|(id, other)| doubts(id) < own && is_worth_a_wait(other))
+    own == Default::default()
+        || !state.schedulable_workers().any(|(id, other)| doubts(id) < own && is_worth_a_wait(other))
 }
 
-/// Whether the task has failed on `enough` different workers, or on all that could take it. A worker that has been out
-/// of use for the grace is not waited for, unless `fallback` can give it the task.
+/// Whether the worker's last attempt in the task's stage succeeded, or its first is getting on.
+fn is_promising(state: &State, task: TaskId, id: WorkerId) -> bool {
+    let is_sibling = |other: TaskId| (other.job, other.stage) == (task.job, task.stage);
+    let gets_on = |it: &Attempt| it.has_started() && !it.is_held_up && is_sibling(it.id.task);
+    let last = state.stage(task).last_succeeded.get(&id).copied();
+    last.unwrap_or_else(|| state.workers[&id].attempts.values().any(gets_on))
+}
+
+/// Whether the task has failed on `enough` different workers, or on all that could take it.
 pub(crate) fn has_failed_widely(state: &State, task: TaskId, enough: usize) -> bool {
-    let (failures, least_memory) = (&state.task(task).failures, least_memory(state, task));
-    let failed = distinct(state, &failures.failed_on);
-    let is_left = |(&id, worker): (&WorkerId, &Worker)| {
+    waits_for_nobody(state, task, enough) || !is_any_left(state, task, &state.task(task).failures.failed_on)
+}
+
+/// The same for refusals, of which one on each worker is enough. So a worker's other failures must not pass for one.
+pub(crate) fn was_refused_widely(state: &State, task: TaskId) -> bool {
+    waits_for_nobody(state, task, WITNESSES) || !is_any_left(state, task, &state.task(task).failures.denied_on)
+}
+
+/// Whether any worker but these could take the task. One that has been out of use for the grace is not waited for,
+/// unless `fallback` can give it the task.
+fn is_any_left(state: &State, task: TaskId, failed: &[WorkerId]) -> bool {
+    let (failed, least_memory) = (distinct(state, failed), least_memory(state, task));
+    state.workers.iter().any(|(&id, worker)| {
         let is_in_use = worker.is_schedulable() || state.now < worker.last_schedulable + state.config.grace_ms;
         (is_in_use || fallback::is_eligible(worker))
             && worker.memory >= least_memory
             && !failed.contains(&state.first_id(id))
-    };
-    waits_for_nobody(state, task, enough) || !state.workers.iter().any(is_left)
+    })
 }
 
 /// Whether the task has failed on `enough` different workers, or so often on fewer that no other is waited for.
 pub(crate) fn waits_for_nobody(state: &State, task: TaskId, enough: usize) -> bool {
     let failures = &state.task(task).failures;
     let witnesses = distinct(state, failures.failed_on.iter().filter(|id| !failures.likely_restarts.contains(id)));
-    witnesses.len() >= enough || failures.failed_on.len() >= witnesses.len() + MOST_REPEATS
+    // Any number of workers may share a fault, such as a whole group that was started without a mount.
+    let might_succeed = |(id, _)| !witnesses.contains(&state.first_id(id)) && is_promising(state, task, id);
+    let may_all_be_broken = || {
+        enough == WITNESSES
+            && failures.failed_where_others_succeed < FAILED_ON_MANY
+            && state.schedulable_workers().any(might_succeed)
+    };
+    (witnesses.len() >= enough && !may_all_be_broken()) || failures.failed_on.len() >= witnesses.len() + MOST_REPEATS
 }
 
 pub(crate) fn distinct<'a>(state: &State, workers: impl IntoIterator<Item = &'a WorkerId>) -> BTreeSet<WorkerId> {

@@ -61,6 +61,37 @@ fn a_wait_for_input_does_not_shorten_a_later_stall() {
     run(&seeds::setup(2_000_011_307)).unwrap();
 }
 
+/// A job of one stage on a new cluster, whose first `broken` workers lack the mount and say so at once.
+fn group_without_a_mount(workers: u32, broken: u32, tasks: usize) -> Setup {
+    let task = |index| {
+        // A broken worker fails when its task is due, so the short tasks that come first stand for prompt refusals.
+        let compute_ms = if index < broken as usize { 50 } else { 20_000 };
+        (TaskShape { dependencies: Vec::new(), input_bytes: 1 }, Work { compute_ms, ..Work::default() })
+    };
+    let job = Job { submit_at: 2_000, ..Job::new(vec![Stage::new(true, (0..tasks).map(task))]) };
+    let faults = (0..broken).map(|id| (1_000, Fault::Break(id, Defect::MissingMount))).collect();
+    Setup { faults, size_predicts_time: false, ..Setup::calm(workers, vec![job]) }
+}
+
+/// The broken workers are the only idle ones, and no worker has yet finished a task.
+#[test]
+fn twenty_workers_without_a_mount_do_not_fail_a_job_that_the_others_are_busy_with() {
+    run(&group_without_a_mount(60, 20, 60)).unwrap();
+}
+
+/// The broken workers joined first, so it is their turn.
+#[test]
+fn twenty_workers_without_a_mount_do_not_fail_a_job_of_one_task() {
+    run(&group_without_a_mount(60, 20, 1)).unwrap();
+}
+
+/// A known issue, so this is expected to fail. To ask all workers would make a job that must fail slow to do so.
+#[test]
+#[should_panic(expected = "only a job's own fault fails it")]
+fn one_sound_worker_among_hundreds_is_found() {
+    run(&group_without_a_mount(300, 299, 1)).unwrap();
+}
+
 /// Of ten workers, five lack a mount and four cannot be reached.
 #[test]
 fn a_job_ends_when_most_workers_are_broken_in_two_ways() {
