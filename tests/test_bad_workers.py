@@ -186,13 +186,12 @@ def test_a_standby_takes_over_from_a_coordinator_whose_only_worker_keeps_failing
     """The worker is lively and its heartbeats tell of no trouble, but nothing that it writes can be read."""
     with Cluster(tmp_path, workers=0, coordinators=2, coordinator_arguments=SHORT_GRACE) as cluster:
         _, sickness = add_sick_worker(cluster, "garble")
-        job = cluster.submit(shuffle(tmp_path))
-        wait_for(sickness.struck, "an output to be garbled")
         sound = cluster.add_worker(start=False)
         sound.arguments[sound.arguments.index("--coordinator") + 1] = cluster.coordinators[1].address
         sound.start()
-        result = job.wait(patience_s=90)
-    assert answer(result) == 240_000 and result.events.of("job_resumed")
+        wait_for(lambda: "waiting for the coordinator" in sound.process.output(), "the sound worker to call")
+        result = cluster.submit(shuffle(tmp_path)).wait(patience_s=90)
+    assert answer(result) == 240_000 and result.events.of("job_resumed") and sickness.struck()
 
 
 # Mounts that hang, or are missing

@@ -39,6 +39,18 @@ w2 finds map/0 bad on w1",
     assert!(transcript.ends_with("nothing\n"), "{transcript}");
 }
 
+/// Nobody is called slow while most workers are behind, and no fetch fails. So only the fallback worker's word can end this.
+#[test]
+fn a_source_that_sends_a_trickle_makes_way_in_the_end_although_most_workers_hang() {
+    let transcript = play(
+        "= Two workers wait for each other, and the other three are stuck
+given 2 workers, stage map 2, finish all of map, w3 joins, w4 joins, w5 joins, w3 hangs, w4 hangs, w5 hangs, wait 30s
+given stage out 1 reads map durable, w1 idles, w2 idles
+w1 waits for w2, w2 waits for w1, wait 600s",
+    );
+    assert!(transcript.contains("so what it holds is redone where needed"), "{transcript}");
+}
+
 fn play(script: &str) -> String {
     let (mut player, mut transcript) = (Player::default(), String::new());
     for line in script.lines().filter(|line| !line.starts_with(' ')) {
