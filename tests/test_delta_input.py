@@ -84,6 +84,16 @@ def test_a_bound_that_an_old_spark_cut_does_not_hide_an_emoji(cluster, tmp_path,
     assert len(cluster.query(select(tmp_path, f"SELECT * FROM t WHERE note = '{start}😀'")).rows) == 1
 
 
+@pytest.mark.parametrize("bound", ["1900-01-01T00:09:21.000+00:09", "1899-12-31T23:15:30.000-00:44"])
+def test_a_bound_whose_offset_lacks_its_seconds_hides_no_row(cluster, tmp_path, bound):
+    """Paris was 9 minutes and 21 seconds ahead, and Monrovia 44 and a half behind. Spark has written only the minutes."""
+    deltalake.write_deltalake(tmp_path, pa.table({"since": pa.array([-2208988800_000000], pa.timestamp("us", "UTC"))}))
+    (added,) = actions(tmp_path, 0, "add")
+    bounds = {"numRecords": 1, "minValues": {"since": bound}, "maxValues": {"since": bound}}
+    commit(tmp_path, {"add": added | {"stats": json.dumps(bounds)}})
+    assert len(cluster.query(select(tmp_path, "SELECT * FROM t WHERE since = '1900-01-01'")).rows) == 1
+
+
 @pytest.mark.parametrize("writer", ["deltalake", "reweave"])
 def test_a_lookup_opens_only_the_files_that_can_hold_its_key(cluster, tmp_path, writer):
     table = tmp_path / "t"

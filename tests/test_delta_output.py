@@ -275,7 +275,18 @@ def test_a_constraint_means_what_it_does_in_spark(cluster, tmp_path, condition, 
 
 @pytest.mark.parametrize(
     "condition",
-    ["CAST(d AS INT) < 2", "date_part('second', day) = 0", "a ^ 1 = 0", "a | 2 & 4 = 1", "trim('x', name) = 'a'"],
+    [
+        "CAST(d AS INT) < 2",
+        "date_part('second', day) = 0",
+        "a ^ 1 = 0",
+        "a | 2 & 4 = 1",
+        "trim('x', name) = 'a'",
+        "name <> 'it''s'",
+        "CAST(d AS DECIMAL) = d",
+        "length(CAST(CAST(day AS TIMESTAMP) AS STRING)) > 0",
+        "length(CAST(name AS BYTEA)) = 1",
+        "day < '2027-01-04 10:00:00'",
+    ],
 )
 def test_a_constraint_that_spark_reads_otherwise_is_refused(cluster, tmp_path, condition):
     write_deltalake(tmp_path, pa.table({"a": [1], "d": [1.0], "day": [date(2027, 1, 4)], "name": ["a"]}))

@@ -166,6 +166,12 @@ def test_a_line_that_is_malformed_before_its_quote_opens_makes_no_rows(cluster, 
         assert result.rows["a"].to_pylist() == ["x"]
 
 
+@pytest.mark.parametrize("end", ['two"!', '" '])
+def test_a_value_that_ends_badly_makes_no_rows_of_its_lines(error, tmp_path, end):
+    write(tmp_path / "t.csv", f'a,b\nx,y\nz,"one\np,q\n{end}\n')
+    assert "spans lines" in error("SELECT a FROM 't.csv'", **SKIP)
+
+
 def test_a_line_with_too_many_fields_is_followed_to_the_end_of_its_quote(rows, tmp_path):
     write(tmp_path / "t.csv", "a,b\nx,y\n" + "," * 20_000 + '"one\np,q\ntwo"\n')
     table = declared("a VARCHAR, b VARCHAR", "CSV", "t.csv", "OPTIONS ('newlines_in_values' 'true')")

@@ -8,6 +8,7 @@ import re
 import shutil
 import subprocess
 import threading
+import time
 import urllib.parse
 from contextlib import contextmanager
 
@@ -292,6 +293,16 @@ def test_an_input_may_get_other_permissions_links_and_inodes(tmp_path):
     script = "SELECT sum(n) FROM (SELECT n FROM 'in/' UNION ALL SELECT n FROM 'delta/')"
     result = run_around(change, tmp_path, script, options={"task_bytes": 1_200_000})
     assert result.code == 0 and values(result) == [1_500_110]
+
+
+def test_permissions_may_change_while_a_file_is_pinned_and_read(cluster, tmp_path):
+    write_lines(file := tmp_path / "a.csv", 8)
+    job = cluster.submit(f"SELECT count(n) FROM '{file}'", options={"task_bytes": 3_000_000})
+    deadline = time.monotonic() + 120
+    while job.client.running and time.monotonic() < deadline:
+        file.chmod(0o644)
+        time.sleep(0.001)
+    assert values(job.wait()) == [8 << 10]
 
 
 def write_lines(file, megabytes):

@@ -6,7 +6,8 @@
 time of modification was set back, but any change of permissions or links moves it too.
 
 **Fix.** Inodes are compared only on one disk, and never on a network's or a FUSE mount. When a table is pinned, its smallest files, up to
-64 MiB and 1,024 of them, get a checksum. If such a file's version differs later, its contents decide.
+64 MiB and 1,024 of them, get a checksum. If such a file's version differs later, its contents decide. At first the checksum
+was taken only of the version that had been listed, which a `chmod` in between undid. Now the file is pinned as it is when it is read for that.
 
 For the other files no fix is possible short of reading all input while a job is submitted. After a `chmod`, and after a rewrite in
 place with the time set back and then that `chmod`, `stat` gives the same answer, and the old contents are gone. To excuse a change
@@ -16,6 +17,7 @@ they still fail the job, with an error that names permissions and links as a pos
 **Cost.** Planning reads up to 64 MiB of each table in a folder, and a task reads all of a file whose version differs. A pinned file
 has a new field, and versions have another format.
 
-**Tests.** In `tests/test_listings.py`, `test_an_input_may_get_other_permissions_links_and_inodes` and
+**Tests.** In `tests/test_listings.py`, `test_an_input_may_get_other_permissions_links_and_inodes`,
+`test_permissions_may_change_while_a_file_is_pinned_and_read` and
 `test_other_permissions_do_not_hide_a_rewrite`. `test_a_large_input_may_get_other_permissions` is expected to fail.
 `inodes_tell_files_apart_only_on_one_disk` is in `storage`.

@@ -9,10 +9,11 @@ alone was one row, and UTF-16 without its mark was read with a NUL beside each l
 asked whether a file's lines are its records at all.
 
 **Fix.** A faulty record is parsed to its end, and all its lines are skipped and counted. An open quote is followed even if the script
-says `'newlines_in_values' 'false'`. A file that starts as one of those other kinds is refused, whatever `on_malformed` says.
+says `'newlines_in_values' 'false'`. A second attack found that text after the closing quote still passed for a cut line. Now a
+line counts as cut only if the next quote can only begin a value. A file that starts as one of those other kinds is refused, whatever `on_malformed` says.
 
 **Cost.** With `newlines_in_values`, a quote that is never closed costs the rest of its file, and so usually fails the job by
-`max_malformed`. With `'false'`, a cut line fails the job if the next quote in the file looks like its end.
+`max_malformed`. Without it, a cut line fails the job if the next quote in the file may be its end, as an inch mark may.
 
 **Tests.** In `tests/test_exact_reading.py`, from `test_a_line_that_is_malformed_before_its_quote_opens_makes_no_rows` to
 `test_a_file_whose_lines_are_not_its_records_is_refused`.

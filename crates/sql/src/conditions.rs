@@ -4,7 +4,7 @@
 //! Only a few forms are accepted: those that can mean nothing else in Spark, and that cost little to evaluate, since the
 //! coordinator does that for `replace_where`. Columns are matched in any case, as Delta matches them.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
@@ -16,6 +16,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, AccessExpr, BinaryOperator, Subscript, UnaryOperator, Value, VisitMut};
 use datafusion::sql::sqlparser::{dialect::GenericDialect, parser::Parser, tokenizer::Token};
+use regex::Regex;
 use reweave_tables::{ConditionKind, Table};
 
 use crate::optimizer;
@@ -49,6 +50,9 @@ pub fn plan(text: &str, kind: ConditionKind, schema: &Schema, state: &SessionSta
         node.apply_expressions(|expression| {
             expression.apply(|part| {
                 check_cast(part, node.inputs()[0].schema(), kind)?;
+                if kind == ConditionKind::Constraint {
+                    check_times(part, node.inputs()[0].schema(), text)?;
+                }
                 Ok(TreeNodeRecursion::Continue)
             })
         })
@@ -149,6 +153,7 @@ fn check_form(part: &mut ast::Expr) -> Result<()> {
 }
 
 fn translate_from_spark(part: &mut ast::Expr) -> Result<()> {
+    use ast::DataType::{Dec, Decimal, Numeric};
     let date_part = match part {
         ast::Expr::Value(value) if let Value::Number(digits, _) = &value.value => {
             // Spark takes 0.7 for a decimal, and only 7E-1 for a double, which then stays one beside a FLOAT.
@@ -162,6 +167,13 @@ fn translate_from_spark(part: &mut ast::Expr) -> Result<()> {
             };
             *part = fill(&format!("CAST('{digits}' AS {data_type})"), []);
             return Ok(());
+        }
+        ast::Expr::Value(value) if matches!(&value.value, Value::SingleQuotedString(text) if text.contains('\'')) => {
+            return plan_err!("Spark 3 drops the doubled quote in {part}");
+        }
+        ast::Expr::Cast { data_type: Decimal(size) | Numeric(size) | Dec(size), .. }
+            if *size == ast::ExactNumberInfo::None => {
+            return plan_err!("a DECIMAL without a size has no fraction in Spark");
         }
         ast::Expr::Trim { trim_characters: Some(_), .. } => return plan_err!("Spark swaps the arguments of {part}"),
         ast::Expr::Extract { field, .. } => field.to_string(),
@@ -201,6 +213,30 @@ fn check_cast(part: &Expr, schema: &DFSchema, kind: ConditionKind) -> Result<()>
         }
         _ if kind == ConditionKind::Constraint && has_fraction && to.is_integer() => {
             plan_err!("Spark cuts off the fraction where it casts {from} to {to}")
+        }
+        _ if kind == ConditionKind::Constraint && to.is_string() && from.is_binary() => {
+            plan_err!("it treats bytes as text, which Spark may not")
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Spark spells a timestamp in another way, and cuts text to a date beside one, where we make a timestamp of the date.
+fn check_times(part: &Expr, schema: &DFSchema, constraint: &str) -> Result<()> {
+    static TIME_IN_TEXT: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"(?i)(timestamp\w*\s*)?'\d+-\d+-\d+[ T]\d").expect("a valid pattern"));
+    let (value, to) = match part {
+        Expr::Cast(cast) => (&*cast.expr, cast.field.data_type().clone()),
+        Expr::TryCast(cast) => (&*cast.expr, cast.field.data_type().clone()),
+        // A timestamp is spelled by a function of ours before it is cast.
+        Expr::ScalarFunction(call) if let [value] = &call.args[..] => (value, part.get_type(schema)?),
+        _ => return Ok(()),
+    };
+    let has_time_in_text = || TIME_IN_TEXT.captures_iter(constraint).any(|found| found.get(1).is_none());
+    match (value.get_type(schema)?, to) {
+        (DataType::Timestamp(..), to) if to.is_string() => plan_err!("Spark spells a timestamp in another way"),
+        (DataType::Date32, DataType::Timestamp(..)) if has_time_in_text() => {
+            plan_err!("Spark drops the time of day from text that it compares with a date")
         }
         _ => Ok(()),
     }

@@ -107,27 +107,17 @@ impl Source {
     /// Reads a range of a local file whose version has changed. A `chmod`, a new link and a rewrite whose time was set back
     /// all look alike, so only the checksum can tell. The range is taken from the very bytes that are checked.
     fn read_by_checksum(&self, file: &std::fs::File, range: Range<u64>) -> Result<Bytes> {
-        let File { url, size, checksum, .. } = &*self.file;
-        let explain = |error: std::io::Error| match error.kind() {
-            std::io::ErrorKind::UnexpectedEof => Error::inaccessible(url, CHANGED),
-            _ => Error::caused(url, &error),
-        };
-        let version = version_on_disk(&file.metadata().map_err(explain)?);
+        let url = &self.file.url;
         let doubt = || Error::inaccessible(url, format!("{CHANGED}, if only in its permissions or links"));
-        let expected = checksum.ok_or_else(doubt)?;
-        let (mut found, mut wanted) = (flate2::Crc::new(), Vec::new());
-        for chunk in divided(0..*size, CHUNK_BYTES) {
-            let mut bytes = vec![0; (chunk.end - chunk.start) as usize];
-            file.read_exact_at(&mut bytes, chunk.start).map_err(explain)?;
-            found.update(&bytes);
-            let [start, end] = [range.start, range.end].map(|at| at.clamp(chunk.start, chunk.end) - chunk.start);
-            wanted.extend_from_slice(&bytes[start as usize..end as usize]);
+        let expected = self.file.checksum.ok_or_else(doubt)?;
+        match read_whole(file, self.file.size, range) {
+            Ok((version, checksum, bytes)) if checksum == expected => {
+                *self.known_version.lock().expect("nothing panics with the lock") = Some(version);
+                Ok(bytes)
+            }
+            Err(error) if error.kind() != std::io::ErrorKind::UnexpectedEof => Err(Error::caused(url, &error)),
+            _ => Err(Error::inaccessible(url, CHANGED)),
         }
-        if found.sum() != expected {
-            return Err(Error::inaccessible(url, CHANGED));
-        }
-        *self.known_version.lock().expect("nothing panics with the lock") = Some(version);
-        Ok(wanted.into())
     }
 
     async fn get(self, range: Range<u64>) -> Result<Bytes> {
@@ -185,11 +175,11 @@ impl Source {
 pub(crate) async fn note_checksums(files: &mut [File], stores: &Stores) {
     let note = async |file: &mut File| {
         let source = Source::open(file, stores).ok()?;
-        let mut checksum = flate2::Crc::new();
-        for chunk in divided(0..file.size, CHUNK_BYTES) {
-            checksum.update(&source.fetch(chunk).await.ok()?);
-        }
-        file.checksum = Some(checksum.sum());
+        let GetResultPayload::File(opened, _) = source.request(0..0).await.ok()?.payload else { return None };
+        let read = source.runtime.spawn_blocking(move || read_whole(&opened, source.file.size, 0..0));
+        // The file is pinned anew, so that a `chmod` since it was listed does no harm either.
+        let (version, checksum, _) = read.await.ok()?.ok()?;
+        (file.version, file.checksum) = (Some(version), Some(checksum));
         Some(())
     };
     let mut bytes = 0;
@@ -200,6 +190,20 @@ pub(crate) async fn note_checksums(files: &mut [File], stores: &Stores) {
     });
     let notes: Vec<_> = chosen.map(note).collect();
     futures::stream::iter(notes).buffer_unordered(REQUESTS_AHEAD).count().await;
+}
+
+/// Reads all of a local file. Returns its version before that, its checksum, and the bytes of `range`.
+fn read_whole(file: &std::fs::File, size: u64, range: Range<u64>) -> std::io::Result<(String, u32, Bytes)> {
+    let version = version_on_disk(&file.metadata()?);
+    let (mut checksum, mut wanted, mut bytes) = (flate2::Crc::new(), Vec::new(), Vec::new());
+    for chunk in divided(0..size, CHUNK_BYTES) {
+        bytes.resize((chunk.end - chunk.start) as usize, 0);
+        file.read_exact_at(&mut bytes, chunk.start)?;
+        checksum.update(&bytes);
+        let [start, end] = [range.start, range.end].map(|at| at.clamp(chunk.start, chunk.end) - chunk.start);
+        wanted.extend_from_slice(&bytes[start as usize..end as usize]);
+    }
+    Ok((version, checksum.sum(), wanted.into()))
 }
 
 /// The requests that fetch these ranges.

@@ -17,6 +17,9 @@ use crate::types::has_infinite_time;
 
 /// Spark cuts texts to this many characters, and `deltalake` to twice as many bytes.
 const CUT_TEXT_BYTES: usize = 32;
+/// Until early 1972 some zones were off UTC by odd seconds, which Spark has left out of the offsets in its bounds.
+const ODD_OFFSETS_END: i64 = 1_000_000 * 86_400 * 365 * 3;
+const MINUTE: i64 = 60_000_000;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct FileStatistics {
@@ -55,7 +58,11 @@ impl FileStatistics {
     }
 
     pub fn min(&self, column: &str) -> Option<ArrayRef> {
-        self.bounds("minValues", column)
+        let bounds = self.bounds("minValues", column)?;
+        match bounds.data_type() {
+            DataType::Timestamp(..) => moved(&bounds, 0, -MINUTE),
+            _ => Some(bounds),
+        }
     }
 
     pub fn max(&self, column: &str) -> Option<ArrayRef> {
@@ -69,11 +76,7 @@ impl FileStatistics {
             DataType::Utf8 => {
                 Arc::new(StringArray::from_iter(bounds.as_string::<i32>().iter().map(|it| it.map(raised))))
             }
-            DataType::Timestamp(..) => {
-                let times = bounds.as_primitive_opt::<TimestampMicrosecondType>()?;
-                let raised = times.unary::<_, TimestampMicrosecondType>(|time| time.saturating_add(999));
-                Arc::new(raised.with_data_type(bounds.data_type().clone()))
-            }
+            DataType::Timestamp(..) => moved(&bounds, 999, MINUTE)?,
             _ => bounds,
         })
     }
@@ -82,4 +85,11 @@ impl FileStatistics {
         let field = self.columns.get(column).filter(|field| !field.data_type().is_nested())?;
         self.parse_within("nullCount", Field::new(field.name(), DataType::UInt64, true))
     }
+}
+
+/// Moves bounds of timestamps by so many microseconds, or by `if_early` where an offset may have been cut.
+fn moved(bounds: &ArrayRef, by: i64, if_early: i64) -> Option<ArrayRef> {
+    let moved = |time: i64| time.saturating_add(if time < ODD_OFFSETS_END { if_early } else { by });
+    let times = bounds.as_primitive_opt::<TimestampMicrosecondType>()?.unary::<_, TimestampMicrosecondType>(moved);
+    Some(Arc::new(times.with_data_type(bounds.data_type().clone())))
 }

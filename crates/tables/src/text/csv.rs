@@ -66,12 +66,16 @@ impl Csv {
         }
     }
 
-    /// Whether the open quote ends in these lines as the quote of a value would. Any other end shows that its line was cut.
+    /// Whether the open quote may end a value in these lines. If the next quote can only begin one, its own line was cut.
     pub fn closes_quote(&mut self, lines: &[u8]) -> bool {
         self.unquoted.clear();
         let Some(length) = self.unquote(lines) else { return false };
         self.has_open_quote = false;
-        matches!(lines[length..], [b'\n', ..] | [b'\r', b'\n', ..]) || lines[length] == self.options.delimiter
+        let is_edge = |byte: &u8| [b'\n', self.options.delimiter].contains(byte);
+        let is_blank = |byte: &u8| b" \t\r".contains(byte) && !is_edge(byte);
+        let before = lines[..length].iter().rfind(|&byte| *byte != self.options.quote && !is_blank(byte));
+        let after = lines[length..].iter().find(|byte| !is_blank(byte));
+        after.is_some_and(is_edge) || !before.is_none_or(is_edge)
     }
 
     pub fn has_bare_carriage_return(&self, line: &[u8]) -> bool {

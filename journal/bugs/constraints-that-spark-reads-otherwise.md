@@ -1,0 +1,12 @@
+# Five more forms of constraint were enforced with another meaning than Spark's
+
+**Showed.** `CAST(x AS DECIMAL) = x` let 1.5 through, and `day < '2027-01-04 10:00:00'` that very day. So it was with `'it''s'`, which Spark 3
+reads as `its`, with the `length` of bytes, and with a timestamp as text. Spark's meanings were taken from its documented rules, not from a run.
+
+**Cause.** The list of accepted forms allowed any cast that does not involve a number, and any text in single quotes.
+
+**Fix.** A table with such a constraint is refused, as one with any other doubtful form is.
+
+**Cost.** Those refusals.
+
+**Tests.** `test_a_constraint_that_spark_reads_otherwise_is_refused` in `tests/test_delta_output.py`.
