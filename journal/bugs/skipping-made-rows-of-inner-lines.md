@@ -12,6 +12,9 @@ asked whether a file's lines are its records at all.
 says `'newlines_in_values' 'false'`. A second attack found that text after the closing quote still passed for a cut line. Now a
 line counts as cut only if the next quote can only begin a value. A file that starts as one of those other kinds is refused, whatever `on_malformed` says.
 
+Two forms are left, because the same bytes are also a file whose lines between are rows. Without `newlines_in_values`, a value whose last line
+is `"!` looks like a second cut line. And a quote after a space opens no value at all, as the guide says.
+
 **Cost.** With `newlines_in_values`, a quote that is never closed costs the rest of its file, and so usually fails the job by
 `max_malformed`. Without it, a cut line fails the job if the next quote in the file may be its end, as an inch mark may.
 
