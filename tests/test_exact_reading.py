@@ -166,7 +166,10 @@ def test_a_line_that_is_malformed_before_its_quote_opens_makes_no_rows(cluster, 
         assert result.rows["a"].to_pylist() == ["x"]
 
 
-@pytest.mark.parametrize("end", ['two"!', '" '])
+LIKE_A_CUT_LINE = pytest.mark.xfail(reason="the same bytes are two cut lines with a row between", strict=True)
+
+
+@pytest.mark.parametrize("end", ['two"!', '" ', pytest.param('"!', marks=LIKE_A_CUT_LINE)])
 def test_a_value_that_ends_badly_makes_no_rows_of_its_lines(error, tmp_path, end):
     write(tmp_path / "t.csv", f'a,b\nx,y\nz,"one\np,q\n{end}\n')
     assert "spans lines" in error("SELECT a FROM 't.csv'", **SKIP)
