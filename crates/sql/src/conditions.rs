@@ -172,7 +172,8 @@ fn translate_from_spark(part: &mut ast::Expr) -> Result<()> {
             return plan_err!("Spark 3 drops the doubled quote in {part}");
         }
         ast::Expr::Cast { data_type: Decimal(size) | Numeric(size) | Dec(size), .. }
-            if *size == ast::ExactNumberInfo::None => {
+            if *size == ast::ExactNumberInfo::None =>
+        {
             return plan_err!("a DECIMAL without a size has no fraction in Spark");
         }
         ast::Expr::Trim { trim_characters: Some(_), .. } => return plan_err!("Spark swaps the arguments of {part}"),
