@@ -1,7 +1,7 @@
 # A RANGE frame took a negative offset, which its summaries did not cover
 
 **Showed.** `RANGE BETWEEN INTERVAL '-3 days' PRECEDING AND ...` was answered, where PostgreSQL and DuckDB refuse it. So was an
-offset of `1e400`.
+offset of `1e400`. With a split key, the answer differed from that for the whole key.
 
 **Cause.** DataFusion checks only the offsets of `ROWS` and `GROUPS`. A piece's summary keeps apart the rows on the side that a
 bound's word names, so with a split key such a frame ended among rows that had been collapsed.
