@@ -333,6 +333,19 @@ def make_anew(table):
     deltalake.write_deltalake(table, pa.table({"day": [1]}))
 
 
+def test_a_job_that_waits_while_its_table_is_made_anew_commits_to_the_new_one(tmp_path):
+    table = tmp_path / "t"
+    append_as_another_program(table)
+    with Cluster(tmp_path, workers=0) as cluster:
+        job = cluster.submit(append(table))
+        wait_for_state(cluster, job, "queued")
+        shutil.rmtree(table)
+        append_as_another_program(table, "anew")
+        cluster.add_worker()
+        job.wait()
+    assert who_is_in(table) == ["anew", "job"] and not list(table.glob(".*"))
+
+
 @pytest.mark.parametrize("harm", [shutil.rmtree, make_anew])
 def test_a_job_whose_table_is_deleted_while_it_commits_lets_its_client_and_its_place_go(tmp_path, harm):
     """Nobody can tell this from a mount that is absent, so the job is not called failed, and no table is made."""

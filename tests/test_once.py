@@ -139,6 +139,17 @@ def test_a_cluster_does_not_repeat_a_failure_of_an_id_that_has_committed(tmp_pat
     assert who_is_in(table) == ["job", "other"]
 
 
+def test_a_new_id_is_not_advised_for_an_edited_script_if_another_run_of_the_old_one_has_committed(tmp_path, table):
+    script = append(table).replace("'job' AS who", f"* FROM '{tmp_path}/in.csv'")
+    with Cluster(tmp_path / "a", 0) as a, Cluster(tmp_path / "b", 1) as b:
+        a.run(script, id="monday", code=1)
+        (tmp_path / "in.csv").write_text("who\njob\n")
+        b.run(script, id="monday")
+        said = a.run(f"{script} -- Edited.", id="monday", code=2).stderr
+        assert "already committed" in said and "new --job-id" not in said
+        a.run(script, id="monday")
+
+
 @pytest.mark.parametrize("trouble, code", [("slow", 0), ("denied", 75)])
 def test_a_failure_is_not_repeated_until_the_table_has_answered(tmp_path, s3, trouble, code):
     table, has_trouble = s3.bucket("out") / "t", threading.Event()
@@ -406,6 +417,24 @@ def test_an_older_state_does_not_run_a_job_that_was_cancelled_while_its_table_wa
         cluster.add_worker()
         wait_for_state(cluster, job, "failed", "cancelled", "succeeded")
     assert who_is_in(table) == ["other"]
+
+
+def test_an_older_state_does_not_undo_a_commit_that_was_confirmed(tmp_path, table):
+    """One of its files is away, as while a table is being restored from a backup too."""
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_intent")) as cluster:
+        job = cluster.submit(append(table))
+        cluster.coordinator.process.wait()
+        shutil.copytree(cluster.state, cluster.folder / "saved-state")
+        cluster.coordinator.start()
+        job.wait()
+        (file,) = table.glob("reweave.*")
+        file.rename(tmp_path / "away")
+        cluster.workers["w1"].process.kill()
+        restart_on_the_copy(cluster)
+        cluster.run(append(table), id=job.id, code=75)
+        (tmp_path / "away").rename(file)
+        wait_for_state(cluster, job, "succeeded")
+    assert who_is_in(table) == ["job", "other"]
 
 
 def test_a_worker_shows_that_a_state_is_old_which_was_saved_while_no_coordinator_ran(tmp_path):

@@ -7,7 +7,8 @@ history was deleted; if that was damaged, the id gave 75 or hung until it expire
 **Cause.** Each took the lack of an answer for the answer no.
 
 **Fix.** A failure is repeated only once the table has answered. The lookup goes on between the client's requests, so a slow table does answer.
-A cancelled run asks too. A reading that misses a file is repeated. A log that cannot be replayed is searched as text, and if it names the id the job is `unknown`. A
+A cancelled run asks too, and an edited script is not advised a new id if the old one has committed.
+A reading that misses a file is repeated. A log that cannot be replayed is searched as text, and if it names the id the job is `unknown`. A
 job whose record in the history is unusable is forgotten, so its id asks the table.
 
 **Cost.** The id of a failed job gives 75 while its table is down. An unreadable log whose only trace of the id is in a checkpoint still gives 1,

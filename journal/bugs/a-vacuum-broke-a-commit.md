@@ -6,7 +6,8 @@
 the `VACUUM`'s own commit did not look at them again either.
 
 **Fix.** The files are checked after the commit too. If the table names one that is gone, a second commit removes the job's files, brings
-back what they replaced, and frees the id. The job then fails. If others have built on the commit, or the replaced files are gone, the job is
+back what they replaced, and frees the id. The job then fails. A commit is never undone once the job's marker is gone, since its success may have been told.
+If others have built on the commit, or the replaced files are gone, the job is
 `unknown` and names the file. A `VACUUM` among the winners of a race makes the job check again before it tries.
 
 **What is left.** A `VACUUM` lists, and deletes at any later time. Until it deletes, nothing in the store differs from a run without it, so a

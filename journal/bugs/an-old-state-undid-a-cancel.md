@@ -15,8 +15,8 @@ has welcomed it.
 state that is rolled back in between loses that duty too. Then no place that survives has been written, so the only cure is to report
 no failure during an outage. That would turn every failure that an outage or a revoked key causes into exit 75.
 
-**Cost.** Seven small requests for each `COPY` on a cluster. A job fails if its marker is deleted, as when its table's folder is removed and
-made again while it waits. The job log's format is 8.
+**Cost.** Seven small requests for each `COPY` on a cluster. A job fails if its marker is deleted, unless its table was made anew and its
+coordinator has not changed. The job log's format is 8.
 
 **Tests.** `test_an_older_state_does_not_run_a_job_that_was_cancelled_since`, `test_an_older_state_does_not_run_a_job_that_has_failed_since`
 and `test_a_worker_shows_that_a_state_is_old_which_was_saved_while_no_coordinator_ran` in `tests/test_once.py`.

@@ -97,6 +97,8 @@ async fn decide_in_table(active: &Active, id: JobId, job: &Job, mut failure: Opt
             }
             Ok(CommitCheck::Broken { file, can_be_undone }) => {
                 let table = show_location(&destination.location);
+                // Its other files belong to a version of the table now, and are left to a VACUUM.
+                job.send_modify(|progress| progress.may_have_unknown_files = true);
                 let loss = format!("the job's new file {file} was deleted during the commit, as by a VACUUM");
                 if !can_be_undone || delays.is_starved(&pending) {
                     delays.wait_for_table(format!("its table {table} to be repaired: {loss}")).await;

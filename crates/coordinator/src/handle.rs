@@ -199,7 +199,8 @@ impl Coordinator {
             driver::spawn(&active, id, job, Some(submission));
         }
         // The id may be another job's, and the client must not take that job's success for its own.
-        let status = status_in(&active, &name).await?;
+        // If its record has expired just now, the client must ask again, and not take that for a failure.
+        let status = status_in(&active, &name).await.map_err(|it| Problem::new(ProblemKind::Unavailable, it))?;
         let conflict = if status.user != request.user {
             format!("job {name} belongs to {}", status.user)
         } else if status.script_hash != request.script_hash {
@@ -245,7 +246,7 @@ impl Coordinator {
             Err(Problem::new(kind, format!("job {id} is on record as {state}, but {doubt}: {why}")))
         };
         match timeout(REPEAT_WAITS_FOR_TABLE, lookup).await {
-            Ok(Ok(Some((_, Verdict::IdTaken)))) => Ok(known.script_hash == request.script_hash && !known.id_was_taken),
+            Ok(Ok(Some((_, Verdict::IdTaken)))) => Ok(!known.id_was_taken),
             Ok(Ok(found)) => Ok(matches!(found, Some((_, Verdict::Committed(_))))),
             Ok(Err(Problem { kind: ProblemKind::BadRequest | ProblemKind::Failed, .. })) => Ok(false),
             Ok(Err(problem)) => in_doubt(ProblemKind::Busy, &problem.message),

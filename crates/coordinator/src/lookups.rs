@@ -6,14 +6,16 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use reweave_protocol::api::Problem;
+use reweave_protocol::api::{Problem, ProblemKind};
 use reweave_tables::Verdict;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::submission::failed;
 
 /// An answer that came between two requests is kept for the second, but not until it may be stale.
 const ANSWER_LASTS: Duration = Duration::from_secs(5);
+/// A lookup that hangs must not keep one of its user's planner processes for ever.
+const LONGEST_LOOKUP: Duration = Duration::from_secs(300);
 
 /// A job's id and fingerprint.
 type Key = (String, i64);
@@ -31,7 +33,10 @@ impl Lookups {
             let mut lookups = self.0.lock();
             lookups.retain(|_, it| it.clone().now_or_never().is_none_or(|(_, at)| at.elapsed() < ANSWER_LASTS));
             let start = || {
-                let running = tokio::spawn(look.map(|answer| (answer, Instant::now())));
+                let running = tokio::spawn(async {
+                    let gave_up = |_| Err(Problem::new(ProblemKind::Unavailable, "it does not answer"));
+                    (timeout(LONGEST_LOOKUP, look).await.unwrap_or_else(gave_up), Instant::now())
+                });
                 running.map(|ended| ended.unwrap_or_else(|error| (Err(failed(error)), Instant::now()))).boxed().shared()
             };
             lookups.entry(key.clone()).or_insert_with(start).clone()

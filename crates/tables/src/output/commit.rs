@@ -389,6 +389,12 @@ impl<'a> PendingCommit<'a> {
                 }
                 return Ok(CommitCheck::Decided(Verdict::Aborted));
             }
+            // The marker went with the table that this one has replaced.
+            Some(marker)
+                if marked.is_none() && !self.may_have_landed && self.to.table_id.is_some() && !is_same_table =>
+            {
+                marker.put().await?
+            }
             Some(_) if !self.is_abort && marked.is_none() => {
                 return refuse(
                     "the job's marker is gone: the table's folder was emptied while the job ran, or the job had ended \
@@ -532,8 +538,10 @@ impl<'a> PendingCommit<'a> {
             && let Some(file) = undo::lost_file(log, newest, self.files, self.was_broken).await?
         {
             self.was_broken = true;
-            let actions = undo::actions(log, newest, self.job, found.version).await?;
-            self.undo = actions.map(|actions| (newest.snapshot.version() + 1, actions));
+            if !self.to.has_ended(log).await? {
+                let actions = undo::actions(log, newest, self.job, found.version).await?;
+                self.undo = actions.map(|actions| (newest.snapshot.version() + 1, actions));
+            }
             return Ok(CommitCheck::Broken { file, can_be_undone: self.undo.is_some() });
         }
         if let (Verdict::Committed(found), Some((version, is_large))) = (verdict, self.created.take())

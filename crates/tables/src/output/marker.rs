@@ -41,7 +41,13 @@ impl Destination {
     pub async fn put_marker(&self, stores: &Stores) -> Result<()> {
         let log = Log::open(&self.location, Access::Write, stores)?;
         let Some(marker) = self.marker(&log) else { return Ok(()) };
-        log.store.put(&marker.path, "".into()).await.map(drop).map_err(|error| log.explain(error))
+        marker.put().await
+    }
+
+    /// Whether the job's outcome may have been told.
+    pub(super) async fn has_ended(&self, log: &Log) -> Result<bool> {
+        let Some(marker) = self.marker(log) else { return Ok(false) };
+        Ok(marker.find().await?.is_none())
     }
 
     /// Call it once the job has ended.
@@ -80,6 +86,10 @@ impl Destination {
 }
 
 impl Marker<'_> {
+    pub async fn put(&self) -> Result<()> {
+        self.log.store.put(&self.path, "".into()).await.map(drop).map_err(|error| self.log.explain(error))
+    }
+
     pub async fn find(&self) -> Result<Option<ObjectMeta>> {
         Ok(head(self.log, &self.path).await?.filter(|found| found.size == 0))
     }

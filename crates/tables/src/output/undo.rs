@@ -2,7 +2,8 @@
 //!
 //! No store can create a commit on condition that other files exist, and until then a VACUUM sees the job's files as
 //! nobody's. So they are checked once more after the commit. If the table names one that is gone, no reader can read it. A
-//! second commit then gives it back its earlier rows, and frees the job's id. All this comes before the job's outcome is told.
+//! second commit then gives it back its earlier rows, and frees the job's id. That is done only while the job has its marker,
+//! so a commit that anybody was told of is never undone, even by a coordinator on an older state.
 
 use std::collections::HashSet;
 
