@@ -46,8 +46,14 @@ def answer(cluster, declaration):
     [
         ("TRY_CAST({} AS INT)", [".5", "-.5", "1e3", "1.5E1", "1e-2", "e", ".", "1e30"]),
         ("TRY_CAST({} AS DATE)", ["2027-01-04 23:30:00-05:00", "2027-01-04T00:30:00.5+02", "2027/1/4", "2027-13-4"]),
-        ("TRY_CAST({} AS TIMESTAMP)", ["2027-01-04 9:05", "2027-1-4 9:05:07.25", "2027/01/04", "2027-01-04 9:05 PM"]),
-        ("TRY_CAST({} AS TIME)::VARCHAR", ["1030", "0", "10:30", "2027-01-04 10:30:15.5"]),
+        (
+            "TRY_CAST({} AS TIMESTAMP)",
+            ["2027-01-04 9:05", "2027-01-4  19:05:07.25", "2027/01/04", "2027-01-04 9:05 PM"],
+        ),
+        (
+            "TRY_CAST({} AS TIME)::VARCHAR",
+            ["1030", "0", "2027-04-31 10:30", "10:30", "2027-01-04 10:30:15.5", "2027-01-04T10:30:15-05:00"],
+        ),
         ("epoch(TRY_CAST({} AS INTERVAL))", ["90", "1.5", "01:30:00", "1 day -01:30:05.5", "14 months", "-1 year"]),
         ("extract(millisecond FROM {}::INTERVAL)", ["7.5 seconds", "-61.25 seconds", "1 day 59.999 seconds"]),
         ("extract(microsecond FROM {}::TIMESTAMP - TIMESTAMP '2027-01-04')", ["2027-01-04 10:30:15.123456"]),
@@ -79,6 +85,12 @@ def test_a_constant_and_a_column_give_what_duckdb_does(cluster, tmp_path, value,
         ("to_date('2027-02', '%Y-%m'), to_date('01/02/69', '%m/%d/%y')", "2027-02-01,1969-01-02"),
         ("to_time('10:00:01.5', '%T.%f')::VARCHAR, to_time('1 PM', '%I %p')::VARCHAR", "10:00:01.5,13:00:00"),
         ("encode('a', 'base64'), length(X'C3A9'), length(X'FF')", "YQ==,2,1"),
+        ("DATE '2027-02-01' + INTERVAL '49 months' / 49", "2027-03-01T00:00:00"),
+        ("""('{"b":' || repeat('[{"c":', 300) || '[]' || repeat('}, 1]', 300) || ', "a": 7}') ->> 'a' """, "7"),
+        ("strftime(from_unixtime(54000, 'Asia/Tokyo'), '%d %H')", "02 00"),
+        ("date_diff('day', DATE '1970-01-01', from_unixtime(54000, 'Asia/Tokyo'))", "1"),
+        ("""('{"b":' || repeat('9', 5000) || ', "a": 7}') ->> 'a' """, "7"),
+        ("TRY_CAST('23:59:60' AS TIME) IS NULL", "true"),
         ("'ΟΔΟΣ' ILIKE 'οδος'", "true"),
     ],
 )
@@ -132,6 +144,8 @@ def test_nanoseconds_meet_the_year_9999(answer, query, expected):
     ("value", "code", "words"),
     [
         ("coalesce(fine, until)", 1, "cannot hold all of it"),
+        ("year(from_unixtime(id * 1700000000000000))", 1, "out of range"),
+        ("year(epoch_ms(id * 1700000000000000000))", 1, "out of range"),
         ("'[a,b]'::VARCHAR[]", 2, "cannot be cast to a list"),
         ("TRY_CAST(id AS INT[])", 2, "cannot be cast to a list"),
         ("list_slice([1, 2], 5, 1, -1)", 2, "positive constant"),
@@ -141,3 +155,12 @@ def test_nanoseconds_meet_the_year_9999(answer, query, expected):
 )
 def test_what_would_be_wrong_is_an_error(cluster, declaration, value, code, words):
     assert words in cluster.run(f"{declaration}SELECT {value} FROM t", code=code).stderr
+
+
+def test_a_declared_type_reads_text_as_a_cast_does(cluster, tmp_path):
+    (tmp_path / "t.csv").write_text("x\n2027-01-04 23:30:00-05:00\n")
+    days = f"CREATE EXTERNAL TABLE t (x DATE) STORED AS CSV LOCATION '{tmp_path}/t.csv'; FROM t"
+    assert cluster.query(days).rows["x"].to_pylist() == [datetime.date(2027, 1, 4)]
+    pq.write_table(pa.table({"x": ["[a,b]"]}), tmp_path / "t.parquet")
+    lists = f"CREATE EXTERNAL TABLE t (x VARCHAR[]) STORED AS PARQUET LOCATION '{tmp_path}/t.parquet'; FROM t"
+    assert "the table has a list" in cluster.run(lists, code=1).stderr

@@ -98,6 +98,11 @@ def test_values_that_may_be_meant_for_other_places_are_refused(cursor, query, wo
         cursor.execute(query, [1, 2])
 
 
+def test_a_parameter_may_count_the_days_of_an_interval(cursor):
+    cursor.execute("SELECT DATE '2027-01-04' + INTERVAL ? DAY AS day", [3])
+    assert cursor.fetchall() == [(datetime.date(2027, 1, 7),)]
+
+
 def test_errors_say_what_is_wrong(cursor):
     with pytest.raises(adbc.ProgrammingError, match="did you mean hub_id"):
         cursor.execute("SELECT hub FROM scans")

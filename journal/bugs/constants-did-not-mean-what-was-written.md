@@ -2,7 +2,7 @@
 
 **Showed.** `-INTERVAL '1 day 2 hours'` was minus 22 hours. `0.1 + 0.2 = 0.3` was false, `floor(0.29 * 100)` was 28, and
 `round(1.005, 2)` was 1. A constant list with -0.0 did not contain 0, though a column did. A bound `timedelta` or fixed binary failed,
-and so did a row such as `(a + 1, b)`.
+and so did `INTERVAL ? DAY`, whose brackets the parser took for a precision, and a row such as `(a + 1, b)`.
 
 **Cause.** DataFusion puts the minus before the interval's text. Literals with a point are doubles. Only plain floats among constants were
 made canonical. Parameters were written as text that Arrow does not read.

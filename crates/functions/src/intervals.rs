@@ -114,9 +114,11 @@ fn scale(given: IntervalMonthDayNano, factor: f64) -> Result<IntervalMonthDayNan
     if !factor.is_finite() {
         return Err(ArrowError::ComputeError(format!("an interval cannot be multiplied by {factor}")));
     }
-    let months = f64::from(given.months) * factor;
-    let days = f64::from(given.days) * factor + months.fract() * 30.0;
+    // As doubles, 49 times a forty-ninth is just under 1.
+    let settled = |count: f64| if (count - count.round()).abs() < count.abs() * 1e-15 { count.round() } else { count };
+    let months = settled(f64::from(given.months) * factor);
+    let days = settled(f64::from(given.days) * factor + months.fract() * 30.0);
     // Rounding to what timestamps hold hides the error of a factor such as a third.
-    let microseconds = ((given.nanoseconds as f64 * factor + days.fract() * DAY as f64) / 1e3).round();
+    let microseconds = (given.nanoseconds as f64 / 1e3 * factor + days.fract() * DAY as f64 / 1e3).round();
     interval(months as i128, days as i128, (microseconds as i128).saturating_mul(1_000))
 }

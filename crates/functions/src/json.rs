@@ -44,7 +44,7 @@ const ARRAY_LENGTH: Simple = Simple {
             texts
                 .as_string::<i32>()
                 .iter()
-                .map(|text| array_length(&with_whole_letters(text?)))
+                .map(|text| array_length(&with_whole_letters(&with_short_numbers(text?))))
                 .collect::<Int64Array>(),
         ))
     }),
@@ -54,7 +54,7 @@ fn array_length(text: &str) -> Option<i64> {
     let (mut json, mut length) = (reader(text), 0);
     let mut item = json.next_array().ok()?;
     while let Some(value) = item {
-        json.known_skip(value).ok()?;
+        skip(&mut json, value)?;
         (item, length) = (json.array_step().ok()?, length + 1);
     }
     json.finish().ok().map(|()| length)
@@ -78,9 +78,51 @@ fn with_whole_letters(text: &str) -> Cow<'_, str> {
     ESCAPE.replace_all(text, |found: &Captures| found.get(1).map_or(&found[0], |_| r"\ufffd").to_owned())
 }
 
+/// The reader takes a number of over 4,300 digits for malformed, so such a number is put in quotes.
+fn with_short_numbers(text: &str) -> Cow<'_, str> {
+    const LONG: usize = 4_000;
+    static STRING_OR_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r#""(?:[^"\\]|\\.)*"|(-?[0-9]+(?:\.[0-9]+)?(?:[eE][-+]?[0-9]+)?)"#).expect("a valid pattern")
+    });
+    if !text.as_bytes().as_chunks::<{ LONG / 2 }>().0.iter().any(|chunk| chunk.iter().all(u8::is_ascii_digit)) {
+        return text.into();
+    }
+    STRING_OR_NUMBER.replace_all(text, |found: &Captures| match found.get(1) {
+        Some(number) if number.len() > LONG => format!("\"{}\"", number.as_str()),
+        _ => found[0].to_owned(),
+    })
+}
+
 fn is_well_formed(text: &str) -> bool {
     let mut json = reader(text);
-    json.next_skip().and_then(|()| json.finish()).is_ok()
+    skip_next(&mut json).is_some() && json.finish().is_ok()
+}
+
+fn skip_next(json: &mut Jiter) -> Option<()> {
+    let value = json.peek().ok()?;
+    skip(json, value)
+}
+
+/// Passes over a value. The reader's own way gives up at a depth of 200.
+fn skip(json: &mut Jiter, mut value: Peek) -> Option<()> {
+    let mut open = Vec::new();
+    loop {
+        let mut has_more = match value {
+            Peek::Array => json.known_array().ok()?.is_some(),
+            Peek::Object => json.next_object_bytes().ok()?.is_some(),
+            _ => json.known_skip(value).ok().map(|()| false)?,
+        };
+        open.extend(has_more.then_some(value));
+        while !has_more {
+            has_more = match open.last() {
+                None => return Some(()),
+                Some(&Peek::Array) => json.array_step().ok()?.is_some(),
+                Some(_) => json.next_key_bytes().ok()?.is_some(),
+            };
+            open.pop_if(|_| !has_more);
+        }
+        value = json.peek().ok()?;
+    }
 }
 
 enum Step<'a> {
@@ -99,14 +141,15 @@ fn extract(values: &[ArrayRef], as_text: bool) -> Result<ArrayRef> {
         if last_path.replace(path) != Some(path) {
             steps = parse_path(path, values[1].data_type().is_integer())?;
         }
-        let text = &*with_whole_letters(text);
+        let text = with_short_numbers(text);
+        let text = &*with_whole_letters(&text);
         let mut json = reader(text);
         results.append_option(match find(&mut json, &steps).filter(|_| is_well_formed(text)) {
             Some(Peek::Null) if as_text => None,
             Some(Peek::String) if as_text => json.known_str().ok().map(Cow::Borrowed),
             Some(value) => {
                 let start = json.current_index();
-                json.known_skip(value).ok().map(|()| without_spaces(&text[start..json.current_index()]))
+                skip(&mut json, value).map(|()| without_spaces(&text[start..json.current_index()]))
             }
             None => None,
         });
@@ -155,13 +198,13 @@ fn find(json: &mut Jiter, steps: &[Step]) -> Option<Peek> {
         (Peek::Object, Step::Key(wanted)) => {
             let mut is_found = json.known_object().ok()?? == *wanted;
             while !is_found {
-                json.next_skip().ok()?;
+                skip_next(json)?;
                 is_found = json.next_key().ok()?? == *wanted;
             }
             json.peek().ok()
         }
         (Peek::Array, &Step::Position(position)) => (0..position).try_fold(json.known_array().ok()??, |item, _| {
-            json.known_skip(item).ok()?;
+            skip(json, item)?;
             json.array_step().ok()?
         }),
         _ => None,

@@ -5,7 +5,8 @@ use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{ArrayRef, AsArray, StringArray};
 use datafusion::arrow::compute::kernels::length::length;
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, Date32Type};
+use datafusion::arrow::compute::kernels::cast_utils::Parser;
 use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::common::Result;
 use itertools::Itertools;
@@ -57,7 +58,7 @@ fn in_full(text: &str) -> Cow<'_, str> {
     });
     let text = text.trim();
     let is_full = match text.as_bytes() {
-        [_, _, _, _, b'-', _, _, b'-', _, _, rest @ ..] => {
+        [_, _, _, _, b'-', _, _, b'-', _, b'0'..=b'9', rest @ ..] => {
             matches!(rest, [] | [b' ' | b'T', b'0'..=b'9', _, b':', _, _, b':', _, b'0'..=b'9', ..])
         }
         _ => false,
@@ -80,15 +81,16 @@ pub const WRITTEN_DAY: Simple = respelling("written_day", |values, _| {
     })
 });
 
-/// Drops the day of a timestamp that is to become a time of day. A bare number such as 1030 gets a space, which makes it
-/// unreadable, since Arrow would count nanoseconds.
+/// Drops the day and the offset of a timestamp that is to become a time of day. A bare number such as 1030 gets a space,
+/// which makes it unreadable, since Arrow would count nanoseconds. So does a leap second, which lies beyond the day.
 pub const TIME_OF_DAY: Simple = respelling("time_of_day", |values, _| {
     respell(&values[0], |text| match in_full(text) {
-        number if number.parse::<i64>().is_ok() => format!("{number} ").into(),
-        full if text.contains(':')
-            && let Some([_, _, _, _, b'-', _, _, b'-', _, _, b' ' | b'T']) = full.as_bytes().get(..11) =>
+        bad if bad.parse::<i64>().is_ok() || bad.contains("23:59:60") => format!("{text} ").into(),
+        full if matches!(full.as_bytes().get(10), Some(b' ' | b'T'))
+            && text.contains(':')
+            && Date32Type::parse(&full[..10]).is_some() =>
         {
-            full[11..].to_owned().into()
+            full[11..].split(['+', '-', 'Z']).next().unwrap_or_default().to_owned().into()
         }
         other => other,
     })

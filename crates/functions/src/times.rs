@@ -2,18 +2,19 @@
 
 use std::sync::Arc;
 
-use chrono::{Datelike, NaiveDateTime, Offset, TimeDelta, TimeZone};
+use chrono::{DateTime, Datelike, NaiveDateTime, Offset, TimeDelta, TimeZone};
 use datafusion::arrow::array::temporal_conversions::as_datetime;
 use datafusion::arrow::array::timezone::Tz;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, TimestampMicrosecondArray};
 use datafusion::arrow::compute::kernels::numeric::{div, sub};
+use datafusion::arrow::compute::{max, min};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Int64Type, TimeUnit, TimestampMicrosecondType};
 use datafusion::common::{Result, exec_datafusion_err, exec_err, plan_err};
 
 use crate::casts::prepare;
 use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 
-pub(crate) const ALL: [Simple; 6] = [CHECKED_FORMAT, NANOSECONDS, DATE_OR_TIME, EPOCH_MS, DATE_DIFF, TIMEZONE];
+pub(crate) const ALL: [Simple; 7] = [IN_CALENDAR, CHECKED_FORMAT, NANOSECONDS, DATE_OR_TIME, EPOCH_MS, DATE_DIFF, TIMEZONE];
 
 /// SQL's TIMESTAMP. DataFusion's counts nanoseconds, and so ends in 2262, but files are fond of the year 9999.
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
@@ -43,6 +44,21 @@ pub const NANOSECONDS: Simple = Simple {
         let (ticks, tick) = (cast(&values[0], &DataType::Int64)?, tick_of(values[0].data_type()));
         let counts = ticks.as_primitive::<Int64Type>().unary::<_, Decimal128Type>(|ticks| i128::from(ticks) * tick);
         Ok(Arc::new(counts.with_data_type(result.clone())))
+    }),
+};
+
+/// Returns a timestamp, unless it is so far off that its year and its other parts would be NULL.
+pub const IN_CALENDAR: Simple = Simple {
+    name: "in_calendar",
+    naming: Naming::Argument,
+    result: as_first,
+    body: Arrays(|values, result| {
+        let (ticks, second) = (cast(&values[0], &DataType::Int64)?, (1_000_000_000 / tick_of(result)) as i64);
+        let ends = [min(ticks.as_primitive::<Int64Type>()), max(ticks.as_primitive::<Int64Type>())];
+        match ends.into_iter().flatten().find(|ticks| DateTime::from_timestamp(ticks / second, 0).is_none()) {
+            Some(ticks) => exec_err!("a timestamp of {} seconds is out of range; is the unit right?", ticks / second),
+            None => Ok(values[0].clone()),
+        }
     }),
 };
 

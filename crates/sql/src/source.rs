@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 
 use chrono::NaiveDate;
 use datafusion::sql::sqlparser::dialect::GenericDialect;
-use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer, Whitespace};
 use itertools::{Itertools, Position};
 use regex::{Captures, Match, Regex};
 use serde::{Deserialize, Serialize};
@@ -168,6 +168,7 @@ impl Source {
             token.token = Token::Placeholder(format!("${number}"));
         }
         tokens.dedup_by(join_digits);
+        open_counts_of_intervals(&mut tokens);
         Ok(tokens)
     }
 
@@ -241,6 +242,23 @@ fn join_digits(next: &mut TokenWithSpan, first: &mut TokenWithSpan) -> bool {
             true
         }
         _ => false,
+    }
+}
+
+/// To the parser, the brackets of `INTERVAL (3) DAY`, which `INTERVAL ? DAY` becomes, hold a precision.
+fn open_counts_of_intervals(tokens: &mut [TokenWithSpan]) {
+    let is_word = |token: &Token, words: &str| {
+        matches!(token, Token::Word(it) if words.split(' ').any(|word| it.value.to_lowercase().trim_end_matches('s') == word))
+    };
+    let solid = tokens.iter().positions(|it| !matches!(it.token, Token::Whitespace(_))).collect_vec();
+    for (first, open, count, close, unit) in solid.into_iter().tuple_windows() {
+        if let [first, Token::LParen, Token::Number(..), Token::RParen, unit] =
+            [first, open, count, close, unit].map(|at| &tokens[at].token)
+            && is_word(first, "interval")
+            && is_word(unit, "year month week day hour minute second millisecond microsecond")
+        {
+            [open, close].into_iter().for_each(|at| tokens[at].token = Token::Whitespace(Whitespace::Space));
+        }
     }
 }
 

@@ -4,13 +4,14 @@
 use datafusion::arrow::compute::kernels::cast_utils::IntervalUnit;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::functions::datetime::expr_fn::to_local_time;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, TryCast, cast, lit};
 use reweave_functions::casts;
 use reweave_functions::intervals::{AS_INTERVAL, INTERVAL_EPOCH, INTERVAL_TICKS};
 use reweave_functions::numbers::{DECIMAL_AS_DOUBLE, ROOM_FOR_HALF};
 use reweave_functions::texts::WITHOUT_EXPONENT;
 
-use super::typing::{is_date, is_span, may_have_hours};
+use super::typing::{has_own_zone, is_date, is_span, may_have_hours};
 
 pub fn prepare_values(part: &mut Expr, schema: &DFSchema) -> Result<()> {
     let converts_decimals = DECIMAL_AS_DOUBLE.is_called_by(part) || ROOM_FOR_HALF.is_called_by(part);
@@ -59,6 +60,10 @@ fn prepared(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
         }
         (number, _) if is_rounded_as_written(number, to) => as_written(number),
         _ => {}
+    }
+    // Arrow would give the time in UTC, although the cast back, and those to a date or a text, go by the zone's clocks.
+    if has_own_zone(&value.get_type(schema)?) && matches!(to, DataType::Timestamp(_, None)) {
+        value = to_local_time(vec![value]);
     }
     let from = value.get_type(schema)?;
     // Arrow would make a list of one item, even of '[1, 2]' and of a NULL.

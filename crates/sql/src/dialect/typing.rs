@@ -115,6 +115,11 @@ pub fn is_date(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Date32 | DataType::Date64)
 }
 
+/// Whether its clocks may show another time than the session's, as those of `from_unixtime(n, 'Asia/Tokyo')` do.
+pub fn has_own_zone(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(_, Some(zone)) if ![UTC, "+00:00"].contains(&&**zone))
+}
+
 fn is_number_or_time(data_type: &DataType) -> bool {
     data_type.is_numeric() || data_type.is_temporal()
 }

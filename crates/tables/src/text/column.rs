@@ -190,6 +190,10 @@ impl Column {
                 _ => return None,
             },
             Kind::Date { drops_time: false } if has_time_of_day(trimmed) => return None,
+            // As in a cast, it is the day that is written, where Arrow would give that in UTC.
+            Kind::Date { .. } if matches!(trimmed.as_bytes().get(10), Some(b' ' | b'T')) => {
+                Date32Type::parse(trimmed).and(Date32Type::parse(&trimmed[..10]))?.into()
+            }
             Kind::Date { .. } => Date32Type::parse(trimmed)?.into(),
             Kind::Time(unit) => in_unit(0, string_to_time_nanoseconds(trimmed).ok()?, unit)?,
             Kind::Timestamp { unit, .. } => {

@@ -26,11 +26,11 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use itertools::Itertools;
 use reweave_functions::casts::{checked, scale};
 use reweave_functions::numbers::NOT_NEGATIVE;
-use reweave_functions::times::{NANOSECONDS, TIMESTAMP, UTC};
+use reweave_functions::times::{IN_CALENDAR, NANOSECONDS, TIMESTAMP, UTC};
 
 pub use self::common::types_of_columns;
 use self::common::{Meeting, Operand, choose_types, in_microseconds, narrow_constants};
-use super::typing::{DOUBLE_DIGITS, computed_as_written, digits_of, is_date, make_exact};
+use super::typing::{DOUBLE_DIGITS, computed_as_written, digits_of, has_own_zone, is_date, make_exact};
 use crate::plans::{columns_of, compared_parts, compares, project_as, rewrite_expressions};
 
 pub fn coerce(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -340,6 +340,13 @@ fn in_call(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<
                 }
             }
         }
+        ("date_diff", [_, times @ ..]) => {
+            for time in times {
+                if has_own_zone(&time.get_type(schema)?) {
+                    convert(time, &TIMESTAMP, schema)?
+                }
+            }
+        }
         // Any timestamp with a zone would be cast to nanoseconds, which end in 2262.
         ("to_char", [time, Expr::Literal(format, _)])
             if matches!(time.get_type(schema)?, DataType::Timestamp(unit, Some(zone)) if unit < TimeUnit::Nanosecond && &*zone == UTC)
@@ -392,6 +399,12 @@ fn with_usual_type(part: Expr, schema: &DFSchema) -> Result<Expr> {
         "now" => {
             let to = in_microseconds(&part.get_type(schema)?);
             cast(part, to)
+        }
+        "from_unixtime" | "epoch_ms" | "to_timestamp" | "to_timestamp_seconds" | "to_timestamp_millis"
+        | "to_timestamp_micros"
+            if call.args[0].get_type(schema)?.is_numeric() =>
+        {
+            IN_CALENDAR.call([part])
         }
         "array_length" | "array_ndims" | "array_position" | "cardinality" => cast(part, DataType::Int64),
         _ => part,
