@@ -14,7 +14,8 @@ use datafusion::common::{Result, exec_datafusion_err, exec_err, plan_err};
 use crate::casts::prepare;
 use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 
-pub(crate) const ALL: [Simple; 7] = [IN_CALENDAR, CHECKED_FORMAT, NANOSECONDS, DATE_OR_TIME, EPOCH_MS, DATE_DIFF, TIMEZONE];
+pub(crate) const ALL: [Simple; 7] =
+    [IN_CALENDAR, CHECKED_FORMAT, NANOSECONDS, DATE_OR_TIME, EPOCH_MS, DATE_DIFF, TIMEZONE];
 
 /// SQL's TIMESTAMP. DataFusion's counts nanoseconds, and so ends in 2262, but files are fond of the year 9999.
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);

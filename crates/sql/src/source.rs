@@ -247,9 +247,7 @@ fn join_digits(next: &mut TokenWithSpan, first: &mut TokenWithSpan) -> bool {
 
 /// To the parser, the brackets of `INTERVAL (3) DAY`, which `INTERVAL ? DAY` becomes, hold a precision.
 fn open_counts_of_intervals(tokens: &mut [TokenWithSpan]) {
-    let is_word = |token: &Token, words: &str| {
-        matches!(token, Token::Word(it) if words.split(' ').any(|word| it.value.to_lowercase().trim_end_matches('s') == word))
-    };
+    let is_word = |token: &Token, words: &str| matches!(token, Token::Word(it) if words.split(' ').any(|word| it.value.to_lowercase().trim_end_matches('s') == word));
     let solid = tokens.iter().positions(|it| !matches!(it.token, Token::Whitespace(_))).collect_vec();
     for (first, open, count, close, unit) in solid.into_iter().tuple_windows() {
         if let [first, Token::LParen, Token::Number(..), Token::RParen, unit] =

@@ -183,7 +183,9 @@ pub(crate) fn adapt(column: &ArrayRef, to: &DataType, is_inferred: bool) -> Resu
                 "it is {from}, but the table has {to}: declare it as it is stored, and convert it in the query"
             );
         }
-        (_, List(_)) if !from.is_nested() && *from != Null => return exec_err!("it is {from}, but the table has a list"),
+        (_, List(_)) if !from.is_nested() && *from != Null => {
+            return exec_err!("it is {from}, but the table has a list");
+        }
         _ => {
             // The cast is a query's, except that it rounds nothing to an integer.
             let prepared =

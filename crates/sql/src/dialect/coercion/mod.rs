@@ -400,7 +400,11 @@ fn with_usual_type(part: Expr, schema: &DFSchema) -> Result<Expr> {
             let to = in_microseconds(&part.get_type(schema)?);
             cast(part, to)
         }
-        "from_unixtime" | "epoch_ms" | "to_timestamp" | "to_timestamp_seconds" | "to_timestamp_millis"
+        "from_unixtime"
+        | "epoch_ms"
+        | "to_timestamp"
+        | "to_timestamp_seconds"
+        | "to_timestamp_millis"
         | "to_timestamp_micros"
             if call.args[0].get_type(schema)?.is_numeric() =>
         {
