@@ -1,5 +1,6 @@
 """One user's script ends no shared process, and keeps no slot, turn or disk from the others."""
 
+import base64
 import contextlib
 import json
 import random
@@ -116,6 +117,21 @@ def test_a_recursion_ends_before_its_plans_fill_a_process(tmp_path, much_memory)
                 SELECT count(*) FROM t"""
     with confined_cluster(tmp_path) as cluster:
         assert "see that each recursion in it ends" in cluster.run(script, code=1).stderr
+
+
+@pytest.mark.long
+def test_the_plans_of_many_jobs_do_not_add_up(tmp_path, much_memory):
+    """Each stays within its own limit for 170 rounds. Their constant cannot be compressed."""
+    text = base64.b64encode(random.Random(1).randbytes(700_000)).decode()
+    script = (
+        f"WITH RECURSIVE t AS (SELECT 1 AS n UNION ALL SELECT n + ascii(n || '{text}') FROM t) SELECT count(*) FROM t"
+    )
+    with Cluster(tmp_path, workers=1) as cluster:
+        jobs = [cluster.submit(script) for _ in range(8)]
+        first = wait_for(lambda: next((job for job in jobs if not job.client.running), None), "one to end")
+        assert "too large together" in first.wait(1).stderr
+        assert_serves(cluster)
+    shutil.rmtree(cluster.state)
 
 
 def test_the_rounds_of_a_recursive_union_do_not_grow(cluster):

@@ -35,6 +35,9 @@ const STORAGE_PATIENCE: Duration = Duration::from_secs(60);
 const LAST_LOOK: Duration = Duration::from_secs(5);
 /// How long the news of a job's end waits for its marker to be removed. The removal goes on afterwards.
 const MARKER_WAIT: Duration = Duration::from_secs(3);
+/// The coordinator, its log and the workers keep a job's plans until it ends. Jobs whose plans are large share a budget.
+const LARGE_PLANS_BYTES: usize = 16 << 20;
+const SHARED_PLANS_BYTES: usize = 384 << 20;
 const PANICKED: &str = "the job's driver panicked; please report this bug";
 
 struct Driver {
@@ -311,6 +314,10 @@ impl Driver {
         loop {
             tokio::select! {
                 reply = planner.receive() => match reply?.0 {
+                    Reply::Stage(planned, _) if self.crowds_out_others(&planned) => return Err(PlannerError::Abandoned(failed(
+                        "the plans of the running jobs are too large together, and this job's are among the largest; put long \
+                         lists and texts in a file",
+                    ))),
                     Reply::Stage(last, Some(result)) => return Ok((*last, result)),
                     Reply::Stage(planned, None) => running.push(async move {
                         let fingerprint = planned.fingerprint;
@@ -327,6 +334,22 @@ impl Driver {
                 }
             }
         }
+    }
+
+    /// Whether a new stage would take the job past its share of a budget that is spent. Less urgent jobs do not count.
+    fn crowds_out_others(&self, planned: &PlannedStage) -> bool {
+        let bytes_of = |job: &Job| job.borrow().stages.iter().map(|stage| stage.planned.plan.len()).sum::<usize>();
+        let own = bytes_of(&self.job) + planned.plan.len();
+        if own <= LARGE_PLANS_BYTES || self.job.borrow().stages.iter().any(|it| it.planned.fingerprint == planned.fingerprint) {
+            return false;
+        }
+        let (priority, mut jobs) = (self.asker().priority, self.active.ledger.lock().jobs.clone());
+        jobs.retain(|id, job| {
+            let status = &job.borrow().status;
+            *id != self.id && status.priority >= priority && !status.state.has_ended()
+        });
+        let others: Vec<_> = jobs.values().map(bytes_of).filter(|&bytes| bytes > LARGE_PLANS_BYTES).collect();
+        own + others.iter().sum::<usize>() > SHARED_PLANS_BYTES && own > SHARED_PLANS_BYTES / (others.len() + 1)
     }
 
     /// Never returns if the job has ended, since this future is then about to be dropped.

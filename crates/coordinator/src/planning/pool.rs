@@ -51,6 +51,8 @@ pub enum PlannerError {
     Refused(Problem),
     Exited(Exit),
     Evicted,
+    /// The coordinator has given the request up, and the process is still at work on it.
+    Abandoned(Problem),
 }
 
 impl From<Exit> for PlannerError {
@@ -276,6 +278,7 @@ impl Lease<'_> {
         let outcome = match outcome {
             Ok(done) => Ok(Some(done)),
             Err(PlannerError::Refused(problem)) => Err(problem),
+            Err(PlannerError::Abandoned(problem)) => return Err(problem),
             Err(PlannerError::Evicted) => {
                 tracing::warn!(
                     "the planner processes hold too much together, so one will start again when there is room"

@@ -1,0 +1,13 @@
+# The plans of many jobs filled the coordinator and its log
+
+**Showed** with twelve endless recursions that each held a constant of 900 KB. In half a minute they took a gigabyte of memory and two
+of `--state`, and one user may have four times as many.
+
+**Cause.** Each job's plans were limited to 160 MiB, and their sum was not.
+
+**Fix.** Jobs with over 16 MiB of plans share 384 MiB. Once that is spent, one that has more than an even share fails at its next
+stage. Jobs of a lower priority do not count against it.
+
+**Cost.** A job with such large plans may fail beside others like it, and succeed alone.
+
+**Tests.** `test_the_plans_of_many_jobs_do_not_add_up` in `tests/test_containment.py`.
