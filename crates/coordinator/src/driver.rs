@@ -108,7 +108,8 @@ impl Driver {
                 biased;
                 error = wait_for(&self.job, |progress| progress.stopped_by.clone()) => Err(failed(error)),
                 problem = self.too_many_files(), if script.destination.is_some() => Err(problem),
-                computed = self.compute(&script, &settings) => computed,
+                // The last report may have come since the files were last weighed.
+                computed = self.compute(&script, &settings) => self.too_many_files().now_or_never().map_or(computed, Err),
             };
             if let Err(problem) = computed {
                 // Another run of this id may have committed since the table was first asked.
