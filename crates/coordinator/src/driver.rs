@@ -341,7 +341,9 @@ impl Driver {
     fn crowds_out_others(&self, planned: &PlannedStage) -> bool {
         let bytes_of = |job: &Job| job.borrow().stages.iter().map(|stage| stage.planned.plan.len()).sum::<usize>();
         let own = bytes_of(&self.job) + planned.plan.len();
-        if own <= LARGE_PLANS_BYTES || self.job.borrow().stages.iter().any(|it| it.planned.fingerprint == planned.fingerprint) {
+        if own <= LARGE_PLANS_BYTES
+            || self.job.borrow().stages.iter().any(|it| it.planned.fingerprint == planned.fingerprint)
+        {
             return false;
         }
         let (priority, mut jobs) = (self.asker().priority, self.active.ledger.lock().jobs.clone());
