@@ -1,7 +1,7 @@
-# Five more forms of constraint were enforced with another meaning than Spark's
+# Four more forms of constraint were enforced with another meaning than Spark's
 
 **Showed.** `CAST(x AS DECIMAL) = x` let 1.5 through, and `day < '2027-01-04 10:00:00'` that very day. So it was with `'it''s'`, which Spark 3
-reads as `its`, with the `length` of bytes, and with a timestamp as text. Spark's meanings were taken from its documented rules, not from a run.
+reads as `its`, and with a timestamp as text. Spark's meanings were taken from its documented rules, not from a run.
 
 **Cause.** The list of accepted forms allowed any cast that does not involve a number, and any text in single quotes.
 

@@ -215,9 +215,6 @@ fn check_cast(part: &Expr, schema: &DFSchema, kind: ConditionKind) -> Result<()>
         _ if kind == ConditionKind::Constraint && has_fraction && to.is_integer() => {
             plan_err!("Spark cuts off the fraction where it casts {from} to {to}")
         }
-        _ if kind == ConditionKind::Constraint && to.is_string() && from.is_binary() => {
-            plan_err!("it treats bytes as text, which Spark may not")
-        }
         _ => Ok(()),
     }
 }
