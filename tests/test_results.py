@@ -84,6 +84,16 @@ def test_a_result_has_types_that_pandas_and_drivers_can_read(cluster, value, exp
         assert cursor.fetch_arrow_table() == rows
 
 
+@pytest.mark.parametrize("format", ["csv", "json", "table"])
+def test_a_time_whose_zone_has_an_offset_with_seconds_is_not_printed_as_another(cluster, format):
+    """Monrovia was 44 minutes and 30 seconds behind UTC until 1972."""
+    time = "arrow_cast({}, 'Timestamp(Second, Some(\"Africa/Monrovia\"))')"
+    for value in (time.format(0), f"[{time.format(0)}]"):
+        assert "cannot be written exactly" in printed(cluster, f"SELECT {value} AS t", format, code=1).stderr
+    assert b"2001-09-09T01:46:40" in printed(cluster, f"SELECT {time.format(10**9)} AS t", format).stdout
+    assert b"1970-01-01T00:00:00" in printed(cluster, f"SELECT {time.format(0)}::TIMESTAMPTZ AS t", format).stdout
+
+
 def test_json_keeps_both_columns_of_one_name(cluster):
     query = "SELECT * FROM (SELECT 1 AS id) a, (SELECT 2 AS id, 3 AS id_2) b"
     assert json.loads(printed(cluster, query, "json").stdout) == {"id": 1, "id_2_2": 2, "id_2": 3}

@@ -5,9 +5,12 @@ use std::collections::HashSet;
 use std::io::{BufWriter, Stdout, Write};
 use std::sync::Arc;
 
-use anyhow::Result;
-use arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{FieldRef, Schema, SchemaRef};
+use anyhow::{Result, ensure};
+use arrow::array::timezone::Tz;
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, make_array};
+use arrow::compute::cast;
+use arrow::temporal_conversions::as_datetime_with_timezone;
+use arrow::datatypes::{DataType, FieldRef, Int64Type, Schema, SchemaRef, TimeUnit, TimestampSecondType};
 use arrow::error::ArrowError;
 use arrow::json::writer::NullableEncoder;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
@@ -57,6 +60,9 @@ impl Printer {
     }
 
     pub fn print(&mut self, batch: RecordBatch) -> Result<()> {
+        if !matches!(self, Self::Arrow(_)) {
+            batch.columns().iter().try_for_each(|column| check_offsets(column))?;
+        }
         match self {
             Self::Table { waiting, rows } => {
                 if *rows >= ROWS_PER_TABLE {
@@ -106,6 +112,30 @@ const AS_TEXT: FormatOptions = FormatOptions::new().with_null("NULL").with_displ
 fn check_can_be_written(values: &dyn Array) -> Result<(), ArrowError> {
     let formatter = ArrayFormatter::try_new(values, &AS_TEXT)?;
     (0..values.len()).try_for_each(|row| formatter.value(row).try_to_string().map(drop))
+}
+
+/// Arrow writes a zone's offset in whole minutes. Until 1972 some had seconds too, and the text would be another instant.
+fn check_offsets(values: &dyn Array) -> Result<()> {
+    let DataType::Timestamp(unit, Some(name)) = values.data_type() else {
+        let children = if values.data_type().is_nested() { values.to_data().child_data().to_vec() } else { Vec::new() };
+        return children.into_iter().try_for_each(|child| check_offsets(&make_array(child)));
+    };
+    if &**name == "UTC" {
+        return Ok(());
+    }
+    let per_second = match unit {
+        TimeUnit::Second => 1,
+        TimeUnit::Millisecond => 1_000,
+        TimeUnit::Microsecond => 1_000_000,
+        TimeUnit::Nanosecond => 1_000_000_000,
+    };
+    let (zone, numbers): (Tz, _) = (name.parse()?, cast(values, &DataType::Int64)?);
+    for number in numbers.as_primitive::<Int64Type>().iter().flatten() {
+        let time = as_datetime_with_timezone::<TimestampSecondType>(number.div_euclid(per_second), zone);
+        let is_exact = time.is_none_or(|time| (time.naive_local() - time.naive_utc()).num_seconds() % 60 == 0);
+        ensure!(is_exact, "an old time in {name} cannot be written exactly: cast it to TIMESTAMPTZ, which is in UTC");
+    }
+    Ok(())
 }
 
 /// NULL is nothing and empty text is `""`, as our reader takes them. Arrow's writer cannot tell the two apart.
