@@ -295,3 +295,9 @@ def test_the_key_of_a_small_side_does_not_fail_on_rows_that_need_no_partner(clus
     )
     script = days + csv_table(tmp_path, "raw", RAW) + query
     assert answer(cluster, script, options={"broadcast_limit": "4KiB"}) == [(1,)]
+
+
+@pytest.mark.xfail(reason="a subquery without outer columns runs first, in stages of its own", strict=True)
+def test_a_subquery_that_no_row_needs_does_not_fail_the_job(cluster, tmp_path):
+    query = "SELECT CASE WHEN id > 5 THEN (SELECT max(amount::INT) FROM raw) ELSE 0 END FROM raw"
+    assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(0,)] * 3

@@ -147,3 +147,11 @@ def test_no_join_has_only_a_key_with_few_values_if_that_can_be_helped(cluster, t
     query = f"SELECT count(*) AS n FROM t a JOIN t b ON a.nation = b.nation JOIN t c ON c.id = a.id AND {last}"
     result = tables.check(cluster, query, broadcast_limit=0)
     assert sum(task["rows_out"] for task in result.events.of("task_finished")) < 20_000
+
+
+@pytest.mark.xfail(reason="inner joins are not reordered across an outer join", strict=True)
+def test_a_cross_join_below_an_outer_join_is_not_made_in_full(cluster, tables):
+    query = """SELECT count(*) AS n FROM buyers b CROSS JOIN sellers s LEFT JOIN nations n ON n.id = s.nation
+               JOIN sales ON buyer = b.id AND seller = s.id"""
+    result = tables.check(cluster, query, broadcast_limit=0)
+    assert sum(task["rows_out"] for task in result.events.of("task_finished")) < 20_000

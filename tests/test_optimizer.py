@@ -299,6 +299,13 @@ def test_a_large_coalesce_evaluates_a_later_argument_only_where_it_is_needed(clu
     assert answer(cluster, f"{script} SELECT coalesce({large}, text::INT, 3) FROM t") == [(1,), (2,), (3,), (4,)]
 
 
+def test_a_long_chain_of_correlated_subqueries_can_be_planned(cluster, tables):
+    """Each step may fail, and uses the one before. Here each leaves `id` as it is."""
+    step = "s{next} AS (SELECT (SELECT max(v.id + 0) FROM v WHERE v.id = s{last}.id) AS id FROM s{last})"
+    steps = ", ".join(step.format(last=number, next=number + 1) for number in range(18))
+    tables.check(cluster, f"WITH s0 AS (SELECT id FROM v), {steps} SELECT id FROM s18", reference="SELECT id FROM v")
+
+
 def test_many_lateral_aggregates_can_be_planned(cluster, tables):
     laterals = (f"LATERAL (SELECT max(y + {n}) AS most{n} FROM u WHERE u.k = t.k) l{n}" for n in range(14))
     tables.check(cluster, f"SELECT id, {' + '.join(f'most{n}' for n in range(14))} AS n FROM t, {', '.join(laterals)}")

@@ -71,6 +71,16 @@ def test_deeply_nested_calls_of_coalesce_are_quick_to_plan(tmp_path):
         assert result.rows["v"].to_pylist() == [1, 3]
 
 
+@pytest.mark.xfail(reason="DataFusion's planner doubles its work with each level", strict=True)
+@pytest.mark.parametrize("step", ["CASE WHEN @ > 1 THEN x ELSE 1 END", "(@ > ALL([1, 2]))::INT"], ids=["case", "all"])
+def test_any_deeply_nested_expression_is_quick_to_plan(tmp_path, step):
+    value = "x"
+    for _ in range(32):
+        value = step.replace("@", value)
+    with Cluster(tmp_path, workers=1, coordinator_arguments=["--planning-time", "2s"]) as cluster:
+        assert cluster.query(f"SELECT {value} AS v FROM (VALUES (1), (NULL)) t (x)").rows.num_rows == 2
+
+
 def test_a_plan_that_took_much_memory_gives_it_back(tmp_path):
     with Cluster(tmp_path, workers=1) as cluster:
         assert cluster.query("SELECT cardinality(range(15000000)) AS n").rows["n"].to_pylist() == [15_000_000]

@@ -7,11 +7,12 @@ planning memory.
 function's second name with its arguments and their names. Each LATERAL's domain was a copy of all before it.
 
 **Fix.** An operand of more than 64 parts stays in one call of `first_known` or `is_between`. A task evaluates the former lazily.
-Nested calls use a function's first name. A domain is taken from below the left joins that cannot change it.
+Nested calls use a function's first name. A domain is taken from below the left joins that cannot change it. A domain that only
+guards against failures is left out once it would copy 31 others.
 
 **Cost.** A worker must be as new as its coordinator. Of 73 forms that were nested 22 deep, these still double, and are refused at
-the planning limits: ANY and ALL of a list, `array_has_all`, a CASE inside another's WHEN, and a chain of correlated subqueries that
-each may fail and use the one before. So does a macro that uses its parameter twice.
+the planning limits: ANY and ALL of a list, `array_has_all`, and a CASE inside another's WHEN. The first and the last double inside
+DataFusion's SQL planner, before any rewrite of ours. So does a macro that uses its parameter twice.
 
 **Tests.** `test_deeply_nested_calls_of_coalesce_are_quick_to_plan`, and in `tests/test_optimizer.py`
-`test_a_deeply_nested_operand_is_not_copied_at_each_level` and the two after it.
+`test_a_deeply_nested_operand_is_not_copied_at_each_level` and the three after it.

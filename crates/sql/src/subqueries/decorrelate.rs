@@ -13,12 +13,12 @@
 //! Conditions use only columns that are added here, under names that occur nowhere else. So it does not matter what
 //! the query calls its tables and columns.
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, NullEquality, Result, TableReference, plan_err};
 use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::logical_expr::utils::{conjunction, find_out_reference_exprs, split_conjunction_owned};
 use datafusion::logical_expr::{
-    BinaryExpr, Distinct, Expr, ExprSchemable, FetchType, Join, JoinType, Limit, LogicalPlan, LogicalPlanBuilder,
+    Aggregate, BinaryExpr, Distinct, Expr, ExprSchemable, FetchType, Join, JoinType, Limit, LogicalPlan, LogicalPlanBuilder,
     Operator, SkipType, SortExpr, Union, binary_expr, lit,
 };
 use datafusion::optimizer::OptimizerConfig;
@@ -28,6 +28,9 @@ use super::alike_rows::adds_only_for_subquery;
 use super::{can_wait, is_correlated, refuse};
 use crate::plans::{columns_of, filtered, find_node, fresh_column, may_vary, named_as, row_number};
 use crate::rules::failures::may_fail_for_a_row;
+
+/// A chain of five subqueries, each of which uses the one before, has this many.
+const MAX_COPIED_DOMAINS: usize = 31;
 
 /// For one outer row, the subquery's result is those of `rows` that meet the `conditions`.
 pub struct Decorrelated {
@@ -133,17 +136,28 @@ fn is_sorted(plan: &LogicalPlan) -> bool {
 
 /// Outer rows that are read a second time for a domain, and might not be the same then. They must be computed once.
 pub fn varying_outer_rows(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
-    let domain = find_node(plan, |step| match step {
-        LogicalPlan::Aggregate(domain) if let [Expr::Alias(key), ..] = &domain.group_expr[..] => {
-            Ok(key.name.starts_with("__domain") && may_vary(&domain.input)?)
-        }
-        _ => Ok(false),
-    })?;
+    let domain = find_node(plan, |step| as_domain(step).map_or(Ok(false), |domain| may_vary(&domain.input)))?;
     let Some(mut rows) = domain.as_ref().map(|domain| domain.inputs()[0]) else { return Ok(None) };
     while adds_only_for_subquery(rows) && may_vary(rows.inputs()[0])? {
         rows = rows.inputs()[0];
     }
     Ok(Some(rows.clone()))
+}
+
+/// Whether these outer rows may be read again for a domain that is not strictly needed. They may hold domains of their
+/// own, and the plan would double with each step of a chain.
+pub fn can_copy(rows: &LogicalPlan) -> Result<bool> {
+    let mut domains = 0;
+    rows.apply_with_subqueries(|step| {
+        domains += usize::from(as_domain(step).is_some());
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(domains <= MAX_COPIED_DOMAINS)
+}
+
+fn as_domain(step: &LogicalPlan) -> Option<&Aggregate> {
+    let LogicalPlan::Aggregate(domain) = step else { return None };
+    matches!(&domain.group_expr[..], [Expr::Alias(key), ..] if key.name.starts_with("__domain")).then_some(domain)
 }
 
 /// The smallest part of `rows` that has the very same values of these columns. Without this, the domain of each LATERAL
@@ -246,7 +260,7 @@ impl OuterQuery<'_> {
 
     fn filter(&self, mut input: Decorrelated, predicate: Expr) -> Result<Decorrelated> {
         // What may fail is lifted too, so that it sees only the rows that some outer row looks up.
-        let is_looked_up = (self.is_used_by(&predicate) || !input.conditions.is_empty()) && self.has_domain()?;
+        let is_looked_up = (self.is_used_by(&predicate) || !input.conditions.is_empty()) && self.has_cheap_domain()?;
         let is_lifted = |test: &Expr| self.is_used_by(test) || is_looked_up && can_wait(test, &input.rows);
         let (lifted, own): (Vec<_>, Vec<_>) = split_conjunction_owned(predicate).into_iter().partition(is_lifted);
         let mut columns = columns_of(input.rows.schema()).collect_vec();
@@ -290,6 +304,11 @@ impl OuterQuery<'_> {
         Ok(!(is_correlated(self.rows) && may_vary(self.rows)?))
     }
 
+    /// Whether a domain may be joined merely to keep rows that nobody looks up from failing.
+    fn has_cheap_domain(&self) -> Result<bool> {
+        Ok(self.has_domain()? && can_copy(source_of(&self.columns(), self.rows))?)
+    }
+
     /// Joins the domain to `input` on its conditions. Returns the domain's columns too, which are the new keys.
     fn join_domain(&self, input: Decorrelated, kind: JoinType) -> Result<(Decorrelated, Vec<Column>)> {
         if !self.has_domain()? {
@@ -325,11 +344,11 @@ impl OuterQuery<'_> {
     /// for rows that several outer rows share.
     fn provide_for(&self, input: Decorrelated, exprs: &[Expr]) -> Result<(Decorrelated, Vec<Expr>)> {
         let is_shared = !input.conditions.iter().all(Condition::is_key);
-        let waits = |expr: &Expr| {
-            !input.conditions.is_empty() && may_fail_for_a_row(expr, input.rows.schema())
-                || is_shared && expr.is_volatile()
-        };
-        if !(exprs.iter().any(|expr| self.is_used_by(expr)) || exprs.iter().any(waits) && self.has_domain()?) {
+        let may_fail = |expr: &Expr| !input.conditions.is_empty() && may_fail_for_a_row(expr, input.rows.schema());
+        let needs_domain = exprs.iter().any(|expr| self.is_used_by(expr))
+            || exprs.iter().any(may_fail) && self.has_cheap_domain()?
+            || is_shared && exprs.iter().any(Expr::is_volatile) && self.has_domain()?;
+        if !needs_domain {
             return Ok((input, exprs.to_vec()));
         }
         let (input, keys) = self.join_domain(input, JoinType::Inner)?;

@@ -11,14 +11,10 @@ use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 
 use super::alike_rows::{replace_parts, with_columns};
-use super::decorrelate::OuterQuery;
+use super::decorrelate::{OuterQuery, can_copy};
 use super::{Joins, Test, is_correlated, lateral, needs_join, substitute};
 use crate::plans::{columns_of, filtered, find_node, fresh_column};
 use crate::rules::failures::{lenient, may_fail_for_a_row};
-
-/// The outer rows are read again for a subquery's domain. If those included all the subqueries before it, the plan would
-/// double with each. So they do only while they have at most this many operators.
-const MAX_COPIED_OPERATORS: usize = 200;
 
 impl Joins<'_> {
     /// Joins each subquery in `expr`, and returns an expression over the joined columns. For a *condition*, NULL is as
@@ -92,7 +88,7 @@ impl Joins<'_> {
         let is_known =
             |guard: &Expr, rows: &LogicalPlan| guard.column_refs().iter().all(|it| rows.schema().has_column(it));
         let needs_joins = self.has_dropped_rows || !self.guards.iter().all(|guard| is_known(guard, &self.outer));
-        if needs_joins && count_operators(&self.rows)? <= MAX_COPIED_OPERATORS {
+        if needs_joins && can_copy(&self.rows)? {
             (self.outer, self.has_dropped_rows) = (self.rows.clone(), false);
         }
         let schema = self.outer.schema().clone();
@@ -178,13 +174,4 @@ fn may_fail_anywhere(subquery: &LogicalPlan) -> Result<bool> {
         Ok(step.expressions().iter().any(|it| may_fail_for_a_row(it, &schema)) && is_correlated(step))
     };
     Ok(find_node(subquery, is_risky)?.is_some())
-}
-
-fn count_operators(plan: &LogicalPlan) -> Result<usize> {
-    let mut operators = 0;
-    plan.apply_with_subqueries(|_| {
-        operators += 1;
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    Ok(operators)
 }
