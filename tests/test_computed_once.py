@@ -169,6 +169,8 @@ def test_a_correlated_subquery_sees_a_negative_zero_in_a_list(cluster, nested, z
 @pytest.mark.parametrize("key, groups", [("zero", 1), ("ROLLUP (zero)", 2)])
 def test_an_aggregate_of_its_own_key_sees_a_negative_zero(cluster, key, groups):
     assert answer(cluster, f"SELECT count(DISTINCT zero::TEXT) FROM {ZEROS} GROUP BY {key}") == [(2,)] * groups
+    query = f"SELECT array_agg(DISTINCT zero ORDER BY zero) FROM {ZEROS} GROUP BY {key}"
+    assert answer(cluster, query) == [([0.0],)] * groups
 
 
 def test_not_in_looks_for_its_value_and_for_nulls_in_the_same_rows(cluster):

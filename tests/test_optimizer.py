@@ -306,6 +306,15 @@ def test_a_long_chain_of_correlated_subqueries_can_be_planned(cluster, tables):
     tables.check(cluster, f"WITH s0 AS (SELECT id FROM v), {steps} SELECT id FROM s18", reference="SELECT id FROM v")
 
 
+def test_a_subquery_may_follow_one_with_a_limit_inside_a_third(cluster, tables):
+    """The first cannot be read again to guard the second."""
+    first = "(SELECT v.id FROM v WHERE v.z = u.y ORDER BY v.id DESC LIMIT 1)"
+    second = "(SELECT max(v.id + u.id) FROM v WHERE v.z = u.k)"
+    tables.check(
+        cluster, f"SELECT id FROM t WHERE x IN (SELECT y FROM u WHERE u.k = t.k AND coalesce({first}, {second}) > 1)"
+    )
+
+
 def test_many_lateral_aggregates_can_be_planned(cluster, tables):
     laterals = (f"LATERAL (SELECT max(y + {n}) AS most{n} FROM u WHERE u.k = t.k) l{n}" for n in range(14))
     tables.check(cluster, f"SELECT id, {' + '.join(f'most{n}' for n in range(14))} AS n FROM t, {', '.join(laterals)}")

@@ -15,4 +15,4 @@ the planning limits: ANY and ALL of a list, `array_has_all`, and a CASE inside a
 DataFusion's SQL planner, before any rewrite of ours. So does a macro that uses its parameter twice.
 
 **Tests.** `test_deeply_nested_calls_of_coalesce_are_quick_to_plan`, and in `tests/test_optimizer.py`
-`test_a_deeply_nested_operand_is_not_copied_at_each_level` and the three after it.
+`test_a_deeply_nested_operand_is_not_copied_at_each_level` and the four after it.

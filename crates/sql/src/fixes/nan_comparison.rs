@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, Projection};
 use datafusion::optimizer::OptimizerConfig;
+use itertools::Itertools;
 use reweave_functions::casts::has_part;
 use reweave_functions::numbers::{CANONICAL_FLOAT, canonical};
 
@@ -121,20 +122,21 @@ fn wrap_groups(aggregate: &mut Aggregate, schema: &DFSchema, config: &dyn Optimi
         return Ok(());
     }
     // The calls must still see such a column as it was.
-    let (mut columns, mut originals) = (named_as(columns, schema), Vec::new());
+    let (mut columns, mut originals) = (named_as(columns, schema), Vec::<(Expr, Column)>::new());
     for call in &mut aggregate.aggr_expr {
         let to_original = |part: Expr| {
             if part.try_as_col().is_none() || columns.contains(&part) {
                 return Ok(Transformed::no(part));
             }
-            let original = fresh_column("original", config);
-            originals.push(part.alias(&original.name));
+            let known = originals.iter().find(|(known, _)| *known == part).map(|(_, original)| original.clone());
+            let original = known.unwrap_or_else(|| fresh_column("original", config));
+            originals.push((part, original.clone()));
             Ok(Transformed::yes(Expr::Column(original)))
         };
         let name = NamePreserver::new_for_projection().save(call);
         *call = name.restore(std::mem::take(call).transform_up(to_original)?.data);
     }
-    columns.extend(originals);
+    columns.extend(originals.into_iter().unique().map(|(column, original)| column.alias(original.name)));
     aggregate.input = Arc::new(LogicalPlan::Projection(Projection::try_new(columns, aggregate.input.clone())?));
     Ok(())
 }

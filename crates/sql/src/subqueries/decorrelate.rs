@@ -152,7 +152,12 @@ pub fn can_copy(rows: &LogicalPlan) -> Result<bool> {
         domains += usize::from(as_domain(step).is_some());
         Ok(TreeNodeRecursion::Continue)
     })?;
-    Ok(domains <= MAX_COPIED_DOMAINS)
+    Ok(domains <= MAX_COPIED_DOMAINS && has_domain(rows)?)
+}
+
+/// The two copies of some outer rows would be decorrelated in turn, and then no longer be recognized as equal.
+pub fn has_domain(rows: &LogicalPlan) -> Result<bool> {
+    Ok(!(is_correlated(rows) && may_vary(rows)?))
 }
 
 fn as_domain(step: &LogicalPlan) -> Option<&Aggregate> {
@@ -299,19 +304,14 @@ impl OuterQuery<'_> {
         })
     }
 
-    /// The two copies of some outer rows would be decorrelated in turn, and then no longer be recognized as equal.
-    fn has_domain(&self) -> Result<bool> {
-        Ok(!(is_correlated(self.rows) && may_vary(self.rows)?))
-    }
-
     /// Whether a domain may be joined merely to keep rows that nobody looks up from failing.
     fn has_cheap_domain(&self) -> Result<bool> {
-        Ok(self.has_domain()? && can_copy(source_of(&self.columns(), self.rows))?)
+        Ok(has_domain(self.rows)? && can_copy(source_of(&self.columns(), self.rows))?)
     }
 
     /// Joins the domain to `input` on its conditions. Returns the domain's columns too, which are the new keys.
     fn join_domain(&self, input: Decorrelated, kind: JoinType) -> Result<(Decorrelated, Vec<Column>)> {
-        if !self.has_domain()? {
+        if !has_domain(self.rows)? {
             return refuse(
                 "the outer rows would be read twice, but come from random(), LIMIT, row_number(), a sum of doubles or the like",
             );
@@ -347,7 +347,7 @@ impl OuterQuery<'_> {
         let may_fail = |expr: &Expr| !input.conditions.is_empty() && may_fail_for_a_row(expr, input.rows.schema());
         let needs_domain = exprs.iter().any(|expr| self.is_used_by(expr))
             || exprs.iter().any(may_fail) && self.has_cheap_domain()?
-            || is_shared && exprs.iter().any(Expr::is_volatile) && self.has_domain()?;
+            || is_shared && exprs.iter().any(Expr::is_volatile) && has_domain(self.rows)?;
         if !needs_domain {
             return Ok((input, exprs.to_vec()));
         }

@@ -11,7 +11,7 @@ use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 
 use super::alike_rows::{replace_parts, with_columns};
-use super::decorrelate::{OuterQuery, can_copy};
+use super::decorrelate::{OuterQuery, can_copy, has_domain};
 use super::{Joins, Test, is_correlated, lateral, needs_join, substitute};
 use crate::plans::{columns_of, filtered, find_node, fresh_column};
 use crate::rules::failures::{lenient, may_fail_for_a_row};
@@ -104,8 +104,11 @@ impl Joins<'_> {
             added.push(when(guard.clone(), value).end()?.alias(&name.name));
             references.push(Expr::OuterReferenceColumn(field.into(), name));
         }
-        self.rows = with_columns(std::mem::take(&mut self.rows), &added)?;
-        self.outer = with_columns(std::mem::take(&mut self.outer), &added)?;
+        let outer = with_columns(self.outer.clone(), &added)?;
+        if has_domain(&self.outer)? && !has_domain(&outer)? {
+            return Ok(subquery.clone());
+        }
+        (self.rows, self.outer) = (with_columns(std::mem::take(&mut self.rows), &added)?, outer);
         replace_parts(subquery.clone(), |part| match part {
             Expr::OuterReferenceColumn(_, used) => {
                 Ok(columns.iter().position(|column| column == used).map(|position| references[position].clone()))
