@@ -18,8 +18,8 @@ use datafusion::common::{Column, DFSchema, NullEquality, Result, TableReference,
 use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::logical_expr::utils::{conjunction, find_out_reference_exprs, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Distinct, Expr, ExprSchemable, FetchType, Join, JoinType, Limit, LogicalPlan, LogicalPlanBuilder,
-    Operator, SkipType, SortExpr, Union, binary_expr, lit,
+    Aggregate, BinaryExpr, Distinct, Expr, ExprSchemable, FetchType, Join, JoinType, Limit, LogicalPlan,
+    LogicalPlanBuilder, Operator, SkipType, SortExpr, Union, binary_expr, lit,
 };
 use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
