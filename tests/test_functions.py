@@ -58,7 +58,9 @@ def test_json(cluster, tables, value):
     tables.check(cluster, f"SELECT doc, {value} AS v FROM j")
 
 
-@pytest.mark.parametrize("test", ["{} = 'v'", "'v' = {}", "{} IS NULL", "{} IN ('v') AND true", "NOT {} || 'w' LIKE 'vw'"])
+@pytest.mark.parametrize(
+    "test", ["{} = 'v'", "'v' = {}", "{} IS NULL", "{} IN ('v') AND true", "NOT {} || 'w' LIKE 'vw'"]
+)
 def test_an_arrow_binds_tighter_than_a_comparison(cluster, tables, test):
     query = f"SELECT doc FROM j WHERE {test}"
     tables.check(cluster, query.format("doc ->> 'k'"), reference=query.format("(doc ->> 'k')"))
@@ -94,16 +96,21 @@ def test_the_mode_of_a_hot_key_is_split_and_takes_the_least_of_a_tie(cluster, ta
 MACROS = """CREATE FUNCTION twice(x BIGINT) RETURNS BIGINT RETURN x + x;
 CREATE FUNCTION mix(id BIGINT, x BIGINT) RETURNS DOUBLE RETURN twice(id) - x;
 CREATE VIEW doubled AS SELECT twice(id) AS n FROM t;
-CREATE OR REPLACE FUNCTION twice(x BIGINT) RETURNS BIGINT RETURN 0;
 """
+THRICE = "CREATE OR REPLACE FUNCTION twice(x BIGINT) RETURNS BIGINT RETURN twice(x) + x;"
 
 
 @pytest.mark.parametrize(
     ("query", "reference"),
     [
         ("SELECT mix(x, id - 1) * 2 FROM t", "SELECT (2 * x - (id - 1)) * 2 FROM t"),
-        ("SELECT mix(k, 1), count(*) FROM t GROUP BY ROLLUP (mix(k, 1))", "SELECT 2 * k - 1, count(*) FROM t GROUP BY ROLLUP (1)"),
-        ("SELECT max(n), max(twice(n)), mix('2', 0) FROM doubled", "SELECT 1198, 0, 4"),
+        (
+            "SELECT mix(k, 1), count(*) FROM t GROUP BY ROLLUP (mix(k, 1))",
+            "SELECT 2 * k - 1, count(*) FROM t GROUP BY ROLLUP (1)",
+        ),
+        ("SELECT max(n), max(twice(n)), mix('2', 0) FROM doubled", "SELECT 1198, 2396, 4"),
+        (THRICE + "SELECT max(n), max(twice(n)), mix('2', 0) FROM doubled", "SELECT 1797, 5391, 6"),
+        ("CREATE FUNCTION f(user INT) RETURNS INT RETURN user + 1; SELECT f(1) FROM (SELECT 9 AS user)", "SELECT 2"),
     ],
 )
 def test_macros(cluster, tables, query, reference):
@@ -120,6 +127,12 @@ DOUBLING = "".join(f"CREATE FUNCTION f{n + 1}(x INT) RETURNS INT RETURN f{n}(x) 
         ("CREATE FUNCTION f(a INT) RETURNS INT RETURN (SELECT 1); SELECT 1", "subquery"),
         ("CREATE FUNCTION f(a INT) RETURNS INT RETURN f(a); SELECT f(1)", "Invalid function 'f'"),
         (f"{MACROS} SELECT mix(1)", "mix(id, x)"),
+        (f"{MACROS} SELECT twice(id) WITHIN GROUP (ORDER BY k) FROM t", "twice(x)"),
+        (
+            f"{MACROS} CREATE OR REPLACE FUNCTION twice(x INT) RETURNS INT RETURN mix(x, 0); SELECT twice(1)",
+            "calls itself",
+        ),
+        ("CREATE FUNCTION floor(a DOUBLE) RETURNS DOUBLE RETURN 7; SELECT floor(1.5)", "part of SQL"),
         (f"CREATE FUNCTION f0(x INT) RETURNS INT RETURN x; {DOUBLING} SELECT f30(1)", "too much memory"),
         ("SELECT date_add(id, 3) FROM t", "does not take (Int64)"),
         ("SELECT s RLIKE 'a' FROM t", "written ~"),

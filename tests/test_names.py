@@ -224,6 +224,8 @@ def test_the_clauses_of_a_recursive_union_are_refused_and_not_dropped(cluster, q
 def test_a_recursion_inside_a_subquery_is_clearly_refused(cluster, condition):
     query = f"WITH RECURSIVE team AS (SELECT 3 AS id UNION SELECT id FROM staff WHERE {condition}) FROM team"
     assert "cannot read itself inside a subquery" in refusal(cluster, STAFF + query)
+    query = f"WITH RECURSIVE r AS (SELECT 3 AS id UNION (WITH team AS (FROM r) SELECT id FROM staff WHERE {condition})) FROM r"
+    assert "cannot read itself inside a subquery" in refusal(cluster, STAFF + query)
 
 
 @cases(
@@ -423,12 +425,28 @@ def test_a_path_in_the_catalog_means_one_file_for_every_client(tmp_path, monkeyp
 
 
 def test_a_view_never_reads_a_table_that_has_been_replaced(cluster, tmp_path):
-    """Other engines give the view the new table. Here it must be declared again."""
+    """As in other engines, it reads the new one."""
     view = "CREATE OR REPLACE VIEW top AS SELECT max(id) AS id FROM base;"
     script = table(tmp_path, "base", ["id", "1"]) + view + table(tmp_path, "base", ["id", "2"], "OR REPLACE")
-    assert "base was replaced after the view top" in refusal(cluster, script + "FROM top")
+    assert answer(cluster, script + "FROM top") == ["2"]
     assert answer(cluster, script + view + "FROM top") == ["2"]
     assert answer(cluster, script + view + "CREATE OR REPLACE VIEW top AS SELECT id + 1 FROM top; FROM top") == ["3"]
+    assert answer(cluster, script + "CREATE OR REPLACE VIEW base AS SELECT id + 5 AS id FROM base; FROM top") == ["7"]
+    assert "reads itself" in refusal(cluster, script + "CREATE OR REPLACE VIEW base AS FROM top; FROM top")
+
+
+def test_views_that_only_seem_to_read_each_other_are_answered(cluster):
+    script = """CREATE VIEW a AS SELECT 1; CREATE VIEW b AS WITH a AS (SELECT 5) FROM a;
+        CREATE OR REPLACE VIEW a AS WITH b AS (SELECT 7) FROM b; FROM a, b"""
+    assert answer(cluster, script) == ["7,5"]
+
+
+def test_a_script_does_not_change_what_the_catalogs_views_and_functions_mean(tmp_path):
+    """The catalog's own replacements do."""
+    rate = "CREATE OR REPLACE FUNCTION rate() RETURNS INT RETURN {0}; CREATE OR REPLACE VIEW base AS SELECT {0} AS n;"
+    uses = "CREATE FUNCTION tax() RETURNS INT RETURN rate(); CREATE VIEW report AS SELECT n, rate() AS r FROM base;"
+    with with_catalog(tmp_path, rate.format(1) + uses + rate.format(2)) as cluster:
+        assert answer(cluster, rate.format(3) + "SELECT *, tax(), rate() FROM report, base") == ["2,2,3,2,3"]
 
 
 ROWS = "STORED AS JSON LOCATION 'rows.json'; SELECT * FROM t"
@@ -593,43 +611,105 @@ def test_everyday_uses_of_names_and_orders_are_answered(cluster, tables, query):
     tables.check(cluster, query, ordered=True)
 
 
-@pytest.mark.xfail(reason="the names of these columns are not known when names are bound", strict=True)
 @pytest.mark.parametrize(
     "query",
     [
         "SELECT k FROM (SELECT t.k, o.* FROM (SELECT k, sum(w) FROM u GROUP BY k) o LEFT JOIN t USING (k))",
-        "SELECT count(*) FROM (SELECT v AS w, unnest(u) FROM t) NATURAL JOIN u",
+        "FROM (SELECT k, max(id) FROM t GROUP BY k) NATURAL JOIN (SELECT k, MAX(id) FROM t WHERE id < 18 GROUP BY k)",
+        "SELECT k, max(id) FROM t GROUP BY k UNION ALL BY NAME SELECT max(id), k FROM u GROUP BY k",
+        """SELECT "sum(v)" FROM (SELECT k, sum(v) FROM t GROUP BY k)""",
+        "FROM (SELECT *, sum(v) OVER (), 1, 1, 'a', 'A' FROM (SELECT v, sum(v) OVER () FROM t))",
+        "CREATE OR REPLACE VIEW pairs AS FROM t JOIN u ON t.id = u.id; SELECT k, w FROM pairs",
     ],
 )
 def test_columns_without_aliases_are_matched_as_in_duckdb(cluster, tables, query):
     tables.check(cluster, query)
 
 
-@pytest.mark.xfail(reason="the table's name is taken for the subquery's column, and `id` for its field", strict=True)
-def test_a_subquerys_column_does_not_hide_an_outer_table_of_its_name(cluster):
-    query = """SELECT id FROM (VALUES (1), (2)) customer (id)
-        WHERE EXISTS (SELECT 1 FROM (VALUES (1)) orders (customer) WHERE orders.customer = customer.id)"""
+def test_order_by_all_sees_the_column_of_an_unnest(cluster, tables):
+    tables.check(cluster, "SELECT * FROM unnest([3, 1, 2]) ORDER BY ALL", ordered=True)
+
+
+@cases(
+    "query, words",
+    fields_in_a_join=("FROM (SELECT v AS w, unnest(u) FROM t) NATURAL JOIN u", "cannot be matched by name"),
+    fields_in_a_union=("SELECT unnest(u) FROM t UNION BY NAME FROM u", "cannot be matched by name"),
+    fields_in_a_star=("SELECT k FROM (SELECT -w AS k, o.* FROM u, (SELECT k, unnest(l) FROM t) o)", "needs an alias"),
+    nothing_shared=("FROM (SELECT v FROM t) NATURAL JOIN u", "share no column"),
+    case_in_a_join=("""FROM (SELECT id AS "Id", k FROM t) NATURAL JOIN u""", "differ in case"),
+    case_in_a_union=("""SELECT id AS "Id" FROM t UNION BY NAME FROM u""", "differ in case"),
+    case_in_a_subquery=("""FROM t WHERE id IN (SELECT Id FROM (SELECT id AS "Id" FROM u))""", 'write "Id"'),
+    text_as_a_key=("SELECT id FROM t ORDER BY 'v' DESC", "constant text"),
+    text_after_a_union=("SELECT id FROM t UNION SELECT 1 ORDER BY 'id'", "constant text"),
+    two_windows=("SELECT sum(v) OVER w FROM t WINDOW w AS (ORDER BY v), w AS ()", "two windows"),
+    two_partitions=("SELECT sum(v) OVER (w PARTITION BY id) FROM t WINDOW w AS (PARTITION BY k)", "cannot be changed"),
+    two_with_queries=("WITH a AS (FROM t), a AS (FROM u) FROM a", "two queries named a"),
+)
+def test_a_name_that_would_miss_what_it_is_meant_for_is_refused(cluster, tables, query, words):
+    """Other engines find a match there or refuse it. None goes on without one."""
+    assert words in refusal(cluster, tables.declarations + query)
+
+
+def test_a_sort_key_that_is_spelled_as_a_quoted_alias_means_it(cluster, tables):
+    tables.check(cluster, 'SELECT -v AS "V" FROM t ORDER BY V', ordered=True)
+
+
+@cases(
+    "column, test",
+    a_number=("1", "orders.customer = customer.id"),
+    a_struct_without_the_field=("{'n': 1}", "customer.n = customer.id"),
+    a_struct_with_the_field=("{'id': 5}", "customer.id = id + 4"),
+    further_in=("1", "EXISTS (SELECT 1 FROM range(3) WHERE value = customer AND value = customer.id)"),
+)
+def test_a_subquerys_column_does_not_hide_an_outer_table_of_its_name(cluster, column, test):
+    """`customer.id` is a field of the nearer column only if that has such a field."""
+    query = f"SELECT id FROM (VALUES (1), (2)) customer (id) WHERE EXISTS (FROM (SELECT {column} AS customer) orders WHERE {test})"
     assert answer(cluster, query) == ["1"]
 
 
-@pytest.mark.xfail(reason="the name is refused as ambiguous", strict=True)
-def test_exclude_drops_a_name_from_both_joined_tables(cluster, tables):
-    tables.check(cluster, "SELECT * EXCLUDE (k) FROM (SELECT k, v FROM t) a JOIN u ON a.k = u.k")
+@pytest.mark.parametrize("names", ["k", "o.k", "a.k, w", "a.k, o.k"])
+def test_exclude_drops_a_name_from_both_joined_tables_or_from_one(cluster, tables, names):
+    tables.check(cluster, f"SELECT * EXCLUDE ({names}) FROM (SELECT k, v FROM t) a JOIN u o ON a.k = o.k + 1")
 
 
-@pytest.mark.xfail(reason="the key is refused as a duplicate column", strict=True)
-def test_a_rollup_may_repeat_a_key(cluster, tables):
-    tables.check(cluster, "SELECT k, count(*) FROM t GROUP BY ROLLUP (k, k)")
+@pytest.mark.parametrize(
+    "keys",
+    ["ROLLUP (k, k, user)", "CUBE (k, user, t.k)", "ROLLUP ((k, user), v)", "CUBE ((k, user), k)", "k, user, ()"],
+)
+def test_a_rollup_may_repeat_a_key_or_join_two(cluster, tables, keys):
+    tables.check(cluster, f"SELECT k, user, grouping(k), count(*) FROM t GROUP BY {keys}")
 
 
-@pytest.mark.xfail(reason="the first selected column of that name is taken", strict=True)
-def test_a_using_key_that_is_selected_from_both_sides_sorts_as_in_duckdb_or_is_refused(cluster):
-    query = "SELECT a.k, b.k FROM (VALUES (2)) a (k) RIGHT JOIN (VALUES (1), (2), (3)) b (k) USING (k) ORDER BY k"
-    result = cluster.run(query, code=None)
-    if result.code:
-        assert "ambiguous" in result.stderr.lower()
-    else:
-        assert result.rows[1].to_pylist() == [1, 2, 3]
+def test_group_by_all_takes_no_window_and_sees_an_aggregate_in_having(cluster, tables):
+    assert answer(cluster, "SELECT 'none' FROM range(0) GROUP BY ALL HAVING count(*) = 0") == ["none"]
+    query = "SELECT k, sum(v), rank() OVER (ORDER BY k) FROM t GROUP BY "
+    tables.check(cluster, query + "ALL", reference=query + "k")
+
+
+@pytest.mark.parametrize("items", ["a.k, b.k", "b.k, a.k", "a.*, b.*"])
+@pytest.mark.parametrize("kind", ["LEFT", "RIGHT", "FULL"])
+def test_a_using_key_that_is_selected_from_both_sides_sorts_as_in_duckdb(cluster, tables, items, kind):
+    sides = f"(VALUES (7), (2), (0)) a (k) {kind} JOIN (VALUES (3), (2), (1)) b (k)"
+    tables.check(cluster, f"SELECT {items} FROM {sides} USING (k) ORDER BY k", ordered=True)
+
+
+@cases(
+    "query, expected",
+    nested=("WITH a AS (SELECT 1 AS n) FROM (WITH a AS (SELECT n + 1 AS n FROM a) FROM a), a", ["2,1"]),
+    capitals=("""WITH RECURSIVE "R"(n) AS (SELECT 1 UNION SELECT n + 1 FROM "R" WHERE n < 2) FROM "R" """, ["1", "2"]),
+    a_dot=("""WITH "public.edges" AS (SELECT 9 AS src) SELECT src FROM public.edges""", ["1", "2"]),
+)
+def test_a_with_query_may_have_any_name(cluster, query, expected):
+    assert answer(cluster, EDGES + query) == expected
+
+
+def test_keys_and_defaults_that_change_no_answer_are_accepted(cluster, tmp_path):
+    """Nothing relies on a key, so rows that break one are all read. A line of CSV has no use for a default."""
+    (tmp_path / "rows.csv").write_text("id,n\n1,4\n1,\n")
+    script = """CREATE EXTERNAL TABLE t (id INT PRIMARY KEY, n INT DEFAULT 5 REFERENCES u (id), UNIQUE (id, n))
+        STORED AS CSV LOCATION 'rows.csv' {}; SELECT DISTINCT id, n FROM t"""
+    assert answer(cluster, script.format(""), cwd=tmp_path) == ["1,", "1,4"]
+    assert "DEFAULT 5" in refusal(cluster, script.format("OPTIONS ('truncated_rows' 'true')"), cwd=tmp_path)
 
 
 def test_except_compares_both_of_two_namesakes(cluster):
@@ -672,6 +752,44 @@ def test_the_names_that_planning_adds_are_not_shown(cluster, tables):
 )
 def test_what_depends_on_the_order_of_its_rows_gets_that_of_a_sorted_subquery(cluster, tables, query):
     tables.check(cluster, query, task_bytes=1000)
+
+
+SORTED = "(FROM t ORDER BY v DESC) s"
+
+
+@cases(
+    "query, reference",
+    join=(
+        f"SELECT s.id, w FROM {SORTED} JOIN u ON u.id = s.k + 15",
+        "SELECT t.id, w FROM t JOIN u ON u.id = t.k + 15 ORDER BY v DESC",
+    ),
+    right_side=(
+        f"SELECT s.id FROM u JOIN {SORTED} ON u.id = s.k + 15 LIMIT 3",
+        "SELECT id FROM t ORDER BY v DESC LIMIT 3",
+    ),
+    gathered=(
+        f"SELECT w, list(s.id) FROM u JOIN {SORTED} USING (k) GROUP BY w ORDER BY w",
+        "SELECT w, list(t.id ORDER BY v DESC) FROM u JOIN t USING (k) GROUP BY w ORDER BY w",
+    ),
+    lateral=(
+        "SELECT id, list(w) FROM t, LATERAL (SELECT w FROM u WHERE u.k = t.k ORDER BY w DESC) GROUP BY id ORDER BY id",
+        "SELECT t.id, list(w ORDER BY w DESC) FROM t JOIN u USING (k) GROUP BY 1 ORDER BY 1",
+    ),
+    filtered=(
+        f"SELECT id FROM {SORTED} WHERE k IN (SELECT k FROM u) LIMIT 4",
+        "SELECT id FROM t WHERE k > 1 ORDER BY v DESC LIMIT 4",
+    ),
+    a_total_below=("(SELECT k, sum(v) FROM t GROUP BY k ORDER BY 2) UNION ALL SELECT NULL, sum(v) FROM t", None),
+    three_branches=("SELECT 0.1 UNION ALL SELECT 0.2 UNION ALL (SELECT id::DECIMAL(20, 2) FROM t ORDER BY v)", None),
+    united=("SELECT list(id) FROM ((SELECT id FROM t ORDER BY v) UNION ALL (SELECT id FROM u ORDER BY w DESC))", None),
+    unnest=(f"SELECT id, unnest(l) FROM {SORTED} LIMIT 5", None),
+    a_constant_order=(
+        f"SELECT id, row_number() OVER (ORDER BY (SELECT NULL)), lag(id) OVER (ORDER BY 1) FROM {SORTED} ORDER BY id",
+        None,
+    ),
+)
+def test_a_subquerys_order_holds_through_a_join_a_union_all_or_an_unnest(cluster, tables, query, reference):
+    tables.check(cluster, query, reference=reference, ordered=True, task_bytes=1000, broadcast_limit=0)
 
 
 def test_a_sorted_with_query_keeps_its_order_in_each_of_two_uses(cluster, tmp_path):

@@ -75,7 +75,7 @@ def test_a_function_is_remembered_and_may_call_the_catalogs(tmp_path):
         CREATE OR REPLACE FUNCTION f(x INT) RETURNS INT RETURN twice(x);
         SELECT a, f(2) AS b FROM v;"""
     with Cluster(tmp_path, workers=1, coordinator_arguments=["--catalog", tmp_path / "catalog.sql"]) as cluster:
-        assert cluster.command("sql", "--format", "csv", input=script).stdout == "a,b\n5,4\n"
+        assert cluster.command("sql", "--format", "csv", input=script).stdout == "a,b\n4,4\n"
 
 
 def test_a_pipe_stops_at_the_first_error(cluster):

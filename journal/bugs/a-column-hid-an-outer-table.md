@@ -6,8 +6,10 @@
 **Cause.** [Binding](names-bound-to-the-wrong-table.md) writes `id` as `customer.id`, and DataFusion takes that for a field of
 the nearer column.
 
-**Fix.** The outer table is given another alias.
+**Fix.** The outer table is given another alias. Where the script itself writes `customer.id`, binding leaves both meanings, and
+planning takes the field only if the column's type has it.
 
-**Cost.** None. A script that itself writes `customer.id` there still means the field, and is refused if there is none.
+**Cost.** None.
 
-**Tests.** `test_an_inner_column_does_not_hide_the_columns_of_an_outer_table_of_its_name` in `tests/test_names.py`.
+**Tests.** `test_an_inner_column_does_not_hide_the_columns_of_an_outer_table_of_its_name` and
+`test_a_subquerys_column_does_not_hide_an_outer_table_of_its_name` in `tests/test_names.py`.

@@ -12,7 +12,7 @@ At first it missed a DISTINCT ON with an ORDER BY of its own, whose ties the sub
 over the whole partition.
 
 **Cost.** Such a call now sorts. A `WITH` query that is stored for several uses is stored with its keys, and sorted again
-where that shows. As the standard allows, the order is still not carried through a join, a UNION or an `unnest`.
+where that shows. Joins and UNIONs [came later](a-join-or-a-union-dropped-an-order.md).
 
 **Tests.** `test_what_depends_on_the_order_of_its_rows_gets_that_of_a_sorted_subquery` and
 `test_everyday_uses_of_names_and_orders_are_answered` in `tests/test_names.py`.

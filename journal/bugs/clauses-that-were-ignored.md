@@ -15,7 +15,7 @@ A later reading of calls and joins found more. A call that we respell lost its n
 was 2. The parser dropped the side of `trim(LEADING text, 'x')`, and took the `ANY` of `ANY JOIN` for an alias. These are
 refused too.
 
-**Cost.** Some scripts that ran are refused, such as a table declared with a PRIMARY KEY.
+**Cost.** Some scripts that ran are refused, such as a table declared with a CHECK.
 
 **Tests.** `test_what_is_parsed_and_not_obeyed_is_refused`,
 `test_the_clauses_of_a_recursive_union_are_refused_and_not_dropped` and `test_a_column_may_be_named_interval` in

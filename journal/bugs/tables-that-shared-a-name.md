@@ -8,12 +8,10 @@ own file, and a view went on reading a table that had been replaced.
 in `scope.rs`.
 
 **Fix.** A series is scanned under a name with its arguments, and a table with an earlier namesake under a numbered one.
-`IF NOT EXISTS` hides nothing. A path in the catalog starts from the coordinator's folder. A view whose table
-is replaced later in the same script is refused. Binding it to the new one would let views loop. The same refusal for
-functions was taken out again: a macro is expanded where it is used, and `tests/test_shell.py` demands that.
+`IF NOT EXISTS` hides nothing. A path in the catalog starts from the coordinator's folder. A view
+[reads what has replaced its table](a-view-kept-what-was-replaced.md).
 
-**Cost.** EXPLAIN shows such a table as `orders (2)`. After CREATE OR REPLACE, the views over that name must be declared
-again.
+**Cost.** EXPLAIN shows such a table as `orders (2)`.
 
 **Tests.** `test_two_series_with_different_ends_are_different_tables`,
 `test_a_view_never_reads_a_table_that_has_been_replaced` and the tests between them in `tests/test_names.py`.

@@ -15,7 +15,6 @@ the aggregate of that alias. Binding writes calls and casts in one way. The side
 their names repeat. An aggregate after a UNION means the branches' item. A position after an unnested struct is refused.
 
 **Cost.** An aggregate without an alias is named as it was written if it is sorted by, now also where the key has another
-case. A `*` over a call without an alias is not written out, so there the earlier column is still the one that is numbered.
+case.
 
 **Tests.** `test_the_first_of_two_namesakes_keeps_the_name` and the tests after it in `tests/test_names.py`.
-`test_columns_without_aliases_are_matched_as_in_duckdb` is expected to fail.

@@ -189,6 +189,7 @@ impl Prepared {
 
 fn optimized_plan(scope: &Scope, tables: &Pinned) -> Result<LogicalPlan> {
     let plan = placeholders::refuse_unbound(scope.plan_query(tables)?);
+    let plan = if scope.is_copy() { plan } else { plan.and_then(dialect::subquery_order::show) };
     plan.and_then(|plan| optimizer::optimize(plan, scope.state)).map_err(|error| scope.diagnose(&error))
 }
 

@@ -12,8 +12,9 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 
+use crate::desugar::gather_name;
 use crate::syntax::{
-    each_expression, has_subquery, is_draw, last_name, name_of_call, normalized, plain_arguments, take,
+    each_expression, has_subquery, is_draw, last_name, name_of_call, normalized, parser, plain_arguments, take,
 };
 
 #[derive(Debug)]
@@ -22,12 +23,10 @@ pub struct Macro {
     parameters: Vec<(String, DataType)>,
     /// The expression, with a cast to the declared type of the result around it.
     body: Expr,
-    /// How many tables and views its script had declared before it.
-    pub position: usize,
 }
 
 impl Macro {
-    pub fn new(statement: &CreateFunction, position: usize) -> Result<Macro> {
+    pub fn new(statement: &CreateFunction) -> Result<Macro> {
         let usage = || plan_datafusion_err!("write CREATE FUNCTION name(x TYPE, ...) RETURNS TYPE RETURN expression");
         let (Some(CreateFunctionBody::Return(body)), Some(FunctionReturnType::DataType(result))) =
             (&statement.function_body, &statement.return_type)
@@ -40,56 +39,100 @@ impl Macro {
         });
         let (name, parameters): (_, Vec<_>) = (last_name(&statement.name), parameters.try_collect()?);
         let (mut body, mut unknown) = (cast(body.clone(), result), None);
+        each_expression(&mut body, gather_name);
         each_expression(&mut body, |part| match part {
             Expr::Identifier(used) if parameters.iter().any(|(name, _)| *name == normalized(used)) => {}
             Expr::Identifier(_) | Expr::CompoundIdentifier(_) => unknown = Some(part.to_string()),
             _ => {}
         });
         match unknown {
+            _ if is_syntax(&name, parameters.len()) => {
+                plan_err!("{name} is part of SQL; give the function another name")
+            }
             _ if has_subquery(&mut body) => plan_err!("a function cannot have a subquery; use a view"),
             _ if !parameters.iter().map(|(name, _)| name).all_unique() => plan_err!("{name} has a parameter twice"),
             Some(unknown) => plan_err!("{unknown} is not a parameter of {name}"),
-            None => Ok(Macro { name, parameters, body, position }),
+            None => Ok(Macro { name, parameters, body }),
         }
     }
+}
+
+/// Whether the parser makes something else than a call of it, as it does of `floor(x)`.
+fn is_syntax(name: &str, arguments: usize) -> bool {
+    let call = format!("{name}({})", vec!["x"; arguments].join(", "));
+    name.chars().all(|it| it.is_ascii_lowercase() || it == '_')
+        && parser(&call).parse_expr().is_ok_and(|it| !matches!(it, Expr::Function(_)))
 }
 
 fn cast(value: Expr, to: &DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: value.into(), data_type: to.clone(), array: false, format: None }
 }
 
-/// Replaces the calls of `macros`. Of several with one name, the last counts.
-pub fn expand(statement: &mut Statement, macros: &[&Macro]) -> Result<()> {
-    let (Statement::Statement(sql), [_, ..]) = (statement, macros) else { return Ok(()) };
-    expand_in(sql, macros)
+/// The catalog's macros, and then the script's. Of several with one name the last counts, also in the macros before
+/// it. But a script cannot change what a catalog's macro means.
+pub struct Macros<'a> {
+    all: Vec<&'a Macro>,
+    in_catalog: usize,
 }
 
-fn expand_in(tree: &mut impl VisitMut, macros: &[&Macro]) -> Result<()> {
-    let mut outcome = Ok(());
-    each_expression(tree, |part| {
-        if let (Ok(()), Expr::Function(call)) = (&outcome, &mut *part)
-            && call.name.0.len() == 1
-            && let Some(index) = macros.iter().rposition(|known| known.name == name_of_call(call))
-        {
-            // A macro sees only those before it, so none can call itself.
-            outcome = expand_call(call, macros[index], &macros[..index]).map(|body| *part = body);
+impl<'a> Macros<'a> {
+    pub fn new(catalog: &'a [Macro], script: &'a [Macro]) -> Self {
+        Macros { all: catalog.iter().chain(script).collect(), in_catalog: catalog.len() }
+    }
+
+    pub fn expand(&self, statement: &mut Statement) -> Result<()> {
+        let (Statement::Statement(sql), [_, ..]) = (statement, &self.all[..]) else { return Ok(()) };
+        self.expand_in(sql, &[])
+    }
+
+    /// `tree` is the body of the last of the `callers`, if there are any.
+    fn expand_in(&self, tree: &mut impl VisitMut, callers: &[usize]) -> Result<()> {
+        let mut outcome = Ok(());
+        each_expression(tree, |part| {
+            if let (Ok(()), Expr::Function(call)) = (&outcome, &mut *part)
+                && call.name.0.len() == 1
+                && let Some(index) = self.find(&name_of_call(call), callers.last().copied())
+            {
+                let body = self.body_of(index, callers);
+                outcome = body.and_then(|body| expand_call(call, self.all[index], body)).map(|body| *part = body);
+            }
+        });
+        outcome
+    }
+
+    fn find(&self, name: &str, caller: Option<usize>) -> Option<usize> {
+        let visible = match caller {
+            // A macro may be built on an earlier function of its own name.
+            Some(caller) if self.all[caller].name == name => caller,
+            Some(caller) if caller < self.in_catalog => self.in_catalog,
+            _ => self.all.len(),
+        };
+        self.all[..visible].iter().rposition(|known| known.name == name)
+    }
+
+    fn body_of(&self, index: usize, callers: &[usize]) -> Result<Expr> {
+        if callers.contains(&index) {
+            return plan_err!("{} calls itself, through another function", self.all[index].name);
         }
-    });
-    outcome
+        let mut body = self.all[index].body.clone();
+        self.expand_in(&mut body, &[callers, &[index]].concat()).map(|()| body)
+    }
 }
 
-fn expand_call(call: &mut Function, called: &Macro, earlier: &[&Macro]) -> Result<Expr> {
+/// `body` is that of `called`, with its own calls replaced.
+fn expand_call(call: &mut Function, called: &Macro, mut body: Expr) -> Result<Expr> {
     let Macro { name, parameters, .. } = called;
     let mut arguments = plain_arguments(&mut call.args).into_iter().map(take).collect_vec();
     let is_plain = call.over.is_none()
         && call.filter.is_none()
+        && call.null_treatment.is_none()
+        && call.within_group.is_empty()
+        && call.parameters == FunctionArguments::None
         && matches!(&call.args, FunctionArguments::List(list)
             if list.args.len() == arguments.len() && list.duplicate_treatment.is_none() && list.clauses.is_empty());
     if !is_plain || arguments.len() != parameters.len() {
         return plan_err!("{name} is called as {name}({})", parameters.iter().map(|(name, _)| name).join(", "));
     }
-    let mut body = called.body.clone();
-    expand_in(&mut body, earlier)?;
     for ((parameter, _), argument) in parameters.iter().zip(&mut arguments) {
         let (mut uses, mut draws) = (0, false);
         each_expression(&mut body, |part| {

@@ -34,10 +34,10 @@ use Pass::*;
 /// These see the query as it was written, without the casts that coercion adds.
 const BEFORE_COERCION: &[Pass] = &[
     Expressions(fixes::duplicate_names::settle_name),
+    Operators(subqueries::unnest::apply_to_rows),
     Operators(dialect::subquery_order::hand_to_calls),
     Expressions(fixes::numbers_as_dates::refuse_counts_of_time),
     Operators(dialect::subquery_order::drop_unseen),
-    Operators(subqueries::unnest::apply_to_rows),
     Operators(fixes::copied_random_calls::refuse_copied_aliases),
     Operators(fixes::copied_random_calls::draw_after_unnest),
     Expressions(fixes::range_frames::check_keys),

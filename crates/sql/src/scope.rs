@@ -1,7 +1,7 @@
 //! What a table's name means, and the planning of statements in that light.
 //!
-//! The catalog's declarations come first and the script's after them. A statement sees those before it, and the
-//! latest of a name hides the rest, so a script cannot change what a catalog's view means, and views cannot loop.
+//! The catalog's declarations come first and the script's after them. A statement can name those before it, and the
+//! latest of a name hides the rest, also from the views before it. But a script cannot change what a catalog's view means.
 //! Nothing is pinned or planned unless the query reaches it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,7 +38,7 @@ use crate::error::suggest;
 use crate::fixes::{self, ambiguous_call_names, unique_keys, unnamed_subqueries};
 use crate::information_schema::{Listing, in_full};
 use crate::limits::lifted_for;
-use crate::macros::{self, Macro};
+use crate::macros::Macros;
 use crate::scan::{Pinned, PinnedTable};
 use crate::script::{Declaration, QueryKind, Script, column_name};
 use crate::source::SourceSpan;
@@ -164,7 +164,7 @@ impl<'a> Scope<'a> {
     }
 
     fn resolve_name(&self, name: &TableReference, visible: usize) -> Option<Resolved> {
-        match self.declaration_of(name, visible) {
+        match self.meaning_of(name, visible) {
             Some(index) => Some(self.declared(index)),
             None if name.schema() == Some("information_schema") => {
                 Some(Resolved::InformationSchema(name.table().into()))
@@ -185,18 +185,15 @@ impl<'a> Scope<'a> {
         })
     }
 
-    /// Other engines would give a view the new table when the one that it reads is replaced. Here it would keep the old
-    /// one, so it is refused. A view may still be built on an earlier one of its own name.
-    fn refuse_replaced(&self, name: &TableReference, view: usize) -> DataFusionResult<()> {
-        let Some(Declaration { name: view_name, .. }) = self.declarations.get(view) else { return Ok(()) };
-        let end = if self.is_in_catalog(view) { self.catalog.declarations.len() } else { self.declarations.len() };
-        let (then, now) = (self.declaration_of(name, view), self.declaration_of(name, end));
-        if then.is_some() && then != now && in_full(name) != in_full(view_name) {
-            return plan_err!(
-                "{name} was replaced after the view {view_name}, which reads it; declare that view again"
-            );
+    /// The declaration that a name means in the statement at `position`. As in other engines, a view reads what has
+    /// replaced its table. It may still be built on an earlier view of its own name.
+    fn meaning_of(&self, name: &TableReference, position: usize) -> Option<usize> {
+        let then = self.declaration_of(name, position)?;
+        match self.declarations.get(position) {
+            Some(own) if in_full(&own.name) == in_full(name) => Some(then),
+            _ if self.is_in_catalog(position) => self.declaration_of(name, self.catalog.declarations.len()),
+            _ => self.declaration_of(name, self.declarations.len()),
         }
-        Ok(())
     }
 
     /// DataFusion takes two scans for equal if their tables have one name. So a table whose name may also mean another
@@ -276,6 +273,10 @@ impl<'a> Scope<'a> {
             .map_err(|error| self.diagnose(&error))
     }
 
+    pub fn is_copy(&self) -> bool {
+        self.script.query.as_ref().is_some_and(|query| query.output.is_some())
+    }
+
     /// A plan's types are final only once they have been coerced.
     pub fn schema_of(&self, plan: LogicalPlan) -> DataFusionResult<SchemaRef> {
         Ok(optimizer::analyze(plan, self.state)?.schema().inner().clone())
@@ -290,15 +291,13 @@ impl<'a> Scope<'a> {
         self.for_statement(self.declarations.len(), tables).list()
     }
 
-    /// The macros that were defined before the declaration at `index`, or before the query.
-    fn macros_before(&self, index: usize) -> Vec<&Macro> {
-        let of_catalog = self.catalog.macros.iter().filter(|it| it.position <= index);
-        let of_script = self.script.macros.iter().filter(|it| self.catalog.declarations.len() + it.position <= index);
-        of_catalog.chain(of_script).collect()
+    /// The macros that the declaration at `index`, or the query, can call.
+    fn macros_for(&self, index: usize) -> Macros<'_> {
+        Macros::new(&self.catalog.macros, if self.is_in_catalog(index) { &[] } else { &self.script.macros })
     }
 
     fn for_statement(&'a self, visible: usize, tables: &'a Pinned) -> StatementScope<'a> {
-        StatementScope { scope: self, visible, tables }
+        StatementScope { scope: self, visible, tables, open_views: Vec::new() }
     }
 }
 
@@ -307,45 +306,63 @@ struct StatementScope<'a> {
     scope: &'a Scope<'a>,
     visible: usize,
     tables: &'a Pinned,
+    /// The views through which the query has come to this statement.
+    open_views: Vec<usize>,
 }
 
 impl StatementScope<'_> {
     fn plan(&self, statement: &Statement) -> DataFusionResult<LogicalPlan> {
         let mut statement = statement.clone();
-        macros::expand(&mut statement, &self.scope.macros_before(self.visible))?;
-        desugar::rewrite(&mut statement, &|table| self.column_names(table), &self.scope.labels)?;
+        self.rewrite(&mut statement, &self.scope.labels)?;
         let options = ParserOptions::from(&self.options().sql_parser).with_collect_spans(true);
         SqlToRel::new_with_options(self, options).statement_to_plan(statement)
     }
 
+    /// Returns the names of the statement's columns.
+    fn rewrite(&self, statement: &mut Statement, labels: &desugar::Labels) -> DataFusionResult<Vec<String>> {
+        self.scope.macros_for(self.visible).expand(statement)?;
+        desugar::rewrite(statement, &|table| self.column_names(table), labels)
+    }
+
     /// The names of a table's or a view's columns. A view is not planned for this, since that would double the work at
     /// each level of views.
-    fn column_names(&self, table: &ObjectName) -> Vec<String> {
-        let Ok(name) = object_name_to_table_reference(table.clone(), true) else { return Vec::new() };
+    fn column_names(&self, table: &ObjectName) -> DataFusionResult<Vec<String>> {
+        let name = object_name_to_table_reference(table.clone(), true)?;
         let Some(Resolved::View(index)) = self.scope.resolve_name(&name, self.visible) else {
             let schema = self.get_table_source(name).map(|table| table.schema());
-            return schema.iter().flat_map(|schema| schema.fields()).map(|field| field.name().clone()).collect();
+            return Ok(schema.iter().flat_map(|schema| schema.fields()).map(|field| field.name().clone()).collect());
         };
-        let find = || {
-            let inside = self.scope.for_statement(index, self.tables);
-            let mut view = self.scope.declarations[index].statement.clone();
-            macros::expand(&mut view, &self.scope.macros_before(index))
-                .and_then(|()| desugar::rewrite(&mut view, &|table| inside.column_names(table), &Default::default()))
-                .unwrap_or_default()
-        };
-        self.scope.view_columns[index].get_or_init(find).clone()
+        if let Some(known) = self.scope.view_columns[index].get() {
+            return Ok(known.clone());
+        }
+        let names = self.in_view(index, |inside, view| inside.rewrite(&mut view.clone(), &Default::default()))?;
+        Ok(self.scope.view_columns[index].get_or_init(|| names).clone())
     }
 
     fn plan_view(&self, index: usize) -> DataFusionResult<LogicalPlan> {
+        match self.in_view(index, |inside, view| inside.plan(view))? {
+            LogicalPlan::Ddl(DdlStatement::CreateView(view)) => Ok(Arc::unwrap_or_clone(view.input)),
+            _ => unreachable!("only views are planned as views"),
+        }
+    }
+
+    /// Calls `step` with a view's statement, and the scope as that sees it.
+    fn in_view<T>(
+        &self,
+        index: usize,
+        step: impl FnOnce(&StatementScope, &Statement) -> DataFusionResult<T>,
+    ) -> DataFusionResult<T> {
         let Declaration { name, statement, .. } = self.scope.declarations[index];
-        match self.scope.for_statement(index, self.tables).plan(statement) {
-            Ok(LogicalPlan::Ddl(DdlStatement::CreateView(view))) => Ok(Arc::unwrap_or_clone(view.input)),
-            Ok(_) => unreachable!("only views are planned as views"),
+        if self.open_views.contains(&index) {
+            return plan_err!("the view {name} reads itself, through another view; give it another name");
+        }
+        let open_views = [&self.open_views[..], &[index]].concat();
+        match step(&StatementScope { visible: index, open_views, ..*self }, statement) {
             // The error's positions are in the catalog's file, which the script's author does not have.
             Err(error) if self.scope.is_in_catalog(index) => {
                 plan_err!("the catalog's view {name} is broken: {}", error.find_root().message())
             }
-            Err(error) => Err(error),
+            outcome => outcome,
         }
     }
 
@@ -370,7 +387,6 @@ impl StatementScope<'_> {
 
 impl ContextProvider for StatementScope<'_> {
     fn get_table_source(&self, name: TableReference) -> DataFusionResult<Arc<dyn TableSource>> {
-        self.scope.refuse_replaced(&name, self.visible)?;
         let meaning = self.scope.resolve_name(&name, self.visible);
         let plan = match &meaning {
             Some(Resolved::View(index)) => self.plan_view(*index)?,
@@ -423,7 +439,8 @@ impl ContextProvider for StatementScope<'_> {
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
         static PLANNERS: LazyLock<Vec<Arc<dyn ExprPlanner>>> = LazyLock::new(|| {
-            let ours: [Arc<dyn ExprPlanner>; 2] = [Arc::new(ambiguous_call_names::SpellOut), Arc::new(Typing)];
+            let ours: [Arc<dyn ExprPlanner>; 3] =
+                [Arc::new(desugar::FieldOrOuterColumn), Arc::new(ambiguous_call_names::SpellOut), Arc::new(Typing)];
             [&ours, reweave_functions::session_state().expr_planners()].concat()
         });
         &PLANNERS

@@ -124,7 +124,8 @@ impl Script {
             }
             Statement::CreateExternalTable(table) => {
                 ignored_clauses::in_external_table(table)?;
-                return self.declare(table.name.clone(), table.or_replace, statement, place);
+                let plain = Statement::CreateExternalTable(ignored_clauses::without_keys(table));
+                return self.declare(table.name.clone(), table.or_replace, plain, place);
             }
             Statement::CopyTo(copy) => (QueryKind::Rows(copied_rows(copy)?), Some(output_of(copy)?)),
             Statement::Statement(sql) => match &**sql {
@@ -134,7 +135,7 @@ impl Script {
                 }
                 Sql::CreateFunction(function) => {
                     ignored_clauses::in_function(function)?;
-                    let new = Macro::new(function, self.declarations.len())?;
+                    let new = Macro::new(function)?;
                     if !function.or_replace && self.macros.iter().any(|known| known.name == new.name) {
                         return plan_err!("{} already exists; say CREATE OR REPLACE to hide the earlier one", new.name);
                     }

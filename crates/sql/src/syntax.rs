@@ -25,6 +25,8 @@ pub struct Output {
     pub is_field: bool,
     /// Its alias, if an earlier column has that name, so that this one has been given another.
     pub lost_alias: Option<String>,
+    /// The same for the name of a column without an alias.
+    pub lost_name: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -125,6 +127,12 @@ pub fn position(key: &Expr) -> Option<usize> {
 
 pub fn is_call_of(expr: &Expr, functions: &[&str]) -> bool {
     matches!(expr, Expr::Function(call) if functions.contains(&name_of_call(call).as_str()))
+}
+
+/// Whether a column's name is that of an `unnest` without an alias. If that is of a struct, its fields are columns whose
+/// names only their types would tell.
+pub fn is_unnamed_unnest(name: &str) -> bool {
+    name.to_lowercase().starts_with("unnest(")
 }
 
 pub fn is_by_name(quantifier: &SetQuantifier) -> bool {

@@ -10,8 +10,8 @@ use datafusion::common::{Result, plan_err};
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
     CastKind, Distinct, Expr, Ident, JoinConstraint, ObjectName, ObjectNamePart, OrderBy, Query, Select, SelectItem,
-    SelectItemQualifiedWildcardKind as Qualifier, SetExpr, SetOperator, TableAlias, TableFactor, TableWithJoins,
-    VisitMut,
+    SelectItemQualifiedWildcardKind as Qualifier, SetExpr, SetOperator, TableAlias, TableAliasColumnDef, TableFactor,
+    TableWithJoins, VisitMut,
 };
 use itertools::Itertools;
 
@@ -21,19 +21,20 @@ use crate::fixes::using_joins::{self, Sides};
 use crate::fixes::{group_by_keys, order_by_names, star_options, unnamed_subqueries};
 use crate::syntax::{
     Naming, Output, column_name, each_own_expression, identifier, is_by_name, last_name, normalized, position,
-    query_of, select_from, with_subquery,
+    query_of, select_from, text_of, with_subquery,
 };
 
 /// The columns of a table or view. An unknown one has none.
-pub type Declared<'a> = &'a dyn Fn(&ObjectName) -> Vec<String>;
+pub type Declared<'a> = &'a dyn Fn(&ObjectName) -> Result<Vec<String>>;
 
-/// Returns the names of the query's columns.
+/// Returns the names of the query's columns. Unless it `is_result`, it is a view.
 ///
 /// A table may share its name with one further out, unless a subquery reads that one, which a first walk finds out. To
 /// rename every such table would hide from the stage planner that two parts of a query are the same.
-pub fn resolve(query: &mut Query, declared: Declared) -> Result<Vec<String>> {
+pub fn resolve(query: &mut Query, declared: Declared, is_result: bool) -> Result<Vec<String>> {
     let walk = |query: &mut Query, reserved, hidden| {
-        let mut walk = Walk { declared, named: Vec::new(), sight: Sight::default(), reserved, hidden, renamed: 0 };
+        let mut walk =
+            Walk { declared, named: Vec::new(), sight: Sight::default(), reserved, hidden, renamed: 0, is_result };
         walk.query(query, None, Branch::Alone).map(|columns| (columns, walk.sight))
     };
     let (_, seen) = walk(&mut query.clone(), HashSet::new(), HashSet::new())?;
@@ -42,8 +43,8 @@ pub fn resolve(query: &mut Query, declared: Declared) -> Result<Vec<String>> {
 
 struct Walk<'a> {
     declared: Declared<'a>,
-    /// The WITH queries in sight, and their columns.
-    named: Vec<(String, Vec<String>)>,
+    /// The WITH queries in sight.
+    named: Vec<Named>,
     sight: Sight,
     /// The aliases that no table may take from one further out.
     reserved: HashSet<Ident>,
@@ -51,6 +52,15 @@ struct Walk<'a> {
     hidden: HashSet<Ident>,
     /// How many tables have been given another alias.
     renamed: usize,
+    /// Whether the names of the columns are only shown. Otherwise a query may look for them.
+    is_result: bool,
+}
+
+struct Named {
+    name: String,
+    /// What DataFusion calls it.
+    given: Ident,
+    columns: Vec<String>,
 }
 
 impl Walk<'_> {
@@ -59,9 +69,13 @@ impl Walk<'_> {
     fn query(&mut self, query: &mut Query, itself: Option<&TableAlias>, branch: Branch) -> Result<Vec<String>> {
         let outside = self.named.len();
         if let Some(with) = &mut query.with {
+            if let Some(name) = with.cte_tables.iter().map(|it| normalized(&it.alias.name)).duplicates().next() {
+                return plan_err!("this WITH has two queries named {name}");
+            }
             for named in &mut with.cte_tables {
-                let columns = self.query(&mut named.query, with.recursive.then_some(&named.alias), branch)?;
-                self.define(&named.alias, columns);
+                let itself = with.recursive.then_some(&named.alias);
+                let columns = self.as_table(|walk| walk.query(&mut named.query, itself, branch))?;
+                named.alias.name = self.define(&named.alias, columns);
             }
         }
         let columns = match &mut *query.body {
@@ -80,8 +94,24 @@ impl Walk<'_> {
         Ok(columns)
     }
 
-    fn define(&mut self, alias: &TableAlias, columns: Vec<String>) {
-        self.named.push((normalized(&alias.name), renamed(columns, Some(alias))));
+    /// Walks a query whose columns another finds by their names.
+    fn as_table<T>(&mut self, walk: impl FnOnce(&mut Self) -> T) -> T {
+        let was_result = std::mem::replace(&mut self.is_result, false);
+        let outcome = walk(self);
+        self.is_result = was_result;
+        outcome
+    }
+
+    /// Returns the name that DataFusion is given. It lets no WITH query hide another, and reads a name's text again as SQL.
+    fn define(&mut self, alias: &TableAlias, columns: Vec<String>) -> Ident {
+        let name = normalized(&alias.name);
+        let plain = name.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "_");
+        let numbered = (1..).map(|number| unnamed_subqueries::made_unique(&plain, number));
+        let mut free = (plain == name).then(|| name.clone()).into_iter().chain(numbered);
+        let given = free.find(|it| self.named.iter().all(|known| known.given.value != *it)).expect("one is free");
+        let given = Ident::with_span(alias.name.span, given);
+        self.named.push(Named { name, given: given.clone(), columns: renamed(columns, Some(alias)) });
+        given
     }
 
     fn body(&mut self, body: &mut SetExpr, itself: Option<&TableAlias>, branch: Branch) -> Result<Vec<String>> {
@@ -89,13 +119,15 @@ impl Walk<'_> {
             SetExpr::Select(select) => self.select(select, &mut None, branch),
             SetExpr::Query(query) => self.query(query, None, branch),
             SetExpr::SetOperation { left, right, op, set_quantifier } => {
+                let (is_by_name, was_result) = (is_by_name(set_quantifier), self.is_result);
+                self.is_result &= !is_by_name;
                 let mut columns = self.body(left, None, branch.max(Branch::Naming))?;
                 if let (Some(alias), SetOperator::Union) = (itself, *op) {
                     self.define(alias, columns.clone());
                 }
-                let is_by_name = is_by_name(set_quantifier);
                 let second =
                     self.body(right, None, if is_by_name { branch.max(Branch::Naming) } else { Branch::Later })?;
+                self.is_result = was_result;
                 // DataFusion finds the columns of these by their names.
                 for (side, names) in [(left, &columns), (right, &second)] {
                     match names.iter().duplicates().next() {
@@ -111,6 +143,7 @@ impl Walk<'_> {
                     }
                 }
                 if is_by_name {
+                    using_joins::check_matches(&columns, &second)?;
                     columns = columns.into_iter().chain(second).unique().collect();
                 }
                 Ok(columns)
@@ -128,10 +161,10 @@ impl Walk<'_> {
         select.from.iter_mut().try_for_each(|tables| self.joins(tables, &mut sides))?;
         let mut level = sides.level(0);
         let items = self.items(std::mem::take(&mut select.projection), &sides, &mut level)?;
-        let mut items = duplicate_names::write_out_later_stars(items, &sides, branch);
+        let mut items = duplicate_names::write_out_later_stars(items, &sides, branch, self.is_result)?;
         self.expressions(&mut select.selection, &mut level)?;
-        group_by_keys::spell_out_all(&mut select.group_by, &mut items);
-        let outputs = duplicate_names::name_items(&mut items, &sides, branch, order.is_some());
+        group_by_keys::spell_out_all(select, &mut items);
+        let outputs = duplicate_names::name_items(&mut items, &sides, branch, order.is_some(), self.is_result);
         select.projection = items.into_iter().map(|item| item.syntax).collect();
 
         let aliases = outputs.iter().filter(|output| output.naming == Naming::Alias);
@@ -147,6 +180,7 @@ impl Walk<'_> {
             }
             Ok(())
         })?;
+        group_by_keys::write_out_sets(&mut select.group_by);
         group_by_keys::bind_having(select, &outputs, &mut level, |condition, level| {
             self.expressions(condition, level)
         })?;
@@ -170,6 +204,8 @@ impl Walk<'_> {
                 };
                 *name = table.alias.clone().into();
             }
+            let narrowed = star_options::exclude_by_table(sides, level, &mut syntax)?;
+            let sides = narrowed.as_ref().unwrap_or(sides);
             star_options::check(sides, &mut syntax)?;
             let (text, column) = match &syntax {
                 SelectItem::UnnamedExpr(expr) => (expr.to_string(), column_name(expr)),
@@ -220,6 +256,7 @@ impl Walk<'_> {
             }
             match output {
                 Some(output) => order_by_names::refer_to(output, key, &mut select.projection),
+                None if text_of(key).is_some() => return order_by_names::refuse_text(key),
                 None if matches!(key, Expr::Value(_)) => {}
                 None => computed.push(key),
             }
@@ -250,7 +287,17 @@ impl Walk<'_> {
             TableFactor::Table { name, args: None, alias, .. } => {
                 let reference = object_name_to_table_reference(name.clone(), true)?;
                 let reference = alias.is_none().then_some(reference);
-                (self.columns_of(name), alias, reference)
+                let named = self.named.iter().rfind(|known| name.0.len() == 1 && known.name == last_name(name));
+                match named {
+                    Some(Named { name: own, given, columns }) => {
+                        if given.value != *own {
+                            *name = given.clone().into();
+                            alias.get_or_insert_with(|| table_alias(own));
+                        }
+                        (columns.clone(), alias, reference)
+                    }
+                    None => ((self.declared)(name)?, alias, reference),
+                }
             }
             // These are `range` and `generate_series`.
             TableFactor::Table { alias, .. } | TableFactor::Function { alias, .. } => {
@@ -258,12 +305,20 @@ impl Walk<'_> {
             }
             TableFactor::Derived { subquery, lateral, alias, .. } => {
                 self.sight.levels.push(if *lateral { sides.level(0) } else { Level::default() });
-                let columns = self.query(subquery, None, Branch::Alone)?;
+                let columns = self.as_table(|walk| walk.query(subquery, None, Branch::Alone))?;
                 self.sight.levels.pop();
                 (columns, alias, None)
             }
             TableFactor::UNNEST { array_exprs, alias, .. } => {
                 self.expressions(array_exprs, &mut sides.level(0))?;
+                let columns =
+                    &mut alias.get_or_insert_with(|| table_alias(&unnamed_subqueries::name_for(position))).columns;
+                if columns.is_empty() {
+                    let names = renamed(vec!["unnest".into(); array_exprs.len()], None);
+                    columns.extend(
+                        names.iter().map(|name| TableAliasColumnDef { name: identifier(name), data_type: None }),
+                    );
+                }
                 (Vec::new(), alias, None)
             }
             _ => return Ok(position),
@@ -284,15 +339,10 @@ impl Walk<'_> {
         }
         if is_taken || alias.is_none() && reference.as_ref().is_none_or(|it| it.schema().is_some()) {
             let columns = alias.take().map(|alias| alias.columns).unwrap_or_default();
-            *alias = Some(TableAlias { explicit: true, name: given.clone(), columns, at: None });
+            *alias = Some(TableAlias { name: given.clone(), columns, ..table_alias(&name) });
         }
         sides.add(Table { name, reference, alias: given, columns });
         Ok(position)
-    }
-
-    fn columns_of(&self, table: &ObjectName) -> Vec<String> {
-        let named = self.named.iter().rfind(|(known, _)| table.0.len() == 1 && *known == last_name(table));
-        named.map_or_else(|| (self.declared)(table), |(_, columns)| columns.clone())
     }
 
     /// Binds the names in `tree`, and walks its subqueries.
@@ -328,8 +378,12 @@ impl Walk<'_> {
     }
 }
 
+fn table_alias(name: &str) -> TableAlias {
+    TableAlias { explicit: true, name: identifier(name), columns: Vec::new(), at: None }
+}
+
 /// The columns of a table in a FROM. DataFusion calls the second `k` of a subquery `k:1`.
-fn renamed(columns: Vec<String>, alias: Option<&TableAlias>) -> Vec<String> {
+pub fn renamed(columns: Vec<String>, alias: Option<&TableAlias>) -> Vec<String> {
     if let Some(alias) = alias.filter(|alias| !alias.columns.is_empty()) {
         return alias.columns.iter().map(|column| normalized(&column.name)).collect();
     }

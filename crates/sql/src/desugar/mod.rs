@@ -12,17 +12,18 @@ use std::ops::ControlFlow;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
-    Expr, OrderBy, Query, Select, SetExpr, Statement as Sql, TableFactor, VisitMut, VisitorMut,
+    Expr, OrderBy, Query, Select, SetExpr, Statement as Sql, TableFactor, ViewColumnDef, VisitMut, VisitorMut,
 };
+use itertools::Itertools;
 pub use random_labels::Labels;
-pub use sight::{Level, Table};
+pub use sight::{FieldOrOuterColumn, Level, Table, gather_name};
 
 use crate::dialect::{json, spark, spellings};
 use crate::fixes::{
     group_by_keys, ignored_arguments, ignored_clauses, named_windows, operator_precedence, order_by_names,
     recursive_clauses, unique_keys,
 };
-use crate::syntax::{each_expression, name_of_call, normalized, plain_arguments};
+use crate::syntax::{each_expression, identifier, name_of_call, normalized, plain_arguments};
 
 /// Returns the names of the columns of a query or a view.
 pub fn rewrite(statement: &mut Statement, declared: columns::Declared, labels: &Labels) -> Result<Vec<String>> {
@@ -31,9 +32,15 @@ pub fn rewrite(statement: &mut Statement, declared: columns::Declared, labels: &
     each_expression(sql, sight::gather_name);
     sql.visit(&mut BeforeNames).break_value().map_or(Ok(()), Err)?;
     let columns = match &mut **sql {
-        Sql::Query(query) => columns::resolve(query, declared)?,
-        Sql::CreateView(view) => match columns::resolve(&mut view.query, declared)? {
-            own if view.columns.is_empty() => own,
+        Sql::Query(query) => columns::resolve(query, declared, true)?,
+        Sql::CreateView(view) => match columns::resolve(&mut view.query, declared, false)? {
+            own if view.columns.is_empty() && own.iter().all_unique() => own,
+            own if view.columns.is_empty() => {
+                let names = columns::renamed(own, None);
+                let column = |name: &String| ViewColumnDef { name: identifier(name), data_type: None, options: None };
+                view.columns = names.iter().map(column).collect();
+                names
+            }
             _ => view.columns.iter().map(|column| normalized(&column.name)).collect(),
         },
         _ => Vec::new(),

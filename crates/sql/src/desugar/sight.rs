@@ -2,12 +2,16 @@
 
 use std::collections::{HashMap, HashSet};
 
-use datafusion::common::{ResolvedTableReference, Result, TableReference};
-use datafusion::sql::sqlparser::ast::{AccessExpr, Expr, FunctionArguments, Ident, Value};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, ResolvedTableReference, Result, TableReference, plan_err};
+use datafusion::functions::core::expr_ext::FieldAccessor;
+use datafusion::logical_expr::ExprSchemable;
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
+use datafusion::sql::sqlparser::ast::{AccessExpr, BinaryOperator, Expr, FunctionArguments, Ident, Value};
 use itertools::Itertools;
 
 use crate::information_schema::in_full;
-use crate::syntax::{ambiguous, each_expression, identifier, normalized};
+use crate::syntax::{ambiguous, each_expression, identifier, is_unnamed_unnest, normalized};
 
 /// A table in a FROM.
 #[derive(Clone)]
@@ -67,19 +71,15 @@ impl Level {
         self.aliases.contains(name) || self.tables.iter().any(|table| table.columns.contains(name))
     }
 
-    /// If that is of a struct, its fields are columns whose names only their types would tell.
-    fn has_unnamed_unnest(&self) -> bool {
-        self.inputs.keys().any(|name| name.starts_with("unnest("))
-    }
-
     /// The value that the first of `parts` name, and how many those are. The rest are fields of that value.
-    fn find(&self, parts: &[String]) -> Result<Option<(Expr, usize)>> {
+    fn find(&self, parts: &[String], needs_table: bool) -> Result<Option<(Expr, usize)>> {
         for length in (1..parts.len()).rev() {
             if let Some(table) = self.table(&parts[..length], |table| table.columns.contains(&parts[length]))? {
                 return Ok(Some((table.column(&parts[length]), length + 1)));
             }
         }
         match self.inputs.get(&parts[0]) {
+            _ if needs_table => Ok(None),
             Some(Some(value)) => Ok(Some((value.clone(), 1))),
             Some(None) => ambiguous(&parts[0]),
             None => Ok(self.aliases.contains(&parts[0]).then(|| (Expr::Identifier(identifier(&parts[0])), 1))),
@@ -106,17 +106,43 @@ impl Sight {
     /// Writes a name as `table.column`, and then its fields. An unknown name is left for planning to report.
     pub fn bind(&mut self, written: &[Ident]) -> Result<Expr> {
         let parts = written.iter().map(normalized).collect_vec();
+        let has_column = |level: &Level| !matches!(level.find(&parts, true), Ok(None));
+        let Some(position) = self.levels.iter().rposition(has_column) else { return self.bind_nearest(written, false) };
+        let column = self.bind_nearest(written, true)?;
+        // `customer.id` may also be a field of a nearer column, which only that column's type can tell.
+        let mut nearer = self.levels[position + 1..].iter().rev();
+        match nearer.find(|level| level.has_name(&parts[0])).and_then(|level| level.inputs.get(&parts[0])) {
+            Some(Some(_)) => {
+                let (left, right) = (self.bind_nearest(&written[..1], false)?.into(), column.into());
+                let op = BinaryOperator::PGCustomBinaryOperator(parts[1..].to_vec());
+                Ok(Expr::Nested(Expr::BinaryOp { left, op, right }.into()))
+            }
+            _ => Ok(column),
+        }
+    }
+
+    fn bind_nearest(&mut self, written: &[Ident], needs_table: bool) -> Result<Expr> {
+        let parts = written.iter().map(normalized).collect_vec();
         let mut may_be_nearer =
             parts.len() == 1 && self.levels.last().is_some_and(|own| own.early_aliases.contains(&parts[0]));
         let mut nearer: Vec<&Level> = Vec::new();
         for (distance, level) in self.levels.iter_mut().rev().enumerate() {
-            let Some((mut value, length)) = level.find(&parts)? else {
-                may_be_nearer |= parts.len() == 1 && level.has_unnamed_unnest();
+            let Some((mut value, length)) = level.find(&parts, needs_table)? else {
+                may_be_nearer |= parts.len() == 1 && level.inputs.keys().any(|name| is_unnamed_unnest(name));
                 nearer.push(level);
                 continue;
             };
             if may_be_nearer && distance > 0 {
                 return ambiguous(&parts[0]);
+            }
+            // DuckDB minds no case, and would take the nearer column.
+            if let [name @ Ident { quote_style: None, .. }] = written
+                && let Some(other) =
+                    nearer.iter().flat_map(|it| it.inputs.keys()).filter(|it| it.to_lowercase() == parts[0]).min()
+            {
+                return plan_err!(
+                    "{name} is a column of the outer query; write it with its table, or write \"{other}\""
+                );
             }
             level.is_used = true;
             each_expression(&mut value, |part| {
@@ -148,6 +174,25 @@ impl Sight {
             // DataFusion would pass over a schema that no table has.
             _ => Expr::Identifier(Ident { span: written[0].span, ..Ident::with_quote('"', parts.join(".")) }),
         })
+    }
+}
+
+/// Plans what [`Sight::bind`] writes for a name with two meanings: the fields that the operator names, if the value on
+/// its left has the first of them, and otherwise the outer column on its right.
+#[derive(Debug)]
+pub struct FieldOrOuterColumn;
+
+impl ExprPlanner for FieldOrOuterColumn {
+    fn plan_binary_op(&self, choice: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        let BinaryOperator::PGCustomBinaryOperator(path) = &choice.op else {
+            return Ok(PlannerResult::Original(choice));
+        };
+        let has_field = match choice.left.get_type(schema)? {
+            DataType::Struct(fields) => fields.iter().any(|field| field.name().eq_ignore_ascii_case(&path[0])),
+            other => matches!(other, DataType::Map(..)),
+        };
+        let field = || path.iter().fold(choice.left, |value, name| value.field(name.as_str()));
+        Ok(PlannerResult::Planned(if has_field { field() } else { choice.right }))
     }
 }
 

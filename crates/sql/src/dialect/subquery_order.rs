@@ -2,18 +2,27 @@
 //!
 //! DataFusion would drop every such ORDER BY. Here one is dropped only under a step that does not keep the order. If
 //! that step's answer depends on the order, as that of `array_agg` does, it is first given the sort's keys as its own.
+//! If a LIMIT or the result would show the order after a join or a UNION ALL, the rows are sorted again by those keys.
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{
-    Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr, WindowFrame, WindowFrameUnits,
-    WindowFunctionDefinition,
+    Distinct, Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr, Union, WindowFrame,
+    WindowFrameUnits, WindowFunctionDefinition, lit,
 };
 use datafusion::optimizer::OptimizerConfig;
 
 use crate::plans::{columns_of, fresh_column, project_as, rewrite_expressions};
+
+/// Marks rows whose order the user sees, with a LIMIT that leaves none out.
+pub fn show(rows: LogicalPlan) -> Result<LogicalPlan> {
+    if is_sorted(&rows) || !rows.exists(|step| Ok(order_of(step).is_some()))? {
+        return Ok(rows);
+    }
+    LogicalPlanBuilder::new(rows).limit_by_expr(Some(lit(0_i64)), None)?.build()
+}
 
 /// This must come before [`drop_unseen`] has been through the plan.
 pub fn hand_to_calls(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
@@ -25,6 +34,7 @@ pub fn hand_to_calls(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<
         LogicalPlan::Aggregate(step) if step.aggr_expr.iter().any(wants_order) => &step.input,
         LogicalPlan::Window(step) if stays_sorted || step.window_expr.iter().any(wants_order) => &step.input,
         LogicalPlan::Distinct(Distinct::On(step)) => &step.input,
+        LogicalPlan::Limit(step) if !is_sorted(&step.input) => &step.input,
         _ => return Ok(Transformed::no(node)),
     };
     let Some((rows, order)) = with_keys(input, config)? else { return Ok(Transformed::no(node)) };
@@ -42,6 +52,9 @@ pub fn hand_to_calls(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<
             // The subquery's order decides among the rows that tie in this step's own.
             let order = [step.sort_expr.unwrap_or_else(by_keys), order.clone()].concat();
             rows.distinct_on(step.on_expr, step.select_expr, Some(order))?
+        }
+        LogicalPlan::Limit(step) => {
+            rows.sort(order.clone())?.limit_by_expr(step.skip.map(|it| *it), step.fetch.map(|it| *it))?
         }
         _ => unreachable!("the step is of the same kind"),
     };
@@ -71,14 +84,20 @@ fn missing_order(part: &mut Expr) -> Option<&mut Vec<SortExpr>> {
         Expr::WindowFunction(call) => {
             let (name, frame) = (call.fun.name(), &mut call.params.window_frame);
             let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
-            // DataFusion gives a RANGE without an order a constant one. The whole partition is the same in any unit.
-            if is_whole && depends(name) && call.params.order_by.iter().all(|key| key.expr.as_literal().is_some()) {
+            let counts_rows = matches!(name, "row_number" | "ntile" | "lag" | "lead");
+            // DataFusion gives a RANGE without an order a constant one, and users write `ORDER BY (SELECT NULL)`. The whole
+            // partition is the same in any unit.
+            let is_constant = |key: &SortExpr| match &key.expr {
+                Expr::ScalarSubquery(value) => value.outer_ref_columns.is_empty(),
+                other => other.as_literal().is_some(),
+            };
+            if (counts_rows || is_whole && depends(name)) && call.params.order_by.iter().all(is_constant) {
                 *frame = WindowFrame::new(None);
                 call.params.order_by.clear();
             }
             // Without an order all rows are peers, which a rank or a frame that is not of ROWS would show.
             let depends = match call.fun {
-                _ if matches!(name, "row_number" | "ntile" | "lag" | "lead") => true,
+                _ if counts_rows => true,
                 _ if frame.units != WindowFrameUnits::Rows => false,
                 WindowFunctionDefinition::AggregateUDF(_) => !is_whole || depends(name) && !call.params.distinct,
                 WindowFunctionDefinition::WindowUDF(_) => depends(name),
@@ -98,6 +117,18 @@ fn with_keys(rows: &LogicalPlan, config: &dyn OptimizerConfig) -> Result<Option<
             let values = columns_of(rows.schema()).chain(keys).collect();
             (LogicalPlan::Projection(Projection::try_new(values, Arc::new(rows.clone()))?), sort.expr.clone())
         }
+        LogicalPlan::Distinct(Distinct::On(step)) if let Some(order) = order_of(rows) => {
+            let keys = order.iter().map(|key| key.expr.clone().alias(fresh_column("order", config).name));
+            let values = step.select_expr.iter().cloned().chain(keys).collect();
+            let input = LogicalPlanBuilder::new((*step.input).clone());
+            (input.distinct_on(step.on_expr.clone(), values, step.sort_expr.clone())?.build()?, order.to_vec())
+        }
+        LogicalPlan::Subquery(lateral) => {
+            let wrap = |(rows, order): (LogicalPlan, _)| (LogicalPlan::Subquery(lateral.with_plan(rows.into())), order);
+            return Ok(with_keys(&lateral.subquery, config)?.map(wrap));
+        }
+        LogicalPlan::Join(join) => return joined_with_keys(join, config),
+        LogicalPlan::Union(_) => return united_with_keys(rows, config),
         _ if keeps_order(rows) || matches!(rows, LogicalPlan::Limit(_) | LogicalPlan::Window(_)) => {
             let Some((input, order)) = with_keys(rows.inputs()[0], config)? else { return Ok(None) };
             let keys = order.iter().map(|key| key.expr.clone());
@@ -111,6 +142,10 @@ fn with_keys(rows: &LogicalPlan, config: &dyn OptimizerConfig) -> Result<Option<
                     let window = LogicalPlanBuilder::new(input).window(step.window_expr.clone())?;
                     window.project(columns_of(rows.schema()).chain(keys))?.build()?
                 }
+                LogicalPlan::Unnest(step) => {
+                    let (columns, options) = (step.exec_columns.clone(), step.options.clone());
+                    LogicalPlanBuilder::new(input).unnest_columns_with_options(columns, options)?.build()?
+                }
                 _ => rows.with_new_exprs(rows.expressions(), vec![input])?,
             };
             (extended, order)
@@ -120,6 +155,100 @@ fn with_keys(rows: &LogicalPlan, config: &dyn OptimizerConfig) -> Result<Option<
     let keys = columns_of(extended.schema()).skip(rows.schema().fields().len());
     let order = order.iter().zip(keys).map(|(key, column)| key.with_expr(column)).collect();
     Ok(Some((extended, order)))
+}
+
+/// The order of the side that the join keeps comes first, and then that of the other.
+fn joined_with_keys(join: &Join, config: &dyn OptimizerConfig) -> Result<Option<(LogicalPlan, Vec<SortExpr>)>> {
+    let sides: &[usize] = match join.join_type {
+        JoinType::Inner | JoinType::Left | JoinType::Full => &[0, 1],
+        JoinType::Right => &[1, 0],
+        JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark => &[0],
+        JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark => &[1],
+    };
+    let (mut inputs, mut order) = (vec![(*join.left).clone(), (*join.right).clone()], Vec::new());
+    for &side in sides {
+        if let Some((rows, keys)) = with_keys(&inputs[side], config)? {
+            inputs[side] = rows;
+            order.extend(keys);
+        }
+    }
+    if order.is_empty() {
+        return Ok(None);
+    }
+    let (values, node) =
+        (columns_of(&join.schema).chain(order.iter().map(|key| key.expr.clone())), LogicalPlan::Join(join.clone()));
+    let joined = node.with_new_exprs(node.expressions(), inputs)?;
+    Ok(Some((LogicalPlan::Projection(Projection::try_new(values.collect(), joined.into())?), order)))
+}
+
+/// The first key is the number of the branch. Each branch's own keys follow, and are NULL in the other branches.
+fn united_with_keys(union: &LogicalPlan, config: &dyn OptimizerConfig) -> Result<Option<(LogicalPlan, Vec<SortExpr>)>> {
+    let branches = branches_of(union);
+    let sorted = branches.iter().map(|rows| with_keys(rows, config)).collect::<Result<Vec<_>>>()?;
+    let own_keys = sorted
+        .iter()
+        .enumerate()
+        .flat_map(|(owner, it)| it.iter().flat_map(|it| &it.1).map(move |key| (owner, key.clone())));
+    let (owners, mut order): (Vec<usize>, Vec<SortExpr>) = own_keys.unzip();
+    if order.is_empty() {
+        return Ok(None);
+    }
+    order.insert(0, lit(0).sort(true, false));
+    order.iter_mut().for_each(|key| key.expr = Expr::Column(fresh_column("order", config)));
+    let mut extended = Vec::new();
+    for (number, (rows, sorted)) in branches.into_iter().zip(sorted).enumerate() {
+        // A constant must stay in the branch's last step, where it has a say in the column's type.
+        let (mut values, input) = match sorted.map_or_else(|| rows.clone(), |(rows, _)| rows) {
+            LogicalPlan::Projection(step) => (step.expr, step.input),
+            other => (columns_of(other.schema()).collect(), other.into()),
+        };
+        let mut own = values.split_off(rows.schema().fields().len()).into_iter().map(Expr::unalias);
+        let keys = owners
+            .iter()
+            .map(|&owner| (owner == number).then(|| own.next()).flatten().unwrap_or(lit(ScalarValue::Null)));
+        let keys = [lit(number as i64)].into_iter().chain(keys);
+        values.extend(keys.zip(&order).map(|(value, key)| value.alias(key.expr.to_string())));
+        extended.push(LogicalPlan::Projection(Projection::try_new(values, input)?));
+    }
+    Ok(Some((with_branches(union, &mut extended.into_iter())?, order)))
+}
+
+/// Three branches are a UNION of a UNION.
+fn branches_of(rows: &LogicalPlan) -> Vec<&LogicalPlan> {
+    match rows {
+        LogicalPlan::Union(union) => union.inputs.iter().flat_map(|input| branches_of(input)).collect(),
+        _ => vec![rows],
+    }
+}
+
+/// The same UNIONs, of branches that have further columns.
+fn with_branches(rows: &LogicalPlan, branches: &mut dyn Iterator<Item = LogicalPlan>) -> Result<LogicalPlan> {
+    let LogicalPlan::Union(union) = rows else { return Ok(branches.next().expect("each branch has one for it")) };
+    let inputs =
+        union.inputs.iter().map(|input| with_branches(input, branches).map(Arc::new)).collect::<Result<Vec<_>>>()?;
+    let added = inputs[0].schema().fields().iter().skip(union.schema.fields().len());
+    let added = added.map(|field| field.as_ref().clone().with_nullable(true)).collect();
+    let schema = union.schema.join(&DFSchema::from_unqualified_fields(added, Default::default())?)?.into();
+    Ok(LogicalPlan::Union(Union { inputs, schema }))
+}
+
+/// The order in which the step itself puts its rows.
+fn order_of(step: &LogicalPlan) -> Option<&[SortExpr]> {
+    match step {
+        LogicalPlan::Sort(sort) => Some(&sort.expr),
+        LogicalPlan::Distinct(Distinct::On(step)) => step.sort_expr.as_ref().map(|all| &all[..step.on_expr.len()]),
+        _ => None,
+    }
+}
+
+/// Whether the rows come in a sort's order without further help. A subquery may become a join, which keeps no order.
+fn is_sorted(rows: &LogicalPlan) -> bool {
+    let has_subquery =
+        || rows.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop)).is_ok_and(|it| it == TreeNodeRecursion::Stop);
+    order_of(rows).is_some()
+        || (keeps_order(rows) || matches!(rows, LogicalPlan::Limit(_)))
+            && !has_subquery()
+            && is_sorted(rows.inputs()[0])
 }
 
 pub fn drop_unseen(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
@@ -138,5 +267,8 @@ fn unsorted(rows: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 }
 
 fn keeps_order(step: &LogicalPlan) -> bool {
-    matches!(step, LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_))
+    matches!(
+        step,
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Unnest(_)
+    )
 }

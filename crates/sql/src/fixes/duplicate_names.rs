@@ -8,7 +8,7 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::{Expr as Value, lit};
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, FunctionArgumentClause, FunctionArguments, GroupByExpr, OrderBy, Select, SelectItem, WindowType,
@@ -19,7 +19,7 @@ use super::{group_by_keys, order_by_names};
 use crate::desugar::Level;
 use crate::syntax::{
     Naming, Output, bare_name, column_name, each_own_expression, fill, has_part, has_subquery, identifier, is_call_of,
-    normalized, plain_arguments, position, take, unbracketed,
+    is_unnamed_unnest, normalized, plain_arguments, position, take, unbracketed,
 };
 
 const UNNEST: &[&str] = &["unnest", "unnest_outer"];
@@ -45,7 +45,7 @@ pub struct Item {
 }
 
 /// Writes out each `*` that shows a namesake of an earlier item, since no column of a `*` can be given another name.
-pub fn write_out_later_stars(items: Vec<Item>, sides: &Sides, branch: Branch) -> Vec<Item> {
+pub fn write_out_later_stars(items: Vec<Item>, sides: &Sides, branch: Branch, is_result: bool) -> Result<Vec<Item>> {
     let (mut written, mut earlier) = (Vec::new(), Vec::<(String, Expr, bool)>::new());
     for item in items {
         let shown = sides.outputs(&item.syntax, None);
@@ -62,9 +62,13 @@ pub fn write_out_later_stars(items: Vec<Item>, sides: &Sides, branch: Branch) ->
             SelectItem::ExprWithAlias { .. } => {
                 earlier.extend(shown.into_iter().map(|it| (it.name, it.value, it.naming == Naming::Column)))
             }
-            // Only DataFusion knows its name for a call without an alias.
-            _ if shown.iter().any(|output| output.name.contains('(')) => {}
-            _ if shown.iter().any(gives_way) => {
+            _ if !shown.iter().any(gives_way) => {}
+            _ if let Some(Output { name, .. }) = shown.iter().find(|output| is_unnamed_unnest(&output.name)) => {
+                if !is_result {
+                    return plan_err!("this * repeats a name, so {name} needs an alias");
+                }
+            }
+            _ => {
                 written.extend(shown.into_iter().map(|Output { name, value, .. }| Item {
                     syntax: SelectItem::UnnamedExpr(value),
                     text: name.clone(),
@@ -73,16 +77,16 @@ pub fn write_out_later_stars(items: Vec<Item>, sides: &Sides, branch: Branch) ->
                 }));
                 continue;
             }
-            _ => {}
         }
         written.push(item);
     }
-    written
+    Ok(written)
 }
 
 /// Gives an alias to each item whose name would be wrong or taken, and returns the SELECT's columns. As in DuckDB, the
-/// first of two namesakes keeps the name, by which an outer query then finds it.
-pub fn name_items(items: &mut [Item], sides: &Sides, branch: Branch, is_sorted: bool) -> Vec<Output> {
+/// first of two namesakes keeps the name, by which an outer query then finds it. Unless this `is_result`, an expression
+/// is named by its text, since DataFusion's name for it is not known here.
+pub fn name_items(items: &mut [Item], sides: &Sides, branch: Branch, is_sorted: bool, is_result: bool) -> Vec<Output> {
     let fixed = items.iter().zip(0..).flat_map(|(item, index)| sides.outputs(&item.syntax, Some(index)));
     let fixed = fixed.collect::<Vec<_>>();
     let mut taken: HashSet<String> = fixed.iter().map(|output| output.name.clone()).collect();
@@ -127,8 +131,12 @@ pub fn name_items(items: &mut [Item], sides: &Sides, branch: Branch, is_sorted: 
                 }
             }
             // DataFusion names a subquery for its column, or only for its kind.
-            None if !is_alone && has_subquery(expr) => (numbered("subquery"), Naming::Alias),
+            None if !(is_alone && is_result) && has_subquery(expr) => (numbered("subquery"), Naming::Alias),
             None if !computed.insert(name_of(expr)) => (numbered(&item.text), Naming::Alias),
+            None if !is_result && !is_call_of(&value, UNNEST) => match item.text.to_lowercase() {
+                name if seen.contains_key(&name) => (numbered(&name), Naming::Alias),
+                name => (name, Naming::Alias),
+            },
             None => (item.text.clone(), if branch == Branch::Later { Naming::Alias } else { Naming::Text }),
         };
         if naming == Naming::Alias && alias.as_ref() != Some(&name) {
@@ -136,7 +144,8 @@ pub fn name_items(items: &mut [Item], sides: &Sides, branch: Branch, is_sorted: 
         }
         let is_field = item.column.is_some() && matches!(value, Expr::CompoundFieldAccess { .. });
         let lost_alias = alias.filter(|alias| *alias != name);
-        let output = Output { name, value, naming, item: Some(index), is_field, lost_alias };
+        let lost_name = item.column.clone().filter(|column| *column != name);
+        let output = Output { name, value, naming, item: Some(index), is_field, lost_alias, lost_name };
         seen.entry(output.name.clone()).or_default().push(output.clone());
         outputs.push(output);
     }

@@ -1,14 +1,15 @@
-//! DataFusion misreads four kinds of key. GROUP BY ALL takes constants too, so that a total has no row for no input. A
+//! DataFusion misreads or refuses five kinds of key. GROUP BY ALL takes constants too, so that a total has no row for no input. A
 //! number in ROLLUP is taken for a constant, and not for a position in the SELECT list. The alias of a number is taken
-//! for a position. And `GROUP BY (a, b)` is one struct.
+//! for a position. `GROUP BY (a, b)` is one struct. And a ROLLUP or a CUBE can neither repeat a key nor join two.
 //!
-//! Each is written out as a plain list of keys.
+//! Each is written out as a plain list of keys, or of sets.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::LazyLock;
 
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, SelectItem, Value};
+use itertools::Itertools;
 
 use super::duplicate_names::{Item, group_keys};
 use super::order_by_names;
@@ -20,7 +21,8 @@ use crate::syntax::{
 pub fn unpack_rows(group_by: &mut GroupByExpr) {
     let GroupByExpr::Expressions(keys, _) = group_by else { return };
     let unpacked = std::mem::take(keys).into_iter().flat_map(|key| match key {
-        Expr::Tuple(keys) if !keys.is_empty() => keys,
+        Expr::Tuple(keys) if keys.is_empty() => vec![Expr::GroupingSets(vec![Vec::new()])],
+        Expr::Tuple(keys) => keys,
         key => vec![key],
     });
     *keys = unpacked.collect();
@@ -35,6 +37,25 @@ pub fn each_key(group_by: &mut GroupByExpr, mut visit: impl FnMut(&mut Expr, boo
         }
         _ => visit(key, false),
     })
+}
+
+/// The keys must have been bound, so that equal ones are written alike.
+pub fn write_out_sets(group_by: &mut GroupByExpr) {
+    let GroupByExpr::Expressions(keys, _) = group_by else { return };
+    let is_plain = |parts: &[Vec<Expr>]| parts.iter().all(|part| part.len() == 1) && parts.iter().all_unique();
+    for key in keys {
+        let sets = match &*key {
+            Expr::Rollup(parts) if !is_plain(parts) => {
+                (0..=parts.len()).rev().map(|end| parts[..end].concat()).collect()
+            }
+            // DataFusion allows no more sets than a CUBE of twelve has.
+            Expr::Cube(parts) if !is_plain(parts) && parts.len() <= 12 => {
+                parts.iter().cloned().powerset().map(|it| it.concat()).collect_vec()
+            }
+            _ => continue,
+        };
+        *key = Expr::GroupingSets(sets.into_iter().map(|set| set.into_iter().unique().collect()).collect());
+    }
 }
 
 /// What to write for a key that means an output, where DataFusion would not find that output itself.
@@ -105,17 +126,19 @@ pub fn is_aggregate(part: &Expr) -> bool {
 }
 
 /// DataFusion's own choice will do beside `*`, and without an aggregate.
-pub fn spell_out_all(group_by: &mut GroupByExpr, items: &mut [Item]) {
-    let GroupByExpr::All(_) = group_by else { return };
-    let (mut positions, mut has_aggregate) = (Vec::new(), false);
+pub fn spell_out_all(select: &mut Select, items: &mut [Item]) {
+    let GroupByExpr::All(_) = select.group_by else { return };
+    let (mut positions, mut has_aggregate) =
+        (Vec::new(), select.having.iter_mut().any(|it| has_part(it, is_aggregate)));
     for (item, position) in items.iter_mut().zip(1..) {
         let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = &mut item.syntax else { return };
         let aggregates = has_part(expr, is_aggregate);
         has_aggregate |= aggregates;
-        positions.extend((item.varies && !aggregates).then(|| number(position)));
+        let has_window = has_part(expr, |part| matches!(part, Expr::Function(call) if call.over.is_some()));
+        positions.extend((item.varies && !aggregates && !has_window).then(|| number(position)));
     }
     if has_aggregate {
-        *group_by = GroupByExpr::Expressions(positions, Vec::new());
+        select.group_by = GroupByExpr::Expressions(positions, Vec::new());
     }
 }
 

@@ -6,9 +6,9 @@
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::parser::CreateExternalTable;
 use datafusion::sql::sqlparser::ast::{
-    ColumnDef, ColumnOption, CreateFunction, CreateView, Cte, Expr, FunctionArg, FunctionCalledOnNull, GroupByExpr,
-    Ident, Join, Query, Select, SelectItem, SetExpr, TableAlias, TableFactor, TableFunctionArgs, ViewColumnDef,
-    WildcardAdditionalOptions,
+    BinaryOperator, ColumnDef, ColumnOption, CreateFunction, CreateView, Cte, Expr, FunctionArg, FunctionCalledOnNull,
+    GroupByExpr, Ident, Join, Query, Select, SelectItem, SetExpr, TableAlias, TableConstraint, TableFactor,
+    TableFunctionArgs, Value, ViewColumnDef, WildcardAdditionalOptions,
 };
 
 /// Refuses the first of the clauses that is present.
@@ -193,7 +193,7 @@ pub fn in_external_table(table: &CreateExternalTable) -> Result<()> {
     let CreateExternalTable {
         name: _,
         columns,
-        file_type: _,
+        file_type,
         locations: _,
         table_partition_cols: _,
         // This only says that the files are sorted, and nothing relies on it.
@@ -202,19 +202,38 @@ pub fn in_external_table(table: &CreateExternalTable) -> Result<()> {
         or_replace: _,
         temporary: _,
         unbounded,
-        options: _,
+        options,
         constraints,
     } = table;
+    // A default is for a column that a row lacks, and a line of CSV has them all.
+    let has_all_columns = file_type.eq_ignore_ascii_case("csv")
+        && !options.iter().any(|(name, _)| name.to_lowercase().ends_with("truncated_rows"));
     for ColumnDef { name, data_type: _, options } in columns {
-        let is_obeyed = |it: &&_| matches!(it, ColumnOption::Null | ColumnOption::NotNull | ColumnOption::Comment(_));
-        if let Some(option) = options.iter().map(|it| &it.option).find(|it| !is_obeyed(it)) {
+        let changes_no_answer = |option: &&_| match option {
+            ColumnOption::Null | ColumnOption::NotNull | ColumnOption::Comment(_) => true,
+            // Keys only describe the files, as an order does.
+            ColumnOption::PrimaryKey(_) | ColumnOption::Unique(_) | ColumnOption::ForeignKey(_) => true,
+            ColumnOption::Default(value) => {
+                has_all_columns || matches!(value, Expr::Value(it) if it.value == Value::Null)
+            }
+            _ => false,
+        };
+        if let Some(option) = options.iter().map(|it| &it.option).find(|it| !changes_no_answer(it)) {
             return plan_err!("{option} is not supported for the column {name}; compute or check it in a view");
         }
     }
-    if let Some(constraint) = constraints.first() {
+    use TableConstraint::{ForeignKey, PrimaryKey, Unique};
+    if let Some(constraint) = constraints.iter().find(|it| !matches!(it, PrimaryKey(_) | Unique(_) | ForeignKey(_))) {
         return plan_err!("{constraint} is not supported: nothing would check it");
     }
     refuse([(*unbounded, "UNBOUNDED is not supported: a table is the files that it has when a job begins")])
+}
+
+/// Drops what [`in_external_table`] has found to change no answer, since DataFusion would refuse some of it.
+pub fn without_keys(table: &CreateExternalTable) -> CreateExternalTable {
+    let mut table = CreateExternalTable { constraints: Vec::new(), ..table.clone() };
+    table.columns.iter_mut().for_each(|column| column.options.retain(|it| it.option == ColumnOption::NotNull));
+    table
 }
 
 pub fn in_view(view: &CreateView) -> Result<()> {
@@ -289,6 +308,10 @@ pub fn in_expression(expr: &Expr) -> Result<()> {
     match expr {
         // DataFusion reads it as `~`. PostgreSQL and DuckDB read it in two other ways.
         Expr::SimilarTo { .. } => plan_err!("SIMILAR TO is not supported; write LIKE, or x ~ '^(pattern)$'"),
+        // [`crate::desugar`] has a use of its own for this form.
+        Expr::BinaryOp { op: BinaryOperator::PGCustomBinaryOperator(_), .. } => {
+            plan_err!("OPERATOR(...) is not supported")
+        }
         Expr::RLike { .. } => plan_err!("RLIKE is written ~ here, and a backslash in the pattern is not doubled"),
         Expr::InSubquery { expr, .. } if matches!(**expr, Expr::Tuple(_)) => {
             plan_err!("(a, b) IN (SELECT ...) works only in WHERE and without NOT; write EXISTS or NOT EXISTS")

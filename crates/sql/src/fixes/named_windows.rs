@@ -4,7 +4,7 @@
 
 use std::collections::HashMap;
 
-use datafusion::common::{Result, plan_datafusion_err};
+use datafusion::common::{Result, plan_datafusion_err, plan_err};
 use datafusion::sql::sqlparser::ast::{
     Expr, Ident, NamedWindowDefinition, NamedWindowExpr, OrderBy, Select, WindowSpec, WindowType,
 };
@@ -18,7 +18,9 @@ pub fn write_out(select: &mut Select, order: &mut Option<OrderBy>) -> Result<()>
             NamedWindowExpr::NamedWindow(other) => named.get(other)?,
             NamedWindowExpr::WindowSpec(window) => named.complete(window)?,
         };
-        named.0.insert(normalized(&name), window);
+        if named.0.insert(normalized(&name), window).is_some() {
+            return plan_err!("there are two windows named {name}");
+        }
     }
     let mut outcome = Ok(());
     let mut write = |part: &mut Expr| {
@@ -50,6 +52,10 @@ impl Named {
     fn complete(&self, window: &WindowSpec) -> Result<WindowSpec> {
         let Some(name) = &window.window_name else { return Ok(window.clone()) };
         let (base, own) = (self.get(name)?, window.clone());
+        let has_two_orders = !own.order_by.is_empty() && !base.order_by.is_empty();
+        if has_two_orders || !own.partition_by.is_empty() && !base.partition_by.is_empty() {
+            return plan_err!("the window {name} has its own PARTITION BY or ORDER BY, which cannot be changed");
+        }
         Ok(WindowSpec {
             window_name: None,
             partition_by: if own.partition_by.is_empty() { base.partition_by } else { own.partition_by },

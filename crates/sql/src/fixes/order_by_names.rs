@@ -21,7 +21,8 @@ use super::group_by_keys::is_aggregate;
 use crate::desugar::Level;
 use crate::syntax::{
     Naming, Output, ambiguous, bare_name, column_name, each_own_expression, fill, has_part, has_subquery, identifier,
-    is_by_name, is_call_of, normalized, number, parser, position, query_of, take, with_subquery,
+    is_by_name, is_call_of, is_unnamed_unnest, normalized, number, parser, position, query_of, take, text_of,
+    unbracketed, with_subquery,
 };
 
 pub fn keys(order: &mut Option<OrderBy>) -> &mut [OrderByExpr] {
@@ -36,7 +37,7 @@ pub fn keys(order: &mut Option<OrderBy>) -> &mut [OrderByExpr] {
 pub fn spell_out_all(order: &mut Option<OrderBy>, outputs: &[Output]) {
     if let Some(OrderBy { kind, .. }) = order
         && let OrderByKind::All(options) = *kind
-        && !outputs.iter().any(|output| output.name.to_lowercase().starts_with("unnest("))
+        && !outputs.iter().any(|output| is_unnamed_unnest(&output.name))
     {
         let key = |position| OrderByExpr { expr: number(position), options, with_fill: None };
         *kind = OrderByKind::Expressions((1..=outputs.len()).map(key).collect());
@@ -54,13 +55,26 @@ pub fn output_named<'a>(key: &mut Expr, inputs: &Level, outputs: &'a [Output]) -
             found => Ok(found),
         };
     }
-    let Some(name) = bare_name(key) else { return Ok(None) };
+    let Expr::Identifier(written) = unbracketed(key) else { return Ok(None) };
+    // The `Total` of `AS "Total" ... ORDER BY Total` is that alias, as in DuckDB, although it has no quotes.
+    let has_alias = |name: &String| outputs.iter().any(|it| it.naming == Naming::Alias && it.name == *name);
+    let name = Some(&written.value).filter(|name| has_alias(name)).map_or_else(|| normalized(written), String::clone);
     // As in DuckDB, an alias comes before a column of its name.
     let has_lost = |output: &Output| output.lost_alias.as_ref() == Some(&name);
     let is_hidden = |output: &Output| output.naming == Naming::Column && outputs.iter().any(has_lost);
     let named =
         outputs.iter().filter(|it| has_lost(it) || it.name == name && it.naming != Naming::Text && !is_hidden(it));
     let named = named.filter(|output| !(output.is_field && inputs.inputs.contains_key(&name)));
+    // Between two selected columns the input decides, in which a USING join has given the name one meaning.
+    let is_namesake =
+        |it: &&Output| it.lost_name.as_ref() == Some(&name) || it.naming == Naming::Column && it.name == name;
+    if matches!(inputs.inputs.get(&name), Some(Some(_)))
+        && !has_alias(&name)
+        && !outputs.iter().any(has_lost)
+        && !outputs.iter().filter(is_namesake).map(|output| &output.value).all_equal()
+    {
+        return Ok(None);
+    }
     named.unique_by(|output| &output.value).at_most_one().or_else(|_| ambiguous(&name))
 }
 
@@ -207,6 +221,11 @@ pub fn position_in_branch(key: &Expr, body: &SetExpr) -> Option<usize> {
     positions.into_iter().all_equal_value().ok().map(|index| index + 1)
 }
 
+/// It is meant for a name, and other engines refuse it too.
+pub fn refuse_text<T>(key: &Expr) -> Result<T> {
+    plan_err!("ORDER BY {key} would sort by constant text; a name takes double quotes")
+}
+
 /// After a UNION there are only the result's columns. DataFusion would add any other to some of the branches.
 pub fn keep_to_result(keys: &mut [OrderByExpr], positions: Vec<Option<usize>>, columns: &[String]) -> Result<()> {
     for (OrderByExpr { expr: key, .. }, in_branch) in keys.iter_mut().zip(positions) {
@@ -220,6 +239,7 @@ pub fn keep_to_result(keys: &mut [OrderByExpr], positions: Vec<Option<usize>>, c
         let has_aggregate = has_part(key, is_aggregate);
         match position(key).or(in_branch.filter(|_| has_unknown || has_no_name || has_aggregate)) {
             Some(position) => *key = number(position),
+            None if text_of(key).is_some() => return refuse_text(key),
             None if has_unknown => {
                 return plan_err!(
                     "{key} is not in the result, so it cannot be sorted by here; use {}",

@@ -31,10 +31,18 @@ fn keep_in(Cte { alias, query, .. }: &mut Cte) -> Result<()> {
             "{name} is recursive, so it takes no ORDER BY, LIMIT, BY NAME or WITH; write them outside it"
         );
     }
+    // A WITH of the repeated branch may give the recursion further names.
+    let mut names = vec![name.clone()];
+    if let SetExpr::Query(branch) = &**right {
+        for named in branch.with.iter().flat_map(|with| &with.cte_tables) {
+            let recurs = names.iter().any(|name| reads(&named.query, name));
+            names.extend(recurs.then(|| normalized(&named.alias.name)));
+        }
+    }
     let mut is_in_subquery = false;
     each_expression(right, |part| {
         if let Expr::Subquery(subquery) | Expr::Exists { subquery, .. } | Expr::InSubquery { subquery, .. } = part {
-            is_in_subquery |= reads(subquery, &name);
+            is_in_subquery |= names.iter().any(|name| reads(subquery, name));
         }
     });
     if is_in_subquery { plan_err!("{name} cannot read itself inside a subquery; join it in FROM") } else { Ok(()) }

@@ -6,11 +6,41 @@
 use std::collections::HashSet;
 
 use datafusion::common::{Result, plan_err};
-use datafusion::sql::sqlparser::ast::SelectItem;
+use datafusion::sql::sqlparser::ast::{SelectItem, SelectItemQualifiedWildcardKind as Qualifier};
 
 use super::using_joins::Sides;
+use crate::desugar::Level;
 use crate::error::suggest;
-use crate::syntax::{excluded_by, excluded_names, identifier, normalized, star_without};
+use crate::syntax::{excluded_by, excluded_names, identifier, last_name, normalized, star_without};
+
+/// Takes names such as `o.id` out of an EXCLUDE. Returns the tables without those columns, if there were any.
+pub fn exclude_by_table(sides: &Sides, level: &Level, item: &mut SelectItem) -> Result<Option<Sides>> {
+    let (own_table, options) = match item {
+        SelectItem::Wildcard(options) => (None, options),
+        SelectItem::QualifiedWildcard(table, options) => (Some(&*table), options),
+        _ => return Ok(None),
+    };
+    let (mut narrowed, mut bare) = (None, Vec::new());
+    for written in excluded_names(options) {
+        let parts: Vec<String> = written.0.iter().filter_map(|part| part.as_ident()).map(normalized).collect();
+        let Some((name, qualifier @ [_, ..])) = parts.split_last() else {
+            bare.push(last_name(written));
+            continue;
+        };
+        match (level.table(qualifier, |table| table.columns.contains(name))?, own_table) {
+            (Some(table), Some(own)) if *own == Qualifier::ObjectName(table.alias.clone().into()) => {
+                bare.push(name.clone())
+            }
+            (Some(_), None) if sides.shares(name) => {
+                return plan_err!("a join shares {name}, so write EXCLUDE ({name})");
+            }
+            (Some(table), None) => narrowed.get_or_insert_with(|| sides.clone()).hide(&table.alias, name),
+            _ => return plan_err!("there is no column named {written} to exclude"),
+        }
+    }
+    options.opt_exclude = star_without(&bare).opt_exclude;
+    Ok(narrowed)
+}
 
 pub fn check(sides: &Sides, item: &mut SelectItem) -> Result<()> {
     if !matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..)) {
@@ -18,9 +48,6 @@ pub fn check(sides: &Sides, item: &mut SelectItem) -> Result<()> {
     }
     let shown: Vec<String> = sides.outputs(item, None).into_iter().map(|output| output.name).collect();
     let (SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options)) = item else { return Ok(()) };
-    if excluded_names(options).any(|name| name.0.len() > 1) {
-        return plan_err!("EXCLUDE takes bare names; write t.* EXCLUDE (x) for one table's column");
-    }
     (options.opt_exclude, options.opt_except) = (star_without(&excluded_by(options)).opt_exclude, None);
     let mut replaced = HashSet::new();
     for replacement in options.opt_replace.iter_mut().flat_map(|all| &mut all.items) {

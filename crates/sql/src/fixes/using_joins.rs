@@ -15,7 +15,8 @@ use itertools::Itertools;
 
 use crate::desugar::{Level, Table};
 use crate::syntax::{
-    Naming, Output, column_name, excluded_by, fill, identifier, last_name, normalized, star_without, unbracketed,
+    Naming, Output, column_name, excluded_by, fill, identifier, is_unnamed_unnest, last_name, normalized, star_without,
+    unbracketed,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -52,7 +53,21 @@ pub fn shares_columns(tables: &mut TableWithJoins) -> bool {
         })
 }
 
+/// Refuses two lists of columns that are matched by name, if other engines would find a match that we do not.
+pub fn check_matches(left: &[String], right: &[String]) -> Result<()> {
+    if let Some(name) = left.iter().chain(right).find(|name| is_unnamed_unnest(name)) {
+        return plan_err!("{name} cannot be matched by name; give it an alias, or select its fields");
+    }
+    let mut pairs =
+        left.iter().filter(|it| !right.contains(it)).cartesian_product(right.iter().filter(|it| !left.contains(it)));
+    match pairs.find(|(one, other)| one.to_lowercase() == other.to_lowercase()) {
+        Some((one, other)) => plan_err!("\"{one}\" and \"{other}\" differ in case; give one of them an alias"),
+        None => Ok(()),
+    }
+}
+
 /// The tables of one FROM.
+#[derive(Clone)]
 pub struct Sides {
     /// Without USING or NATURAL, DataFusion is left to read `*`.
     are_written_out: bool,
@@ -61,6 +76,7 @@ pub struct Sides {
     columns: Vec<Column>,
 }
 
+#[derive(Clone)]
 struct Column {
     name: String,
     /// The table among whose columns it is shown.
@@ -100,6 +116,12 @@ impl Sides {
         self.columns.iter().any(|column| column.name == name)
     }
 
+    /// Keeps `*` from showing one table's column.
+    pub fn hide(&mut self, table: &Ident, name: &str) {
+        self.are_written_out = true;
+        self.columns.retain(|column| column.name != name || self.tables[column.table].alias != *table);
+    }
+
     pub fn shares(&self, name: &str) -> bool {
         self.are_written_out && self.columns.iter().any(|column| column.name == name && !column.shared.is_empty())
     }
@@ -126,9 +148,18 @@ impl Sides {
         let keys: Vec<String> = match constraint {
             JoinConstraint::Using(names) => names.iter().map(last_name).unique().collect(),
             JoinConstraint::Natural => {
+                let [first, mut names] = [&left, &right].map(|side| {
+                    self.columns.iter().filter(|it| side.contains(&it.table)).map(|it| it.name.clone()).collect_vec()
+                });
+                check_matches(&first, &names)?;
+                // A table that is not known has no columns, and is left for planning to report.
+                let are_known = !first.is_empty() && !names.is_empty();
+                names.retain(|name| first.contains(name));
+                if names.is_empty() && are_known {
+                    return plan_err!("the sides of this NATURAL JOIN share no column; write ON, or CROSS JOIN");
+                }
                 *constraint = JoinConstraint::None;
-                let names = self.columns.iter().filter(|it| right.contains(&it.table)).map(|it| it.name.clone());
-                names.filter(|name| !named(&left, name, &self.columns).is_empty()).collect()
+                names
             }
             _ => Vec::new(),
         };
@@ -175,7 +206,15 @@ impl Sides {
                 // DataFusion drops an alias that only repeats a column's name.
                 let is_column = self.has_column(&value) && column_name(&value).as_ref() == Some(&name);
                 let naming = if is_column { Naming::Column } else { Naming::Alias };
-                return vec![Output { name, value, naming, item: index, is_field: false, lost_alias: None }];
+                return vec![Output {
+                    name,
+                    value,
+                    naming,
+                    item: index,
+                    is_field: false,
+                    lost_alias: None,
+                    lost_name: None,
+                }];
             }
             SelectItem::Wildcard(options) => {
                 let is_own = |it: &Column| self.sources(it) == [self.own(it)];
@@ -192,14 +231,18 @@ impl Sides {
         let output = |(name, value, is_own): (&String, Expr, bool)| {
             let naming = if is_own && !replaced.contains_key(name) { Naming::Column } else { Naming::Alias };
             let value = replaced.get(name).map_or(value, |other| unbracketed(other).clone());
-            Output { name: name.clone(), value, naming, item: None, is_field: false, lost_alias: None }
+            Output { name: name.clone(), value, naming, item: None, is_field: false, lost_alias: None, lost_name: None }
         };
         shown.map(output).collect()
     }
 
     /// `*` becomes `a.* REPLACE (coalesce(a.k, b.k) AS k), b.* EXCLUDE (k)`.
     pub fn write_out_star(&self, item: SelectItem) -> Result<Vec<SelectItem>> {
-        let (SelectItem::Wildcard(options), true) = (&item, self.are_written_out) else { return Ok(vec![item]) };
+        let SelectItem::Wildcard(options) = &item else { return Ok(vec![item]) };
+        let is_repeated = |name: &String| self.columns.iter().filter(|column| column.name == *name).count() > 1;
+        if !self.are_written_out && !excluded_by(options).iter().any(is_repeated) {
+            return Ok(vec![item]);
+        }
         let (stars, outputs) = (self.stars(options)?, self.outputs(&item, None));
         let uses = outputs.iter().counts_by(|output| &output.name);
         if !outputs.iter().any(|output| output.naming == Naming::Alias && uses[&output.name] > 1) {
