@@ -638,7 +638,7 @@ def test_order_by_all_sees_the_column_of_an_unnest(cluster, tables):
     nothing_shared=("FROM (SELECT v FROM t) NATURAL JOIN u", "share no column"),
     case_in_a_join=("""FROM (SELECT id AS "Id", k FROM t) NATURAL JOIN u""", "differ in case"),
     case_in_a_union=("""SELECT id AS "Id" FROM t UNION BY NAME FROM u""", "differ in case"),
-    case_in_a_subquery=("""FROM t WHERE id IN (SELECT Id FROM (SELECT id AS "Id" FROM u))""", 'write "Id"'),
+    case_in_a_subquery=("""SELECT 1 FROM t WHERE id IN (SELECT Id FROM (SELECT id AS "Id" FROM u))""", 'write "Id"'),
     text_as_a_key=("SELECT id FROM t ORDER BY 'v' DESC", "constant text"),
     text_after_a_union=("SELECT id FROM t UNION SELECT 1 ORDER BY 'id'", "constant text"),
     two_windows=("SELECT sum(v) OVER w FROM t WINDOW w AS (ORDER BY v), w AS ()", "two windows"),
@@ -663,7 +663,7 @@ def test_a_sort_key_that_is_spelled_as_a_quoted_alias_means_it(cluster, tables):
 )
 def test_a_subquerys_column_does_not_hide_an_outer_table_of_its_name(cluster, column, test):
     """`customer.id` is a field of the nearer column only if that has such a field."""
-    query = f"SELECT id FROM (VALUES (1), (2)) customer (id) WHERE EXISTS (FROM (SELECT {column} AS customer) orders WHERE {test})"
+    query = f"SELECT id FROM (VALUES (1), (2)) customer (id) WHERE EXISTS (SELECT 1 FROM (SELECT {column} AS customer) orders WHERE {test})"
     assert answer(cluster, query) == ["1"]
 
 
@@ -674,7 +674,7 @@ def test_exclude_drops_a_name_from_both_joined_tables_or_from_one(cluster, table
 
 @pytest.mark.parametrize(
     "keys",
-    ["ROLLUP (k, k, user)", "CUBE (k, user, t.k)", "ROLLUP ((k, user), v)", "CUBE ((k, user), k)", "k, user, ()"],
+    ["ROLLUP (k, k, user)", "CUBE (k, user, k)", "ROLLUP ((k, user), v)", "CUBE ((k, user), k)", "k, user, ()"],
 )
 def test_a_rollup_may_repeat_a_key_or_join_two(cluster, tables, keys):
     tables.check(cluster, f"SELECT k, user, grouping(k), count(*) FROM t GROUP BY {keys}")

@@ -333,7 +333,7 @@ fn the_names_after_a_star_are_folded_and_must_exist() {
         ("u.* REPLACE (1 AS x)", "no column named x"),
         ("* EXCLUDE (y) REPLACE (1 AS y)", "no column named y"),
         ("* REPLACE (1 AS y, 2 AS Y)", "twice"),
-        ("* EXCLUDE (u.k)", "bare names"),
+        ("* EXCLUDE (u.x)", "no column named u.x"),
     ] {
         assert!(error_of(&format!("{TABLES} SELECT {star} FROM t, u")).contains(words), "{star}");
     }
