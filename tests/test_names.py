@@ -124,6 +124,7 @@ def test_a_table_with_a_schema_can_be_joined_with_using(cluster, tmp_path):
         "SELECT id FROM staff WHERE id IN (SELECT id FROM (SELECT unnest({'id': 1, 'n': 2})))",
         "Ambiguous",
     ),
+    an_earlier_table_or_an_outer_one=("SELECT (SELECT count(*) FROM staff s, (SELECT pay)) FROM staff", "Ambiguous"),
     a_table=("SELECT staff.id FROM staff, staff", "Ambiguous"),
     another_schema=("SELECT archive.staff.id FROM staff", "no column named"),
     after_a_union=("SELECT id FROM staff UNION ALL SELECT boss FROM staff ORDER BY pay", "not in the result"),
@@ -455,6 +456,7 @@ ROWS = "STORED AS JSON LOCATION 'rows.json'; SELECT * FROM t"
 @cases(
     "script, words",
     options_after_a_table=("SELECT n FROM './daily' WITH (version = 0)", "takes no options"),
+    text_on_two_lines=("SELECT 'Leeds, '\n'York'", "write ||"),
     isnull=("SELECT boss ISNULL FROM staff WHERE id = 2", "write IS NULL"),
     generated_column=(
         f"CREATE EXTERNAL TABLE t (n BIGINT, twice BIGINT GENERATED ALWAYS AS (n * 2)) {ROWS}",
@@ -783,6 +785,11 @@ SORTED = "(FROM t ORDER BY v DESC) s"
     three_branches=("SELECT 0.1 UNION ALL SELECT 0.2 UNION ALL (SELECT id::DECIMAL(20, 2) FROM t ORDER BY v)", None),
     united=("SELECT list(id) FROM ((SELECT id FROM t ORDER BY v) UNION ALL (SELECT id FROM u ORDER BY w DESC))", None),
     unnest=(f"SELECT id, unnest(l) FROM {SORTED} LIMIT 5", None),
+    but_not_a_window_with_keys=(f"SELECT id, rank() OVER (ORDER BY id) FROM {SORTED} LIMIT 3", None),
+    a_sorted_list=(
+        "SELECT id, list(e) FROM t, LATERAL (FROM unnest(l) a(e) ORDER BY e DESC) GROUP BY id ORDER BY id",
+        "SELECT id, [id + 1, id] FROM t ORDER BY id",
+    ),
     a_constant_order=(
         f"SELECT id, row_number() OVER (ORDER BY (SELECT NULL)), lag(id) OVER (ORDER BY 1) FROM {SORTED} ORDER BY id",
         None,

@@ -12,8 +12,8 @@ refuses what is not obeyed. `fixes/recursive_clauses.rs` keeps the clauses of a 
 those of one that does. Operators and units that the parser takes for aliases are refused.
 
 A later reading of calls and joins found more. A call that we respell lost its named arguments, so `log(100, base => 2)`
-was 2. The parser dropped the side of `trim(LEADING text, 'x')`, and took the `ANY` of `ANY JOIN` for an alias. These are
-refused too.
+was 2. The parser dropped the side of `trim(LEADING text, 'x')`, and took the `ANY` of `ANY JOIN` for an alias, as it did text
+that goes on in the quotes of the next line. These are refused too.
 
 **Cost.** Some scripts that ran are refused, such as a table declared with a CHECK.
 

@@ -4,7 +4,8 @@
 alias. A `NATURAL JOIN` passed over the fields of an `unnest`, and over `Id` beside `id`, and gave every pair. `id IN (SELECT Id
 FROM m)` read the outer row where `m` has `"Id"`. `AS "V" ... ORDER BY V` sorted by the input's `v`. With both sides' keys
 selected, `USING (k) ORDER BY k` sorted by the first. `ORDER BY 'name'` sorted nothing, and nor did `ORDER BY ALL` over
-`unnest(...)`. A window could be defined twice. A `WITH` query named `"public.u"` hid the table `public.u`.
+`unnest(...)`. A window could be defined twice. A `WITH` query named `"public.u"` hid the table `public.u`. In a subquery's FROM, a name that an earlier
+table there has was read from the outer row, where DuckDB reads that table.
 
 **Cause.** Binding and DataFusion each had their own name for a column without an alias. And a name that found no match was
 passed over, also where the user can only have meant one.

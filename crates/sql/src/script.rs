@@ -220,6 +220,7 @@ fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
     }
     interval_as_column(&mut tokens);
     refuse_bare_units(&tokens)?;
+    refuse_continued_text(&tokens)?;
     refuse_one_sided_trim_with_comma(&tokens)?;
     let mut statements = DFParserBuilder::new(tokens).build()?.parse_statements()?;
     statements.pop_front().map_or_else(refuse, Ok)
@@ -241,6 +242,21 @@ fn refuse_bare_units(tokens: &[TokenWithSpan]) -> DataFusionResult<()> {
             && !unit.value.to_lowercase().starts_with("day")
         {
             return plan_err!("write INTERVAL '{count} {unit}', or AS {unit} if that is an alias");
+        }
+    }
+    Ok(())
+}
+
+/// In standard SQL, text goes on in the quotes on the next line. The parser takes those for an alias.
+fn refuse_continued_text(tokens: &[TokenWithSpan]) -> DataFusionResult<()> {
+    let tokens = tokens.iter().filter(|it| !matches!(it.token, Token::Whitespace(_)));
+    let before_options =
+        tokens.take_while(|it| !matches!(&it.token, Token::Word(word) if word.keyword == Keyword::OPTIONS));
+    for (first, second) in before_options.tuple_windows() {
+        if let (Token::SingleQuotedString(_), Token::SingleQuotedString(_)) = (&first.token, &second.token)
+            && first.span.end.line < second.span.start.line
+        {
+            return plan_err!("write || or a comma between {first} and {second}");
         }
     }
     Ok(())

@@ -216,7 +216,7 @@ impl Walk<'_> {
             if let SelectItem::ExprWithAlias { expr, alias } = &syntax
                 && (level.is_used || column_name(expr) != Some(normalized(alias)))
             {
-                level.early_aliases.push(normalized(alias));
+                level.early_names.push(normalized(alias));
             }
             let item = |syntax| Item { syntax, text: text.clone(), column: column.clone(), varies: level.is_used };
             items.extend(sides.write_out_star(syntax)?.into_iter().map(item));
@@ -304,7 +304,7 @@ impl Walk<'_> {
                 (vec!["value".into()], alias, None)
             }
             TableFactor::Derived { subquery, lateral, alias, .. } => {
-                self.sight.levels.push(if *lateral { sides.level(0) } else { Level::default() });
+                self.sight.levels.push(sides.level(if *lateral { 0 } else { position }));
                 let columns = self.as_table(|walk| walk.query(subquery, None, Branch::Alone))?;
                 self.sight.levels.pop();
                 (columns, alias, None)

@@ -39,8 +39,9 @@ pub struct Level {
     pub inputs: HashMap<String, Option<Expr>>,
     /// The names of the output, which come after those of the input.
     pub aliases: Vec<String>,
-    /// The aliases that this clause cannot use yet. DuckDB would take them before an outer column, and PostgreSQL not.
-    pub early_aliases: Vec<String>,
+    /// The aliases and the columns that this clause cannot use yet. DuckDB would take them before an outer column, and
+    /// PostgreSQL not.
+    pub early_names: Vec<String>,
     /// Whether any name has been found here.
     pub is_used: bool,
 }
@@ -123,12 +124,12 @@ impl Sight {
 
     fn bind_nearest(&mut self, written: &[Ident], needs_table: bool) -> Result<Expr> {
         let parts = written.iter().map(normalized).collect_vec();
-        let mut may_be_nearer =
-            parts.len() == 1 && self.levels.last().is_some_and(|own| own.early_aliases.contains(&parts[0]));
+        let mut may_be_nearer = false;
         let mut nearer: Vec<&Level> = Vec::new();
         for (distance, level) in self.levels.iter_mut().rev().enumerate() {
             let Some((mut value, length)) = level.find(&parts, needs_table)? else {
-                may_be_nearer |= parts.len() == 1 && level.inputs.keys().any(|name| is_unnamed_unnest(name));
+                let has_fields = level.inputs.keys().any(|name| is_unnamed_unnest(name));
+                may_be_nearer |= parts.len() == 1 && (has_fields || level.early_names.contains(&parts[0]));
                 nearer.push(level);
                 continue;
             };

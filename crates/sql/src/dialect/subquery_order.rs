@@ -28,7 +28,6 @@ pub fn show(rows: LogicalPlan) -> Result<LogicalPlan> {
 pub fn hand_to_calls(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let wants_order = |call: &Expr| call.exists(|part| Ok(missing_order(&mut part.clone()).is_some())).unwrap_or(false);
     // Windows without keys leave the rows in their order, for a LIMIT or the result to see.
-    let is_keyless = |call: &Expr| matches!(call, Expr::WindowFunction(it) if it.params.partition_by.is_empty() && it.params.order_by.is_empty());
     let stays_sorted = matches!(&node, LogicalPlan::Window(step) if step.window_expr.iter().all(is_keyless));
     let input = match &node {
         LogicalPlan::Aggregate(step) if step.aggr_expr.iter().any(wants_order) => &step.input,
@@ -232,6 +231,10 @@ fn with_branches(rows: &LogicalPlan, branches: &mut dyn Iterator<Item = LogicalP
     Ok(LogicalPlan::Union(Union { inputs, schema }))
 }
 
+fn is_keyless(call: &Expr) -> bool {
+    matches!(call, Expr::WindowFunction(it) if it.params.partition_by.is_empty() && it.params.order_by.is_empty())
+}
+
 /// The order in which the step itself puts its rows.
 fn order_of(step: &LogicalPlan) -> Option<&[SortExpr]> {
     match step {
@@ -242,10 +245,12 @@ fn order_of(step: &LogicalPlan) -> Option<&[SortExpr]> {
 }
 
 /// Whether the rows come in a sort's order without further help. A subquery may become a join, which keeps no order.
+/// As in other engines, a window with keys puts its own order in the place of a subquery's.
 fn is_sorted(rows: &LogicalPlan) -> bool {
     let has_subquery =
         || rows.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop)).is_ok_and(|it| it == TreeNodeRecursion::Stop);
     order_of(rows).is_some()
+        || matches!(rows, LogicalPlan::Window(step) if !step.window_expr.iter().all(is_keyless))
         || (keeps_order(rows) || matches!(rows, LogicalPlan::Limit(_)))
             && !has_subquery()
             && is_sorted(rows.inputs()[0])

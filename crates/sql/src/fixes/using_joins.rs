@@ -136,7 +136,8 @@ impl Sides {
             Some(first_of(self.sources(nearest.into_iter().exactly_one().ok()?)))
         };
         let inputs = by_name.map(|(name, namesakes)| (name, value(namesakes))).collect();
-        Level { tables: self.tables[first..].to_vec(), inputs, ..Level::default() }
+        let early_names = self.columns.iter().filter(|it| it.table < first).map(|it| it.name.clone()).collect();
+        Level { tables: self.tables[first..].to_vec(), inputs, early_names, ..Level::default() }
     }
 
     /// Joins the tables from `left` on with those from `right` on, and leaves a constraint that shares no column.
