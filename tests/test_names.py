@@ -122,7 +122,7 @@ def test_a_table_with_a_schema_can_be_joined_with_using(cluster, tmp_path):
     two_columns_of_one_side=("SELECT * FROM edges a, edges b UNION BY NAME FROM edges", "two columns named src"),
     a_field_or_an_outer_column=(
         "SELECT id FROM staff WHERE id IN (SELECT id FROM (SELECT unnest({'id': 1, 'n': 2})))",
-        "Ambiguous",
+        "unnested struct",
     ),
     an_earlier_table_or_an_outer_one=("SELECT (SELECT count(*) FROM staff s, (SELECT pay)) FROM staff", "Ambiguous"),
     a_table=("SELECT staff.id FROM staff, staff", "Ambiguous"),
@@ -621,6 +621,9 @@ def test_everyday_uses_of_names_and_orders_are_answered(cluster, tables, query):
         "SELECT k, max(id) FROM t GROUP BY k UNION ALL BY NAME SELECT max(id), k FROM u GROUP BY k",
         """SELECT "sum(v)" FROM (SELECT k, sum(v) FROM t GROUP BY k)""",
         "FROM (SELECT *, sum(v) OVER (), 1, 1, 'a', 'A' FROM (SELECT v, sum(v) OVER () FROM t))",
+        "SELECT k FROM (SELECT -w AS k, o.* FROM u, (SELECT k, unnest(l) FROM t) o)",
+        "SELECT b FROM (SELECT unnest(u), v FROM t) x (a, b, c)",
+        "SELECT id::INT, k + 1, (SELECT 1) FROM t UNION ALL BY NAME SELECT (k + 1), CAST(id AS INT), (SELECT 2) FROM u",
         "CREATE OR REPLACE VIEW pairs AS FROM t JOIN u ON t.id = u.id; SELECT k, w FROM pairs",
     ],
 )
@@ -634,9 +637,11 @@ def test_order_by_all_sees_the_column_of_an_unnest(cluster, tables):
 
 @cases(
     "query, words",
-    fields_in_a_join=("FROM (SELECT v AS w, unnest(u) FROM t) NATURAL JOIN u", "cannot be matched by name"),
-    fields_in_a_union=("SELECT unnest(u) FROM t UNION BY NAME FROM u", "cannot be matched by name"),
-    fields_in_a_star=("SELECT k FROM (SELECT -w AS k, o.* FROM u, (SELECT k, unnest(l) FROM t) o)", "needs an alias"),
+    fields_in_a_join=("FROM (SELECT v AS w, unnest(u) FROM t) NATURAL JOIN u", "unnested struct"),
+    fields_with_an_alias=("FROM (SELECT v AS w, unnest(u) AS z FROM t) NATURAL JOIN u", "unnested struct"),
+    fields_in_a_union=("SELECT unnest(u) FROM t UNION BY NAME FROM u", "unnested struct"),
+    fields_in_a_view=("CREATE VIEW flat AS SELECT unnest(u), id FROM t; SELECT id FROM flat", "unnested struct"),
+    numbered_names=("FROM (SELECT t.k, o.k FROM t, u o) NATURAL JOIN (SELECT k, w AS k FROM u)", "in one sign"),
     nothing_shared=("FROM (SELECT v FROM t) NATURAL JOIN u", "share no column"),
     case_in_a_join=("""FROM (SELECT id AS "Id", k FROM t) NATURAL JOIN u""", "differ in case"),
     case_in_a_union=("""SELECT id AS "Id" FROM t UNION BY NAME FROM u""", "differ in case"),

@@ -11,8 +11,9 @@ table there has was read from the outer row, where DuckDB reads that table.
 passed over, also where the user can only have meant one.
 
 **Fix.** In a subquery, a view or a `BY NAME`, each expression is given its text as an alias, so there is one name. A `WITH` query
-whose name DataFusion would misread or refuse is given another. Between two selected namesakes the input decides. The fields of
-an unnested struct are known only by their types, so matching them is refused, as are the other near misses.
+whose name DataFusion would misread or refuse is given another. Between two selected namesakes the input decides. The other
+near misses are refused. So is the `unnest` of a struct in such a place, since only types tell its columns. Refusing just the
+`NATURAL JOIN` over it was not enough: an alias hid it, and its fields were also missed by subqueries and by positions.
 
 **Cost.** Those refusals, and that of a `NATURAL JOIN` without a shared column. Selected through a subquery or a view, `sum(v)` is
 now named `sum(v)` and not `sum(t.v)`, also in the table that a COPY writes. The column of `FROM unnest(...)` is named `unnest`.

@@ -35,7 +35,7 @@ use reweave_tables::{Definition, Table};
 use crate::diagnostics::diagnose;
 use crate::dialect::typing::Typing;
 use crate::error::suggest;
-use crate::fixes::{self, ambiguous_call_names, unique_keys, unnamed_subqueries};
+use crate::fixes::{self, ambiguous_call_names, unique_keys, unnamed_subqueries, unnested_structs};
 use crate::information_schema::{Listing, in_full};
 use crate::limits::lifted_for;
 use crate::macros::Macros;
@@ -439,8 +439,12 @@ impl ContextProvider for StatementScope<'_> {
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
         static PLANNERS: LazyLock<Vec<Arc<dyn ExprPlanner>>> = LazyLock::new(|| {
-            let ours: [Arc<dyn ExprPlanner>; 3] =
-                [Arc::new(desugar::FieldOrOuterColumn), Arc::new(ambiguous_call_names::SpellOut), Arc::new(Typing)];
+            let ours: [Arc<dyn ExprPlanner>; 4] = [
+                Arc::new(desugar::FieldOrOuterColumn),
+                Arc::new(unnested_structs::RefuseMarked),
+                Arc::new(ambiguous_call_names::SpellOut),
+                Arc::new(Typing),
+            ];
             [&ours, reweave_functions::session_state().expr_planners()].concat()
         });
         &PLANNERS

@@ -129,12 +129,6 @@ pub fn is_call_of(expr: &Expr, functions: &[&str]) -> bool {
     matches!(expr, Expr::Function(call) if functions.contains(&name_of_call(call).as_str()))
 }
 
-/// Whether a column's name is that of an `unnest` without an alias. If that is of a struct, its fields are columns whose
-/// names only their types would tell.
-pub fn is_unnamed_unnest(name: &str) -> bool {
-    name.to_lowercase().starts_with("unnest(")
-}
-
 pub fn is_by_name(quantifier: &SetQuantifier) -> bool {
     matches!(quantifier, SetQuantifier::ByName | SetQuantifier::AllByName | SetQuantifier::DistinctByName)
 }

@@ -18,16 +18,16 @@ use itertools::Itertools;
 use super::sight::{Level, Sight, Table};
 use crate::fixes::duplicate_names::{self, Branch, Item};
 use crate::fixes::using_joins::{self, Sides};
-use crate::fixes::{group_by_keys, order_by_names, star_options, unnamed_subqueries};
+use crate::fixes::{group_by_keys, order_by_names, star_options, unnamed_subqueries, unnested_structs};
 use crate::syntax::{
     Naming, Output, column_name, each_own_expression, identifier, is_by_name, last_name, normalized, position,
-    query_of, select_from, text_of, with_subquery,
+    query_of, select_from, text_of, unbracketed, with_subquery,
 };
 
 /// The columns of a table or view. An unknown one has none.
 pub type Declared<'a> = &'a dyn Fn(&ObjectName) -> Result<Vec<String>>;
 
-/// Returns the names of the query's columns. Unless it `is_result`, it is a view.
+/// Returns the names of the query's columns. They are only shown if it `is_result`.
 ///
 /// A table may share its name with one further out, unless a subquery reads that one, which a first walk finds out. To
 /// rename every such table would hide from the stage planner that two parts of a query are the same.
@@ -74,7 +74,7 @@ impl Walk<'_> {
             }
             for named in &mut with.cte_tables {
                 let itself = with.recursive.then_some(&named.alias);
-                let columns = self.as_table(|walk| walk.query(&mut named.query, itself, branch))?;
+                let columns = self.as_table(Some(&named.alias), |walk| walk.query(&mut named.query, itself, branch))?;
                 named.alias.name = self.define(&named.alias, columns);
             }
         }
@@ -94,9 +94,9 @@ impl Walk<'_> {
         Ok(columns)
     }
 
-    /// Walks a query whose columns another finds by their names.
-    fn as_table<T>(&mut self, walk: impl FnOnce(&mut Self) -> T) -> T {
-        let was_result = std::mem::replace(&mut self.is_result, false);
+    /// Walks a query whose columns another finds by their names, unless its alias gives them others.
+    fn as_table<T>(&mut self, alias: Option<&TableAlias>, walk: impl FnOnce(&mut Self) -> T) -> T {
+        let was_result = std::mem::replace(&mut self.is_result, alias.is_some_and(|it| !it.columns.is_empty()));
         let outcome = walk(self);
         self.is_result = was_result;
         outcome
@@ -161,7 +161,7 @@ impl Walk<'_> {
         select.from.iter_mut().try_for_each(|tables| self.joins(tables, &mut sides))?;
         let mut level = sides.level(0);
         let items = self.items(std::mem::take(&mut select.projection), &sides, &mut level)?;
-        let mut items = duplicate_names::write_out_later_stars(items, &sides, branch, self.is_result)?;
+        let mut items = duplicate_names::write_out_later_stars(items, &sides, branch);
         self.expressions(&mut select.selection, &mut level)?;
         group_by_keys::spell_out_all(select, &mut items);
         let outputs = duplicate_names::name_items(&mut items, &sides, branch, order.is_some(), self.is_result);
@@ -189,6 +189,9 @@ impl Walk<'_> {
 
         let moved = self.sort_keys(select, order, &outputs, &mut level)?;
         duplicate_names::tell_apart(select, order, &level);
+        if !self.is_result {
+            unnested_structs::mark(&mut select.projection);
+        }
         order_by_names::hide(select, moved)?;
         let name = |it: Output| if it.naming == Naming::Text { it.name.to_lowercase() } else { it.name };
         Ok(outputs.into_iter().map(name).collect())
@@ -208,7 +211,8 @@ impl Walk<'_> {
             let sides = narrowed.as_ref().unwrap_or(sides);
             star_options::check(sides, &mut syntax)?;
             let (text, column) = match &syntax {
-                SelectItem::UnnamedExpr(expr) => (expr.to_string(), column_name(expr)),
+                SelectItem::UnnamedExpr(expr) if self.is_result => (expr.to_string(), column_name(expr)),
+                SelectItem::UnnamedExpr(expr) => (plain_text(expr), column_name(expr)),
                 _ => Default::default(),
             };
             level.is_used = false;
@@ -305,7 +309,7 @@ impl Walk<'_> {
             }
             TableFactor::Derived { subquery, lateral, alias, .. } => {
                 self.sight.levels.push(sides.level(if *lateral { 0 } else { position }));
-                let columns = self.as_table(|walk| walk.query(subquery, None, Branch::Alone))?;
+                let columns = self.as_table(alias.as_ref(), |walk| walk.query(subquery, None, Branch::Alone))?;
                 self.sight.levels.pop();
                 (columns, alias, None)
             }
@@ -376,6 +380,17 @@ impl Walk<'_> {
         }
         Ok(())
     }
+}
+
+/// The text by which an item is matched with another, whichever way its casts are spelled.
+fn plain_text(expr: &Expr) -> String {
+    let mut plain = unbracketed(expr).clone();
+    each_own_expression(&mut plain, |part| {
+        if let Expr::Cast { kind: kind @ CastKind::DoubleColon, .. } = part {
+            *kind = CastKind::Cast
+        }
+    });
+    plain.to_string()
 }
 
 fn table_alias(name: &str) -> TableAlias {

@@ -33,7 +33,7 @@ pub fn rewrite(statement: &mut Statement, declared: columns::Declared, labels: &
     sql.visit(&mut BeforeNames).break_value().map_or(Ok(()), Err)?;
     let columns = match &mut **sql {
         Sql::Query(query) => columns::resolve(query, declared, true)?,
-        Sql::CreateView(view) => match columns::resolve(&mut view.query, declared, false)? {
+        Sql::CreateView(view) => match columns::resolve(&mut view.query, declared, !view.columns.is_empty())? {
             own if view.columns.is_empty() && own.iter().all_unique() => own,
             own if view.columns.is_empty() => {
                 let names = columns::renamed(own, None);

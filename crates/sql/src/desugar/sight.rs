@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast::{AccessExpr, BinaryOperator, Expr, Function
 use itertools::Itertools;
 
 use crate::information_schema::in_full;
-use crate::syntax::{ambiguous, each_expression, identifier, is_unnamed_unnest, normalized};
+use crate::syntax::{ambiguous, each_expression, identifier, normalized};
 
 /// A table in a FROM.
 #[derive(Clone)]
@@ -128,8 +128,7 @@ impl Sight {
         let mut nearer: Vec<&Level> = Vec::new();
         for (distance, level) in self.levels.iter_mut().rev().enumerate() {
             let Some((mut value, length)) = level.find(&parts, needs_table)? else {
-                let has_fields = level.inputs.keys().any(|name| is_unnamed_unnest(name));
-                may_be_nearer |= parts.len() == 1 && (has_fields || level.early_names.contains(&parts[0]));
+                may_be_nearer |= parts.len() == 1 && level.early_names.contains(&parts[0]);
                 nearer.push(level);
                 continue;
             };

@@ -8,7 +8,7 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr as Value, lit};
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, FunctionArgumentClause, FunctionArguments, GroupByExpr, OrderBy, Select, SelectItem, WindowType,
@@ -19,7 +19,7 @@ use super::{group_by_keys, order_by_names};
 use crate::desugar::Level;
 use crate::syntax::{
     Naming, Output, bare_name, column_name, each_own_expression, fill, has_part, has_subquery, identifier, is_call_of,
-    is_unnamed_unnest, normalized, plain_arguments, position, take, unbracketed,
+    normalized, plain_arguments, position, take, unbracketed,
 };
 
 const UNNEST: &[&str] = &["unnest", "unnest_outer"];
@@ -45,7 +45,7 @@ pub struct Item {
 }
 
 /// Writes out each `*` that shows a namesake of an earlier item, since no column of a `*` can be given another name.
-pub fn write_out_later_stars(items: Vec<Item>, sides: &Sides, branch: Branch, is_result: bool) -> Result<Vec<Item>> {
+pub fn write_out_later_stars(items: Vec<Item>, sides: &Sides, branch: Branch) -> Vec<Item> {
     let (mut written, mut earlier) = (Vec::new(), Vec::<(String, Expr, bool)>::new());
     for item in items {
         let shown = sides.outputs(&item.syntax, None);
@@ -63,11 +63,6 @@ pub fn write_out_later_stars(items: Vec<Item>, sides: &Sides, branch: Branch, is
                 earlier.extend(shown.into_iter().map(|it| (it.name, it.value, it.naming == Naming::Column)))
             }
             _ if !shown.iter().any(gives_way) => {}
-            _ if let Some(Output { name, .. }) = shown.iter().find(|output| is_unnamed_unnest(&output.name)) => {
-                if !is_result {
-                    return plan_err!("this * repeats a name, so {name} needs an alias");
-                }
-            }
             _ => {
                 written.extend(shown.into_iter().map(|Output { name, value, .. }| Item {
                     syntax: SelectItem::UnnamedExpr(value),
@@ -80,7 +75,7 @@ pub fn write_out_later_stars(items: Vec<Item>, sides: &Sides, branch: Branch, is
         }
         written.push(item);
     }
-    Ok(written)
+    written
 }
 
 /// Gives an alias to each item whose name would be wrong or taken, and returns the SELECT's columns. As in DuckDB, the
@@ -131,9 +126,9 @@ pub fn name_items(items: &mut [Item], sides: &Sides, branch: Branch, is_sorted: 
                 }
             }
             // DataFusion names a subquery for its column, or only for its kind.
-            None if !(is_alone && is_result) && has_subquery(expr) => (numbered("subquery"), Naming::Alias),
-            None if !computed.insert(name_of(expr)) => (numbered(&item.text), Naming::Alias),
-            None if !is_result && !is_call_of(&value, UNNEST) => match item.text.to_lowercase() {
+            None if is_result && !is_alone && has_subquery(expr) => (numbered("subquery"), Naming::Alias),
+            None if is_result && !computed.insert(name_of(expr)) => (numbered(&item.text), Naming::Alias),
+            None if !is_result => match item.text.to_lowercase() {
                 name if seen.contains_key(&name) => (numbered(&name), Naming::Alias),
                 name => (name, Naming::Alias),
             },

@@ -40,6 +40,7 @@ pub mod star_options;
 pub mod type_of_round;
 pub mod unique_keys;
 pub mod unnamed_subqueries;
+pub mod unnested_structs;
 pub mod using_joins;
 pub mod values_under_nulls;
 pub mod window_arguments;

@@ -21,8 +21,7 @@ use super::group_by_keys::is_aggregate;
 use crate::desugar::Level;
 use crate::syntax::{
     Naming, Output, ambiguous, bare_name, column_name, each_own_expression, fill, has_part, has_subquery, identifier,
-    is_by_name, is_call_of, is_unnamed_unnest, normalized, number, parser, position, query_of, take, text_of,
-    unbracketed, with_subquery,
+    is_by_name, is_call_of, normalized, number, parser, position, query_of, take, text_of, unbracketed, with_subquery,
 };
 
 pub fn keys(order: &mut Option<OrderBy>) -> &mut [OrderByExpr] {
@@ -37,7 +36,7 @@ pub fn keys(order: &mut Option<OrderBy>) -> &mut [OrderByExpr] {
 pub fn spell_out_all(order: &mut Option<OrderBy>, outputs: &[Output]) {
     if let Some(OrderBy { kind, .. }) = order
         && let OrderByKind::All(options) = *kind
-        && !outputs.iter().any(|output| is_unnamed_unnest(&output.name))
+        && !outputs.iter().any(|output| output.naming == Naming::Text && is_call_of(&output.value, &["unnest"]))
     {
         let key = |position| OrderByExpr { expr: number(position), options, with_fill: None };
         *kind = OrderByKind::Expressions((1..=outputs.len()).map(key).collect());

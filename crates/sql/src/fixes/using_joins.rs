@@ -15,8 +15,7 @@ use itertools::Itertools;
 
 use crate::desugar::{Level, Table};
 use crate::syntax::{
-    Naming, Output, column_name, excluded_by, fill, identifier, is_unnamed_unnest, last_name, normalized, star_without,
-    unbracketed,
+    Naming, Output, column_name, excluded_by, fill, identifier, last_name, normalized, star_without, unbracketed,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -55,13 +54,14 @@ pub fn shares_columns(tables: &mut TableWithJoins) -> bool {
 
 /// Refuses two lists of columns that are matched by name, if other engines would find a match that we do not.
 pub fn check_matches(left: &[String], right: &[String]) -> Result<()> {
-    if let Some(name) = left.iter().chain(right).find(|name| is_unnamed_unnest(name)) {
-        return plan_err!("{name} cannot be matched by name; give it an alias, or select its fields");
-    }
+    // DuckDB calls a subquery's second `k` not `k:1`, but `k_1`.
+    let loosely = |name: &str| name.to_lowercase().replace(':', "_");
     let mut pairs =
         left.iter().filter(|it| !right.contains(it)).cartesian_product(right.iter().filter(|it| !left.contains(it)));
-    match pairs.find(|(one, other)| one.to_lowercase() == other.to_lowercase()) {
-        Some((one, other)) => plan_err!("\"{one}\" and \"{other}\" differ in case; give one of them an alias"),
+    match pairs.find(|(one, other)| loosely(one) == loosely(other)) {
+        Some((one, other)) => {
+            plan_err!("\"{one}\" and \"{other}\" differ in case or in one sign; give one of them an alias")
+        }
         None => Ok(()),
     }
 }
