@@ -176,7 +176,6 @@ fn translate_from_spark(part: &mut ast::Expr) -> Result<()> {
         {
             return plan_err!("a DECIMAL without a size has no fraction in Spark");
         }
-        ast::Expr::Cast { data_type: ast::DataType::Bytea, .. } => return plan_err!("Spark has no type BYTEA"),
         ast::Expr::Trim { trim_characters: Some(_), .. } => return plan_err!("Spark swaps the arguments of {part}"),
         ast::Expr::Extract { field, .. } => field.to_string(),
         ast::Expr::Function(call) => match (&*name_of_call(call), &mut plain_arguments(&mut call.args)[..]) {
