@@ -7,6 +7,10 @@
 **Fix.** Where the two ends of a wait are otherwise equal, the one is blamed that has kept several peers waiting before and has never moved
 more since. Without such a past no fix is possible: a slow link between two workers gives the same heartbeats whichever end is at fault.
 
+**Still open.** In 3 of 20,000 further seeds a third worker was lost, and the sound one of the last two was blamed all the same. The sick one
+had had trouble with the lost one too, but the scheduler forgets trouble with a peer that has gone, since that peer may have been its cause
+(`the_sound_one_of_the_last_two_workers_is_not_blamed_for_their_slow_link`).
+
 **Cost.** None known.
 
 **Tests.** `a_sound_source_is_not_blamed_for_a_sick_reader`.

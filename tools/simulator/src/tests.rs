@@ -116,6 +116,13 @@ fn a_sound_source_is_not_blamed_for_a_sick_reader() {
     run(&seeds::setup(1_022_543)).unwrap();
 }
 
+/// A known issue, so this is expected to fail. The third worker is lost before the sick one has been measured as slow.
+#[test]
+#[should_panic(expected = "reran the output of a sound worker")]
+fn the_sound_one_of_the_last_two_workers_is_not_blamed_for_their_slow_link() {
+    run(&seeds::setup(1_102_196)).unwrap();
+}
+
 /// A slow worker is excluded twice, and then stalls for 4 s.
 #[test]
 fn a_stall_on_probation_is_not_waited_out() {
