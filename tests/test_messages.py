@@ -8,7 +8,7 @@ from harness import REWEAVE, Cluster, free_address, reweave
 from harness.processes import Process, environment
 
 FILES = {"r.csv": "name,delay\nNA,99\nb,NA\nc,1301\n", "semi.csv": "a;b\n1;2\n", "x.zip": "PK", "x.tsv": "a\tb\n"}
-FILES |= {"days.csv": "day\n2012/01/31\n", "latin.csv": "a\ncafé\n", "array.json": '[\n{"a": 1},\n{"a": 2}\n]\n'}
+FILES |= {"days.csv": "day\n31/01/2012\n", "latin.csv": "a\ncafé\n", "array.json": '[\n{"a": 1},\n{"a": 2}\n]\n'}
 DECLARE = "CREATE EXTERNAL TABLE t {} STORED AS CSV LOCATION 'r.csv' {}; SELECT * FROM t"
 
 
