@@ -7,6 +7,7 @@ import datetime
 from random import Random
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
@@ -145,7 +146,9 @@ def test_an_index_that_cannot_help_is_not_requested(tmp_path, s3, rows):
 def delta(rows, tmp_path_factory):
     """Twenty files, in the order of `id`."""
     folder, db = tmp_path_factory.mktemp("delta"), connect()
-    rows = rows.set_column(2, "at", rows["at"].cast(pa.timestamp("us", "UTC")))
+    # Bounds from before 1973 are widened by a minute, so that a key at the edge of a file would keep its neighbour.
+    times = pc.add(rows["at"], FIRST_DAY - datetime.date(1970, 1, 1))
+    rows = rows.set_column(2, "at", times.cast(pa.timestamp("us", "UTC")))
     for start in range(0, ROWS, ROWS // 20):
         write_deltalake(folder / "t", rows.slice(start, ROWS // 20), mode="append")
     few = (
