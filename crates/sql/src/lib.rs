@@ -50,7 +50,7 @@ pub use information_schema::{CATALOG as DEFAULT_CATALOG, Listing, SCHEMA as DEFA
 pub use placeholders::{Description, bind, describe};
 pub use plans::is_materialized;
 pub use reweave_tables::unshared;
-pub use rules::failures::{guarded, lenient, may_fail, or_null, original_of_lenient};
+pub use rules::failures::{guarded, lenient, may_fail, may_only_overflow, or_null, original_of_lenient};
 use scan::Pinned;
 pub use scan::{predicate_of, scanned_table, scans_text};
 use scope::Scope;

@@ -15,7 +15,7 @@ use datafusion::logical_expr::utils::{
 };
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Filter, Join, LogicalPlan, Operator, binary_expr};
 use itertools::Itertools;
-use reweave_sql::{may_fail, or_null, original_of_lenient};
+use reweave_sql::{may_fail, may_only_overflow, or_null, original_of_lenient};
 
 use crate::Planner;
 use crate::fragment::Fragment;
@@ -90,7 +90,10 @@ impl RiskyKeys {
         for mut key in risky.into_iter().map(<[Expr; 2]>::from) {
             for (side, value) in key.iter_mut().enumerate().filter(|(side, value)| may_fail(value, sides[*side])) {
                 let bare = std::mem::take(value).unalias();
-                fails[side].push(or_null(&bare.clone().is_null(), sides[side])?.is_null());
+                // A value that does not fit equals none that does. The left side's test finds any other partner.
+                if !(side == 1 && takes_equalities && may_only_overflow(&bare, sides[side])) {
+                    fails[side].push(or_null(&bare.clone().is_null(), sides[side])?.is_null());
+                }
                 *value = or_null(&bare, sides[side])?;
             }
             on.push(key.into());

@@ -78,11 +78,19 @@ pub fn original_of_lenient(copy: &Expr) -> Option<&Expr> {
 pub fn without_overflow(condition: &Expr, schema: &DFSchema) -> Option<Expr> {
     let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else { return None };
     let (risky, safe) = if may_fail(left, schema) { (left, right) } else { (right, left) };
-    let data_type = risky.get_type(schema).ok()?;
-    let operands = match &**risky {
+    let is_pair = risky.any_column_refs() && safe.any_column_refs() && !may_fail(safe, schema);
+    if !is_pair || !may_only_overflow(risky, schema) {
+        return None;
+    }
+    Some((**safe).clone().eq(or_null(risky, schema).ok()?))
+}
+
+/// Whether the value may fail, and only by a last step whose result does not fit its type.
+pub fn may_only_overflow(value: &Expr, schema: &DFSchema) -> bool {
+    let operands = match value {
         // Outside UTC, a time can also fall into a gap of the clock.
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right })
-            if keeps_every_value(&DataType::Date32, &data_type) =>
+            if value.get_type(schema).is_ok_and(|it| keeps_every_value(&DataType::Date32, &it)) =>
         {
             vec![&**left, right]
         }
@@ -91,13 +99,9 @@ pub fn without_overflow(condition: &Expr, schema: &DFSchema) -> Option<Expr> {
         {
             call.args.iter().collect()
         }
-        _ => return None,
+        _ => return false,
     };
-    let is_pair = risky.any_column_refs() && safe.any_column_refs() && may_fail(risky, schema);
-    if !is_pair || operands.into_iter().chain([&**safe]).any(|part| may_fail(part, schema)) {
-        return None;
-    }
-    Some((**safe).clone().eq(or_null(risky, schema).ok()?))
+    may_fail(value, schema) && !operands.into_iter().any(|part| may_fail(part, schema))
 }
 
 /// The value, or NULL where it fails.
