@@ -247,6 +247,17 @@ def test_a_folder_in_the_location_gives_a_declared_column_its_value(rows, tmp_pa
     assert rows(table + "SELECT v FROM t WHERE day = '2027-01-04'") == [(4,)]
 
 
+@pytest.mark.parametrize("format", ["PARQUET", "JSON"])
+def test_one_odd_folder_in_the_location_does_not_cost_the_others_their_values(rows, error, tmp_path, format):
+    """A filter on the day would otherwise find no row in any of them."""
+    for day in ("2027-01-04", "2027-01-04_old"):
+        file = tmp_path / f"day={day}/a"
+        write_parquet(file, v=[1]) if format == "PARQUET" else write(file, '{"v": 1}')
+    table = declared("v INT, day DATE", format, "day=2027-01-{04,04_old}/")
+    assert "day=2027-01-04_old/a" in error(table + "SELECT v FROM t WHERE day = '2027-01-04'")
+    assert rows(table + "SELECT v FROM t") == [(1,), (1,)]
+
+
 def test_a_folders_time_may_lack_its_seconds(rows, tmp_path):
     write(tmp_path / "t/at=2027-01-04 10%3A30/a.json", '{"v": 1}')
     assert rows(declared("v INT, at TIMESTAMP", "JSON") + "SELECT at FROM t") == [(datetime(2027, 1, 4, 10, 30),)]
@@ -288,6 +299,15 @@ def test_a_declared_type_makes_no_time_of_a_number(error, tmp_path, stored, kind
 def test_a_declared_type_is_the_cast_that_a_query_makes(rows, tmp_path, stored, kind):
     write_parquet(tmp_path / "t/a.parquet", v=stored)
     assert rows(declared(f"v {kind}", "PARQUET") + "SELECT v FROM t") == rows(f"SELECT v::{kind} FROM 't/'")
+
+
+@pytest.mark.parametrize("stored", [pa.int32(), pa.float64()], ids=["DuckDB", "pandas"])
+def test_a_column_without_values_may_be_stored_as_any_type(rows, tmp_path, stored):
+    """On a day when nothing was delivered, a writer has no value to tell it that the column is of times."""
+    nulls = pa.array([None], stored)
+    write_parquet(tmp_path / "t/a.parquet", at=nulls, day=nulls, days=pa.array([[]], pa.list_(stored)), s=nulls)
+    table = declared("at TIMESTAMP, day DATE, days DATE[], s STRUCT<n INT>", "PARQUET")
+    assert rows(table + "SELECT * FROM t WHERE day IS NULL") == [(None, None, [], None)]
 
 
 def test_numbers_are_inferred_from_lines_that_end_in_a_delimiter(rows, tmp_path):

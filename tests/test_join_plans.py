@@ -120,6 +120,25 @@ def test_exists_with_one_inequality_does_not_pair_the_rows_of_a_hot_key(cluster,
     ]
 
 
+@pytest.mark.parametrize(
+    "inner, outer",
+    [
+        ("lpad(value::VARCHAR, 6, '0')::BYTEA", "{}"),
+        ("to_timestamp_micros(value)::TIME", "{}"),
+        ("to_timestamp_micros(value) - TIMESTAMP '1970-01-01'", "{}"),
+        ("to_timestamp_micros(value)::TIMESTAMP", "{}::TIMESTAMPTZ"),
+        ("to_timestamp_micros(value)::TIMESTAMP", "{}::TIMESTAMP(9)"),
+    ],
+    ids=["bytes", "times of day", "durations", "beside a zone", "beside nanoseconds"],
+)
+def test_exists_with_one_inequality_does_not_pair_rows_of_other_types_either(cluster, inner, outer):
+    """A Parquet UUID is bytes, Spark's timestamps have a zone, and those of pandas have nanoseconds."""
+    rows = f"SELECT value % 2 AS k, {inner} AS v, {outer.format(inner)} AS w FROM range(1000000)"
+    later = "SELECT 1 FROM t b WHERE b.k = a.k AND b.v > a.w"
+    query = f"WITH t AS MATERIALIZED ({rows}) SELECT count(*) AS n FROM t a WHERE NOT EXISTS ({later})"
+    assert cluster.query(query).rows["n"].to_pylist() == [2]
+
+
 @pytest.fixture(scope="module")
 def mixed(tmp_path_factory):
     floats = "(['nan', '-nan', '-0.0', '0', 'inf', '-inf', '1', NULL])[1 + i * i // 7 % 8]::DOUBLE"

@@ -1,16 +1,19 @@
 """A table is all of its files, each once. What cannot be listed or read as a file fails the job, and is named."""
 
 import errno
+import gzip
 import hashlib
 import http.server
 import os
 import re
 import shutil
 import subprocess
+import tempfile
 import threading
 import time
 import urllib.parse
 from contextlib import contextmanager
+from pathlib import Path
 
 import deltalake
 import pyarrow as pa
@@ -327,6 +330,42 @@ def test_other_permissions_do_not_hide_a_rewrite(tmp_path, megabytes):
         file.chmod(0o600)
 
     result = run_around(change, tmp_path, "SELECT max(n) FROM 'a.csv'")
+    assert result.code == FAILED and "a.csv: the file has changed" in result.stderr
+
+
+def test_a_rewrite_is_noticed_in_a_file_that_ends_in_its_own_checksum(tmp_path):
+    """These two files have the same size and the same CRC-32."""
+    first, second = (gzip.compress(text, compresslevel=0, mtime=0) for text in (b"n\n1\n", b"n\n2\n"))
+    (file := tmp_path / "a.csv.gz").write_bytes(first)
+    result = run_around(lambda: file.write_bytes(second), tmp_path, "SELECT n FROM 'a.csv.gz'")
+    assert result.code == FAILED and "a.csv.gz: the file has changed" in result.stderr
+
+
+@pytest.mark.skipif(not os.access("/dev/shm", os.W_OK), reason="needs a file system that is on no disk")
+def test_a_folder_that_is_swapped_for_its_twin_is_noticed(tmp_path):
+    """Moving a folder leaves its files' times alone, and files that are written at once have the same ones."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        for attempt in range(100):
+            files = [Path(folder, f"{attempt}/{name}/a.csv") for name in ("current", "next")]
+            for file in files:
+                write(file, "n\n")
+            time.sleep(0.02)
+            # Python's own `open` would ask for a file's times, after which Linux gives it finer ones.
+            for number, file in enumerate(files):
+                descriptor = os.open(file, os.O_WRONLY | os.O_APPEND)
+                os.write(descriptor, b"%d\n" % number)
+                os.close(descriptor)
+            if len({(file.stat().st_mtime_ns, file.stat().st_ctime_ns) for file in files}) == 1:
+                break
+        else:
+            pytest.skip("no two files got the same times")
+        current, following = (file.parent for file in files)
+
+        def swap():
+            current.rename(current.with_name("old"))
+            following.rename(current)
+
+        result = run_around(swap, tmp_path, f"SELECT n FROM '{current}/'")
     assert result.code == FAILED and "a.csv: the file has changed" in result.stderr
 
 

@@ -5,7 +5,7 @@
 **Cause.** A local file's version held its inode and the time of its last change. That time is the only trace of a rewrite whose
 time of modification was set back, but any change of permissions or links moves it too.
 
-**Fix.** Inodes are compared only on one disk, and never on a network's or a FUSE mount. When a table is pinned, its smallest files, up to
+**Fix.** Inodes are not compared on a FUSE, SMB or 9P mount, unless the file [has a checksum](other-contents-passed-for-the-pinned-ones.md). When a table is pinned, its smallest files, up to
 64 MiB and 1,024 of them, get a checksum. If such a file's version differs later, its contents decide. At first the checksum
 was taken only of the version that had been listed, which a `chmod` in between undid. Now the file is pinned as it is when it is read for that.
 
@@ -20,4 +20,3 @@ has a new field, and versions have another format.
 **Tests.** In `tests/test_listings.py`, `test_an_input_may_get_other_permissions_links_and_inodes`,
 `test_permissions_may_change_while_a_file_is_pinned_and_read` and
 `test_other_permissions_do_not_hide_a_rewrite`. `test_a_large_input_may_get_other_permissions` is expected to fail.
-`inodes_tell_files_apart_only_on_one_disk` is in `storage`.

@@ -11,8 +11,11 @@ greatest value of each key ([`extremes.rs`](../../crates/planner/src/join/extrem
 candidate in a tree of high ends. A moving percentile counts ranks in a Fenwick tree. With two inequalities, or with
 `DISTINCT` in a running `median` or `avg`, the work is still quadratic.
 
+At first that left out bytes (so UUIDs), Booleans, times of day, durations, and timestamps that are compared with a zone or with
+nanoseconds, although the guide made no such exception. A `LEFT JOIN ... WHERE b.id IS NULL` still makes its pairs, as the guide says.
+
 **Cost.** One more partial aggregate for such an `EXISTS`, as in TPC-H's query 21. With `<>`, a key that has one row sends two.
 
-**Tests.** `test_exists_with_one_inequality_does_not_pair_the_rows_of_a_hot_key` and
+**Tests.** `test_exists_with_one_inequality_does_not_pair_the_rows_of_a_hot_key`, its twin for other types, and
 `test_one_long_interval_does_not_make_a_range_join_try_every_pair` in `tests/test_join_plans.py`, and
 `test_a_running_median_of_a_million_rows_ends` in `tests/test_window_frames.py`.

@@ -45,22 +45,12 @@ pub(crate) fn may_pass(error: &io::Error) -> bool {
 /// A file's ETag. It holds the time of the last change, which unlike the time of modification cannot be set back.
 pub fn version_on_disk(file: &Metadata) -> String {
     let (modified, changed) = ((file.mtime(), file.mtime_nsec()), (file.ctime(), file.ctime_nsec()));
-    let state = format!("{:x}-{:x}.{:x}-{:x}.{:x}", file.len(), modified.0, modified.1, changed.0, changed.1);
-    format!("{:x}/{:x}/{state}", file.dev(), file.ino())
+    format!("{:x}/{:x}-{:x}.{:x}-{:x}.{:x}", file.ino(), file.len(), modified.0, modified.1, changed.0, changed.1)
 }
 
-/// Whether two such ETags, perhaps from two machines, show the same file unchanged.
-///
-/// Each mount of a network's or a FUSE file system may number the inodes in its own way. So they are compared only on one
-/// disk, and such a mount has none: its device has the major number 0.
-pub fn is_same_version_on_disk(first: &str, second: &str) -> bool {
-    const MAJOR_NUMBER: u64 = 0xfff00;
-    let [first, second] = [first, second].map(|version| version.split('/').collect::<Vec<_>>());
-    let ([device, inode, state], [other_device, other_inode, other_state]) = (&first[..], &second[..]) else {
-        return false;
-    };
-    let is_one_disk = device == other_device && u64::from_str_radix(device, 16).is_ok_and(|it| it & MAJOR_NUMBER != 0);
-    state == other_state && (inode == other_inode || !is_one_disk)
+/// Whether two such ETags agree, except perhaps in the inode.
+pub fn agree_but_for_inodes(first: &str, second: &str) -> bool {
+    first.split('/').next_back() == second.split('/').next_back()
 }
 
 /// Whether the name ends like `#1`, as the unfinished uploads of `deltalake` and Polars do.

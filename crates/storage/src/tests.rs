@@ -125,9 +125,7 @@ async fn what_a_server_says_in_a_refusal_is_not_repeated() {
 }
 
 #[test]
-fn inodes_tell_files_apart_only_on_one_disk() {
-    use crate::is_same_version_on_disk as is_same;
-    assert!(!is_same("801/1/state", "801/2/state"));
-    assert!(is_same("801/1/state", "34/2/state") && is_same("34/1/state", "34/2/state"));
-    assert!(!is_same("34/1/state", "34/1/other"));
+fn versions_may_differ_in_their_inodes_alone() {
+    assert!(crate::agree_but_for_inodes("1/state", "2/state"));
+    assert!(!crate::agree_but_for_inodes("1/state", "1/other"));
 }

@@ -10,6 +10,7 @@
 //! S3 limits requests and charges for each, so they are long. Their size does not depend on the window: an answer is
 //! taken from its connection a chunk at a time, as room is made, and meanwhile the server waits.
 
+use std::hash::Hasher;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -22,10 +23,11 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{GetOptions, GetResult, GetResultPayload, ObjectStore};
-use reweave_storage::{Access, Stores, is_same_version_on_disk, show_location, version_on_disk};
+use reweave_storage::{Access, Stores, agree_but_for_inodes, show_location, version_on_disk};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
+use twox_hash::XxHash3_64;
 
 use crate::{Error, File, Result};
 
@@ -101,7 +103,9 @@ impl Source {
     fn is_known(&self, file: &std::fs::File) -> bool {
         let Ok(now) = file.metadata().map(|now| version_on_disk(&now)) else { return false };
         let mut known = self.known_version.lock().expect("nothing panics with the lock");
-        is_same_version_on_disk(known.get_or_insert_with(|| now.clone()), &now)
+        let known = known.get_or_insert_with(|| now.clone());
+        // Files that were written in one tick of the clock differ only in their inodes, so those count wherever they can.
+        *known == now || self.file.checksum.is_none() && agree_but_for_inodes(known, &now) && has_own_inodes(file)
     }
 
     /// Reads a range of a local file whose version has changed. A `chmod`, a new link and a rewrite whose time was set back
@@ -170,6 +174,19 @@ impl Source {
     }
 }
 
+/// Whether a file is on a mount that may number the inodes in its own way.
+#[cfg(target_os = "linux")]
+fn has_own_inodes(file: &std::fs::File) -> bool {
+    // The magic numbers of FUSE, CIFS, SMB2, 9P and VirtualBox's shared folders.
+    const KINDS: [u32; 5] = [0x6573_5546, 0xff53_4d42, 0xfe53_4d42, 0x0102_1997, 0x786f_4256];
+    rustix::fs::fstatfs(file).is_ok_and(|mount| KINDS.contains(&(mount.f_type as u32)))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn has_own_inodes(_: &std::fs::File) -> bool {
+    false
+}
+
 /// Gives a table's smallest local files their checksums, as far as the budget goes. A file that cannot be read gets none,
 /// and is the business of the task that needs it.
 pub(crate) async fn note_checksums(files: &mut [File], stores: &Stores) {
@@ -193,17 +210,18 @@ pub(crate) async fn note_checksums(files: &mut [File], stores: &Stores) {
 }
 
 /// Reads all of a local file. Returns its version before that, its checksum, and the bytes of `range`.
-fn read_whole(file: &std::fs::File, size: u64, range: Range<u64>) -> std::io::Result<(String, u32, Bytes)> {
+fn read_whole(file: &std::fs::File, size: u64, range: Range<u64>) -> std::io::Result<(String, u64, Bytes)> {
     let version = version_on_disk(&file.metadata()?);
-    let (mut checksum, mut wanted, mut bytes) = (flate2::Crc::new(), Vec::new(), Vec::new());
+    // A CRC-32 would not do: gzip puts one after the data, and a CRC over both is the same whatever the data.
+    let (mut checksum, mut wanted, mut bytes) = (XxHash3_64::new(), Vec::new(), Vec::new());
     for chunk in divided(0..size, CHUNK_BYTES) {
         bytes.resize((chunk.end - chunk.start) as usize, 0);
         file.read_exact_at(&mut bytes, chunk.start)?;
-        checksum.update(&bytes);
+        checksum.write(&bytes);
         let [start, end] = [range.start, range.end].map(|at| at.clamp(chunk.start, chunk.end) - chunk.start);
         wanted.extend_from_slice(&bytes[start as usize..end as usize]);
     }
-    Ok((version, checksum.sum(), wanted.into()))
+    Ok((version, checksum.finish(), wanted.into()))
 }
 
 /// The requests that fetch these ranges.

@@ -39,9 +39,9 @@ pub struct File {
     pub size: u64,
     /// The ETag when the table was pinned.
     pub(crate) version: Option<String>,
-    /// The CRC-32 of its contents then. Only some [small files in a folder](crate::fetch::note_checksums) have one.
+    /// The checksum of its contents then. Only some [small files in a folder](crate::fetch::note_checksums) have one.
     #[serde(default)]
-    pub(crate) checksum: Option<u32>,
+    pub(crate) checksum: Option<u64>,
     /// The value of each partition column, as text, and then the folder's value for each of the layout's repeated columns.
     pub(crate) partition_values: Vec<Option<String>>,
     /// An estimate of its size once it is decompressed, which is taken for the cost of reading it.

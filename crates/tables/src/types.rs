@@ -155,6 +155,8 @@ pub(crate) fn adapt(column: &ArrayRef, to: &DataType, is_inferred: bool) -> Resu
     let inner = |column: &ArrayRef, to: &FieldRef| adapt(column, to.data_type(), is_inferred);
     Ok(match (from, to) {
         _ if from == to => column.clone(),
+        // A writer must give a type even to a column without values: DuckDB makes it of integers, and pandas of doubles.
+        _ if column.logical_null_count() == column.len() => new_null_array(to, column.len()),
         _ if is_encoded(column, &plain(from)) => adapt(&expanded(column, &plain(from))?, to, is_inferred)?,
         (Struct(stored), Struct(fields)) => {
             let child = |field: &FieldRef| match find_stored(stored, fields, field.name()) {

@@ -11,6 +11,7 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator};
 use itertools::Itertools;
 use reweave_functions::numbers::{CANONICAL_FLOAT, DECIMAL_AS_DOUBLE};
+use reweave_functions::times::{NANOSECONDS, UTC};
 use reweave_operators::{Aggregate, Argument, Call, Emit, Feed, Function, Join, Node};
 
 use crate::columns::column;
@@ -78,18 +79,23 @@ impl Extremes {
 /// The column, if the value is one or never falls as one rises.
 fn rising_with<'a>(value: &'a Expr, schema: &DFSchema) -> Option<&'a Expr> {
     let result = value.get_type(schema).ok()?;
-    let is_time = |it: &DataType| matches!(it, DataType::Date32 | DataType::Timestamp(_, None));
+    // In other zones the clocks go back.
+    let is_time = |it: &DataType| match it {
+        DataType::Timestamp(_, Some(zone)) => matches!(&**zone, UTC | "+00:00"),
+        _ => matches!(it, DataType::Date32 | DataType::Timestamp(..)),
+    };
     match value {
         Expr::Alias(alias) => rising_with(&alias.expr, schema),
         Expr::Column(_) => (result.is_numeric()
-            || matches!(result, DataType::Utf8 | DataType::Date32 | DataType::Timestamp(..)))
+            || result.is_temporal() && !matches!(result, DataType::Interval(_))
+            || matches!(result, DataType::Utf8 | DataType::Binary | DataType::Boolean))
         .then_some(value),
         Expr::Cast(Cast { expr, .. }) => {
             let given = expr.get_type(schema).ok()?;
             rising_with(expr, schema)
                 .filter(|_| given.is_numeric() && result.is_numeric() || is_time(&given) && is_time(&result))
         }
-        Expr::ScalarFunction(call) if CANONICAL_FLOAT.is_called_by(value) || DECIMAL_AS_DOUBLE.is_called_by(value) => {
+        Expr::ScalarFunction(call) if [CANONICAL_FLOAT, DECIMAL_AS_DOUBLE, NANOSECONDS].iter().any(|it| it.is_called_by(value)) => {
             rising_with(&call.args[0], schema)
         }
         _ => None,

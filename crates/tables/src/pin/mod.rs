@@ -137,9 +137,11 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
         // A location such as `day=2027-01-{04,05}/` gives a declared column its value where the files have none.
         let in_location = found.iter().flat_map(|file| &file.labels).map(|(name, _)| name).unique();
         let stored = in_location.filter_map(|name| Some(&inferred.fields[find(&inferred.fields, name)?]));
-        // A folder far above the table may have such a name by chance.
+        // A folder far above the table may have such a name by chance. But if any value fits, the folders are about the
+        // column, and one that does not fit fails the job where it is needed.
         let fits = |field: &&Field| {
-            partitions::parse(found.iter().filter_map(|file| file.label(field.name())), field.data_type()).is_ok()
+            let mut values = found.iter().filter_map(|file| file.label(field.name())).unique();
+            values.any(|value| partitions::parse([value], field.data_type()).is_ok())
         };
         repeated_names = stored.filter(fits).map(|field| field.name().clone()).unique().collect();
     }
