@@ -169,10 +169,16 @@ def test_a_line_that_is_malformed_before_its_quote_opens_makes_no_rows(cluster, 
 LIKE_A_CUT_LINE = pytest.mark.xfail(reason="the same bytes are two cut lines with a row between", strict=True)
 
 
-@pytest.mark.parametrize("end", ['two"!', '" ', pytest.param('"!', marks=LIKE_A_CUT_LINE)])
+@pytest.mark.parametrize("end", ['two"!', '" ', '"!', 'so,"hi" she said"', pytest.param('r,"!', marks=LIKE_A_CUT_LINE)])
 def test_a_value_that_ends_badly_makes_no_rows_of_its_lines(error, tmp_path, end):
     write(tmp_path / "t.csv", f'a,b\nx,y\nz,"one\np,q\n{end}\n')
     assert "spans lines" in error("SELECT a FROM 't.csv'", **SKIP)
+
+
+def test_a_table_without_values_of_several_lines_may_have_any_lines_cut(rows, tmp_path):
+    write(tmp_path / "t.csv", 'a,b\nx,y\nz,"one\np,q\n"two\n')
+    table = declared("", "CSV", "t.csv", "OPTIONS ('newlines_in_values' 'false')")
+    assert rows(table + "SELECT a FROM t ORDER BY a", **SKIP) == [("p",), ("x",)]
 
 
 def test_a_line_with_too_many_fields_is_followed_to_the_end_of_its_quote(rows, tmp_path):
@@ -308,6 +314,55 @@ def test_a_column_without_values_may_be_stored_as_any_type(rows, tmp_path, store
     write_parquet(tmp_path / "t/a.parquet", at=nulls, day=nulls, days=pa.array([[]], pa.list_(stored)), s=nulls)
     table = declared("at TIMESTAMP, day DATE, days DATE[], s STRUCT<n INT>", "PARQUET")
     assert rows(table + "SELECT * FROM t WHERE day IS NULL") == [(None, None, [], None)]
+
+
+# Each is a day's name, and the count of days from 1970 that the Julian calendar gives it.
+JULIAN_DAYS = {
+    date(1, 1, 1): -719164,
+    date(1000, 2, 28): -354222,
+    date(1000, 3, 1): -354220,
+    date(1582, 10, 4): -141428,
+    date(1582, 10, 15): -141427,
+    date(2027, 1, 4): 20822,
+}
+
+
+def write_as_spark(path, notes, **how):
+    days = pa.array(JULIAN_DAYS.values(), pa.int32())
+    times = pa.array([(day * 24 + 23) * 3_600_000_000 for day in JULIAN_DAYS.values()], pa.timestamp("us", "UTC"))
+    nested = pa.StructArray.from_arrays([days, pa.ListArray.from_arrays(range(7), days.cast(pa.date32()))], ["n", "l"])
+    table = pa.table({"day": days.cast(pa.date32()), "s": nested, "at": times})
+    table = table.replace_schema_metadata({f"org.apache.spark.{name}": value for name, value in notes.items()})
+    pq.write_table(table, path, row_group_size=1, **how)
+
+
+@pytest.mark.parametrize("int96", [False, True])
+@pytest.mark.parametrize(
+    "notes",
+    [
+        {"version": "3.5.1", "legacyDateTime": "", "legacyINT96": "", "timeZone": "Etc/UTC"},
+        {"version": "2.4.8"},
+        {"sql.parquet.row.metadata": "{}"},
+    ],
+    ids=["legacy mode", "Spark 2.4", "older"],
+)
+def test_the_julian_dates_of_spark_keep_their_names(rows, tmp_path, notes, int96):
+    write_as_spark(tmp_path / "t.parquet", notes, use_deprecated_int96_timestamps=int96)
+    expected = [(day, {"n": count, "l": [day]}, day) for day, count in JULIAN_DAYS.items()]
+    assert rows("SELECT day, s, at::DATE AS d FROM 't.parquet' ORDER BY day") == expected
+    for condition in ("day = '0001-01-01'", "at = '1582-10-04 23:00:00'"):
+        assert rows(f"SELECT count(*) FROM 't.parquet' WHERE {condition}") == [(1,)]
+
+
+def test_the_dates_of_a_later_spark_are_gregorian(rows, tmp_path):
+    write_as_spark(tmp_path / "t.parquet", {"version": "3.5.1", "sql.parquet.row.metadata": "{}", "legacyINT96": ""})
+    assert rows("SELECT count(*) FROM 't.parquet' WHERE day = '1582-10-14' AND at::DATE = day") == [(1,)]
+
+
+def test_an_old_time_that_spark_wrote_by_its_legacy_rules_for_a_zone_is_refused(rows, error, tmp_path):
+    write_as_spark(tmp_path / "t.parquet", {"version": "3.5.1", "legacyDateTime": "", "timeZone": "Europe/Paris"})
+    assert "Europe/Paris" in error("SELECT min(at) FROM 't.parquet'")
+    assert rows("SELECT min(day) FROM 't.parquet'") == [(date(1, 1, 1),)]
 
 
 def test_numbers_are_inferred_from_lines_that_end_in_a_delimiter(rows, tmp_path):

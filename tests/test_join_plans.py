@@ -139,6 +139,13 @@ def test_exists_with_one_inequality_does_not_pair_rows_of_other_types_either(clu
     assert cluster.query(query).rows["n"].to_pylist() == [2]
 
 
+@pytest.mark.xfail(reason="a LEFT JOIN makes its pairs although IS NULL drops them all", strict=True)
+def test_a_left_join_for_its_unmatched_rows_does_not_pair_the_rows_of_a_hot_key(cluster):
+    rows = "SELECT value % 2 AS k, value AS v FROM range(2000)"
+    query = f"WITH t AS ({rows}) SELECT a.v FROM t a LEFT JOIN t b ON b.k = a.k AND b.v > a.v WHERE b.k IS NULL"
+    assert max(filter(None, cluster.query(f"EXPLAIN ANALYZE {query}").rows["rows"].to_pylist())) < 10_000
+
+
 @pytest.fixture(scope="module")
 def mixed(tmp_path_factory):
     floats = "(['nan', '-nan', '-0.0', '0', 'inf', '-inf', '1', NULL])[1 + i * i // 7 % 8]::DOUBLE"

@@ -4,6 +4,7 @@ import errno
 import gzip
 import hashlib
 import http.server
+import json
 import os
 import re
 import shutil
@@ -97,6 +98,17 @@ def test_a_file_is_read_once_although_a_link_leads_to_it_too(cluster, tmp_path):
     assert "the same file" in cluster.run(f"SELECT n FROM '{tmp_path}/in/'", code=FAILED).stderr
 
 
+def test_a_file_is_read_once_although_its_permissions_change_between_two_of_its_links(cluster, tmp_path):
+    write(file := tmp_path / "in/a.csv", "n\n1\n")
+    for number in range(1000):
+        (tmp_path / f"in/{number}.csv").symlink_to("a.csv")
+    job = cluster.submit(f"SELECT n FROM '{tmp_path}/in/'")
+    deadline = time.monotonic() + 120
+    while job.client.running and time.monotonic() < deadline:
+        file.chmod(0o644)
+    assert values(job.wait()) == [1]
+
+
 def test_a_file_that_is_named_like_an_unfinished_upload_is_not_passed_over(cluster, tmp_path):
     write(tmp_path / "in/a.csv", "n\n1\n")
     write(tmp_path / "in/x#1", "n\n2\n")
@@ -124,6 +136,35 @@ def test_a_shard_of_the_generator_has_a_file_of_each_table(cluster, tmp_path):
         assert list((tmp_path / table).glob("part-*"))
         script = f"CREATE EXTERNAL TABLE t (parcel_id BIGINT) STORED AS {format} LOCATION '{tmp_path / table}'"
         assert values(cluster.query(f"{script}; SELECT * FROM t")) == []
+
+
+def write_stream(folder, batches):
+    """The log of a stream of Spark's, which saw the folder in another place."""
+    for batch, names in batches.items():
+        entries = [json.dumps({"path": f"hdfs://nn/out/day%3D1/{name}", "size": 4, "action": "add"}) for name in names]
+        write(folder / "_spark_metadata" / batch, "\n".join(["v1", *entries]))
+
+
+@pytest.mark.parametrize("location", ["t/stream/", "t/stream/*/*.csv", "t/"])
+def test_files_that_a_stream_has_not_committed_are_left_out(cluster, tmp_path, location):
+    for number in (1, 2, 3, 4):
+        write(tmp_path / f"t/stream/day=1/part-{number}.csv", f"n\n{number}\n")
+    write(tmp_path / "t/streams/day=1/part-5.csv", "n\n5\n")
+    batches = {"8": ["part-2.csv"], "9.compact": ["part-1.csv", "part-2.csv"], "10": [], "11": ["part-4.csv"]}
+    write_stream(tmp_path / "t/stream", batches | {".12.tmp": ["part-3.csv"]})
+    result = cluster.query(f"SELECT n FROM '{tmp_path}/{location}' ORDER BY n")
+    assert values(result) == [1, 2, 4] + [5] * (location == "t/") and "part-3.csv" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "batches, problem",
+    [({"0": ["merged-since.csv"]}, "which is gone"), ({"0": [], "2": []}, "lacks batch 1")],
+    ids=["out of date", "with a gap"],
+)
+def test_a_streams_log_that_cannot_be_trusted_fails_the_job(cluster, tmp_path, batches, problem):
+    write(tmp_path / "t/part-1.csv", "n\n1\n")
+    write_stream(tmp_path / "t", batches)
+    assert problem in cluster.run(f"SELECT n FROM '{tmp_path}/t/'", code=FAILED).stderr
 
 
 def test_an_empty_folder_is_pointed_out(cluster, tmp_path):

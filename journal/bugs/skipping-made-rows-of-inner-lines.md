@@ -12,11 +12,15 @@ asked whether a file's lines are its records at all.
 says `'newlines_in_values' 'false'`. A second attack found that text after the closing quote still passed for a cut line. Now a
 line counts as cut only if the next quote can only begin a value. A file that starts as one of those other kinds is refused, whatever `on_malformed` says.
 
-Two forms are left, because the same bytes are also a file whose lines between are rows. Without `newlines_in_values`, a value whose last line
-is `"!` looks like a second cut line. And a quote after a space opens no value at all, as the guide says.
+A third attack found that a last line such as `"!`, or one with quotes that were not doubled, `so,"hi" she said"`, still passed. Now the
+next quote must begin a value that ends well on its line, or one that is cut in the same column as the first.
+
+Those two forms are left, because the same bytes are also a file with one or two cut lines, which `skip` must leave out alone.
+To refuse them would fail any file with a cut line and a later quoted value, or with the same fault twice. And a quote after a space opens no value at all, as the guide says.
 
 **Cost.** With `newlines_in_values`, a quote that is never closed costs the rest of its file, and so usually fails the job by
-`max_malformed`. Without it, a cut line fails the job if the next quote in the file may be its end, as an inch mark may.
+`max_malformed`. Without it, a cut line fails the job if the next quote in the file may be its end, as an inch mark may. So do
+two lines that are cut in different columns with no quote between, unless the script says `'newlines_in_values' 'false'`.
 
 **Tests.** In `tests/test_exact_reading.py`, from `test_a_line_that_is_malformed_before_its_quote_opens_makes_no_rows` to
 `test_a_file_whose_lines_are_not_its_records_is_refused`.

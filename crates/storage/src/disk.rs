@@ -48,6 +48,11 @@ pub fn version_on_disk(file: &Metadata) -> String {
     format!("{:x}/{:x}-{:x}.{:x}-{:x}.{:x}", file.ino(), file.len(), modified.0, modified.1, changed.0, changed.1)
 }
 
+/// The part of such an ETag that all the names of a file share, whenever they are looked at.
+pub fn inode_in(version: &str) -> &str {
+    version.split_once('/').map_or(version, |(inode, _)| inode)
+}
+
 /// Whether two such ETags agree, except perhaps in the inode.
 pub fn agree_but_for_inodes(first: &str, second: &str) -> bool {
     first.split('/').next_back() == second.split('/').next_back()

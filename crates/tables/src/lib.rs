@@ -11,7 +11,7 @@
 //! | Modules, each using only those below it | Do |
 //! |---|---|
 //! | `pin`, `output`, `read` | The three things that the crate is asked for |
-//! | `table`, `listing` | A table's files, and their division into tasks |
+//! | `table`, `listing`, `stream_log` | A table's files, and their division into tasks |
 //! | `text`, `columnar` | Decode JSON lines and CSV, and Parquet |
 //! | `delta` | Replays a Delta table's log |
 //! | `fetch`, `pruning`, `partitions`, `sample` | Download ahead; skip by statistics and by folders; estimate sizes |
@@ -34,6 +34,7 @@ mod read;
 mod sample;
 mod scan;
 mod skipped;
+mod stream_log;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -10,12 +10,13 @@ use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use reweave_storage::{
-    Access, MAX_FILES, NOT_A_FILE, Stores, expand_braces, is_hidden, is_named_as_upload, is_transient, list_folder,
-    parse_location, show_location, url_of,
+    Access, MAX_FILES, NOT_A_FILE, Stores, expand_braces, inode_in, is_hidden, is_named_as_upload, is_transient,
+    list_folder, parse_location, show_location, url_of,
 };
 use url::Url;
 
 use crate::delta::LOG_FOLDER;
+use crate::stream_log::drop_uncommitted;
 use crate::types::is_same_name;
 use crate::{Error, File, Format, Result, partitions};
 
@@ -68,9 +69,9 @@ pub(crate) async fn list(locations: &[Url], format: Format, stores: &Stores) -> 
     let mut listings =
         stream::iter(0..locations.len()).map(|at| list_one(&locations[at], format, stores)).buffered(LISTINGS_AT_ONCE);
     // An empty folder may be a disk that is not mounted.
-    let (mut files, mut empty) = (Vec::new(), Vec::new());
+    let (mut files, mut empty, mut notices) = (Vec::new(), Vec::new(), Vec::new());
     for location in locations {
-        let Some(found) = listings.next().await.expect("each location has one")? else {
+        let Some((found, notes)) = listings.next().await.expect("each location has one")? else {
             // A bucket has no empty folders, so one that has no share of a table looks like one whose share is late.
             let remedy = "; if it is meant to be an empty folder, put an empty file named _SUCCESS in it";
             let is_share = location.has_host() && locations.len() > 1 && !location.path().contains('*');
@@ -81,13 +82,14 @@ pub(crate) async fn list(locations: &[Url], format: Format, stores: &Stores) -> 
         };
         empty.extend(found.is_empty().then_some(location));
         files.extend(found);
+        notices.extend(notes);
         if files.len() > MAX_FILES {
             return Err(Error::about(location, format!("its table has more than {MAX_FILES} files")));
         }
     }
     let without_files = empty.into_iter().map(show_location).join(", ");
-    let notice = (!without_files.is_empty()).then(|| format!("there are no files at {without_files}"));
-    Ok((each_once(files)?, Vec::from_iter(notice)))
+    notices.extend((!without_files.is_empty()).then(|| format!("there are no files at {without_files}")));
+    Ok((each_once(files)?, notices))
 }
 
 /// Drops the second mention of a file, whether by the same name or through a link such as `latest`. Hard links are
@@ -96,9 +98,9 @@ fn each_once(mut files: Vec<Listed>) -> Result<Vec<Listed>> {
     let mut seen = HashSet::new();
     files.retain(|listed| seen.insert(listed.file.url.clone()));
 
-    // On a disk a version holds the inode, so only files that share one need a closer look.
+    // Only files that share an inode need a closer look. The rest of a version may change between two of a file's names.
     let on_disk = files.iter().enumerate().filter(|(_, listed)| !listed.file.url.has_host());
-    let alike = on_disk.into_group_map_by(|(_, listed)| &listed.file.version).into_values();
+    let alike = on_disk.into_group_map_by(|(_, listed)| listed.file.version.as_deref().map(inode_in)).into_values();
     let (mut kept, mut is_repeat) = (HashMap::new(), vec![false; files.len()]);
     let suspects = alike.filter(|names| names.len() > 1).flatten();
     for (at, listed) in suspects.sorted_by_key(|(at, listed)| (std::cmp::Reverse(listed.labels.len()), *at)) {
@@ -119,7 +121,7 @@ fn each_once(mut files: Vec<Listed>) -> Result<Vec<Listed>> {
 
 /// Returns `None` if the location does not exist. A `*` in it stands for any part of one name, and `**` for any
 /// number of folders.
-async fn list_one(location: &Url, format: Format, stores: &Stores) -> Result<Option<Vec<Listed>>> {
+async fn list_one(location: &Url, format: Format, stores: &Stores) -> Result<Option<(Vec<Listed>, Vec<String>)>> {
     let (store, whole) = stores.open(location, Access::Read)?;
     let folder: Path = whole.parts().take_while(|name| !name.as_ref().contains('*')).collect();
     let location_depth = folder.parts().count();
@@ -139,7 +141,7 @@ async fn list_one(location: &Url, format: Format, stores: &Stores) -> Result<Opt
         is_below.then(|| file.location.parts().take_while(|name| name.as_ref() != LOG_FOLDER).collect::<Path>())
     };
     let tables: Vec<Path> = found.iter().filter_map(table_of).dedup().collect();
-    let mut files = Vec::new();
+    let mut chosen = Vec::new();
     for (at, object) in found.iter().enumerate() {
         let path = &object.location;
         let names: Vec<&str> = path.as_ref().split('/').skip(location_depth).collect();
@@ -166,10 +168,17 @@ async fn list_one(location: &Url, format: Format, stores: &Stores) -> Result<Opt
             return Err(Error::about(&url, "its name is that of an unfinished upload: delete it, or rename it"));
         }
         if !is_marker(&found[at..], &url, format, &store).await? {
-            files.push(Listed::new(File::new(url, object.size, object.e_tag.clone()), path, location_depth));
+            chosen.push(object);
         }
     }
-    Ok((patterns.is_empty() || !files.is_empty()).then_some(files))
+    if !patterns.is_empty() && chosen.is_empty() {
+        return Ok(None);
+    }
+    let notices = drop_uncommitted(&mut chosen, &found, &store, location).await?;
+    let listed = |ObjectMeta { location: path, size, e_tag, .. }: &ObjectMeta| {
+        Listed::new(File::new(url_of(location, path), *size, e_tag.clone()), path, location_depth)
+    };
+    Ok(Some((chosen.into_iter().map(listed).collect(), notices)))
 }
 
 /// Whether the first of these sorted objects only marks a folder. Some tools make an empty one whose key ends in a slash,

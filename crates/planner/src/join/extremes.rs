@@ -95,7 +95,9 @@ fn rising_with<'a>(value: &'a Expr, schema: &DFSchema) -> Option<&'a Expr> {
             rising_with(expr, schema)
                 .filter(|_| given.is_numeric() && result.is_numeric() || is_time(&given) && is_time(&result))
         }
-        Expr::ScalarFunction(call) if [CANONICAL_FLOAT, DECIMAL_AS_DOUBLE, NANOSECONDS].iter().any(|it| it.is_called_by(value)) => {
+        Expr::ScalarFunction(call)
+            if [CANONICAL_FLOAT, DECIMAL_AS_DOUBLE, NANOSECONDS].iter().any(|it| it.is_called_by(value)) =>
+        {
             rising_with(&call.args[0], schema)
         }
         _ => None,

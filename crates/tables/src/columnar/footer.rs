@@ -19,6 +19,7 @@ use parquet::file::statistics::Statistics;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
 
 use super::bounds::doubted_leaves;
+use super::julian::JulianColumns;
 use crate::column_mapping::ColumnMapping;
 use crate::fetch::Source;
 
@@ -79,6 +80,7 @@ pub(super) struct Footer {
     pub fields: Fields,
     /// The columns whose statistics contradict themselves.
     pub doubted_leaves: BTreeSet<usize>,
+    pub julian: JulianColumns,
     /// The schema as the library is to decode it, which knows nothing of a table's column mapping.
     decoded_as: SchemaDescPtr,
     decoded_fields: Fields,
@@ -100,6 +102,7 @@ impl Footer {
             false => schema.clone(),
         };
         Ok(Footer {
+            julian: JulianColumns::of(metadata.file_metadata()),
             metadata,
             decoded_fields: fields.clone(),
             fields,

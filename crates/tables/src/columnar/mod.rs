@@ -5,6 +5,7 @@
 
 mod bounds;
 mod footer;
+mod julian;
 mod pages;
 mod prefilter;
 mod projection;

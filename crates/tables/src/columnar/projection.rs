@@ -66,7 +66,11 @@ impl Projection {
                     let problem = "holds infinity, which Reweave's dates and times lack: write NULL or a far date";
                     return Err(Error::about(&self.file.url, format!("column {} {problem}", field.name())));
                 }
-                Some(at) => with_names_of(batch.column(at), mapped_field(at))
+                Some(at) => self
+                    .footer
+                    .julian
+                    .rebase(self.roots[at], batch.column(at))
+                    .and_then(|stored| with_names_of(&stored, mapped_field(at)))
                     .and_then(|stored| adapt(&stored, field.data_type(), layout.options.is_inferred))
                     .map_err(|error| {
                         Error::about(&self.file.url, format!("column {}: {}", field.name(), error.message()))

@@ -23,6 +23,7 @@ use parquet::errors::Result;
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 
 use super::footer::{Footer, Tail};
+use super::julian::JulianColumns;
 use crate::fetch::{SMALL_GAP_BYTES, without_small_gaps};
 use crate::pruning::{ColumnStatistics, Pruner, cast_keeps_order};
 use crate::types::{adapt, find, find_stored, has_infinite_time};
@@ -54,6 +55,8 @@ pub(super) struct Skipper<'a> {
 struct StoredColumn<'a> {
     converter: StatisticsConverter<'a>,
     leaf: usize,
+    root: usize,
+    julian: &'a JulianColumns,
     stored_type: &'a DataType,
     table_type: &'a DataType,
 }
@@ -193,7 +196,8 @@ impl<'a> Skipper<'a> {
     fn column(&self, name: &str) -> Option<StoredColumn<'_>> {
         let layout = &self.scan.layout;
         let field = layout.stored_columns().map(|at| layout.schema.field(at)).find(|field| field.name() == name)?;
-        let stored = self.schema.field(find_stored(&self.footer.fields, layout.schema.fields(), name)?);
+        let root = find_stored(&self.footer.fields, layout.schema.fields(), name)?;
+        let stored = self.schema.field(root);
         let (from, to) = (stored.data_type(), field.data_type());
         if from != to && !cast_keeps_order(from, to) || from.is_floating() != to.is_floating() || to.is_nested() {
             return None;
@@ -201,7 +205,7 @@ impl<'a> Skipper<'a> {
         let converter = StatisticsConverter::try_new(stored.name(), &self.schema, self.footer.schema());
         let converter = converter.ok()?.with_missing_null_counts_as_zero(false);
         let leaf = converter.parquet_column_index().filter(|leaf| !self.footer.doubted_leaves.contains(leaf))?;
-        Some(StoredColumn { leaf, converter, stored_type: from, table_type: to })
+        Some(StoredColumn { leaf, root, julian: &self.footer.julian, converter, stored_type: from, table_type: to })
     }
 
     /// Whether an index that lies in these ranges of the file costs little beside the rows that it could skip.
@@ -231,7 +235,8 @@ impl StoredColumn<'_> {
     /// it is greater still, and some old ones give it as the least.
     fn statistics(&self, min: Result<ArrayRef>, max: Result<ArrayRef>) -> ColumnStatistics {
         let [min, max] = [min, max].map(|stored| {
-            adapt(&stored.ok().filter(|bounds| !has_infinite_time(bounds))?, self.table_type, false).ok()
+            let stored = stored.ok().filter(|bounds| !has_infinite_time(bounds))?;
+            adapt(&self.julian.rebase(self.root, &stored).ok()?, self.table_type, false).ok()
         });
         let lacks_nan = |floats: ArrayRef| !floats.as_primitive::<Float64Type>().iter().flatten().any(f64::is_nan);
         let (min, max) = match self.table_type.is_floating() {
@@ -244,7 +249,7 @@ impl StoredColumn<'_> {
     /// The bytes that a Bloom filter hashes for the one stored value that is read as `value`.
     fn bloom_key(&self, value: &ScalarValue) -> Option<Vec<u8>> {
         let (from, to) = (self.stored_type, self.table_type);
-        (from == to || from.is_integer() && to.is_integer()).then_some(())?;
+        (from == to && !self.julian.contains(self.root) || from.is_integer() && to.is_integer()).then_some(())?;
         Some(match value.cast_to(from).ok()? {
             ScalarValue::Int32(number) | ScalarValue::Date32(number) => number?.to_le_bytes().into(),
             ScalarValue::Int64(number) => number?.to_le_bytes().into(),

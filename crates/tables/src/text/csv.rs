@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use itertools::Itertools;
-use memchr::{memchr, memchr2};
+use memchr::{memchr, memchr_iter, memchr2, memrchr};
 use regex::Regex;
 
 use super::column::{Column, Kind};
@@ -23,6 +23,8 @@ pub(super) struct Csv {
     pub awaits_header: bool,
     /// Whether a line left a quote open, and no quote has come since.
     pub has_open_quote: bool,
+    /// The position of the field that this quote began.
+    open_field: usize,
     /// The fields of the latest record, without their quotes, end to end.
     unquoted: Vec<u8>,
     fields: Vec<(Range<usize>, bool)>,
@@ -36,6 +38,7 @@ impl Csv {
             null,
             awaits_header,
             has_open_quote: false,
+            open_field: 0,
             unquoted: Vec::new(),
             fields: Vec::new(),
         }
@@ -66,16 +69,27 @@ impl Csv {
         }
     }
 
-    /// Whether the open quote may end a value in these lines. If the next quote can only begin one, its own line was cut.
+    /// Whether the open quote may end a value in these lines. Its own line was cut only if the next quote begins a value
+    /// that ends well on its line, or that is cut in the same column.
     pub fn closes_quote(&mut self, lines: &[u8]) -> bool {
         self.unquoted.clear();
         let Some(length) = self.unquote(lines) else { return false };
         self.has_open_quote = false;
-        let is_edge = |byte: &u8| [b'\n', self.options.delimiter].contains(byte);
+        let delimiter = self.options.delimiter;
+        let is_edge = |byte: &u8| [b'\n', delimiter].contains(byte);
         let is_blank = |byte: &u8| b" \t\r".contains(byte) && !is_edge(byte);
         let before = lines[..length].iter().rfind(|&byte| *byte != self.options.quote && !is_blank(byte));
-        let after = lines[length..].iter().find(|byte| !is_blank(byte));
-        after.is_some_and(is_edge) || !before.is_none_or(is_edge)
+        let ends_field = |at: usize| lines[at..].iter().find(|byte| !is_blank(byte)).is_some_and(is_edge);
+        if ends_field(length) || !before.is_none_or(is_edge) {
+            return true;
+        }
+        let start = memrchr(b'\n', &lines[..length]).map_or(0, |newline| newline + 1);
+        let end = length + memchr(b'\n', &lines[length..]).expect("a block is whole lines");
+        !self.options.forbids_newlines
+            && match self.unquote(&lines[length..=end]) {
+                Some(more) => !ends_field(length + more),
+                None => memchr_iter(delimiter, &lines[start..length]).count() != self.open_field,
+            }
     }
 
     pub fn has_bare_carriage_return(&self, line: &[u8]) -> bool {
@@ -188,7 +202,7 @@ impl Csv {
                 match self.unquote(&text[at + 1..]) {
                     Some(length) => at += 1 + length,
                     None if !newlines_in_values => {
-                        self.has_open_quote = true;
+                        (self.has_open_quote, self.open_field) = (true, self.fields.len());
                         let remedy = "if a value may span lines, set 'format.newlines_in_values' 'true'";
                         let problem = fault.unwrap_or_else(|| format!("a quote is not closed; {remedy}"));
                         return Record::Malformed(text.len(), problem);

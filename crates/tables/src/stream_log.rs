@@ -1,0 +1,92 @@
+//! Leaves out the files that a stream of Spark's has written and not committed.
+//!
+//! Such a stream keeps a log in `_spark_metadata`, with a file for each batch. A batch that fails is run again under new
+//! names, and its first files stay in the folder, so their rows would be read twice.
+
+use std::collections::{BTreeMap, HashSet};
+
+use itertools::Itertools;
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use percent_encoding::percent_decode_str;
+use reweave_storage::{show_location, url_of};
+use serde::Deserialize;
+use url::Url;
+
+use crate::{Error, Result};
+
+const LOG_FOLDER: &str = "_spark_metadata";
+
+#[derive(Deserialize)]
+struct Entry {
+    path: String,
+}
+
+/// Drops those of the `chosen` files that a log among the `found` ones lacks, and returns notes that say so.
+pub(crate) async fn drop_uncommitted(
+    chosen: &mut Vec<&ObjectMeta>,
+    found: &[ObjectMeta],
+    store: &dyn ObjectStore,
+    location: &Url,
+) -> Result<Vec<String>> {
+    let mut logs = BTreeMap::<&str, Vec<&Path>>::new();
+    for path in found.iter().map(|file| &file.location) {
+        let folder = path.as_ref().rsplit_once('/').and_then(|(folder, _)| folder.strip_suffix(LOG_FOLDER));
+        if let Some(folder) = folder.filter(|folder| folder.is_empty() || folder.ends_with('/')) {
+            logs.entry(folder).or_default().push(path);
+        }
+    }
+    let mut notices = Vec::new();
+    for (folder, log) in logs {
+        let is_inside = |file: &ObjectMeta| file.location.as_ref().starts_with(folder);
+        // The location may be the log itself.
+        if chosen.first().is_some_and(|first| log.contains(&&first.location))
+            || !chosen.iter().any(|file| is_inside(file))
+        {
+            continue;
+        }
+        let log_url = url_of(location, &log[0].parent().expect("it is in the log's folder"));
+        let committed = committed_names(&log, store, &log_url).await?;
+        let is_kept = |file: &&ObjectMeta| !is_inside(file) || committed.contains(name_of(file));
+        let Some(example) = chosen.iter().find(|file| !is_kept(file)) else { continue };
+        let example = show_location(&url_of(location, &example.location));
+        // Another program may have merged the stream's files into new ones, and left the log behind.
+        let present: HashSet<&str> = found.iter().filter(|file| is_inside(file)).map(name_of).collect();
+        if let Some(missing) = committed.iter().filter(|name| !present.contains(name.as_str())).min() {
+            let remedy = "if the stream is running, try again; if its log is out of date, delete that";
+            return Err(Error::about(
+                &log_url,
+                format!("it names {missing}, which is gone, but not {example}: {remedy}"),
+            ));
+        }
+        chosen.retain(is_kept);
+        notices.push(format!("files that {} does not name are left out, such as {example}", show_location(&log_url)));
+    }
+    Ok(notices)
+}
+
+/// The log has whole paths, but as the writer saw them. A file's own name has a UUID, and is enough.
+async fn committed_names(log: &[&Path], store: &dyn ObjectStore, url: &Url) -> Result<HashSet<String>> {
+    let batch_of = |path: &Path| path.filename()?.trim_end_matches(".compact").parse::<u64>().ok();
+    let batches = log.iter().filter_map(|&path| Some((batch_of(path)?, path))).sorted().collect_vec();
+    // A compact file holds all the batches up to its own.
+    let compact = batches.iter().rposition(|(_, path)| path.extension().is_some());
+    let mut names = HashSet::new();
+    for (expected, &(batch, path)) in (compact.map_or(0, |at| batches[at].0)..).zip(&batches[compact.unwrap_or(0)..]) {
+        if batch != expected {
+            return Err(Error::about(url, format!("it lacks batch {expected}, so which files count is unknown")));
+        }
+        let text = async { store.get(path).await?.bytes().await }.await.map_err(|error| Error::caused(url, &error))?;
+        let invalid = || Error::about(url, format!("batch {batch} is damaged, or of an unknown version"));
+        for entry in serde_json::Deserializer::from_slice(text.strip_prefix(b"v1").ok_or_else(invalid)?).into_iter() {
+            let Entry { path } = entry.map_err(|_| invalid())?;
+            let name = path.rsplit_once('/').map_or(&*path, |(_, name)| name);
+            names.insert(percent_decode_str(name).decode_utf8_lossy().into_owned());
+        }
+    }
+    Ok(names)
+}
+
+fn name_of(file: &ObjectMeta) -> &str {
+    file.location.filename().unwrap_or_default()
+}

@@ -1,0 +1,15 @@
+# Dates that Spark wrote in the Julian calendar were days off
+
+**Showed.** `0001-01-01` in a Parquet file from Spark 2, or from a later one in its `LEGACY` mode, was read as `0000-12-30`, and a filter
+for it found no row.
+
+**Cause.** Those writers count days before October 1582 in the Julian calendar. Only notes in the footer say so, and nothing read them.
+
+**Fix.** [Such values](../../crates/tables/src/columnar/julian.rs), and their statistics, are rebased as Spark does it in UTC. If the file names
+another zone, a time before 1900 is refused, since its meaning depends on the writer's tables of zones.
+
+**Cost.** The dates and times of such a file are copied once more, and their Bloom filters are not used. DuckDB and pyarrow do not rebase,
+so they give other days than Spark and Reweave do.
+
+**Tests.** In `tests/test_exact_reading.py`, `test_the_julian_dates_of_spark_keep_their_names` and the two after it. Their files are written
+by pyarrow, with Spark's notes.
