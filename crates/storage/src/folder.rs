@@ -1,11 +1,13 @@
 //! The local disk as an object store. It is read by way of [`disk`], and has two more things that the library's lacks.
 //!
 //! A put is on disk, name and all, before it returns, and nobody sees a file before it is whole. And every
-//! path is checked against the allowed prefixes, since a link anywhere below a location can lead out of them.
+//! path is checked against the allowed prefixes, since a link anywhere below a location can lead out of them. What is
+//! opened is checked once more, since whoever may write in a folder can change a link in between.
 //!
 //! A put writes a temporary file and then links or renames it. [`sweep`] deletes those that killed writers leave.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
@@ -17,8 +19,8 @@ use futures::stream::{self, BoxStream, StreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMode,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 
 use crate::disk::{self, Walk};
@@ -49,7 +51,7 @@ impl Folders {
         if above.iter().any(Result::is_ok) {
             refusal = above.into_iter().map_while(Result::err).last().unwrap_or(refusal);
         }
-        Err(Error::Generic { store: "Storage", source: refusal.into() })
+        Err(forbidden(refusal))
     }
 
     fn walk(&self, prefix: Option<&Path>, after: Option<&Path>) -> Result<Walk> {
@@ -89,11 +91,10 @@ impl ObjectStore for Folders {
             PutMode::Create => false,
             PutMode::Update(_) => return self.unsupported("a conditional update"),
         };
-        let target = on_disk(path);
-        match tokio::task::spawn_blocking(move || put_durably(&target, &payload, overwrite)).await? {
-            Ok(true) => Ok(PutResult { e_tag: None, version: None }),
-            Ok(false) => Err(Error::AlreadyExists { path: format!("/{path}"), source: "it exists".into() }),
-            Err(error) => Err(disk::failure(on_disk(path), error)),
+        let (allowed, target) = (self.allowed.clone(), path.clone());
+        match tokio::task::spawn_blocking(move || put_durably(&allowed, &target, &payload, overwrite)).await?? {
+            true => Ok(PutResult { e_tag: None, version: None }),
+            false => Err(Error::AlreadyExists { path: format!("/{path}"), source: "it exists".into() }),
         }
     }
 
@@ -103,8 +104,15 @@ impl ObjectStore for Folders {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         self.check(path)?;
-        let path = path.clone();
-        tokio::task::spawn_blocking(move || disk::get(path, &options)).await?
+        let (allowed, path) = (self.allowed.clone(), path.clone());
+        let get = move || {
+            let found = disk::get(path, &options)?;
+            if let GetResultPayload::File(file, _) = &found.payload {
+                allowed.check_opened(&found.meta.location, file).map_err(forbidden)?;
+            }
+            Ok(found)
+        };
+        tokio::task::spawn_blocking(get).await?
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
@@ -131,11 +139,24 @@ impl ObjectStore for Folders {
     }
 }
 
-/// Returns false if the name was taken. The temporary file's name holds the target's, so that whoever cleans up
-/// after a killed writer can tell whose it is.
-fn put_durably(target: &std::path::Path, payload: &PutPayload, overwrite: bool) -> io::Result<bool> {
-    let (folder, name) = target.parent().zip(target.file_name()).ok_or(io::ErrorKind::IsADirectory)?;
-    create_folder_durably(folder)?;
+fn forbidden(refusal: crate::Error) -> Error {
+    Error::Generic { store: "Storage", source: refusal.into() }
+}
+
+/// Returns false if the name was taken.
+fn put_durably(allowed: &Allowed, path: &Path, payload: &PutPayload, overwrite: bool) -> Result<bool> {
+    let target = on_disk(path);
+    let failure = |error| disk::failure(&target, error);
+    let (folder, name) =
+        target.parent().zip(target.file_name()).ok_or_else(|| failure(io::ErrorKind::IsADirectory.into()))?;
+    let opened = create_folder_durably(folder).and_then(|()| File::open(folder)).map_err(failure)?;
+    let fixed = allowed.check_opened(path, &opened).map_err(forbidden)?;
+    put_in(fixed.as_deref().unwrap_or(folder), name, payload, overwrite).map_err(failure)
+}
+
+/// The temporary file's name holds the target's, so that whoever cleans up after a killed writer can tell whose it is.
+fn put_in(folder: &std::path::Path, name: &OsStr, payload: &PutPayload, overwrite: bool) -> io::Result<bool> {
+    let target = &folder.join(name);
     let temporary = folder.join(format!(".{}.{:016x}.tmp", name.display(), rand::random::<u64>()));
     let mut file = File::create_new(&temporary)?;
     let named = payload

@@ -3,6 +3,7 @@
 //! A location is a `file:` URL or a bucket's and nothing else, so a script cannot make the cluster call a server
 //! that the operator did not name. `..` is resolved when the text is parsed, and links when a prefix is checked.
 
+use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 
 use object_store::path::Path;
@@ -126,12 +127,25 @@ pub(crate) enum Allowed {
 
 impl Allowed {
     pub fn check(&self, bucket: Option<&str>, path: &Path) -> Result<()> {
+        self.check_where(bucket, path, || resolve_links(&on_disk(path)))
+    }
+
+    /// Checks where a file or folder that was opened for `path` really is, since a link may have changed after `path` was
+    /// checked. Returns a name for it that no link can lead elsewhere, if that matters and the system has one.
+    pub fn check_opened(&self, path: &Path, opened: &std::fs::File) -> Result<Option<PathBuf>> {
+        let Allowed::Under { .. } = self else { return Ok(None) };
+        let name = PathBuf::from(format!("/proc/self/fd/{}", opened.as_raw_fd()));
+        let Ok(real) = name.read_link() else { return Ok(None) };
+        self.check_where(None, path, || Some(real)).map(|()| Some(name))
+    }
+
+    fn check_where(&self, bucket: Option<&str>, path: &Path, real: impl FnOnce() -> Option<PathBuf>) -> Result<()> {
         let Allowed::Under { prefixes, verb } = self else { return Ok(()) };
         let listed = || prefixes.iter().map(show_location).reduce(|a, b| format!("{a}, {b}")).unwrap_or("none".into());
         let mut prefixes = prefixes.iter().filter(|url| bucket_of(url) == bucket).filter_map(|url| path_of(url).ok());
         let is_allowed = match bucket {
             Some(_) => prefixes.any(|prefix| path.prefix_matches(&prefix)),
-            None => resolve_links(&on_disk(path)).is_some_and(|real| {
+            None => real().is_some_and(|real| {
                 prefixes.any(|prefix| resolve_links(&on_disk(&prefix)).is_some_and(|prefix| real.starts_with(prefix)))
             }),
         };

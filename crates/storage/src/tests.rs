@@ -129,3 +129,39 @@ fn versions_may_differ_in_their_inodes_alone() {
     assert!(crate::agree_but_for_inodes("1/state", "2/state"));
     assert!(!crate::agree_but_for_inodes("1/state", "1/other"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_that_changes_after_its_check_does_not_lead_out() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    for (name, text) in [("out/own", "harmless"), ("closed", "secret")] {
+        std::fs::create_dir_all(at(name)).unwrap();
+        std::fs::write(at(name).join("file"), text).unwrap();
+    }
+    let options = StorageOptions { allow_write: vec![at("out").display().to_string()], ..Default::default() };
+    let url = parse_location(&at("out").display().to_string()).unwrap();
+    let (store, out) = Stores::new(&options).unwrap().open(&url, Access::Write).unwrap();
+    let (file, new) = (out.clone().join("link").join("file"), out.join("link").join("new"));
+    let point_at = |target| symlink(at(target), at("next")).and_then(|()| std::fs::rename(at("next"), at("out/link")));
+    point_at("out/own").unwrap();
+    let runtime = tokio::runtime::Handle::current();
+    tokio::task::block_in_place(|| {
+        std::thread::scope(|scope| {
+            let using = scope.spawn(|| {
+                for round in 0..3000 {
+                    let read = runtime.block_on(async { store.get(&file).await?.bytes().await });
+                    assert!(read.ok().is_none_or(|text| text == "harmless"));
+                    if round % 10 == 0 {
+                        let _ = runtime.block_on(store.put(&new, "".into()));
+                    }
+                }
+            });
+            while !using.is_finished() {
+                point_at("closed").and_then(|()| point_at("out/own")).unwrap();
+            }
+        })
+    });
+    store.put(&new, "written".into()).await.unwrap();
+    assert_eq!(store.get(&new).await.unwrap().bytes().await.unwrap(), "written");
+    assert_eq!(std::fs::read_dir(at("closed")).unwrap().count(), 1);
+}
