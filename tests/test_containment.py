@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import http.client
 import json
 import random
 import re
@@ -20,9 +21,9 @@ import psutil
 import pyarrow as pa
 import pytest
 from faults import disks
-from harness import ROOT, Cluster, assert_same_rows, job_files, read_delta, run_local, wait_for
+from harness import ROOT, S3, Cluster, assert_same_rows, job_files, read_delta, run_local, wait_for
 from harness.clients import TOKENS, as_user, flight, guarded_cluster
-from harness.delta import commit, copy
+from harness.delta import commit, commit_file, copy
 
 NO_TIME_LIMIT = ["--planning-time", "1h"]
 APPEND = "COPY (SELECT 1 AS n) TO '{}' STORED AS DELTA OPTIONS ('mode' 'append')"
@@ -254,6 +255,112 @@ def test_jobs_that_commit_to_large_tables_at_once_do_not_add_up(tmp_path, much_m
     assert together < 3 * alone
 
 
+HEAVY_COMMIT = (json.dumps({"commitInfo": {"note": "x" * 1000}}) + "\n") * 17_000
+
+
+def submit_all(cluster, scripts, user=None):
+    """Returns the jobs' ids. No client waits for them, so they can be many."""
+    headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {TOKENS[user]}"} if user else {})
+    with contextlib.closing(http.client.HTTPConnection(cluster.coordinator.address)) as connection:
+        ids = []
+        for script in scripts:
+            connection.request("POST", "/api/jobs", json.dumps({"script": script}), headers)
+            ids.append(json.load(connection.getresponse())["id"])
+    return ids
+
+
+def states(cluster):
+    return [job["state"] for job in json.loads(cluster.get("/api/jobs") or "[]")]
+
+
+@pytest.mark.long
+def test_a_coordinator_resumes_more_jobs_than_a_usual_pool_has_threads(tmp_path):
+    """Each asks its table at once."""
+    deltalake.write_deltalake(tmp_path / "t", pa.table({"n": [1]}))
+    with Cluster(tmp_path, workers=0, coordinator_arguments=["--max-queued", 2000]) as cluster:
+        submit_all(cluster, [APPEND.format(tmp_path / "t")] * 900)
+        wait_for(lambda: states(cluster).count("queued") == 900, "the jobs to be saved")
+        cluster.coordinator.process.kill()
+        cluster.coordinator.start()
+        cluster.add_worker()
+        cluster.submit("SELECT 7", options={"priority": 1}).wait(patience_s=120)
+
+
+@pytest.mark.long
+def test_the_clean_ups_of_many_jobs_do_not_stand_before_a_commit(tmp_path):
+    """Each must read a large log, which takes five seconds."""
+    with S3(tmp_path / "s3") as s3, Cluster(tmp_path, workers=1, slots=2, env=s3.env) as cluster:
+        for table in (s3.bucket("data") / "t", tmp_path / "t"):
+            deltalake.write_deltalake(table, pa.table({"n": [1]}))
+            commit_file(table, 1).write_text(HEAVY_COMMIT)
+        endless = copy("SELECT max(length(md5(value::text)))::bigint AS n FROM range(1000000000000)", "s3://data/t")
+        jobs = submit_all(cluster, [endless] * 30)
+        wait_for(lambda: states(cluster).count("running") == len(jobs), "the jobs to start")
+        s3.misbehave(bandwidth=3.5, only=commit_file(table, 1).name)
+        for job in jobs:
+            cluster.command("cancel", job)
+        cluster.run(APPEND.format(tmp_path / "t"))
+        assert sum((cluster.state / "jobs" / job).exists() for job in jobs) < len(jobs) - 3
+
+
+@pytest.mark.long
+def test_a_large_table_on_a_slow_store_holds_up_no_commit_to_another_for_long(tmp_path):
+    """Jobs take turns at large logs, and this store's is given up only after 90 s."""
+    with S3(tmp_path / "s3") as s3, Cluster(tmp_path, workers=0, env=s3.env) as cluster:
+        for table in (s3.bucket("data") / "t", tmp_path / "t"):
+            deltalake.write_deltalake(table, pa.table({"n": [1]}))
+            commit_file(table, 1).write_text(HEAVY_COMMIT)
+        slow = cluster.submit(APPEND.format("s3://data/t"))
+        slow.client.wait_until(lambda: cluster.events(slow), "the job to be accepted")
+        s3.misbehave(bandwidth=0.03, only=commit_file(table, 1).name)
+        cluster.add_worker()
+        slow.client.wait_until(lambda: cluster.events(slow).of("task_finished"), "its commit to begin")
+        cluster.submit(APPEND.format(tmp_path / "t")).wait(patience_s=75)
+        assert slow.client.running
+
+
+def test_a_commit_that_would_make_the_log_too_large_is_not_made(tmp_path, much_memory):
+    """No reading could confirm it, so its job would never end, and no other job could use the table."""
+    table = tmp_path / "t"
+    deltalake.write_deltalake(table, pa.table({"n": [1]}))
+    (padding := tmp_path / "padding").write_text(json.dumps({"commitInfo": {}}).ljust((1 << 20) - 1) + "\n")
+    for version in range(1, 1024):
+        commit_file(table, version).hardlink_to(padding)
+    room = (1 << 20) - commit_file(table, 0).stat().st_size - 100
+    commit_file(table, 1024).write_text(json.dumps({"commitInfo": {}}).ljust(room))
+    with Cluster(tmp_path, workers=1) as cluster:
+        assert "would be too large to replay" in cluster.run(APPEND.format(table), code=1).stderr
+    assert not commit_file(table, 1025).exists()
+
+
+def test_an_urgent_script_that_was_evicted_waits_for_no_less_urgent_one(tmp_path, much_memory):
+    """The others hold their memory for ever, and there are more of them than fit."""
+    unused = f"CREATE VIEW v AS SELECT {many('#', 70_000)}"
+    endless = f"{unused}; SELECT levenshtein(repeat('a', 1000000), repeat('b', 1000000))"
+    with Cluster(tmp_path, workers=1, coordinator_arguments=["--planning-memory", "256MiB", *NO_TIME_LIMIT]) as cluster:
+
+        def evictions():
+            return cluster.coordinator.process.output().count("will start again when there is room")
+
+        def add_until(count, priority):
+            """Adds endless scripts until so many have been evicted."""
+            jobs = []
+            while evictions() < count:
+                assert len(jobs) < 40
+                jobs.append(cluster.submit(endless, options={"priority": priority}))
+                before = cluster.coordinator.process.cpu_s()
+                wait_for(lambda: cluster.coordinator.process.cpu_s() > before + len(jobs) / 2, "it to grow")  # noqa: B023
+            return jobs
+
+        ordinary = add_until(1, priority=0)
+        most_urgent = add_until(len(ordinary) + 1, priority=2)
+        before, urgent = evictions(), cluster.submit(f"{unused}; SELECT 7 AS n", options={"priority": 1})
+        wait_for(lambda: evictions() > before or not urgent.client.running, "the urgent script to be evicted")
+        for job in most_urgent:
+            cluster.command("cancel", job.id)
+        assert urgent.wait(patience_s=100).rows["n"].to_pylist() == [7]
+
+
 def test_a_crowd_of_scripts_that_are_hard_to_plan_shares_one_budget(tmp_path, much_memory):
     """Each holds much of its own limit until its time is up. Another user's is not made to wait behind them all."""
     unused = f"CREATE VIEW v AS SELECT {many('#', 70_000)}"
@@ -273,11 +380,25 @@ def test_a_crowd_of_scripts_that_are_hard_to_plan_shares_one_budget(tmp_path, mu
         assert honest.id in ended[:-3]
 
 
-def test_a_job_that_writes_more_files_than_a_commit_can_list_fails_alone(tmp_path, much_memory):
+def heavy_files(table, count):
     """Long names stand in for millions of files, since each file's statistics repeat them three times."""
     columns = many(f"value AS {'c' * 25_000}#", 30)
-    script = f"""COPY (SELECT value AS k, repeat('x', 2000 + value % 2) AS pad, {columns} FROM range(1500))
-                 TO '{tmp_path}/t' STORED AS DELTA PARTITIONED BY (k)"""
+    return f"""COPY (SELECT value AS k, repeat('x', 2000 + value % 2) AS pad, {columns} FROM range({count}))
+               TO '{table}' STORED AS DELTA PARTITIONED BY (k)"""
+
+
+@pytest.mark.long
+def test_a_commit_that_is_too_heavy_to_decode_is_not_made(tmp_path, much_memory):
+    """The files are within a job's limit. But no reading could confirm their commit, so the job would never end."""
+    with Cluster(tmp_path, workers=1) as cluster:
+        result = cluster.run(heavy_files(tmp_path / "t", 200), options={"task_bytes": 50_000}, code=1)
+        assert "own commit, which was not made" in result.stderr
+    assert not commit_file(tmp_path / "t", 0).exists()
+    shutil.rmtree(tmp_path)
+
+
+def test_a_job_that_writes_more_files_than_a_commit_can_list_fails_alone(tmp_path, much_memory):
+    script = heavy_files(tmp_path / "t", 1500)
     with Cluster(tmp_path, workers=1) as cluster:
         cluster.coordinator.process.confine(3000)
         assert (
@@ -304,6 +425,15 @@ def test_a_row_that_is_too_large_to_store_fails_its_query(tmp_path, much_memory)
     with Cluster(tmp_path, workers=1, memory="2GiB") as cluster:
         job = cluster.submit("SELECT repeat('x', 270000000 + value) FROM range(1)")
         assert "a row of the result takes over" in job.wait(1, patience_s=120).stderr
+
+
+def test_a_row_of_250_mib_is_given_whole_among_small_ones(tmp_path, much_memory):
+    """It shares its part with the rows before it, and takes nearly all that the coordinator reads at a time."""
+    lengths = [3 << 20, 250 << 20, 1]
+    script = f"SELECT repeat('x', {lengths}[value + 1]) AS x FROM range(3)"
+    with Cluster(tmp_path, workers=1, memory="3GiB") as cluster:
+        assert [value.as_buffer().size for value in cluster.query(script).rows["x"]] == lengths
+    shutil.rmtree(tmp_path)
 
 
 @pytest.mark.parametrize("request_line", ["PUT {rows}/0/part", "POST /api/explain"])
@@ -496,6 +626,16 @@ def test_a_cancelled_join_gives_its_slot_back(tmp_path):
 
 def test_a_cancelled_long_call_gives_its_slot_back(tmp_path):
     assert_a_cancel_frees_the_only_slot(tmp_path, LONG_CALL)
+
+
+def test_scripts_whose_storage_hangs_keep_no_other_users_script_from_being_prepared(tmp_path):
+    """They give their store up after 90 s."""
+    with S3(tmp_path / "s3") as s3, guarded_cluster(tmp_path, workers=1, read=["s3://data"], env=s3.env) as cluster:
+        s3.process.pause()
+        for user in ("alice", "bob"):
+            submit_all(cluster, ["SELECT * FROM 's3://data/t.csv'"] * 40, user)
+        cluster.submit("SELECT 7").wait(patience_s=75)
+        assert [job["state"] for job in cluster.records("jobs")].count("preparing") == 80
 
 
 def test_one_users_explains_hold_up_nobody_else(tmp_path):

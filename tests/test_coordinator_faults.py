@@ -3,6 +3,9 @@
 Every trial also makes the checks of `Trial.finish`.
 """
 
+import contextlib
+import http.client
+import json
 import time
 
 import deltalake
@@ -213,3 +216,26 @@ def test_a_successor_keeps_all_finished_work_that_is_in_a_snapshot(tmp_path, dat
         assert list(tmp_path.glob("**/snapshots/0*"))
         catalog.restart_coordinator(trial)
         assert not trial.finish().events.reruns()
+
+
+def test_a_submission_is_not_told_of_a_standby_because_the_lease_lapsed_meanwhile(tmp_path, s3):
+    """A driver takes that for leave to send its statement again, although the job may go on.
+
+    A repeated id holds the submission up at a known place, since its record is read from the slow state.
+    """
+    jobs = s3.bucket("state") / "jobs"
+    with Cluster(tmp_path, workers=1, state="s3://state", env=s3.env) as cluster:
+        job = cluster.query("SELECT 7")
+        wait_for((jobs / job.id).exists, "the job to be archived")
+
+        def is_read_from_the_state():
+            before = s3.requests()["downloads"]
+            return cluster.get(f"/api/jobs/{job.id}") and s3.requests()["downloads"] > before
+
+        wait_for(is_read_from_the_state, "the job to leave the log")
+        s3.misbehave(delay_ms=9000)
+        with contextlib.closing(http.client.HTTPConnection(cluster.address, timeout=120)) as connection:
+            body = json.dumps({"id": job.id, "script": "SELECT 7"})
+            connection.request("POST", "/api/jobs", body, {"Content-Type": "application/json"})
+            wait_for(lambda: "standby" in (cluster.get("/health") or ""), "the lease to lapse")
+            assert json.load(connection.getresponse()).get("state") == "succeeded"

@@ -208,6 +208,15 @@ def test_a_destination_inside_a_table_is_refused(cluster, table):
         assert f"inside the Delta table {table}" in refusal(cluster, copy("SELECT 1 AS n", table / inside), table)
 
 
+@pytest.mark.parametrize("inside", ["_delta_log", "_delta_log/t", f"_delta_log/{1:020}.json", "../_delta_log/t"])
+def test_a_destination_in_a_folder_named_as_a_log_is_refused(cluster, table, inside):
+    """No reading would show its commit, so its job would never end."""
+    before = set(table.parent.rglob("*"))
+    job = cluster.submit(copy("SELECT 1 AS n", table / inside))
+    assert "cannot be in a folder named _delta_log" in job.wait(FAILED, patience_s=60).stderr
+    assert set(table.parent.rglob("*")) == before
+
+
 # Commits that are made while the job runs
 
 

@@ -6,6 +6,10 @@
 
 **Fix.** Each user has a queue for EXPLAINs and another for the rest, with 8 turns each (`turns.rs`).
 
-**Cost.** A user's ninth request waits. Eight users together can still take all turns, for `--planning-time`.
+Four users together could still take all turns. So could two with the 64 in which jobs are prepared, for as long as their storage hung. Each queue
+now has one turn of its own besides.
 
-**Tests.** `test_one_users_explains_hold_up_nobody_else` in `tests/test_containment.py`.
+**Cost.** A user's ninth request waits. Users who share one name share that turn.
+
+**Tests.** `test_one_users_explains_hold_up_nobody_else` and `test_scripts_whose_storage_hangs_keep_no_other_users_script_from_being_prepared` in
+`tests/test_containment.py`, and the one in `turns.rs`.

@@ -9,7 +9,11 @@ one user's 48 jobs could take 24 GiB, where the manifest gave the container 8, a
 is spent, the request of lowest priority, of the user who has most, and the youngest, loses its process and starts again once there is room. It does
 not fail, since the fault may be another's.
 
+At first the evicted waited in one queue, for room beside all others, so an urgent job could wait for ever behind less urgent ones. Each now waits
+by itself, and counts only those of its present priority and above, since the rest will make way.
+
 **Cost.** Scripts that are hard to plan wait for each other, and so do more than three or four jobs of tens of terabytes, unless
 `--planning-memory` is raised. The manifest now gives a coordinator 16 GiB, since the largest process alone may take 8.
 
-**Tests.** `test_a_crowd_of_scripts_that_are_hard_to_plan_shares_one_budget` in `tests/test_containment.py`.
+**Tests.** `test_a_crowd_of_scripts_that_are_hard_to_plan_shares_one_budget` and
+`test_an_urgent_script_that_was_evicted_waits_for_no_less_urgent_one` in `tests/test_containment.py`.

@@ -127,6 +127,15 @@ impl Command {
             _ => 4,
         }
     }
+
+    /// A reading of a Delta log keeps one such thread while it waits for another, and a coordinator may have a reading for each
+    /// of its jobs. If those took all threads, neither they nor the job log would ever get on. Threads start only when needed.
+    fn blocking_threads(&self) -> usize {
+        match self {
+            Self::Worker(_) | Self::Slot => 512,
+            _ => 1 << 16,
+        }
+    }
 }
 
 fn main() -> ExitCode {
@@ -139,6 +148,7 @@ fn main() -> ExitCode {
     unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(command.io_threads())
+        .max_blocking_threads(command.blocking_threads())
         .enable_all()
         .build()
         .expect("cannot start threads");

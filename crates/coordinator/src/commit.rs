@@ -292,22 +292,25 @@ pub async fn clean_up(active: &Active, job: &Job) {
     let may_have_orphans = job.borrow().may_have_orphans;
     let keep = if committed.is_some() { files(job) } else { Vec::new() };
     let identity = job.borrow().request().identity();
+    let table = &destination.location;
+    let delete_spare_files = || process.clean_alone(table, destination.clean_up(&tag, &keep, &process.stores));
     let clean_up = async {
         // A log that was rolled back may have ended a job that the table knows better about.
         if committed.is_none()
-            && let Some(Verdict::Committed(_)) =
-                without_panics(tables::find_commit(&destination.location, &identity, &process.stores)).await?
+            && let Some(Verdict::Committed(_)) = process
+                .clean_alone(table, without_panics(tables::find_commit(table, &identity, &process.stores)))
+                .await?
         {
             return Ok(());
         }
         // Each of these lists the whole table, which a job that adds one day of a thousand should seldom pay for.
         if may_have_orphans || has_reruns {
-            destination.clean_up(&tag, &keep, &process.stores).await?;
+            delete_spare_files().await?;
         }
         destination.sweep_log(&process.stores).await?;
         if may_have_orphans {
             let _ = timeout(ORPHAN_WAIT, process.closing.cancelled()).await;
-            destination.clean_up(&tag, &keep, &process.stores).await?;
+            delete_spare_files().await?;
         }
         Ok::<_, tables::Error>(())
     };

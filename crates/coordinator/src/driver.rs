@@ -85,8 +85,7 @@ impl Driver {
     }
 
     fn asker(&self) -> Asker {
-        let status = &self.job.borrow().status;
-        Asker { user: status.user.clone(), job: Some(self.id), priority: status.priority }
+        Asker { user: self.job.borrow().status.user.clone(), job: Some((self.id, self.job.clone())) }
     }
 
     async fn run(&self, submission: Option<Submission>) -> Outcome {
@@ -207,7 +206,7 @@ impl Driver {
             |server| ledger::update_without_waking(&self.job, |progress| progress.status.waiting_for = server);
         loop {
             // An urgent job never waits for others' scripts, which may be slow to prepare.
-            let turn = if priority > 0 { None } else { Some(process.preparing.acquire().await) };
+            let turn = if priority > 0 { None } else { Some(process.preparing.take(&self.asker().user, false).await) };
             let (catalog, fault) = process.catalog.current(&process.planners).await;
             self.job.send_modify(|progress| progress.status.notices = Vec::from_iter(fault));
             let problem = match process.planners.ask(question.clone(), catalog, self.asker(), waiting_for).await {
@@ -346,7 +345,7 @@ impl Driver {
         {
             return false;
         }
-        let (priority, mut jobs) = (self.asker().priority, self.active.ledger.lock().jobs.clone());
+        let (priority, mut jobs) = (self.asker().priority(), self.active.ledger.lock().jobs.clone());
         jobs.retain(|id, job| {
             let status = &job.borrow().status;
             *id != self.id && status.priority >= priority && !status.state.has_ended()

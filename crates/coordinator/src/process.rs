@@ -1,12 +1,13 @@
 //! What a coordinator process keeps whether it is active or a standby.
 
+use std::collections::HashMap;
 use std::fs::{self, DirBuilder, Permissions};
 use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -14,7 +15,6 @@ use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use reweave_protocol::Gate;
 use reweave_storage::{Access, Stores, parse_location};
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -64,8 +64,9 @@ pub struct Process {
     pub previews: Turns,
     pub refusals: Refusals,
     pub lookups: Lookups,
-    /// Limits the planner processes that prepare jobs, so that a burst of submissions does not start hundreds.
-    pub preparing: Semaphore,
+    pub preparing: Turns,
+    /// A lock for each table that ended jobs are being cleaned out of.
+    clean_ups: Mutex<HashMap<Url, Weak<tokio::sync::Mutex<()>>>>,
     /// This is cancelled when no worker is left to write anything, so that ended jobs are cleaned up without a wait.
     pub closing: CancellationToken,
     pub stopped: CancellationToken,
@@ -124,13 +125,28 @@ impl Process {
             drivers: TaskTracker::new(),
             connected_workers: TaskTracker::new(),
             intake: Intake::new(),
-            previews: Turns::new(),
+            previews: Turns::for_previews(),
             refusals: Refusals::default(),
             lookups: Lookups::default(),
-            preparing: Semaphore::new(64),
+            preparing: Turns::for_jobs(),
+            clean_ups: Mutex::default(),
             closing: CancellationToken::new(),
             stopped: CancellationToken::new(),
         })
+    }
+
+    /// Runs one step of a clean-up at a time for each table. Each may list and replay all of it, and those of hundreds of
+    /// failed jobs would stand before every commit in the queue for heavy logs.
+    pub async fn clean_alone<T>(&self, table: &Url, step: impl Future<Output = T>) -> T {
+        let lock = {
+            let mut locks = self.clean_ups.lock();
+            locks.retain(|_, lock| lock.strong_count() > 0);
+            let lock = locks.get(table).and_then(Weak::upgrade).unwrap_or_default();
+            locks.insert(table.clone(), Arc::downgrade(&lock));
+            lock
+        };
+        let _alone = lock.lock().await;
+        step.await
     }
 
     pub fn note_worker_turned_away(&self) {

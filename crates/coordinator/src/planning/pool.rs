@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::messages::{Question, Reply, Request};
+use crate::ledger::Job;
 use crate::options::PlannerOptions;
 use crate::submission::{failed, settings};
 
@@ -33,6 +34,7 @@ const SHARED_MEMORY_FACTOR: u64 = 4;
 const FREE_BYTES: u64 = 32 << 20;
 /// The shared budget is watched as closely as if this many processes could grow at once.
 const GROWING_AT_ONCE: u64 = 16;
+const RESTART_PAUSE: Duration = Duration::from_millis(500);
 /// A process that has grown past this is not reused, so that its memory goes back to the system.
 const MAX_IDLE_BYTES: u64 = 64 << 20;
 /// All idle processes but one end after this time.
@@ -66,7 +68,7 @@ pub struct Planners {
     /// The last one is taken first, since it has the warmest caches.
     idle: Mutex<Vec<Idle>>,
     busy: Mutex<Vec<Weak<Busy>>>,
-    /// Evicted requests wait here, and start again one by one.
+    /// Evicted requests start again one by one. None holds this while it lacks room, since another may need less.
     evicted: tokio::sync::Mutex<()>,
 }
 
@@ -74,8 +76,18 @@ pub struct Planners {
 #[derive(Clone, Default)]
 pub struct Asker {
     pub user: String,
-    pub job: Option<JobId>,
-    pub priority: i32,
+    pub job: Option<(JobId, Job)>,
+}
+
+impl Asker {
+    /// It is read each time, since an operator may raise the priority of a job that waits for room.
+    pub fn priority(&self) -> i32 {
+        self.job.as_ref().map_or(0, |(_, job)| job.borrow().status.priority)
+    }
+
+    fn job_id(&self) -> Option<JobId> {
+        self.job.as_ref().map(|(id, _)| *id)
+    }
 }
 
 /// A process that serves a request.
@@ -133,7 +145,7 @@ impl Planners {
             exceeds(self.shared_budget(), GROWING_AT_ONCE, || self.shared_bytes()).await;
             let grown = self.grown();
             let count_of = |user: &str| grown.iter().filter(|(busy, _)| busy.asker.user == user).count();
-            let rank = |busy: &Busy| (Reverse(busy.asker.priority), count_of(&busy.asker.user), busy.since);
+            let rank = |busy: &Busy| (Reverse(busy.asker.priority()), count_of(&busy.asker.user), busy.since);
             if let Some((last, _)) = grown.iter().max_by_key(|(busy, _)| rank(busy))
                 && self.shared_bytes() > self.shared_budget()
             {
@@ -146,10 +158,35 @@ impl Planners {
         self.options.limits.planning_memory.as_u64() * SHARED_MEMORY_FACTOR
     }
 
-    /// The largest does not count, since one large job may need more than the whole budget for hours.
     fn shared_bytes(&self) -> u64 {
-        let sizes: Vec<_> = self.grown().into_iter().map(|(_, bytes)| bytes).collect();
+        self.shared_bytes_from(i32::MIN)
+    }
+
+    /// What requests of this priority and above hold. The largest does not count, since one large job may need more than the
+    /// whole budget for hours.
+    fn shared_bytes_from(&self, priority: i32) -> u64 {
+        let urgent = self.grown().into_iter().filter(|(busy, _)| busy.asker.priority() >= priority);
+        let sizes: Vec<_> = urgent.map(|(_, bytes)| bytes).collect();
         sizes.iter().sum::<u64>() - sizes.iter().max().unwrap_or(&0)
+    }
+
+    /// Returns once a request that was evicted at this size may start again. Less urgent ones will make way for it.
+    async fn wait_for_room(&self, asker: &Asker, bytes: u64) {
+        let budget = self.shared_budget();
+        let has_room = || self.shared_bytes_from(asker.priority()) + (2 * bytes).min(budget / 4) <= budget;
+        loop {
+            if has_room() {
+                let _turn = self.evicted.lock().await;
+                if has_room() {
+                    // This lets the request before this one grow.
+                    sleep(RESTART_PAUSE).await;
+                    if has_room() {
+                        return;
+                    }
+                }
+            }
+            sleep(RESTART_PAUSE).await;
+        }
     }
 
     /// The busy processes that hold more than is free, and how much more.
@@ -174,7 +211,7 @@ impl Planners {
         waiting_for: impl Fn(Option<String>) + Sync,
     ) -> Result<(T, Bytes), Problem> {
         let (request, waiting_for) = (&Request::Ask(question, catalog), &waiting_for);
-        let (job, mut lease) = (asker.job, self.lease(asker));
+        let (job, mut lease) = (asker.job_id(), self.lease(asker));
         loop {
             let (planner, busy) = lease.planner().await?;
             planner.sender.send(request);
@@ -200,7 +237,7 @@ impl Planners {
 
     /// It prefers the process that prepared the job, which need not optimize the query again.
     pub fn lease(&self, asker: Asker) -> Lease<'_> {
-        Lease { pool: self, asker, since: Instant::now(), planner: None, kills: 0, was_evicted: false }
+        Lease { pool: self, asker, since: Instant::now(), planner: None, kills: 0, evicted_at_bytes: None }
     }
 
     fn take_idle(&self, job: Option<JobId>) -> Option<Planner> {
@@ -230,23 +267,18 @@ pub struct Lease<'a> {
     since: Instant,
     planner: Option<(Planner, Instant)>,
     kills: u32,
-    was_evicted: bool,
+    evicted_at_bytes: Option<u64>,
 }
 
 impl Lease<'_> {
     /// A process for the next try. It counts as busy for as long as the second value is kept.
     pub async fn planner(&mut self) -> Result<(&mut Planner, Arc<Busy>), Problem> {
-        if std::mem::take(&mut self.was_evicted) {
-            let _turn = self.pool.evicted.lock().await;
-            // The pause also lets the request before this one grow.
-            sleep(Duration::from_millis(500)).await;
-            while self.pool.shared_bytes() > self.pool.shared_budget() / 4 * 3 {
-                sleep(Duration::from_millis(100)).await;
-            }
+        if let Some(bytes) = self.evicted_at_bytes.take() {
+            self.pool.wait_for_room(&self.asker, bytes).await;
         }
         let began = Instant::now();
         let planner = loop {
-            if let Some(planner) = self.pool.take_idle(self.asker.job) {
+            if let Some(planner) = self.pool.take_idle(self.asker.job_id()) {
                 break planner;
             }
             match self.pool.start().await {
@@ -283,7 +315,7 @@ impl Lease<'_> {
                 tracing::warn!(
                     "the planner processes hold too much together, so one will start again when there is room"
                 );
-                self.was_evicted = true;
+                self.evicted_at_bytes = Some(private_bytes(planner.id));
                 return Ok(None);
             }
             Err(PlannerError::Exited(exit)) => {

@@ -45,7 +45,9 @@ static GUARD: OnceLock<Guard> = OnceLock::new();
 impl Log {
     /// Spares later readers the replay of all commits so far. A commit is valid without it, so a failure is only logged.
     pub async fn write_checkpoint(&self) -> Result<()> {
-        self.try_checkpoint().await.inspect_err(|error| tracing::warn!("cannot write a checkpoint: {error}"))
+        self.in_turn(|| self.try_checkpoint())
+            .await
+            .inspect_err(|error| tracing::warn!("cannot write a checkpoint: {error}"))
     }
 
     async fn try_checkpoint(&self) -> Result<()> {
@@ -103,7 +105,7 @@ fn is_parquet(file: &[u8]) -> bool {
     file.ends_with(b"PAR1")
 }
 
-pub(super) async fn check(name: &str, file: Bytes) -> Result<Decoding> {
+pub(crate) async fn check(name: &str, file: Bytes) -> Result<Decoding> {
     let Some(guard) = GUARD.get().filter(|_| is_parquet(&file) || file.len() > HARMLESS_JSON_BYTES) else {
         return Ok(Decoding::Light);
     };

@@ -76,6 +76,10 @@ fn weigh(value: &Value) -> usize {
 impl Log {
     /// The commit at that version, if there is one. All that are read through one `cache` share its limit.
     pub async fn commit_at(&self, version: u64, cache: &LogCache) -> Result<Option<Commit>> {
+        self.in_turn(|| self.try_commit_at(version, cache)).await
+    }
+
+    async fn try_commit_at(&self, version: u64, cache: &LogCache) -> Result<Option<Commit>> {
         let bytes = match cache.get(&self.commit_path(version)).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             found => found.map_err(|error| self.explain(error))?.bytes().await.map_err(|error| self.explain(error))?,

@@ -40,11 +40,19 @@ impl LogCache {
 
     /// Counts memory that the replay takes, and may wait for its turn.
     pub async fn add(&self, bytes: u64) -> Result<()> {
-        self.add_to_limit(bytes)?;
-        if let Some(replay) = &self.replay {
-            replay.add(bytes).await;
-        }
-        Ok(())
+        self.add_to_turn(bytes).await?;
+        self.add_to_limit(bytes)
+    }
+
+    /// Returns whether it had to wait.
+    async fn add_to_turn(&self, bytes: u64) -> Result<bool> {
+        let Some(replay) = &self.replay else { return Ok(false) };
+        replay.add(bytes).await
+    }
+
+    /// How much more this replay may take.
+    pub fn room(&self) -> u64 {
+        MAX_BYTES.saturating_sub(self.bytes.load(Ordering::Relaxed))
     }
 
     fn add_to_limit(&self, bytes: u64) -> Result<()> {
@@ -69,19 +77,15 @@ impl LogCache {
     async fn download(&self, path: &Path) -> object_store::Result<()> {
         let refusal = |error: Error| object_store::Error::Generic { store: "Storage", source: error.into() };
         let mut found = self.store.get(path).await?;
-        let size = found.meta.size;
-        self.add_to_limit(size).map_err(refusal)?;
         // A server does not keep its answer open for as long as the turn may take to come.
-        if let Some(replay) = &self.replay
-            && replay.add(size).await
-        {
+        if self.add_to_turn(found.meta.size).await.map_err(refusal)? {
             found = self.store.get(path).await?;
-            self.add_to_limit(found.meta.size.saturating_sub(size)).map_err(refusal)?;
         }
+        self.add_to_limit(found.meta.size).map_err(refusal)?;
         let bytes = found.bytes().await?;
         let decoding = super::checkpoint::check(path.filename().unwrap_or_default(), bytes.clone()).await;
-        if let (Decoding::Heavy, Some(replay)) = (decoding.map_err(refusal)?, &self.replay) {
-            replay.take_turn().await;
+        if decoding.map_err(refusal)? == Decoding::Heavy {
+            self.add_to_turn(super::turn::HEAVY_DECODING_BYTES).await.map_err(refusal)?;
         }
         self.files.put(path, bytes.into()).await.map(drop)
     }

@@ -29,6 +29,7 @@ use url::Url;
 
 use crate::column_mapping::ColumnMapping;
 use crate::{Error, Result};
+pub(crate) use checkpoint::check as check_decoding;
 pub use checkpoint::{Decoding, guard_logs, try_decoding};
 pub(crate) use commit_file::Commit;
 pub(crate) use deletion_vector::DeletedRows;
@@ -66,6 +67,13 @@ pub(crate) struct Version {
     pub snapshot: Snapshot,
     pub header: Header,
     cache: Arc<LogCache>,
+}
+
+impl Version {
+    /// How large a commit could follow what has been read of this version's log, and still be read with it.
+    pub fn room(&self) -> u64 {
+        self.cache.room()
+    }
 }
 
 /// What a version says of the table as a whole.
@@ -148,6 +156,10 @@ impl Log {
 
     /// Loads that version, or else the newest. Returns `None` if there is no table.
     pub async fn load(&self, version: Option<u64>) -> Result<Option<Version>> {
+        self.in_turn(|| self.try_load(version)).await
+    }
+
+    async fn try_load(&self, version: Option<u64>) -> Result<Option<Version>> {
         // The library takes a folder that does not exist for an error.
         if version.is_none() && self.folder().is_some_and(|folder| matches!(folder.try_exists(), Ok(false))) {
             return Ok(None);
@@ -183,7 +195,11 @@ impl Log {
         self.replay_files(version, !checkpoint::is_guarded()).await
     }
 
-    pub async fn replay_files(
+    pub async fn replay_files(&self, version: &Version, with_statistics: bool) -> Result<Vec<LiveFile>> {
+        self.in_turn(|| self.try_replay_files(version, with_statistics)).await
+    }
+
+    async fn try_replay_files(
         &self,
         Version { snapshot, cache, .. }: &Version,
         with_statistics: bool,
@@ -223,9 +239,12 @@ impl Log {
     /// The version of the newest `txn` action with this id, as of that version of the table.
     pub async fn transaction(&self, version: &Version, app_id: String) -> Result<Option<i64>> {
         let snapshot = version.snapshot.scan_builder().build().map_err(|error| self.explain(error))?.snapshot().clone();
-        let engine = self.log_store(version.cache.clone()).engine(None);
-        let found = tokio::task::spawn_blocking(move || snapshot.get_app_id_version(&app_id, &*engine)).await;
-        found.map_err(|error| self.explain(error))?.map_err(|error| self.explain(error))
+        let search = || {
+            let (snapshot, app_id) = (snapshot.clone(), app_id.clone());
+            let engine = self.log_store(version.cache.clone()).engine(None);
+            tokio::task::spawn_blocking(move || snapshot.get_app_id_version(&app_id, &*engine))
+        };
+        self.in_turn(search).await.map_err(|error| self.explain(error))?.map_err(|error| self.explain(error))
     }
 
     /// Where a path in the log points. It is relative, or a URL of its own.

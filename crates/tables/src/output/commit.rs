@@ -29,13 +29,15 @@ use super::marker::Marker;
 use super::options::Mode;
 use super::witness::{FoundCommit, JobIdentity, Verdict};
 use super::{Destination, WrittenFile, check_log_folder, header, marker, undo};
-use crate::delta::{Commit, Header, LOG_FOLDER, LiveFile, Log, Replay, Version};
+use crate::delta::{Commit, Header, LOG_FOLDER, LiveFile, Log, MAX_REPLAY_BYTES, Replay, Version, check_decoding};
 use crate::types::find;
 use crate::{Error, Result, partitions};
 
 const VERSIONS_BETWEEN_CHECKPOINTS: u64 = 32;
 /// A commit of this size gets a checkpoint at once, so that our own commits never add up to a log too heavy to replay.
 const LARGE_COMMIT_BYTES: usize = 8 << 20;
+/// A commit of ours that is smaller than this is never too heavy to decode.
+const SAFE_COMMIT_BYTES: usize = 32 << 20;
 const FILES_CHECKED_AT_ONCE: usize = 64;
 /// A check of the job's files that is older than this is repeated, so that a VACUUM has little time to go unnoticed.
 const FILE_CHECK_LASTS: Duration = Duration::from_secs(2);
@@ -82,6 +84,7 @@ pub struct PendingCommit<'a> {
     undo: Option<(u64, Vec<Value>)>,
     was_broken: bool,
     has_begun_tries: bool,
+    is_known_to_decode: bool,
     files_checked: Instant,
     /// The store's own time for when the job began. This machine's clock is behind if it shows an earlier one.
     began_ms: i64,
@@ -329,6 +332,7 @@ impl<'a> PendingCommit<'a> {
             undo: None,
             was_broken: false,
             has_begun_tries: false,
+            is_known_to_decode: false,
             began_ms: 0,
             files_checked,
             created: None,
@@ -352,6 +356,8 @@ impl<'a> PendingCommit<'a> {
             return self.conclude(&log, newest, verdict).await;
         }
 
+        // The search for a verdict has read all of the log, as the one after the commit will.
+        let room = newest.as_ref().map_or(MAX_REPLAY_BYTES, Version::room);
         let table_id = newest.as_ref().map(|newest| newest.snapshot.metadata().id());
         let is_gone = table_id.is_none() && self.to.table_id.is_some();
         let is_same_table = table_id.is_some() && table_id == self.to.table_id.as_deref();
@@ -423,8 +429,23 @@ impl<'a> PendingCommit<'a> {
                 },
             },
         };
-        if let Err(unsuitable) = self.actions(&base) {
-            return Ok(CommitCheck::Refused(unsuitable));
+        let lines = match self.actions(&base) {
+            Ok(actions) => lines_of(&actions),
+            Err(unsuitable) => return Ok(CommitCheck::Refused(unsuitable)),
+        };
+        // Only a reading can confirm a commit. One that cannot be read would leave the job unknown, and the table closed to all.
+        if !self.is_abort && lines.len() as u64 > room {
+            return refuse(
+                "its log would be too large to replay with this commit; compact its files and write a checkpoint, or \
+                 write fewer files"
+                    .into(),
+            );
+        }
+        if lines.len() >= SAFE_COMMIT_BYTES && !self.is_known_to_decode {
+            match check_decoding("the job's own commit, which was not made", lines.into()).await {
+                Err(Error::Data(problem)) => return refuse(problem),
+                checked => self.is_known_to_decode = checked.map(|_| true)?,
+            }
         }
         self.base = Some(base);
         Ok(CommitCheck::Open)

@@ -104,6 +104,10 @@ impl Destination {
     ) -> Result<Self> {
         schema::for_delta(rows, partition_by).map_err(Error::Script)?;
         let log = Log::open(location, Access::Write, stores)?;
+        // The library reads no commit below such a folder, so the job's could never be confirmed.
+        if log.root.parts().any(|name| name.as_ref() == LOG_FOLDER) {
+            return Err(Error::about(location, format!("a table cannot be in a folder named {LOG_FOLDER}")));
+        }
         check_writable(&log).await?;
         if let Some(outer) = enclosing_table(location, stores).await? {
             let outer = show_location(&outer);
