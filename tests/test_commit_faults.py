@@ -22,13 +22,13 @@ SHORT_LOG = {"delta.logRetentionDuration": "interval 0 seconds", "delta.checkpoi
 
 
 class HeldCommit:
-    """For `proxy_before`: holds the write of version 1 until `go_on` is set."""
+    """For `proxy_before`: holds the write of a version until `go_on` is set."""
 
-    def __init__(self):
-        self.reached, self.go_on = threading.Event(), threading.Event()
+    def __init__(self, version=1):
+        self.version, self.reached, self.go_on = version, threading.Event(), threading.Event()
 
     def __call__(self, method, path, _):
-        if method == "PUT" and path.endswith(f"{1:020}.json"):
+        if method == "PUT" and path.endswith(f"{self.version:020}.json"):
             self.reached.set()
             self.go_on.wait(120)
 
@@ -108,6 +108,22 @@ def test_a_job_that_reads_its_table_needs_no_old_log_to_tell_that_its_partition_
         job.wait(code)
     in_day_1 = [row["who"] for row in read_delta(table).to_pylist() if row["day"] == 1]
     assert in_day_1 == (["other", "other"] if code else ["job"])
+
+
+@pytest.mark.parametrize("others_day, code", [(2, 0), (1, 1)])
+def test_a_job_that_reads_its_table_outlasts_a_log_that_is_cleaned_by_hand(tmp_path, others_day, code):
+    table = tmp_path / "t"
+    deltalake.write_deltalake(table, pa.table({"who": ["other"], "day": [1]}), partition_by=["day"])
+    query = f"SELECT 'job' AS who, day FROM '{table}' WHERE day = 1"
+    with Cluster(tmp_path, workers=0) as cluster:
+        job = cluster.submit(f"COPY ({query}) TO '{table}' STORED AS DELTA OPTIONS ('mode' 'overwrite_partitions')")
+        wait_for_state(cluster, job, "queued")
+        deltalake.write_deltalake(table, pa.table({"who": ["later"], "day": [others_day]}), mode="append")
+        deltalake.DeltaTable(table).create_checkpoint()
+        (table / f"_delta_log/{0:020}.json").unlink()
+        cluster.add_worker()
+        job.wait(code)
+    assert who_is_in(table) == (["later", "other"] if code else ["job", "later"])
 
 
 def test_an_overwrite_is_not_misled_by_late_commits_under_names_that_were_cleaned(tmp_path, s3):
@@ -308,6 +324,159 @@ def test_a_commit_whose_files_were_rightly_replaced_and_vacuumed_is_a_success(tm
         cluster.coordinator.start()
         job.wait()
     assert who_is_in(table) == ["job", "other"]
+
+
+def test_a_commit_whose_files_are_replaced_and_vacuumed_as_they_are_checked_is_a_success(tmp_path, s3):
+    table, compactions = s3.bucket("out") / "t", []
+    append_as_another_program(table)
+
+    def compact(method, path, _):
+        if method == "HEAD" and "/reweave." in path and who_is_in(table) == ["job", "other"] and not compactions:
+            compactions.append(deltalake.DeltaTable(table).optimize.compact())
+            vacuum(table)
+
+    with proxy_before(s3, compact) as env, Cluster(tmp_path, workers=1, env=s3.env, coordinator_env=env) as cluster:
+        cluster.run(append("s3://out/t"))
+    assert compactions and who_is_in(table) == ["job", "other"]
+
+
+@contextlib.contextmanager
+def undo_on_its_way(tmp_path, s3, coordinators=1, also=lambda *_: None):
+    """Yields a cluster, a job whose file was moved to `away` during its commit, and the held write that undoes it."""
+    table, commit, undo = s3.bucket("out") / "t", HeldCommit(1), HeldCommit(2)
+    append_as_another_program(table)
+    with (
+        proxy_before(s3, lambda *request: commit(*request) or undo(*request) or also(*request)) as env,
+        Cluster(tmp_path / "a", workers=1, coordinators=coordinators, env=s3.env, coordinator_env=env) as cluster,
+    ):
+        job = cluster.submit(append("s3://out/t"))
+        assert commit.reached.wait(120)
+        (file,) = table.glob("reweave.*")
+        (tmp_path / "away").mkdir()
+        file.rename(tmp_path / "away" / file.name)
+        commit.go_on.set()
+        assert undo.reached.wait(120)
+        yield cluster, job, undo
+
+
+def test_another_run_of_an_id_does_not_confirm_a_commit_that_is_about_to_be_undone(tmp_path, s3):
+    with undo_on_its_way(tmp_path, s3) as (_, job, undo), Cluster(tmp_path / "b", workers=0, env=s3.env) as other:
+        assert "lacks its file" in other.run(append("s3://out/t"), id=job.id, code=75).stderr
+        undo.go_on.set()
+        job.wait(1)
+        other.add_worker()
+        wait_for_state(other, job, "succeeded")
+    assert who_is_in(s3.root / "out/t") == ["job", "other"]
+
+
+def test_an_undo_does_not_take_back_the_commit_of_another_run_of_its_id(tmp_path, s3):
+    """That run finds the id free, and commits before the first has read the table again."""
+    table, is_free = s3.bucket("out") / "t", threading.Event()
+    is_undone = (table / f"_delta_log/{2:020}.json").exists
+
+    def stall(*_):
+        if is_undone():
+            is_free.wait(120)
+
+    with undo_on_its_way(tmp_path, s3, also=stall) as (_, job, undo), Cluster(tmp_path / "b", 1, env=s3.env) as other:
+        undo.go_on.set()
+        wait_for(is_undone, "the undo")
+        other.run(append("s3://out/t"), id=job.id)
+        is_free.set()
+        job.wait()
+    assert (who_is_in(table), deltalake.DeltaTable(table).version()) == (["job", "other"], 3)
+
+
+@pytest.mark.parametrize("teller", ["successor", "another_run"])
+def test_an_undo_that_is_on_its_way_does_not_take_back_a_commit_that_is_confirmed_meanwhile(tmp_path, s3, teller):
+    """The file is back."""
+    table = s3.bucket("out") / "t"
+    with undo_on_its_way(tmp_path, s3, coordinators=1 + (teller == "successor")) as (cluster, job, undo):
+        cluster.coordinator.process.pause()
+        (file,) = (tmp_path / "away").iterdir()
+        file.rename(table / file.name)
+        # Only the write that is held already stays so.
+        undo.version = 0
+        if teller == "another_run":
+            with Cluster(tmp_path / "b", workers=0, env=s3.env) as other:
+                other.run(append("s3://out/t"), id=job.id)
+        else:
+            job.wait()
+        undo.go_on.set()
+        cluster.coordinator.process.resume()
+        job.wait()
+        if teller == "successor":
+            wait_for(lambda: "standing by" in cluster.coordinator.process.output(), "it to find out")
+    assert who_is_in(table) == ["job", "other"]
+
+
+def test_a_commit_that_another_run_of_its_id_has_confirmed_is_not_undone(tmp_path):
+    """One of its files is away, as while a table is being restored from a backup."""
+    table = tmp_path / "t"
+    append_as_another_program(table)
+    with Cluster(tmp_path / "a", workers=1, coordinator_env=crash_at("after_commit")) as cluster:
+        job = cluster.submit(append(table))
+        cluster.coordinator.process.wait()
+        with Cluster(tmp_path / "b", workers=0) as other:
+            other.run(append(table), id=job.id)
+        (file,) = table.glob("reweave.*")
+        file.rename(tmp_path / "away")
+        cluster.coordinator.start()
+        job.wait(75)
+        (tmp_path / "away").rename(file)
+        wait_for_state(cluster, job, "succeeded")
+    assert who_is_in(table) == ["job", "other"]
+
+
+def test_a_run_without_a_cluster_undoes_a_broken_commit_too(tmp_path, s3):
+    table = s3.bucket("out") / "t"
+    append_as_another_program(table)
+
+    def harm(method, path, _):
+        if method == "PUT" and path.endswith(f"{1:020}.json"):
+            for file in table.glob("reweave.*"):
+                file.unlink(missing_ok=True)
+
+    with proxy_before(s3, harm) as env:
+        assert "undone" in run_local(tmp_path, overwrite("s3://out/t"), id="monday", env=env, code=1).stderr
+    assert who_is_in(table) == ["other"]
+    run_local(tmp_path, overwrite("s3://out/t"), id="monday", env=s3.env)
+    assert who_is_in(table) == ["job"] and [file.suffix for file in table.glob(".*")] == [".broken"]
+
+
+def test_an_undo_does_not_bring_back_rows_that_a_later_job_was_to_remove(tmp_path):
+    """That job found them gone, so its commit changes no file."""
+    table = tmp_path / "t"
+    deltalake.write_deltalake(table, pa.table({"who": ["other"], "day": [1]}), partition_by=["day"])
+    copy = f"COPY (SELECT 'job' AS who, 2 AS day WHERE {{}}) TO '{table}' STORED AS DELTA"
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_commit")) as cluster:
+        job = cluster.submit(copy.format("true"))
+        cluster.coordinator.process.wait()
+        run_local(tmp_path, copy.format("false") + " OPTIONS ('replace_where' 'day = 1')")
+        vacuum_in_silence(table)
+        cluster.coordinator.start()
+        job.wait(75)
+    assert "other" not in who_is_in(table)
+
+
+def test_a_broken_commit_is_no_success_once_its_lost_file_is_struck_from_the_log(tmp_path):
+    """Neither a successor nor another run of the id has seen it broken."""
+    table = tmp_path / "t"
+    append_as_another_program(table)
+    with Cluster(tmp_path / "a", workers=1, coordinator_env=crash_at("after_commit")) as cluster:
+        job = cluster.submit(overwrite(table))
+        cluster.coordinator.process.wait()
+        append_as_another_program(table, "later")
+        vacuum_in_silence(table)
+        cluster.coordinator.start()
+        job.wait(75)
+        cluster.coordinator.process.kill()
+        deltalake.DeltaTable(table).repair()
+        cluster.coordinator.start()
+        cluster.run(overwrite(table), id=job.id, code=75)
+    with Cluster(tmp_path / "b", workers=0) as other:
+        other.run(overwrite(table), id=job.id, code=75)
+    assert who_is_in(table) == ["later"]
 
 
 @pytest.mark.xfail(reason="nothing tells a writer what a VACUUM has resolved to delete", strict=True)

@@ -94,6 +94,20 @@ def test_a_bound_whose_offset_lacks_its_seconds_hides_no_row(cluster, tmp_path, 
     assert len(cluster.query(select(tmp_path, "SELECT * FROM t WHERE since = '1900-01-01'")).rows) == 1
 
 
+@pytest.mark.parametrize("version", [1, 2])
+def test_an_empty_commit_file_is_damage_unless_a_checkpoint_stands_for_it(cluster, tmp_path, version):
+    """A crash leaves that of a commit which was not synced."""
+    for n in range(3):
+        deltalake.write_deltalake(tmp_path, pa.table({"n": [n]}), mode="append")
+    text = (file := tmp_path / f"_delta_log/{version:020}.json").read_text()
+    file.write_text("")
+    assert f"version {version} is empty" in cluster.run(select(tmp_path), code=FAILED).stderr
+    file.write_text(text)
+    deltalake.DeltaTable(tmp_path).create_checkpoint()
+    file.write_text("")
+    assert len(cluster.query(select(tmp_path)).rows) == 3
+
+
 @pytest.mark.parametrize("writer", ["deltalake", "reweave"])
 def test_a_lookup_opens_only_the_files_that_can_hold_its_key(cluster, tmp_path, writer):
     table = tmp_path / "t"

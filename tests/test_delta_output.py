@@ -302,6 +302,35 @@ def test_the_length_of_a_varchar_is_enforced(cluster, tmp_path):
     assert "varchar(3)" in cluster.run(copy("SELECT 'four' AS code", tmp_path), code=FAILED).stderr
 
 
+@pytest.mark.parametrize(
+    ("data_type", "declared", "value"),
+    [
+        (pa.list_(pa.string()), "array<varchar(3)>", "[NULL, '?']"),
+        (pa.map_(pa.string(), pa.string()), "map<string,char(3)>", "MAP {'long key': '?'}"),
+        (pa.map_(pa.string(), pa.string()), "map<varchar(3),string>", "MAP {'?': 'long value'}"),
+        (
+            pa.struct([("string", pa.decimal128(5, 1)), ("note", pa.string()), ("codes", pa.list_(pa.string()))]),
+            "struct<string:decimal(5,1),note:string,codes:array<varchar(3)>>",
+            "{'codes': ['?'], 'note': 'long note', 'string': 1}",
+        ),
+    ],
+)
+def test_the_length_of_a_nested_varchar_is_enforced(cluster, tmp_path, data_type, declared, value):
+    field = pa.field("c", data_type, metadata={"__CHAR_VARCHAR_TYPE_STRING": declared})
+    DeltaTable.create(tmp_path, pa.schema([field]))
+    cluster.run(copy(f"SELECT {value.replace('?', 'äöü')} AS c UNION ALL SELECT NULL", tmp_path))
+    assert declared in cluster.run(copy(f"SELECT {value.replace('?', 'four')} AS c", tmp_path), code=FAILED).stderr
+
+
+@pytest.mark.parametrize("data_type", ["FLOAT", "DOUBLE"])
+@pytest.mark.parametrize(("old", "new"), [("-0.0", "0.0"), ("0.0", "-0.0"), ("NaN", "-NaN"), ("inf", "inf")])
+def test_a_partition_is_replaced_by_one_whose_float_is_equal(cluster, tmp_path, data_type, old, new):
+    rows = f"SELECT '{{}}' AS who, CAST(x AS {data_type}) AS x FROM unnest({{}}) t(x)"
+    cluster.run(copy(rows.format("old", [old, "1"]), tmp_path) + " PARTITIONED BY (x)")
+    cluster.run(copy(rows.format("new", [new]), tmp_path) + " OPTIONS ('mode' 'overwrite_partitions')")
+    assert values(cluster, f"SELECT who FROM '{tmp_path}' ORDER BY who") == ["new", "old"]
+
+
 # Checkpoints
 
 

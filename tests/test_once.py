@@ -9,6 +9,7 @@ import threading
 import time
 
 import deltalake
+import pyarrow.parquet as pq
 import pytest
 from faults import FailingCalls
 from faults.proxy import proxy_before
@@ -191,6 +192,104 @@ def test_an_id_that_has_committed_is_not_called_failed_while_a_later_commit_cann
     (table / f"_delta_log/{2:020}.json").write_text(later[:20] if harm == "cut" else later)
     run_local(tmp_path, append(table), id="monday", code=75)
     run_local(tmp_path, append(table), id="mon", code=1)
+
+
+@pytest.mark.parametrize("harm", ["later_commit", "feature_in_checkpoint", "only_checkpoint", "newer_checkpoint"])
+def test_an_id_that_only_a_checkpoint_names_is_not_called_failed_while_the_log_cannot_be_read(tmp_path, table, harm):
+    """Another id fails plainly, unless the damage is to the only record of which ids have committed."""
+    run_local(tmp_path, append(table), id="monday")
+    deltalake.DeltaTable(table).create_checkpoint()
+    log = table / "_delta_log"
+    checkpoint = log / f"{1:020}.checkpoint.parquet"
+    if harm == "newer_checkpoint":
+        append_as_another_program(table)
+        deltalake.DeltaTable(table).create_checkpoint()
+        (log / f"{2:020}.checkpoint.parquet").write_text("damaged")
+    elif harm == "feature_in_checkpoint":
+        actions = pq.read_table(checkpoint)
+        rows = actions.to_pylist()
+        for protocol in (row["protocol"] for row in rows if row["protocol"]):
+            protocol.update(minReaderVersion=3, minWriterVersion=7, readerFeatures=["new"], writerFeatures=["new"])
+        pq.write_table(actions.from_pylist(rows, actions.schema), checkpoint)
+        (log / "_last_checkpoint").unlink()
+    else:
+        (checkpoint if harm == "only_checkpoint" else log / f"{2:020}.json").write_text('{"damag')
+    for version in (0, 1):
+        (log / f"{version:020}.json").unlink()
+    run_local(tmp_path, append(table), id="monday", code=75)
+    run_local(tmp_path, append(table), id="mon", code=75 if harm == "only_checkpoint" else 1)
+
+
+@pytest.mark.parametrize("harm", ["cut_early", "cut_late", "zeroed", "emptied", "deleted"])
+def test_an_id_is_not_called_failed_or_run_again_while_its_own_commit_is_damaged(tmp_path, table, harm):
+    run_local(tmp_path, append(table), id="monday")
+    append_as_another_program(table)
+    text = (file := table / f"_delta_log/{1:020}.json").read_text()
+    left = {"cut_early": text[:20], "cut_late": text[: text.index("\n") + 9], "zeroed": "\0" * len(text)}
+    file.write_text(left.get(harm, ""))
+    if harm == "deleted":
+        file.unlink()
+    run_local(tmp_path, append(table), id="monday", code=75)
+    file.write_text(text)
+    run_local(tmp_path, append(table), id="monday")
+    assert who_is_in(table) == ["job", "other", "other"]
+
+
+def test_an_id_needs_no_more_of_its_commit_than_a_checkpoint_keeps(tmp_path, table):
+    run_local(tmp_path, append(table), id="monday")
+    deltalake.DeltaTable(table).create_checkpoint()
+    (table / f"_delta_log/{1:020}.json").write_text('{"damag')
+    assert "had already committed" in run_local(tmp_path, append(table), id="monday").stderr
+
+
+def test_an_id_is_not_called_failed_while_its_store_calls_the_token_malformed(tmp_path, s3):
+    s3.bucket("out")
+    run_local(tmp_path, append("s3://out/t"), id="monday", env=s3.env)
+    with proxy_before(s3, lambda *_: 400) as env:
+        run_local(tmp_path, append("s3://out/t"), id="monday", env=env, code=75)
+
+
+@pytest.mark.parametrize("harm", ["table_away", "log_away", "commit_loops"])
+def test_a_cancel_is_not_repeated_while_the_table_that_the_job_saw_is_missing(tmp_path, table, harm):
+    with Cluster(tmp_path / "a", 0) as cluster, Cluster(tmp_path / "b", 1) as other:
+        job = cluster.submit(append(table))
+        wait_for_state(cluster, job, "queued")
+        cluster.command("cancel", job.id)
+        job.wait(1)
+        other.run(append(table), id=job.id)
+        moved = table / {"table_away": "", "log_away": "_delta_log", "commit_loops": f"_delta_log/{1:020}.json"}[harm]
+        moved.rename(tmp_path / "away")
+        if harm == "commit_loops":
+            moved.symlink_to(moved.name)
+        cluster.run(append(table), id=job.id, code=75)
+        (tmp_path / "away").rename(moved)
+        cluster.run(append(table), id=job.id)
+
+
+def test_a_failure_is_not_repeated_on_the_strength_of_a_look_that_began_before_the_commit(tmp_path, s3):
+    append_as_another_program(s3.bucket("out") / "t")
+    script = append("s3://out/t").replace("'job' AS who", f"* FROM '{tmp_path}/in.csv'")
+    is_slow, reached, go_on = threading.Event(), threading.Event(), threading.Event()
+
+    def hold(method, path, _):
+        if is_slow.is_set() and method == "GET" and path.endswith(f"{0:020}.json"):
+            reached.set()
+            go_on.wait(120)
+
+    with (
+        proxy_before(s3, hold) as env,
+        Cluster(tmp_path / "a", 0, env=env) as cluster,
+        Cluster(tmp_path / "b", 1, env=s3.env) as other,
+    ):
+        cluster.run(script, id="monday", code=1)
+        is_slow.set()
+        impatient = cluster.submit(script, id="monday")
+        assert reached.wait(120)
+        impatient.client.kill()
+        (tmp_path / "in.csv").write_text("who\njob\n")
+        other.run(script, id="monday")
+        go_on.set()
+        cluster.run(script, id="monday")
 
 
 def test_an_id_that_has_committed_is_not_called_failed_when_the_log_is_cleaned_as_it_is_read(tmp_path, s3):
@@ -399,8 +498,9 @@ def test_an_older_state_does_not_run_a_job_that_has_failed_since(tmp_path, s3, s
     assert len(list(table.glob("_delta_log/*.json"))) == (not is_new)
 
 
-@pytest.mark.xfail(reason="only the state and the table's folder can know of a cancel", strict=True)
-def test_an_older_state_does_not_run_a_job_that_was_cancelled_while_its_table_was_down(tmp_path, s3):
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_a_cancel_is_not_confirmed_while_an_older_state_could_run_the_job(tmp_path, s3, is_rolled_back):
+    """The table is down, so the job's marker stays."""
     table, is_down = s3.bucket("out") / "t", threading.Event()
     append_as_another_program(table)
     with (
@@ -411,12 +511,52 @@ def test_an_older_state_does_not_run_a_job_that_was_cancelled_while_its_table_wa
         wait_for_state(cluster, job, "queued")
         copy_state(cluster)
         is_down.set()
-        cluster.command("cancel", job.id)
-        restart_on_the_copy(cluster)
+        assert cluster.command("cancel", job.id, check=False).returncode == 75
+        assert "cancel is not final" in job.wait(75).stderr
+        assert [listed["state"] for listed in cluster.records("jobs")] == ["unknown"]
+        if is_rolled_back:
+            restart_on_the_copy(cluster)
         is_down.clear()
         cluster.add_worker()
-        wait_for_state(cluster, job, "failed", "cancelled", "succeeded")
+        wait_for_state(cluster, job, "succeeded" if is_rolled_back else "cancelled")
+        cluster.run(append("s3://out/t"), id=job.id, code=0 if is_rolled_back else 1)
+    assert who_is_in(table) == ["job"] * is_rolled_back + ["other"]
+
+
+@pytest.mark.xfail(reason="only the state and the table's folder can know that a job has ended", strict=True)
+def test_an_older_state_does_not_run_a_job_that_failed_while_its_table_was_out_of_reach(tmp_path, table):
+    with Cluster(tmp_path, workers=0) as cluster:
+        job = cluster.submit(append(table))
+        wait_for_state(cluster, job, "queued")
+        copy_state(cluster)
+        table.rename(tmp_path / "disk")
+        worker = cluster.add_worker()
+        job.wait(1)
+        worker.process.kill()
+        cluster.coordinator.process.kill()
+        (tmp_path / "disk").rename(table)
+        restart_on_the_copy(cluster)
+        worker.start()
+        wait_for_state(cluster, job, "failed", "succeeded")
     assert who_is_in(table) == ["other"]
+
+
+@pytest.mark.long
+def test_an_older_state_does_not_fail_a_job_that_has_committed_to_a_table_which_is_not_mounted(tmp_path, table):
+    with Cluster(tmp_path, workers=0) as cluster:
+        job = cluster.submit(append(table))
+        wait_for_state(cluster, job, "queued")
+        copy_state(cluster)
+        worker = cluster.add_worker()
+        job.wait()
+        worker.process.kill()
+        table.rename(tmp_path / "disk")
+        restart_on_the_copy(cluster)
+        worker.start()
+        cluster.submit(append(table), id=job.id).wait(75, patience_s=300)
+        (tmp_path / "disk").rename(table)
+        wait_for_state(cluster, job, "succeeded")
+    assert who_is_in(table) == ["job", "other"]
 
 
 def test_an_older_state_does_not_undo_a_commit_that_was_confirmed(tmp_path, table):

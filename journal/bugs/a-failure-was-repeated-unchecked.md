@@ -11,8 +11,7 @@ A cancelled run asks too, and an edited script is not advised a new id if the ol
 A reading that misses a file is repeated. A log that cannot be replayed is searched as text, and if it names the id the job is `unknown`. A
 job whose record in the history is unusable is forgotten, so its id asks the table.
 
-**Cost.** The id of a failed job gives 75 while its table is down. An unreadable log whose only trace of the id is in a checkpoint still gives 1,
-as it must for every new job on that table.
+**Cost.** The id of a failed job gives 75 while its table is down. [More ways](a-damaged-log-denied-a-commit.md) were found later.
 
 **Tests.** `test_a_cancelled_run_reports_the_commit_that_another_run_of_its_id_has_made`,
 `test_a_failure_is_not_repeated_until_the_table_has_answered`, `test_an_id_whose_record_in_the_history_is_lost_asks_its_table` and

@@ -11,12 +11,17 @@ hear of the job's end. No commit is tried without it, and a successor that finds
 would have done as well, but would stay for ever, and cannot be written to a full disk. A worker counts as this term's only if this term
 has welcomed it.
 
-**What is left.** If the table's storage is down, the news of a cancel waits 3 s, and the marker is removed when the storage is back. A
-state that is rolled back in between loses that duty too. Then no place that survives has been written, so the only cure is to report
-no failure during an outage. That would turn every failure that an outage or a revoked key causes into exit 75.
+If the table's storage is down, the marker cannot be removed, and a state that is rolled back loses that duty too. So a cancelled job is
+shown as `unknown` until its marker is gone, and `reweave cancel` and `run` exit with 75 meanwhile.
+
+**What is left.** A job that *fails* while its marker is out of reach, and any end while the table is not mounted or denies access. No place
+that survives has then been written, so the successor sees just what it would after a plain crash, and must resume the job. The only cure is
+to report no such failure. But a job that meets a lasting outage, a revoked key or a deleted table is promised to fail, and with the last two
+it would never end.
 
 **Cost.** Seven small requests for each `COPY` on a cluster. A job fails if its marker is deleted, unless its table was made anew and its
 coordinator has not changed. The job log's format is 8.
 
-**Tests.** `test_an_older_state_does_not_run_a_job_that_was_cancelled_since`, `test_an_older_state_does_not_run_a_job_that_has_failed_since`
+**Tests.** `test_a_cancel_is_not_confirmed_while_an_older_state_could_run_the_job`,
+`test_an_older_state_does_not_run_a_job_that_was_cancelled_since`, `test_an_older_state_does_not_run_a_job_that_has_failed_since`
 and `test_a_worker_shows_that_a_state_is_old_which_was_saved_while_no_coordinator_ran` in `tests/test_once.py`.

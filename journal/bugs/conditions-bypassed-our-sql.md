@@ -2,7 +2,7 @@
 
 **Showed** as `replace_where` removing partitions that the same text after `WHERE` does not select, as rows committed against a
 CHECK constraint (`a * b` wrapped round, `0.7` was a double, Sunday was 0), as `valid_to <= '9999-12-31'` refusing every row,
-and as one huge type in `replace_where` ending the process that planned it without a limit. Spark's `VARCHAR(n)` was not enforced.
+and as one huge type in `replace_where` ending the process that planned it without a limit. Spark's `VARCHAR(n)` was not enforced, [nor was a nested one](a-nested-varchar-took-any-length.md).
 
 **Cause.** The tables crate had a small SQL front end of its own, without our fixes, our functions or the limits on planning.
 

@@ -59,6 +59,7 @@ impl Settings {
         Submission {
             id: api::new_job_id(),
             has_new_id: true,
+            nonce: rand::random(),
             script,
             parameters: self.parameters.iter().cloned().collect(),
             options: self.options.iter().cloned().collect(),

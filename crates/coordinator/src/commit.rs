@@ -14,7 +14,7 @@ use futures::FutureExt;
 use reweave_protocol::api::{Commit, JobState, unix_ms};
 use reweave_scheduler::JobId;
 use reweave_storage::show_location;
-use reweave_tables::{self as tables, CommitCheck, FoundCommit, PendingCommit, Verdict, WrittenFile};
+use reweave_tables::{self as tables, CommitCheck, Destination, FoundCommit, PendingCommit, Verdict, WrittenFile};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::active::Active;
@@ -73,7 +73,6 @@ async fn decide_in_table(active: &Active, id: JobId, job: &Job, mut failure: Opt
         }
         let obstacle = match without_panics(pending.read_table()).await {
             Ok(CommitCheck::Decided(verdict)) => {
-                options.crash_if_at(CommitStep::AfterCommit);
                 break match (outcome_of(verdict, show_location(&destination.location)), verdict) {
                     (Outcome::FoundCommitted(commit), Verdict::Committed(found))
                         if has_intent && !is_damaged && pending.has_our_files(found).await =>
@@ -132,7 +131,11 @@ async fn decide_in_table(active: &Active, id: JobId, job: &Job, mut failure: Opt
                 if delays.is_starved(&pending) && failure.is_some() {
                     delays.leave_unknown("other writers to leave a version of its table free".into());
                 }
-                match without_panics(pending.try_commit()).await {
+                let tried = without_panics(pending.try_commit()).await;
+                if pending.has_created_version() {
+                    options.crash_if_at(CommitStep::AfterCommit);
+                }
+                match tried {
                     Ok(()) => delays.note_try(),
                     Err(error) => delays.wait_out(error, has_intent, pending.may_have_landed).await,
                 }
@@ -144,6 +147,7 @@ async fn decide_in_table(active: &Active, id: JobId, job: &Job, mut failure: Opt
             obstacle => failure = failure.or(obstacle),
         }
     };
+    pending.finish().await;
     if let Outcome::Failed { .. } = outcome {
         active.decide(|state| state.withdraw_intent(id));
     }
@@ -240,12 +244,27 @@ pub async fn resume(active: &Active, id: JobId, job: &Job) -> Option<Outcome> {
         (progress.request(), progress.target().filter(|_| !progress.has_intent && !progress.is_damaged))
     };
     if let Some(target) = target
-        && through_outages(job, || target.has_moved_on(&active.process.stores)).await
+        && may_have_moved_on(active, job, &target).await
     {
         active.decide(|state| state.set_aside(id, request, target));
         wait_for(job, |progress| progress.is_damaged.then_some(())).await;
     }
     settle(active, id, job).await
+}
+
+/// A job whose table is missing or denied must not simply fail of that, since a job log that is older than its commit looks no
+/// different. If the table does not come back soon, the job is taken to have moved on, and so waits for it as `unknown`.
+async fn may_have_moved_on(active: &Active, job: &Job, target: &Destination) -> bool {
+    let (mut since, mut pause) = (None, Backoff::default());
+    loop {
+        let answer = through_outages(job, || target.has_moved_on(&active.process.stores)).await;
+        if answer.is_some() || since.get_or_insert_with(Instant::now).elapsed() >= OUTAGE_PATIENCE {
+            return answer.unwrap_or(true);
+        }
+        let awaited = format!("its table {}, which is missing or cannot be read", show_location(&target.location));
+        job.send_modify(|progress| progress.status.waiting_for = Some(awaited));
+        pause.wait().await;
+    }
 }
 
 /// The outcome that the table has for a job which is resumed or about to fail, if any.

@@ -33,7 +33,8 @@ const STORAGE_ERRORS: u32 = 8;
 const STORAGE_PATIENCE: Duration = Duration::from_secs(60);
 /// A table that was without the job's commit when the job began may hold up the news of its failure for this long.
 const LAST_LOOK: Duration = Duration::from_secs(5);
-/// How long the news of a job's end waits for its marker to be removed. The removal goes on afterwards.
+/// How long the news of a job's end waits for its marker to be removed. The removal goes on afterwards, and until it
+/// is done a cancelled job is shown as `unknown`.
 const MARKER_WAIT: Duration = Duration::from_secs(3);
 /// The coordinator, its log and the workers keep a job's plans until it ends. Jobs whose plans are large share a budget.
 const LARGE_PLANS_BYTES: usize = 16 << 20;
@@ -270,9 +271,13 @@ impl Driver {
         };
         let mut removal = std::pin::pin!(commit::retry_forever(remove, drop).fuse());
         let is_late = timeout(MARKER_WAIT, &mut removal).await.is_err();
-        self.job.send_modify(|progress| progress.may_tell_end = true);
+        self.job.send_modify(|it| {
+            it.may_tell_end = true;
+            it.is_cancel_pending = is_late && it.status.state == JobState::Cancelled && it.target().is_some();
+        });
         if is_late {
             removal.await;
+            self.job.send_modify(|progress| progress.is_cancel_pending = false);
         }
     }
 

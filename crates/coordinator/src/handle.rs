@@ -11,7 +11,7 @@ use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, Sta
 use reweave_scheduler::JobId;
 use reweave_sql::{Description, Listing};
 use reweave_storage::{Stores, probe_create_if_absent};
-use reweave_tables::Verdict;
+use reweave_tables::{JobIdentity, Verdict};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -21,7 +21,7 @@ use crate::driver;
 use crate::event::Event;
 use crate::history::{DamagedRows, Forgotten};
 use crate::holder::Holder;
-use crate::ledger::{Job, Waiters, wait_for};
+use crate::ledger::{Job, JobProgress, Waiters, wait_for};
 use crate::log::{Fenced, Log, TAKEOVER_AFTER, Unreadable};
 use crate::planning::{Asker, Question};
 use crate::process::Process;
@@ -229,8 +229,9 @@ impl Coordinator {
             return Ok(false);
         }
         let (coordinator, user) = (self.clone(), user.clone());
-        let question = Question::FindCommit(submission.clone(), request.identity());
-        let key = (request.name.clone(), request.identity().fingerprint);
+        let had_table = known.had_table && known.script_hash == request.script_hash;
+        let question = Question::FindCommit(submission.clone(), JobIdentity { had_table, ..request.identity() });
+        let key = (request.name.clone(), request.identity().fingerprint, submission.nonce);
         let lookup = self.process.lookups.share(key, async move {
             // An outage is told at once, and is not waited out while the client is kept.
             let (outages, mut outage) = tokio::sync::mpsc::unbounded_channel();
@@ -303,7 +304,7 @@ impl Coordinator {
             JobStatus { state: JobState::Succeeded, .. } => {
                 Err(Problem::new(ProblemKind::Failed, format!("too late to cancel: job {name} has succeeded")))
             }
-            status => Ok(status),
+            status => status.check_outcome_is_knowable().map(|()| status),
         }
     }
 
@@ -331,7 +332,10 @@ impl Coordinator {
     pub async fn jobs(&self) -> Result<Vec<JobStatus>, Problem> {
         let active = self.active()?;
         let lacks_workers = active.decide(|state| state.is_waiting_for_workers());
-        let summary = |job: &Job| with_reason_to_wait(job.borrow().status.summary(), lacks_workers);
+        let summary = |job: &Job| {
+            let progress = job.borrow();
+            with_reason_to_wait(without_pending_cancel(&progress, progress.status.summary()), lacks_workers)
+        };
         let mut jobs: Vec<_> = active.ledger.lock().jobs.values().map(summary).collect();
         // The two kinds are counted apart, or a few minutes of queries would push last night's job off the list.
         jobs.extend(active.history.newest(LISTED_JOBS, api::is_generated_id).await);
@@ -428,12 +432,22 @@ async fn status_in(active: &Active, name: &str) -> Result<JobStatus, Problem> {
     match find(active, name)? {
         Found::Past => active.history.status(name).await.map_err(unavailable),
         Found::Live(_, job) => {
-            let status =
-                wait_for(&job, |it| (it.may_tell_end || !it.status.state.has_ended()).then(|| it.full_status()));
+            let status = wait_for(&job, |it| {
+                (it.may_tell_end || !it.status.state.has_ended()).then(|| without_pending_cancel(it, it.full_status()))
+            });
             let status = active.term_ended.run_until_cancelled(status).await.ok_or_else(standby)?;
             Ok(with_reason_to_wait(status, active.decide(|state| state.is_waiting_for_workers())))
         }
     }
+}
+
+/// Nobody is told of a cancel that might yet be forgotten.
+fn without_pending_cancel(progress: &JobProgress, mut status: JobStatus) -> JobStatus {
+    if progress.is_cancel_pending {
+        let awaited = "the output's storage, without which its cancel is not final";
+        (status.state, status.waiting_for) = (JobState::Unknown, Some(awaited.into()));
+    }
+    status
 }
 
 /// A job enters the history before it leaves the ledger, so looking in this order never misses one.

@@ -74,6 +74,8 @@ pub struct JobProgress {
     pub has_asked_table: bool,
     /// Whether clients may hear of its end, since its marker is gone or the storage is slow to remove it.
     pub may_tell_end: bool,
+    /// Whether it is cancelled, but an older state would still run it, since its marker cannot be removed yet.
+    pub is_cancel_pending: bool,
     /// Whether its table has been missing or broken for so long that the job is to be forgotten without an outcome.
     pub is_past_retention: bool,
     /// Whether its table may hold files of this run that the log does not know as its result. None may then be deleted.
@@ -212,6 +214,7 @@ impl Ledger {
                 progress.status.state = JobState::Queued;
                 progress.add_first_event();
                 progress.status.script = script.text.clone();
+                progress.status.had_table = script.destination.as_ref().is_some_and(|it| it.had_table());
                 progress.status.notices.extend(script.notices.iter().cloned());
                 progress.status.waiting_for = None;
                 progress.script = Some(script);

@@ -17,8 +17,9 @@ const ANSWER_LASTS: Duration = Duration::from_secs(5);
 /// A lookup that hangs must not keep one of its user's planner processes for ever.
 const LONGEST_LOOKUP: Duration = Duration::from_secs(300);
 
-/// A job's id and fingerprint.
-type Key = (String, i64);
+/// A job's id and fingerprint, and the submission's nonce. A lookup that another client began may be older than a commit that
+/// this one knows of.
+type Key = (String, i64, u64);
 /// A table, and what it has on record of a job.
 type Answer = Result<Option<(String, Verdict)>, Problem>;
 type Lookup = Shared<BoxFuture<'static, (Answer, Instant)>>;
@@ -27,7 +28,7 @@ type Lookup = Shared<BoxFuture<'static, (Answer, Instant)>>;
 pub struct Lookups(Mutex<HashMap<Key, Lookup>>);
 
 impl Lookups {
-    /// Runs `look`, unless an earlier one for this job has an answer to come, or one that nobody has had.
+    /// Runs `look`, unless an earlier one with this key has an answer to come, or one that nobody has had.
     pub async fn share(&self, key: Key, look: impl Future<Output = Answer> + Send + 'static) -> Answer {
         let lookup = {
             let mut lookups = self.0.lock();

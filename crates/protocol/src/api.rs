@@ -38,6 +38,8 @@ pub struct Submission {
     pub needs_waiter: bool,
     /// Whether the id was made up for this request, so that no earlier run can have committed under it.
     pub has_new_id: bool,
+    /// A random number, which tells a client's repeats of this request from other clients' requests.
+    pub nonce: u64,
 }
 
 impl Submission {
@@ -134,6 +136,8 @@ pub struct JobStatus {
     pub bad_script: bool,
     /// Whether the error is that its table has the commit of another job with this id.
     pub id_was_taken: bool,
+    /// Whether it is a `COPY` to a table that existed when it was prepared.
+    pub had_table: bool,
     /// What a `COPY` committed.
     pub commit: Option<Commit>,
     /// How many parts the rows of a finished `SELECT` come in. The first has the schema, even if there are no rows.

@@ -22,7 +22,7 @@ pub enum Error {
     /// The storage did not answer, or not well. It may later.
     #[error("{0}")]
     Transient(String),
-    /// A table cannot be read, but one of its commits names the job that asks.
+    /// A table cannot be read, but it may hold a commit of the job that asks.
     #[error("{0}")]
     InDoubt(String),
 }
@@ -34,9 +34,12 @@ impl Error {
 
     /// Whether the storage withholds what it may well hold. A bucket or a file that does not exist is no such case.
     pub fn is_denied(&self) -> bool {
-        let signs = ["401 Unauthorized", "403 Forbidden", "(os error 13)"];
-        matches!(self, Error::InDoubt(_))
-            || matches!(self, Error::Access(message) if signs.iter().any(|sign| message.contains(sign)))
+        // S3 answers 400 to a token that it does not know, and to a signature for another region.
+        let signs =
+            ["400 Bad Request", "401 Unauthorized", "403 Forbidden", "(os error 1)", "(os error 13)", "(os error 40)"];
+        let denies =
+            |message: &str| signs.iter().any(|it| message.contains(it)) && !message.contains("InvalidBucketName");
+        matches!(self, Error::InDoubt(_)) || matches!(self, Error::Access(message) if denies(message))
     }
 
     pub fn is_bad_script(&self) -> bool {

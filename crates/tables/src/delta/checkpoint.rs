@@ -1,25 +1,31 @@
 //! Writes checkpoints, and guards a process against the files that others wrote into a log.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
+use arrow::error::ArrowError;
 use bytes::Bytes;
 use delta_kernel::snapshot::Snapshot;
 use delta_kernel::table_configuration::TableConfiguration;
 use deltalake_core::table::normalize_table_url;
+use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use itertools::Itertools;
 use object_store::ObjectStoreExt;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use object_store::path::Path;
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
 use super::commit_file::{try_parsing, try_schema};
-use super::{Log, ROWS_AT_ONCE};
+use super::{LOG_FOLDER, Log, ROWS_AT_ONCE};
 use crate::types::bytes_of;
 use crate::{Error, Result};
 
@@ -50,6 +56,41 @@ impl Log {
             .inspect_err(|error| tracing::warn!("cannot write a checkpoint: {error}"))
     }
 
+    /// The parts of each checkpoint that has all of them, by its version.
+    pub async fn checkpoints(&self) -> Result<BTreeMap<u64, Vec<Path>>> {
+        let mut listing = self.store.list(Some(&self.root.clone().join(LOG_FOLDER)));
+        let version_of = |path: &Path| {
+            let (version, _) = path.filename()?.split_once(".checkpoint.")?;
+            version.parse().ok().filter(|_| matches!(path.extension(), Some("parquet" | "json")))
+        };
+        let mut checkpoints = BTreeMap::<u64, Vec<Path>>::new();
+        while let Some(file) = listing.try_next().await.map_err(|error| self.explain(error))? {
+            if let Some(version) = version_of(&file.location) {
+                checkpoints.entry(version).or_default().push(file.location);
+            }
+        }
+        // The name of a part ends with the number of parts, as in `.checkpoint.0000000001.0000000003.parquet`.
+        let count_of = |part: &Path| part.as_ref().rsplit('.').nth(1)?.parse::<usize>().ok();
+        checkpoints.retain(|_, parts| parts.iter().any(|part| count_of(part).is_none_or(|count| count <= parts.len())));
+        Ok(checkpoints)
+    }
+
+    /// Whether a checkpoint has a `txn` action with this id. The library would not say of a table that it cannot read.
+    pub async fn has_transaction_in(&self, parts: &[Path], app_id: &str) -> Result<bool> {
+        let cache = self.new_cache();
+        for part in parts {
+            let file = cache.get(part).await.map_err(|error| self.explain(error))?;
+            let (file, app_id) = (file.bytes().await.map_err(|error| self.explain(error))?, app_id.to_owned());
+            let search =
+                if part.extension() == Some("json") { has_transaction_in_json } else { has_transaction_in_parquet };
+            let found = spawn_blocking(move || search(file, &app_id)).await.map_err(|error| self.explain(error))?;
+            if found.map_err(|error| self.explain(error))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     async fn try_checkpoint(&self) -> Result<()> {
         let (engine, root) = (self.engine(), normalize_table_url(&self.location));
         let load = {
@@ -75,6 +116,26 @@ impl Log {
         };
         spawn_blocking(write).await.map_err(|error| self.explain(error))?.map_err(|error| self.explain(error))
     }
+}
+
+fn has_transaction_in_json(file: Bytes, app_id: &str) -> Result<bool, ArrowError> {
+    let mut actions = serde_json::Deserializer::from_slice(&file).into_iter::<IgnoredAny>();
+    actions.try_for_each(|action| action.map(drop)).map_err(|error| ArrowError::JsonError(error.to_string()))?;
+    Ok(String::from_utf8_lossy(&file).contains(&json!(app_id).to_string()))
+}
+
+fn has_transaction_in_parquet(file: Bytes, app_id: &str) -> Result<bool, ArrowError> {
+    let reader = ParquetRecordBatchReaderBuilder::try_new(file)?;
+    let ids = ProjectionMask::columns(reader.parquet_schema(), ["txn.appId"]);
+    for batch in reader.with_projection(ids).with_batch_size(ROWS_AT_ONCE).build()? {
+        let batch = batch?;
+        let ids = batch.column_by_name("txn").and_then(|it| it.as_struct_opt()?.column_by_name("appId"));
+        let Some(ids) = ids else { break };
+        if cast(ids, &DataType::Utf8)?.as_string::<i32>().iter().any(|id| id == Some(app_id)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Reads a time such as `30 days` or `INTERVAL 1 WEEK 2 HOURS`.

@@ -11,10 +11,14 @@ use serde_json::Value;
 use super::{FILE_BYTES, LiveFile, Log, LogCache, Protocol, ROWS_AT_ONCE, VALUE_BYTES};
 use crate::Result;
 
+/// The key in a `commitInfo` under which a job names its marker.
+pub(crate) const MARKER_TAG: &str = "reweaveMarker";
+
 /// What a later commit must know of an earlier one. Each file comes with whether it changes rows.
 #[derive(Default)]
 pub(crate) struct Commit {
     pub operation: Option<String>,
+    pub marker: Option<String>,
     /// The `appId` of each `txn` action.
     pub transactions: Vec<String>,
     pub removed: Vec<(String, bool)>,
@@ -37,6 +41,7 @@ impl Commit {
         };
         if let Some(info) = take("commitInfo") {
             self.operation = self.operation.take().or_else(|| text(&info["operation"]));
+            self.marker = self.marker.take().or_else(|| text(&info[MARKER_TAG]));
         }
         self.transactions.extend(take("txn").and_then(|txn| text(&txn["appId"])));
         if let Some(remove) = take("remove") {
@@ -84,6 +89,9 @@ impl Log {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             found => found.map_err(|error| self.explain(error))?.bytes().await.map_err(|error| self.explain(error))?,
         };
+        if bytes.is_empty() {
+            return Err(self.empty_commit(version));
+        }
         let mut commit = Commit::default();
         for action in serde_json::Deserializer::from_slice(&bytes).into_iter() {
             cache.add(commit.add(action.map_err(|error| self.explain(error))?) as u64).await?;

@@ -31,7 +31,7 @@ use crate::column_mapping::ColumnMapping;
 use crate::{Error, Result};
 pub(crate) use checkpoint::check as check_decoding;
 pub use checkpoint::{Decoding, guard_logs, try_decoding};
-pub(crate) use commit_file::Commit;
+pub(crate) use commit_file::{Commit, MARKER_TAG};
 pub(crate) use deletion_vector::DeletedRows;
 use log_cache::LogCache;
 pub(crate) use log_cache::MAX_BYTES as MAX_REPLAY_BYTES;
@@ -144,6 +144,11 @@ impl Log {
         self.root.clone().join(LOG_FOLDER).join(format!("{version:020}.json"))
     }
 
+    /// No writer makes one. It is what a crash leaves of a commit that was not synced, and the library would pass over it.
+    fn empty_commit(&self, version: u64) -> Error {
+        Error::about(&self.location, format!("its log is damaged: the file of version {version} is empty"))
+    }
+
     /// The commits that are still there, with their versions.
     pub async fn commits(&self) -> Result<Vec<(u64, ObjectMeta)>> {
         let listing = self.store.list(Some(&self.root.clone().join(LOG_FOLDER)));
@@ -184,6 +189,12 @@ impl Log {
             }
             wanted = listed;
         };
+        if let Ok(scan) = snapshot.scan_builder().build()
+            && let Some(empty) =
+                scan.snapshot().log_segment().listed.ascending_commit_files.iter().find(|it| it.location.size == 0)
+        {
+            return Err(self.empty_commit(empty.version));
+        }
         let protocol = serde_json::to_value(snapshot.protocol()).and_then(serde_json::from_value);
         let protocol = protocol.map_err(|error| self.explain(error))?;
         let metadata = serde_json::to_value(snapshot.metadata()).map_err(|error| self.explain(error))?;

@@ -10,11 +10,12 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::{FieldRef, Schema};
+use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type, Schema};
 use arrow::row::{RowConverter, SortField};
 use futures::future::OptionFuture;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::path::Path;
@@ -29,7 +30,9 @@ use super::marker::Marker;
 use super::options::Mode;
 use super::witness::{FoundCommit, JobIdentity, Verdict};
 use super::{Destination, WrittenFile, check_log_folder, header, marker, undo};
-use crate::delta::{Commit, Header, LOG_FOLDER, LiveFile, Log, MAX_REPLAY_BYTES, Replay, Version, check_decoding};
+use crate::delta::{
+    Commit, Header, LOG_FOLDER, LiveFile, Log, MARKER_TAG, MAX_REPLAY_BYTES, Replay, Version, check_decoding,
+};
 use crate::types::find;
 use crate::{Error, Result, partitions};
 
@@ -41,13 +44,15 @@ const SAFE_COMMIT_BYTES: usize = 32 << 20;
 const FILES_CHECKED_AT_ONCE: usize = 64;
 /// A check of the job's files that is older than this is repeated, so that a VACUUM has little time to go unnoticed.
 const FILE_CHECK_LASTS: Duration = Duration::from_secs(2);
+/// Digests go into the job log and into a stage's plan. More are kept only for a table that is likely to need them.
+const MAX_DIGESTS: usize = 20_000;
 const COMMITS_READ_AT_ONCE: u64 = 32;
 /// How many times others' new commits are read before a try, which is then made even if it is likely to lose.
 const CATCH_UP_ROUNDS: u32 = 12;
 /// How long lost races are repeated on the strength of one reading of the table.
 const RACE_TIME: Duration = Duration::from_secs(5);
 pub(super) const LOG_RETENTION: &str = "delta.logRetentionDuration";
-const JOB_TAG: &str = "reweaveJob";
+pub(super) const JOB_TAG: &str = "reweaveJob";
 pub(super) const ENGINE: &str = concat!("Reweave ", env!("CARGO_PKG_VERSION"));
 
 /// What a fresh reading of the table means for a commit.
@@ -82,7 +87,8 @@ pub struct PendingCommit<'a> {
     base: Option<TableState>,
     /// The version and the actions of the commit that would undo the job's, if the next try is for that.
     undo: Option<(u64, Vec<Value>)>,
-    was_broken: bool,
+    /// The name of the marker that the commit will name.
+    marker: String,
     has_begun_tries: bool,
     is_known_to_decode: bool,
     files_checked: Instant,
@@ -151,7 +157,7 @@ impl Destination {
     /// Lets the commit find what has changed since the job read the table, even if the log is cleaned meanwhile. Call it after
     /// [`Destination::add_scan`].
     pub async fn note_read_files(&mut self, stores: &Stores) -> Result<()> {
-        let Some(read) = self.read_version.as_ref().filter(|_| self.has_own_log_retention) else { return Ok(()) };
+        let Some(read) = self.read_version.as_ref() else { return Ok(()) };
         let log = Log::open(&self.location, Access::Write, stores)?;
         let files = async {
             OptionFuture::from(log.load(Some(read.number)).await?.as_ref().map(|it| log.files(it))).await.transpose()
@@ -160,6 +166,7 @@ impl Destination {
             Err(error) if error.is_transient() => return Err(error),
             files => files.ok().flatten().as_ref().map(digests),
         };
+        self.read_files.take_if(|digests| digests.len() > MAX_DIGESTS && !self.has_own_log_retention);
         Ok(())
     }
 
@@ -204,7 +211,14 @@ impl Destination {
         }
     }
 
-    fn actions(&self, base: &TableState, job: &JobIdentity, files: &[WrittenFile], now: i64) -> Result<Vec<Value>> {
+    fn actions(
+        &self,
+        base: &TableState,
+        job: &JobIdentity,
+        files: &[WrittenFile],
+        marker: &str,
+        now: i64,
+    ) -> Result<Vec<Value>> {
         let header = self.header_after(base).map_err(|problem| {
             Error::about(&self.location, format!("the table was changed while the job ran: {problem}"))
         })?;
@@ -215,6 +229,7 @@ impl Destination {
             "isBlindAppend": self.is_blind_append(),
             "engineInfo": ENGINE,
             JOB_TAG: job.id,
+            MARKER_TAG: marker,
         });
         if let Some(condition) = &self.options.replace_where {
             info["operationParameters"]["predicate"] = json!(condition);
@@ -277,9 +292,12 @@ impl Destination {
                 let ours = self.partitions(written, |file, column| file.partition_values[column].clone())?;
                 let types = ours.columns().iter().map(|column| SortField::new(column.data_type().clone()));
                 let converter = RowConverter::new(types.collect())?;
-                let ours = converter.convert_columns(ours.columns())?;
+                let keys = |rows: &RecordBatch| {
+                    converter.convert_columns(&rows.columns().iter().map(with_plain_floats).collect_vec())
+                };
+                let ours = keys(&ours)?;
                 let ours: HashSet<_> = ours.iter().collect();
-                Ok(converter.convert_columns(theirs.columns())?.iter().map(|row| ours.contains(&row)).collect())
+                Ok(keys(&theirs)?.iter().map(|row| ours.contains(&row)).collect())
             }
         };
         replaced().map_err(|error| Error::caused(&self.location, &error))
@@ -330,7 +348,7 @@ impl<'a> PendingCommit<'a> {
             last_saw_a_job: None,
             base: None,
             undo: None,
-            was_broken: false,
+            marker: to.marker.clone().unwrap_or_else(marker::new_name),
             has_begun_tries: false,
             is_known_to_decode: false,
             began_ms: 0,
@@ -489,7 +507,13 @@ impl<'a> PendingCommit<'a> {
             return self.to.abort_actions(base, self.job);
         }
         // A VACUUM counts the retention of the files that are replaced from this time.
-        self.to.actions(base, self.job, self.files, chrono::Utc::now().timestamp_millis().max(self.began_ms))
+        self.to.actions(
+            base,
+            self.job,
+            self.files,
+            &self.marker,
+            chrono::Utc::now().timestamp_millis().max(self.began_ms),
+        )
     }
 
     /// Tries for the table's next version, a few times if others get there first. Whatever comes of it,
@@ -501,8 +525,11 @@ impl<'a> PendingCommit<'a> {
         }
         let Some(mut base) = self.base.take() else { return Ok(()) };
         log.replay = base.replay.take().or(log.replay);
-        if let Some(marker) = self.to.marker(&log).filter(|_| !self.is_abort && !self.has_begun_tries) {
-            self.has_begun_tries = marker.begin_tries().await?;
+        if let Some(marker) = Marker::named(&log, &self.marker).filter(|_| !self.is_abort && !self.has_begun_tries) {
+            self.has_begun_tries = match self.to.marker {
+                Some(_) => marker.begin_tries().await?,
+                None => marker.put().await.map(|()| true)?,
+            };
             if !self.has_begun_tries {
                 return Ok(());
             }
@@ -556,14 +583,9 @@ impl<'a> PendingCommit<'a> {
     async fn conclude(&mut self, log: &Log, newest: &Version, verdict: Verdict) -> Result<CommitCheck> {
         sync_log_folder(log).await?;
         if let Verdict::Committed(found) = verdict
-            && let Some(file) = undo::lost_file(log, newest, self.files, self.was_broken).await?
+            && let Some(broken) = self.check_commit(log, newest, found).await?
         {
-            self.was_broken = true;
-            if !self.to.has_ended(log).await? {
-                let actions = undo::actions(log, newest, self.job, found.version).await?;
-                self.undo = actions.map(|actions| (newest.snapshot.version() + 1, actions));
-            }
-            return Ok(CommitCheck::Broken { file, can_be_undone: self.undo.is_some() });
+            return Ok(broken);
         }
         if let (Verdict::Committed(found), Some((version, is_large))) = (verdict, self.created.take())
             && found.version == version
@@ -573,6 +595,46 @@ impl<'a> PendingCommit<'a> {
             let _ = log.write_checkpoint().await;
         }
         Ok(CommitCheck::Decided(verdict))
+    }
+
+    /// Gives [`CommitCheck::Broken`] unless the commit may be confirmed.
+    async fn check_commit(&mut self, log: &Log, newest: &Version, found: FoundCommit) -> Result<Option<CommitCheck>> {
+        let was_made_here = self.created.is_some_and(|(version, _)| version == found.version);
+        let logged = if was_made_here { None } else { undo::read_commit(log, self.job, found).await? };
+        let (files, name) = logged.as_ref().map_or((self.files, &self.marker), |(files, name)| (files, name));
+        let (marker, is_ours) = (Marker::named(log, name), *name == self.marker);
+        if let Some(file) = undo::lost_file(log, self.job, found, files, marker.as_ref()).await? {
+            if let Some(marker) = marker.filter(|_| is_ours)
+                && marker.note_broken().await?
+            {
+                let actions = undo::actions(log, newest, self.job, found.version).await?;
+                self.undo = actions.map(|actions| (newest.snapshot.version() + 1, actions));
+            }
+            return Ok(Some(CommitCheck::Broken { file, can_be_undone: self.undo.is_some() }));
+        }
+        let Some(marker) = marker else { return Ok(None) };
+        match marker.remove_if_there().await {
+            // A policy that lets no file be deleted or replaced must not keep every job from ending.
+            Err(error) if is_ours && error.is_denied() => tracing::warn!("cannot remove a job's marker: {error}"),
+            removed => removed?,
+        }
+        undo::bar(log, self.job, found, &marker).await.map(|()| None)
+    }
+
+    /// Whether some try has created a version that is not yet confirmed.
+    pub fn has_created_version(&self) -> bool {
+        self.created.is_some()
+    }
+
+    /// Removes the marker that a job without one got for its commit. One that stays does no harm.
+    pub async fn finish(self) {
+        if self.to.marker.is_none()
+            && self.has_begun_tries
+            && let Ok(log) = Log::open(&self.to.location, Access::Write, self.stores)
+            && let Some(marker) = Marker::named(&log, &self.marker)
+        {
+            let _ = marker.remove_if_there().await;
+        }
     }
 
     /// Whether the job's commit is proved to hold these very files, and not those of another run of its id.
@@ -614,7 +676,19 @@ impl<'a> PendingCommit<'a> {
     }
 }
 
-fn lines_of(actions: &[Value]) -> String {
+/// SQL knows one zero and one NaN, whatever their signs.
+fn with_plain_floats(values: &ArrayRef) -> ArrayRef {
+    let plain = |value: f64| if value.is_nan() { f64::NAN } else { value + 0.0 };
+    match values.data_type() {
+        DataType::Float32 => {
+            Arc::new(values.as_primitive::<Float32Type>().unary::<_, Float32Type>(|it| plain(it.into()) as f32))
+        }
+        DataType::Float64 => Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(plain)),
+        _ => values.clone(),
+    }
+}
+
+pub(super) fn lines_of(actions: &[Value]) -> String {
     actions.iter().map(|action| format!("{action}\n")).collect()
 }
 
@@ -650,12 +724,16 @@ pub(super) async fn head(log: &Log, file: &Path) -> Result<Option<ObjectMeta>> {
 }
 
 /// The path of one of the job's files that is no longer as it was written.
-pub(super) async fn missing_file<'a>(log: &Log, files: &'a [WrittenFile]) -> Result<Option<&'a str>> {
-    let check = |index: usize| async move {
-        let WrittenFile { path, bytes, .. } = &files[index];
-        let target = Path::parse(format!("{}/{path}", log.root)).map_err(|error| log.explain(error))?;
-        Ok(head(log, &target).await?.is_none_or(|found| found.size != *bytes).then_some(path.as_str()))
+async fn missing_file<'a>(log: &'a Log, files: &'a [WrittenFile]) -> Result<Option<&'a str>> {
+    Ok(missing_files(log, files).try_next().await?.map(|file| file.path.as_str()))
+}
+
+pub(super) fn missing_files<'a>(log: &'a Log, files: &'a [WrittenFile]) -> BoxStream<'a, Result<&'a WrittenFile>> {
+    let check = move |index: usize| async move {
+        let file = &files[index];
+        let target = Path::parse(format!("{}/{}", log.root, file.path)).map_err(|error| log.explain(error))?;
+        Ok(head(log, &target).await?.is_none_or(|found| found.size != file.bytes).then_some(file))
     };
     let checks = stream::iter(0..files.len()).map(check).buffer_unordered(FILES_CHECKED_AT_ONCE);
-    checks.try_filter_map(|missing| std::future::ready(Ok(missing))).try_next().await
+    checks.try_filter_map(|missing| std::future::ready(Ok(missing))).boxed()
 }

@@ -3,6 +3,8 @@
 //! Invariant: an existing table keeps its columns, types, partitioning, comments and protocol, unless `merge_schema`
 //! or `overwrite_schema` says otherwise. The same function decides this before the job runs and again at its commit.
 
+use std::collections::HashMap;
+
 use arrow::datatypes::{DataType, Field, Schema};
 use deltalake_core::kernel::StructType;
 use deltalake_core::kernel::engine::arrow_conversion::{TryIntoArrow, TryIntoKernel};
@@ -42,6 +44,8 @@ const COLUMN_FEATURES: [(&str, &str); 3] = [
     ("delta.identity.start", "identity columns"),
     ("delta.invariants", "column invariants"),
 ];
+/// The key in a column's metadata under which Spark notes its type, if that has a CHAR(n) or a VARCHAR(n) in it.
+pub(super) const DECLARED_TYPE: &str = "__CHAR_VARCHAR_TYPE_STRING";
 const REDEFINE: &str = "to redefine the table, overwrite all of it with OPTIONS ('overwrite_schema' 'true')";
 
 /// The header that the table has once these rows are written to it, or why they cannot be.
@@ -80,14 +84,17 @@ impl Header {
         Header { protocol, metadata }
     }
 
-    /// The columns with their types and NOT NULL, and without their comments.
+    /// The columns with their types and NOT NULL, and without their comments. A nested one keeps its [`DECLARED_TYPE`].
     pub(super) fn schema(&self) -> Result<Schema, String> {
         let schema: StructType = serde_json::from_str(self.schema_text()).map_err(|error| error.to_string())?;
         let schema: Schema = (&schema).try_into_arrow().map_err(|error| error.to_string())?;
         let fields = schema.fields().iter().map(|field| match nearest(field.data_type()) {
             _ if field.data_type().is_null() => Ok(Field::new(field.name(), DataType::Null, true)),
             Some(data_type) if !contains(field.data_type(), DataType::is_null) => {
-                Ok(Field::new(field.name(), data_type, field.is_nullable()))
+                let declared = field.metadata().get(DECLARED_TYPE).filter(|_| data_type.is_nested());
+                let metadata =
+                    declared.map(|it| (DECLARED_TYPE.to_owned(), it.clone())).into_iter().collect::<HashMap<_, _>>();
+                Ok(Field::new(field.name(), data_type, field.is_nullable()).with_metadata(metadata))
             }
             _ => Err(format!("Reweave cannot write the column {}, which is {}", field.name(), field.data_type())),
         });
@@ -101,7 +108,7 @@ impl Header {
             Some((key.to_lowercase().strip_prefix("delta.constraints.")?.to_owned(), value.as_str()?.to_owned()))
         });
         let limit_of = |column: &Value| {
-            let declared = column["metadata"]["__CHAR_VARCHAR_TYPE_STRING"].as_str()?;
+            let declared = column["metadata"][DECLARED_TYPE].as_str()?;
             let length = declared.trim_start_matches("var").strip_prefix("char(")?.strip_suffix(')')?;
             let name = column["name"].as_str()?.replace('`', "``");
             Some((declared.to_owned(), format!("`{name}` IS NULL OR length(`{name}`) <= {length}")))

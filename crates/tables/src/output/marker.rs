@@ -6,6 +6,8 @@
 //! Before its first try a coordinator writes a second file, the *try marker*, and then looks for the marker. One that wants
 //! the job to fail removes the marker, and then looks for the try marker. At least one of them sees what the other did. So
 //! a job that no try was begun for is aborted without a commit, and leaves nothing behind.
+//!
+//! The marker also decides between confirming a commit and [undoing](super::undo) it, and so each commit names its job's.
 
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt};
@@ -16,38 +18,30 @@ use super::commit::head;
 use crate::delta::{LOG_FOLDER, Log};
 use crate::{Error, Result};
 
+const PREFIX: &str = ".reweave-";
+
 pub(super) struct Marker<'a> {
     log: &'a Log,
     path: Path,
     try_path: Path,
+    broken_path: Path,
 }
 
 impl Destination {
     /// Gives the job a marker, which [`Destination::put_marker`] must then make. A job whose coordinator keeps no state, and
-    /// has only workers on its own machine, needs none.
+    /// has only workers on its own machine, needs none until it commits.
     pub fn require_marker(&mut self) {
-        self.marker = Some(format!(".reweave-{}", uuid::Uuid::new_v4().simple()));
+        self.marker = Some(new_name());
     }
 
     pub(super) fn marker<'a>(&self, log: &'a Log) -> Option<Marker<'a>> {
-        let name = self.marker.as_deref()?;
-        Some(Marker {
-            log,
-            path: log.root.clone().join(name),
-            try_path: log.root.clone().join(format!("{name}.tried")),
-        })
+        Marker::named(log, self.marker.as_deref()?)
     }
 
     pub async fn put_marker(&self, stores: &Stores) -> Result<()> {
         let log = Log::open(&self.location, Access::Write, stores)?;
         let Some(marker) = self.marker(&log) else { return Ok(()) };
         marker.put().await
-    }
-
-    /// Whether the job's outcome may have been told.
-    pub(super) async fn has_ended(&self, log: &Log) -> Result<bool> {
-        let Some(marker) = self.marker(log) else { return Ok(false) };
-        Ok(marker.find().await?.is_none())
     }
 
     /// Call it once the job has ended.
@@ -58,15 +52,16 @@ impl Destination {
         delete(&log, &marker.try_path).await.map_err(|error| log.explain(error))
     }
 
-    /// Whether the job has got further than a job log without its intent shows: it has begun to commit, or has ended.
-    pub async fn has_moved_on(&self, stores: &Stores) -> Result<bool> {
+    /// Whether the job has got further than a job log without its intent shows: it has begun to commit, or has ended. Nobody
+    /// can tell while the table is missing, since under an absent mount the marker is missing too.
+    pub async fn has_moved_on(&self, stores: &Stores) -> Result<Option<bool>> {
         let log = Log::open(&self.location, Access::Write, stores)?;
-        let Some(marker) = self.marker(&log) else { return Ok(false) };
+        let Some(marker) = self.marker(&log) else { return Ok(Some(false)) };
         if marker.find().await?.is_some() {
-            return marker.is_tried().await;
+            return marker.is_tried().await.map(Some);
         }
-        // Under an absent mount the marker is missing too.
-        Ok(if self.table_id.is_some() { log.load(None).await?.is_some() } else { has_folder(&log) })
+        let is_there = if self.table_id.is_some() { log.load(None).await?.is_some() } else { has_folder(&log) };
+        Ok(is_there.then_some(true))
     }
 
     /// Without the mount, a worker would write its files to a folder of its own, and report success.
@@ -85,7 +80,14 @@ impl Destination {
     }
 }
 
-impl Marker<'_> {
+impl<'a> Marker<'a> {
+    /// The name may come from a table's log, and must not lead to any other file.
+    pub fn named(log: &'a Log, name: &str) -> Option<Self> {
+        let [path, try_path, broken_path] =
+            ["", ".tried", ".broken"].map(|end| log.root.clone().join(format!("{name}{end}")));
+        name.starts_with(PREFIX).then_some(Marker { log, path, try_path, broken_path })
+    }
+
     pub async fn put(&self) -> Result<()> {
         self.log.store.put(&self.path, "".into()).await.map(drop).map_err(|error| self.log.explain(error))
     }
@@ -104,6 +106,26 @@ impl Marker<'_> {
         Ok(self.find().await?.is_some())
     }
 
+    /// Records that the job's commit lacks a file, unless it may have been confirmed. Returns whether it may be undone.
+    pub async fn note_broken(&self) -> Result<bool> {
+        if self.find().await?.is_none() {
+            return Ok(false);
+        }
+        if !self.was_broken().await? {
+            self.log.store.put(&self.broken_path, "".into()).await.map_err(|error| self.log.explain(error))?;
+        }
+        Ok(self.find().await?.is_some())
+    }
+
+    pub async fn was_broken(&self) -> Result<bool> {
+        Ok(head(self.log, &self.broken_path).await?.is_some())
+    }
+
+    /// If this fails, the next run of the id only makes a needless empty commit.
+    pub async fn note_mended(&self) {
+        let _ = delete(self.log, &self.broken_path).await;
+    }
+
     /// Whether it is now certain that no try is under way, and that none will be begun.
     pub async fn bar_tries(&self) -> Result<bool> {
         if self.is_tried().await? {
@@ -111,6 +133,11 @@ impl Marker<'_> {
         }
         self.remove().await?;
         Ok(!self.is_tried().await?)
+    }
+
+    /// It only looks if the marker is gone already, as it is for most runs that repeat an id, which may lack the right to write.
+    pub async fn remove_if_there(&self) -> Result<()> {
+        if self.find().await?.is_some() { self.remove().await } else { Ok(()) }
     }
 
     async fn remove(&self) -> Result<()> {
@@ -125,6 +152,10 @@ impl Marker<'_> {
             None => Ok(()),
         }
     }
+}
+
+pub(super) fn new_name() -> String {
+    format!("{PREFIX}{}", uuid::Uuid::new_v4().simple())
 }
 
 /// Whether the table's folder is there, as the marker left it. A bucket has no folders, and no mount to lack.

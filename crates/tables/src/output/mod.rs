@@ -59,7 +59,7 @@ pub struct Destination {
     read_version: Option<PinnedVersion>,
     /// For each scan of that table, the partitions that it reads.
     read_partitions: Vec<Condition>,
-    /// The table's files at `read_version`, if its log may lose that version while the job runs.
+    /// The table's files at `read_version`, since its log may lose that version while the job runs.
     read_files: Option<commit::PartitionDigests>,
 }
 
@@ -156,6 +156,11 @@ impl Destination {
             read_partitions: Vec::new(),
             read_files: None,
         })
+    }
+
+    /// Whether there was a table when the job was prepared.
+    pub fn had_table(&self) -> bool {
+        self.table_id.is_some()
     }
 
     /// Notes that the job reads `table` with these filters. If that is the table which it writes, the commit will check

@@ -9,7 +9,8 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, Decimal128Array, ListArray, MapArray, StructArray, UInt64Array, new_null_array,
+    Array, ArrayRef, AsArray, Decimal128Array, ListArray, MapArray, StringArray, StructArray, UInt64Array,
+    new_null_array,
 };
 use arrow::compute::{cast_with_options, is_null, nullif, take};
 use arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Float64Type, Schema, TimeUnit};
@@ -196,6 +197,36 @@ fn cast_values(column: ArrayRef, to: &DataType) -> Result<ArrayRef> {
         false => *back == *column,
     };
     if is_same { Ok(result) } else { Err(changed()) }
+}
+
+/// Checks the texts within a column that [`cast_exactly`] gave against its type as Spark spells it, such as
+/// `struct<id:int,codes:array<varchar(3)>>`.
+pub(super) fn check_lengths(column: &ArrayRef, declared: &str) -> Result<()> {
+    let limit_of = |part: &str| match part.rsplit(':').next()?.trim() {
+        name if name.split(' ').next() == Some("string") => Some(usize::MAX),
+        name => name.trim_start_matches("var").strip_prefix("char(")?.split_once(')')?.0.parse().ok(),
+    };
+    let (limits, texts) = (declared.split(['<', ',', '>']).filter_map(limit_of).collect_vec(), texts_in(column));
+    if limits.len() != texts.len() {
+        return exec_err!("Reweave cannot enforce its type {declared}");
+    }
+    for (texts, limit) in texts.into_iter().zip(limits) {
+        if texts.iter().flatten().any(|text| text.len() > limit && text.chars().count() > limit) {
+            return exec_err!("a text is longer than {limit} characters, which its type {declared} forbids");
+        }
+    }
+    Ok(())
+}
+
+/// The arrays of text within a column, in the order in which its type lists them.
+fn texts_in(column: &ArrayRef) -> Vec<&StringArray> {
+    match column.data_type() {
+        DataType::Utf8 => vec![column.as_string()],
+        DataType::List(_) => texts_in(column.as_list::<i32>().values()),
+        DataType::Map(..) => column.as_map().entries().columns().iter().flat_map(texts_in).collect(),
+        DataType::Struct(_) => column.as_struct().columns().iter().flat_map(texts_in).collect(),
+        _ => Vec::new(),
+    }
 }
 
 /// Whether this type, or any within it, is one that `is_wanted`.

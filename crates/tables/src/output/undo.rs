@@ -2,36 +2,95 @@
 //!
 //! No store can create a commit on condition that other files exist, and until then a VACUUM sees the job's files as
 //! nobody's. So they are checked once more after the commit. If the table names one that is gone, no reader can read it. A
-//! second commit then gives it back its earlier rows, and frees the job's id. That is done only while the job has its marker,
-//! so a commit that anybody was told of is never undone, even by a coordinator on an older state.
+//! second commit then gives it back its earlier rows, and frees the job's id.
+//!
+//! Invariant: a commit that anybody was told of is never undone. The teller may be a successor or another run of the id, and
+//! a missing file may come back. So whoever undoes first makes a `.broken` file, and then looks for the [marker](super::marker)
+//! that the commit names. Whoever confirms first removes that marker, and then looks for the `.broken` file. At least one of
+//! them sees what the other did.
 
 use std::collections::HashSet;
 
+use futures::TryStreamExt;
 use itertools::Itertools;
 use object_store::path::Path;
+use reweave_storage::{create_if_absent, show_location};
 use serde_json::{Value, json};
 
 use super::WrittenFile;
-use super::commit::{ENGINE, head, missing_file, removal};
-use super::witness::JobIdentity;
+use super::commit::{ENGINE, head, lines_of, missing_files, removal};
+use super::marker::Marker;
+use super::witness::{FoundCommit, JobIdentity, Verdict};
 use crate::delta::{LiveFile, Log, Version};
 use crate::{Error, Result};
 
-/// One of the job's files that the table names and lacks. One that later commits have replaced may rightly be gone, unless
-/// the commit `was_broken` before: striking a lost file from the log does not bring its rows back.
+/// The files of the commit that was found, which may be another run's, and the name of its marker. Neither is known once the
+/// log is cleaned of it, or if it is too large or damaged to be read, but nobody can then undo it either.
+pub(super) async fn read_commit(
+    log: &Log,
+    job: &JobIdentity,
+    found: FoundCommit,
+) -> Result<Option<(Vec<WrittenFile>, String)>> {
+    let commit = match log.commit_at(found.version, &log.new_cache()).await {
+        Err(Error::Data(_)) => None,
+        commit => commit?.filter(|it| job.is_named_in(it)),
+    };
+    let as_written = |(file, _): (LiveFile, bool)| WrittenFile {
+        path: file.path.replace("%25", "%"),
+        bytes: file.size,
+        rows: 0,
+        partition_values: Vec::new(),
+        statistics: String::new(),
+    };
+    Ok(commit.map(|it| (it.added.into_iter().map(as_written).collect(), it.marker.unwrap_or_default())))
+}
+
+/// One of a commit's files that the table names and lacks. One that later commits have replaced may rightly be gone, unless
+/// the commit was broken before: striking a lost file from the log does not bring its rows back.
 pub(super) async fn lost_file(
     log: &Log,
-    newest: &Version,
+    job: &JobIdentity,
+    found: FoundCommit,
     files: &[WrittenFile],
-    was_broken: bool,
+    marker: Option<&Marker<'_>>,
 ) -> Result<Option<String>> {
-    let missing = missing_file(log, files).await?;
-    if missing.is_none() || was_broken {
-        return Ok(missing.map(String::from));
+    let missing: Vec<_> = missing_files(log, files).try_collect().await?;
+    let Some(first) = missing.first() else { return Ok(None) };
+    if let Some(marker) = marker
+        && marker.was_broken().await?
+    {
+        return Ok(Some(first.path.clone()));
     }
-    let live: HashSet<String> = log.files(newest).await?.into_iter().map(|file| file.path).collect();
-    let named = files.iter().filter(|file| live.contains(&file.uri())).cloned().collect_vec();
-    Ok(missing_file(log, &named).await?.map(String::from))
+    // Only a version that is read after a file has gone shows whether it had been replaced by then.
+    let newest = read_again(log, job, found).await?;
+    let live: HashSet<String> = log.files(&newest).await?.into_iter().map(|file| file.path).collect();
+    Ok(missing.into_iter().find(|file| live.contains(&file.uri())).map(|file| file.path.clone()))
+}
+
+/// Makes sure that a commit which lacks no file is never undone. Call it once the marker is gone.
+pub(super) async fn bar(log: &Log, job: &JobIdentity, found: FoundCommit, marker: &Marker<'_>) -> Result<()> {
+    if !marker.was_broken().await? {
+        return Ok(());
+    }
+    // An undo may be on its way, and nothing stops that write but another that takes its version.
+    let newest = read_again(log, job, found).await?;
+    if newest.header.unknown_feature().is_none() {
+        let now = chrono::Utc::now().timestamp_millis();
+        let info = json!({"timestamp": now, "operation": "CONFIRM", "isBlindAppend": true, "engineInfo": ENGINE});
+        let path = log.commit_path(newest.snapshot.version() + 1);
+        create_if_absent(&*log.store, &path, lines_of(&[json!({"commitInfo": info})]).into()).await?;
+        read_again(log, job, found).await?;
+    }
+    marker.note_mended().await;
+    Ok(())
+}
+
+/// The table's newest version, which must still have the commit.
+async fn read_again(log: &Log, job: &JobIdentity, found: FoundCommit) -> Result<Version> {
+    match log.load(None).await? {
+        Some(newest) if job.verdict(log, &newest).await? == Some(Verdict::Committed(found)) => Ok(newest),
+        _ => Err(Error::Transient(format!("{}: it changed as it was read", show_location(&log.location)))),
+    }
 }
 
 /// The actions that take back the job's commit of `version`, as the one after `newest`. There are none if other writers have
@@ -59,9 +118,10 @@ pub(super) async fn actions(
         return Ok(Some(actions));
     }
 
+    // Even a commit that changes no file may have been meant to remove rows which would now come back.
+    let leaves_rows_alone = |operation: &str| operation.starts_with("VACUUM") || operation == "ABORT";
     for later in version + 1..next_version {
-        let later = log.commit_at(later, &cache).await?;
-        if !later.is_some_and(|it| it.added.is_empty() && it.removed.is_empty() && it.metadata.is_none()) {
+        if !log.commit_at(later, &cache).await?.and_then(|it| it.operation).is_some_and(|it| leaves_rows_alone(&it)) {
             return Ok(None);
         }
     }

@@ -9,22 +9,29 @@
 //! | `reweave/ID/version`, `reweave/ID/files`, `reweave/ID/rows` | What it committed |
 //! | `reweave/ID/aborted/SUBMISSION` | The version that bars this submission of the id from committing |
 
+use std::collections::BTreeMap;
+
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
-use reweave_storage::{Access, Stores};
+use object_store::{ObjectMeta, ObjectStoreExt};
+use reweave_storage::{Access, Stores, show_location};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use url::Url;
 
-use super::WrittenFile;
+use super::commit::JOB_TAG;
+use super::marker::Marker;
+use super::{WrittenFile, undo};
 use crate::delta::{Commit, Log, Version};
 use crate::{Error, Result};
 
 const PREFIX: &str = "reweave/";
 const UNDONE: i64 = -1;
 const LOOKS: u32 = 8;
-/// A commit's `txn` actions come before its files, and so within this many bytes.
-const COMMIT_START_BYTES: u64 = 1 << 20;
+/// A commit of ours begins with this action, which names its job.
+const COMMIT_START: &str = r#"{"commitInfo":{"#;
+/// That action may hold a condition, which is no longer than a script.
+const COMMIT_START_BYTES: u64 = 4 << 20;
 const COMMITS_SEARCHED_AT_ONCE: usize = 32;
 /// The last day of the year 9999.
 const NEVER_EXPIRES_MS: i64 = 253_402_214_400_000;
@@ -38,6 +45,8 @@ pub struct JobIdentity {
     pub fingerprint: i64,
     /// Tells this submission from others of the same id, which stay free to commit if this one is aborted.
     pub submission: u64,
+    /// Whether the table is known to have existed. If it is missing, it may then be under a mount that is absent.
+    pub had_table: bool,
 }
 
 /// What a table has on record of a job. None of these is taken back, except a commit that no reader could read.
@@ -57,14 +66,21 @@ pub struct FoundCommit {
     pub rows: u64,
 }
 
-/// What the newest version of the table says of the job. A table that does not exist says nothing.
+/// What the newest version of the table says of the job. A table that has never existed says nothing.
 pub async fn find_commit(table: &Url, job: &JobIdentity, stores: &Stores) -> Result<Option<Verdict>> {
     let log = Log::open(table, Access::Write, stores)?;
     let look = async || {
-        let Some(newest) = log.load(None).await? else { return Ok(None) };
-        job.verdict(&log, &newest).await
+        let Some(newest) = log.load(None).await? else {
+            let doubt = || Error::InDoubt(format!("{} is deleted or not mounted", show_location(table)));
+            return if job.had_table { Err(doubt()) } else { Ok(None) };
+        };
+        let verdict = job.verdict(&log, &newest).await?;
+        if let Some(Verdict::Committed(found)) = verdict {
+            job.confirm(&log, found).await?;
+        }
+        Ok(verdict)
     };
-    let mut verdict = look().await;
+    let mut verdict: Result<_> = look().await;
     // A file of the log may be cleaned away between its listing and its reading.
     for _ in 1..LOOKS {
         if verdict.as_ref().is_err_and(|error| error.to_string().contains("not found")) {
@@ -73,8 +89,8 @@ pub async fn find_commit(table: &Url, job: &JobIdentity, stores: &Stores) -> Res
     }
     match verdict {
         Ok(Some(_)) => super::commit::sync_log_folder(&log).await.and(verdict),
-        Err(error) if !error.is_transient() && !error.is_denied() && job.is_mentioned_in(&log).await? => {
-            Err(Error::InDoubt(format!("its log names job {}, but cannot be read: {error}", job.id)))
+        Err(error) if !error.is_transient() && !error.is_denied() && job.may_be_named_in(&log).await? => {
+            Err(Error::InDoubt(format!("its log may name job {}, but cannot be read: {error}", job.id)))
         }
         verdict => verdict,
     }
@@ -102,21 +118,64 @@ impl JobIdentity {
         })
     }
 
-    /// Searches the text of each commit, for a log that cannot be replayed. One that cannot be listed mentions nothing.
-    async fn is_mentioned_in(&self, log: &Log) -> Result<bool> {
-        let name = &json!(self.app_id("")).to_string();
-        let search = |path, size: u64| async move {
-            match log.store.get_range(&path, 0..size.min(COMMIT_START_BYTES)).await {
-                Err(error) if reweave_storage::is_transient(&error) => Err(log.explain(error)),
-                start => Ok(start.is_ok_and(|start| String::from_utf8_lossy(&start).contains(name))),
-            }
-        };
-        let commits = match log.commits().await {
+    /// Fails unless readers can read the commit, and bars the run that made it from undoing it.
+    async fn confirm(&self, log: &Log, found: FoundCommit) -> Result<()> {
+        let Some((files, marker)) = undo::read_commit(log, self, found).await? else { return Ok(()) };
+        let marker = Marker::named(log, &marker);
+        if let Some(file) = undo::lost_file(log, self, found, &files, marker.as_ref()).await? {
+            let table = show_location(&log.location);
+            return Err(Error::InDoubt(format!("{table} has a commit of job {}, but lacks its file {file}", self.id)));
+        }
+        let Some(marker) = marker else { return Ok(()) };
+        marker.remove_if_there().await?;
+        undo::bar(log, self, found, &marker).await
+    }
+
+    /// Searches a log that cannot be replayed. The answer is no only if it cannot be listed, or if each of its versions is shown
+    /// to be another's, by its commit or by a checkpoint.
+    async fn may_be_named_in(&self, log: &Log) -> Result<bool> {
+        let (commits, checkpoints) = match tokio::try_join!(log.commits(), log.checkpoints()) {
             Err(error) if error.is_transient() => return Err(error),
-            commits => commits.unwrap_or_default(),
+            listed => listed.unwrap_or_default(),
         };
-        let searches: Vec<_> = commits.into_iter().map(|(_, file)| search(file.location, file.size)).collect();
-        stream::iter(searches).buffer_unordered(COMMITS_SEARCHED_AT_ONCE).try_any(std::future::ready).await
+        let commits = BTreeMap::from_iter(commits);
+        let Some(&newest) = commits.keys().chain(checkpoints.keys()).max() else { return Ok(false) };
+        let present = (0..=newest).rev().map_while(|version| Some((version, commits.get(&version)?.clone())));
+        let search = |(version, file)| async move { Ok::<_, Error>((version, self.may_have_made(log, file).await?)) };
+        let searches: Vec<_> = present.map(search).collect();
+        let mut searches = stream::iter(searches).buffered(COMMITS_SEARCHED_AT_ONCE);
+        // No version above this one is the job's.
+        let mut in_doubt = newest;
+        while let Some((version, false)) = searches.try_next().await? {
+            let Some(before) = version.checked_sub(1) else { return Ok(false) };
+            in_doubt = before;
+        }
+        for (_, parts) in checkpoints.range(in_doubt..) {
+            match log.has_transaction_in(parts, &self.app_id("")).await {
+                Err(error) if !error.is_transient() => {}
+                found => return found,
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether a commit is the job's, or so damaged that it may be.
+    async fn may_have_made(&self, log: &Log, commit: ObjectMeta) -> Result<bool> {
+        if commit.size == 0 {
+            return Ok(true);
+        }
+        let start = match log.store.get_range(&commit.location, 0..commit.size.min(COMMIT_START_BYTES)).await {
+            Err(error) if reweave_storage::is_transient(&error) => return Err(log.explain(error)),
+            start => start.unwrap_or_default(),
+        };
+        let start = String::from_utf8_lossy(&start);
+        if !start.starts_with(COMMIT_START) {
+            return Ok(COMMIT_START.starts_with(&*start) || !start.starts_with('{') || start.contains('\0'));
+        }
+        let is_whole = |line: &str| serde_json::from_str::<IgnoredAny>(line).is_ok();
+        let is_named = [format!("\"{JOB_TAG}\":{}", json!(self.id)), json!(self.app_id("")).to_string()];
+        Ok(is_named.iter().any(|name| start.contains(name))
+            || (commit.size <= COMMIT_START_BYTES && !start.lines().next().is_some_and(is_whole)))
     }
 
     /// Whether this commit gives the job a verdict.

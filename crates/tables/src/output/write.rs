@@ -29,7 +29,8 @@ use reweave_storage::{Access, Stores, url_of};
 use tokio::task::JoinSet;
 
 use super::cleanup::file_name;
-use super::schema::cast_exactly;
+use super::header::DECLARED_TYPE;
+use super::schema::{cast_exactly, check_lengths};
 use super::statistics::Statistics;
 use super::{Destination, WrittenFile};
 use crate::scan::BATCH_ROWS;
@@ -98,6 +99,10 @@ fn conform(batch: &RecordBatch, to: &Destination) -> Result<RecordBatch> {
             Some(at) => cast_exactly(batch.column(at), data_type),
             None => Ok(new_null_array(data_type, batch.num_rows())),
         };
+        let column = column.and_then(|column| match field.metadata().get(DECLARED_TYPE) {
+            Some(declared) => check_lengths(&column, declared).map(|()| column),
+            None => Ok(column),
+        });
         match column {
             Err(error) => Err(format!("{name} does not fit in the Delta table: {}", error.message())),
             Ok(column) if column.null_count() > 0 && !field.is_nullable() => {
