@@ -20,7 +20,8 @@ to report no such failure. But a job that meets a lasting outage, a revoked key 
 it would never end.
 
 **Cost.** Seven small requests for each `COPY` on a cluster. A job fails if its marker is deleted, unless its table was made anew and its
-coordinator has not changed. The job log's format is 8.
+coordinator has not changed. The job log's format is 8. A coordinator that stops between making a marker and logging its job leaves an
+empty file. Nobody else may remove it, since it looks like that of another cluster's live job.
 
 **Tests.** `test_a_cancel_is_not_confirmed_while_an_older_state_could_run_the_job`,
 `test_an_older_state_does_not_run_a_job_that_was_cancelled_since`, `test_an_older_state_does_not_run_a_job_that_has_failed_since`
