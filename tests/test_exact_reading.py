@@ -3,7 +3,7 @@
 import gzip
 import json
 import math
-from datetime import date, datetime
+from datetime import date, datetime, time
 from decimal import Decimal
 
 import pyarrow as pa
@@ -314,6 +314,16 @@ def test_a_column_without_values_may_be_stored_as_any_type(rows, tmp_path, store
     write_parquet(tmp_path / "t/a.parquet", at=nulls, day=nulls, days=pa.array([[]], pa.list_(stored)), s=nulls)
     table = declared("at TIMESTAMP, day DATE, days DATE[], s STRUCT<n INT>", "PARQUET")
     assert rows(table + "SELECT * FROM t WHERE day IS NULL") == [(None, None, [], None)]
+
+
+NOT_PLANNED_BY_US = pytest.mark.xfail(reason="DataFusion types this operator before anything can cast it", strict=True)
+
+
+@pytest.mark.parametrize("test", ["<", "<>", pytest.param("IS DISTINCT FROM", marks=NOT_PLANNED_BY_US)])
+def test_a_stored_time_of_day_is_compared_with_a_constant_anywhere(rows, tmp_path, test):
+    write_parquet(tmp_path / "t.parquet", us=[time(9), time(10)], ms=pa.array([time(10)] * 2, pa.time32("ms")))
+    query = f"SELECT us {test} TIME '10:00' AS a, us {test} ms AS b FROM 't.parquet' WHERE NOT (ms {test} TIME '10:00')"
+    assert rows(query + " ORDER BY us") == [(True, True), (False, False)]
 
 
 # Each is a day's name, and the count of days from 1970 that the Julian calendar gives it.

@@ -41,7 +41,7 @@ impl ExprPlanner for Typing {
     fn plan_binary_op(&self, operation: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
         use BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus, StringConcat};
         if !matches!(operation.op, Plus | Minus | Multiply | Divide | Modulo | StringConcat) {
-            return Ok(PlannerResult::Original(operation));
+            return Ok(PlannerResult::Original(with_times_of_one_unit(operation, schema)));
         }
         let (Ok(left_type), Ok(right_type)) = (operation.left.get_type(schema), operation.right.get_type(schema))
         else {
@@ -97,6 +97,19 @@ impl ExprPlanner for Typing {
 /// An integer may yet become a decimal, because until coercion a CASE or a UNION has the type of its first branch.
 fn may_be_decimal(value: &Expr, data_type: &DataType) -> bool {
     data_type.is_decimal() || (data_type.is_integer() || data_type.is_null()) && value.any_column_refs()
+}
+
+/// A `TIME` has nanoseconds, and most files' have microseconds. DataFusion would refuse to compare them before coercion
+/// is reached, wherever it asks for the result's type, as in a select list or under `NOT`.
+fn with_times_of_one_unit(operation: RawBinaryExpr, schema: &DFSchema) -> RawBinaryExpr {
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let time_type =
+        |value: &Expr| value.get_type(schema).ok().filter(|it| matches!(it, DataType::Time32(_) | DataType::Time64(_)));
+    let RawBinaryExpr { op, left, right } = operation;
+    let differ = matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq)
+        && time_type(&right).is_some_and(|one| time_type(&left).is_some_and(|other| one != other));
+    let finest = |time| if differ { cast(time, DataType::Time64(TimeUnit::Nanosecond)) } else { time };
+    RawBinaryExpr { op, left: finest(left), right: finest(right) }
 }
 
 /// The first argument of `date_add`, if it is text that may have a time of day.
