@@ -3,12 +3,15 @@
 import contextlib
 import ctypes
 import errno
+import os
+import random
 import shutil
 import signal
 import socket
 import struct
 import subprocess
 import time
+from pathlib import Path
 
 import deltalake
 import psutil
@@ -17,7 +20,7 @@ import pyarrow.parquet as pq
 import pytest
 from faults import disks
 from faults.sickness import SickFiles
-from harness import Cluster, read_delta, wait_for
+from harness import Cluster, Process, read_delta, wait_for
 
 # A stall is then waited out for 5 s, and not for 25.
 SHORT_GRACE = ["--grace", "9s"]
@@ -194,6 +197,22 @@ def test_a_standby_takes_over_from_a_coordinator_whose_only_worker_keeps_failing
     assert answer(result) == 240_000 and result.events.of("job_resumed") and sickness.struck()
 
 
+def test_a_standby_does_not_take_over_from_a_worker_that_gets_on_after_a_long_wait(tmp_path):
+    """The job waits for a worker for much longer than the patience of 10 s. That is not held against the one that comes."""
+    with Cluster(tmp_path, workers=1, coordinators=2, coordinator_arguments=SHORT_GRACE) as cluster:
+        job = start_endless(cluster)
+        cluster.workers["w1"].process.kill()
+        time.sleep(25)
+        for coordinator in cluster.coordinators:
+            node = cluster.add_worker(start=False)
+            node.arguments[node.arguments.index("--coordinator") + 1] = coordinator.address
+            node.start()
+            wait_for(lambda: cluster.events(job).of("task_started", worker="w2"), "the task to start again")
+        wait_for(lambda: "waiting for the coordinator" in node.process.output(), "the second worker to call")
+        time.sleep(10)
+        assert not cluster.events(job).of("job_resumed")
+
+
 # Mounts that hang, or are missing
 
 
@@ -275,6 +294,28 @@ def test_a_job_ends_in_time_while_workers_keep_stalling(tmp_path, stall_s, breat
             time.sleep(breath_s)
         assert not job.client.running, cluster.events(job).of("worker_suspected")
         assert answer(job.wait()) == 800_000
+
+
+def test_workers_whose_tasks_only_wait_for_a_core_are_not_stuck(tmp_path):
+    """Each task has well under a hundredth of a core, as with hundreds of workers on one, but it does get on."""
+    core = {random.choice(list(os.sched_getaffinity(0)))}
+
+    def starve(process):
+        for thread in process.threads():
+            if Path(f"/proc/{thread.id}/comm").read_text() == "task\n":
+                os.sched_setaffinity(thread.id, core)
+                os.setpriority(os.PRIO_PROCESS, thread.id, 19)
+                return True
+
+    with Cluster(tmp_path, workers=2, coordinator_arguments=SHORT_GRACE) as cluster:
+        jobs = [start_endless(cluster) for _ in cluster.workers]
+        for number in range(4):
+            cluster.processes.append(Process(["sh", "-c", "while :; do :; done"], tmp_path / f"rival{number}.log"))
+            os.sched_setaffinity(cluster.processes[-1].pid, core)
+        for node in cluster.workers.values():
+            wait_for(lambda node=node: any(node.process.of_each_process(starve)), "the task's thread")
+        time.sleep(10)
+        assert not any(cluster.events(job).of("worker_suspected", evidence="stuck") for job in jobs)
 
 
 FROZEN_OR_RECLAIMED = pytest.mark.xfail(reason="a frozen machine looks like a reclaimed one", strict=True)

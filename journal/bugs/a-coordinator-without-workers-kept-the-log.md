@@ -22,3 +22,7 @@ which jobs have work and no worker computes or moves anything, since a task last
 alone. A slow store looks the same from both coordinators, and they could take turns for ever. So the patience grows by 30 s with each
 term of a process. The tests are the `mount` case above and `test_a_standby_takes_over_from_a_coordinator_whose_only_worker_keeps_failing`.
 A job that the only worker refuses, for want of a mount, still fails at once.
+
+**A long wait was held against the worker that ended it.** That time had no limit, and wore off only second for second. After an hour without
+workers, a standby could for an hour take over from one that was getting on with a long task. Time beyond the patience is now forgotten
+(`test_a_standby_does_not_take_over_from_a_worker_that_gets_on_after_a_long_wait`).

@@ -11,11 +11,15 @@ task after any failure of it. And once every worker had had the task, the fastes
 succeeds in its stage or is getting on with it, in an order of its own. While such a worker is left, 16 witnesses are enough only if four of them
 had succeeded there. Only refusals count as refusals. Among workers that have all had the task, it goes where it has failed least often.
 
-**Still open.** If nearly all workers of a large cluster are broken and no sound one has had a task of the stage, 16 failures still end the job.
-The only way to tell that from a file which is missing is to ask every worker. With the pauses after errors, that would take a job that must fail
-four hours on 600 workers (`one_sound_worker_among_hundreds_is_found`).
+**One sound worker among hundreds.** If no sound worker had had a task of the stage, 16 failures still ended the job. The only way to tell that from
+a file which is missing is to ask every worker. For two minutes after its 16th failure, a task now goes on to the idle workers that have had no task
+of its stage, with no pause between them (`one_sound_worker_among_hundreds_is_found`).
 
-**Cost.** A job that must fail may wait for its stage's first tasks to finish.
+**Still open.** Two minutes do not reach all, if each failure takes seconds. Without the limit, a job that must fail would take hours on 600 workers.
+To ask all at once would set every worker to a task that may kill it (`one_sound_worker_among_hundreds_that_are_slow_to_fail_is_found`).
+
+**Cost.** A job that must fail may wait for its stage's first tasks to finish. On more than 16 workers it may take two minutes longer, and at
+worst 8 more, if the last untried workers have meanwhile become busy.
 
 **Tests.** The simulator's `twenty_workers_without_a_mount_do_not_fail_a_job_of_one_task` and its neighbour, and the last two transcripts of
 `scenarios/bad-workers.txt`.

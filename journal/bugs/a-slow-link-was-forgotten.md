@@ -11,6 +11,9 @@ more since. Without such a past no fix is possible: a slow link between two work
 had had trouble with the lost one too, but the scheduler forgets trouble with a peer that has gone, since that peer may have been its cause
 (`the_sound_one_of_the_last_two_workers_is_not_blamed_for_their_slow_link`).
 
+**Still open.** That happens in about one of 2,000 simulated clusters with a sick worker. Only a measurement against a third party could tell
+the ends apart, and with two workers left there is none but the coordinator, whose link need not be the slow one.
+
 **Cost.** None known.
 
 **Tests.** `a_sound_source_is_not_blamed_for_a_sick_reader`.

@@ -20,7 +20,8 @@ while an untried one is busy with a single task. A worker that keeps crashing fa
 **Since then.** [The fallback worker](diagnoses-went-round-in-a-circle.md) has replaced the wait for `partitioned` workers, and only repeated
 failures count towards the limit. The hour is no longer spent on a worker whose task hangs. For one that is truly busy it stays, and cannot
 be shortened safely: until that worker has run the task, a task that kills and a worker that crashes give the very same events. To run it
-sooner would take stopping a sound task of another job, or killing it along with its worker.
+sooner would take stopping a sound task of another job, or killing it along with its worker. The simulator holds it to that hour
+(`a_task_that_kills_workers_waits_no_more_than_about_an_hour_for_a_busy_one`).
 
 **Tests.** `test_a_worker_that_keeps_crashing_under_new_names_does_not_fail_a_job`, the transcripts of deaths and refusals in
 `scenarios/bad-workers.txt`, and the simulator's `refusals_wait_for_workers_that_are_only_cut_off`.

@@ -18,6 +18,11 @@ The wait for input no longer counts towards the 30 s of an attempt that computes
 Errors wait for the replacement of a lost worker, as refusals did. And the failures of speculative attempts do not fail a job whose first
 attempt is getting on.
 
+**Each task had to fall back by itself.** With 41 workers of 44 reaching nobody, a simulated job took nearly two hours. The fallback worker
+finished one stage, the next stage's readers went elsewhere and got it blamed as their source, and all was redone, until each of them too had
+been launched 52 times. Now three launches in vain are enough once any task of the job has fallen back. The slowest of 40 such clusters takes 39
+minutes (`a_job_ends_within_the_hour_when_41_of_44_workers_reach_nobody`).
+
 **Cost.** Tasks that have fallen back run on one worker even if the fault has ended meanwhile. A sick fallback worker may have sound
 workers' outputs redone. With hundreds of workers it takes hours to fall back. A job that must fail while a worker hangs on its task takes
 15 repeated failures, about five minutes, however many workers there are.

@@ -143,6 +143,13 @@ pub fn connect<In: DeserializeOwned + Send + 'static, Out: Serialize>() -> io::R
     channel::open(io::stdin().as_fd().try_clone_to_owned()?.into())
 }
 
+/// Whether a process's thread of this name has a core or waits for nothing else, where the system tells that.
+pub fn is_runnable(process: u32, thread: &str) -> bool {
+    let state = format!(" ({thread}) R ");
+    let threads = std::fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
+    threads.filter_map(|it| std::fs::read_to_string(it.path().join("stat")).ok()).any(|stat| stat.contains(&state))
+}
+
 /// All the CPU time that a process has used, where the system tells that of another.
 pub fn cpu_time(process: u32) -> Option<Duration> {
     #[cfg(target_os = "linux")]

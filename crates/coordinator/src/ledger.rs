@@ -245,9 +245,12 @@ impl Ledger {
                 (progress.status.state, progress.has_intent) = (JobState::Committing, true);
             }),
             Record::Stopped(job, error) => self.change(job, |progress| progress.stopped_by = Some(error)),
-            Record::TimeLeft(job, remaining_ms) => {
-                self.change(job, |progress| progress.add_event(time_ms, EventKind::TimeEstimated { remaining_ms }))
-            }
+            // An estimate may have been made while the job's end was on its way to the log.
+            Record::TimeLeft(job, remaining_ms) => self.change(job, |progress| {
+                if !progress.status.state.has_ended() {
+                    progress.add_event(time_ms, EventKind::TimeEstimated { remaining_ms })
+                }
+            }),
             Record::Priority(job, priority) => self.change(job, |progress| progress.status.priority = priority),
             Record::Worker(worker, identity) => drop(self.workers.insert(worker, identity)),
             Record::Resumed => self.for_live_jobs(|progress| {
@@ -512,6 +515,16 @@ mod tests {
             let (own, other) = (ledger.jobs[&1].borrow(), ledger.jobs[&2].borrow());
             assert!(own.is_damaged && !own.status.state.has_ended() && !own.has_intent && !other.is_damaged);
         }
+    }
+
+    #[test]
+    fn an_estimate_adds_no_event_to_a_job_that_has_ended() {
+        let mut ledger = Ledger::default();
+        ledger.apply(0, 0, Record::Submitted(1, JobRequest::default())).unwrap();
+        ledger.apply(0, 0, Record::Ended(1, Outcome::failure("no such table"))).unwrap();
+        let events = ledger.jobs[&1].borrow().events.len();
+        ledger.apply(0, 0, Record::TimeLeft(1, 30)).unwrap();
+        assert_eq!(ledger.jobs[&1].borrow().events.len(), events);
     }
 
     #[tokio::test(start_paused = true)]

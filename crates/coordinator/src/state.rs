@@ -522,9 +522,9 @@ impl CoordinatorState {
     ///
     /// Workers that get nowhere may only be waiting for a slow store, and so may the standby's. The patience with them
     /// grows with each of this process's earlier terms, or two coordinators could take turns and never finish a task.
-    pub fn is_alone(&self, earlier_terms: u64) -> bool {
+    pub fn is_alone(&mut self, earlier_terms: u64) -> bool {
         let patience_ms = self.options.scheduler_config().holdup_ms().max(ALONE_AFTER_MS) * (1 + earlier_terms);
-        self.now() >= self.last_news + ALONE_AFTER_MS || self.scheduler.stagnation_ms() >= patience_ms
+        self.scheduler.has_stagnated_for(patience_ms) || self.now() >= self.last_news + ALONE_AFTER_MS
     }
 
     /// Whether `sender` belongs to the worker's current connection. Nothing from an earlier one may count.

@@ -121,8 +121,7 @@ pub(crate) fn end(state: &mut State, Attempt { id, worker, run, .. }: Attempt, e
     // A task that kills the sound workers has its last failure on a broken one.
     let complaint = if deaths >= MAX_DEATHS { kills() } else { complaint };
     // A backup's failures say nothing against an attempt that is getting on.
-    let gets_on = |it: &Attempt| it.has_started() && !it.is_held_up && state.workers[&it.worker].is_schedulable();
-    if state.attempts_of(id.task).iter().any(gets_on) {
+    if state.attempts_of(id.task).iter().any(|other| state.gets_on(other)) {
         return;
     }
     state.fail_job(id.task.job, format!("task {} of stage {} {complaint}", id.task.index, id.task.stage));

@@ -156,9 +156,9 @@ impl Dispatcher {
     /// Chooses a worker for a task that has no home.
     fn place(&self, state: &State, next: QueuedTask, is_blocked: bool) -> Option<WorkerId> {
         let has_room = |id: &WorkerId| !is_blocked || need::may_launch_blocked(state, next.task, *id);
-        let suits = |id: &WorkerId| retries::suits(state, next.task, *id);
+        let suits = retries::suits(state, next.task);
         // Only a rerun that readers wait for is worth a search for room. Any other blocked task waits in the queue.
-        let fits = |it: &Offer| (next.urgency != Urgency::Blocking || has_room(&it.worker)) && suits(&it.worker);
+        let fits = |it: &Offer| (next.urgency != Urgency::Blocking || has_room(&it.worker)) && suits(it.worker);
         // Workers that joined together have their turns together, and may share a fault. So a task that keeps failing,
         // and will not get to try them all, takes them in an order of its own.
         let keeps_failing = state.task(next.task).failures.failed_on.len() >= retries::FAILED_ON_MANY;
@@ -172,12 +172,12 @@ impl Dispatcher {
         if state.task(next.task).failures.errors > 0 {
             return candidates.next().map(|offer| offer.worker).filter(has_room);
         }
-        self.place_rerun(state, next, suits).or_else(|| fastest(state, candidates).filter(has_room))
+        self.place_rerun(state, next, &suits).or_else(|| fastest(state, candidates).filter(has_room))
     }
 
     /// Readers wait for the last of a lost worker's outputs. So each goes where it will finish first, which may be
     /// ahead of the queue on a fast worker that has no room, rather than on a slow one that is idle.
-    fn place_rerun(&self, state: &State, next: QueuedTask, suits: impl Fn(&WorkerId) -> bool) -> Option<WorkerId> {
+    fn place_rerun(&self, state: &State, next: QueuedTask, suits: impl Fn(WorkerId) -> bool) -> Option<WorkerId> {
         let task = next.task;
         if next.urgency != Urgency::Blocking || !self.may_queue_ahead(state, next) || state.task(task).was_taken_back {
             return None;
@@ -190,7 +190,7 @@ impl Dispatcher {
                 && need::may_launch_blocked(state, task, id)
         };
         let best =
-            state.schedulable_workers().filter(|(id, _)| suits(id)).filter(has_room).min_by_key(|&(id, worker)| {
+            state.schedulable_workers().filter(|&(id, _)| suits(id)).filter(has_room).min_by_key(|&(id, worker)| {
                 let finish_ms = time_to_free_slot_ms(state, worker) + fetch_and_compute_ms(state, worker, task);
                 (finish_ms, worker.attempts.len(), self.offers.last_launch(id))
             });
@@ -228,7 +228,8 @@ impl Dispatcher {
             let (task, busy) = (attempt.id.task, &state.workers[id]);
             // Unless an idle worker suits the task, it would come back here for ever.
             let others = self.offers.iter().take_while(Offer::is_free_slot).map(|offer| offer.worker);
-            let idle = std::iter::once(fastest).chain(others).find(|&idle| retries::suits(state, task, idle))?;
+            let suits = retries::suits(state, task);
+            let idle = std::iter::once(fastest).chain(others).find(|&idle| suits(idle))?;
             let idle = &state.workers[&idle];
             let left_ms = time_to_free_slot_ms(state, busy) + compute_ms(state, busy, task);
             let is_worthwhile =

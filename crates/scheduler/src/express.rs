@@ -123,6 +123,9 @@ impl Lane {
 
     pub fn handle_tick(&mut self, state: &mut State) {
         self.recount(state);
+        // The cluster may have shrunk, even to the reserved slots alone.
+        let guaranteed = self.reservations.values_mut().filter(|it| it.is_guaranteed);
+        guaranteed.skip((self.cluster_slots / GUARANTEED_ONE_IN) as usize).for_each(|it| it.is_guaranteed = false);
         for (id, reservation) in self.reservations.clone() {
             match state.workers.get(&id).filter(|worker| worker.is_schedulable()) {
                 Some(worker) if worker.load() >= worker.slots.count => {

@@ -18,6 +18,9 @@ use crate::worker::Worker;
 /// A task falls back once it has been launched in vain this many times more than there are workers. In a large cluster that
 /// takes hours, which is as it should be: one worker would be slow to do the work of hundreds.
 const SPARE_LAUNCHES: usize = 8;
+/// The job's other tasks then need only this many. Their attempts elsewhere get the fallback worker blamed as a source, so
+/// all its work would be undone for as long as each of them took to fall back by itself.
+const LATER_LAUNCHES: u32 = 3;
 /// A busy fallback worker is waited for as long as this many holdups take, since its task may last for hours.
 const HOLDUPS_OF_PATIENCE: u64 = 8;
 /// One turn in this many may go to a worker that has failed the task. Otherwise a job that must fail would not, while
@@ -37,13 +40,13 @@ pub(crate) struct Fallback {
 }
 
 /// Whether the worker could be the fallback worker. Only a stall rules out one that is excluded.
-pub(crate) fn is_eligible(worker: &Worker) -> bool {
+pub(crate) fn is_eligible(state: &State, worker: &Worker) -> bool {
     worker.liveness.suspicion.is_none()
         && worker.evidence() != Some(Evidence::Stuck)
         && worker.drain.is_none()
         && worker.disk_full_since.is_none()
         && !worker.is_resting
-        && !worker.attempts.values().any(|attempt| attempt.is_held_up)
+        && !state.has_hung_attempt(worker)
 }
 
 /// A task that keeps failing falls back sooner, since it must reach every worker before its failures end its job.
@@ -51,7 +54,8 @@ fn has_fallen_back(state: &State, id: TaskId) -> bool {
     let (task, workers) = (state.task(id), state.workers.len());
     let failed_on = &task.failures.failed_on;
     let has_failed_twice_on_one = || retries::distinct(state, failed_on).len() < failed_on.len();
-    task.launches_in_vain as usize >= workers + SPARE_LAUNCHES
+    let goes_in_circles = state.jobs[&id.job].most_launches_in_vain as usize >= workers + SPARE_LAUNCHES;
+    (goes_in_circles && task.launches_in_vain >= LATER_LAUNCHES)
         || (failed_on.len() >= (MAX_ERRORS as usize).max(workers / 2) && has_failed_twice_on_one())
 }
 
@@ -84,7 +88,7 @@ pub(crate) fn take_turns(state: &mut State) {
     // The workers that have failed the task come last, so that all others have had it before its job fails.
     let failed_on = &state.task(let_down.unwrap_or(first)).failures.failed_on;
     let failures = |id: WorkerId| failed_on.iter().filter(|&&it| state.first_id(it) == state.first_id(id)).count();
-    let eligible = state.workers.iter().filter(|(_, worker)| is_eligible(worker)).map(|(&id, _)| id);
+    let eligible = state.workers.iter().filter(|(_, worker)| is_eligible(state, worker)).map(|(&id, _)| id);
     let is_for_all = turns % TURNS_PER_REPEAT == TURNS_PER_REPEAT - 1;
     let rank = |&id: &WorkerId| (if is_for_all { 0 } else { failures(id) }, Some(id) <= last);
     let Some(next) = eligible.min_by_key(rank) else { return };
@@ -103,7 +107,7 @@ pub(crate) fn take_excluded(state: &mut State) -> Option<WorkerId> {
 /// The fallback worker, while one is needed and it is fit for that.
 pub(crate) fn worker(state: &State) -> Option<WorkerId> {
     let Fallback { waiting, worker, let_down, awaits_readmission, .. } = &state.fallback;
-    let is_fit = |it: &Worker| is_eligible(it) && (it.exclusion.is_none() || *awaits_readmission);
+    let is_fit = |it: &Worker| is_eligible(state, it) && (it.exclusion.is_none() || *awaits_readmission);
     worker.filter(|id| !waiting.is_empty() && let_down.is_none() && state.workers.get(id).is_some_and(is_fit))
 }
 

@@ -29,6 +29,8 @@ pub(crate) struct Job {
     pub queue: Queue,
     /// How many of its attempts are not blocked.
     pub active_attempts: u32,
+    /// The most [`Task::launches_in_vain`] of any of its tasks.
+    pub most_launches_in_vain: u32,
 }
 
 pub(crate) struct Stage {
@@ -126,6 +128,8 @@ pub(crate) struct Failures {
     pub failed_on: Vec<WorkerId>,
     pub held_up_on: Vec<WorkerId>,
     pub last_setback: Millis,
+    /// When it had failed as often as there must be witnesses.
+    pub failed_on_many_at: Option<Millis>,
     /// How many of its failures were on a worker whose attempt before, in the same stage, had succeeded.
     pub failed_where_others_succeed: usize,
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::api::*;
+use crate::attempts::WITNESSES;
 use crate::graph::{Failures, Job, Stage};
 use crate::state::State;
 use crate::vocabulary::*;
@@ -101,6 +102,7 @@ fn add_attempt(state: &mut State, id: AttemptId, worker: WorkerId) {
         is_slow: false,
         held_up_ms: 0,
         is_held_up: false,
+        last_progress: 0,
     };
     add_worker_to_job(state, worker, id.task).attempts.insert(id.task, attempt);
     state.job_mut(id.task.job).active_attempts += 1;
@@ -114,7 +116,7 @@ fn start_attempt(state: &mut State, task: TaskId, worker: WorkerId, run: u32) {
     let now = state.now;
     let attempt = state.attempt_mut(worker, task);
     // Its wait for input is over, and must not shorten the time for which a stall is waited out.
-    (attempt.run, attempt.started_at, attempt.held_up_ms) = (Some(run), now, 0);
+    (attempt.run, attempt.started_at, attempt.last_progress, attempt.held_up_ms) = (Some(run), now, now, 0);
     if let Some(since) = attempt.fetching_since {
         let totals = &mut state.stage_mut(task).totals;
         (totals.fetches, totals.fetch_ms) = (totals.fetches + 1, totals.fetch_ms + now - since);
@@ -152,6 +154,8 @@ fn add_product(state: &mut State, id: TaskId, worker: WorkerId, product: Product
 /// Called while the attempt is still on its worker.
 fn count_ending(state: &mut State, id: TaskId, worker: WorkerId, had_started: bool, ending: &Ending) {
     state.task_mut(id).launches_in_vain += u32::from(*ending != Ending::Died);
+    let (launches, job) = (state.task(id).launches_in_vain, state.job_mut(id.job));
+    job.most_launches_in_vain = job.most_launches_in_vain.max(launches);
     let reason = match ending {
         Ending::Withdrawn => return,
         Ending::Interrupted | Ending::Died => Reason::Interrupted,
@@ -169,6 +173,8 @@ fn count_ending(state: &mut State, id: TaskId, worker: WorkerId, had_started: bo
         failures.failed_where_others_succeed += usize::from(had_succeeded);
         failures.failed_on.push(worker);
         failures.last_setback = now;
+        failures.failed_on_many_at =
+            failures.failed_on_many_at.or((failures.failed_on.len() >= WITNESSES).then_some(now));
     }
     let failures = &mut state.task_mut(id).failures;
     match ending {

@@ -294,9 +294,11 @@ impl Scheduler {
         !self.state.workers.values().any(|worker| worker.is_schedulable() || worker.disk_full_since.is_some())
     }
 
-    /// For how long jobs have had work that no worker has got on with.
-    pub fn stagnation_ms(&self) -> Millis {
-        self.stagnation.ms
+    /// Whether jobs have had work for this long that no worker has got on with. Any time beyond that is forgotten, so that
+    /// a long wait is not held against the workers that have ended it.
+    pub fn has_stagnated_for(&mut self, patience_ms: Millis) -> bool {
+        self.stagnation.ms = self.stagnation.ms.min(patience_ms);
+        self.stagnation.ms == patience_ms
     }
 
     /// Panics if its tables disagree with each other. This looks at every task, so only tests call it.

@@ -106,7 +106,12 @@ pub(crate) fn handle_failure(
         _ if is_repeat => backoff.delay(state, id.task, task.failures.failed_on.len()),
         Failure::NeedsMemory(_) | Failure::Overrun(_) | Failure::Access(_) => {}
         Failure::Transient(_) => {
-            backoff.delay(state, id.task, task.failures.errors as usize);
+            // By now an outage has been waited out, and the task only looks for a worker that is sound.
+            let is_new_witness =
+                retries::distinct(state, &task.failures.failed_on).len() == task.failures.failed_on.len();
+            if !(is_new_witness && task.failures.errors as usize >= WITNESSES) {
+                backoff.delay(state, id.task, task.failures.errors as usize);
+            }
             backoff.count_failure(state, worker);
         }
     }

@@ -19,6 +19,9 @@ pub(crate) const FAILED_ON_MANY: usize = 4;
 /// A worker that is left may hang on the task, or never get to it, so none is waited for once the task has failed this
 /// often where it had failed before. If that worker is only busy, the waits for it have by then added up to an hour.
 const MOST_REPEATS: usize = 15;
+/// For as long as this many holdups take, a task that has enough witnesses still goes to idle workers that have had no
+/// task of its stage. To ask hundreds without a limit would keep a job that must fail for hours, if its attempts are slow.
+const HOLDUPS_OF_SEARCH: u64 = 4;
 
 /// Remembers that the attempt came to nothing on its worker, although it did not fail.
 pub(crate) fn note_holdup(state: &mut State, attempt: Attempt) {
@@ -36,26 +39,14 @@ pub(crate) fn has_been_everywhere(state: &State, task: TaskId) -> bool {
     state.schedulable_workers().all(|(id, _)| tried.contains(&state.first_id(id)))
 }
 
-/// Whether the task may go to this worker now.
-pub(crate) fn suits(state: &State, task: TaskId, worker: WorkerId) -> bool {
+/// Returns the test of whether the task may go to a worker now. It may be put to hundreds, so they are compared only once.
+pub(crate) fn suits(state: &State, task: TaskId) -> impl Fn(WorkerId) -> bool {
     let failures = &state.task(task).failures;
     let least_memory = least_memory(state, task);
-    if state.workers[&worker].memory < least_memory || state.task(task).attempt_workers.contains(&worker) {
-        return false;
-    }
-    if let Some(is_allowed) = fallback::allows(state, task, worker) {
-        return is_allowed;
-    }
-    // The better workers may be busy for hours, so the wait for them has a limit, which grows with each setback.
-    let setbacks = (failures.failed_on.len() + failures.held_up_on.len()) as u64;
-    let waited_ms = state.now - failures.last_setback;
-    if waited_ms >= state.config.holdup_ms().saturating_mul(setbacks) {
-        return true;
-    }
     let tried = failures.failed_on.iter().chain(&failures.held_up_on);
     let mut tries = BTreeMap::<WorkerId, usize>::new();
     tried.for_each(|&id| *tries.entry(state.first_id(id)).or_default() += 1);
-    let doubts = |id: WorkerId| {
+    let doubts = move |id: WorkerId| {
         let worker = &state.workers[&id];
         let others = [
             worker.joined_since(failures.last_death),
@@ -65,20 +56,29 @@ pub(crate) fn suits(state: &State, task: TaskId, worker: WorkerId) -> bool {
         ];
         (tries.get(&state.first_id(id)).copied().unwrap_or(0), others)
     };
-    let own = doubts(worker);
+    // The better workers may be busy for hours, so the wait for them has a limit, which grows with each setback.
+    let setbacks = (failures.failed_on.len() + failures.held_up_on.len()).min(WITNESSES) as u64;
+    let waited_ms = state.now - failures.last_setback;
     // The wait does not grow for a worker that hangs, since that is not about to have a free slot.
-    let is_worth_a_wait = |other: &Worker| {
-        other.memory >= least_memory
-            && (waited_ms < state.config.holdup_ms() || !other.attempts.values().any(|attempt| attempt.is_held_up))
+    let is_worth_a_wait = |(_, other): &(WorkerId, &Worker)| {
+        other.memory >= least_memory && (waited_ms < state.config.holdup_ms() || !state.has_hung_attempt(other))
     };
-    own == Default::default()
-        || !state.schedulable_workers().any(|(id, other)| doubts(id) < own && is_worth_a_wait(other))
+    let fewest_doubts = match waited_ms < state.config.holdup_ms().saturating_mul(setbacks) {
+        true => state.schedulable_workers().filter(is_worth_a_wait).map(|(id, _)| doubts(id)).min(),
+        false => None,
+    };
+    move |worker| {
+        let is_among_the_best = || fewest_doubts.is_none_or(|fewest| doubts(worker) <= fewest);
+        state.workers[&worker].memory >= least_memory
+            && !state.task(task).attempt_workers.contains(&worker)
+            && fallback::allows(state, task, worker).unwrap_or_else(is_among_the_best)
+    }
 }
 
 /// Whether the worker's last attempt in the task's stage succeeded, or its first is getting on.
 fn is_promising(state: &State, task: TaskId, id: WorkerId) -> bool {
     let is_sibling = |other: TaskId| (other.job, other.stage) == (task.job, task.stage);
-    let gets_on = |it: &Attempt| it.has_started() && !it.is_held_up && is_sibling(it.id.task);
+    let gets_on = |it: &Attempt| state.gets_on(it) && is_sibling(it.id.task);
     let last = state.stage(task).last_succeeded.get(&id).copied();
     last.unwrap_or_else(|| state.workers[&id].attempts.values().any(gets_on))
 }
@@ -99,7 +99,7 @@ fn is_any_left(state: &State, task: TaskId, failed: &[WorkerId]) -> bool {
     let (failed, least_memory) = (distinct(state, failed), least_memory(state, task));
     state.workers.iter().any(|(&id, worker)| {
         let is_in_use = worker.is_schedulable() || state.now < worker.last_schedulable + state.config.grace_ms;
-        (is_in_use || fallback::is_eligible(worker))
+        (is_in_use || fallback::is_eligible(state, worker))
             && worker.memory >= least_memory
             && !failed.contains(&state.first_id(id))
     })
@@ -110,7 +110,12 @@ pub(crate) fn waits_for_nobody(state: &State, task: TaskId, enough: usize) -> bo
     let failures = &state.task(task).failures;
     let witnesses = distinct(state, failures.failed_on.iter().filter(|id| !failures.likely_restarts.contains(id)));
     // Any number of workers may share a fault, such as a whole group that was started without a mount.
-    let might_succeed = |(id, _)| !witnesses.contains(&state.first_id(id)) && is_promising(state, task, id);
+    let is_searching =
+        failures.failed_on_many_at.is_some_and(|time| state.now < time + state.config.holdup_ms() * HOLDUPS_OF_SEARCH);
+    let might_succeed = |(id, worker): (WorkerId, &Worker)| {
+        let is_untested = || worker.load() < worker.slots.count && !state.stage(task).last_succeeded.contains_key(&id);
+        !witnesses.contains(&state.first_id(id)) && (is_promising(state, task, id) || (is_searching && is_untested()))
+    };
     let may_all_be_broken = || {
         enough == WITNESSES
             && failures.failed_where_others_succeed < FAILED_ON_MANY

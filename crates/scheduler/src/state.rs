@@ -117,6 +117,18 @@ impl State {
         self.now - self.workers[&worker].liveness.last_heard
     }
 
+    /// Whether the attempt has computed lately, however long it was held up before.
+    pub fn gets_on(&self, attempt: &Attempt) -> bool {
+        attempt.has_started()
+            && self.now < attempt.last_progress + self.config.holdup_ms()
+            && self.reachability(attempt.worker) != Reachability::Unreachable
+    }
+
+    /// Whether one of the worker's attempts was held up, and has not gone on.
+    pub fn has_hung_attempt(&self, worker: &Worker) -> bool {
+        worker.attempts.values().any(|attempt| attempt.is_held_up && !self.gets_on(attempt))
+    }
+
     pub fn workers_where(&self, holds: impl Fn(&Worker) -> bool) -> Vec<WorkerId> {
         self.workers.iter().filter(|(_, worker)| holds(worker)).map(|(&id, _)| id).collect()
     }

@@ -379,6 +379,11 @@ impl Stragglers {
         for attempt in worker.attempts.values().filter(is_held_up).copied().collect::<Vec<_>>() {
             holdups::charge(state, attempt, elapsed_ms);
         }
+        if !is_quiet(state, id) {
+            let attempts = state.workers.get_mut(&id).expect("the worker is known").attempts.values_mut();
+            let computing = attempts.filter(|it| it.has_started() && !heartbeat.idle_attempts.contains(&it.id));
+            computing.for_each(|attempt| attempt.last_progress = state.now);
+        }
     }
 
     /// Lets delay, trouble and offences fade, and works out the peers' rates anew.

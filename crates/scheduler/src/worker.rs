@@ -103,6 +103,8 @@ pub(crate) struct Attempt {
     pub held_up_ms: Millis,
     /// `holdups` no longer counts on it, so its task gets another attempt whatever that takes.
     pub is_held_up: bool,
+    /// When it was last seen to compute. An attempt that was held up may have gone on since.
+    pub last_progress: Millis,
 }
 
 impl Attempt {

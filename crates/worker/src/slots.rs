@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use reweave_child::{Child, Exit, Sender, exceeds, own_private_bytes, private_bytes};
+use reweave_child::{Child, Exit, Sender, exceeds, is_runnable, own_private_bytes, private_bytes};
 use reweave_scheduler::{AttemptId, Failure};
 use reweave_shuffle::Staged;
 use reweave_storage::StorageOptions;
@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 use crate::budget::Budget;
 use crate::folder::TempPath;
 use crate::meter::{Call, Calls, Clock, Meter, Usage};
-use crate::task_process::{Assignment, Computed, FromProcess, Request, ToProcess};
+use crate::task_process::{Assignment, Computed, FromProcess, Request, TASK_THREAD, ToProcess};
 
 /// When memory is short, an idle process is killed for its memory only if it has at least this much.
 const LARGE_IDLE_BYTES: u64 = 32 << 20;
@@ -131,9 +131,14 @@ impl Slots {
     /// What the slots have done in the time that has `elapsed` since the last call.
     pub fn take_usage(&self, elapsed: Duration) -> Usage {
         let read = |slot: &mut Slot| {
-            let usage = slot.clock.read(slot.process.as_ref().map(|process| process.id));
+            let process = slot.process.as_ref().map(|process| process.id);
+            let mut usage = slot.clock.read(process);
             let has_waited = |since: Instant| usage.busy * IDLE_ONE_IN < since.elapsed().min(elapsed);
             let is_idle = slot.taken.is_some_and(|(_, since)| has_waited(since) || !usage.stall.is_zero());
+            // A task that only waits for a core is slow, and not stalled. On a crowded machine its peers are as slow.
+            if !usage.stall.is_zero() && process.is_some_and(|id| is_runnable(id, TASK_THREAD)) {
+                usage.stall = Duration::ZERO;
+            }
             Usage { idle_attempts: slot.attempt.filter(|_| is_idle).into_iter().collect(), ..usage }
         };
         self.shared.state.lock().slots.iter_mut().map(read).fold(Usage::default(), Usage::add)

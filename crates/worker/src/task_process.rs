@@ -22,6 +22,8 @@ use reweave_storage::{StorageOptions, Stores};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+/// The name of the thread on which tasks compute.
+pub const TASK_THREAD: &str = "task";
 /// A plan may hold thousands of cuts, so the latest few are kept decoded.
 const CACHED_PLANS: usize = 4;
 /// A report travels in one frame. A larger one would break the connection each time that it was sent.
@@ -107,7 +109,7 @@ pub async fn serve_tasks(engine: Engine, keep_up_to: fn(u64)) -> anyhow::Result<
     let (stores, requests, plans) = (Stores::new(&storage)?, Mutex::default(), Mutex::default());
     let process = Arc::new(Process { worker, stores, requests, plans });
     let ((queue, tasks), computing) = (mpsc::channel(), process.clone());
-    let thread = std::thread::Builder::new().name("task".into()).stack_size(STACK_BYTES);
+    let thread = std::thread::Builder::new().name(TASK_THREAD.into()).stack_size(STACK_BYTES);
     thread.spawn(move || computing.run_tasks(engine, tasks))?;
 
     let mut downloads = HashMap::new();

@@ -1,6 +1,6 @@
 use reweave_scheduler::*;
 
-use crate::workload::{Stage, Work, fixed_nightly, local, long, real_size};
+use crate::workload::{Flaw, Stage, Work, fixed_nightly, local, long, real_size};
 use crate::*;
 
 fn starts(outcome: &Outcome, reason: Reason) -> u64 {
@@ -85,11 +85,65 @@ fn twenty_workers_without_a_mount_do_not_fail_a_job_of_one_task() {
     run(&group_without_a_mount(60, 20, 1)).unwrap();
 }
 
-/// A known issue, so this is expected to fail. To ask all workers would make a job that must fail slow to do so.
+/// All but one of 300 workers fail the job's only task, each after this long.
+fn find_the_sound_worker(defect: Defect, compute_ms: Millis, sound: WorkerId) {
+    let mut setup = group_without_a_mount(300, 299, 1);
+    setup.jobs[0].stages[0].work[0].compute_ms = compute_ms;
+    setup.faults = (0..300).filter(|&id| id != sound).map(|id| (1_000, Fault::Break(id, defect))).collect();
+    run(&setup).unwrap();
+}
+
+#[test]
+fn one_sound_worker_among_hundreds_is_found() {
+    for sound in [30, 150, 299] {
+        find_the_sound_worker(Defect::MissingMount, 50, sound);
+        find_the_sound_worker(Defect::FailingDisk, 50, sound);
+    }
+}
+
+/// A known issue, so this is expected to fail. To ask all workers would keep a job that must fail for hours.
 #[test]
 #[should_panic(expected = "only a job's own fault fails it")]
-fn one_sound_worker_among_hundreds_is_found() {
-    run(&group_without_a_mount(300, 299, 1)).unwrap();
+fn one_sound_worker_among_hundreds_that_are_slow_to_fail_is_found() {
+    find_the_sound_worker(Defect::MissingMount, 20_000, 299);
+}
+
+/// Those that have fallen back finish on one worker, which the readers of the next stage must not get blamed in turn.
+#[test]
+fn a_job_ends_within_the_hour_when_41_of_44_workers_reach_nobody() {
+    for seed in [2, 5] {
+        let broken = (0..44).filter(|id| ![7, 8, 15].contains(id));
+        let faults = broken.map(|id| (1_000, Fault::Break(id, Defect::ReachesNobody))).collect();
+        let setup = seeds::setup(seeds::FIRST_WITH_MANY_DEFECTS + seed);
+        run(&Setup { workers: 44, faults, checks_invariants: false, ..setup }).unwrap();
+    }
+}
+
+/// A job of one stage, whose tasks all take this long.
+fn plain_job(tasks: usize, compute_ms: Millis) -> Job {
+    let task = |_| (TaskShape { dependencies: Vec::new(), input_bytes: 1 }, Work { compute_ms, ..Work::default() });
+    Job::new(vec![Stage::new(true, (0..tasks).map(task))])
+}
+
+/// Until the busy worker has had the task, the other one may as well be one that keeps crashing. So it is waited for.
+#[test]
+fn a_task_that_kills_workers_waits_no_more_than_about_an_hour_for_a_busy_one() {
+    let mut killer = Job { submit_at: 1_000, ..plain_job(1, 10_000) };
+    killer.stages[0].work[0].flaw = Some(Flaw::KillsItsWorker);
+    let setup = Setup { size_predicts_time: false, ..Setup::calm(2, vec![plain_job(1, 1 << 30), killer]) };
+    run(&Setup { faults: vec![(4_200_000, Fault::Cancel(0))], deadline_ms: 4_201_000, ..setup }).unwrap();
+}
+
+/// Of eight workers, one is reserved for a query that comes every 100 ms for five minutes. Then seven are lost.
+#[test]
+fn small_queries_do_not_keep_the_last_worker_for_themselves() {
+    let query = |id: u64| Job { user: "dashboard".into(), submit_at: id * 100, ..plain_job(1, 20) };
+    let jobs: Vec<Job> = std::iter::once(plain_job(64, 1_000)).chain((1..3_000).map(query)).collect();
+    for kept in 0..2 {
+        let faults = (0..8).filter(|&id| id != kept).map(|id| (3_000, Fault::Reclaim(id))).collect();
+        let outcome = run(&Setup { faults, size_predicts_time: false, ..Setup::calm(8, jobs.clone()) }).unwrap();
+        assert!(outcome.wall_ms[&0] < 200_000, "worker {kept}");
+    }
 }
 
 /// Of ten workers, five lack a mount and four cannot be reached.
