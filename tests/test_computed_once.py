@@ -122,11 +122,51 @@ def test_each_call_draws_once_for_each_row(cluster, query):
         "SELECT DISTINCT ON (r) floor(random() * 3) AS r FROM range(9)",
         "SELECT DISTINCT ON (i % 2) i, random() AS r FROM range(9) t(i) ORDER BY i % 2, r",
         "SELECT coalesce(nullif(floor(random() * 2), 0), 5) AS r, count(*) FROM range(9) GROUP BY ROLLUP (r)",
+        "SELECT (SELECT random() + i) AS r FROM range(9) t(i) GROUP BY i HAVING r < 0.1",
+        "SELECT DISTINCT ON (r) (SELECT floor(random() * 3) + i * 0) AS r FROM range(9) t(i)",
     ],
-    ids=["having", "qualify", "distinct_on", "order_of_distinct_on", "rollup"],
+    ids=["having", "qualify", "distinct_on", "order_of_distinct_on", "rollup", "subquery", "distinct_subquery"],
 )
 def test_a_value_that_would_be_drawn_again_is_refused(cluster, query):
     assert "select it in a subquery" in cluster.run(query, code=2).stderr
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "floor(random() * 2) = ALL([0, 1])",
+        "(SELECT floor(random() * 2) + i * 0) <> ANY([0, 1])",
+        "map_extract(MAP {0: 'a'}, floor(random() * 2)::BIGINT)",
+    ],
+    ids=["all", "any", "map"],
+)
+def test_an_operand_that_would_be_drawn_twice_is_refused(cluster, value):
+    assert "select that in a subquery" in cluster.run(f"SELECT {value} FROM range(9) t(i)", code=2).stderr
+
+
+@pytest.mark.parametrize("lateral", ["unnest([i]) u(j)", "LATERAL (SELECT max(k) FROM range(3) s(k) WHERE k < i) u(j)"])
+def test_a_with_query_that_has_a_lateral_draws_once(cluster, lateral):
+    query = f"""WITH w AS (SELECT random() AS r, i, j FROM range(50) t(i), {lateral})
+                SELECT count(*) FROM w a JOIN w b USING (r) WHERE a.i < 20"""
+    assert answer(cluster, query) == [(20,)]
+
+
+def test_a_with_query_that_unnests_has_the_same_sums_at_each_use(cluster, sales):
+    shops = SHOPS.replace("sum(amount)", "sum(part)").replace("sales", "sales, unnest([amount]) u(part)")
+    query = f"""WITH shops AS ({shops})
+                SELECT count(*) FILTER (WHERE total IN (SELECT total FROM shops)), max(customers) > 0 FROM shops"""
+    assert answer(cluster, sales + query) == [(500, True)]
+
+
+def test_a_with_query_that_uses_the_outer_row_is_not_drawn_twice(cluster):
+    value = "(WITH w AS (SELECT random() + j AS r FROM range(9) s(j) WHERE j = i) SELECT a.r = b.r FROM w a, w b)"
+    assert "is read twice" in cluster.run(f"SELECT {value} FROM range(9) t(i)", code=2).stderr
+
+
+def test_two_subqueries_may_have_the_same_top_rows_written_out(cluster):
+    top = "(SELECT j FROM range(9) s(j) WHERE j < i ORDER BY j DESC LIMIT 2) last_two"
+    query = f"SELECT (SELECT min(j) FROM {top}), (SELECT max(j) FROM {top}) FROM (VALUES (5)) t(i)"
+    assert answer(cluster, query) == [(3, 4)]
 
 
 def test_two_aggregates_of_random_are_not_taken_for_one(cluster):
@@ -179,6 +219,32 @@ def test_not_in_looks_for_its_value_and_for_nulls_in_the_same_rows(cluster):
     assert answer(cluster, f"SELECT count(*) FROM range(1) WHERE {' OR '.join(tests)}") == [(0,)]
 
 
+ONE_OR_NULL = "CASE WHEN random() < 0.5 THEN 1 END"
+
+
+@pytest.mark.parametrize(
+    "test",
+    [
+        f"1 NOT IN (SELECT n FROM (SELECT j, {ONE_OR_NULL} AS n FROM range(300) s(j)) items WHERE j = i)",
+        f"(1 IN (SELECT n FROM (SELECT j, {ONE_OR_NULL} AS n FROM range(300) s(j)) items WHERE j = i)) IS FALSE",
+        "1 <> ALL (SELECT n FROM (VALUES (1), (NULL)) v(n) WHERE i >= 0 ORDER BY random() LIMIT 1)",
+        f"(SELECT {ONE_OR_NULL} + i * 0) NOT IN (SELECT 1)",
+    ],
+    ids=["not_in", "in_as_a_value", "limit", "left_side"],
+)
+def test_a_correlated_not_in_looks_for_its_value_and_for_nulls_in_the_same_rows(cluster, test):
+    """One side is 1, and the other is 1 or NULL, so that no test can hold."""
+    assert answer(cluster, f"SELECT count(*) FROM range(300) r(i) WHERE {test}") == [(0,)]
+
+
+@pytest.mark.parametrize("held, span", [("span", "held"), ("[span]", "held[1]")], ids=["plain", "in_a_list"])
+def test_a_correlated_subquery_tells_a_month_from_30_days(cluster, held, span):
+    spans = "(VALUES (1, INTERVAL '1 month'), (2, INTERVAL '30 days'), (3, INTERVAL '-1 day -1 hour'), (4, NULL))"
+    days = f"SELECT count(*) FROM range(-9, 60) r(i) WHERE DATE '2027-01-01' + i::INT < DATE '2027-01-01' + {span}"
+    query = f"SELECT n, ({days}) FROM (SELECT n, {held} AS held FROM {spans} v(n, span))"
+    assert answer(cluster, query) == [(1, 40), (2, 39), (3, 8), (4, 0)]
+
+
 def test_an_arg_max_that_would_draw_twice_is_refused(cluster):
     query = "SELECT arg_max(CASE WHEN random() < 0.5 THEN 1 END, i) FROM range(9) r(i)"
     assert "select that in a subquery" in cluster.run(query, code=2).stderr
@@ -203,9 +269,20 @@ def test_a_with_query_does_not_draw_again_for_each_outer_row(cluster):
     assert answer(cluster, query) == [(1,)]
 
 
-def test_a_subquery_that_would_draw_again_to_look_for_nulls_is_refused(cluster):
-    query = f"SELECT i IN (SELECT j FROM range(9) s(j) WHERE j >= i AND random() < 0.5) FROM {ZEROS}"
-    assert "Write the join yourself" in cluster.run(query, code=2).stderr
+@pytest.mark.parametrize("test", ["k IN", "k NOT IN", "k < ALL", "(SELECT max(k + n) FROM range(2) u(n)) >= ANY"])
+def test_top_rows_that_depend_on_two_outer_queries_are_compared_in_one_look(cluster, test):
+    items = "SELECT nullif(j, 4) FROM range(6) s(j) WHERE j >= i AND j <> k + 1 ORDER BY j LIMIT 2"
+    inner = f"SELECT k, {test} ({items}) AS holds FROM (VALUES (0), (2), (3), (5), (NULL)) r(k)"
+    query = f"SELECT i, k, holds FROM range(7) t(i), LATERAL (SELECT * FROM ({inner}) a WHERE i >= 0) b"
+    passing = f"SELECT count(*) FROM range(5) r(k) WHERE i >= 0 AND {test} ({items})"
+    query += f" UNION ALL SELECT i, ({passing}), NULL FROM range(7) t(i)"
+    assert answer(cluster, query) == sorted(connect().sql(query).fetchall(), key=repr)
+
+
+def test_an_in_that_draws_for_each_outer_row_is_true_for_some(cluster):
+    test = "i IN (SELECT j FROM range(300) s(j) WHERE j >= i AND random() < 0.5)"
+    query = f"SELECT count(*), count_if(found) BETWEEN 75 AND 225 FROM (SELECT {test} AS found FROM range(300) r(i))"
+    assert answer(cluster, query) == [(300, True)]
 
 
 IS_ITSELF = "CREATE FUNCTION is_itself(x DOUBLE) RETURNS BOOLEAN RETURN x = x;"

@@ -89,6 +89,17 @@ QUERIES = {
     "subquery_below_a_filter": """
         SELECT id FROM (SELECT id, (SELECT max(i + amount::INT) FROM range(2) r (i)) AS most FROM raw)
         WHERE id <> 2 AND most < 50""",
+    "subquery_under_the_filter_of_an_aggregate": """
+        SELECT sum((SELECT count(*) FROM (VALUES (12)) g (n) WHERE n = amount::INT)) FILTER (WHERE id <> 2) FROM raw""",
+    "subquery_in_the_condition_of_a_left_join": """
+        SELECT count(one) FROM raw LEFT JOIN (VALUES (1)) v (one)
+        ON id <> 2 AND one = (SELECT count(*) FROM (VALUES (12)) g (n) WHERE n = amount::INT)""",
+    "uncorrelated_subquery_under_coalesce": "SELECT min(coalesce(id, (SELECT max(amount::INT) FROM raw))) FROM raw",
+    "uncorrelated_subquery_of_many_rows": "SELECT min(CASE WHEN id > 5 THEN (SELECT id FROM raw) ELSE id END) FROM raw",
+    "uncorrelated_subquery_after_another": """
+        SELECT CASE WHEN (SELECT max(day) FROM raw) = 'unknown' THEN 1 ELSE (SELECT max(day::DATE)::TEXT::INT FROM raw) END""",
+    "uncorrelated_subquery_that_one_row_needs": """
+        SELECT sum(CASE id WHEN 3 THEN (SELECT min(amount::INT) - 11 FROM raw WHERE id <> 2) END) FROM raw""",
     "only_key_after_another_table": """
         SELECT raw.id FROM (VALUES (12)) wanted (n), raw, (VALUES (1), (3)) good (id)
         WHERE raw.id = good.id AND amount::INT = n""",
@@ -112,6 +123,8 @@ def test_a_row_that_was_filtered_out_does_not_fail_the_job(cluster, tmp_path, qu
         "SELECT * FROM (VALUES (2, 12)) good (id, n) LEFT JOIN raw ON raw.id = good.id AND amount::INT = n",
         "SELECT * FROM raw WHERE NOT EXISTS (SELECT 1 FROM range(3) r (i) WHERE i = id AND i = amount::INT)",
         "SELECT CASE WHEN id > 1 THEN (SELECT count(*) FROM range(3) r (i) WHERE i = amount::INT) END FROM raw",
+        "SELECT CASE WHEN id = 3 THEN (SELECT max(amount::INT) FROM raw) END FROM raw",
+        "SELECT CASE WHEN id > 5 THEN (SELECT max(amount::INT) FROM raw) END, (SELECT max(amount::INT) FROM raw) FROM raw",
     ],
     ids=[
         "after_a_join",
@@ -122,6 +135,8 @@ def test_a_row_that_was_filtered_out_does_not_fail_the_job(cluster, tmp_path, qu
         "second_key_of_a_left_join",
         "second_key_of_not_exists",
         "subquery_under_case",
+        "uncorrelated_subquery",
+        "uncorrelated_subquery_outside_the_case_too",
     ],
 )
 def test_a_row_that_is_not_excluded_still_fails_the_job(cluster, tmp_path, query):
@@ -297,7 +312,22 @@ def test_the_key_of_a_small_side_does_not_fail_on_rows_that_need_no_partner(clus
     assert answer(cluster, script, options={"broadcast_limit": "4KiB"}) == [(1,)]
 
 
-@pytest.mark.xfail(reason="a subquery without outer columns runs first, in stages of its own", strict=True)
 def test_a_subquery_that_no_row_needs_does_not_fail_the_job(cluster, tmp_path):
     query = "SELECT CASE WHEN id > 5 THEN (SELECT max(amount::INT) FROM raw) ELSE 0 END FROM raw"
     assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(0,)] * 3
+
+
+@pytest.mark.xfail(reason="the subquery is computed before it is known which rows need it", strict=True)
+@cases(
+    "query",
+    [
+        "SELECT count(*) FROM raw WHERE id < 5 OR id > (SELECT max(amount::INT) FROM raw)",
+        """SELECT count(CASE WHEN id > 5 THEN (SELECT max(amount::INT) FROM raw) ELSE 0 END)
+           FROM (FROM raw ORDER BY id LIMIT 3)""",
+        """SELECT count(CASE WHEN id <> 2 THEN (SELECT max(i / coalesce(id - 2, 0)) FROM range(3) r (i)) ELSE 0 END)
+           FROM raw""",
+    ],
+    ids=["after_or", "over_a_limit", "fails_for_null"],
+)
+def test_no_subquery_fails_the_job_for_rows_that_do_not_need_it(cluster, tmp_path, query):
+    assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(3,)]

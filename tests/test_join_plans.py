@@ -175,9 +175,26 @@ def test_no_join_has_only_a_key_with_few_values_if_that_can_be_helped(cluster, t
     assert sum(task["rows_out"] for task in result.events.of("task_finished")) < 20_000
 
 
-@pytest.mark.xfail(reason="inner joins are not reordered across an outer join", strict=True)
 def test_a_cross_join_below_an_outer_join_is_not_made_in_full(cluster, tables):
     query = """SELECT count(*) AS n FROM buyers b CROSS JOIN sellers s LEFT JOIN nations n ON n.id = s.nation
                JOIN sales ON buyer = b.id AND seller = s.id"""
+    result = tables.check(cluster, query, broadcast_limit=0)
+    assert sum(task["rows_out"] for task in result.events.of("task_finished")) < 20_000
+
+
+@pytest.mark.parametrize("on", ["n.id = b.nation", "n.id = b.nation + s.nation", "n.id > 1", "n.id = m.id"])
+@pytest.mark.parametrize("where", ["true", "n.id IS NULL", "coalesce(n.id, 1) = m.id"])
+def test_left_joins_over_a_cross_join_keep_their_rows(cluster, tables, on, where):
+    query = f"""SELECT sales.id, m.name AS first, n.name AS second FROM (SELECT * FROM buyers WHERE id < 80) b
+                CROSS JOIN sellers s
+                LEFT JOIN nations m ON m.id = s.nation AND m.id > 0 LEFT JOIN nations n ON {on}
+                JOIN sales ON buyer = b.id AND seller = s.id WHERE {where}"""
+    tables.check(cluster, query)
+
+
+@pytest.mark.xfail(reason="inner joins are not reordered across a subquery", strict=True)
+def test_a_cross_join_in_a_subquery_is_not_made_in_full(cluster, tables):
+    query = """SELECT count(*) AS n FROM (SELECT b.id AS b, s.id AS s FROM buyers b CROSS JOIN sellers s) pairs
+               JOIN sales ON buyer = b AND seller = s"""
     result = tables.check(cluster, query, broadcast_limit=0)
     assert sum(task["rows_out"] for task in result.events.of("task_finished")) < 20_000

@@ -14,5 +14,8 @@ guards against failures is left out once it would copy 31 others.
 the planning limits: ANY and ALL of a list, `array_has_all`, and a CASE inside another's WHEN. The first and the last double inside
 DataFusion's SQL planner, before any rewrite of ours. So does a macro that uses its parameter twice.
 
+**What failed.** Wrapping an inner WHEN in a function, which DataFusion does not look into, got 32 nested CASEs through the SQL planner.
+The job then did not end in five minutes, in a later step that has no limit of time. A refusal is better, so that was undone.
+
 **Tests.** `test_deeply_nested_calls_of_coalesce_are_quick_to_plan`, and in `tests/test_optimizer.py`
 `test_a_deeply_nested_operand_is_not_copied_at_each_level` and the four after it.

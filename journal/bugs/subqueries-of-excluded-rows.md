@@ -7,10 +7,11 @@ OR, in a `coalesce`, after an IN in the same WHERE, or in a LATERAL before a WHE
 
 **Fix.** `subqueries/guards.rs` gathers the conditions under which a subquery is needed. One that may fail is given NULLs in place
 of the other rows' columns, and its domain is taken after the semi joins before it. A filter above it is copied to below it.
+An aggregate's FILTER is such a condition too, and so is an outer join's ON, if all its subqueries use one side.
 
 **Cost.** The outer rows that are read twice may now include earlier subqueries: one query with five of them had 39
 stages for 27, and took three times as long on tiny tables. Beyond a chain of five they do not, or the
-plan would go on doubling, and an excluded row can fail the job again. So it can in a subquery that fails for NULLs as well. Still open is one that uses
-no outer column: it runs in stages of its own, whose failure cannot be put off until a row needs the value.
+plan would go on doubling, and an excluded row can fail the job again. So it can in a subquery that fails for NULLs as well. One that uses
+no outer column has [a page of its own](a-subquery-that-no-row-needed.md).
 
 **Tests.** The cases named `subquery_` in `tests/test_excluded_rows.py`.

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, StructArray, UInt32Array, new_empty_array};
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, BinaryArray, IntervalMonthDayNanoArray, StructArray, UInt32Array, new_empty_array,
+};
 use datafusion::arrow::compute::{SortOptions, is_null, nullif, take};
-use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
+use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
 use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::Result;
 
 use crate::casts::map_parts;
+use crate::intervals::INTERVAL;
 use crate::numbers::canonical;
 use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 
@@ -48,7 +51,7 @@ pub const SORT_KEY: Simple = Simple {
     }),
 };
 
-/// The value with the bits of each float in its place. Unlike floats, those are equal only if they are identical.
+/// The value with the bits of each float or interval in its place. Those are equal only if they are identical.
 pub const FLOAT_BITS: Simple = Simple {
     name: "float_bits",
     naming: Naming::Call,
@@ -60,6 +63,13 @@ pub const FLOAT_BITS: Simple = Simple {
 };
 
 fn bits_of(values: &ArrayRef, data_type: &DataType) -> Result<ArrayRef> {
+    if let Some(intervals) = values.as_primitive_opt::<IntervalMonthDayNanoType>() {
+        let bytes = |it: IntervalMonthDayNano| {
+            (i128::from(it.months) << 96 | i128::from(it.days as u32) << 64 | i128::from(it.nanoseconds as u64))
+                .to_le_bytes()
+        };
+        return Ok(Arc::new(intervals.iter().map(|it| it.map(bytes)).collect::<BinaryArray>()));
+    }
     if !data_type.is_floating() {
         return Ok(values.clone());
     }
@@ -80,6 +90,13 @@ pub const FROM_FLOAT_BITS: Simple = Simple {
         let floats = map_parts(&values[0], result, |bits, data_type| match bits.as_primitive_opt::<Int64Type>() {
             Some(bits) if data_type.is_floating() => {
                 cast(&(Arc::new(bits.unary::<_, Float64Type>(|x| f64::from_bits(x as u64))) as _), data_type)
+            }
+            _ if let (Some(bits), &INTERVAL) = (bits.as_binary_opt::<i32>(), data_type) => {
+                let interval = |bytes: &[u8]| {
+                    let bits = i128::from_le_bytes(bytes.try_into().ok()?);
+                    Some(IntervalMonthDayNano::new((bits >> 96) as i32, (bits >> 64) as i32, bits as i64))
+                };
+                Ok(Arc::new(bits.iter().map(|it| it.and_then(interval)).collect::<IntervalMonthDayNanoArray>()))
             }
             _ => Ok(bits.clone()),
         });

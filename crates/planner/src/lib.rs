@@ -12,7 +12,7 @@
 //! | `partition`, `cuts`, `repartition` | How rows are divided evenly by key and order, even inside a hot key |
 //! | `summaries` | How each piece of a window's hot key learns what it needs of the others |
 //! | `estimate`, `runtime_filter` | How large a side of a join may be, and how a Bloom filter of its keys thins the other |
-//! | `subquery`, `scan_limit` | Which small stages run first, for a value that the rest of the plan needs |
+//! | `subquery`, `subquery_guards`, `scan_limit` | Which small stages run first, for a value that the rest of the plan needs |
 //! | `settings` | How large tasks, buckets and samples are |
 //! | `cost`, `explain`, `labels` | Nothing: they describe the job to its user |
 //!
@@ -47,6 +47,7 @@ mod settings;
 mod shuffle;
 mod stage;
 mod subquery;
+mod subquery_guards;
 mod summaries;
 #[cfg(test)]
 mod tests;

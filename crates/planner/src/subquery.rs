@@ -140,7 +140,7 @@ impl Planner<'_> {
         if subqueries.is_empty() {
             return Ok(plan.clone());
         }
-        let values = try_join_all(subqueries.iter().map(|subquery| self.value_of(subquery))).await?;
+        let values = try_join_all(subqueries.iter().map(|subquery| self.value_if_needed(subquery, plan))).await?;
         let values: HashMap<Subquery, ScalarValue> = subqueries.into_iter().zip(values).collect();
         let substitute = |part: Expr| match &part {
             Expr::ScalarSubquery(subquery) => Ok(Transformed::yes(Expr::Literal(values[subquery].clone(), None))),

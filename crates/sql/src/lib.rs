@@ -48,9 +48,11 @@ pub use catalog::Catalog;
 pub use error::{Error, Result};
 pub use information_schema::{CATALOG as DEFAULT_CATALOG, Listing, SCHEMA as DEFAULT_SCHEMA};
 pub use placeholders::{Description, bind, describe};
-pub use plans::is_materialized;
+pub use plans::{find_node, is_materialized, may_vary};
 pub use reweave_tables::unshared;
-pub use rules::failures::{guarded, lenient, may_fail, may_only_overflow, or_null, original_of_lenient};
+pub use rules::failures::{
+    guarded, lenient, may_fail, may_fail_for_a_row, may_only_overflow, or_null, original_of_lenient,
+};
 use scan::Pinned;
 pub use scan::{predicate_of, scanned_table, scans_text};
 use scope::Scope;

@@ -33,6 +33,7 @@ use Pass::*;
 
 /// These see the query as it was written, without the casts that coercion adds.
 const BEFORE_COERCION: &[Pass] = &[
+    Operators(fixes::copied_ctes::refuse_correlated),
     Expressions(fixes::duplicate_names::settle_name),
     Operators(subqueries::unnest::apply_to_rows),
     Operators(dialect::subquery_order::hand_to_calls),

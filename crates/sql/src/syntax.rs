@@ -223,6 +223,13 @@ pub fn excluded_by(options: &WildcardAdditionalOptions) -> Vec<String> {
     excluded_names(options).map(last_name).chain(excepted.map(normalized)).collect()
 }
 
+/// Also looks into subqueries.
+pub fn has_draw(expr: &mut Expr) -> bool {
+    let mut found = false;
+    each_expression(expr, |part| found |= is_draw(part));
+    found
+}
+
 /// Whether it is a call that gives another value each time.
 pub fn is_draw(expr: &Expr) -> bool {
     matches!(expr, Expr::Function(call) if matches!(&*name_of_call(call), "random" | "rand" | "uuid"))

@@ -18,6 +18,7 @@ use super::risky_keys::RiskyKeys;
 use super::{Input, keeps_unmatched};
 use crate::Planner;
 use crate::fragment::Fragment;
+use crate::subquery_guards::rows_that_need;
 use crate::trace::columns_below;
 
 impl Planner<'_> {
@@ -37,7 +38,9 @@ impl Planner<'_> {
             let risky = if let LogicalPlan::Join(join) = plan { RiskyKeys::of(join)? } else { None };
             let mut work = Vec::new();
             plan.apply_subqueries(|part| {
-                if let LogicalPlan::Subquery(subquery) = part {
+                if let LogicalPlan::Subquery(subquery) = part
+                    && rows_that_need(subquery, plan)?.is_none()
+                {
                     let subquery = subquery.clone();
                     work.push(
                         async move {

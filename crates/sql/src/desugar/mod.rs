@@ -97,7 +97,7 @@ impl VisitorMut for BeforeNames {
                 .and_then(|()| ignored_arguments::check(call))
                 .and_then(|()| spellings::refuse_copied_draws(call))
         } else {
-            Ok(())
+            spellings::refuse_draws_beside_list(expr)
         })
     }
 

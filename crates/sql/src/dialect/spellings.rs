@@ -15,7 +15,7 @@ use itertools::Itertools;
 use reweave_functions::texts::{as_to_char_reads, with_units};
 
 use crate::syntax::{
-    each_expression, fill, has_part, is_call_of, is_draw, name_of_call, number, plain_arguments, select_from, take,
+    each_expression, fill, has_draw, is_call_of, is_draw, name_of_call, number, plain_arguments, select_from, take,
     text_of,
 };
 
@@ -366,20 +366,34 @@ fn in_call(call: &mut Function) -> Option<Expr> {
     Some(fill(&definition(&name, arguments.len())?, arguments))
 }
 
-/// `max_by` and its like write their key twice, and `arg_max` its value too, to pass over NULLs. Each copy would draw for
-/// itself, which does no harm only to a bare `random()`.
+/// `max_by` and its like write their key twice, and `arg_max` its value too, to pass over NULLs. So does `map_extract`.
+/// Each copy would draw for itself, which does no harm only to a bare `random()`.
 pub fn refuse_copied_draws(call: &mut Function) -> Result<()> {
     let name = name_of_call(call);
     let first_copied = match name.as_str() {
-        "arg_max" | "arg_min" => 0,
+        "arg_max" | "arg_min" | "map_extract" => 0,
         "max_by" | "min_by" => 1,
         _ => return Ok(()),
     };
     let mut arguments = plain_arguments(&mut call.args).into_iter().skip(first_copied);
-    match arguments.any(|argument| !is_draw(argument) && has_part(argument, is_draw)) {
+    match arguments.any(|argument| !is_draw(argument) && has_draw(argument)) {
         true => plan_err!("{name} would draw its argument twice; select that in a subquery, and pass its column"),
         false => Ok(()),
     }
+}
+
+/// DataFusion writes both operands of ALL with a list several times. ANY is spelled as ALL, unless it tests for equality.
+pub fn refuse_draws_beside_list(test: &mut Expr) -> Result<()> {
+    if let Expr::AnyOp { compare_op: BinaryOperator::Eq, .. } = test {
+        return Ok(());
+    }
+    if let Expr::AllOp { left, right, .. } | Expr::AnyOp { left, right, .. } = test
+        && !matches!(**right, Expr::Subquery(_))
+        && (has_draw(left) || has_draw(right))
+    {
+        return plan_err!("ANY or ALL of a list would draw its operand twice; select that in a subquery first");
+    }
+    Ok(())
 }
 
 /// Gives a call of `max_by` or its like the arguments of `first_value`: the first value in the order of the key, among the

@@ -7,13 +7,14 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, Result, plan_err};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Distinct, Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Union, Window, lit};
 use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 
 use crate::plans::{
-    columns_of, compared_parts, edit_expressions, filtered, fresh_column, project_as, rewrite_expressions,
+    columns_of, compared_parts, edit_expressions, filtered, find_node, fresh_column, project_as, rewrite_expressions,
 };
 
 /// DataFusion writes an alias out wherever HAVING, QUALIFY or DISTINCT ON uses it, and each copy would draw for itself.
@@ -30,14 +31,30 @@ pub fn refuse_copied_aliases(node: LogicalPlan, _: &dyn OptimizerConfig) -> Resu
         _ => return Ok(Transformed::no(node)),
     };
     for item in items {
-        if let Expr::Alias(alias) = item
-            && item.is_volatile()
-            && users.iter().any(|user| user.exists(|part| Ok(*part == *alias.expr)).unwrap_or(true))
+        let Expr::Alias(alias) = item else { continue };
+        let is_copied = |user: &&Expr| user.exists(|part| Ok(*part == *alias.expr)).unwrap_or(true);
+        // The copies of a subquery may have labels of their own, and then cannot be recognized.
+        if item.is_volatile() && users.iter().any(is_copied)
+            || draws_in_subquery(item) && users.iter().copied().any(draws_in_subquery)
         {
             return plan_err!("{} would be drawn again where it is used; select it in a subquery first", alias.name);
         }
     }
     Ok(Transformed::no(node))
+}
+
+fn draws_in_subquery(expr: &Expr) -> bool {
+    let found = expr.exists(|part| match part {
+        Expr::ScalarSubquery(subquery)
+        | Expr::Exists(Exists { subquery, .. })
+        | Expr::InSubquery(InSubquery { subquery, .. })
+        | Expr::SetComparison(SetComparison { subquery, .. }) => {
+            let step_draws = |step: &LogicalPlan| Ok(step.expressions().iter().any(Expr::is_volatile));
+            Ok(find_node(&subquery.subquery, step_draws)?.is_some())
+        }
+        _ => Ok(false),
+    });
+    found.expect("the test cannot fail")
 }
 
 /// DataFusion computes the items beside an `unnest` before it, so that all rows from one list would get one `uuid()`.

@@ -154,6 +154,10 @@ impl Pusher<'_> {
                     safe.splice(0..0, own);
                     open.extend([join.right.clone(), join.left.clone()]);
                 }
+                _ if let Some([first, second]) = sides_of_cross_join(&plan)? => {
+                    has_comma = true;
+                    open.extend([second, first]);
+                }
                 _ => tables.push(plan),
             }
         }
@@ -286,6 +290,29 @@ impl Pusher<'_> {
 fn inner_join(left: Arc<LogicalPlan>, right: Arc<LogicalPlan>, on: Option<Expr>) -> Result<Join> {
     let (kind, nulls) = (JoinType::Inner, NullEquality::NullEqualsNothing);
     Join::try_new(left, right, Vec::new(), on, kind, JoinConstraint::On, nulls, false)
+}
+
+/// The two plans whose cross join has this one's rows. A left join that uses only one side of a cross join can be made
+/// with that side alone.
+fn sides_of_cross_join(plan: &LogicalPlan) -> Result<Option<[Arc<LogicalPlan>; 2]>> {
+    let LogicalPlan::Join(join) = plan else { return Ok(None) };
+    let conditions = conditions_of(join);
+    if join.join_type == JoinType::Inner && conditions.is_empty() {
+        return Ok(Some([join.left.clone(), join.right.clone()]));
+    }
+    if join.join_type != JoinType::Left || conditions.iter().any(|it| it.is_volatile() || may_fail(it, &join.schema)) {
+        return Ok(None);
+    }
+    let Some(mut sides) = sides_of_cross_join(&join.left)? else { return Ok(None) };
+    let is_enough = |side: &&mut Arc<LogicalPlan>| {
+        let schema = merge_schema(&[side, &join.right]);
+        conditions.iter().all(|part| reads(part, &schema))
+    };
+    let Some(side) = sides.iter_mut().find(is_enough) else { return Ok(None) };
+    let Join { right, on, filter, join_constraint, null_equality, .. } = join.clone();
+    let alone = Join::try_new(side.clone(), right, on, filter, JoinType::Left, join_constraint, null_equality, false)?;
+    *side = LogicalPlan::Join(alone).into();
+    Ok(Some(sides))
 }
 
 fn without_leniency(part: Expr) -> Transformed<Expr> {

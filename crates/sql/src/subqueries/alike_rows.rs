@@ -1,5 +1,5 @@
 //! A correlated subquery is computed once for all outer rows whose columns are equal. That is too seldom if it calls
-//! `random()`, or if it can tell -0.0 from 0.0.
+//! `random()`, or if it can tell -0.0 from 0.0, or a month from 30 days.
 //!
 //! The outer rows then get columns that tell them apart, and the subquery is made to use those.
 
@@ -12,6 +12,7 @@ use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, Filter, LogicalPlan, LogicalPlanBuilder, Operator, lit, when,
 };
 use reweave_functions::casts::has_part;
+use reweave_functions::intervals::INTERVAL;
 use reweave_functions::nested::{FLOAT_BITS, FROM_FLOAT_BITS};
 
 use super::decorrelate::{OuterQuery, varying_outer_rows};
@@ -41,7 +42,8 @@ pub fn tell_apart(outer: OuterQuery) -> Result<(Vec<Expr>, LogicalPlan)> {
     }
     for column in columns {
         let data_type = outer.rows.schema().qualified_field_from_column(&column)?.1.data_type();
-        if !has_part(data_type, data_type, |part, _| part.is_floating()) {
+        let has_intervals = has_part(data_type, data_type, |part, _| *part == INTERVAL);
+        if !has_intervals && !has_part(data_type, data_type, |part, _| part.is_floating()) {
             continue;
         }
         let (bits, mut carried) = (FLOAT_BITS.call([Expr::Column(column.clone())]), None);
@@ -51,7 +53,7 @@ pub fn tell_apart(outer: OuterQuery) -> Result<(Vec<Expr>, LogicalPlan)> {
                 let carried = carried.get_or_insert_with(|| add("sign", bits.clone(), type_of_bits.clone()));
                 Ok(Some(FROM_FLOAT_BITS.call([carried.clone(), sample.clone()])))
             }
-            _ => Ok(ignores_sign_of_zero(part)?.then(|| part.clone())),
+            _ => Ok((!has_intervals && ignores_sign_of_zero(part)?).then(|| part.clone())),
         })?;
     }
     Ok((added, subquery))
@@ -74,7 +76,7 @@ pub fn adds_only_for_subquery(step: &LogicalPlan) -> bool {
 }
 
 /// Whether the subquery draws anew for each outer row.
-pub fn draws(subquery: &LogicalPlan) -> Result<bool> {
+fn draws(subquery: &LogicalPlan) -> Result<bool> {
     let mut found = false;
     subquery.apply(|step| {
         found |= step.expressions().iter().any(Expr::is_volatile);

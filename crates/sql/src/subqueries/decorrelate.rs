@@ -95,6 +95,14 @@ impl Decorrelated {
         Ok(Self { rows: LogicalPlanBuilder::new(self.rows).alias(name)?.build()?, ..self })
     }
 
+    /// A subquery again, which uses outer rows only in a filter at its top, if no query further out prevents that.
+    pub fn into_subquery(self) -> Result<Option<LogicalPlan>> {
+        if is_correlated(&self.rows) {
+            return Ok(None);
+        }
+        filtered(self.rows, self.conditions.into_iter().map(|it| it.test).collect()).map(Some)
+    }
+
     /// `outer` has the outer rows, and may have more columns.
     pub fn join_to(self, outer: LogicalPlan, kind: JoinType, also: Option<Expr>) -> Result<LogicalPlan> {
         let as_columns = |it: &Condition| replace_outer(it.test.clone(), &it.outer, &it.outer);

@@ -5,6 +5,7 @@
 use datafusion::arrow::datatypes::Field;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
+use datafusion::logical_expr::expr::AggregateFunctionParams;
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_binary_owned, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, JoinType, LogicalPlan, Operator, binary_expr, when};
 use datafusion::optimizer::OptimizerConfig;
@@ -58,6 +59,13 @@ impl Joins<'_> {
                     self.guards.push(argument.clone().is_null());
                 }
             }
+            Expr::AggregateFunction(call) if call.params.filter.is_some() => {
+                let AggregateFunctionParams { args, filter, order_by, .. } = &mut call.params;
+                filter.iter_mut().try_for_each(|condition| self.replace_in_place(condition))?;
+                self.guards.extend(filter.as_deref().cloned());
+                let mut values = args.iter_mut().chain(order_by.iter_mut().map(|key| &mut key.expr));
+                values.try_for_each(|value| self.replace_in_place(value))?
+            }
             _ => {
                 expr = match Test::of(&expr)? {
                     Some(test) if is_condition && !test.is_negated => {
@@ -79,21 +87,25 @@ impl Joins<'_> {
         Ok(())
     }
 
+    /// The guards that use only the columns of the outer rows, in forms that cannot fail.
+    pub(super) fn known_guards(&self) -> impl Iterator<Item = Expr> {
+        let schema = self.outer.schema();
+        let known = self.guards.iter().filter(|guard| guard.column_refs().iter().all(|it| schema.has_column(it)));
+        known.map(|guard| safe_copy(guard, schema))
+    }
+
     /// Returns the subquery as it must be to see only the outer rows that need it, and gives those the columns for that.
     pub(super) fn guarded(&mut self, subquery: &LogicalPlan) -> Result<LogicalPlan> {
         let columns = OuterQuery { rows: &self.outer, subquery, config: self.config }.columns();
         if columns.is_empty() || self.guards.is_empty() && !self.has_dropped_rows || !may_fail_anywhere(subquery)? {
             return Ok(subquery.clone());
         }
-        let is_known =
-            |guard: &Expr, rows: &LogicalPlan| guard.column_refs().iter().all(|it| rows.schema().has_column(it));
-        let needs_joins = self.has_dropped_rows || !self.guards.iter().all(|guard| is_known(guard, &self.outer));
+        let needs_joins = self.has_dropped_rows || self.known_guards().count() < self.guards.len();
         if needs_joins && can_copy(&self.rows)? {
             (self.outer, self.has_dropped_rows) = (self.rows.clone(), false);
         }
         let schema = self.outer.schema().clone();
-        let guards = self.guards.iter().filter(|guard| is_known(guard, &self.outer));
-        let Some(guard) = conjunction(guards.map(|guard| safe_copy(guard, &schema))) else {
+        let Some(guard) = conjunction(self.known_guards()) else {
             return Ok(subquery.clone());
         };
 

@@ -22,19 +22,21 @@ pub mod unnest;
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use alike_rows::{draws, tell_apart, with_columns};
+use alike_rows::{tell_apart, with_columns};
+use datafusion::arrow::datatypes::Field;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
-use datafusion::functions_aggregate::expr_fn::{bool_or, count, first_value};
+use datafusion::functions_aggregate::expr_fn::{bool_or, count, first_value, max};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::utils::split_conjunction_owned;
+use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Aggregate, Distinct, DistinctOn, Expr, FetchType, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder,
-    Operator, Subquery, binary_expr, case, lit, when,
+    Aggregate, Distinct, DistinctOn, Expr, ExprSchemable, FetchType, Filter, Join, JoinType, LogicalPlan,
+    LogicalPlanBuilder, Operator, Subquery, binary_expr, case, lit, when,
 };
 use datafusion::optimizer::OptimizerConfig;
 use decorrelate::{OuterQuery, varying_outer_rows};
+use itertools::Itertools;
 use reweave_functions::OF_ONE_ROW;
 
 use crate::plans::{columns_of, filtered, find_node, fresh_column, may_vary, project_as};
@@ -159,7 +161,7 @@ fn in_filter(condition: Expr, input: LogicalPlan, config: &dyn OptimizerConfig) 
     for condition in with_subqueries {
         joins.guards.clone_from(&remaining);
         remaining.extend(match Test::of(&condition)? {
-            Some(test) => joins.keep_passing_rows(&test)?,
+            Some(test) => joins.keep_passing_rows(test)?,
             None => Some(joins.replace_all(condition, true)?),
         });
     }
@@ -172,20 +174,34 @@ fn in_outer_join(join: Join, config: &dyn OptimizerConfig) -> Result<LogicalPlan
         return refuse("it stands in the condition of a LEFT JOIN LATERAL");
     }
     let mut sides = [&join.left, &join.right].map(|rows| Joins::new((**rows).clone(), config));
-    let replace = |part: Expr| {
-        let rows = match &part {
-            Expr::ScalarSubquery(value) if needs_join(&part) => (*value.subquery).clone(),
-            _ if let Some(test) = Test::of(&part)? => test.rows,
-            _ => return Ok(Transformed::no(part)),
+    let side_of = |part: &Expr, sides: &[Joins; 2]| {
+        let rows = match part {
+            Expr::ScalarSubquery(value) if needs_join(part) => (*value.subquery).clone(),
+            _ if let Some(test) = Test::of(part)? => test.rows,
+            _ => return Ok(None),
         };
         let mut used: Vec<_> = part.column_refs().into_iter().cloned().collect();
         sides.iter().for_each(|side| used.extend(OuterQuery { rows: &side.rows, subquery: &rows, config }.columns()));
-        match sides.iter_mut().rfind(|side| used.iter().all(|column| side.rows.schema().has_column(column))) {
-            Some(side) => side.replace(part),
+        match sides.iter().rposition(|side| used.iter().all(|column| side.rows.schema().has_column(column))) {
+            Some(side) => Ok(Some(side)),
             None => refuse("it stands in the condition of an outer join, and uses both of its sides"),
         }
     };
-    let condition = join.filter.map(|condition| condition.transform_up(replace).data()).transpose()?;
+    let (condition, mut used_sides) = (join.filter.unwrap_or(lit(true)), HashSet::new());
+    condition.apply(|part| {
+        used_sides.extend(side_of(part, &sides)?);
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let condition = Some(match used_sides.into_iter().exactly_one() {
+        Ok(side) => sides[side].replace_all(condition, true)?,
+        Err(_) => {
+            let replace = |part: Expr| match side_of(&part, &sides)? {
+                Some(side) => sides[side].replace(part),
+                None => Ok(Transformed::no(part)),
+            };
+            condition.transform_up(replace)?.data
+        }
+    });
     let [left, right] = sides.map(|side| Arc::new(side.rows));
     Join::try_new(left, right, join.on, condition, join.join_type, join.join_constraint, join.null_equality, false)
         .map(LogicalPlan::Join)
@@ -285,7 +301,10 @@ impl<'a> Joins<'a> {
     /// If `part` is a subquery, joins it and returns an expression over the joined columns.
     fn replace(&mut self, part: Expr) -> Result<Transformed<Expr>> {
         Ok(match (&part, Test::of(&part)?) {
-            (_, Some(test)) => {
+            (_, Some(mut test)) => {
+                if !self.make_repeatable(&mut test)? {
+                    return self.in_one_look(&test).map(Transformed::yes);
+                }
                 let mut result = self.has_match(&test.rows, test.comparison.as_ref())?;
                 if let Some(is_unknown) = self.compares_with_null(&test)? {
                     result = result.or(is_unknown.and(lit(ScalarValue::Boolean(None))));
@@ -298,15 +317,18 @@ impl<'a> Joins<'a> {
     }
 
     /// Returns a further condition that the rows must meet, if the join is not enough.
-    fn keep_passing_rows(&mut self, test: &Test) -> Result<Option<Expr>> {
+    fn keep_passing_rows(&mut self, mut test: Test) -> Result<Option<Expr>> {
         if test.comparison.is_none() && !is_correlated(&test.rows) {
             let exists = self.has_match(&test.rows, None)?;
             return Ok(Some(if test.is_negated { !exists } else { exists }));
         }
+        if test.is_negated && !self.make_repeatable(&mut test)? {
+            return self.in_one_look(&test).map(Some);
+        }
         let kind = if test.is_negated { JoinType::LeftAnti } else { JoinType::LeftSemi };
         self.join_matches(&test.rows, test.comparison.as_ref(), kind)?;
         self.has_dropped_rows = true;
-        Ok(if test.is_negated { self.compares_with_null(test)?.map(|is_unknown| !is_unknown) } else { None })
+        Ok(if test.is_negated { self.compares_with_null(&test)?.map(|is_unknown| !is_unknown) } else { None })
     }
 
     fn has_match(&mut self, rows: &LogicalPlan, comparison: Option<&(Expr, Operator)>) -> Result<Expr> {
@@ -328,15 +350,53 @@ impl<'a> Joins<'a> {
         Ok(columns_of(self.rows.schema()).last().expect("a mark join adds a column"))
     }
 
+    /// Makes the test's value and rows the same at each look, although they may have ties or draws. Returns whether that
+    /// could be done. Rows that depend on a query further out cannot be computed once.
+    fn make_repeatable(&mut self, test: &mut Test) -> Result<bool> {
+        let Some((value, _)) = &mut test.comparison else { return Ok(true) };
+        *value = self.replace_all(std::mem::take(value), false)?;
+        if !is_correlated(&test.rows) || !may_vary(&test.rows)? {
+            return Ok(true);
+        }
+        let subquery = &self.prepare_for(&test.rows)?;
+        let items = OuterQuery { rows: &self.outer, subquery, config: self.config }.decorrelate(subquery)?;
+        let item = fresh_column("item", self.config);
+        let items = items.project(vec![first_column(subquery).alias(&item.name)])?.alias(VARYING_ITEMS.into())?;
+        let Some(items) = items.into_subquery()? else { return Ok(false) };
+        test.rows = LogicalPlanBuilder::new(items).project([Expr::Column(item)])?.build()?;
+        Ok(true)
+    }
+
+    /// The test's result, from an aggregate of all its comparisons. No join can have those as a key.
+    fn in_one_look(&mut self, test: &Test) -> Result<Expr> {
+        let (value, operator) = test.comparison.clone().expect("EXISTS needs only one look");
+        if !value.column_refs().iter().all(|column| self.outer.schema().has_column(column)) {
+            self.outer = self.rows.clone();
+        }
+        // The value becomes a column, which is NULL for the rows that do not need it.
+        let (wanted, schema) = (fresh_column("guarded", self.config), self.outer.schema());
+        let field = Field::new(&wanted.name, value.get_type(schema)?, true);
+        let guard = conjunction(self.known_guards()).unwrap_or(lit(true));
+        let added = [when(guard, value).end()?.alias(&wanted.name)];
+        self.rows = with_columns(std::mem::take(&mut self.rows), &added)?;
+        self.outer = with_columns(std::mem::take(&mut self.outer), &added)?;
+
+        let holds = binary_expr(Expr::OuterReferenceColumn(field.into(), wanted), operator, first_column(&test.rows));
+        let grade = case(holds).when(lit(true), lit(2)).when(lit(false), lit(0)).otherwise(lit(1))?;
+        let best = LogicalPlanBuilder::new(test.rows.clone()).aggregate(Vec::<Expr>::new(), [max(grade)])?.build()?;
+        let unknown = lit(ScalarValue::Boolean(None));
+        case(self.value(&best)?)
+            .when(lit(2), lit(!test.is_negated))
+            .when(lit(1), unknown)
+            .otherwise(lit(test.is_negated))
+    }
+
     /// Whether one of the rows is NULL, or the value is NULL and there is a row. EXISTS compares nothing.
     fn compares_with_null(&mut self, test: &Test) -> Result<Option<Expr>> {
         let Some((value, _)) = &test.comparison else { return Ok(None) };
         let is_null = first_column(&test.rows).is_null();
-        let value = value.clone().transform_up(|part| self.replace(part))?.data;
+        let value = value.clone();
         if is_correlated(&test.rows) {
-            if draws(&test.rows)? {
-                return refuse("it calls random() or uuid(), and would be read again to look for NULLs");
-            }
             let has_null = self.has_match(&filtered(test.rows.clone(), vec![is_null])?, None)?;
             return Ok(Some(has_null.or(value.is_null().and(self.has_match(&test.rows, None)?))));
         }

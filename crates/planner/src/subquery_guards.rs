@@ -1,0 +1,95 @@
+//! A scalar subquery runs in stages of its own, whose failure fails the job. So one that may fail, and stands in a branch
+//! of a CASE, runs only once another stage has found a row that takes the branch.
+//!
+//! Invariant: a subquery is left out only if its operator's input gives the same rows at each look.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::utils::{conjunction, disjunction, merge_schema};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Subquery};
+use reweave_sql::{find_node, lenient, may_fail_for_a_row, may_vary};
+
+use crate::Planner;
+
+impl Planner<'_> {
+    /// The value of one of the operator's subqueries, or NULL in place of a failure that no row would meet.
+    pub(crate) async fn value_if_needed(&self, subquery: &Subquery, plan: &LogicalPlan) -> Result<ScalarValue> {
+        let Some(users) = rows_that_need(subquery, plan)? else { return self.value_of(subquery).await };
+        let is_unused = async || -> Result<bool> {
+            let rows = self.lower(&users).await?;
+            Ok(self.is_empty(&rows, "look for rows that need a subquery").await? && self.runner.gives_values())
+        };
+        let null = ScalarValue::try_new_null(subquery.subquery.schema().field(0).data_type());
+        if may_fail_anywhere(&subquery.subquery)? && is_unused().await? {
+            return null;
+        }
+        // That it has too many rows is found here, and not in a task.
+        match self.value_of(subquery).await {
+            Err(_) if is_unused().await? => null,
+            value => value,
+        }
+    }
+}
+
+/// Those rows of the operator's input that may need the subquery, if only some do and they can be found beforehand.
+pub(crate) fn rows_that_need(subquery: &Subquery, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    let [input] = plan.inputs()[..] else { return Ok(None) };
+    let uses = uses_in(plan)?.into_iter().filter(|(used, _)| used == subquery).map(|(_, guard)| guard);
+    let Some(guard) = uses.collect::<Option<Vec<_>>>().and_then(disjunction) else { return Ok(None) };
+    // The input is planned twice, which would double with each operator of a chain.
+    let looks_twice = |step: &LogicalPlan| {
+        let mut guarded = uses_in(step)?.into_iter().filter(|(_, guard)| guard.is_some());
+        guarded.try_fold(false, |found, (other, _)| Ok(found || may_fail_anywhere(&other.subquery)?))
+    };
+    if may_vary(input)? || find_node(input, looks_twice)?.is_some() {
+        return Ok(None);
+    }
+    Ok(Some(LogicalPlan::Filter(Filter::try_new(lenient(&guard), Arc::new(input.clone()))?)))
+}
+
+/// Each use of a subquery, with a condition that the rows meet for which it is evaluated.
+fn uses_in(plan: &LogicalPlan) -> Result<Vec<(Subquery, Option<Expr>)>> {
+    let mut uses = Vec::new();
+    plan.apply_expressions(|expression| find_uses(expression, &[], &mut uses))?;
+    Ok(uses)
+}
+
+fn find_uses(expr: &Expr, guards: &[Expr], uses: &mut Vec<(Subquery, Option<Expr>)>) -> Result<TreeNodeRecursion> {
+    match expr {
+        _ if !expr.contains_scalar_subquery() => {}
+        Expr::ScalarSubquery(subquery) => uses.push((subquery.clone(), conjunction(guards.to_vec()))),
+        Expr::Case(case) => {
+            let mut guards = guards.to_vec();
+            case.expr.iter().try_for_each(|value| find_uses(value, &guards, uses).map(drop))?;
+            for (test, result) in &case.when_then_expr {
+                find_uses(test, &guards, uses)?;
+                let holds = case.expr.iter().fold((**test).clone(), |test, value| (**value).clone().eq(test));
+                let holds = Some(holds).filter(can_guard);
+                find_uses(result, &[&guards, holds.as_slice()].concat(), uses)?;
+                guards.extend(holds.map(Expr::is_not_true));
+            }
+            case.else_expr.iter().try_for_each(|result| find_uses(result, &guards, uses).map(drop))?;
+        }
+        _ => return expr.apply_children(|part| find_uses(part, guards, uses)),
+    }
+    Ok(TreeNodeRecursion::Continue)
+}
+
+fn can_guard(test: &Expr) -> bool {
+    let is_risky = |part: &Expr| match part {
+        Expr::ScalarSubquery(other) => Ok(may_fail_anywhere(&other.subquery)? || may_vary(&other.subquery)?),
+        _ => Ok(part.is_volatile_node()),
+    };
+    !test.exists(is_risky).unwrap_or(true)
+}
+
+fn may_fail_anywhere(plan: &LogicalPlan) -> Result<bool> {
+    let is_risky = |step: &LogicalPlan| {
+        let schema = merge_schema(&step.inputs());
+        let is_scan = matches!(step, LogicalPlan::TableScan(_));
+        Ok(!is_scan && step.expressions().iter().any(|it| may_fail_for_a_row(it, &schema)))
+    };
+    Ok(find_node(plan, is_risky)?.is_some())
+}
