@@ -425,6 +425,11 @@ def test_a_key_in_a_comment_is_not_shown_with_its_script(cluster):
     assert "'shown'" in status and "5b81d0aa" not in status
 
 
+def test_one_users_error_cannot_command_anothers_terminal(cluster):
+    job = cluster.run("SELECT (value || chr(27) || '[2J')::INT FROM range(1)", env=as_user("alice"), code=1)
+    assert "0\ufffd[2J" in cluster.command("status", job.id).stdout
+
+
 def test_scratch_space_is_private(cluster):
     [folder] = (path for path in cluster.workers["w1"].folder.iterdir() if path.is_dir())
     assert folder.stat().st_mode & 0o077 == cluster.state.stat().st_mode & 0o077 == 0

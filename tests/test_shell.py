@@ -78,6 +78,13 @@ def test_a_function_is_remembered_and_may_call_the_catalogs(tmp_path):
         assert cluster.command("sql", "--format", "csv", input=script).stdout == "a,b\n4,4\n"
 
 
+@pytest.mark.parametrize(
+    "start", ["SELECT 1", "CREATE VIEW v AS SELECT 1", "CREATE FUNCTION f(x INT) RETURNS INT RETURN x"]
+)
+def test_the_shell_outlives_a_very_long_chain_of_operators(cluster, start):
+    assert cluster.command("sql", input=start + "+1" * 500_000, check=False).returncode in (0, 1, 2)
+
+
 def test_a_pipe_stops_at_the_first_error(cluster):
     script = "CREATE VIEW v AS\nSELECT ';' AS a;\nSELECT * FROM v;\nSELECT a,\n  b FROM v; SELECT 'not reached'"
     done = cluster.command("sql", "--format", "csv", input=script, check=False)

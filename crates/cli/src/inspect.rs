@@ -94,7 +94,10 @@ pub async fn status(Job { job, cluster }: Job) -> Result<()> {
         return print_json(&[status]);
     }
     let waiting = status.waiting_for.as_ref().map(|what| format!("waiting for {what}"));
-    print_lines(status.stages.iter().map(stage_line).chain(summary(&status)).chain(waiting).chain(status.error.clone()))
+    let lines = status.stages.iter().map(stage_line).chain(summary(&status)).chain(waiting).chain(status.error.clone());
+    // The job may be another user's, whose text must not be able to command this terminal.
+    let is_command = |letter: char| letter.is_control() && !"\n\t".contains(letter);
+    print_lines(lines.map(|line| line.replace(is_command, "\u{fffd}")))
 }
 
 pub async fn cancel(Job { job, cluster }: Job) -> Result<()> {

@@ -8,6 +8,10 @@ use crate::Result;
 use crate::script::Script;
 use crate::source::Source;
 
+/// A chain of operators nests as deeply as it is long, and the shell parses in its own process, which must outlive any statement.
+const STACK_PER_BYTE: usize = 1 << 10;
+const LEAST_STACK_BYTES: usize = 8 << 20;
+
 /// The statements that a semicolon has ended, and the unfinished one after them, which may be empty.
 pub fn split(text: &str) -> (Vec<&str>, &str) {
     // Only an open quote or comment keeps text from being tokens.
@@ -36,7 +40,14 @@ pub struct Declared {
 }
 
 pub fn declared_by(statement: &str, parameters: &BTreeMap<String, String>) -> Result<Option<Declared>> {
-    let Script { source, declarations, macros, .. } = Script::parse(Source::fill(statement, parameters)?)?;
+    let source = Source::fill(statement, parameters)?;
+    let thread = std::thread::Builder::new().stack_size(LEAST_STACK_BYTES + STACK_PER_BYTE * source.text.len());
+    let parsing = thread.spawn(|| declared_in(source)).expect("a thread can be started");
+    parsing.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+fn declared_in(source: Source) -> Result<Option<Declared>> {
+    let Script { source, declarations, macros, .. } = Script::parse(source)?;
     let quoted = |part: &String| format!("\"{}\"", part.replace('"', "\"\""));
     let name = declarations.first().map(|declared| declared.name.to_vec().iter().map(quoted).collect::<Vec<_>>());
     let check = name.map(|parts| format!("DESCRIBE {}", parts.join("."))).or(macros.first().map(|_| "SELECT 1".into()));
