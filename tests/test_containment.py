@@ -135,6 +135,32 @@ def test_the_plans_of_many_jobs_do_not_add_up(tmp_path, much_memory):
     shutil.rmtree(cluster.state)
 
 
+def test_the_file_lists_of_queued_jobs_do_not_add_up(tmp_path):
+    """Long paths stand in for many files. Each list takes some 10 MiB, and 64 MiB are allowed, also after a restart."""
+    (folder := tmp_path / ("f" * 250)).mkdir()
+    for number in range(25_000):
+        (folder / f"{number}.csv").write_text("n\n1\n")
+    script = f"SELECT sum(n) AS n FROM '{folder}/'"
+
+    def settled(count):
+        jobs = json.loads(cluster.get("/api/jobs") or "[]")
+        assert not [job["error"] for job in jobs if job["state"] == "failed"]
+        queued = sum(job["state"] == "queued" for job in jobs)
+        return queued + sum("lists of files" in (job.get("waiting_for") or "") for job in jobs) == count and queued
+
+    with Cluster(tmp_path, workers=0, coordinator_arguments=["--planning-memory", "16MiB"]) as cluster:
+        jobs = [cluster.submit(script) for _ in range(10)]
+        queued = wait_for(lambda: settled(10), "each job to be queued or to wait")
+        assert queued < 10
+        cluster.coordinator.process.kill()
+        cluster.coordinator.start()
+        jobs += [cluster.submit(script, options={"priority": 1}), cluster.submit("SELECT 25000 AS n")]
+        assert wait_for(lambda: settled(12), "the same again") == queued + 2
+        cluster.add_worker()
+        assert all(job.wait().rows["n"].to_pylist() == [25_000] for job in jobs)
+    shutil.rmtree(folder)
+
+
 def test_the_rounds_of_a_recursive_union_do_not_grow(cluster):
     script = (
         "WITH RECURSIVE t AS (SELECT 0 AS n UNION SELECT (n + 1) % 40 FROM t) SELECT count(*) AS n, sum(n) AS s FROM t"

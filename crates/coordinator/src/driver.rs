@@ -15,7 +15,7 @@ use reweave_protocol::api::{JobState, Problem, ProblemKind, Submission};
 use reweave_scheduler::{JobId, StageId};
 use reweave_tables::{Destination, Verdict, WrittenFile};
 use serde::de::DeserializeOwned;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedSemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::active::Active;
@@ -47,12 +47,20 @@ struct Driver {
     job: Job,
     /// The table that may have the job's marker. It is locked while the marker is being made.
     marked: Arc<Mutex<Option<Arc<Destination>>>>,
+    /// The room that the job's prepared script takes, if that is large.
+    room: parking_lot::Mutex<Option<OwnedSemaphorePermit>>,
 }
 
 /// A resumed job has no submission, since its script is in the ledger.
 pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<Submission>) {
     let marked = Arc::new(Mutex::new(job.borrow().target()));
-    let driver = Driver { active: active.clone(), id, job, marked };
+    let (priority, script) = {
+        let progress = job.borrow();
+        (progress.status.priority, progress.script.clone())
+    };
+    // A resumed job has its script in memory already, whether or not there is room.
+    let room = script.and_then(|it| active.process.file_lists.take(priority, it.prepared.len()).now_or_never()?);
+    let driver = Driver { active: active.clone(), id, job, marked, room: room.into() };
     active.spawn(active.process.drivers.track_future(async move {
         let run = async {
             // Without its driver the job would never end, so a broken invariant here fails this job, and no other.
@@ -226,11 +234,24 @@ impl Driver {
 
     /// Prepares the script, and puts the job in the queue.
     async fn enqueue(&self, submission: Submission) -> Result<(), Problem> {
-        let (_, options) = read_options(&submission)?;
+        let (priority, options) = read_options(&submission)?;
         let needs_marker = !self.active.process.options.throwaway;
         let question = Question::Prepare { submission: submission.clone(), needs_marker };
-        let (PreparedScript { text, notices, destination }, prepared) =
-            self.ask(question, &submission, STORAGE_PATIENCE).await?;
+        let prepare = || self.ask::<PreparedScript>(question.clone(), &submission, STORAGE_PATIENCE);
+        let answer = prepare().await?;
+        let mut room = std::pin::pin!(self.active.process.file_lists.take(priority, answer.1.len()));
+        let (room, (PreparedScript { text, notices, destination }, prepared)) = match (&mut room).now_or_never() {
+            Some(room) => (room, answer),
+            None => {
+                drop(answer);
+                let awaited = "other jobs with long lists of files to finish".into();
+                self.job.send_modify(|progress| progress.status.waiting_for = Some(awaited));
+                let room = room.await;
+                self.job.send_modify(|progress| progress.status.waiting_for = None);
+                (room, prepare().await?)
+            }
+        };
+        *self.room.lock() = room;
         let script = Arc::new(Script { text, options, notices, destination: destination.map(Arc::new), prepared });
         if let Some(destination) = &script.destination {
             self.put_marker(destination).await?;

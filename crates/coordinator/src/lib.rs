@@ -34,6 +34,7 @@ mod commit;
 mod descriptors;
 mod driver;
 mod event;
+mod file_lists;
 mod handle;
 mod history;
 mod holder;

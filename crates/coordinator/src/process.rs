@@ -21,6 +21,7 @@ use tokio_util::task::TaskTracker;
 use url::Url;
 
 use crate::catalog::CatalogFile;
+use crate::file_lists::FileLists;
 use crate::history::Folder;
 use crate::intake::Intake;
 use crate::log::TAKEOVER_AFTER;
@@ -65,6 +66,7 @@ pub struct Process {
     pub refusals: Refusals,
     pub lookups: Lookups,
     pub preparing: Turns,
+    pub file_lists: FileLists,
     /// A lock for each table that ended jobs are being cleaned out of.
     clean_ups: Mutex<HashMap<Url, Weak<tokio::sync::Mutex<()>>>>,
     /// This is cancelled when no worker is left to write anything, so that ended jobs are cleaned up without a wait.
@@ -108,6 +110,7 @@ impl Process {
         Ok(Self {
             planners: Planners::new(planner_options()),
             room: Room::new(location.to_file_path().ok().filter(|_| !location.has_host()), options.throwaway),
+            file_lists: FileLists::new(options.planning.planning_memory.as_u64()),
             options: Arc::new(options),
             address,
             gate,

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use bytesize::ByteSize;
 use datafusion::common::ScalarValue;
 use futures::{FutureExt, StreamExt};
+use postcard::experimental::serialized_size;
 use reweave_child::{Receiver, Sender};
 use reweave_operators::Sink;
 use reweave_planner::{CostModel, Finished, Runner, Settings, Stage};
@@ -122,6 +123,7 @@ impl Server {
                 }
                 let (text, destination) = (prepared.text(), prepared.destination().cloned());
                 let answer = json(PreparedScript { text, notices: prepared.notices(), destination });
+                self.limit_stages(serialized_size(&prepared).map_err(failed)?);
                 let encoded = Bytes::from(postcard::to_stdvec(&prepared).map_err(failed)?);
                 payload.push(encoded.clone());
                 self.last_prepared = Some((encoded, prepared));
@@ -139,7 +141,7 @@ impl Server {
             Question::Explain(submission, cluster) => {
                 let settings = Settings { options: read_options(&submission)?.1, ..cluster };
                 let prepared = prepare(&submission).await.map_err(rejected)?;
-                self.limit_stages(postcard::to_stdvec(&prepared).map_err(failed)?.len());
+                self.limit_stages(serialized_size(&prepared).map_err(failed)?);
                 json(reweave_planner::explain(&prepared, &settings).await.map_err(failed)?)
             }
             Question::Describe(script) => {
@@ -268,7 +270,7 @@ impl Stages {
 #[async_trait]
 impl Runner for RemoteRunner {
     async fn run(&self, stage: Stage) -> Arc<Finished> {
-        let plan_bytes = postcard::experimental::serialized_size(&stage.plan).expect("plain data always encodes");
+        let plan_bytes = serialized_size(&stage.plan).expect("plain data always encodes");
         let (fingerprint, tasks, result) = (stage.fingerprint(), stage.tasks.len(), result_of(&stage));
         let is_last = result.is_some();
         if !self.stages.borrow().asked.contains_key(&fingerprint) {
