@@ -66,6 +66,34 @@ def answer(cluster, declaration):
         ("map_extract(MAP {{'a': 1, 'b': NULL}}, {})", ["a", "b", "c"]),
         ("list_position(['-0.0'::DOUBLE], {}::DOUBLE)", ["0", "-0.0", "1"]),
         ("sqrt({}::FLOAT)::DECIMAL(20, 12)", ["2"]),
+        ("TRY_CAST({} AS INT)", ["0x1F", " 0X1f", "0b101", "-0x1F", "0x-1", "0x", "1_000", "1__0", "_1", "1_0.5", "é"]),
+        ("TRY_CAST({} AS DOUBLE)", ["1_000.5", "1_", "1._5", "é_é"]),
+        ("TRY_CAST({} AS DECIMAL(9, 2))", ["1_000.5", "1_0e2", "_"]),
+        ("TRY_CAST({} AS TIMESTAMP)", ["2027-12-31 24:00:00", "2027-01-04T24:00", "2027-01-04 24:00:00.001"]),
+        ("TRY_CAST({} AS DATE)", ["2027-12-31 24:00:00", "2027-12-31 24:00:00-05"]),
+        ("TRY_CAST({} AS TIME)::VARCHAR", ["9:5", "9:05:7", "10:30:00Z", "10:30:00.5+02", "10:30:00-05:30"]),
+        ("TIMESTAMP '2027-07-04 10:00' AT TIME ZONE {}", ["utc", "europe/PARIS"]),
+        ("{}::TIMESTAMPTZ AT TIME ZONE 'Europe/Paris'", ["2150-07-04", "2100-03-28 00:59:00", "2100-03-28 01:00:00"]),
+        ("{}::TIMESTAMP AT TIME ZONE 'Australia/Sydney'", ["9999-12-31", "2400-02-29", "2400-07-01"]),
+        ("date_trunc({}, TIMESTAMP '2027-07-04 10:30:15.5')", ["days", "HOURS", "milliseconds"]),
+        ("(MAP {{'a': 1, 'b': NULL}})[{}]", ["a", "b", "c"]),
+        ("(MAP {{1::INT: 'a', 2::INT: 'b'}})[{}::BIGINT]", ["1", "3"]),
+        ("split(nullif({}, ''), ',') || ['z'] || []", ["a,b", ""]),
+        ("split({0}, ',')[2:] || split({0}, ',')[:1]", ["a,b,c", "a"]),
+        ("({}::BOOLEAN = 'true') <> 0", ["true", "false"]),
+        ("{}::TIMESTAMP + '1 day' - TIMESTAMP '2027-01-04' > '36 hours'", ["2027-01-04 11:00", "2027-01-04 13:00"]),
+        ("(MAP {{0.0::DOUBLE: 1}})[{}::DOUBLE]", ["-0.0", "1"]),
+        (
+            "TRY_CAST({} AS TIMESTAMPTZ)::VARCHAR",
+            [
+                "2027-11-07 01:30:00 America/New_York",
+                "2027-03-14 02:30:00.5 America/New_York",
+                "2150-07-04 10:00:00 Europe/Paris",
+                "2027-01-04 10:30:00 utc",
+                "2027-01-04 10:30:00 Nowhere",
+            ],
+        ),
+        ("{}::BIGINT % 10.0", ["9007199254740993", "-7"]),
         ("({}::INT + 1, 2) IN ((2, 2), (-1, 2))", ["1", "-2", "5"]),
     ],
 )
@@ -92,6 +120,11 @@ def test_a_constant_and_a_column_give_what_duckdb_does(cluster, tmp_path, value,
         ("""('{"b":' || repeat('9', 5000) || ', "a": 7}') ->> 'a' """, "7"),
         ("TRY_CAST('23:59:60' AS TIME) IS NULL", "true"),
         ("'ΟΔΟΣ' ILIKE 'οδος'", "true"),
+        ("TRY_CAST('24:00:00' AS TIME) IS NULL", "true"),
+        ("-(0.1) + 0.3 = 0.2", "true"),
+        ("[1] || NULL IS NULL, NULL || [1] IS NULL, list_concat([1], NULL::INT[])", "true,true,[1]"),
+        ("to_date('2027-01-04 23:30 -0500', '%F %R %z')", "2027-01-04"),
+        ("array_to_string([X'61', X'62'], '-')", "a-b"),
     ],
 )
 def test_a_constant_means_what_is_written(answer, value, expected):
@@ -109,6 +142,15 @@ def test_a_constant_means_what_is_written(answer, value, expected):
         ("SELECT max(half) OVER (), half * 2 FROM t", ["NaN,5.0", "NaN,NaN"]),
         ("SELECT clock >= '10:00:00.0001' FROM t WHERE id = 1", ["false"]),
         ("SELECT date_format(until, '%Y'), dayname(until) FROM t", ["2027,Monday", "9999,Friday"]),
+        ("SELECT regexp_like('a', 'a', CASE WHEN id = 1 THEN 'i' END) IS NULL FROM t", ["false", "true"]),
+        ("SELECT array_length(CASE WHEN id = 1 THEN [[1, 2, 3]] ELSE [] END, 2), id FROM t", [",2", "3,1"]),
+        ("SELECT array_agg(DISTINCT id % 1)[2], array_agg(id ORDER BY id)[count(*)] FROM t", [",2"]),
+        ("SELECT epoch(lag(id * INTERVAL '1 hour', 1, '90') OVER (ORDER BY id)) FROM t", ["3600.0", "90.0"]),
+        ("SELECT len(generate_series(DATE '2027-01-01', ns, INTERVAL '1 day')) FROM t WHERE id = 1", ["4"]),
+        (
+            "SELECT max(x + INTERVAL '1 microsecond') FROM (SELECT NULL AS x UNION ALL SELECT ns::TIMESTAMP(3) FROM t)",
+            ["2027-01-04T10:00:00.000001"],
+        ),
         ("SELECT count(*) FROM t GROUP BY ROLLUP (id * (0.1 + 0.2), extract(millisecond FROM ns - ns))", [*"11112"]),
     ],
 )
@@ -149,6 +191,11 @@ def test_nanoseconds_meet_the_year_9999(answer, query, expected):
         ("'[a,b]'::VARCHAR[]", 2, "cannot be cast to a list"),
         ("TRY_CAST(id AS INT[])", 2, "cannot be cast to a list"),
         ("list_slice([1, 2], 5, 1, -1)", 2, "positive constant"),
+        (r"X'00' = '\x00'", 2, "write bytes as"),
+        ("list_max([id * INTERVAL '25 hours', INTERVAL '1 day'])", 2, "does not take intervals"),
+        ("lag([id], 1, [1.5]) OVER (ORDER BY id)", 1, "cannot hold all of it"),
+        ("(SELECT count(*) FROM range(9223372036854775807 + 4 + 9223372036854775807))", 2, "overflow"),
+        ("hour(from_unixtime(id * 5696179200, 'Europe/Paris'))", 1, "before 2100"),
         ("cast_to_type(2.7, id)", 2, "cast_to_type"),
         (r"""json_extract_string('{"a\\b": ' || id || '}', '$."a\\b"')""", 1, "a JSON path is"),
     ],
@@ -164,3 +211,78 @@ def test_a_declared_type_reads_text_as_a_cast_does(cluster, tmp_path):
     pq.write_table(pa.table({"x": ["[a,b]"]}), tmp_path / "t.parquet")
     lists = f"CREATE EXTERNAL TABLE t (x VARCHAR[]) STORED AS PARQUET LOCATION '{tmp_path}/t.parquet'; FROM t"
     assert "the table has a list" in cluster.run(lists, code=1).stderr
+
+
+@cases(
+    "series",
+    [
+        "generate_series(TIMESTAMP '2027-01-01 9:00', TIMESTAMP '2027-01-01 9:02', '90'::INTERVAL)",
+        "generate_series('2027-01-04 23:30:00-05:00'::DATE, DATE '2027-01-05', INTERVAL '1 day')",
+        "generate_series(DATE '2027-01-01', TIMESTAMP '2027-01-03 10:00:00', INTERVAL '1 day')",
+        "range(CASE WHEN INTERVAL '48 hours' > INTERVAL '1 day' THEN 1 ELSE 2 END)",
+        "range(2.6::BIGINT)",
+        "range(length('abc'))",
+    ],
+)
+def test_the_arguments_of_a_series_mean_what_they_do_elsewhere(cluster, tmp_path, series):
+    Tables(tmp_path).check(cluster, f"SELECT v::VARCHAR AS v FROM {series} s (v)")
+
+
+@pytest.fixture(scope="module")
+def trips(tmp_path_factory):
+    """Seven files of 2,800 trips in all, as pandas writes them. Each took 100 days and cost 19.99."""
+    folder = tmp_path_factory.mktemp("trips")
+    for file in range(7):
+        ids = range(file * 1000, file * 1000 + (file + 1) * 100)
+        left, arrived = (pa.array([day * 86_400 * 10**9] * len(ids), pa.timestamp("ns")) for day in (0, 100))
+        rows = {"id": ids, "start": left, "stop": arrived, "cost": [19.99] * len(ids)}
+        pq.write_table(pa.table(rows), folder / f"{file}.parquet")
+    return f"CREATE EXTERNAL TABLE trips STORED AS PARQUET LOCATION '{folder}/';"
+
+
+def values_of(cluster, script):
+    return set(cluster.query(script, options={"task_bytes": "1KB"}).rows.column(0).to_pylist())
+
+
+@cases(
+    ("total", "days"),
+    [
+        ("avg(stop - start)", 100),
+        ("avg(DISTINCT stop - start)", 100),
+        ("avg(stop - start) OVER (ORDER BY id)", 100),
+        ("avg(TIMESTAMP '9999-01-01' - start::TIMESTAMP) FILTER (WHERE id > 5)", 2_932_532),
+        ("sum(stop::TIMESTAMP - start::TIMESTAMP)", 280_000),
+        ("sum(stop - start) FILTER (WHERE id < 3)", 300),
+        ("sum(INTERVAL '1 day 2376 hours')", 280_000),
+        ("sum(INTERVAL '2400 hours') OVER ()", 280_000),
+    ],
+)
+def test_a_total_of_spans_does_not_wrap_around(cluster, trips, total, days):
+    assert values_of(cluster, f"{trips} SELECT epoch({total}) FROM trips") == {days * 86_400}
+
+
+def test_a_sum_of_nanoseconds_that_does_not_fit_is_an_error(cluster, trips):
+    assert "sum(epoch(x))" in cluster.run(f"{trips} SELECT sum(stop - start) FROM trips", code=1).stderr
+
+
+@cases("function", ["stddev", "stddev_pop", "variance", "var_pop"])
+@cases("call", ["{}(cost) FROM trips GROUP BY id % 37", "{}(cost) OVER (ORDER BY id) FROM trips"])
+def test_equal_values_have_no_spread_however_they_are_split(cluster, trips, function, call):
+    assert values_of(cluster, f"{trips} SELECT {call.format(function)}") - {None} == {0}
+
+
+@cases("columns", ["", "(id BIGINT, waited BIGINT)"])
+def test_durations_of_different_units_are_not_mixed(cluster, tmp_path, columns):
+    """Only one file differs, which the sample need not have."""
+    for file in range(100):
+        waited = pa.array([datetime.timedelta(seconds=1)], pa.duration("us" if file == 37 else "ns"))
+        pq.write_table(pa.table({"id": [1], "waited": waited}), tmp_path / f"{file:02}.parquet")
+    table = f"CREATE EXTERNAL TABLE t {columns} STORED AS PARQUET LOCATION '{tmp_path}/';"
+    assert "column waited counts" in cluster.run(f"{table} SELECT sum(waited) FROM t", code=1).stderr
+    assert values_of(cluster, f"{table} SELECT sum(id) FROM t") == {100}
+
+
+@pytest.mark.xfail(reason="Arrow knows of no summer time after 2099", strict=True)
+def test_summer_time_goes_on_for_a_time_that_is_moved_past_2099(answer):
+    july = "from_unixtime(1814659200, 'Europe/Paris')"
+    assert answer(f"SELECT hour({july} + (TIMESTAMP '2150-07-04' - TIMESTAMP '2027-07-04')), hour({july})") == ["2,2"]

@@ -98,6 +98,16 @@ def test_values_that_may_be_meant_for_other_places_are_refused(cursor, query, wo
         cursor.execute(query, [1, 2])
 
 
+@pytest.mark.parametrize("type", [pa.int64(), pa.int32()])
+def test_a_parameter_is_no_position_in_the_select_list(cursor, type):
+    two = pa.table({"n": pa.array([2], type)})
+    for keys in ("ORDER BY ?", "ORDER BY abs(0), ? DESC", "GROUP BY 1, ? LIMIT 5"):
+        with pytest.raises(adbc.ProgrammingError, match="cannot choose a column"):
+            cursor.execute(f"SELECT value, -value FROM range(3) {keys}", two)
+    cursor.execute("SELECT value, $1 FROM range(3) ORDER BY $1 - value, coalesce(value, $1) LIMIT $1", two)
+    assert cursor.fetchall() == [(2, 2), (1, 2)]
+
+
 def test_a_parameter_may_count_the_days_of_an_interval(cursor):
     cursor.execute("SELECT DATE '2027-01-04' + INTERVAL ? DAY AS day", [3])
     assert cursor.fetchall() == [(datetime.date(2027, 1, 7),)]

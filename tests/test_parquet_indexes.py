@@ -179,3 +179,17 @@ def test_a_delta_log_skips_files_by_keys_and_subqueries(cluster, delta, query, f
     operators = cluster.query(f"{script} EXPLAIN ANALYZE {query}", options={"task_bytes": "1MB"}).rows["operator"]
     [scan] = [label for label in operators.to_pylist() if "scan t:" in label]
     assert int(scan.split("reads ")[1].split()[0]) <= files
+
+
+@pytest.mark.parametrize(("second", "files"), [(1060, 1), (1059, 2), (1939, 1), (1940, 2)])
+def test_early_times_keep_only_the_files_within_a_minute(cluster, tmp_path, second, files):
+    """A bound from before 1973 may lack the seconds of its offset. Each file has a thousand seconds."""
+    for start in range(0, 4000, 1000):
+        times = pa.array(range(start, start + 1000), pa.timestamp("s", "UTC")).cast(pa.timestamp("us", "UTC"))
+        write_deltalake(tmp_path, pa.table({"since": times}), mode="append")
+    table = f"CREATE EXTERNAL TABLE t STORED AS DELTA LOCATION '{tmp_path}';"
+    query = f"SELECT since FROM t WHERE since = (SELECT to_timestamp(max(value)) FROM range({second + 1}))"
+    assert len(cluster.query(table + query).rows) == 1
+    operators = cluster.query(f"{table} EXPLAIN ANALYZE {query}").rows["operator"]
+    [scan] = [label for label in operators.to_pylist() if "scan t:" in label]
+    assert int(scan.split("reads ")[1].split()[0]) == files

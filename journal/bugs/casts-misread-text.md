@@ -15,3 +15,8 @@ timestamp, as in Spark.
 
 **Found by attacking the fix.** A column that was declared `DATE` still took the day in UTC, and one declared as a list still made a list of
 a Parquet text (`test_a_declared_type_reads_text_as_a_cast_does`). `23:59:60` was a time of day whose hour was NULL.
+
+**Found by a second attack.** `TRY_CAST` gave NULL for `0x1F`, `1_000`, `2027-01-04 24:00:00` and the times `9:5` and `10:30:00Z`, which are now
+respelled too. That costs a cast to a double one more look at its text. `to_date` with `%z` took the day in UTC. `'\x00'` was four bytes, and is refused.
+A `TIME` still ends before `24:00:00`, since Arrow's does.
+A cast of text to a timestamp looks for a zone's name too, which took 1.3 s of CPU for 10 million texts where it had taken 1.1.

@@ -22,3 +22,6 @@ read as U+FFFD. Others were older: `log(10, 1000)` was less than 3, `trunc(1e300
 `list_sort(l, 'ASC')` put NULLs first, and `l[array_length(l)]` was refused. `log` now always gives a double. `left` and its like
 wrote a list out as text, and `lag` cut off the fraction of its offset; both are refused. See `test_a_function_is_right_in_its_corners`,
 `test_what_would_be_bent_to_fit_is_an_error` and `test_a_running_median_of_the_largest_doubles_is_finite`.
+
+**Found by a second attack.** `array_to_string` left bytes out, and -0.0 did not find a map's key 0. `list_max` and `list_contains` compared intervals field by
+field, and now refuse them, as `greatest` does. The tests are in `tests/test_corners.py`.

@@ -23,3 +23,6 @@ script that cast a number to a time must say which unit it means. A filter on a 
 It now goes by the zone's clocks, as DataFusion's did (`test_date_trunc_goes_by_the_clocks_of_the_zone_that_a_time_has`). The list
 `range` of timestamps after 2262 was NULL, and `to_char` ignored the format of a difference of times. Both are now errors
 (`test_what_would_be_bent_to_fit_is_an_error`).
+
+**Found by a later attack.** A timestamp in milliseconds still lost a microsecond that was added to it, if it came from a `UNION` whose first
+branch was a bare `NULL`. Coercion now makes it finer too (`test_a_column_keeps_its_digits`, in `tests/test_corners.py`).

@@ -15,8 +15,8 @@ use crate::numbers::{DECIMAL_AS_DOUBLE, NEAREST_WHOLE};
 use crate::precision::digits_and_scale;
 use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 use crate::texts::{
-    LIST_AS_TEXT, TIME_AS_TEXT, TIME_OF_DAY, WITH_SECONDS, WITH_UNITS, WITHOUT_EXPONENT, WITHOUT_FRACTION, WRITTEN_DAY,
-    without_exponent,
+    LIST_AS_TEXT, TIME_AS_TEXT, TIME_OF_DAY, WITH_SECONDS, WITH_UNITS, WITHOUT_EXPONENT, WITHOUT_FRACTION,
+    WITHOUT_SEPARATORS, WRITTEN_DAY, without_exponent,
 };
 use crate::times::{TIMESTAMP, tick_of};
 
@@ -51,6 +51,7 @@ fn preparation(from: &DataType, to: &DataType) -> Option<Simple> {
         _ if from.is_floating() && to.is_integer() => NEAREST_WHOLE,
         _ if from.is_string() && to.is_integer() => WITHOUT_FRACTION,
         _ if from.is_string() && to.is_decimal() => WITHOUT_EXPONENT,
+        _ if from.is_string() && to.is_floating() => WITHOUT_SEPARATORS,
         (_, DataType::Timestamp(..)) if from.is_string() => WITH_SECONDS,
         (_, DataType::Date32) if from.is_string() => WRITTEN_DAY,
         (_, DataType::Time32(_) | DataType::Time64(_)) if from.is_string() => TIME_OF_DAY,

@@ -14,10 +14,20 @@ use datafusion::arrow::datatypes::{
 };
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::Result;
+use itertools::izip;
 
 use crate::simple::{Body::Arrays, Naming, Simple, cast};
 
-pub(crate) const ALL: [Simple; 5] = [INTERVAL_EPOCH, INTERVAL_TICKS, INTERVAL_LENGTH, AS_INTERVAL, SCALE_INTERVAL];
+pub(crate) const ALL: [Simple; 8] = [
+    INTERVAL_EPOCH,
+    INTERVAL_TICKS,
+    INTERVAL_LENGTH,
+    AS_INTERVAL,
+    SCALE_INTERVAL,
+    INTERVAL_FIELD,
+    INTERVAL_OF_SUMS,
+    DURATION_OF_SUM,
+];
 
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 const DAY: i128 = 86_400_000_000_000;
@@ -73,6 +83,61 @@ pub const INTERVAL_TICKS: Simple = Simple {
         let count = |it: IntervalMonthDayNano, tick: i64| it.nanoseconds % 60_000_000_000 / tick;
         let ticks = values[1].as_primitive::<Int64Type>();
         Ok(Arc::new(binary::<_, _, _, Int64Type>(&intervals(&values[0])?, ticks, count)?))
+    }),
+};
+
+/// An interval's months, days or nanoseconds, for a second argument of 0, 1 or 2.
+pub const INTERVAL_FIELD: Simple = Simple {
+    name: "interval_field",
+    naming: Naming::Call,
+    result: |arguments| matches!(arguments, [DataType::Interval(_), DataType::Int64]).then_some(DataType::Int64),
+    body: Arrays(|values, _| {
+        let field = |it: IntervalMonthDayNano, position: i64| match position {
+            0 => it.months.into(),
+            1 => it.days.into(),
+            _ => it.nanoseconds,
+        };
+        Ok(Arc::new(binary::<_, Int64Type, _, Int64Type>(&intervals(&values[0])?, values[1].as_primitive(), field)?))
+    }),
+};
+
+/// The interval that has these sums of months, days and nanoseconds. Hours that it cannot hold become days.
+pub const INTERVAL_OF_SUMS: Simple = Simple {
+    name: "interval_of_sums",
+    naming: Naming::Call,
+    result: |arguments| {
+        matches!(arguments, [DataType::Decimal128(..), DataType::Decimal128(..), DataType::Decimal128(..)])
+            .then_some(INTERVAL)
+    },
+    body: Arrays(|values, _| {
+        let [months, days, rest] = [0, 1, 2].map(|at| values[at].as_primitive::<Decimal128Type>());
+        let sums = izip!(months, days, rest).map(|sums| {
+            let (Some(months), Some(days), Some(rest)) = sums else { return Ok(None) };
+            interval(months, days, rest).or_else(|_| interval(months, days + rest / DAY, rest % DAY)).map(Some)
+        });
+        Ok(Arc::new(sums.collect::<Result<IntervalMonthDayNanoArray, _>>()?))
+    }),
+};
+
+/// A sum of ticks divided by a count, to the nearest tick. The third argument is any duration of that unit.
+pub const DURATION_OF_SUM: Simple = Simple {
+    name: "duration_of_sum",
+    naming: Naming::Call,
+    result: |arguments| match arguments {
+        [DataType::Decimal128(..), DataType::Int64, unit @ DataType::Duration(_)] => Some(unit.clone()),
+        _ => None,
+    },
+    body: Arrays(|values, result| {
+        let share = |sum: i128, count: i64| {
+            let count = i128::from(count.max(1));
+            i64::try_from(sum / count + sum % count * 2 / count).map_err(|_| {
+                ArrowError::ArithmeticOverflow(format!(
+                    "a sum does not fit in {result}; write sum(epoch(x)) for seconds"
+                ))
+            })
+        };
+        let (sums, counts) = (values[0].as_primitive::<Decimal128Type>(), values[1].as_primitive::<Int64Type>());
+        cast(&(Arc::new(try_binary::<_, _, _, Int64Type>(sums, counts, share)?) as ArrayRef), result)
     }),
 };
 

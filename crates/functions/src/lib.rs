@@ -22,6 +22,7 @@ mod random;
 mod ranks;
 mod rewritten_aggregates;
 mod simple;
+pub mod strict;
 mod sum;
 #[cfg(test)]
 mod tests;
@@ -70,7 +71,7 @@ fn build() -> Result<SessionState> {
     .concat();
     let markers = [Marker::Sealed, Marker::SpelledOut, Marker::Nullable, Marker::OrElse].map(Marker::function);
     let ours = simple.into_iter().map(Simple::function).chain(markers);
-    for function in ours.chain(random::functions()) {
+    for function in ours.chain(random::functions()).chain(strict::functions()) {
         state.register_udf(function)?;
     }
     // The first two go round our casts. The last misreads `%f`, and `reweave-sql` spells it in another way.

@@ -1,9 +1,11 @@
-//! `corr`, `covar_*` and `regr_*` for many groups at once.
+//! `corr`, `covar_*`, `regr_*` and the variances for many groups at once.
 //!
 //! All of them follow from the count, the means and the sums of products of deviations of two columns. DataFusion keeps
 //! those in a separate accumulator for each group, which is slow. Its one exception, `corr`, subtracts sums of squares,
 //! which leaves only noise where values are large and close, as times in seconds are. A single group or a window's frame
 //! still uses DataFusion's accumulator, so the states and the results here are the same as its own.
+//!
+//! Its variances round a mean as they merge two parts, so that equal values have a spread. They have one column, `y`.
 
 use std::sync::Arc;
 
@@ -19,7 +21,7 @@ type Moments = [f64; 6];
 
 /// `function` with our accumulator for groups, if it is one of these.
 pub fn for_groups(function: &Arc<AggregateUDF>) -> Option<Arc<AggregateUDF>> {
-    let is_ours = ["corr", "covar_", "regr_"].iter().any(|prefix| function.name().starts_with(prefix));
+    let is_ours = ["corr", "covar_", "regr_", "stddev", "var"].iter().any(|prefix| function.name().starts_with(prefix));
     is_ours.then(|| Arc::new(ByMoments(function.clone()).into()))
 }
 
@@ -28,6 +30,7 @@ fn state_layout(name: &str) -> &'static [usize] {
     match name {
         "corr" => &[1, 3, 2, 4, 5],
         "covar_pop" | "covar_samp" => &[1, 2, 5],
+        "stddev" | "stddev_pop" | "var" | "var_pop" => &[1, 3],
         _ => &[2, 1, 4, 3, 5],
     }
 }
@@ -48,6 +51,10 @@ fn result(name: &str, [count, y, x, yy, xx, xy]: Moments) -> Option<f64> {
         "regr_sxx" => Some(xx),
         "regr_syy" => Some(yy),
         "regr_sxy" => Some(xy),
+        "stddev" => (count > 1.0).then(|| (yy / (count - 1.0)).sqrt()),
+        "stddev_pop" => Some((yy / count).sqrt()),
+        "var" => (count > 1.0).then(|| yy / (count - 1.0)),
+        "var_pop" => Some(yy / count),
         other => unreachable!("{other} has no formula"),
     }
 }
@@ -121,7 +128,7 @@ impl GroupsAccumulator for GroupMoments {
         group_count: usize,
     ) -> Result<()> {
         self.groups.resize(group_count, Moments::default());
-        let (y, x) = (values[0].as_primitive::<Float64Type>(), values[1].as_primitive());
+        let (y, x) = (values[0].as_primitive::<Float64Type>(), values[values.len() - 1].as_primitive());
         accumulate_multiple(groups, &[y, x], filter, |group, row, _| {
             add(&mut self.groups[group], [1.0, y.value(row), x.value(row), 0.0, 0.0, 0.0])
         });

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use chrono::format::{Parsed, StrftimeItems, parse};
 use chrono::{NaiveDateTime, ParseResult, TimeDelta};
-use datafusion::arrow::array::timezone::Tz;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type, TimeUnit};
 use datafusion::common::{Result, exec_datafusion_err, exec_err};
@@ -13,7 +12,7 @@ use itertools::Itertools;
 
 use crate::casts::prepare;
 use crate::simple::{Body::Arrays, Naming, Simple, cast};
-use crate::times::{TIMESTAMP, UTC, instant_of, is_time, tick_of};
+use crate::times::{TIMESTAMP, UTC, instant_of, is_time, tick_of, zone_named};
 
 pub(crate) const ALL: [Simple; 6] = [
     TO_DATE,
@@ -33,8 +32,12 @@ const TO_DATE: Simple = Simple {
         instant(arguments, TimeUnit::Second).filter(|_| !is_bare_number).map(|_| DataType::Date32)
     },
     body: Arrays(|values, result| match values {
-        [_] => read(values, result, 0),
-        _ => cast(&read(values, &TIMESTAMP, 0)?, result),
+        [value, _, ..] if !is_time(value.data_type()) => {
+            // As in a cast, it is the day that is written, whatever the offset.
+            let shown: ArrayRef = Arc::new(by_formats(values, tick_of(&TIMESTAMP), |(shown, _)| shown)?);
+            cast(&cast(&shown, &TIMESTAMP)?, result)
+        }
+        _ => read(&values[..1], result, 0),
     }),
 };
 
@@ -63,7 +66,9 @@ fn instant(arguments: &[DataType], unit: TimeUnit) -> Option<DataType> {
 fn read(values: &[ArrayRef], result: &DataType, places: i8) -> Result<ArrayRef> {
     let (value, formats) = (&values[0], &values[1..]);
     let ticks: ArrayRef = match value.data_type() {
-        given if !formats.is_empty() && !is_time(given) => Arc::new(by_formats(values, tick_of(result))?),
+        given if !formats.is_empty() && !is_time(given) => {
+            Arc::new(by_formats(values, tick_of(result), |(_, in_utc)| in_utc)?)
+        }
         given if given.is_floating() => {
             let floats = cast(value, &DataType::Float64)?;
             let ticks =
@@ -82,13 +87,13 @@ fn read(values: &[ArrayRef], result: &DataType, places: i8) -> Result<ArrayRef> 
 }
 
 /// Reads each text by the first format that fits it.
-fn by_formats(values: &[ArrayRef], tick: i128) -> Result<Int64Array> {
+fn by_formats(values: &[ArrayRef], tick: i128, choose: fn(ShownAndUtc) -> NaiveDateTime) -> Result<Int64Array> {
     let values: Vec<_> = values.iter().map(|texts| cast(texts, &DataType::Utf8)).try_collect()?;
     let (texts, formats) = (values[0].as_string::<i32>(), &values[1..]);
     let read = |row: usize, text: &str| {
         let mut outcome = Ok(None);
         for formats in formats.iter().filter(|formats| formats.is_valid(row)) {
-            outcome = by_format(text, formats.as_string::<i32>().value(row)).map(Some);
+            outcome = by_format(text, formats.as_string::<i32>().value(row)).map(choose).map(Some);
             if outcome.is_ok() {
                 break;
             }
@@ -100,14 +105,18 @@ fn by_formats(values: &[ArrayRef], tick: i128) -> Result<Int64Array> {
     texts.iter().enumerate().map(|(row, text)| text.map_or(Ok(None), |text| read(row, text))).collect()
 }
 
-/// The time in UTC.
-fn by_format(text: &str, format: &str) -> Result<NaiveDateTime> {
+/// A time as it is written, and in UTC.
+type ShownAndUtc = (NaiveDateTime, NaiveDateTime);
+
+fn by_format(text: &str, format: &str) -> Result<ShownAndUtc> {
     let failed = |cause: &dyn std::fmt::Display| {
         exec_datafusion_err!("Error parsing timestamp from '{text}' using format '{format}': {cause}")
     };
     // The parser would pass over the name of a zone.
     let (time, fields, zone) = match (format.trim_end().strip_suffix(" %Z"), text.trim_end().rsplit_once(' ')) {
-        (Some(fields), Some((time, zone))) => (time, fields, Some(zone.parse::<Tz>().map_err(|error| failed(&error))?)),
+        (Some(fields), Some((time, zone))) => {
+            (time, fields, Some(zone_named(zone).map_err(|error| failed(&error.message()))?))
+        }
         _ if format.contains("%Z") => return Err(failed(&"%Z must come last, after a space")),
         _ => (text, format, None),
     };
@@ -115,13 +124,14 @@ fn by_format(text: &str, format: &str) -> Result<NaiveDateTime> {
     let mut parsed = Parsed::new();
     let shown = parse(&mut parsed, time, StrftimeItems::new(&fields)).and_then(|()| completed(&mut parsed));
     let shown = shown.map_err(|error| failed(&error))?;
-    Ok(match (parsed.offset(), zone) {
+    let in_utc = match (parsed.offset(), zone) {
         (None, Some(zone)) if parsed.timestamp().is_none() => instant_of(shown, zone),
         (offset, _) => {
             let offset = TimeDelta::seconds(offset.unwrap_or(0).into());
             shown.checked_sub_signed(offset).ok_or_else(|| failed(&"it is out of range"))?
         }
-    })
+    };
+    Ok((shown, in_utc))
 }
 
 /// The fields that the format lacks are the least that they can be, and a clock without AM or PM shows the morning.

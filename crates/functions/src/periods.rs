@@ -85,7 +85,7 @@ fn starts_in_zone(
 
 /// The length of such periods, and the start of one of them.
 fn period_named(part: &str) -> Result<(Stride, i128)> {
-    Ok(match part.to_ascii_lowercase().as_str() {
+    Ok(match part.to_ascii_lowercase().trim_end_matches('s') {
         "year" => (Stride::Months(12), 0),
         "quarter" => (Stride::Months(3), 0),
         "month" => (Stride::Months(1), 0),

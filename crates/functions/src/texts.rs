@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::sync::{Arc, LazyLock};
 
+use chrono::{FixedOffset, NaiveDate, NaiveDateTime};
 use datafusion::arrow::array::{ArrayRef, AsArray, StringArray};
 use datafusion::arrow::compute::kernels::cast_utils::Parser;
 use datafusion::arrow::compute::kernels::length::length;
@@ -13,8 +14,10 @@ use itertools::Itertools;
 use regex::{Captures, Regex};
 
 use crate::simple::{Body::Arrays, Naming, Simple, cast};
+use crate::times::{instant_of, zone_named};
 
-pub(crate) const ALL: [Simple; 12] = [
+pub(crate) const ALL: [Simple; 13] = [
+    WITHOUT_SEPARATORS,
     AS_TO_CHAR_READS,
     WITHOUT_EXPONENT,
     TIME_AS_TEXT,
@@ -48,7 +51,31 @@ pub const LIST_AS_TEXT: Simple = respelling("list_as_text", |values, _| {
 });
 
 /// Writes a timestamp in full, since Arrow does not read `2027-01-04 9:30`, `2027/1/4`, or a time with spaces around it.
-pub const WITH_SECONDS: Simple = respelling("with_seconds", |values, _| respell(&values[0], in_full));
+pub const WITH_SECONDS: Simple =
+    respelling("with_seconds", |values, _| respell(&values[0], |text| with_offset(without_hour_24(in_full(text)))));
+
+/// Puts a zone's offset in place of its name. Arrow cannot read a time that the clocks there skip or show twice.
+fn with_offset(full: Cow<'_, str>) -> Cow<'_, str> {
+    let respelled = || {
+        let (time, name) = full.rsplit_once(' ').filter(|(_, name)| name.starts_with(char::is_alphabetic))?;
+        let shown: NaiveDateTime = time.replacen(' ', "T", 1).parse().ok()?;
+        let seconds = (shown - instant_of(shown, zone_named(name).ok()?)).num_seconds();
+        Some(format!("{time}{}", FixedOffset::east_opt(seconds as i32).filter(|_| seconds % 60 == 0)?))
+    };
+    respelled().map_or(full, Cow::Owned)
+}
+
+/// `24:00:00` is the end of a day, which Arrow reads only as the start of the next.
+fn without_hour_24(full: Cow<'_, str>) -> Cow<'_, str> {
+    let next_day = || {
+        let rest = full.get(11..)?.strip_prefix("24:00:00")?;
+        let zone = rest.strip_prefix('.').map_or(rest, |fraction| fraction.trim_start_matches('0'));
+        let day = full.get(..10)?.parse::<NaiveDate>().ok()?.succ_opt()?;
+        let is_midnight = !zone.starts_with(|it: char| it.is_ascii_digit());
+        is_midnight.then(|| format!("{day}{}00:00:00{rest}", &full[10..11]))
+    };
+    next_day().map_or(full, Cow::Owned)
+}
 
 fn in_full(text: &str) -> Cow<'_, str> {
     static TIME: LazyLock<Regex> = LazyLock::new(|| {
@@ -74,6 +101,9 @@ fn in_full(text: &str) -> Cow<'_, str> {
 pub const WRITTEN_DAY: Simple = respelling("written_day", |values, _| {
     respell(&values[0], |text| {
         let full = in_full(text);
+        if let Cow::Owned(_) = without_hour_24(Cow::Borrowed(&full)) {
+            return full[..10].to_owned().into();
+        }
         match full.get(19..).map(|rest| rest.trim_start_matches(|it: char| it == '.' || it.is_ascii_digit())) {
             Some(zone) if zone.starts_with(['-', '+', ' ']) => full[..full.len() - zone.len()].to_owned().into(),
             _ => full,
@@ -92,9 +122,22 @@ pub const TIME_OF_DAY: Simple = respelling("time_of_day", |values, _| {
         {
             full[11..].split(['+', '-', 'Z']).next().unwrap_or_default().to_owned().into()
         }
-        other => other,
+        other => plain_clock(&other).map_or(other, Cow::Owned),
     })
 });
+
+/// Writes `9:5` and `09:05:00+02` as `09:05:00`.
+fn plain_clock(text: &str) -> Option<String> {
+    static CLOCK: LazyLock<Regex> = LazyLock::new(|| {
+        let zone = "Z|[-+][0-9]{2}(?::?[0-9]{2})?";
+        Regex::new(&format!("^([0-9]{{1,2}}):([0-9]{{1,2}})(?::([0-9]{{1,2}})(\\.[0-9]+)?)?(?:{zone})?$"))
+            .expect("a valid pattern")
+    });
+    let parts =
+        (!matches!(text.as_bytes(), [_, _, b':', _, _, b':', _, b'0'..=b'9'])).then(|| CLOCK.captures(text))??;
+    let [hour, minute, second, fraction] = std::array::from_fn(|at| parts.get(at + 1).map_or("", |it| it.as_str()));
+    Some(format!("{hour:0>2}:{minute:0>2}:{second:0>2}{fraction}"))
+}
 
 /// Gives units to the end of an interval. Arrow does not read `1:30:00`, and takes a bare number for months, where
 /// PostgreSQL, DuckDB and our own literals count seconds.
@@ -115,11 +158,31 @@ pub fn with_units(interval: &str) -> Cow<'_, str> {
     }
 }
 
+/// Writes `1_000.5` as `1000.5`.
+pub const WITHOUT_SEPARATORS: Simple = respelling("without_separators", |values, _| {
+    if values[0].as_string_opt::<i32>().is_some_and(|texts| !texts.values().contains(&b'_')) {
+        return Ok(values[0].clone());
+    }
+    respell(&values[0], without_separators)
+});
+
+/// Each `_` must stand between two digits, or else the text is left as it is.
+fn without_separators(text: &str) -> Cow<'_, str> {
+    let is_digit = |letter: char| letter.is_ascii_digit();
+    let is_between = |(at, _): (usize, _)| text[..at].ends_with(is_digit) && text[at + 1..].starts_with(is_digit);
+    if text.contains('_') && text.match_indices('_').all(is_between) {
+        text.replace('_', "").into()
+    } else {
+        text.into()
+    }
+}
+
 /// Writes `1.5e3` as `1500`, since Arrow does not read an exponent in a decimal.
 pub const WITHOUT_EXPONENT: Simple = respelling("without_exponent", |values, _| respell(&values[0], without_exponent));
 
 /// Any other text is left as it is, and so is an exponent beyond those of doubles.
 pub fn without_exponent(text: &str) -> Cow<'_, str> {
+    let text = without_separators(text);
     let plain = || {
         let (number, exponent) = text.trim().split_once(['e', 'E'])?;
         let exponent = exponent.parse::<isize>().ok().filter(|exponent| exponent.unsigned_abs() < 400)?;
@@ -131,18 +194,31 @@ pub fn without_exponent(text: &str) -> Cow<'_, str> {
         let (whole, fraction) = padded.split_at((zeros.len() + whole.len()).checked_add_signed(exponent)?);
         Some(format!("{sign}0{}.{}0", whole.trim_start_matches('0'), fraction.trim_end_matches('0')))
     };
-    plain().map_or(text.into(), Cow::Owned)
+    plain().map_or(text, Cow::Owned)
 }
 
-/// Rounds a number that is written as text, since Arrow does not read `12.0`, `.5` or `1e3` as an integer.
+/// Rounds a number that is written as text, since Arrow does not read `12.0`, `.5`, `1e3` or `0x1F` as an integer.
 pub const WITHOUT_FRACTION: Simple = respelling("without_fraction", |values, _| {
-    if values[0].as_string_opt::<i32>().is_some_and(|texts| !b".eE".iter().any(|mark| texts.values().contains(mark))) {
+    if values[0]
+        .as_string_opt::<i32>()
+        .is_some_and(|texts| texts.values().iter().fold(true, |all, &byte| all & (byte != b'.') & (byte <= b'9')))
+    {
         return Ok(values[0].clone());
     }
     respell(&values[0], |text| {
-        rounded(&without_exponent(text.trim())).map_or(text.into(), |whole| whole.to_string().into())
+        let plain = without_exponent(text.trim());
+        rounded(&plain).or_else(|| in_other_base(text.trim())).map_or(plain, |whole| whole.to_string().into())
     })
 });
+
+fn in_other_base(text: &str) -> Option<i128> {
+    let (base, digits) = match text.split_at_checked(2)? {
+        ("0x" | "0X", digits) => (16, digits),
+        ("0b" | "0B", digits) => (2, digits),
+        _ => return None,
+    };
+    i128::from_str_radix(digits, base).ok().filter(|_| !digits.starts_with(['+', '-']))
+}
 
 /// Rounds the text of a number that has a point. A half is rounded away from zero.
 fn rounded(text: &str) -> Option<i128> {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use chrono::{DateTime, Datelike, NaiveDateTime, Offset, TimeDelta, TimeZone};
+use chrono_tz::TZ_VARIANTS;
 use datafusion::arrow::array::temporal_conversions::as_datetime;
 use datafusion::arrow::array::timezone::Tz;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, TimestampMicrosecondArray};
@@ -20,6 +21,8 @@ pub(crate) const ALL: [Simple; 7] =
 /// SQL's TIMESTAMP. DataFusion's counts nanoseconds, and so ends in 2262, but files are fond of the year 9999.
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 pub const UTC: &str = "UTC";
+/// The start of 2100 in seconds, where the tables of summer time end.
+const END_OF_RULES: i64 = 4_102_444_800;
 const MILLISECONDS: DataType = DataType::Timestamp(TimeUnit::Millisecond, None);
 
 pub(crate) fn is_time(given: &DataType) -> bool {
@@ -48,7 +51,8 @@ pub const NANOSECONDS: Simple = Simple {
     }),
 };
 
-/// Returns a timestamp, unless it is so far off that its year and its other parts would be NULL.
+/// Returns a timestamp, unless it is so far off that its year and its other parts would be NULL, or that Arrow would know of
+/// no summer time in its zone.
 pub const IN_CALENDAR: Simple = Simple {
     name: "in_calendar",
     naming: Naming::Argument,
@@ -58,6 +62,11 @@ pub const IN_CALENDAR: Simple = Simple {
         let ends = [min(ticks.as_primitive::<Int64Type>()), max(ticks.as_primitive::<Int64Type>())];
         match ends.into_iter().flatten().find(|ticks| DateTime::from_timestamp(ticks / second, 0).is_none()) {
             Some(ticks) => exec_err!("a timestamp of {} seconds is out of range; is the unit right?", ticks / second),
+            None if matches!(result, DataType::Timestamp(_, Some(zone)) if zone.contains('/'))
+                && ends[1].is_some_and(|ticks| ticks / second >= END_OF_RULES) =>
+            {
+                exec_err!("a time in a named zone must be before 2100; write to_timestamp(seconds) AT TIME ZONE 'zone'")
+            }
             None => Ok(values[0].clone()),
         }
     }),
@@ -173,9 +182,11 @@ const TIMEZONE: Simple = Simple {
     },
     body: Arrays(|values, result| {
         let shifted: TimestampMicrosecondArray = by_row(&values[0], &values[1], |zone, time| {
-            let zone: Tz = zone.parse()?;
-            let shifted =
-                if *result == TIMESTAMP { zone.from_utc_datetime(&time).naive_local() } else { instant_of(time, zone) };
+            let zone = zone_named(zone)?;
+            let shifted = match *result == TIMESTAMP {
+                true => time + zone.offset_from_utc_datetime(&within_rules(time)).fix(),
+                false => instant_of(time, zone),
+            };
             Ok(shifted.and_utc().timestamp_micros())
         })?;
         Ok(Arc::new(shifted.with_data_type(result.clone())))
@@ -184,8 +195,25 @@ const TIMEZONE: Simple = Simple {
 
 /// A time that the clocks show twice is the later instant. One that they skip is read as if they had not.
 pub(crate) fn instant_of(shown: NaiveDateTime, zone: Tz) -> NaiveDateTime {
-    let the_day_before = || zone.offset_from_utc_datetime(&(shown - TimeDelta::days(1)));
-    shown - zone.offset_from_local_datetime(&shown).latest().unwrap_or_else(the_day_before).fix()
+    let alike = within_rules(shown);
+    let the_day_before = || zone.offset_from_utc_datetime(&(alike - TimeDelta::days(1)));
+    shown - zone.offset_from_local_datetime(&alike).latest().unwrap_or_else(the_day_before).fix()
+}
+
+/// A time beyond the tables of summer time goes by an earlier year that has the same calendar.
+fn within_rules(time: NaiveDateTime) -> NaiveDateTime {
+    if time.and_utc().timestamp() < END_OF_RULES {
+        return time;
+    }
+    let is_alike =
+        |it: &NaiveDateTime| it.weekday() == time.weekday() && it.date().leap_year() == time.date().leap_year();
+    (2070..2100).rev().filter_map(|year| time.with_year(year)).find(is_alike).unwrap_or(time)
+}
+
+/// As in PostgreSQL and DuckDB, the name may be in any case.
+pub(crate) fn zone_named(name: &str) -> Result<Tz> {
+    let in_other_case = || TZ_VARIANTS.iter().find(|zone| zone.name().eq_ignore_ascii_case(name));
+    Ok(name.parse().or_else(|error| in_other_case().map_or(Err(error), |zone| zone.name().parse()))?)
 }
 
 fn by_row<A: FromIterator<Option<i64>>>(

@@ -7,6 +7,7 @@ use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::common::{Result as DataFusionResult, ScalarValue, plan_err};
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use reweave_storage::Stores;
 use serde::{Deserialize, Serialize};
@@ -80,6 +81,16 @@ pub fn bind(script: &str, values: &[ScalarValue]) -> Result<String> {
         let message = format!("{} values were given, but the statement has places for {places}", values.len());
         return Err(source.error_at(SourceSpan::START, message));
     }
+    let is_integer = |key: &&TokenWithSpan| {
+        number_of(key)
+            .and_then(|number| values.get(usize::from(number).checked_sub(1)?))
+            .is_some_and(|value| value.data_type().is_integer())
+    };
+    if let Some(key) = whole_keys(&tokens).into_iter().find(is_integer) {
+        let message =
+            "a parameter is a value, and cannot choose a column by its position; write CASE WHEN ? = 1 THEN x END";
+        return Err(source.error_at(SourceSpan::from(key.span), message));
+    }
     // Placeholders are replaced from the end, so that the positions of the earlier ones stay right.
     for token in tokens.iter().rev() {
         let Token::Placeholder(name) = &token.token else { continue };
@@ -93,6 +104,30 @@ pub fn bind(script: &str, values: &[ScalarValue]) -> Result<String> {
         lines[place.line - 1].splice(start..start + place.width, literal.chars());
     }
     Ok(lines.into_iter().map(String::from_iter).collect::<Vec<_>>().join("\n"))
+}
+
+/// The tokens that are by themselves a key of ORDER BY or GROUP BY. A number that is written there is a position.
+fn whole_keys(tokens: &[TokenWithSpan]) -> Vec<&TokenWithSpan> {
+    use Keyword::{AND, BETWEEN, BY, GROUP, IN, IS, LIMIT, NOT, OR, ORDER, SELECT, VALUES};
+    let is = |token: &Token, keywords: &[Keyword]| matches!(token, Token::Word(it) if keywords.contains(&it.keyword));
+    let tokens: Vec<_> = tokens.iter().filter(|it| !matches!(it.token, Token::Whitespace(_))).collect();
+    let (mut keys, mut is_in_keys, mut outside) = (Vec::new(), false, Vec::new());
+    for (at, pair) in tokens.windows(2).enumerate() {
+        let (before, token) = (&pair[0].token, &pair[1].token);
+        let ends = match tokens.get(at + 2).map(|it| &it.token) {
+            Some(word @ Token::Word(_)) => !is(word, &[AND, BETWEEN, IN, IS, NOT, OR]),
+            other => matches!(other, None | Some(Token::Comma | Token::RParen | Token::SemiColon | Token::EOF)),
+        };
+        match token {
+            Token::LParen | Token::LBracket => outside.push(std::mem::take(&mut is_in_keys)),
+            Token::RParen | Token::RBracket => is_in_keys = outside.pop().unwrap_or(false),
+            _ if is(token, &[BY]) => is_in_keys = is(before, &[ORDER, GROUP]),
+            _ if is(token, &[SELECT, LIMIT, VALUES]) => is_in_keys = false,
+            _ if is_in_keys && ends && (*before == Token::Comma || is(before, &[BY])) => keys.push(pair[1]),
+            _ => {}
+        }
+    }
+    keys
 }
 
 pub fn refuse_unbound(plan: LogicalPlan) -> DataFusionResult<LogicalPlan> {

@@ -8,20 +8,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Arc, LazyLock, OnceLock};
 
-use datafusion::arrow::datatypes::{DataType, SchemaRef, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::{TableFunctionArgs, cte_worktable::CteWorkTable, view::ViewTable};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::{DFSchema, DataFusionError, Result as DataFusionResult, TableReference, plan_err};
+use datafusion::common::{DataFusionError, Result as DataFusionResult, TableReference, plan_err};
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
 use datafusion::execution::context::SQLOptions;
 use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner};
-use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{
     AggregateUDF, DdlStatement, Expr, HigherOrderUDF, LogicalPlan, LogicalPlanBuilder, ScalarUDF, TableSource,
-    WindowUDF, lit,
+    WindowUDF,
 };
-use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::{ParserOptions, SqlToRel, object_name_to_table_reference};
 use datafusion::sql::resolve::resolve_table_references;
@@ -35,7 +33,9 @@ use reweave_tables::{Definition, Table};
 use crate::diagnostics::diagnose;
 use crate::dialect::typing::Typing;
 use crate::error::suggest;
-use crate::fixes::{self, ambiguous_call_names, unique_keys, unnamed_subqueries, unnested_structs};
+use crate::fixes::{
+    self, ambiguous_call_names, series_arguments, subscripts, unique_keys, unnamed_subqueries, unnested_structs,
+};
 use crate::information_schema::{Listing, in_full};
 use crate::limits::lifted_for;
 use crate::macros::Macros;
@@ -417,17 +417,7 @@ impl ContextProvider for StatementScope<'_> {
         let Some(function) = state.table_functions().get(name) else {
             return plan_err!("there is no table function named {name}; to read a file, write FROM 'its/path'");
         };
-        let now = state.execution_props().query_execution_start_time;
-        let simplifier = ExprSimplifier::new(SimplifyContext::builder().with_query_execution_start_time(now).build());
-        let fold = |argument| simplifier.simplify(simplifier.coerce(argument, &DFSchema::empty())?);
-        // A series of timestamps is made only in nanoseconds.
-        let fold = |argument| match fold(argument)? {
-            Expr::Literal(time, _) if let DataType::Timestamp(_, zone) = time.data_type() => {
-                time.cast_to(&DataType::Timestamp(TimeUnit::Nanosecond, zone)).map(lit)
-            }
-            other => Ok(other),
-        };
-        let arguments = arguments.into_iter().map(fold).collect::<DataFusionResult<Vec<_>>>()?;
+        let arguments = series_arguments::evaluate(arguments, state)?;
         let rows = function.create_table_provider_with_args(TableFunctionArgs::new(&arguments, state))?;
         // The name must differ wherever the rows do: see `unique_name`.
         scanned_as(format!("{name}({})", arguments.iter().join(", ")), provider_as_source(rows))
@@ -439,10 +429,11 @@ impl ContextProvider for StatementScope<'_> {
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
         static PLANNERS: LazyLock<Vec<Arc<dyn ExprPlanner>>> = LazyLock::new(|| {
-            let ours: [Arc<dyn ExprPlanner>; 4] = [
+            let ours: [Arc<dyn ExprPlanner>; 5] = [
                 Arc::new(desugar::FieldOrOuterColumn),
                 Arc::new(unnested_structs::RefuseMarked),
                 Arc::new(ambiguous_call_names::SpellOut),
+                Arc::new(subscripts::AsWritten),
                 Arc::new(Typing),
             ];
             [&ours, reweave_functions::session_state().expr_planners()].concat()

@@ -23,6 +23,7 @@ pub(crate) struct Inferred {
     pub weights: Vec<f64>,
     pub row_group_bytes: u64,
     pub value_ranges: BTreeMap<String, ValueRange>,
+    pub duration_units: BTreeMap<String, String>,
     pub notices: Vec<String>,
 }
 

@@ -15,6 +15,9 @@ pub(crate) struct TextOptions {
     /// The header of the first file that was sampled, which the others are compared with.
     #[serde(default)]
     pub header: Vec<String>,
+    /// The unit of each column of durations in the sampled Parquet files, which the others are compared with.
+    #[serde(default)]
+    pub duration_units: BTreeMap<String, String>,
     pub delimiter: u8,
     pub quote: u8,
     pub escape: Option<u8>,
@@ -37,6 +40,7 @@ impl TextOptions {
             has_header: format == Format::Csv,
             is_inferred: false,
             header: Vec::new(),
+            duration_units: BTreeMap::new(),
             delimiter: b',',
             quote: b'"',
             escape: None,

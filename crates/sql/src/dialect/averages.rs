@@ -1,15 +1,22 @@
 //! The average of integers or decimals is a double. Adding up doubles would round at each step, so that an average could
 //! differ from equal values, or between runs. So it is an exact sum, divided by a count.
+//!
+//! DataFusion's sums and averages of durations and intervals wrap around, those of nanoseconds at 292 years. They are
+//! made from exact sums too.
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::execution::FunctionRegistry;
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Window, cast};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Window, cast, lit};
 use datafusion::optimizer::OptimizerConfig;
+use reweave_functions::intervals::{DURATION_OF_SUM, INTERVAL, INTERVAL_FIELD, INTERVAL_OF_SUMS};
 use reweave_functions::numbers::{DECIMAL_AS_DOUBLE, MEAN};
 
 use crate::plans::{columns_of, fresh_column, project_as};
+
+/// It holds any integer, and its sum has far more room than theirs.
+const WIDE_INTEGER: DataType = DataType::Decimal128(20, 0);
 
 pub fn add_exactly(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let (calls, input) = match &node {
@@ -20,17 +27,18 @@ pub fn add_exactly(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Tr
     let (mut values, mut new_calls): (Vec<_>, _) = (columns_of(node.schema()).collect(), Vec::new());
     let keys = values.len() - calls.len();
     for (call, value) in calls.iter().zip(&mut values[keys..]) {
-        let Some(exact) = averaged(call).and_then(|argument| exact_value(argument, input.schema())) else {
-            new_calls.push(call.clone());
-            continue;
+        let mut total = |function: &str, argument: Expr| {
+            let column = fresh_column(function, config);
+            new_calls.push(as_call_of(function, call, argument)?.alias(&column.name));
+            Ok(column.into())
         };
-        let [sum, count] = ["sum", "count"].map(|name| fresh_column(name, config));
-        new_calls.push(as_call_of("sum", call, exact.clone())?.alias(&sum.name));
-        new_calls.push(as_call_of("count", call, exact)?.alias(&count.name));
-        *value = MEAN.call([sum.into(), count.into()]);
+        match from_totals(call, input.schema(), &mut total)? {
+            Some(exact) => *value = exact,
+            None => new_calls.push(call.clone()),
+        }
     }
     let changed = match &node {
-        _ if new_calls.len() == calls.len() => return Ok(Transformed::no(node)),
+        _ if new_calls == *calls => return Ok(Transformed::no(node)),
         LogicalPlan::Aggregate(it) => {
             LogicalPlan::Aggregate(Aggregate::try_new(input, it.group_expr.clone(), new_calls)?)
         }
@@ -39,23 +47,47 @@ pub fn add_exactly(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Tr
     project_as(changed.into(), values, node.schema())
 }
 
-fn averaged(call: &Expr) -> Option<&Expr> {
-    match call {
-        Expr::Alias(alias) => averaged(&alias.expr),
-        Expr::AggregateFunction(call) => call.params.args.first().filter(|_| call.func.name() == "avg"),
-        Expr::WindowFunction(call) => call.params.args.first().filter(|_| call.fun.name() == "avg"),
-        _ => None,
-    }
+/// The call's result in terms of exact sums and counts, for which `total` gives the columns. `None` if it needs none.
+fn from_totals(
+    call: &Expr,
+    schema: &DFSchema,
+    total: &mut impl FnMut(&str, Expr) -> Result<Expr>,
+) -> Result<Option<Expr>> {
+    let (function, arguments, is_distinct) = match call {
+        Expr::Alias(alias) => return from_totals(&alias.expr, schema, total),
+        Expr::AggregateFunction(call) => (call.func.name(), &call.params.args, call.params.distinct),
+        Expr::WindowFunction(call) => (call.fun.name(), &call.params.args, call.params.distinct),
+        _ => return Ok(None),
+    };
+    let ("sum" | "avg", [argument]) = (function, &arguments[..]) else { return Ok(None) };
+    Ok(Some(match argument.get_type(schema)? {
+        unit @ DataType::Duration(_) => {
+            let ticks = cast(cast(argument.clone(), DataType::Int64), WIDE_INTEGER);
+            let count = if function == "avg" { total("count", ticks.clone())? } else { lit(1_i64) };
+            DURATION_OF_SUM.call([total("sum", ticks)?, count, lit(ScalarValue::new_zero(&unit)?)])
+        }
+        // DISTINCT of intervals is refused later.
+        INTERVAL if function == "sum" && !is_distinct => {
+            let field = |at: i64| total("sum", cast(INTERVAL_FIELD.call([argument.clone(), lit(at)]), WIDE_INTEGER));
+            INTERVAL_OF_SUMS.call((0..3).map(field).collect::<Result<Vec<_>>>()?)
+        }
+        _ if function == "avg"
+            && let Some(exact) = exact_value(argument, schema) =>
+        {
+            MEAN.call([total("sum", exact.clone())?, total("count", exact)?])
+        }
+        _ => return Ok(None),
+    }))
 }
 
-/// The decimals behind an argument that has been made a double. Integers become decimals, whose sum has more room.
+/// The decimals behind an argument that has been made a double.
 fn exact_value(argument: &Expr, schema: &DFSchema) -> Option<Expr> {
     match argument {
         Expr::Cast(implied) => exact_value(&implied.expr, schema),
         Expr::ScalarFunction(call) if DECIMAL_AS_DOUBLE.is_called_by(argument) => {
             match call.args[0].get_type(schema).ok()? {
                 DataType::Decimal128(..) => Some(call.args[0].clone()),
-                other => other.is_integer().then(|| cast(call.args[0].clone(), DataType::Decimal128(20, 0))),
+                other => other.is_integer().then(|| cast(call.args[0].clone(), WIDE_INTEGER)),
             }
         }
         _ => None,

@@ -58,6 +58,12 @@ fn prepared(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
         {
             list.args.iter_mut().for_each(as_written)
         }
+        // PostgreSQL and DuckDB read such escapes, each in its own way, and Arrow would keep them as they are.
+        (Expr::Literal(text, _), _)
+            if to.is_binary() && text.try_as_str().flatten().is_some_and(|it| it.contains(r"\x")) =>
+        {
+            return plan_err!(r"text has no escapes such as \x00\xFF; write bytes as X'00FF'");
+        }
         (number, _) if is_rounded_as_written(number, to) => as_written(number),
         _ => {}
     }

@@ -6,17 +6,17 @@ use std::sync::LazyLock;
 
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgumentClause, FunctionArguments, Ident,
-    JoinOperator, LimitClause, NullTreatment, ObjectName, OrderByExpr, OrderByKind, OrderByOptions, Query, Select,
-    SelectFlavor, SelectItem, SetExpr, TableAliasColumnDef, TableFactor, UnaryOperator, Value, ValueWithSpan,
-    WindowType,
+    AccessExpr, BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgumentClause, FunctionArguments,
+    Ident, JoinOperator, LimitClause, NullTreatment, ObjectName, OrderByExpr, OrderByKind, OrderByOptions, Query,
+    Select, SelectFlavor, SelectItem, SetExpr, Subscript, TableAliasColumnDef, TableFactor, UnaryOperator, Value,
+    ValueWithSpan, WindowType,
 };
 use itertools::Itertools;
 use reweave_functions::texts::{as_to_char_reads, with_units};
 
 use crate::syntax::{
-    each_expression, fill, has_draw, is_call_of, is_draw, name_of_call, number, plain_arguments, select_from, take,
-    text_of,
+    each_expression, fill, has_draw, is_call_of, is_draw, name_of_call, number, plain_arguments, position, select_from,
+    take, text_of,
 };
 
 pub fn in_query(query: &mut Query) {
@@ -192,6 +192,14 @@ pub fn in_expression(expr: &mut Expr) {
             let positions = (1..=list.elem.len()).map(|position| format!("${position}")).join(", ");
             *expr = fill(&format!("make_array({positions})"), &mut list.elem)
         }
+        Expr::CompoundFieldAccess { access_chain, .. } => {
+            for step in access_chain {
+                if let AccessExpr::Subscript(Subscript::Slice { lower_bound, upper_bound, .. }) = step {
+                    lower_bound.get_or_insert_with(|| number(1));
+                    upper_bound.get_or_insert_with(|| fill("-1", []));
+                }
+            }
+        }
         // A scan can skip row groups by an IN.
         Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } if let Some(list) = items_of(right) => {
             let mut test = Expr::InList { expr: take(left).into(), list, negated: false };
@@ -356,6 +364,12 @@ fn in_call(call: &mut Function) -> Option<Expr> {
     if let ("map_extract", [map, key]) = (name.as_str(), &mut arguments[..]) {
         let mut found = fill("array_has(map_keys($1), $2)", [&mut map.clone(), &mut key.clone()]);
         return Some(fill("array_slice(map_extract($1, $2), 1, CAST($3 AS BIGINT))", [&mut **map, key, &mut found]));
+    }
+    // DataFusion panics as it looks into an empty list.
+    if let ("array_length" | "list_length", [list, depth]) = (name.as_str(), &mut arguments[..])
+        && position(depth) != Some(1)
+    {
+        return Some(fill("CAST(array_element(array_dims($1), $2) AS BIGINT)", [&mut **list, depth]));
     }
     if let ("strftime", [_, format]) = (name.as_str(), &mut arguments[..]) {
         match text_of(format) {

@@ -5,14 +5,16 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, TimeUnit};
+use datafusion::common::utils::list_ndims;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr, TypePlanner,
 };
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, cast, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
-use reweave_functions::intervals::SCALE_INTERVAL;
+use reweave_functions::intervals::{INTERVAL, SCALE_INTERVAL};
 use reweave_functions::numbers::{DECIMAL_AS_DOUBLE, ROOM_FOR_HALF};
+use reweave_functions::strict::concat_lists;
 use reweave_functions::times::{DATE_OR_TIME, TIMESTAMP, UTC};
 
 /// A double holds every number of this many digits.
@@ -40,6 +42,7 @@ impl TypePlanner for Typing {
 impl ExprPlanner for Typing {
     fn plan_binary_op(&self, operation: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
         use BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus, StringConcat};
+        let operation = with_typed_constant(operation, schema);
         if !matches!(operation.op, Plus | Minus | Multiply | Divide | Modulo | StringConcat) {
             return Ok(PlannerResult::Original(with_times_of_one_unit(operation, schema)));
         }
@@ -49,6 +52,7 @@ impl ExprPlanner for Typing {
         };
         let RawBinaryExpr { op, mut left, mut right } = operation;
         let scaled = |span, factor| Ok(PlannerResult::Planned(SCALE_INTERVAL.call([span, factor])));
+        let joined = |one, other| Ok(PlannerResult::Planned(concat_lists().call(vec![one, other])));
         match op {
             Multiply if is_span(&left_type) && right_type.is_numeric() => return scaled(left, right),
             Multiply if left_type.is_numeric() && is_span(&right_type) => return scaled(right, left),
@@ -71,6 +75,14 @@ impl ExprPlanner for Typing {
             Plus if is_date(&right_type) && may_have_hours(&left, &left_type) => right = cast(right, TIMESTAMP),
             Plus | Minus if let Some(finer) = finer_time(&left_type, &right, &right_type) => left = cast(left, finer),
             Plus if let Some(finer) = finer_time(&right_type, &left, &left_type) => right = cast(right, finer),
+            // As of texts, the result is NULL if an operand is. A bare NULL is a list here, and not an item.
+            StringConcat if left_type.is_list() && list_ndims(&left_type) == list_ndims(&right_type) => {
+                return joined(left, right);
+            }
+            StringConcat if is_bare_null(&left) && right_type.is_list() => {
+                return joined(cast(left, right_type), right);
+            }
+            StringConcat if is_bare_null(&right) && left_type.is_list() => return joined(left, cast(right, left_type)),
             StringConcat if is_number_or_time(&left_type) && is_number_or_time(&right_type) => {
                 left = cast(left, DataType::Utf8)
             }
@@ -92,6 +104,30 @@ impl ExprPlanner for Typing {
         call.args = with_room_for_fractions(call.func_def.name(), call.args);
         Ok(PlannerResult::Original(call))
     }
+}
+
+/// Reads the constant in `active = 'true'`, `active = 1`, `waited > '2 hours'` and `time + '1 day'` as its neighbour needs.
+fn with_typed_constant(mut operation: RawBinaryExpr, schema: &DFSchema) -> RawBinaryExpr {
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq, Plus};
+    let RawBinaryExpr { op, left, right } = &mut operation;
+    let (constant, other) = if right.as_literal().is_some() { (right, left) } else { (left, right) };
+    let is_text = match constant.as_literal() {
+        Some(ScalarValue::Utf8(_)) => true,
+        Some(ScalarValue::Int64(Some(0 | 1))) => false,
+        _ => return operation,
+    };
+    let to = match (op, other.get_type(schema)) {
+        (Eq | NotEq, Ok(DataType::Boolean)) => DataType::Boolean,
+        (Eq | NotEq | Lt | LtEq | Gt | GtEq, Ok(given)) if is_text && is_span(&given) => INTERVAL,
+        (Plus, Ok(DataType::Timestamp(..))) if is_text => INTERVAL,
+        _ => return operation,
+    };
+    *constant = cast(std::mem::take(constant), to);
+    operation
+}
+
+fn is_bare_null(value: &Expr) -> bool {
+    value.as_literal() == Some(&ScalarValue::Null)
 }
 
 /// An integer may yet become a decimal, because until coercion a CASE or a UNION has the type of its first branch.
@@ -145,7 +181,7 @@ pub fn may_have_hours(value: &Expr, data_type: &DataType) -> bool {
 }
 
 /// The type that a coarse timestamp needs, if adding `span` to it could lose a part of a second.
-fn finer_time(time: &DataType, span: &Expr, span_type: &DataType) -> Option<DataType> {
+pub fn finer_time(time: &DataType, span: &Expr, span_type: &DataType) -> Option<DataType> {
     let DataType::Timestamp(TimeUnit::Second | TimeUnit::Millisecond, zone) = time else { return None };
     let may_have_fraction = match span {
         Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(span)), _) => span.nanoseconds % 1_000_000_000 != 0,

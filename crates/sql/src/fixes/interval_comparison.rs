@@ -11,14 +11,13 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::OptimizerConfig;
 use reweave_functions::intervals::{INTERVAL, INTERVAL_LENGTH};
 
+use super::nan_comparison::compares_arguments;
 use crate::plans::{columns_of, compared_parts, edit_expressions};
 
 /// This must come before constants are folded.
 pub fn in_expression(part: &mut Expr, schema: &DFSchema) -> Result<()> {
     match part {
-        Expr::ScalarFunction(call) if matches!(call.name(), "greatest" | "least" | "nullif") => {
-            refuse(&call.args, call.name(), schema)?
-        }
+        Expr::ScalarFunction(call) if compares_arguments(call.name()) => refuse(&call.args, call.name(), schema)?,
         Expr::AggregateFunction(call) if call.params.distinct => refuse(&call.params.args, "DISTINCT", schema)?,
         Expr::WindowFunction(call) if call.params.distinct => refuse(&call.params.args, "DISTINCT", schema)?,
         _ => {}

@@ -81,12 +81,20 @@ fn compared_arguments(expr: &mut Expr) -> &mut [Expr] {
     }
 }
 
-fn compares_arguments(function: &str) -> bool {
+pub fn compares_arguments(function: &str) -> bool {
     let of_lists =
         ["has", "position", "remove", "replace", "distinct", "union", "intersect", "except", "sort", "min", "max"];
     matches!(
         function,
-        "greatest" | "least" | "nullif" | "min" | "max" | "median" | "percentile_cont" | "percentile_disc"
+        "greatest"
+            | "least"
+            | "nullif"
+            | "map_extract"
+            | "min"
+            | "max"
+            | "median"
+            | "percentile_cont"
+            | "percentile_disc"
     ) || function.strip_prefix("array_").is_some_and(|rest| of_lists.iter().any(|verb| rest.starts_with(verb)))
 }
 

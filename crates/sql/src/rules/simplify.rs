@@ -180,7 +180,7 @@ impl Simplifier {
         }
     }
 
-    fn evaluate(&self, constant: &Expr) -> Result<ScalarValue> {
+    pub fn evaluate(&self, constant: &Expr) -> Result<ScalarValue> {
         static ROW: LazyLock<RecordBatch> = LazyLock::new(|| {
             RecordBatch::try_from_iter([("none", Arc::new(NullArray::new(1)) as _)]).expect("one column is a batch")
         });

@@ -5,11 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef, Fields, IntervalUnit, TimeUnit};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use parquet::arrow::async_reader::MetadataFetch;
-use parquet::arrow::{FieldLevels, ProjectionMask, parquet_to_arrow_field_levels, parquet_to_arrow_schema};
+use parquet::arrow::{
+    ARROW_SCHEMA_META_KEY, FieldLevels, ProjectionMask, parquet_to_arrow_field_levels, parquet_to_arrow_schema,
+};
 use parquet::basic::{ConvertedType, Type as Physical};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{
@@ -145,6 +148,21 @@ impl Footer {
             Arc::make_mut(field).set_data_type(encoded);
         }
         Footer { decoded_fields: fields.into(), ..self }
+    }
+
+    /// The columns that hold durations, each with its unit. Parquet has no such type, so they are integers, and only the
+    /// schema that Arrow's writers add says what those count.
+    pub fn duration_units(&self) -> Option<Vec<(String, String)>> {
+        let notes = self.metadata.file_metadata().key_value_metadata()?;
+        let encoded = notes.iter().find(|note| note.key == ARROW_SCHEMA_META_KEY)?.value.as_ref()?;
+        let bytes = BASE64_STANDARD.decode(encoded).ok()?;
+        // A marker and the length may come before the message.
+        let message = if bytes.starts_with(&[255; 4]) { bytes.get(8..)? } else { &bytes };
+        let fields = arrow::ipc::root_as_message(message).ok()?.header_as_schema()?.fields()?;
+        let unit = |field: arrow::ipc::Field| {
+            Some((field.name()?.to_lowercase(), field.type_as_duration()?.unit().variant_name()?.to_lowercase()))
+        };
+        Some(fields.iter().filter_map(unit).collect())
     }
 
     pub fn schema(&self) -> &SchemaDescriptor {

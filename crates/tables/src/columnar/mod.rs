@@ -66,6 +66,7 @@ pub(crate) fn read(
                 format!("it has {name}, which the sampled files lack: declare the columns"),
             ));
         }
+        check_duration_units(&scan, &footer).map_err(|problem| Error::about(&file.url, problem))?;
         let footer = Arc::new(if scan.keeps_encodings { footer.with_encodings() } else { footer });
         let deleted = match &file.deletion_vector {
             Some(vector) => Some(Arc::new(vector.read(&stores).await?)),
@@ -83,6 +84,23 @@ pub(crate) fn read(
         Ok(stream::iter(groups).then(request).map(Ok))
     };
     sections.try_flatten_stream().boxed()
+}
+
+/// A duration is read as a count of its unit, so all files must have the same one.
+fn check_duration_units(scan: &Scan, footer: &Footer) -> Result<(), String> {
+    let (layout, sampled) = (&scan.layout, &scan.layout.options.duration_units);
+    if sampled.is_empty() {
+        return Ok(());
+    }
+    for (name, unit) in footer.duration_units().into_iter().flatten() {
+        if let Some(other) = sampled.get(&name).filter(|other| **other != unit)
+            && find(layout.schema.fields(), &name).is_some_and(|column| scan.projection.contains(&column))
+        {
+            let remedy = "read each kind as a table of its own, and scale them in a UNION ALL";
+            return Err(format!("column {name} counts {unit}s here, but {other}s in other files: {remedy}"));
+        }
+    }
+    Ok(())
 }
 
 /// What the row groups of one file share.
@@ -196,6 +214,7 @@ struct Summary {
     rows: i64,
     largest_group: i64,
     ranges: Vec<Vec<[f64; 2]>>,
+    duration_units: Vec<(String, String)>,
 }
 
 async fn summarize(file: &File, mapping: Option<&ColumnMapping>, room: &Semaphore, stores: &Stores) -> Result<Summary> {
@@ -209,6 +228,7 @@ async fn summarize(file: &File, mapping: Option<&ColumnMapping>, room: &Semaphor
         rows: footer.metadata.file_metadata().num_rows(),
         largest_group: groups.map(RowGroupMetaData::compressed_size).max().unwrap_or(0),
         ranges: footer.integer_ranges(),
+        duration_units: footer.duration_units().unwrap_or_default(),
         fields: footer.fields,
     })
 }
@@ -230,6 +250,7 @@ pub(crate) async fn infer(
     // For each field, its bytes and its rows in the files that have it.
     let mut found = vec![None; fields.len()];
     let (mut rows, mut largest_group, mut ranges) = (0.0, 0, BTreeMap::<String, Vec<_>>::new());
+    let mut duration_units = BTreeMap::new();
     for file in &sampled {
         let summary = summaries.next().await.expect("each file has one")?;
         if is_inferred {
@@ -247,6 +268,7 @@ pub(crate) async fn infer(
             }
         }
         (rows, largest_group) = (rows + summary.rows as f64, largest_group.max(summary.largest_group));
+        duration_units.extend(summary.duration_units);
     }
     drop(summaries);
 
@@ -273,6 +295,7 @@ pub(crate) async fn infer(
         weights: bytes.iter().map(|bytes| bytes / total).collect(),
         row_group_bytes,
         value_ranges,
+        duration_units,
     })
 }
 

@@ -114,6 +114,7 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
         Format::Json | Format::Csv => text::infer(format, &mut options, stored, &mut files, stores).await?,
         Format::Parquet | Format::Delta => columnar::infer(stored, None, &mut files, stores).await?,
     };
+    options.duration_units = inferred.duration_units.clone();
     if inferred.fields.is_empty() {
         let hint = if format == Format::Json {
             " (JSON must have one object on each line: `jq -c '.[]'` makes that of an array)"

@@ -144,6 +144,7 @@ pub(crate) async fn infer(
         fields,
         row_group_bytes: 0,
         value_ranges: Default::default(),
+        duration_units: Default::default(),
         notices,
     })
 }

@@ -30,7 +30,7 @@ use reweave_functions::times::{IN_CALENDAR, NANOSECONDS, TIMESTAMP, UTC};
 
 pub use self::common::types_of_columns;
 use self::common::{Meeting, Operand, choose_types, in_microseconds, narrow_constants};
-use super::typing::{DOUBLE_DIGITS, computed_as_written, digits_of, has_own_zone, is_date, make_exact};
+use super::typing::{DOUBLE_DIGITS, computed_as_written, digits_of, finer_time, has_own_zone, is_date, make_exact};
 use crate::plans::{columns_of, compared_parts, compares, project_as, rewrite_expressions};
 
 pub fn coerce(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -162,6 +162,11 @@ fn in_expression(part: &mut Expr, schema: &DFSchema) -> Result<()> {
         *part = lit(exact);
     }
     match part {
+        // `-(0.1)` is a constant as `-0.1` is.
+        Expr::Negative(number) if let Some(&ScalarValue::Float64(Some(number))) = number.as_literal() => {
+            *part = lit(-number);
+            Ok(())
+        }
         Expr::BinaryExpr(operation) if !compares(operation.op) => in_operation(operation, schema),
         Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => compare(compared_parts(part), schema),
         Expr::Case(case) => {
@@ -226,7 +231,8 @@ fn in_lag(arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
             // The first round makes a decimal of a constant. The second widens both, which `lag` would not ask for.
             (0..2).try_for_each(|_| unify(vec![&mut *values, &mut *default], Meeting::Chosen, schema))
         }
-        _ => Ok(()),
+        given if given.is_numeric() || given.is_null() => Ok(()),
+        given => convert(default, &given, schema),
     }
 }
 
@@ -245,6 +251,9 @@ fn in_operation(BinaryExpr { left, op, right }: &mut BinaryExpr, schema: &DFSche
     }
     let mut operands = [&mut **left, &mut **right];
     match &types {
+        // A column of a UNION may have had no type yet when the sum was planned.
+        [time, span] if let Some(finer) = finer_time(time, operands[1], span) => convert(operands[0], &finer, schema),
+        [span, time] if let Some(finer) = finer_time(time, operands[0], span) => convert(operands[1], &finer, schema),
         [one, other] if one.is_temporal() && other.is_temporal() && *op == Minus => {
             unify(operands.into(), Meeting::Compared, schema)
         }
@@ -262,6 +271,14 @@ fn in_operation(BinaryExpr { left, op, right }: &mut BinaryExpr, schema: &DFSche
             let mut decimals = operands.into_iter().zip(&types).filter(|(_, given)| given.is_decimal());
             decimals.try_for_each(|(value, _)| convert(value, &DataType::Float64, schema))
         }
+        // As a double, a long integer would have another remainder.
+        [integer, DataType::Float64]
+            if *op == Modulo
+                && integer.is_integer()
+                && let Some((whole, 0)) = digits_of(right) =>
+        {
+            convert(right, &DataType::Decimal128(whole as u8 + 1, 1), schema)
+        }
         [left_type, right_type] if *op != Divide => {
             make_exact(left, left_type, *op == Operator::Multiply, right, right_type);
             make_exact(right, right_type, *op == Operator::Multiply, left, left_type);
@@ -274,12 +291,15 @@ fn in_operation(BinaryExpr { left, op, right }: &mut BinaryExpr, schema: &DFSche
 /// How many of a function's first arguments must have one type, or be lists of it.
 pub fn alike_arguments(function: &str) -> Option<(usize, Meeting)> {
     Some(match function {
-        "coalesce" | "greatest" | "least" | "nullif" | "make_array" | "array_concat" => (usize::MAX, Meeting::Chosen),
+        "coalesce" | "greatest" | "least" | "nullif" | "make_array" | "array_concat" | "concat_lists" => {
+            (usize::MAX, Meeting::Chosen)
+        }
         "array_has" | "array_has_all" | "array_has_any" | "array_position" | "array_positions" => {
             (2, Meeting::Compared)
         }
         "array_append" | "array_prepend" | "array_union" | "array_intersect" | "array_except" | "array_remove"
         | "array_remove_n" | "array_remove_all" => (2, Meeting::Chosen),
+        "range" | "generate_series" => (2, Meeting::Chosen),
         "array_replace" | "array_replace_n" | "array_replace_all" => (3, Meeting::Chosen),
         _ => return None,
     })
@@ -318,10 +338,12 @@ fn in_call(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<
         ("array_has_any", [_, items]) if items.get_type(schema)?.is_list() => {
             *items = array_compact(std::mem::take(items))
         }
-        // DataFusion would spell times and floats in another way than a cast does.
+        // DataFusion would spell times and floats in another way than a cast does, and leave bytes out.
         ("array_to_string", [list, ..])
             if let DataType::List(items) = list.get_type(schema)?
-                && (items.data_type().is_temporal() || items.data_type().is_floating()) =>
+                && [DataType::is_temporal, DataType::is_floating, DataType::is_binary]
+                    .iter()
+                    .any(|is| is(items.data_type())) =>
         {
             convert(list, &DataType::new_list(DataType::Utf8, true), schema)?
         }

@@ -1,0 +1,14 @@
+# Durations of different units were read as one column
+
+**Showed.** One Parquet file had a second as 1,000,000 microseconds, and another as 1,000,000,000 nanoseconds. Both were read as they
+stood, and summed.
+
+**Cause.** Parquet has no durations. They are integers, and their unit is only in a schema that Arrow's writers add, which we ignored.
+
+**Fix.** A table remembers the unit that its sample had. A file with another unit fails a job that reads the column. The column stays
+a `BIGINT`, as in DuckDB, since a Delta table could not hold a duration.
+
+**Cost.** Such files must be read as separate tables. Durations inside lists and structs are not compared. A pinned table has one more field
+in the job log, which is empty in older logs.
+
+**Tests.** `test_durations_of_different_units_are_not_mixed`, in `tests/test_corners.py`.
