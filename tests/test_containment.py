@@ -481,6 +481,19 @@ def test_requests_that_come_at_once_do_not_fill_the_coordinator(tmp_path, much_m
         assert len(cluster.query(HASHES.format(300_000)).rows) == 300_000
 
 
+def test_rows_that_nobody_reads_do_not_fill_the_coordinator(tmp_path, much_memory):
+    with Cluster(tmp_path, workers=1, memory="2GiB") as cluster:
+        job = cluster.query("SELECT repeat('x', 100000000 + value) FROM range(1)")
+        with contextlib.ExitStack() as stack:
+            for _ in range(24):
+                connection = stack.enter_context(contextlib.closing(http.client.HTTPConnection(cluster.address)))
+                connection.request("GET", f"/api/jobs/{job.id}/rows/1")
+                assert stack.enter_context(connection.getresponse()).status in (200, 503)
+            assert peak_mib(cluster.coordinator) < 1600
+        assert len(cluster.query("SELECT repeat('x', 100000000 + value) FROM range(1)").rows) == 1
+    shutil.rmtree(tmp_path)
+
+
 def test_the_list_of_jobs_holds_only_the_start_of_a_long_script(cluster):
     job = cluster.query(script := f"SELECT 1 /* {'x' * 1_000_000} */")
     assert len(cluster.get("/api/jobs")) < 500_000

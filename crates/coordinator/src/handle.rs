@@ -386,7 +386,7 @@ impl Coordinator {
                 (past.job, past.parts[part as usize].clone())
             }
         };
-        active.history.rows(id, &rows).await.map_err(unavailable)
+        active.history.rows(id, &rows, self.process.intake.unread_rows(&user.name)).await.map_err(unavailable)
     }
 
     pub async fn explain(&self, submission: Submission, user: &User) -> Result<Vec<StageOutline>, Problem> {

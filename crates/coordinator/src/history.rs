@@ -26,6 +26,7 @@ use reweave_operators::Rows;
 use reweave_protocol::api::{JobStatus, unix_ms};
 use reweave_scheduler::JobId;
 use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use twox_hash::XxHash3_64;
 
 use crate::event::{self, Event};
@@ -38,6 +39,17 @@ const RECENT_RESULTS: usize = 8;
 pub struct Folder {
     pub store: Arc<dyn ObjectStore>,
     pub root: Path,
+}
+
+struct Counted {
+    bytes: Bytes,
+    _room: Option<OwnedSemaphorePermit>,
+}
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 impl Folder {
@@ -54,11 +66,16 @@ impl Folder {
         Ok(())
     }
 
-    async fn get_checked(&self, kind: &str, name: &str) -> Result<Bytes> {
-        let is_missing =
-            |error: &anyhow::Error| matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }));
-        let stored =
-            self.get(kind, name).await.map_err(|error| if is_missing(&error) { DamagedRows.into() } else { error })?;
+    /// The bytes take room from `budget` for as long as anybody holds them.
+    async fn get_checked(&self, kind: &str, name: &str, budget: Option<Arc<Semaphore>>) -> Result<Bytes> {
+        let found = match self.store.get(&self.path(kind, name)).await {
+            Err(object_store::Error::NotFound { .. }) => return Err(DamagedRows.into()),
+            found => found?,
+        };
+        let size = u32::try_from(found.meta.size).unwrap_or(u32::MAX);
+        let room = budget.map(|budget| budget.try_acquire_many_owned(size)).transpose();
+        let _room = room.ok().context("too many rows are on their way to you: read or close your other results")?;
+        let stored = Bytes::from_owner(Counted { bytes: found.bytes().await?, _room });
         Ok(stored.slice_ref(checked(name, &stored).ok_or(DamagedRows)?))
     }
 
@@ -232,7 +249,7 @@ impl History {
         let known = self.recent_parts.lock().iter().find(|(job, _)| job == name).map(|(_, parts)| parts.clone());
         let parts = match known {
             Some(parts) => parts,
-            None => postcard::from_bytes(&self.state.get_checked("results", name).await?)?,
+            None => postcard::from_bytes(&self.state.get_checked("results", name, None).await?)?,
         };
         let mut recent = self.recent_parts.lock();
         recent.retain(|(job, _)| job != name);
@@ -257,12 +274,14 @@ impl History {
         stream::iter(deletions).buffer_unordered(32).try_collect().await
     }
 
-    pub async fn rows(&self, job: JobId, part: &Rows) -> Result<Bytes> {
+    pub async fn rows(&self, job: JobId, part: &Rows, budget: Arc<Semaphore>) -> Result<Bytes> {
         match part {
             Rows::Inline(bytes) => Ok(bytes.clone()),
-            Rows::Stored(part) => {
-                self.rows.get_checked("rows", &format!("{job}-{part}")).await.context("cannot read the rows")
-            }
+            Rows::Stored(part) => self
+                .rows
+                .get_checked("rows", &format!("{job}-{part}"), Some(budget))
+                .await
+                .context("cannot read the rows"),
         }
     }
 

@@ -1,4 +1,4 @@
-//! Bounds the bodies of requests that the coordinator holds at once. Each is bounded alone, but a crowd would add up.
+//! Bounds the bodies of requests, and the rows of answers, that the coordinator holds at once. Each is bounded alone, but a crowd would add up.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -20,10 +20,13 @@ const ROWS_WAIT: Duration = Duration::from_secs(15);
 const ROWS_SILENCE: Duration = Duration::from_secs(5);
 /// How much one user may have sent in requests that are not yet answered, as when they wait for a planner process.
 const USER_BYTES: usize = 64 << 20;
+/// How much of queries' rows may wait for one user to read them. A client asks for four parts at a time.
+const UNREAD_BYTES: usize = 4 * ROWS_BYTES;
 
 pub struct Intake {
     rows: Arc<Semaphore>,
     users: Mutex<HashMap<String, Arc<Semaphore>>>,
+    readers: Mutex<HashMap<String, Arc<Semaphore>>>,
 }
 
 /// Room in memory, which is given back when this is dropped.
@@ -31,7 +34,12 @@ pub type Held = Arc<Mutex<Option<OwnedSemaphorePermit>>>;
 
 impl Intake {
     pub fn new() -> Self {
-        Self { rows: Arc::new(Semaphore::new(ROWS_BYTES)), users: Mutex::default() }
+        Self { rows: Arc::new(Semaphore::new(ROWS_BYTES)), users: Mutex::default(), readers: Mutex::default() }
+    }
+
+    /// The budget for the rows that are on their way to this user.
+    pub fn unread_rows(&self, user: &str) -> Arc<Semaphore> {
+        self.readers.lock().entry(user.to_owned()).or_insert_with(|| Arc::new(Semaphore::new(UNREAD_BYTES))).clone()
     }
 
     /// Reads a part of a query's rows once there is room. Every slot of the cluster may be sending one, and together they

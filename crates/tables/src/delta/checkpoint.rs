@@ -77,6 +77,10 @@ impl Log {
 
     /// Whether a checkpoint has a `txn` action with this id. The library would not say of a table that it cannot read.
     pub async fn has_transaction_in(&self, parts: &[Path], app_id: &str) -> Result<bool> {
+        self.in_turn(|| self.search_checkpoint(parts, app_id)).await
+    }
+
+    async fn search_checkpoint(&self, parts: &[Path], app_id: &str) -> Result<bool> {
         let cache = self.new_cache();
         for part in parts {
             let file = cache.get(part).await.map_err(|error| self.explain(error))?;

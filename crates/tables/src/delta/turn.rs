@@ -120,4 +120,10 @@ async fn a_heavy_replay_waits_for_another_but_not_for_ever() {
     let began = Instant::now();
     assert_eq!(tokio::join!(read(&second, 1), read(&second, 1)), (true, true));
     assert!((SHORTEST_TURN..2 * SHORTEST_TURN).contains(&began.elapsed()));
+
+    // A checkpoint that is searched without the library is read in turn too.
+    let (log, part) = (open(), object_store::path::Path::from("checkpoint.json"));
+    let file = " ".repeat(LIGHT_BYTES as usize + 1);
+    object_store::ObjectStoreExt::put(&log.store, &part, file.into()).await.unwrap();
+    assert!(!log.has_transaction_in(&[part], "job").await.unwrap());
 }
