@@ -121,7 +121,7 @@ def test_a_table_with_a_schema_can_be_joined_with_using(cluster, tmp_path):
     an_alias_or_an_outer_column=("SELECT (SELECT n AS pay FROM (SELECT 1 AS n) WHERE pay = 1) FROM staff", "Ambiguous"),
     two_columns_of_one_side=("SELECT * FROM edges a, edges b UNION BY NAME FROM edges", "two columns named src"),
     a_field_or_an_outer_column=(
-        "SELECT id FROM staff WHERE id IN (SELECT id FROM (SELECT unnest({'id': 1, 'n': 2})))",
+        "SELECT id FROM staff WHERE id IN (SELECT id FROM (SELECT unnest({'id': pay, 'n': 2})))",
         "unnested struct",
     ),
     an_earlier_table_or_an_outer_one=("SELECT (SELECT count(*) FROM staff s, (SELECT pay)) FROM staff", "Ambiguous"),
@@ -631,16 +631,100 @@ def test_columns_without_aliases_are_matched_as_in_duckdb(cluster, tables, query
     tables.check(cluster, query)
 
 
+@cases(
+    "query",
+    a_subquery="FROM (SELECT v, unnest(u) FROM t) WHERE id > 5",
+    a_join="FROM (SELECT v % 11 AS w, unnest(u) AS z FROM t) JOIN u USING (k, w)",
+    a_natural_join="SELECT count(*) FROM (SELECT v AS w, unnest(u) FROM t) NATURAL JOIN u",
+    a_union="SELECT unnest(u) FROM t UNION BY NAME FROM u",
+    a_view="CREATE OR REPLACE VIEW flat AS SELECT unnest(u), id FROM t; SELECT id FROM flat",
+    items_of_a_list="WITH a AS (SELECT v, unnest([u, NULL]) AS e FROM t), b AS (SELECT v, unnest(e) FROM a) SELECT v, k FROM b",
+    an_outer_namesake="SELECT id FROM t WHERE id IN (SELECT id FROM (SELECT unnest({'id': 1, 'n': 2})))",
+    a_recursion="""WITH RECURSIVE r (s) AS (SELECT {'a': 1, 'b': 2}
+        UNION ALL SELECT {'a': b, 'b': a + b} FROM (SELECT unnest(s) FROM r) WHERE a < 9) SELECT s.b FROM r""",
+)
+def test_the_fields_of_an_unnested_struct_are_columns(cluster, tables, query):
+    tables.check(cluster, query)
+
+
+def test_a_chain_of_views_that_unnest_is_not_planned_twice_at_each_level(cluster):
+    views = [f"CREATE VIEW v{n + 1} AS SELECT unnest({{'a': a + 1}}) FROM v{n};" for n in range(30)]
+    assert answer(cluster, f"CREATE VIEW v0 AS SELECT 0 AS a; {''.join(views)} SELECT a FROM v30") == ["30"]
+
+
+@cases(
+    "query, expected",
+    its_alias=("SELECT n * 2 FROM generate_series(1, 3) n WHERE n > 1", ["4", "6"]),
+    its_function=("SELECT range, value FROM range(1)", ["0,0"]),
+    before_an_outer_column=("SELECT (SELECT count(*) FROM range(5) n WHERE n > 2) FROM (SELECT 9 AS n)", ["2"]),
+    after_a_column_beside_it=("SELECT n FROM range(1) n, (SELECT 9 AS n)", ["9"]),
+)
+def test_the_column_of_a_series_is_found_by_the_names_that_other_engines_give_it(cluster, query, expected):
+    assert answer(cluster, query) == expected
+
+
+@pytest.mark.parametrize("step", ["count(*) FROM r", "max(n) FROM r", "w FROM u LEFT JOIN r ON true"])
+def test_a_recursion_that_starts_from_no_rows_runs_one_round(cluster, tables, step):
+    tables.check(cluster, f"WITH RECURSIVE r (n) AS (SELECT id FROM t WHERE v < 0 UNION SELECT {step}) FROM r")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        'SELECT -v AS "V" FROM t ORDER BY v',
+        'SELECT k, sum(v) AS "Total" FROM t GROUP BY k ORDER BY total',
+        'SELECT -v AS "V", v AS other FROM t UNION ALL SELECT 1, 99 ORDER BY v',
+    ],
+)
+def test_a_sort_key_without_quotes_means_an_alias_in_any_case(cluster, tables, query):
+    tables.check(cluster, query, ordered=True)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id, unnest(l) AS item FROM t ORDER BY v DESC, item",
+        "SELECT DISTINCT ON (k) id FROM t ORDER BY v DESC",
+        "SELECT DISTINCT ON (k) -v AS v, id FROM t ORDER BY v LIMIT 3",
+        "SELECT DISTINCT ON (k, user) id FROM (FROM t ORDER BY v) ORDER BY user, k",
+        "SELECT k, id FROM u UNION ALL SELECT k, id FROM t ORDER BY ALL DESC",
+        "FROM (SELECT id, k, k + 1 FROM u) named (a) ORDER BY k, a",
+        "WITH named (a) AS (FROM u) SELECT a, w FROM named ORDER BY w",
+    ],
+)
+def test_sort_keys_and_lists_of_names_that_duckdb_takes_are_answered(cluster, tables, query):
+    tables.check(cluster, query, ordered=True)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM t WHERE EXISTS (FROM u WHERE u.id = t.id) AND NOT EXISTS (FROM u WHERE w = v)",
+        "FROM u WHERE w > 3 UNION ALL FROM u WHERE w < 2 EXCEPT FROM u WHERE k = 2",
+        "WITH a AS (FROM u WHERE w > 3) FROM a WHERE k IS DISTINCT FROM 2",
+        "FROM u SELECT (w) WHERE w > 3",
+        "SELECT NULL::TIMESTAMP WITH TIME ZONE IS NULL, count(*) FROM u",
+    ],
+)
+def test_a_query_that_begins_with_from_may_have_other_clauses(cluster, tables, query):
+    tables.check(cluster, query)
+
+
+def test_group_by_all_does_not_depend_on_where_the_aggregate_or_a_star_stands(cluster, tables):
+    tables.check(cluster, "SELECT 'none' FROM t WHERE id < 0 GROUP BY ALL ORDER BY count(*)")
+    for items in ["*, count(*)", "k"]:
+        query = f"SELECT {items}, rank() OVER (ORDER BY k) FROM (SELECT k FROM t) GROUP BY "
+        tables.check(cluster, query + "ALL", reference=query + "k")
+
+
 def test_order_by_all_sees_the_column_of_an_unnest(cluster, tables):
     tables.check(cluster, "SELECT * FROM unnest([3, 1, 2]) ORDER BY ALL", ordered=True)
 
 
 @cases(
     "query, words",
-    fields_in_a_join=("FROM (SELECT v AS w, unnest(u) FROM t) NATURAL JOIN u", "unnested struct"),
-    fields_with_an_alias=("FROM (SELECT v AS w, unnest(u) AS z FROM t) NATURAL JOIN u", "unnested struct"),
-    fields_in_a_union=("SELECT unnest(u) FROM t UNION BY NAME FROM u", "unnested struct"),
-    fields_in_a_view=("CREATE VIEW flat AS SELECT unnest(u), id FROM t; SELECT id FROM flat", "unnested struct"),
+    fields_of_an_outer_row=("FROM t, LATERAL (SELECT unnest(u))", "unnested struct"),
+    fields_before_a_position=("SELECT unnest({'k': k, 'v': sum(v)}), k FROM t GROUP BY k ORDER BY 2", "unnested struct"),
     numbered_names=("FROM (SELECT t.k, o.k FROM t, u o) NATURAL JOIN (SELECT k, w AS k FROM u)", "in one sign"),
     nothing_shared=("FROM (SELECT v FROM t) NATURAL JOIN u", "share no column"),
     case_in_a_join=("""FROM (SELECT id AS "Id", k FROM t) NATURAL JOIN u""", "differ in case"),
@@ -687,6 +771,11 @@ def test_a_rollup_may_repeat_a_key_or_join_two(cluster, tables, keys):
     tables.check(cluster, f"SELECT k, user, grouping(k), count(*) FROM t GROUP BY {keys}")
 
 
+@pytest.mark.parametrize("sets", ["ROLLUP", "CUBE", "GROUPING SETS"])
+def test_a_key_of_a_rollup_may_begin_with_a_bracket(cluster, tables, sets):
+    tables.check(cluster, f"SELECT (k + 1) * 2, user, count(*) FROM t GROUP BY {sets} ((k + 1) * 2, (user, k), (v)::TEXT)")
+
+
 def test_group_by_all_takes_no_window_and_sees_an_aggregate_in_having(cluster, tables):
     assert answer(cluster, "SELECT 'none' FROM range(0) GROUP BY ALL HAVING count(*) = 0") == ["none"]
     query = "SELECT k, sum(v), rank() OVER (ORDER BY k) FROM t GROUP BY "
@@ -726,7 +815,8 @@ def test_except_compares_both_of_two_namesakes(cluster):
 
 
 def test_a_position_never_counts_an_unnested_struct_as_one_column(cluster, tables):
-    assert "unnest on struct" in refusal(cluster, tables.declarations + "SELECT unnest(u), v FROM t ORDER BY 2")
+    for keys in ["2, 3", "3", "ALL"]:
+        tables.check(cluster, f"SELECT unnest({{'a': k, 'b': user}}), v FROM t ORDER BY {keys}", ordered=True)
     query = "SELECT unnest(l) AS item, count(*) FROM t WHERE id < 2 GROUP BY 1 ORDER BY 2 DESC LIMIT 1"
     assert answer(cluster, tables.declarations + query) == ["1,2"]
 
@@ -755,10 +845,22 @@ def test_the_names_that_planning_adds_are_not_shown(cluster, tables):
         "SELECT id, row_number() OVER () FROM (FROM t ORDER BY v DESC) LIMIT 3",
         "SELECT k, list(id) FROM (FROM t ORDER BY v) GROUP BY ROLLUP (k)",
         "SELECT id, first_value(id) OVER (PARTITION BY k), sum(id) OVER (PARTITION BY k) FROM (FROM t ORDER BY v)",
+        "SELECT k, list(id), grouping(k) FROM (FROM t ORDER BY v) GROUP BY CUBE (k)",
+        "SELECT k, any_value(nullif(id, 13)) FROM (FROM t ORDER BY v DESC) GROUP BY k",
+        "SELECT id, any_value(id) FILTER (WHERE id < 13) OVER (PARTITION BY k) FROM (FROM t ORDER BY v DESC)",
+        "SELECT id, any_value(nullif(id, 0)) OVER (PARTITION BY k ORDER BY v) FROM t",
+        "SELECT id, sum(id) OVER (ORDER BY (SELECT NULL) ROWS UNBOUNDED PRECEDING) FROM (FROM t ORDER BY v)",
+        "SELECT id, first_value(id) OVER (ORDER BY 1), last_value(id) OVER (ORDER BY 1) FROM (FROM t ORDER BY v DESC)",
     ],
 )
 def test_what_depends_on_the_order_of_its_rows_gets_that_of_a_sorted_subquery(cluster, tables, query):
     tables.check(cluster, query, task_bytes=1000)
+
+
+@pytest.mark.xfail(reason="a window's key is split at random among rows that tie", strict=True)
+def test_the_items_of_a_list_are_numbered_in_their_order_however_many_they_are(cluster, tables):
+    query = "SELECT item, row_number() OVER () FROM unnest(range(5000)) items (item)"
+    tables.check(cluster, query, task_bytes=500)
 
 
 SORTED = "(FROM t ORDER BY v DESC) s"

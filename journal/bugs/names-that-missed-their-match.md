@@ -14,6 +14,7 @@ passed over, also where the user can only have meant one.
 whose name DataFusion would misread or refuse is given another. Between two selected namesakes the input decides. The other
 near misses are refused. So is the `unnest` of a struct in such a place, since only types tell its columns. Refusing just the
 `NATURAL JOIN` over it was not enough: an alias hid it, and its fields were also missed by subqueries and by positions.
+Most such structs [are now written out](an-unnested-struct-was-refused.md).
 
 **Cost.** Those refusals, and that of a `NATURAL JOIN` without a shared column. Selected through a subquery or a view, `sum(v)` is
 now named `sum(v)` and not `sum(t.v)`, also in the table that a COPY writes. The column of `FROM unnest(...)` is named `unnest`.

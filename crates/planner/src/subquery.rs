@@ -230,8 +230,10 @@ impl Planner<'_> {
                 }
             }
             let (round, count) = self.materialize(added).await?;
+            // As in other engines, the repeated part runs once even if it starts from no rows. An aggregate then gives one.
+            let may_end = all.is_some();
             let so_far = all.map_or(Ok(round.clone()), |all| all.union(round.clone()))?;
-            if count == 0 && self.is_empty(&round, "check the end").await? {
+            if may_end && count == 0 && self.is_empty(&round, "check the end").await? {
                 return Ok(so_far);
             }
             all = Some(match plan.is_distinct && so_far.groups.len() >= MAX_ROUNDS_APART {

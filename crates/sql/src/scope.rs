@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::{TableFunctionArgs, cte_worktable::CteWorkTable, view::ViewTable};
@@ -23,7 +23,7 @@ use datafusion::logical_expr::{
 use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::{ParserOptions, SqlToRel, object_name_to_table_reference};
 use datafusion::sql::resolve::resolve_table_references;
-use datafusion::sql::sqlparser::ast::ObjectName;
+use datafusion::sql::sqlparser::ast::{ObjectName, Query, Statement as Sql};
 use futures::FutureExt;
 use futures::future::{join_all, ready};
 use itertools::Itertools;
@@ -52,7 +52,12 @@ pub struct Scope<'a> {
     labels: desugar::Labels,
     /// The column names of each view, by the position of its declaration. They are found when they are first needed.
     view_columns: Vec<OnceLock<Vec<String>>>,
+    /// What each `unnest` has been found to be, by the position of its statement and its number there.
+    unnested_fields: Mutex<BTreeMap<(usize, usize), FieldNames>>,
 }
+
+/// Only a struct has them.
+type FieldNames = Option<Vec<String>>;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Resolved {
@@ -105,7 +110,7 @@ impl<'a> Scope<'a> {
     pub fn new(catalog: &'a Script, script: &'a Script, state: &'a SessionState) -> Self {
         let declarations: Vec<_> = catalog.declarations.iter().chain(&script.declarations).collect();
         let view_columns = vec![OnceLock::new(); declarations.len()];
-        Scope { state, catalog, script, declarations, labels: Default::default(), view_columns }
+        Scope { state, catalog, script, declarations, labels: Default::default(), view_columns, unnested_fields: Default::default() }
     }
 
     /// Pins what the script's query reaches.
@@ -321,22 +326,7 @@ impl StatementScope<'_> {
     /// Returns the names of the statement's columns.
     fn rewrite(&self, statement: &mut Statement, labels: &desugar::Labels) -> DataFusionResult<Vec<String>> {
         self.scope.macros_for(self.visible).expand(statement)?;
-        desugar::rewrite(statement, &|table| self.column_names(table), labels)
-    }
-
-    /// The names of a table's or a view's columns. A view is not planned for this, since that would double the work at
-    /// each level of views.
-    fn column_names(&self, table: &ObjectName) -> DataFusionResult<Vec<String>> {
-        let name = object_name_to_table_reference(table.clone(), true)?;
-        let Some(Resolved::View(index)) = self.scope.resolve_name(&name, self.visible) else {
-            let schema = self.get_table_source(name).map(|table| table.schema());
-            return Ok(schema.iter().flat_map(|schema| schema.fields()).map(|field| field.name().clone()).collect());
-        };
-        if let Some(known) = self.scope.view_columns[index].get() {
-            return Ok(known.clone());
-        }
-        let names = self.in_view(index, |inside, view| inside.rewrite(&mut view.clone(), &Default::default()))?;
-        Ok(self.scope.view_columns[index].get_or_init(|| names).clone())
+        desugar::rewrite(statement, self, labels)
     }
 
     fn plan_view(&self, index: usize) -> DataFusionResult<LogicalPlan> {
@@ -382,6 +372,40 @@ impl StatementScope<'_> {
             listings.insert(name.clone(), Listing { name, is_view, schema });
         }
         listings.into_values().collect()
+    }
+}
+
+impl desugar::Declared for StatementScope<'_> {
+    /// A view is not planned for this, since that would double the work at each level of views.
+    fn column_names(&self, table: &ObjectName) -> DataFusionResult<Vec<String>> {
+        let name = object_name_to_table_reference(table.clone(), true)?;
+        let Some(Resolved::View(index)) = self.scope.resolve_name(&name, self.visible) else {
+            let schema = self.get_table_source(name).map(|table| table.schema());
+            return Ok(schema.iter().flat_map(|schema| schema.fields()).map(|field| field.name().clone()).collect());
+        };
+        if let Some(known) = self.scope.view_columns[index].get() {
+            return Ok(known.clone());
+        }
+        let names = self.in_view(index, |inside, view| inside.rewrite(&mut view.clone(), &Default::default()))?;
+        Ok(self.scope.view_columns[index].get_or_init(|| names).clone())
+    }
+
+    /// The answer is kept, since planning the views below again would double the work at each level.
+    fn field_names(&self, number: usize, query: Query) -> FieldNames {
+        let (key, known) = ((self.visible, number), || self.scope.unnested_fields.lock().expect("nothing panics with it"));
+        if let Some(names) = known().get(&key) {
+            return names.clone();
+        }
+        let planner = SqlToRel::new_with_options(self, ParserOptions::from(&self.options().sql_parser));
+        let plan = planner.sql_statement_to_plan(Sql::Query(query.into())).ok();
+        let names = match plan.as_ref().map(|plan| &plan.schema().fields()[..]) {
+            Some([column]) if let DataType::Struct(fields) = column.data_type() => {
+                Some(fields.iter().map(|field| field.name().clone()).collect())
+            }
+            _ => None,
+        };
+        known().insert(key, names.clone());
+        names
     }
 }
 

@@ -206,7 +206,7 @@ fn refuse<T>() -> DataFusionResult<T> {
 }
 
 fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
-    let mut tokens = without_materialized(tokens);
+    let mut tokens = with_whole_keys(with_implied_selects(without_materialized(tokens)));
     // VALUE is no keyword here. Otherwise `sum(CASE value WHEN ...)` would be read as the pair of a key and a VALUE,
     // which no function here takes. Likewise, a column that is declared as `key` or `index` is not one of MySQL's indexes.
     let mut starts_item = false;
@@ -329,6 +329,77 @@ fn without_materialized(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
         if token.token == Token::RParen && open_brackets.pop() == Some(true) {
             kept.extend(tokens_of(&format!("AS {MATERIALIZED})")));
         }
+    }
+    kept
+}
+
+/// The parser takes a bare `FROM t` for a query, but lets no WHERE or GROUP BY follow. So `SELECT *` is put before it.
+fn with_implied_selects(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    use Keyword::{ALL, AS, BY, DISTINCT, EXCEPT, FROM, INTERSECT, NAME, SELECT, UNION, WITH};
+    let keyword = |token: &Token| if let Token::Word(word) = token { word.keyword } else { Keyword::NoKeyword };
+    let (places, words): (Vec<usize>, Vec<&Token>) =
+        tokens.iter().map(|it| &it.token).enumerate().filter(|(_, it)| !matches!(it, Token::Whitespace(_))).unzip();
+    // The nearest of these keywords in the same brackets, going one way from a FROM.
+    let nearest = |words: &mut dyn Iterator<Item = &&Token>, opening: Token, closing: Token, wanted: &[Keyword]| {
+        let depths = words.scan(0_usize, |depth, &word| {
+            *depth = (*depth + usize::from(*word == opening)).checked_sub(usize::from(*word == closing))?;
+            Some((*depth, keyword(word)))
+        });
+        depths.filter(|(depth, _)| *depth == 0).map(|(_, word)| word).find(|word| wanted.contains(word))
+    };
+    let lacks_select = |at: usize| {
+        let back = |steps: usize| at.checked_sub(steps).map_or(&Token::EOF, |at| words[at]);
+        let starts_query = match (keyword(back(2)), keyword(back(1))) {
+            _ if at == 0 || *back(1) == Token::LParen => true,
+            _ if *back(2) == Token::Period => false,
+            _ if *back(1) == Token::RParen => {
+                let follows = |wanted| nearest(&mut words[..at].iter().rev(), Token::RParen, Token::LParen, wanted).is_some();
+                !follows(&[SELECT, FROM]) && follows(&[WITH])
+            }
+            (AS, _) => false,
+            (_, AS | UNION | EXCEPT | INTERSECT) | (UNION | EXCEPT | INTERSECT, ALL | DISTINCT) => true,
+            (BY, NAME) => matches!(keyword(back(3)), UNION | ALL | DISTINCT),
+            _ => false,
+        };
+        let ends = [SELECT, UNION, EXCEPT, INTERSECT];
+        starts_query && nearest(&mut words[at..].iter(), Token::LParen, Token::RParen, &ends) != Some(SELECT)
+    };
+    let starts = (0..words.len()).filter(|&at| keyword(words[at]) == FROM && lacks_select(at));
+    let (starts, select) = (starts.map(|at| places[at]).collect_vec(), tokens_of("SELECT *"));
+    let implied = |place| if starts.binary_search(&place).is_ok() { select.clone() } else { Vec::new() };
+    tokens.iter().enumerate().flat_map(|(place, token)| implied(place).into_iter().chain([token.clone()])).collect()
+}
+
+/// In `ROLLUP ((n / 10) * 10)` the parser takes the first bracket for that of a list of keys. So such a key is made one.
+fn with_whole_keys(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    // For each open bracket that holds the keys of sets, where its latest key starts.
+    let (mut kept, mut open_brackets) = (Vec::<TokenWithSpan>::new(), Vec::<Option<usize>>::new());
+    let is_shown = |token: &&TokenWithSpan| !matches!(token.token, Token::Whitespace(_));
+    for token in tokens {
+        if let (Token::Comma | Token::RParen, Some(Some(start))) = (&token.token, open_brackets.last_mut()) {
+            let mut depth = 0;
+            let mut key = kept[*start..].iter().filter(is_shown).peekable();
+            let has_bracket = key.peek().is_some_and(|first| first.token == Token::LParen);
+            let _closing = key.find(|it| {
+                depth += i32::from(it.token == Token::LParen) - i32::from(it.token == Token::RParen);
+                depth == 0
+            });
+            if has_bracket && key.next().is_some() {
+                kept.insert(*start, TokenWithSpan::wrap(Token::LParen));
+                kept.push(TokenWithSpan::wrap(Token::RParen));
+            }
+            *start = kept.len() + 1;
+        }
+        match token.token {
+            Token::LParen | Token::LBracket | Token::LBrace => {
+                let holds_keys = matches!(kept.iter().rfind(is_shown).map(|it| &it.token), Some(Token::Word(word))
+                    if matches!(word.keyword, Keyword::ROLLUP | Keyword::CUBE | Keyword::SETS));
+                open_brackets.push((holds_keys && token.token == Token::LParen).then_some(kept.len() + 1));
+            }
+            Token::RParen | Token::RBracket | Token::RBrace => drop(open_brackets.pop()),
+            _ => {}
+        }
+        kept.push(token);
     }
     kept
 }

@@ -1,40 +1,47 @@
 //! Binds every name in a query to its table, so that DataFusion has none to look for.
 //!
 //! Its own search takes `orders` for `archive.orders`, and goes on to an outer query if a name is ambiguous. Here each
-//! column is written as `table.column`, and tables that could be confused get aliases that differ. No types are needed,
-//! and a name that is not found is left for planning to report.
+//! column is written as `table.column`, and tables that could be confused get aliases that differ. Only an `unnest`
+//! needs a type, and a name that is not found is left for planning to report.
 
 use std::collections::HashSet;
 
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
-    CastKind, Distinct, Expr, Ident, JoinConstraint, ObjectName, ObjectNamePart, OrderBy, Query, Select, SelectItem,
+    CastKind, Cte, Distinct, Expr, Ident, JoinConstraint, ObjectName, ObjectNamePart, OrderBy, Query, Select, SelectItem,
     SelectItemQualifiedWildcardKind as Qualifier, SetExpr, SetOperator, TableAlias, TableAliasColumnDef, TableFactor,
     TableWithJoins, VisitMut,
 };
 use itertools::Itertools;
 
-use super::sight::{Level, Sight, Table};
+use super::sight::{Level, Sight, Table, field};
 use crate::fixes::duplicate_names::{self, Branch, Item};
 use crate::fixes::using_joins::{self, Sides};
 use crate::fixes::{group_by_keys, order_by_names, star_options, unnamed_subqueries, unnested_structs};
 use crate::syntax::{
-    Naming, Output, column_name, each_own_expression, identifier, is_by_name, last_name, normalized, position,
+    Naming, Output, column_name, each_own_expression, identifier, is_by_name, last_name, normalized,
     query_of, select_from, text_of, unbracketed, with_subquery,
 };
 
-/// The columns of a table or view. An unknown one has none.
-pub type Declared<'a> = &'a dyn Fn(&ObjectName) -> Result<Vec<String>>;
+/// What binding must be told about a statement's tables and views.
+pub trait Declared {
+    /// An unknown table has no columns.
+    fn column_names(&self, table: &ObjectName) -> Result<Vec<String>>;
+
+    /// The fields of the query's column, if it can be planned and that is a struct. The query stands for the `unnest`
+    /// that has this `number` in the statement.
+    fn field_names(&self, number: usize, query: Query) -> Option<Vec<String>>;
+}
 
 /// Returns the names of the query's columns. They are only shown if it `is_result`.
 ///
 /// A table may share its name with one further out, unless a subquery reads that one, which a first walk finds out. To
 /// rename every such table would hide from the stage planner that two parts of a query are the same.
-pub fn resolve(query: &mut Query, declared: Declared, is_result: bool) -> Result<Vec<String>> {
+pub fn resolve(query: &mut Query, declared: &dyn Declared, is_result: bool) -> Result<Vec<String>> {
     let walk = |query: &mut Query, reserved, hidden| {
         let mut walk =
-            Walk { declared, named: Vec::new(), sight: Sight::default(), reserved, hidden, renamed: 0, is_result };
+            Walk { declared, named: Vec::new(), sight: Sight::default(), reserved, hidden, renamed: 0, unnests: 0, is_result };
         walk.query(query, None, Branch::Alone).map(|columns| (columns, walk.sight))
     };
     let (_, seen) = walk(&mut query.clone(), HashSet::new(), HashSet::new())?;
@@ -42,7 +49,7 @@ pub fn resolve(query: &mut Query, declared: Declared, is_result: bool) -> Result
 }
 
 struct Walk<'a> {
-    declared: Declared<'a>,
+    declared: &'a dyn Declared,
     /// The WITH queries in sight.
     named: Vec<Named>,
     sight: Sight,
@@ -52,30 +59,35 @@ struct Walk<'a> {
     hidden: HashSet<Ident>,
     /// How many tables have been given another alias.
     renamed: usize,
+    /// How many calls of `unnest` have been looked at.
+    unnests: usize,
     /// Whether the names of the columns are only shown. Otherwise a query may look for them.
     is_result: bool,
 }
 
 struct Named {
     name: String,
-    /// What DataFusion calls it.
-    given: Ident,
     columns: Vec<String>,
+    /// With its names bound, and under the name that DataFusion is given. Inside a recursion, this is only its first branch.
+    definition: Cte,
 }
 
 impl Walk<'_> {
     /// Returns the names of the query's columns. If it is recursive, its name is `itself`, which is defined after its
     /// first branch.
-    fn query(&mut self, query: &mut Query, itself: Option<&TableAlias>, branch: Branch) -> Result<Vec<String>> {
+    fn query(&mut self, query: &mut Query, itself: Option<&Cte>, branch: Branch) -> Result<Vec<String>> {
         let outside = self.named.len();
         if let Some(with) = &mut query.with {
             if let Some(name) = with.cte_tables.iter().map(|it| normalized(&it.alias.name)).duplicates().next() {
                 return plan_err!("this WITH has two queries named {name}");
             }
             for named in &mut with.cte_tables {
-                let itself = with.recursive.then_some(&named.alias);
-                let columns = self.as_table(Some(&named.alias), |walk| walk.query(&mut named.query, itself, branch))?;
-                named.alias.name = self.define(&named.alias, columns);
+                let itself = with.recursive.then(|| named.clone());
+                let columns = self.as_table(Some(&named.alias), |walk| walk.query(&mut named.query, itself.as_ref(), branch))?;
+                name_the_rest(&mut named.alias, &columns);
+                // In brackets, DataFusion takes a query for no recursion, whichever WITH it is later put in.
+                let query = if with.recursive { named.query.clone() } else { query_of(SetExpr::Query(named.query.clone())).into() };
+                named.alias.name = self.define(Cte { query, ..named.clone() }, columns);
             }
         }
         let columns = match &mut *query.body {
@@ -85,6 +97,7 @@ impl Walk<'_> {
                 let positions = keys.iter().map(|key| order_by_names::position_in_branch(&key.expr, body)).collect();
                 let columns = self.body(body, itself, branch)?;
                 order_by_names::keep_to_result(keys, positions, &columns)?;
+                order_by_names::spell_out_all(&mut query.order_by, columns.len());
                 self.expressions(&mut query.order_by, &mut Level { aliases: columns.clone(), ..Level::default() })?;
                 columns
             }
@@ -103,18 +116,21 @@ impl Walk<'_> {
     }
 
     /// Returns the name that DataFusion is given. It lets no WITH query hide another, and reads a name's text again as SQL.
-    fn define(&mut self, alias: &TableAlias, columns: Vec<String>) -> Ident {
+    fn define(&mut self, mut definition: Cte, columns: Vec<String>) -> Ident {
+        let alias = &mut definition.alias;
         let name = normalized(&alias.name);
         let plain = name.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "_");
         let numbered = (1..).map(|number| unnamed_subqueries::made_unique(&plain, number));
         let mut free = (plain == name).then(|| name.clone()).into_iter().chain(numbered);
-        let given = free.find(|it| self.named.iter().all(|known| known.given.value != *it)).expect("one is free");
+        let given = free.find(|it| self.named.iter().all(|known| known.definition.alias.name.value != *it)).expect("one is free");
         let given = Ident::with_span(alias.name.span, given);
-        self.named.push(Named { name, given: given.clone(), columns: renamed(columns, Some(alias)) });
+        alias.name = given.clone();
+        name_the_rest(alias, &columns);
+        self.named.push(Named { name, columns: renamed(columns, Some(alias)), definition });
         given
     }
 
-    fn body(&mut self, body: &mut SetExpr, itself: Option<&TableAlias>, branch: Branch) -> Result<Vec<String>> {
+    fn body(&mut self, body: &mut SetExpr, itself: Option<&Cte>, branch: Branch) -> Result<Vec<String>> {
         match body {
             SetExpr::Select(select) => self.select(select, &mut None, branch),
             SetExpr::Query(query) => self.query(query, None, branch),
@@ -122,8 +138,8 @@ impl Walk<'_> {
                 let (is_by_name, was_result) = (is_by_name(set_quantifier), self.is_result);
                 self.is_result &= !is_by_name;
                 let mut columns = self.body(left, None, branch.max(Branch::Naming))?;
-                if let (Some(alias), SetOperator::Union) = (itself, *op) {
-                    self.define(alias, columns.clone());
+                if let (Some(itself), SetOperator::Union) = (itself, *op) {
+                    self.define(Cte { query: query_of((**left).clone()).into(), ..itself.clone() }, columns.clone());
                 }
                 let second =
                     self.body(right, None, if is_by_name { branch.max(Branch::Naming) } else { Branch::Later })?;
@@ -161,9 +177,10 @@ impl Walk<'_> {
         select.from.iter_mut().try_for_each(|tables| self.joins(tables, &mut sides))?;
         let mut level = sides.level(0);
         let items = self.items(std::mem::take(&mut select.projection), &sides, &mut level)?;
+        let items = items.into_iter().flat_map(|item| self.write_out_struct(item, &select.from)).collect();
         let mut items = duplicate_names::write_out_later_stars(items, &sides, branch);
         self.expressions(&mut select.selection, &mut level)?;
-        group_by_keys::spell_out_all(select, &mut items);
+        group_by_keys::spell_out_all(select, &items, &sides);
         let outputs = duplicate_names::name_items(&mut items, &sides, branch, order.is_some(), self.is_result);
         select.projection = items.into_iter().map(|item| item.syntax).collect();
 
@@ -189,10 +206,10 @@ impl Walk<'_> {
 
         let moved = self.sort_keys(select, order, &outputs, &mut level)?;
         duplicate_names::tell_apart(select, order, &level);
-        if !self.is_result {
+        if !self.is_result || order.is_some() {
             unnested_structs::mark(&mut select.projection);
         }
-        order_by_names::hide(select, moved)?;
+        order_by_names::hide(select, order, moved)?;
         let name = |it: Output| if it.naming == Naming::Text { it.name.to_lowercase() } else { it.name };
         Ok(outputs.into_iter().map(name).collect())
     }
@@ -228,17 +245,29 @@ impl Walk<'_> {
         Ok(items)
     }
 
-    /// Binds ORDER BY and DISTINCT ON. Returns the names of the keys that have been moved into the SELECT list.
+    /// The `unnest` of a struct is an item for each field. Any other item stays as it is.
+    fn write_out_struct(&mut self, item: Item, from: &[TableWithJoins]) -> Vec<Item> {
+        let Some(value) = unnested_structs::argument_of(&item.syntax) else { return vec![item] };
+        let named = self.named.iter().map(|known| known.definition.clone()).collect();
+        self.unnests += 1;
+        let query = unnested_structs::query_for_type(&value, from, named);
+        let Some(names) = self.declared.field_names(self.unnests, query) else { return vec![item] };
+        let select = |name: String| {
+            let value = Expr::CompoundFieldAccess { root: value.clone().into(), access_chain: vec![field(&name)] };
+            Item { syntax: SelectItem::UnnamedExpr(value), text: name.clone(), column: Some(name), varies: item.varies }
+        };
+        names.into_iter().map(select).collect()
+    }
+
+    /// Binds ORDER BY and DISTINCT ON. Returns the keys that have been moved into the SELECT list.
     fn sort_keys(
         &mut self,
         select: &mut Select,
         order: &mut Option<OrderBy>,
         outputs: &[Output],
         level: &mut Level,
-    ) -> Result<Vec<String>> {
-        order_by_names::spell_out_all(order, outputs);
-        let positions = order_by_names::keys(order).iter().filter_map(|key| position(&key.expr));
-        order_by_names::keep_positions(positions, select, outputs);
+    ) -> Result<order_by_names::Moved> {
+        order_by_names::spell_out_all(order, outputs.len());
         let keys = order_by_names::keys(order).iter_mut().map(|key| &mut key.expr);
         if let Some(Distinct::On(distinct)) = &mut select.distinct {
             for key in keys.chain(distinct) {
@@ -249,7 +278,7 @@ impl Walk<'_> {
                     }
                 }
             }
-            return Ok(Vec::new());
+            return Ok(order_by_names::lead_with_distinct_keys(select, order));
         }
         let mut computed = Vec::new();
         for key in keys {
@@ -283,7 +312,7 @@ impl Walk<'_> {
 
     /// Returns its position among the `sides`, or that of the first table in its brackets.
     fn table(&mut self, table: &mut TableFactor, sides: &mut Sides) -> Result<usize> {
-        let position = sides.count();
+        let (position, mut synonyms) = (sides.count(), Vec::new());
         let (columns, alias, reference) = match table {
             TableFactor::NestedJoin { table_with_joins, .. } => {
                 return self.joins(table_with_joins, sides).map(|()| position);
@@ -293,18 +322,22 @@ impl Walk<'_> {
                 let reference = alias.is_none().then_some(reference);
                 let named = self.named.iter().rfind(|known| name.0.len() == 1 && known.name == last_name(name));
                 match named {
-                    Some(Named { name: own, given, columns }) => {
+                    Some(Named { name: own, columns, definition }) => {
+                        let given = &definition.alias.name;
                         if given.value != *own {
                             *name = given.clone().into();
                             alias.get_or_insert_with(|| table_alias(own));
                         }
                         (columns.clone(), alias, reference)
                     }
-                    None => ((self.declared)(name)?, alias, reference),
+                    None => (self.declared.column_names(name)?, alias, reference),
                 }
             }
-            // These are `range` and `generate_series`.
-            TableFactor::Table { alias, .. } | TableFactor::Function { alias, .. } => {
+            // These are `range` and `generate_series`. DuckDB names the column for the function, and PostgreSQL for the alias.
+            TableFactor::Table { name, alias, .. } | TableFactor::Function { name, alias, .. } => {
+                if alias.as_ref().is_none_or(|it| it.columns.is_empty()) {
+                    synonyms.extend(alias.iter().map(|it| normalized(&it.name)).chain([last_name(name)]));
+                }
                 (vec!["value".into()], alias, None)
             }
             TableFactor::Derived { subquery, lateral, alias, .. } => {
@@ -327,6 +360,7 @@ impl Walk<'_> {
             }
             _ => return Ok(position),
         };
+        alias.iter_mut().for_each(|alias| name_the_rest(alias, &columns));
         let columns = renamed(columns, alias.as_ref());
         let name = match (&alias, &reference) {
             (Some(alias), _) => normalized(&alias.name),
@@ -345,7 +379,7 @@ impl Walk<'_> {
             let columns = alias.take().map(|alias| alias.columns).unwrap_or_default();
             *alias = Some(TableAlias { name: given.clone(), columns, ..table_alias(&name) });
         }
-        sides.add(Table { name, reference, alias: given, columns });
+        sides.add(Table { name, reference, alias: given, columns, synonyms });
         Ok(position)
     }
 
@@ -395,6 +429,16 @@ fn plain_text(expr: &Expr) -> String {
 
 fn table_alias(name: &str) -> TableAlias {
     TableAlias { explicit: true, name: identifier(name), columns: Vec::new(), at: None }
+}
+
+/// An alias may name only the first columns, and DataFusion wants a name for each.
+fn name_the_rest(alias: &mut TableAlias, columns: &[String]) {
+    let named = alias.columns.len();
+    if named > 0 {
+        let all = alias.columns.iter().map(|column| normalized(&column.name)).chain(columns.iter().skip(named).cloned());
+        let rest = renamed(all.collect(), None).into_iter().skip(named);
+        alias.columns.extend(rest.map(|name| TableAliasColumnDef { name: identifier(&name), data_type: None }));
+    }
 }
 
 /// The columns of a table in a FROM. DataFusion calls the second `k` of a subquery `k:1`.

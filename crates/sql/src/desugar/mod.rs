@@ -15,6 +15,7 @@ use datafusion::sql::sqlparser::ast::{
     Expr, OrderBy, Query, Select, SetExpr, Statement as Sql, TableFactor, ViewColumnDef, VisitMut, VisitorMut,
 };
 use itertools::Itertools;
+pub use columns::Declared;
 pub use random_labels::Labels;
 pub use sight::{FieldOrOuterColumn, Level, Table, gather_name};
 
@@ -26,7 +27,7 @@ use crate::fixes::{
 use crate::syntax::{each_expression, identifier, name_of_call, normalized, plain_arguments};
 
 /// Returns the names of the columns of a query or a view.
-pub fn rewrite(statement: &mut Statement, declared: columns::Declared, labels: &Labels) -> Result<Vec<String>> {
+pub fn rewrite(statement: &mut Statement, declared: &dyn Declared, labels: &Labels) -> Result<Vec<String>> {
     let Statement::Statement(sql) = statement else { return Ok(Vec::new()) };
     each_expression(sql, operator_precedence::correct);
     each_expression(sql, sight::gather_name);

@@ -23,6 +23,8 @@ pub struct Table {
     /// What DataFusion calls it.
     pub alias: Ident,
     pub columns: Vec<String>,
+    /// Other names for its first column, which hold where no column has them.
+    pub synonyms: Vec<String>,
 }
 
 impl Table {
@@ -196,7 +198,7 @@ impl ExprPlanner for FieldOrOuterColumn {
     }
 }
 
-fn field(name: &str) -> AccessExpr {
+pub fn field(name: &str) -> AccessExpr {
     AccessExpr::Dot(Expr::value(Value::SingleQuotedString(name.into())))
 }
 

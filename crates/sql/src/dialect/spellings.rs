@@ -80,21 +80,13 @@ fn fetch_as_limit(query: &mut Query) {
 }
 
 fn order_by_all(query: &mut Query) {
-    if let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by)
-        && let OrderByKind::Expressions(keys) = &mut order.kind
+    if let Some(order) = &mut query.order_by
+        && let OrderByKind::Expressions(keys) = &order.kind
         && let [key @ OrderByExpr { expr: Expr::Identifier(name), .. }] = &keys[..]
         && name.quote_style.is_none()
         && name.value.eq_ignore_ascii_case("all")
     {
-        let is_one_column =
-            |item: &SelectItem| matches!(item, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. });
-        if select.projection.iter().all(is_one_column) {
-            *keys = (1..=select.projection.len())
-                .map(|position| OrderByExpr { expr: number(position), ..key.clone() })
-                .collect();
-        } else {
-            order.kind = OrderByKind::All(key.options);
-        }
+        order.kind = OrderByKind::All(key.options);
     }
 }
 
@@ -333,8 +325,17 @@ fn in_call(call: &mut Function) -> Option<Expr> {
     {
         return None;
     }
-    // DataFusion's `any_value` ignores an ORDER BY.
-    if name == "any_value" && matches!(&call.args, FunctionArguments::List(list) if !list.clauses.is_empty()) {
+    // DataFusion's `any_value` ignores an ORDER BY, and a window's too. As a window, `first_value` takes no FILTER.
+    if name == "any_value"
+        && let FunctionArguments::List(list) = &mut call.args
+        && (!list.clauses.is_empty() || call.over.is_some())
+    {
+        list.duplicate_treatment = None;
+        if let (Some(_), [value]) = (&call.over, &mut plain_arguments(&mut call.args)[..])
+            && let Some(mut filter) = call.filter.take()
+        {
+            **value = fill("CASE WHEN $1 THEN $2 END", [&mut *filter, value]);
+        }
         call.name = ObjectName::from(Ident::with_span(span, "first_value"));
         call.null_treatment.get_or_insert(NullTreatment::IgnoreNulls);
         return None;

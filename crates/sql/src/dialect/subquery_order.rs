@@ -8,9 +8,11 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::functions_aggregate::first_last::first_value_udaf;
+use datafusion::logical_expr::expr::NullTreatment;
 use datafusion::logical_expr::{
     Distinct, Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr, Union, WindowFrame,
-    WindowFrameUnits, WindowFunctionDefinition, lit,
+    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, lit,
 };
 use datafusion::optimizer::OptimizerConfig;
 
@@ -39,11 +41,19 @@ pub fn hand_to_calls(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<
     let Some((rows, order)) = with_keys(input, config)? else { return Ok(Transformed::no(node)) };
     let (schema, rows) = (node.schema().clone(), LogicalPlanBuilder::new(rows));
     let node = rewrite_expressions(node, |mut part, _| {
-        missing_order(&mut part).into_iter().for_each(|missing| missing.clone_from(&order));
+        let Some(missing) = missing_order(&mut part) else { return Ok(Transformed::no(part)) };
+        missing.clone_from(&order);
+        // DataFusion's `any_value` ignores an order.
+        if let Expr::AggregateFunction(call) = &mut part
+            && call.func.name() == "any_value"
+        {
+            (call.func, call.params.null_treatment) = (first_value_udaf(), Some(NullTreatment::IgnoreNulls));
+        }
         Ok(Transformed::yes(part))
     })?;
     let ordered = match node.data {
-        LogicalPlan::Aggregate(step) => rows.aggregate(step.group_expr, step.aggr_expr)?,
+        // Its columns are the same, and no projection may ask for the hidden one that numbers its grouping sets.
+        LogicalPlan::Aggregate(step) => return rows.aggregate(step.group_expr, step.aggr_expr)?.build().map(Transformed::yes),
         // The calls of one step must have one order.
         LogicalPlan::Window(step) => step.window_expr.into_iter().try_fold(rows, |rows, call| rows.window([call]))?,
         LogicalPlan::Distinct(Distinct::On(step)) => {
@@ -77,23 +87,31 @@ pub fn sort_at_each_use(
 fn missing_order(part: &mut Expr) -> Option<&mut Vec<SortExpr>> {
     let depends = |name: &str| matches!(name, "array_agg" | "string_agg") || name.ends_with("_value");
     let order = match part {
-        Expr::AggregateFunction(call) if depends(call.func.name()) && call.func.name() != "any_value" => {
+        Expr::AggregateFunction(call) if depends(call.func.name()) => {
             (!call.params.distinct).then_some(&mut call.params.order_by)
         }
         Expr::WindowFunction(call) => {
             let (name, frame) = (call.fun.name(), &mut call.params.window_frame);
-            let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
             let counts_rows = matches!(name, "row_number" | "ntile" | "lag" | "lead");
-            // DataFusion gives a RANGE without an order a constant one, and users write `ORDER BY (SELECT NULL)`. The whole
-            // partition is the same in any unit.
+            // DataFusion gives a RANGE without an order a constant one, and users write `ORDER BY (SELECT NULL)`. All rows
+            // are then peers, and a frame that takes in the peers is the whole partition.
             let is_constant = |key: &SortExpr| match &key.expr {
                 Expr::ScalarSubquery(value) => value.outer_ref_columns.is_empty(),
                 other => other.as_literal().is_some(),
             };
-            if (counts_rows || is_whole && depends(name)) && call.params.order_by.iter().all(is_constant) {
-                *frame = WindowFrame::new(None);
-                call.params.order_by.clear();
+            if call.params.order_by.iter().all(is_constant) {
+                let is_of_rows = frame.units == WindowFrameUnits::Rows;
+                let has_all_peers = [&frame.start_bound, &frame.end_bound]
+                    .iter()
+                    .all(|bound| bound.is_unbounded() || **bound == WindowFrameBound::CurrentRow);
+                if counts_rows || !is_of_rows && has_all_peers && depends(name) {
+                    *frame = WindowFrame::new(None);
+                }
+                if frame.units == WindowFrameUnits::Rows {
+                    call.params.order_by.clear();
+                }
             }
+            let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
             // Without an order all rows are peers, which a rank or a frame that is not of ROWS would show.
             let depends = match call.fun {
                 _ if counts_rows => true,

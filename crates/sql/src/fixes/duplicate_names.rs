@@ -22,7 +22,7 @@ use crate::syntax::{
     normalized, plain_arguments, position, take, unbracketed,
 };
 
-const UNNEST: &[&str] = &["unnest", "unnest_outer"];
+pub const UNNEST: &[&str] = &["unnest", "unnest_outer"];
 
 /// The part that a SELECT plays in a UNION, an INTERSECT or an EXCEPT.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -299,7 +299,7 @@ pub fn group_keys(select: &mut Select) -> Vec<Expr> {
         Ok(())
     });
     let (positions, names): (HashSet<_>, HashSet<_>) = keys.iter().map(|key| (position(key), bare_name(key))).unzip();
-    let mut may_be_any = matches!(select.group_by, GroupByExpr::All(_));
+    let mut may_be_any = false;
     for (item, position) in select.projection.iter().zip(1..) {
         let (expr, is_named) = match item {
             SelectItem::UnnamedExpr(expr) => (expr, false),

@@ -13,6 +13,7 @@ use itertools::Itertools;
 
 use super::duplicate_names::{Item, group_keys};
 use super::order_by_names;
+use super::using_joins::Sides;
 use crate::desugar::Level;
 use crate::syntax::{
     Naming, Output, bare_name, each_own_expression, has_part, identifier, is_draw, name_of_call, number, position,
@@ -125,21 +126,18 @@ pub fn is_aggregate(part: &Expr) -> bool {
     matches!(part, Expr::Function(call) if call.over.is_none() && AGGREGATES.contains(&name_of_call(call)))
 }
 
-/// DataFusion's own choice will do beside `*`, and without an aggregate.
-pub fn spell_out_all(select: &mut Select, items: &mut [Item]) {
+/// The keys are the columns that read the input, and have neither an aggregate nor a window.
+pub fn spell_out_all(select: &mut Select, items: &[Item], sides: &Sides) {
     let GroupByExpr::All(_) = select.group_by else { return };
-    let (mut positions, mut has_aggregate) =
-        (Vec::new(), select.having.iter_mut().any(|it| has_part(it, is_aggregate)));
-    for (item, position) in items.iter_mut().zip(1..) {
-        let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = &mut item.syntax else { return };
-        let aggregates = has_part(expr, is_aggregate);
-        has_aggregate |= aggregates;
-        let has_window = has_part(expr, |part| matches!(part, Expr::Function(call) if call.over.is_some()));
-        positions.extend((item.varies && !aggregates && !has_window).then(|| number(position)));
-    }
-    if has_aggregate {
-        select.group_by = GroupByExpr::Expressions(positions, Vec::new());
-    }
+    let is_late = |part: &Expr| is_aggregate(part) || matches!(part, Expr::Function(call) if call.over.is_some());
+    let are_keys = items.iter().flat_map(|item| match &item.syntax {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
+            vec![item.varies && !has_part(&mut expr.clone(), is_late)]
+        }
+        star => sides.outputs(star, None).iter_mut().map(|output| !has_part(&mut output.value, is_late)).collect(),
+    });
+    let positions = are_keys.positions(|is_key| is_key).map(|index| number(index + 1));
+    select.group_by = GroupByExpr::Expressions(positions.collect(), Vec::new());
 }
 
 #[test]

@@ -131,7 +131,8 @@ fn in_item(item: &SelectItem) -> Result<()> {
 
 pub fn in_table(table: &TableFactor) -> Result<()> {
     const SAMPLE: &str = "TABLESAMPLE is not supported; write WHERE random() < 0.01 for a hundredth of the rows";
-    const ORDINALITY: &str = "WITH ORDINALITY is not supported; number the rows with row_number()";
+    const ORDINALITY: &str = "WITH ORDINALITY is not supported; use row_number() OVER (ORDER BY value) for a series, \
+        and for a list select unnest(generate_series(1, cardinality(list))) beside unnest(list)";
     const FUNCTION: &str = "a table function takes no schema, SETTINGS or named arguments";
     let alias = match table {
         TableFactor::Table {

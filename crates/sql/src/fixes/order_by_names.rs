@@ -13,15 +13,16 @@
 
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByExpr, OrderByKind, Query, Select, SelectItem, SetExpr,
+    Distinct, Expr, Ident, OrderBy, OrderByExpr, OrderByKind, Query, Select, SelectItem, SetExpr,
 };
 use itertools::Itertools;
 
+use super::duplicate_names::UNNEST;
 use super::group_by_keys::is_aggregate;
 use crate::desugar::Level;
 use crate::syntax::{
-    Naming, Output, ambiguous, bare_name, column_name, each_own_expression, fill, has_part, has_subquery, identifier,
-    is_by_name, is_call_of, normalized, number, parser, position, query_of, take, text_of, unbracketed, with_subquery,
+    Naming, Output, ambiguous, bare_name, column_name, each_own_expression, has_part, has_subquery, identifier,
+    is_by_name, is_call_of, is_draw, normalized, number, parser, position, query_of, take, text_of, unbracketed, with_subquery,
 };
 
 pub fn keys(order: &mut Option<OrderBy>) -> &mut [OrderByExpr] {
@@ -31,15 +32,13 @@ pub fn keys(order: &mut Option<OrderBy>) -> &mut [OrderByExpr] {
     }
 }
 
-/// DataFusion would look up each column of a `*` again, by its name in lower case. An `unnest` may be several columns,
-/// and is left for it to refuse.
-pub fn spell_out_all(order: &mut Option<OrderBy>, outputs: &[Output]) {
+/// DataFusion would look up each column of a `*` again, by its name in lower case.
+pub fn spell_out_all(order: &mut Option<OrderBy>, columns: usize) {
     if let Some(OrderBy { kind, .. }) = order
         && let OrderByKind::All(options) = *kind
-        && !outputs.iter().any(|output| output.naming == Naming::Text && is_call_of(&output.value, &["unnest"]))
     {
         let key = |position| OrderByExpr { expr: number(position), options, with_fill: None };
-        *kind = OrderByKind::Expressions((1..=outputs.len()).map(key).collect());
+        *kind = OrderByKind::Expressions((1..=columns).map(key).collect());
     }
 }
 
@@ -48,16 +47,17 @@ pub fn output_named<'a>(key: &mut Expr, inputs: &Level, outputs: &'a [Output]) -
     if let Some(position) = position(key) {
         *key = number(position);
         return match outputs.get(position.wrapping_sub(1)) {
-            None if outputs.iter().all(|it| it.item.is_some() && !is_call_of(&it.value, &["unnest"])) => {
+            None if outputs.iter().all(|it| it.item.is_some()) => {
                 plan_err!("there is no item {position} in the SELECT list")
             }
             found => Ok(found),
         };
     }
     let Expr::Identifier(written) = unbracketed(key) else { return Ok(None) };
-    // The `Total` of `AS "Total" ... ORDER BY Total` is that alias, as in DuckDB, although it has no quotes.
     let has_alias = |name: &String| outputs.iter().any(|it| it.naming == Naming::Alias && it.name == *name);
-    let name = Some(&written.value).filter(|name| has_alias(name)).map_or_else(|| normalized(written), String::clone);
+    let is_input = inputs.inputs.contains_key(&normalized(written));
+    let aliases = outputs.iter().filter(|it| it.naming == Naming::Alias && !(it.is_field && is_input));
+    let name = in_any_case(written, &aliases.map(|it| &it.name).collect_vec())?;
     // As in DuckDB, an alias comes before a column of its name.
     let has_lost = |output: &Output| output.lost_alias.as_ref() == Some(&name);
     let is_hidden = |output: &Output| output.naming == Naming::Column && outputs.iter().any(has_lost);
@@ -77,21 +77,38 @@ pub fn output_named<'a>(key: &mut Expr, inputs: &Level, outputs: &'a [Output]) -
     named.unique_by(|output| &output.value).at_most_one().or_else(|_| ambiguous(&name))
 }
 
-/// The `unnest` of a struct is several columns, which DataFusion counts as one. It refuses that inside a call, so an
-/// `unnest` before one of the `positions` is put there. One that is a group's key must stay as it is, and is of a list.
-pub fn keep_positions(positions: impl Iterator<Item = usize>, select: &mut Select, outputs: &[Output]) {
-    if !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty()) {
-        return;
+/// As in DuckDB, the key of `AS "Total" ... ORDER BY total` is that alias. A key in quotes minds its case.
+fn in_any_case(written: &Ident, aliases: &[&String]) -> Result<String> {
+    let plain = normalized(written);
+    if let Some(exact) = [&written.value, &plain].into_iter().find(|name| aliases.contains(name)) {
+        return Ok(exact.clone());
     }
-    let last = positions.max().unwrap_or(1);
-    for output in outputs.iter().take(last.saturating_sub(1)).filter(|it| is_call_of(&it.value, &["unnest"])) {
-        if let Some(item) = output.item.map(|index| &mut select.projection[index])
-            && let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
-        {
-            let expr = fill("spelled_out($1)", [expr]);
-            *item = SelectItem::ExprWithAlias { expr, alias: identifier(&output.name) };
-        }
+    let alike = aliases.iter().filter(|alias| written.quote_style.is_none() && alias.to_lowercase() == plain);
+    match alike.unique().at_most_one() {
+        Ok(alias) => Ok(alias.map_or_else(|| plain.clone(), |alias| alias.to_string())),
+        Err(_) => ambiguous(&plain),
     }
+}
+
+/// DataFusion refuses a DISTINCT ON whose keys do not lead the ORDER BY. As in DuckDB, it keeps the first row of each
+/// key in that order. So its keys are put first, and the written order is left to the SELECT that [`hide`] adds.
+pub fn lead_with_distinct_keys(select: &mut Select, order: &mut Option<OrderBy>) -> Moved {
+    let (Some(Distinct::On(distinct)), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
+        (&select.distinct, &mut *order)
+    else {
+        return Moved::default();
+    };
+    let are_leading = keys.len() >= distinct.len()
+        && distinct.iter().zip(&*keys).all(|(own, key)| unbracketed(own) == unbracketed(&key.expr));
+    // A copy of a key would draw again.
+    if are_leading || keys.iter_mut().any(|key| has_part(&mut key.expr, is_draw)) {
+        return Moved::default();
+    }
+    let mut outer = keys.clone();
+    let leading = distinct.iter().map(|own| OrderByExpr { expr: own.clone(), options: Default::default(), with_fill: None });
+    keys.splice(..0, leading);
+    let names = select_keys(outer.iter_mut().map(|key| &mut key.expr), &mut select.projection);
+    Moved { names, outer_order: Some(OrderBy { kind: OrderByKind::Expressions(outer), interpolate: None }) }
 }
 
 /// Makes `key` something that DataFusion can take only for `output`.
@@ -130,38 +147,57 @@ pub fn write_out_aliases(key: &mut Expr, outputs: &[Output]) -> Result<()> {
     outcome
 }
 
-/// Takes the bound keys that are not outputs. Returns the names of the items that it adds, which are for [`hide`].
-pub fn move_keys(mut keys: Vec<&mut Expr>, items: &mut Vec<SelectItem>, outputs: &[Output]) -> Result<Vec<String>> {
+/// The sort keys that have been added to the SELECT list, for [`hide`].
+#[derive(Default)]
+pub struct Moved {
+    names: Vec<String>,
+    /// The order of the result, if the SELECT inside needs an ORDER BY of its own.
+    outer_order: Option<OrderBy>,
+}
+
+/// Takes the bound keys that are not outputs.
+pub fn move_keys(mut keys: Vec<&mut Expr>, items: &mut Vec<SelectItem>, outputs: &[Output]) -> Result<Moved> {
     let has_two_meanings = |part: &Expr| {
         let name = column_name(part).filter(|_| matches!(part, Expr::CompoundIdentifier(_)));
         outputs.iter().any(|output| output.naming == Naming::Alias && Some(&output.name) == name.as_ref())
     };
-    if !keys.iter_mut().any(|key| has_part(key, has_two_meanings) || has_subquery(key)) {
-        return Ok(Vec::new());
+    // DataFusion cannot carry a column that is not selected through an `unnest`.
+    let has_unnest = outputs.iter().any(|it| has_part(&mut it.value.clone(), |part| is_call_of(part, UNNEST)));
+    let is_lost = |part: &Expr| {
+        let is_selected = || outputs.iter().any(|it| it.value == *part && it.naming == Naming::Column);
+        has_unnest && matches!(part, Expr::CompoundIdentifier(_)) && !is_selected()
+    };
+    if !keys.iter_mut().any(|key| has_part(key, |part| has_two_meanings(part) || is_lost(part)) || has_subquery(key)) {
+        return Ok(Moved::default());
     }
-    let mut moved = Vec::new();
-    for key in keys {
-        write_out_aliases(key, outputs)?;
-        let alias = Ident::new(format!("__key_{}", moved.len()));
-        moved.push(alias.value.clone());
+    keys.iter_mut().try_for_each(|key| write_out_aliases(key, outputs))?;
+    Ok(Moved { names: select_keys(keys.into_iter(), items), outer_order: None })
+}
+
+/// Makes an item of each key, and leaves its name in its place. Returns those names.
+fn select_keys<'a>(keys: impl Iterator<Item = &'a mut Expr>, items: &mut Vec<SelectItem>) -> Vec<String> {
+    let select = |(number, key): (usize, &mut Expr)| {
+        let alias = Ident::new(format!("__key_{number}"));
         let expr = std::mem::replace(key, Expr::Identifier(alias.clone()));
-        items.push(SelectItem::ExprWithAlias { expr, alias });
-    }
-    Ok(moved)
+        items.push(SelectItem::ExprWithAlias { expr, alias: alias.clone() });
+        alias.value
+    };
+    keys.enumerate().map(select).collect()
 }
 
 /// Puts a SELECT around `select` that leaves out the `moved` keys.
-pub fn hide(select: &mut Select, moved: Vec<String>) -> Result<()> {
-    if moved.is_empty() {
+pub fn hide(select: &mut Select, order: &mut Option<OrderBy>, moved: Moved) -> Result<()> {
+    if moved.names.is_empty() {
         return Ok(());
     }
     if select.distinct == Some(Distinct::Distinct) {
         return plan_err!("after SELECT DISTINCT, ORDER BY can use only what is selected; sort in an outer query");
     }
-    let around = format!("SELECT * EXCLUDE ({}) FROM (SELECT 1)", moved.join(", "));
+    let around = format!("SELECT * EXCLUDE ({}) FROM (SELECT 1)", moved.names.join(", "));
     let around = parser(&around).parse_select().expect("a template is SQL");
     let inner = std::mem::replace(select, around.clone());
-    *select = with_subquery(around, query_of(SetExpr::Select(inner.into())));
+    let order_by = moved.outer_order.and_then(|outer| order.replace(outer));
+    *select = with_subquery(around, Query { order_by, ..query_of(SetExpr::Select(inner.into())) });
     Ok(())
 }
 
@@ -228,6 +264,9 @@ pub fn refuse_text<T>(key: &Expr) -> Result<T> {
 /// After a UNION there are only the result's columns. DataFusion would add any other to some of the branches.
 pub fn keep_to_result(keys: &mut [OrderByExpr], positions: Vec<Option<usize>>, columns: &[String]) -> Result<()> {
     for (OrderByExpr { expr: key, .. }, in_branch) in keys.iter_mut().zip(positions) {
+        if let Expr::Identifier(written) = key {
+            *written = Ident { span: written.span, ..identifier(&in_any_case(written, &columns.iter().collect_vec())?) };
+        }
         let is_unknown = |part: &Expr| match part {
             Expr::Identifier(name) => !columns.contains(&normalized(name)),
             Expr::CompoundIdentifier(names) => !columns.contains(&normalized(&names[0])),

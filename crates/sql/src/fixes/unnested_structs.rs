@@ -2,15 +2,38 @@
 //! around it would miss them by their names and miscount its columns, and only types can tell such an `unnest` from that of
 //! a list.
 //!
-//! So where a query's columns are looked for by name, the argument is marked, and planning refuses a struct there.
+//! So the argument is first planned alone, and the `unnest` of a struct is written out as its fields. That fails if it
+//! needs an outer row or a GROUP BY. Where columns are found by name or position, planning then refuses the struct by a mark.
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::ExprSchemable;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, SelectItem};
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Cte, Expr, Query, Select, SelectItem, SetExpr, TableWithJoins, With};
 
-use crate::syntax::{each_own_expression, is_call_of, number, plain_arguments, take};
+use crate::syntax::{
+    each_own_expression, has_part, is_call_of, is_draw, number, plain_arguments, query_of, select_from, take, unbracketed,
+};
+
+/// What the item unnests, if that may be a struct and may be copied for each field.
+pub fn argument_of(item: &SelectItem) -> Option<Expr> {
+    let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else { return None };
+    let mut call = match unbracketed(expr) {
+        whole @ Expr::Function(call) if is_call_of(whole, &["unnest"]) => call.clone(),
+        _ => return None,
+    };
+    let [argument] = &mut plain_arguments(&mut call.args)[..] else { return None };
+    (!has_part(argument, is_draw)).then(|| take(argument))
+}
+
+/// A query whose one column has the type of `value`. All the names in these parts must be bound.
+pub fn query_for_type(value: &Expr, from: &[TableWithJoins], named: Vec<Cte>) -> Query {
+    let projection = vec![SelectItem::UnnamedExpr(value.clone())];
+    let select = Select { projection, from: from.to_vec(), ..select_from("any_table") };
+    let with = With { with_token: AttachedToken::empty(), recursive: true, cte_tables: named };
+    Query { with: Some(with), ..query_of(SetExpr::Select(select.into())) }
+}
 
 /// The mark is an operator, since only an operator's planner is shown types and can leave nothing behind.
 const MARK: &str = "must be a list";
@@ -50,6 +73,6 @@ fn datafusion_has_this_bug() {
     crate::tests::assert_fixed(
         "SELECT k FROM (SELECT unnest(named_struct('k', 1)), 2 AS k) v",
         "2",
-        "error: unnested struct",
+        "1",
     );
 }
