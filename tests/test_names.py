@@ -656,6 +656,7 @@ def test_a_chain_of_views_that_unnest_is_not_planned_twice_at_each_level(cluster
     "query, expected",
     its_alias=("SELECT n * 2 FROM generate_series(1, 3) n WHERE n > 1", ["4", "6"]),
     its_function=("SELECT range, value FROM range(1)", ["0,0"]),
+    with_its_table=("SELECT n.n, n.range, n.value FROM range(1) n", ["0,0,0"]),
     before_an_outer_column=("SELECT (SELECT count(*) FROM range(5) n WHERE n > 2) FROM (SELECT 9 AS n)", ["2"]),
     after_a_column_beside_it=("SELECT n FROM range(1) n, (SELECT 9 AS n)", ["9"]),
 )

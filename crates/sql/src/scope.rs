@@ -110,7 +110,15 @@ impl<'a> Scope<'a> {
     pub fn new(catalog: &'a Script, script: &'a Script, state: &'a SessionState) -> Self {
         let declarations: Vec<_> = catalog.declarations.iter().chain(&script.declarations).collect();
         let view_columns = vec![OnceLock::new(); declarations.len()];
-        Scope { state, catalog, script, declarations, labels: Default::default(), view_columns, unnested_fields: Default::default() }
+        Scope {
+            state,
+            catalog,
+            script,
+            declarations,
+            labels: Default::default(),
+            view_columns,
+            unnested_fields: Default::default(),
+        }
     }
 
     /// Pins what the script's query reaches.
@@ -392,7 +400,8 @@ impl desugar::Declared for StatementScope<'_> {
 
     /// The answer is kept, since planning the views below again would double the work at each level.
     fn field_names(&self, number: usize, query: Query) -> FieldNames {
-        let (key, known) = ((self.visible, number), || self.scope.unnested_fields.lock().expect("nothing panics with it"));
+        let (key, known) =
+            ((self.visible, number), || self.scope.unnested_fields.lock().expect("nothing panics with it"));
         if let Some(names) = known().get(&key) {
             return names.clone();
         }

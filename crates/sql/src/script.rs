@@ -353,7 +353,8 @@ fn with_implied_selects(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             _ if at == 0 || *back(1) == Token::LParen => true,
             _ if *back(2) == Token::Period => false,
             _ if *back(1) == Token::RParen => {
-                let follows = |wanted| nearest(&mut words[..at].iter().rev(), Token::RParen, Token::LParen, wanted).is_some();
+                let follows =
+                    |wanted| nearest(&mut words[..at].iter().rev(), Token::RParen, Token::LParen, wanted).is_some();
                 !follows(&[SELECT, FROM]) && follows(&[WITH])
             }
             (AS, _) => false,

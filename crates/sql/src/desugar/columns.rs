@@ -9,9 +9,9 @@ use std::collections::HashSet;
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
-    CastKind, Cte, Distinct, Expr, Ident, JoinConstraint, ObjectName, ObjectNamePart, OrderBy, Query, Select, SelectItem,
-    SelectItemQualifiedWildcardKind as Qualifier, SetExpr, SetOperator, TableAlias, TableAliasColumnDef, TableFactor,
-    TableWithJoins, VisitMut,
+    CastKind, Cte, Distinct, Expr, Ident, JoinConstraint, ObjectName, ObjectNamePart, OrderBy, Query, Select,
+    SelectItem, SelectItemQualifiedWildcardKind as Qualifier, SetExpr, SetOperator, TableAlias, TableAliasColumnDef,
+    TableFactor, TableWithJoins, VisitMut,
 };
 use itertools::Itertools;
 
@@ -20,8 +20,8 @@ use crate::fixes::duplicate_names::{self, Branch, Item};
 use crate::fixes::using_joins::{self, Sides};
 use crate::fixes::{group_by_keys, order_by_names, star_options, unnamed_subqueries, unnested_structs};
 use crate::syntax::{
-    Naming, Output, column_name, each_own_expression, identifier, is_by_name, last_name, normalized,
-    query_of, select_from, text_of, unbracketed, with_subquery,
+    Naming, Output, column_name, each_own_expression, identifier, is_by_name, last_name, normalized, query_of,
+    select_from, text_of, unbracketed, with_subquery,
 };
 
 /// What binding must be told about a statement's tables and views.
@@ -40,8 +40,16 @@ pub trait Declared {
 /// rename every such table would hide from the stage planner that two parts of a query are the same.
 pub fn resolve(query: &mut Query, declared: &dyn Declared, is_result: bool) -> Result<Vec<String>> {
     let walk = |query: &mut Query, reserved, hidden| {
-        let mut walk =
-            Walk { declared, named: Vec::new(), sight: Sight::default(), reserved, hidden, renamed: 0, unnests: 0, is_result };
+        let mut walk = Walk {
+            declared,
+            named: Vec::new(),
+            sight: Sight::default(),
+            reserved,
+            hidden,
+            renamed: 0,
+            unnests: 0,
+            is_result,
+        };
         walk.query(query, None, Branch::Alone).map(|columns| (columns, walk.sight))
     };
     let (_, seen) = walk(&mut query.clone(), HashSet::new(), HashSet::new())?;
@@ -83,10 +91,15 @@ impl Walk<'_> {
             }
             for named in &mut with.cte_tables {
                 let itself = with.recursive.then(|| named.clone());
-                let columns = self.as_table(Some(&named.alias), |walk| walk.query(&mut named.query, itself.as_ref(), branch))?;
+                let columns =
+                    self.as_table(Some(&named.alias), |walk| walk.query(&mut named.query, itself.as_ref(), branch))?;
                 name_the_rest(&mut named.alias, &columns);
                 // In brackets, DataFusion takes a query for no recursion, whichever WITH it is later put in.
-                let query = if with.recursive { named.query.clone() } else { query_of(SetExpr::Query(named.query.clone())).into() };
+                let query = if with.recursive {
+                    named.query.clone()
+                } else {
+                    query_of(SetExpr::Query(named.query.clone())).into()
+                };
                 named.alias.name = self.define(Cte { query, ..named.clone() }, columns);
             }
         }
@@ -122,7 +135,9 @@ impl Walk<'_> {
         let plain = name.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "_");
         let numbered = (1..).map(|number| unnamed_subqueries::made_unique(&plain, number));
         let mut free = (plain == name).then(|| name.clone()).into_iter().chain(numbered);
-        let given = free.find(|it| self.named.iter().all(|known| known.definition.alias.name.value != *it)).expect("one is free");
+        let given = free
+            .find(|it| self.named.iter().all(|known| known.definition.alias.name.value != *it))
+            .expect("one is free");
         let given = Ident::with_span(alias.name.span, given);
         alias.name = given.clone();
         name_the_rest(alias, &columns);
@@ -435,7 +450,8 @@ fn table_alias(name: &str) -> TableAlias {
 fn name_the_rest(alias: &mut TableAlias, columns: &[String]) {
     let named = alias.columns.len();
     if named > 0 {
-        let all = alias.columns.iter().map(|column| normalized(&column.name)).chain(columns.iter().skip(named).cloned());
+        let all =
+            alias.columns.iter().map(|column| normalized(&column.name)).chain(columns.iter().skip(named).cloned());
         let rest = renamed(all.collect(), None).into_iter().skip(named);
         alias.columns.extend(rest.map(|name| TableAliasColumnDef { name: identifier(&name), data_type: None }));
     }

@@ -9,13 +9,13 @@ mod sight;
 
 use std::ops::ControlFlow;
 
+pub use columns::Declared;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
     Expr, OrderBy, Query, Select, SetExpr, Statement as Sql, TableFactor, ViewColumnDef, VisitMut, VisitorMut,
 };
 use itertools::Itertools;
-pub use columns::Declared;
 pub use random_labels::Labels;
 pub use sight::{FieldOrOuterColumn, Level, Table, gather_name};
 

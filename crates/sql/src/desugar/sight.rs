@@ -77,8 +77,11 @@ impl Level {
     /// The value that the first of `parts` name, and how many those are. The rest are fields of that value.
     fn find(&self, parts: &[String], needs_table: bool) -> Result<Option<(Expr, usize)>> {
         for length in (1..parts.len()).rev() {
-            if let Some(table) = self.table(&parts[..length], |table| table.columns.contains(&parts[length]))? {
-                return Ok(Some((table.column(&parts[length]), length + 1)));
+            let name = &parts[length];
+            let has_column = |table: &Table| table.columns.contains(name) || table.synonyms.contains(name);
+            if let Some(table) = self.table(&parts[..length], has_column)? {
+                let own = if table.synonyms.contains(name) { &table.columns[0] } else { name };
+                return Ok(Some((table.column(own), length + 1)));
             }
         }
         match self.inputs.get(&parts[0]) {

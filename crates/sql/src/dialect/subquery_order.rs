@@ -53,7 +53,9 @@ pub fn hand_to_calls(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<
     })?;
     let ordered = match node.data {
         // Its columns are the same, and no projection may ask for the hidden one that numbers its grouping sets.
-        LogicalPlan::Aggregate(step) => return rows.aggregate(step.group_expr, step.aggr_expr)?.build().map(Transformed::yes),
+        LogicalPlan::Aggregate(step) => {
+            return rows.aggregate(step.group_expr, step.aggr_expr)?.build().map(Transformed::yes);
+        }
         // The calls of one step must have one order.
         LogicalPlan::Window(step) => step.window_expr.into_iter().try_fold(rows, |rows, call| rows.window([call]))?,
         LogicalPlan::Distinct(Distinct::On(step)) => {

@@ -22,7 +22,8 @@ use super::group_by_keys::is_aggregate;
 use crate::desugar::Level;
 use crate::syntax::{
     Naming, Output, ambiguous, bare_name, column_name, each_own_expression, has_part, has_subquery, identifier,
-    is_by_name, is_call_of, is_draw, normalized, number, parser, position, query_of, take, text_of, unbracketed, with_subquery,
+    is_by_name, is_call_of, is_draw, normalized, number, parser, position, query_of, take, text_of, unbracketed,
+    with_subquery,
 };
 
 pub fn keys(order: &mut Option<OrderBy>) -> &mut [OrderByExpr] {
@@ -105,7 +106,8 @@ pub fn lead_with_distinct_keys(select: &mut Select, order: &mut Option<OrderBy>)
         return Moved::default();
     }
     let mut outer = keys.clone();
-    let leading = distinct.iter().map(|own| OrderByExpr { expr: own.clone(), options: Default::default(), with_fill: None });
+    let leading =
+        distinct.iter().map(|own| OrderByExpr { expr: own.clone(), options: Default::default(), with_fill: None });
     keys.splice(..0, leading);
     let names = select_keys(outer.iter_mut().map(|key| &mut key.expr), &mut select.projection);
     Moved { names, outer_order: Some(OrderBy { kind: OrderByKind::Expressions(outer), interpolate: None }) }
@@ -265,7 +267,8 @@ pub fn refuse_text<T>(key: &Expr) -> Result<T> {
 pub fn keep_to_result(keys: &mut [OrderByExpr], positions: Vec<Option<usize>>, columns: &[String]) -> Result<()> {
     for (OrderByExpr { expr: key, .. }, in_branch) in keys.iter_mut().zip(positions) {
         if let Expr::Identifier(written) = key {
-            *written = Ident { span: written.span, ..identifier(&in_any_case(written, &columns.iter().collect_vec())?) };
+            *written =
+                Ident { span: written.span, ..identifier(&in_any_case(written, &columns.iter().collect_vec())?) };
         }
         let is_unknown = |part: &Expr| match part {
             Expr::Identifier(name) => !columns.contains(&normalized(name)),

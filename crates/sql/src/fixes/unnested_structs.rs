@@ -10,10 +10,13 @@ use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::ExprSchemable;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Cte, Expr, Query, Select, SelectItem, SetExpr, TableWithJoins, With};
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Cte, Expr, Query, Select, SelectItem, SetExpr, TableWithJoins, With,
+};
 
 use crate::syntax::{
-    each_own_expression, has_part, is_call_of, is_draw, number, plain_arguments, query_of, select_from, take, unbracketed,
+    each_own_expression, has_part, is_call_of, is_draw, number, plain_arguments, query_of, select_from, take,
+    unbracketed,
 };
 
 /// What the item unnests, if that may be a struct and may be copied for each field.
@@ -70,9 +73,5 @@ impl ExprPlanner for RefuseMarked {
 
 #[test]
 fn datafusion_has_this_bug() {
-    crate::tests::assert_fixed(
-        "SELECT k FROM (SELECT unnest(named_struct('k', 1)), 2 AS k) v",
-        "2",
-        "1",
-    );
+    crate::tests::assert_fixed("SELECT k FROM (SELECT unnest(named_struct('k', 1)), 2 AS k) v", "2", "1");
 }

@@ -135,10 +135,11 @@ impl Sides {
             let nearest = namesakes.into_iter().min_set_by_key(|column| column.shared.is_empty());
             Some(first_of(self.sources(nearest.into_iter().exactly_one().ok()?)))
         };
-        let synonyms = self.tables[first..]
-            .iter()
-            .flat_map(|table| table.synonyms.iter().unique().map(|name| (name.clone(), table.column(&table.columns[0]))));
-        let synonyms = synonyms.into_group_map().into_iter().map(|(name, all)| (name, all.into_iter().exactly_one().ok()));
+        let synonyms = self.tables[first..].iter().flat_map(|table| {
+            table.synonyms.iter().unique().map(|name| (name.clone(), table.column(&table.columns[0])))
+        });
+        let synonyms =
+            synonyms.into_group_map().into_iter().map(|(name, all)| (name, all.into_iter().exactly_one().ok()));
         let inputs = synonyms.chain(by_name.map(|(name, namesakes)| (name, value(namesakes)))).collect();
         let early_names = self.columns.iter().filter(|it| it.table < first).map(|it| it.name.clone()).collect();
         Level { tables: self.tables[first..].to_vec(), inputs, early_names, ..Level::default() }
