@@ -221,6 +221,45 @@ def p16_spills():
     return f"and these spilled: {sorted(spilled)}"
 
 
+def p16_spills_on_a_smaller_worker():
+    """Jobs are planned for a large worker, which goes, so that no split can spare the small one."""
+    db = duckdb.connect()
+    db.execute(
+        "COPY (SELECT i AS id, i % 50000 AS k, repeat(md5(i::text), 4) AS pad FROM range(1500000) t(i)) TO 't.parquet'"
+    )
+    queries = {
+        "sort": "SELECT id FROM 't.parquet' ORDER BY pad",
+        "join": "SELECT count(*), max(a.pad), min(b.pad), CAST(sum(a.k * (b.id % 97)) AS BIGINT) FROM 't.parquet' a JOIN 't.parquet' b ON a.id = 1499999 - b.id AND a.pad < b.pad",
+        "window": "SELECT CAST(sum(r * id) AS BIGINT) FROM (SELECT id, rank() OVER (PARTITION BY k ORDER BY pad) AS r FROM 't.parquet')",
+    }
+    coordinator()
+    spilled = {}
+    for name, sql in queries.items():
+        large = worker(memory="8GiB", slots=1)
+        until(lambda: any(it["state"] == "ready" for it in records("workers")))
+        large.send_signal(signal.SIGSTOP)
+        flags = "--option", "task_bytes=1GiB", "--option", "partitions=1", "--option", "broadcast_limit=0"
+        client = held(name, sql, *flags)
+        large.kill()
+        small = worker(memory="300MiB", slots=1)
+        assert client.wait(170) == 0, client.said()[-600:]
+        rows = run(sql, "--job-id", name, *flags)
+        assert not wrong_rows(Query("", "", sql, db.sql(sql).to_arrow_table(), ordered=name == "sort"), rows), sql
+        spilled[name] = sorted(
+            {
+                it["label"].split()[0]
+                for stage in records("status", name)[0]["stages"]
+                for it in stage["operators"]
+                if it["spilled_bytes"]
+            }
+        )
+        assert small.poll() is None
+        small.kill()
+        until(lambda: all(it["state"] != "ready" for it in records("workers")))
+    assert all(spilled.values()), f"not all spilled, so this shows too little: {spilled}"
+    return f"and these spilled: {spilled}"
+
+
 def p23_p38_p39_p40_definitions():
     coordinator(), worker()
     schema = pa.schema([pa.field("id", pa.int32(), False, {"comment": "key"}), pa.field("day", pa.int32())])
@@ -679,6 +718,20 @@ def p91_a_store_that_ignores_conditions():
         proxy.shutdown()
 
 
+def p91_a_folder_without_hard_links():
+    Path("links.c").write_text(
+        "#include <errno.h>\nint link() { errno = EPERM; return -1; }\nint linkat() { return link(); }\n"
+    )
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", "links.so", "links.c"], check=True)
+    shim = {"LD_PRELOAD": f"{Path.cwd()}/links.so"}
+    said = call("coordinator", "--listen", "127.0.0.1:0", "--state", "s", code=(1, 2), **shim).said
+    assert "not permitted" in said, said
+    said = run(copy("SELECT 1 AS n", "t"), "--workers", 1, "--events", "events", code=(1, 2), **shim)
+    assert "not permitted" in said and not [path for path in Path("t").rglob("*") if path.is_file()], said
+    assert not Path("events").exists() or "task_started" not in Path("events").read_text()
+    return said
+
+
 def p94_a_table_that_cannot_tell():
     for step in ("after_intent", "after_commit"):
         os.mkdir(step), os.chdir(step), os.environ.pop("REWEAVE_COORDINATOR", 0)
@@ -778,6 +831,58 @@ def p105_p106_strangers():
     with socket.create_connection(address.split(":"), timeout=40) as idle:
         assert idle.recv(1) == b""
     assert head.poll() is None and len(list(Path("state").rglob("mine"))) == 6
+
+
+def p107_a_cancel_outlasts_an_older_state():
+    """No worker has seen the job, so only its marker can tell."""
+    head = coordinator()
+    client = held("one", script := copy("SELECT 1 AS n", "t"))
+    until(lambda: list(Path("t").glob(".reweave-*")))
+    head.send_signal(signal.SIGSTOP), shutil.copytree("state", "backup"), head.send_signal(signal.SIGCONT)
+    call("cancel", "one")
+    assert client.wait(20) == 1
+    head.kill(), head.wait(), shutil.rmtree("state"), os.rename("backup", "state"), start(*head.args[1:]), worker()
+    run(script, "--job-id", "one", code=1)
+    assert not list(Path("t").glob("_delta_log/*.json")) and not list(Path("t").glob(".reweave-*"))
+
+
+def p108_a_vacuum_just_after_the_commit():
+    write_deltalake("t", pa.table({"n": [0]}))
+    before, head, _ = set(Path("t").glob("*.parquet")), coordinator(REWEAVE_CRASH_AT="after_commit"), worker()
+    client = submit("one", copy("SELECT 1 AS n", "t"))
+    head.wait(60)
+    for path in set(Path("t").glob("*.parquet")) - before:
+        path.unlink()
+    start(*head.args[1:])
+    assert client.wait(60) == 1 and DeltaTable("t").to_pyarrow_table().to_pylist() == [{"n": 0}], client.said()
+    run(copy("SELECT 1 AS n", "t"), "--job-id", "one", code=1)
+
+
+def p109_a_table_that_is_gone_for_good():
+    write_deltalake("t", pa.table({"n": [0]}))
+    head, _ = coordinator("--retention", "5s", REWEAVE_CRASH_AT="after_intent"), worker()
+    run(copy("SELECT 1 AS n", "t"), "--job-id", "one", "--patience", "1s", code=75)
+    head.wait(), shutil.rmtree("t"), start(*head.args[1:])
+    until(lambda: records("status", "one"))
+    until(lambda: not records("status", "one"), 120)
+    assert not Path("t/_delta_log").exists()
+
+
+def p112_a_refused_script_is_not_shown():
+    guarded(), worker()
+    assert "hunter2" in run("SELECT hunter2 FROM range(1)", "--job-id", "bad", code=2)
+    for argv in (["status", "bad"], ["status", "bad", "--json"], ["events", "bad"], ["jobs", "--json"]):
+        done = call(*argv, code=(0, 1, 2, 75), REWEAVE_TOKEN=USERS["cy"])
+        assert "hunter2" not in done.said + done.stdout.decode(), argv
+    assert not [path for path in Path("state").rglob("*") if path.is_file() and b"hunter2" in path.read_bytes()]
+
+
+def p113_a_location_that_is_missing():
+    coordinator(), worker()
+    os.mkdir("a"), Path("a/x.csv").write_text("x\n1\n")
+    run("CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{a,b}/'; SELECT * FROM t", code=(1, 2))
+    os.mkdir("b")
+    assert len(run("CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{a,b}/'; SELECT * FROM t")) == 1
 
 
 def stop():
