@@ -47,6 +47,8 @@ class Faults:
         self._hit(how, [node], self.machines.pause)
         self._wait(*seconds)
         self.machines.resume(node)
+        if how == "stalled":  # A stall forbids a speculative attempt, but not of a task that began well after it.
+            self.hits[-1]["felt_until"] = time.time() + 5
 
     def worker_killed(self):
         self._crash("gone", [self.victim], (0, 2))

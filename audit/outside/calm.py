@@ -452,6 +452,19 @@ def p45_destinations():
     assert os.listdir("full") == ["mine"]
 
 
+def p59_a_new_table_that_is_the_mount():
+    """One worker sees the bare mount point where the others see the table's folder."""
+    coordinator("--expected-workers", 2), os.mkdir("t"), os.mkdir("in")
+    for n in range(8):
+        Path(f"in/{n}.csv").write_text(f"x\n{n}\n")
+    line = f"mount -t tmpfs none t; exec {PROGRAM} worker --name bare --dir bare --slots 4 --memory 1GiB"
+    start("--mount", "sh", "-c", line, program="unshare"), worker(slots=1)
+    until(lambda: len(records("workers")) == 2)
+    run(copy("SELECT x FROM 'in/'", "t"), "--job-id", "one", "--option", "task_bytes=1")
+    assert sorted(DeltaTable("t").to_pyarrow_table()["x"].to_pylist()) == list(range(8))
+    assert any(it["worker"] == "bare" for it in events("one", "task_started"))
+
+
 def p68_a_panic():
     head = coordinator(REWEAVE_PANIC_AT_PRIORITY="-7")
     guilty, innocent = (
@@ -868,6 +881,37 @@ def p109_a_table_that_is_gone_for_good():
     assert not Path("t/_delta_log").exists()
 
 
+def p110_no_marker_outlives_its_job():
+    """The job is submitted while its first record cannot be logged."""
+    os.mkdir("state"), subprocess.run("mount -t tmpfs -o size=50m none state".split(), check=True)
+    try:
+        head, _, _ = coordinator(), worker(), run(copy("SELECT 1 AS n", "t"))
+        subprocess.run("cat /dev/zero > state/filler", shell=True, capture_output=True)
+        client = submit("one", copy("SELECT 2 AS n", "t"))
+        until(lambda: "standing by" in head.said()), os.unlink("state/filler")
+        assert client.wait(60) == 0
+        until(lambda: not list(Path("t").glob(".reweave-*")), 20)
+    finally:
+        subprocess.run(["umount", "--lazy", "state"], check=True)
+
+
+def p111_a_log_that_is_cleaned_of_the_version_read():
+    coordinator()
+    clients = []
+    for name, day in (("beside", 2), ("within", 1)):
+        write_deltalake(name, pa.table({"day": [1], "n": [1]}), partition_by="day")
+        script = f"COPY (SELECT day, n + 1 AS n FROM './{name}' WHERE day = 1) TO '{name}' STORED AS DELTA"
+        clients.append(held(name, script + " OPTIONS ('mode' 'overwrite_partitions')"))
+        for other in (day, 3, 3):
+            write_deltalake(name, pa.table({"day": [other], "n": [10]}), mode="append")
+        DeltaTable(name).create_checkpoint()
+        for version in range(3):
+            os.unlink(f"{name}/_delta_log/{version:020}.json")
+    worker()
+    assert [client.wait(60) for client in clients] == [0, 1], [client.said() for client in clients]
+    assert [pc.sum(DeltaTable(name).to_pyarrow_table()["n"]).as_py() for name in ("beside", "within")] == [32, 31]
+
+
 def p112_a_refused_script_is_not_shown():
     guarded(), worker()
     assert "hunter2" in run("SELECT hunter2 FROM range(1)", "--job-id", "bad", code=2)
@@ -883,6 +927,48 @@ def p113_a_location_that_is_missing():
     run("CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{a,b}/'; SELECT * FROM t", code=(1, 2))
     os.mkdir("b")
     assert len(run("CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{a,b}/'; SELECT * FROM t")) == 1
+
+
+def p114_a_failure_is_repeated_only_once_the_table_answers():
+    """A second cluster commits under the id that the first remembers as cancelled."""
+    first = coordinator()
+    write_deltalake("t", pa.table({"n": [0]}))
+    client = held("one", script := copy("SELECT 1 AS n", Path.cwd() / "t", "'mode' 'append'"))
+    call("cancel", "one")
+    assert client.wait(20) == 1
+    os.mkdir("second"), os.chdir("second"), os.environ.pop("REWEAVE_COORDINATOR")
+    coordinator(), worker(), run(script, "--job-id", "one"), os.chdir("..")
+    os.environ["REWEAVE_COORDINATOR"] = first.address
+    commit = Path(f"t/_delta_log/{1:020}.json")
+    commit.rename("away"), commit.symlink_to(commit.name)  # It is listed, but opening it fails.
+    run(script, "--job-id", "one", "--patience", "5s", code=75)
+    os.replace("away", commit), run(script, "--job-id", "one")
+    assert len(DeltaTable("t").to_pyarrow_table()) == 2
+
+
+def p115_planners_take_turns():
+    """Together they want more than four times `--planning-memory`, and each less than that."""
+    head, _ = coordinator("--planning-memory", "128MiB"), worker()
+    script = "SELECT count(*) + 100 AS n FROM range(9) WHERE value IN (" + ", ".join(map(str, range(5, 30000))) + ")"
+    clients = [submit(f"q{n}", script) for n in range(16)]
+    assert all(client.wait(170) == 0 and "\n104\n" in client.said() for client in clients), clients[-1].said()
+    assert head.poll() is None
+
+
+def p116_a_long_row():
+    head, _ = coordinator(), worker(memory="8GiB", slots=1)
+    rows = run("SELECT repeat('a', 240000000 + value) AS s FROM range(1)")
+    assert pc.binary_length(rows["s"].cast(pa.large_string())).to_pylist() == [240_000_000] and head.poll() is None
+
+
+def p117_what_is_replaced_holds_for_earlier_views():
+    coordinator(), worker()
+    rows = run(
+        """CREATE VIEW a AS SELECT 1 AS n; CREATE FUNCTION f(x BIGINT) RETURNS BIGINT RETURN x;
+        CREATE VIEW b AS SELECT f(n) AS n FROM a; CREATE OR REPLACE VIEW a AS SELECT n + 1 AS n FROM a;
+        CREATE OR REPLACE FUNCTION f(x BIGINT) RETURNS BIGINT RETURN 10 * x; SELECT n FROM b"""
+    )
+    assert rows["n"].to_pylist() == [20]
 
 
 def stop():
