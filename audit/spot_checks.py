@@ -256,13 +256,13 @@ def check_sweep(cluster):
     begin = time.time()
     left_in_table = outlasts(old[1], begin + 90)  # That commit must delete it, and not a later sweep.
     left_in_state = outlasts(old[0], begin + 660)  # The coordinator looks every ten minutes.
-    kept = cluster.ask("ada", "run", "-", "--job-id=kept", "--format=csv", script="SELECT 0")
+    kept = cluster.run("kept", "ada")
     rows = [DeltaTable(table, version=version).to_pyarrow_table()["n"].to_pylist() for version in (0, 1)]
     return {
         "an old one was left in the table's log": left_in_table,
         "an old one was left in the state": left_in_state,
         "a young one was deleted": not all(path.exists() for path in young),
-        "an ended job's rows were lost": kept.stdout != ANSWER,
+        "an ended job's rows were lost": kept.stdout != ANSWER or "already submitted" not in kept.stderr,
         "a version was lost": rows != [[1], [2]],
     }
 
