@@ -971,6 +971,33 @@ def p117_what_is_replaced_holds_for_earlier_views():
     assert rows["n"].to_pylist() == [20]
 
 
+def p118_the_only_worker_gets_nowhere():
+    """The active coordinator's one worker has a store that never answers, and the sound worker reaches only the standby."""
+    os.makedirs("store/bucket"), Path("store/bucket/x.csv").write_text("x\n107\n")
+    start("--listen", address := free_address(), "--root", "store", program=Path(PROGRAM).with_name("test-s3"))
+    os.environ.update(
+        AWS_ENDPOINT_URL=f"http://{address}", AWS_ACCESS_KEY_ID="k", AWS_SECRET_ACCESS_KEY="k", AWS_ALLOW_HTTP="true"
+    )
+    first, _, second = coordinator(), call("workers"), coordinator()
+    with socket.create_server(("127.0.0.1", 0)) as mute:
+        worker("--coordinator", first.address, AWS_ENDPOINT_URL=f"http://127.0.0.1:{mute.getsockname()[1]}")
+        until(lambda: records("workers")), worker("--coordinator", second.address)
+        client, began = submit("one", "SELECT x FROM 's3://bucket/x.csv'"), time.time()
+        assert client.wait(90) == 0 and "\n107\n" in client.said() and events("one", "job_resumed"), client.said()
+    return f"after {time.time() - began:.0f} s"
+
+
+def p119_a_confirmed_commit_is_never_undone():
+    write_deltalake("t", pa.table({"n": [0]}))
+    before, head, _ = set(Path("t").glob("*.parquet")), coordinator(), worker()
+    run(script := copy("SELECT 1 AS n", "t"), "--job-id", "one")
+    for path in set(Path("t").glob("*.parquet")) - before:
+        path.unlink()
+    head.kill(), head.wait(), shutil.rmtree("state"), start(*head.args[1:])
+    run(script, "--job-id", "one", code=(0, 75))
+    assert DeltaTable("t").version() == 1
+
+
 def stop():
     for process in started:
         process.kill(), process.wait()
